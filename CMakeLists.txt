@@ -1,0 +1,13 @@
+cmake_minimum_required(VERSION 3.25)
+project(tine VERSION 0.1.0 LANGUAGES C CXX ASM)
+
+include(cmake/Targets.cmake)
+enable_testing()
+
+# Lowest layer first. A folder includes only from those listed before it.
+foreach(folder base abi store workspace program sandbox task run vault net schedule engine etcd catalog node cluster
+               client compiler guest cli)
+  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
+    add_subdirectory(src/${folder})
+  endif()
+endforeach()

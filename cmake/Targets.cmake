@@ -1,0 +1,43 @@
+# How the node's own code is built. Code that runs inside a sandbox (the guest runtime, the monitor) sets its own flags
+# and is never sanitized.
+
+set(CMAKE_CXX_STANDARD 23)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+set(TINE_SANITIZE "" CACHE STRING "The value of -fsanitize for the node's own code")
+
+find_program(CCACHE ccache)
+if(CCACHE)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${CMAKE_COMMAND} -E env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 ${CCACHE})
+endif()
+
+find_package(fmt REQUIRED)
+find_package(GTest REQUIRED)
+find_package(Threads REQUIRED)
+
+add_library(tine_options INTERFACE)
+target_include_directories(tine_options INTERFACE ${PROJECT_SOURCE_DIR}/src)
+target_compile_options(tine_options INTERFACE -march=x86-64-v3 -ffp-contract=off -fno-omit-frame-pointer -Wall -Wextra
+                       -Werror -Wno-missing-designated-field-initializers -Wno-missing-field-initializers)
+target_link_options(tine_options INTERFACE -fuse-ld=lld)
+target_link_libraries(tine_options INTERFACE fmt::fmt Threads::Threads)
+if(TINE_SANITIZE)
+  target_compile_options(tine_options INTERFACE -fsanitize=${TINE_SANITIZE} -fno-sanitize-recover=all -g)
+  target_link_options(tine_options INTERFACE -fsanitize=${TINE_SANITIZE})
+endif()
+
+# tine_library(NAME SOURCES ... LINKS ...) makes tine_NAME.
+function(tine_library name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;LINKS" ${ARGN})
+  add_library(tine_${name} STATIC ${ARG_SOURCES})
+  target_link_libraries(tine_${name} PUBLIC tine_options ${ARG_LINKS})
+endfunction()
+
+# tine_test(NAME SOURCES ... LINKS ...) makes NAME_test, the unit tests of tine_NAME.
+function(tine_test name)
+  cmake_parse_arguments(ARG "" "" "SOURCES;LINKS" ${ARGN})
+  add_executable(${name}_test ${ARG_SOURCES})
+  target_link_libraries(${name}_test PRIVATE tine_${name} ${ARG_LINKS} GTest::gmock GTest::gtest_main)
+  add_test(NAME ${name} COMMAND ${name}_test)
+endfunction()

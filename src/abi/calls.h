@@ -1,0 +1,135 @@
+// All that the guest runtime can ask of its node. Each answer depends only on the task's snapshot and the input log.
+//
+// A call is a function call to kGate: `uint64_t gate(Call call, void* arguments)`. It preserves what the System V ABI
+// says, and every vector register, and zeroes the other scratch registers. The node reads the arguments and all that
+// they point to from the task's memory, and fails the task if it cannot. What it writes back is not marked.
+#pragma once
+
+#include <cstdint>
+
+#include "abi/layout.h"
+
+namespace tine::abi {
+
+inline constexpr Address kGate = kMonitor.begin;
+
+enum class Call : std::uint64_t {
+  // Some calls leave an answer of any length, and return its size. This copies that answer out.
+  kTakeAnswer,        // Buffer.
+  kArguments,         // Nothing. The answer: the arguments after the program's name, each ending in NUL.
+  kSetThreadPointer,  // An Address, for %fs. Children inherit it.
+  kExit,              // Exit. Does not return.
+
+  kFork,      // Fork.
+  kJoin,      // Join. The answer: a JoinReport for each child that has something to say.
+  kAbandon,   // A uint64_t, Fork::first_child: the rest of those children will never be joined.
+  kGrowHeap,  // GrowHeap.
+  kDiscard,   // A Range of whole blocks of the task's own heap. They become zero, and no longer count as written.
+
+  kWriteText,   // WriteText.
+  kFindInput,   // FindInput. Returns 1 if there is one.
+  kListFiles,   // A Folder. The answer: the names in it, in order, each ending in NUL.
+  kFileSize,    // FileAccess (name). Returns the size of /out/NAME, or kNoFile.
+  kResizeFile,  // FileAccess (name, offset): makes the file if need be, and sets its size to `offset`.
+  kWriteFile,   // FileAccess: makes the file if need be, and writes `data` at `offset`.
+  kReadFile,    // FileAccess: fills `data` from `offset`. Returns how many bytes there were.
+  kRemoveFile,  // FileAccess (name). Returns 1 if this task had made such a file.
+
+  kRandom,     // Nothing. Returns the task's next random number.
+  kNow,        // Nothing. Returns nanoseconds since 1970.
+  kReadLive,   // ReadLive. The answer: the bytes. Returns kNoFile if the job has no such --live file.
+  kReadStdin,  // A uint64_t, the most bytes wanted. The answer: the bytes; none at the end, and none in a child.
+};
+
+inline constexpr std::uint64_t kNoFile = ~0ULL;
+
+// `size` elements in the task's memory.
+template <class T>
+struct Array {
+  Address address;
+  std::uint64_t size;
+};
+using Buffer = Array<char>;
+
+struct Exit {
+  std::uint64_t failed;
+  std::int64_t exit_code;
+  Buffer reason;      // Why it failed. After `on_fault`, the node's own reason stands instead.
+  Buffer message;     // For the parent's runtime: the return value, the heap that was kept. Ignored if it failed.
+  Array<Range> drop;  // Sorted and disjoint. Writes here are not merged: the task's free heap.
+};
+
+enum class ReduceOp : std::uint32_t { kSum, kMin, kMax, kOr, kAnd, kXor, kLast = kXor };
+enum class Element : std::uint32_t { kU8, kU16, kU32, kU64, kI8, kI16, kI32, kI64, kF32, kF64, kLast = kF64 };
+
+struct Reducer {
+  Range place;  // Aligned to its elements.
+  ReduceOp op;
+  Element element;  // Floating point only with kSum.
+};
+
+// Takes a snapshot, and starts `count` children (at least one) at Descriptor::start_child.
+struct Fork {
+  std::uint64_t first_child;  // How many children this task has forked before.
+  std::uint64_t count;
+  std::uint64_t argument;
+  Array<Range> keep;        // Sorted and disjoint. Writes elsewhere are not merged.
+  Array<Reducer> reducers;  // Sorted and disjoint. The node fills them with the identity, and combines them at joins.
+};
+
+// Joins the next `count` children of a fork, in order. It stops early at a child that needs more heap, which is then
+// the last report and is not yet joined. It never returns from a conflict.
+struct Join {
+  std::uint64_t first_child;  // Names the fork.
+  std::uint64_t count;
+  std::uint64_t granting;  // 1 if the last kJoin of this fork stopped early, and `grant` is the reply.
+  Range grant;             // Empty: refused.
+};
+
+// Followed by `size` bytes, padded to a multiple of 8.
+struct JoinReport {
+  enum Kind : std::uint64_t {
+    kMessage,    // Exit::message, if it was not empty.
+    kFailed,     // The reason.
+    kNeedsHeap,  // A uint64_t, GrowHeap::size_bytes.
+  };
+  std::uint64_t index;  // Position in its fork.
+  Kind kind;
+  std::uint64_t size;
+};
+
+// Asks the parent for more address space. Not for the root. If the parent has not yet replied, the attempt ends here,
+// and the task starts again from its snapshot once it has; to the task, the call simply returns.
+struct GrowHeap {
+  std::uint64_t size_bytes;
+  Range grant;  // Out. Empty: refused.
+};
+
+enum class Stream : std::uint64_t { kStdout, kStderr, kLast = kStderr };
+
+struct WriteText {
+  Stream stream;
+  Buffer text;
+};
+
+struct FindInput {
+  Buffer name;
+  Range bytes;  // Out.
+};
+
+enum class Folder : std::uint64_t { kIn, kOut };
+
+// A task sees the files that it made, inherited or joined. Changing one that another task made is making it again.
+struct FileAccess {
+  Buffer name;  // Without "/out/". No empty, "." or ".." parts.
+  std::uint64_t offset;
+  Buffer data;
+};
+
+struct ReadLive {
+  Buffer name;
+  std::uint64_t offset;
+  std::uint64_t size;
+};
+
+}  // namespace tine::abi

@@ -1,0 +1,50 @@
+// A task's address space. It is the same on every node, and part of the rules that a program file records.
+// This folder is shared with code inside the sandbox, so it holds only constants and plain structs.
+#pragma once
+
+#include <cstdint>
+
+namespace tine::abi {
+
+using Address = std::uint64_t;
+
+// The bytes from `begin` up to `end`.
+struct Range {
+  Address begin = 0;
+  Address end = 0;
+
+  constexpr std::uint64_t size() const { return end - begin; }
+  constexpr bool empty() const { return begin >= end; }
+  constexpr bool Contains(Address address) const { return begin <= address && address < end; }
+  constexpr bool operator==(const Range&) const = default;
+};
+
+inline constexpr std::uint64_t kMiB = 1ULL << 20;
+inline constexpr std::uint64_t kTiB = 1ULL << 40;
+
+// The unit of snapshots, paging and hashing.
+inline constexpr std::uint64_t kBlockBytes = 64 << 10;
+
+// The program's segments. Each starts on a block boundary and is accessible up to the end of its last block.
+inline constexpr Range kImage = {4 * kMiB, 1 * kTiB};
+// The inputs, read-only, in order of name. Each starts on a block boundary, after an inaccessible block.
+inline constexpr Range kInputs = {1 * kTiB, 3 * kTiB};
+// All of the heap is always accessible, and reads as zero until written.
+inline constexpr Range kHeap = {4 * kTiB, 60 * kTiB};
+
+// A task's stack depends on its depth alone. Its ancestors' stacks stay accessible; the gaps between them never are.
+inline constexpr std::uint32_t kMaxDepth = 256;
+inline constexpr std::uint64_t kStackBytes = 8 * kMiB;
+inline constexpr std::uint64_t kStackSpacing = 1024 * kMiB;
+constexpr Range StackAt(std::uint64_t depth) {
+  const Address top = 3 * kTiB + (depth + 1) * kStackSpacing;
+  return {top - kStackBytes, top};
+}
+
+// After storing to address A, marked code stores 0xFF to A + kMarksOffset, which is the base of %gs.
+inline constexpr std::uint64_t kMarksOffset = 64 * kTiB;
+
+// The monitor: the node's agent in the sandbox. Nothing here is part of a snapshot.
+inline constexpr Range kMonitor = {124 * kTiB, 125 * kTiB};
+
+}  // namespace tine::abi

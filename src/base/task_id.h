@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/fields.h"
+
+namespace tine {
+
+// A task's name: its path in the fork tree, such as 0.17.3. Ids sort parents first, and siblings in fork order.
+// The default value names no task.
+class TaskId {
+ public:
+  TaskId() = default;
+  static TaskId Root() { return TaskId().Child(0); }
+  static std::optional<TaskId> Parse(std::string_view text);
+
+  bool empty() const { return path_.empty(); }
+  bool is_root() const { return path_.size() == kStepBytes; }
+  std::size_t depth() const { return path_.size() / kStepBytes - 1; }  // The root's is 0.
+  std::uint32_t number() const { return NumberAt(depth()); }           // k, for T.k.
+
+  TaskId Child(std::uint32_t number) const;
+  TaskId Parent() const { return TaskId(path_.substr(0, path_.size() - kStepBytes)); }
+  TaskId AncestorAt(std::size_t depth) const { return TaskId(path_.substr(0, (depth + 1) * kStepBytes)); }
+  bool Contains(const TaskId& other) const { return other.path_.starts_with(path_); }  // Itself, or a descendant.
+
+  std::string ToString() const;
+  auto operator<=>(const TaskId&) const = default;
+
+  TINE_FIELDS(path_)
+  bool Valid() const { return path_.size() % kStepBytes == 0 && (empty() || NumberAt(0) == 0); }
+
+ private:
+  friend std::hash<TaskId>;
+  static constexpr std::size_t kStepBytes = 4;
+
+  explicit TaskId(std::string path) : path_(std::move(path)) {}
+  std::uint32_t NumberAt(std::size_t depth) const;
+
+  std::string path_;  // Big-endian numbers. A string, so that the usual short ids need no allocation.
+};
+
+}  // namespace tine
+
+template <>
+struct std::hash<tine::TaskId> {
+  std::size_t operator()(const tine::TaskId& id) const noexcept { return std::hash<std::string>()(id.path_); }
+};

@@ -1,0 +1,1 @@
+tine_library(store SOURCES file.cc LINKS tine_base)

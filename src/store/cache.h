@@ -1,0 +1,64 @@
+// The blobs of the runs that a node is working on: in memory within a budget, and beyond that on disk.
+// Nothing here is durable. All of it is thread-safe.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/fd.h"
+#include "store/blob.h"
+
+namespace tine {
+
+class RunCache;
+
+// One for each node. Must outlive its RunCaches.
+class Cache {
+ public:
+  // Spills to unnamed files in `spill_folder`, which vanish with the process.
+  Cache(std::uint64_t budget_bytes, std::filesystem::path spill_folder);
+  ~Cache();
+
+  Result<std::unique_ptr<RunCache>> OpenRun();
+  std::uint64_t resident_bytes() const;
+
+ private:
+  friend RunCache;
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// 64 KiB in a run's arena, which a sandbox can map. They stay there for as long as this lives.
+struct Frame {
+  Blob blob;
+  std::uint64_t arena_offset = 0;
+};
+
+// One run's blobs. Runs share nothing, so a sandbox that can read all of its run's arena learns nothing of another's.
+// Must outlive the Blobs and Frames that it hands out.
+class RunCache : public BlobSink {
+ public:
+  ~RunCache() override;
+
+  Result<Hash> Put(ByteView bytes) override;
+  bool Contains(const Hash& hash) const;
+  // From memory or the spill file. A spilled blob that no longer matches its hash is forgotten.
+  std::optional<Blob> Find(const Hash& hash);
+
+  // A frame that is in memory or the spill file: a blob of exactly 64 KiB, or one made by DeriveFrame.
+  std::optional<Frame> FindFrame(const Hash& key);
+  // Keeps 64 KiB that were computed from other blobs. They are dropped rather than spilled. `key` is no blob's hash.
+  Result<Frame> DeriveFrame(const Hash& key, ByteView bytes);
+  // Read-only.
+  const Fd& arena() const;
+
+ private:
+  friend Cache;
+  struct State;
+  explicit RunCache(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tine

@@ -1,0 +1,54 @@
+// What a running task needs from its node. Every call comes from the thread that runs the task, and may block it.
+// An error ends the attempt, with that error.
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "task/result.h"
+#include "task/spec.h"
+
+namespace tine {
+
+// One attempt's view of its task's chain in the run's input log. Each call gives the chain's next entry, or takes a new
+// value from the world and appends it.
+class TaskLog {
+ public:
+  virtual ~TaskLog() = default;
+  virtual Result<std::chrono::nanoseconds> Now() = 0;
+  // Nothing, if the job has no such --live file.
+  virtual Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) = 0;
+  virtual Result<Bytes> ReadStdin(std::uint64_t size) = 0;
+  // Called before anything that depends on the entries leaves the attempt. Returns once they are safe; kUnavailable if
+  // another attempt appended first, in which case this one must start again. Free if there is nothing new.
+  virtual Result<> Commit() = 0;
+};
+
+// As a BlobSource it is asked only for what the run's cache lacks, and leaves what it finds there.
+class TaskHost : public BlobSource {
+ public:
+  // Lets the children start. From now on, `fork->first_child` names the fork.
+  virtual Result<> Fork(std::shared_ptr<const ForkSpec> fork) = 0;
+
+  // The task is joining the children at `index` up to `end`. Waits for the first of them, without holding a slot, and
+  // returns its result and those of any that follow it without a gap, stopping after one that is kNeedsHeap.
+  // Each result is handed over once.
+  virtual Result<std::vector<std::shared_ptr<const TaskResult>>> Await(std::uint32_t first_child, std::uint32_t index,
+                                                                       std::uint32_t end) = 0;
+
+  // The child's result was kNeedsHeap: run it again, with this added to its grants. It will be awaited again.
+  virtual Result<> Grant(std::uint32_t first_child, std::uint32_t index, Range grant) = 0;
+
+  // The rest of the fork's children will never be joined. The end of the attempt implies this for all its forks.
+  virtual void Abandon(std::uint32_t first_child) = 0;
+
+  virtual TaskLog& log() = 0;
+
+  // Root only: what has been added to its transcript since the last call, all of it final. It is what a running or
+  // aborted run has to show. The root's result holds the whole transcript again.
+  virtual void Publish(const Transcript& addition) = 0;
+};
+
+}  // namespace tine

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <chrono>
+#include <memory>
+#include <stop_token>
+
+#include "program/program.h"
+#include "store/cache.h"
+#include "task/host.h"
+
+namespace tine {
+
+// What a node has set up for a run. It must outlive the run's Runners.
+struct RunContext {
+  JobSpec job;
+  std::shared_ptr<const Program> program;
+  RunCache& cache;
+  // How much memory each Runner may keep mapped or unsealed. It never changes an answer.
+  std::uint64_t window_bytes = 256 << 20;
+};
+
+// Runs one run's tasks, one at a time, in one sandbox process. Reuse it: a sibling of the last task starts in
+// microseconds, with its working set already mapped. It may move between threads.
+class Runner {
+ public:
+  static Result<std::unique_ptr<Runner>> Create(const RunContext& context);
+  ~Runner();
+
+  // Blocks until the task ends, and leaves the blobs that it made in the run's cache. A stop request interrupts the
+  // task's own code, but the host must interrupt its own calls. After an error the Runner must be destroyed.
+  Result<TaskResult> Run(const TaskSpec& task, TaskHost& host, const std::stop_token& stop);
+
+  // The sandbox's processor time so far. Thread-safe.
+  std::chrono::nanoseconds cpu_time() const;
+
+ private:
+  struct State;
+  explicit Runner(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tine
