@@ -1,0 +1,34 @@
+// What a node is told about a run, and what it tells in return.
+#pragma once
+
+#include <chrono>
+#include <string>
+
+#include "base/ids.h"
+#include "task/spec.h"
+
+namespace tine {
+
+// All that a node needs to work on a run. It travels with the first work that the node is given.
+struct RunTicket {
+  RunId run{};
+  Epoch epoch{};  // A node that has seen a higher one for this run ignores this ticket's lead.
+  NodeId lead{};
+  std::string user;  // Slots are shared fairly between users.
+  JobSpec job;
+  Bytes context;  // Opaque here: whatever RunServices needs on other nodes. Keep it small.
+  TINE_FIELDS(run, epoch, lead, user, job, context)
+};
+
+// Counted over all nodes. Only the timing of a run shows in these, never its answer.
+struct Progress {
+  std::uint64_t forked = 0;  // The root included.
+  std::uint64_t done = 0;
+  std::uint64_t running = 0;
+  std::uint64_t retried = 0;  // Tasks given out again because an attempt or its result was lost or late.
+  std::uint64_t attempts = 0;
+  std::chrono::nanoseconds task_cpu{};
+  TINE_FIELDS(forked, done, running, retried, attempts, task_cpu)
+};
+
+}  // namespace tine
