@@ -1,0 +1,33 @@
+"""The fixtures of the system tests. See harness/ for what they return."""
+
+import contextlib
+import itertools
+
+import pytest
+
+pytest.register_assert_rewrite("harness")
+
+from harness import build
+from harness.cluster import Cluster
+from harness.command import Tine
+
+
+@pytest.fixture(scope="session")
+def compile_program():
+    """compile_program(path_or_code, *flags) -> the program's path."""
+    return build.compile_program
+
+
+@pytest.fixture
+def tine(tmp_path):
+    """The `tine` command, standalone, with a private TINE_HOME."""
+    with Tine(tmp_path / "tine") as command:
+        yield command
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """start_cluster(nodes, *flags of `cluster up`) -> a Cluster that takes jobs, and is stopped after the test."""
+    numbers = itertools.count()
+    with contextlib.ExitStack() as stack:
+        yield lambda nodes, *flags: stack.enter_context(Cluster(tmp_path / f"c{next(numbers)}")).up(nodes, *flags)

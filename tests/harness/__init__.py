@@ -1,0 +1,1 @@
+"""What the system tests share. It needs only Python's standard library; conftest.py offers it as fixtures."""

@@ -1,0 +1,39 @@
+"""Watching processes from outside, through /proc."""
+
+import contextlib
+import os
+import time
+from pathlib import Path
+
+
+def wait_until(condition, what, timeout_s=120):
+    """Returns the first true value of `condition()`. The timeout only turns a hang into a failure."""
+    deadline = time.monotonic() + timeout_s
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"gave up waiting until {what}"
+        time.sleep(0.02)
+    return value
+
+
+def descendants(pid):
+    """The ids of the processes below `pid`, parents first."""
+    children = []
+    with contextlib.suppress(OSError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with contextlib.suppress(OSError):
+                children += map(int, Path(f"/proc/{pid}/task/{thread}/children").read_text().split())
+    return children + [below for child in children for below in descendants(child)]
+
+
+def is_running(pid):
+    """False once the process has ended, even if nobody has reaped it."""
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] not in "ZX"
+    except OSError:
+        return False
+
+
+def send_signal(pid, number):
+    """Signals a process that may have just ended."""
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(pid, number)
