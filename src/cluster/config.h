@@ -1,0 +1,50 @@
+// The two configuration files. docs/cluster.md describes them for people.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "base/ids.h"
+#include "etcd/member_address.h"
+#include "net/address.h"
+#include "net/credentials.h"
+
+namespace tine {
+
+// cluster.toml: the same for every node and client.
+struct ClusterConfig {
+  std::vector<Address> nodes;  // By id. Nodes with equal `host`s are taken to fail together.
+  std::vector<etcd::MemberAddress> etcd;
+  std::chrono::seconds lease{5};  // How long a silent node counts as live.
+
+  static Result<ClusterConfig> Load(const std::filesystem::path& file);
+  std::string ToToml() const;
+
+  const Address& address(NodeId node) const { return nodes[std::to_underlying(node)]; }
+};
+
+// node.toml, as given to `tine node --config`. Paths in the file are relative to its folder; once loaded, absolute.
+struct NodeConfig {
+  NodeId id{};
+  Address listen;
+  std::filesystem::path data_dir;  // All that the node stores. Its etcd member has the subfolder "etcd".
+  std::filesystem::path credentials;
+  unsigned slots = 0;              // If the file does not say: one for each processor.
+  std::uint64_t memory_bytes = 0;  // If the file does not say: half of the host's.
+  ClusterConfig cluster;
+
+  static Result<NodeConfig> Load(const std::filesystem::path& file);
+};
+
+// What `--cluster DIR` names.
+struct ClientConfig {
+  ClusterConfig cluster;
+  Credentials credentials;
+
+  static Result<ClientConfig> Load(const std::filesystem::path& folder);
+};
+
+}  // namespace tine

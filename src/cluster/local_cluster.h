@@ -1,0 +1,32 @@
+// A cluster whose nodes are processes on this host, each leading its own process group. All its state is in its folder.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+#include "base/error.h"
+#include "base/ids.h"
+
+namespace tine {
+
+struct LocalClusterOptions {
+  std::optional<unsigned> nodes;  // Needed for a new cluster. An existing one must have this many.
+  // For each node that is started. By default the nodes of a new cluster share the host, and others stay as they were.
+  std::optional<unsigned> slots;
+  std::optional<std::uint64_t> memory_bytes;
+  // The nodes are killed when the calling thread ends, however it ends.
+  bool die_with_caller = false;
+};
+
+// Makes the cluster if `folder` has none, starts the nodes that are not running, and returns when all take jobs. If
+// that fails, it stops those that it started. Nodes are run as `tine node --config FILE`, from this executable.
+Result<> StartLocalCluster(const std::filesystem::path& folder, const LocalClusterOptions& options);
+
+// Kills the node if it is there, and starts it. Returns when it takes jobs; or, if etcd has no quorum, when it answers.
+Result<> RestartLocalNode(const std::filesystem::path& folder, NodeId node);
+
+// Returns when every process of every node is gone. Keeps the data.
+Result<> StopLocalCluster(const std::filesystem::path& folder);
+
+}  // namespace tine

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <memory>
+
+#include "cluster/config.h"
+#include "etcd/key_value_store.h"
+#include "etcd/membership.h"
+#include "net/tls_transport.h"
+
+namespace tine {
+
+namespace etcd {
+class Client;
+class Member;
+}  // namespace etcd
+
+// All that ties one node to its cluster: its port, its etcd member if it has one, its client of etcd, and its
+// registration. It answers the probes of `tine cluster` by itself.
+//
+// Open it, register handlers with its parts, and Start it once the node can take jobs. Nothing here waits for etcd.
+class NodeNetwork {
+ public:
+  // Fails at once on a bad credential, a port in use or a missing etcd program.
+  static Result<std::unique_ptr<NodeNetwork>> Open(const NodeConfig& config);
+  ~NodeNetwork();
+
+  TlsTransport& transport() { return *transport_; }
+  etcd::KeyValueStore& store();
+  etcd::Membership& membership() { return *membership_; }
+
+  void Start();
+  // Once it returns no handler of the transport or the membership runs, and calls to the store fail at once.
+  void Stop();
+
+ private:
+  NodeNetwork();
+  NodeStatus Status() const;
+
+  std::unique_ptr<TlsTransport> transport_;
+  std::unique_ptr<etcd::Client> client_;
+  std::unique_ptr<etcd::Member> member_;
+  std::unique_ptr<etcd::Membership> membership_;
+};
+
+}  // namespace tine

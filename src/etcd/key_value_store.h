@@ -1,0 +1,101 @@
+// What Tine needs of etcd: ordered keys, transactions, leases and watches. Keys and values are any bytes.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/error.h"
+
+namespace tine::etcd {
+
+using Revision = std::int64_t;  // Rises with each transaction that writes.
+enum class LeaseId : std::int64_t { kNone = 0 };
+
+struct Entry {
+  std::string key;
+  std::string value;
+  Revision created = 0;
+  Revision modified = 0;
+  bool operator==(const Entry&) const = default;
+};
+
+// Holds if `key` was last written at `modified`; or, for 0, if there is no such key.
+struct Unchanged {
+  std::string key;
+  Revision modified = 0;
+};
+
+struct Get {
+  std::string key;
+  bool prefix = false;  // Every key that starts with `key`.
+};
+struct Put {
+  std::string key;
+  std::string value;
+  LeaseId lease = LeaseId::kNone;  // The key goes when the lease does.
+};
+struct Delete {
+  std::string key;
+  bool prefix = false;
+};
+using Operation = std::variant<Get, Put, Delete>;
+
+// Atomic and linearizable. It may write a key only once, and each list holds at most kMaxOperations.
+struct Transaction {
+  static constexpr std::size_t kMaxOperations = 1024;
+
+  std::vector<Unchanged> conditions;
+  std::vector<Operation> then;
+  std::vector<Operation> otherwise;
+};
+
+struct Outcome {
+  bool succeeded = false;      // Every condition held.
+  Revision revision = 0;       // The store's afterwards; so `modified` of whatever was put.
+  std::vector<Entry> entries;  // What the Gets found, one after another, each in key order.
+};
+
+// News of the keys under a watched prefix. No key is named twice.
+struct Changes {
+  bool reset = false;  // `written` is all there is: forget the rest. So it is at first, and whenever history was lost.
+  Revision revision = 0;
+  std::vector<Entry> written;
+  std::vector<std::string> deleted;
+};
+
+// Destroying it waits for its handler to return, and ends the calls.
+class Watch {
+ public:
+  virtual ~Watch() = default;
+};
+
+// Thread-safe. Calls block, for a few seconds at most; kUnavailable means that no quorum answered.
+class KeyValueStore {
+ public:
+  virtual ~KeyValueStore() = default;
+
+  // After kUnavailable the transaction may have taken effect, or may yet. kNotFound: a Put's lease has expired.
+  virtual Result<Outcome> Commit(const Transaction& transaction) = 0;
+
+  virtual Result<LeaseId> GrantLease(std::chrono::seconds time_to_live) = 0;
+  // kNotFound if it has expired.
+  virtual Result<> RenewLease(LeaseId lease) = 0;
+
+  // Returns at once, and outlasts any fault. The handler is called on the watch's own thread, and may use the store.
+  virtual std::unique_ptr<Watch> WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) = 0;
+
+  Result<std::optional<Entry>> Read(std::string key) {
+    Outcome outcome = TRY(Commit({.then = {Get{std::move(key)}}}));
+    if (outcome.entries.empty()) return std::nullopt;
+    return std::move(outcome.entries.front());
+  }
+  Result<Outcome> List(std::string prefix) { return Commit({.then = {Get{std::move(prefix), true}}}); }
+};
+
+}  // namespace tine::etcd

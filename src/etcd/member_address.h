@@ -1,0 +1,15 @@
+#pragma once
+
+#include "base/ids.h"
+#include "net/address.h"
+
+namespace tine::etcd {
+
+// Where one member of etcd listens, and the node that runs it.
+struct MemberAddress {
+  NodeId node{};
+  Address client;
+  Address peer;
+};
+
+}  // namespace tine::etcd

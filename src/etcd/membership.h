@@ -1,0 +1,71 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "base/ids.h"
+#include "etcd/key_value_store.h"
+
+namespace tine::etcd {
+
+// The revision at which a node registered. It changes when the node restarts, or comes back after its lease ran out.
+enum class Incarnation : Revision {};
+using LiveNodes = std::map<NodeId, Incarnation>;
+
+struct Registration {
+  Incarnation incarnation;
+  LeaseId lease;  // Other keys may be put under it, to go when the node does.
+};
+
+// Holds while that incarnation of the node is registered. For incarnation 0: while none is.
+Unchanged IsRegistered(NodeId node, Incarnation incarnation);
+
+struct MembershipOptions {
+  NodeId self{};
+  std::chrono::seconds lease{5};
+  // A few nodes condense all the registrations into one key, which is all that the others watch.
+  bool publishes_roster = false;
+};
+
+class RosterPublisher;
+
+// Keeps this node registered, and follows which nodes are. The answer lags, and stands still while etcd has no quorum:
+// it is for choosing where to send work, and safety must rest on transactions.
+class Membership {
+ public:
+  Membership(KeyValueStore& store, MembershipOptions options);
+  ~Membership();
+
+  // Before Start. Handlers are called one at a time, with each new set.
+  void OnChange(std::function<void(const LiveNodes&)> handler);
+  void Start();
+  // Once it returns no handler is running or will run.
+  void Stop();
+
+  LiveNodes live() const;  // Empty until etcd has answered.
+  std::optional<Registration> registration() const;
+
+ private:
+  void StayRegistered(std::stop_token stop);
+  Result<> RegisterOrRenew();
+  void OnRoster(const Changes& changes);
+
+  KeyValueStore& store_;
+  const MembershipOptions options_;
+  std::vector<std::function<void(const LiveNodes&)>> handlers_;
+
+  mutable std::mutex mutex_;
+  LiveNodes live_;
+  std::optional<Registration> registration_;
+
+  std::unique_ptr<RosterPublisher> publisher_;
+  std::unique_ptr<Watch> roster_watch_;
+  std::jthread registrar_;
+};
+
+}  // namespace tine::etcd

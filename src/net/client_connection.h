@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "net/address.h"
+#include "net/credentials.h"
+#include "net/deadline.h"
+#include "net/node_status.h"
+
+namespace tine {
+
+class BlockingStream;
+
+// A client's connection to one node, for one thread at a time. After any error it is useless: open another.
+class ClientConnection {
+ public:
+  // kBadInput if either side rejects the other's credential, which no other node of the cluster would accept either.
+  // kUnavailable if the node cannot be reached.
+  static Result<ClientConnection> Open(NodeId node, const Address& address, const Credentials& credentials,
+                                       Deadline deadline);
+  ClientConnection(ClientConnection&&) noexcept;
+  ClientConnection& operator=(ClientConnection&&) noexcept;
+  ~ClientConnection();
+
+  // A node that is working on a request says so each second. So this fails some seconds after the node is paused or
+  // cut off, however far away the deadline is.
+  Result<Bytes> Call(ByteView request, Deadline deadline);
+  Result<NodeStatus> Probe(Deadline deadline);
+
+  // Makes the call in progress, and any later one, fail. From any thread, or a signal handler.
+  void Interrupt();
+
+ private:
+  explicit ClientConnection(std::unique_ptr<BlockingStream> stream);
+
+  std::unique_ptr<BlockingStream> stream_;
+};
+
+}  // namespace tine

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/error.h"
+#include "net/address.h"
+#include "net/credentials.h"
+#include "net/node_status.h"
+#include "net/transport.h"
+
+namespace tine {
+
+// A request from a ClientConnection, which sends no other until this one is answered.
+struct ClientRequest {
+  std::string user;  // From its certificate.
+  Bytes bytes;
+  std::function<void(Bytes)> reply;  // Call it once, at any time, from any thread.
+  std::function<bool()> connected;   // False once nobody is waiting for the reply.
+};
+
+struct TransportOptions {
+  Address listen;
+  std::vector<Address> nodes;  // By id.
+  unsigned bulk_threads = 2;   // One more serves the other channels.
+
+  // Beyond this many, the connections to nodes that were used least recently are closed as soon as they are quiet.
+  std::size_t max_node_connections = 1024;
+  std::size_t max_client_connections = 2048;
+  std::size_t max_queued_bytes_per_connection = 256 << 20;
+  std::size_t max_queued_bytes = 1 << 30;
+
+  // A connection is looked at once a beat. Counting beats, not time, a node that was paused blames nobody else.
+  std::chrono::milliseconds beat{1000};
+  unsigned silent_beats = 8;  // Until a peer that owes an answer is given up.
+  unsigned idle_beats = 60;   // Until an unused connection is closed.
+};
+
+// The Transport of a real node: TCP with mutual TLS, connecting on demand. Its port serves clients too.
+class TlsTransport : public Transport {
+ public:
+  // Takes the port, and answers nobody until Start. `credentials` are a node's.
+  static Result<std::unique_ptr<TlsTransport>> Open(TransportOptions options, Credentials credentials);
+
+  // As with Transport's handlers: register these before Start, and do not wait in them.
+  virtual void ServeClients(std::function<void(ClientRequest)> handler) = 0;
+  // The transport fills in the byte counts.
+  virtual void ServeProbes(std::function<NodeStatus()> handler) = 0;
+
+  virtual void Start() = 0;
+  // Once it returns no handler is running or will run, and sending and replying do nothing.
+  virtual void Stop() = 0;
+};
+
+}  // namespace tine
