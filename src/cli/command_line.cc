@@ -1,0 +1,53 @@
+#include "cli/command_line.h"
+
+#include <iostream>
+
+namespace tine {
+namespace {
+
+// "tine cluster up", or as much of that as was given.
+std::string DeepestCommand(const CLI::App& app) {
+  const std::vector<CLI::App*> chosen = app.get_subcommands();
+  return chosen.empty() ? app.get_name() : app.get_name() + " " + DeepestCommand(*chosen.front());
+}
+
+}  // namespace
+
+CommandLine::CommandLine()
+    : root_("Runs parallel C++ programs, with the same result whatever the timing, the nodes or their failures.",
+            "tine") {
+  root_.require_subcommand(0, 1);
+}
+
+CLI::App& CommandLine::Add(CLI::App& parent, const std::string& name, const std::string& description, Action action) {
+  return *parent.add_subcommand(name, description)->callback([this, action = std::move(action)] { chosen_ = action; });
+}
+
+ExitCode CommandLine::Run(int argc, char** argv) {
+  try {
+    root_.parse(argc, argv);
+    if (!chosen_) throw CLI::RequiredError("a command");
+  } catch (const CLI::Success& help) {
+    root_.exit(help);
+    return ExitCode::kOk;
+  } catch (const CLI::ParseError& error) {
+    std::cerr << fmt::format("tine: {}; see `{} --help`\n", error.what(), DeepestCommand(root_));
+    return ExitCode::kBadUsage;
+  }
+  const Result<ExitCode> outcome = chosen_();
+  if (outcome) return *outcome;
+  std::cerr << fmt::format("tine: {}\n", outcome.error().message);
+  return ExitCodeFor(outcome.error());
+}
+
+CLI::Option* AddClusterOption(CLI::App& command, std::string& folder) {
+  return command.add_option("--cluster", folder, "The cluster's folder")->envname("TINE_CLUSTER")->type_name("DIR");
+}
+
+CLI::Option* AddMemoryOption(CLI::App& command, std::uint64_t& bytes) {
+  return command.add_option("--memory", bytes, "Each node's memory budget, such as 512M or 4G")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+      ->type_name("SIZE");
+}
+
+}  // namespace tine

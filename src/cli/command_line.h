@@ -1,0 +1,38 @@
+// How a command joins `tine`: its file defines an Add...Commands function, which is declared here and called by main.
+#pragma once
+
+#include <CLI/App.hpp>
+#include <CLI/Config.hpp>
+#include <CLI/Formatter.hpp>
+#include <functional>
+#include <string>
+
+#include "cli/exit_code.h"
+
+namespace tine {
+
+class CommandLine {
+ public:
+  // Runs once the whole command line has been parsed. An error is printed as one line, and decides the exit code.
+  using Action = std::function<Result<ExitCode>()>;
+
+  CommandLine();
+
+  CLI::App& root() { return root_; }
+  // Adds a command to `parent`: root(), or a group that is a subcommand of that. The caller adds its options, whose
+  // variables `action` must keep alive.
+  CLI::App& Add(CLI::App& parent, const std::string& name, const std::string& description, Action action);
+
+  ExitCode Run(int argc, char** argv);
+
+ private:
+  CLI::App root_;
+  Action chosen_;
+};
+
+// Adds --cluster DIR, whose default is $TINE_CLUSTER.
+CLI::Option* AddClusterOption(CLI::App& command, std::string& folder);
+// Adds --memory SIZE, such as 512M or 4GiB.
+CLI::Option* AddMemoryOption(CLI::App& command, std::uint64_t& bytes);
+
+}  // namespace tine

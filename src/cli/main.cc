@@ -1,0 +1,48 @@
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+#include <iostream>
+
+#include "cli/command_line.h"
+
+namespace tine {
+namespace {
+
+// A node has a few descriptors open for each live task and each peer.
+void RaiseOpenFileLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// Becomes the tine-c++ that is beside this program. `argv[0]` is "c++".
+ExitCode ExecCompiler(char** argv) {
+  std::error_code ignored;
+  std::string compiler = std::filesystem::read_symlink("/proc/self/exe", ignored).replace_filename("tine-c++");
+  argv[0] = compiler.data();
+  execv(argv[0], argv);
+  std::cerr << fmt::format("tine: {}; build or install Tine again\n", FailWithErrno(compiler).error().message);
+  return ExitCode::kBadUsage;
+}
+
+ExitCode Main(int argc, char** argv) {
+  // Its arguments are clang++'s, so they must not meet our parser.
+  if (argc > 1 && std::string_view(argv[1]) == "c++") return ExecCompiler(argv + 1);
+
+  RaiseOpenFileLimit();
+  // A closed pipe and a file that is too large are errors to handle, not reasons to die.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+
+  CommandLine command_line;
+  command_line.root().add_subcommand("c++", "Build a program; it takes clang++'s arguments");
+  return command_line.Run(argc, argv);
+}
+
+}  // namespace
+}  // namespace tine
+
+int main(int argc, char** argv) { return std::to_underlying(tine::Main(argc, argv)); }

@@ -1,0 +1,59 @@
+// What the commands need from whoever runs jobs and keeps runs: this process, or a cluster.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <stop_token>
+
+#include "run/manifest.h"
+#include "run/task_log.h"
+
+namespace tine {
+
+struct RunProgress {
+  std::uint64_t tasks_forked = 0;  // So far, with the root.
+  std::uint64_t tasks_done = 0;
+  std::uint64_t tasks_running = 0;
+  std::uint64_t tasks_retried = 0;
+  TINE_FIELDS(tasks_forked, tasks_done, tasks_running, tasks_retried)
+};
+
+// A client that is waiting for a run. Its functions are called on the thread that waits.
+struct Watcher {
+  std::function<void(const RunProgress&)> on_progress;  // A few times a second.
+  // Text that the root has published, at `offset` in its stream. It may repeat, and it may stop short: the client
+  // takes the rest from the record.
+  std::function<void(abi::Stream stream, std::uint64_t offset, ByteView text)> on_text;
+  // Serves stdin and the --live files, if this is the client that attends the run. A read of stdin can block until the
+  // World is destroyed or `stop` is requested, so it needs a thread of its own, which shares the World.
+  std::shared_ptr<World> world;
+  std::stop_token stop;
+};
+
+// Used by one thread. A run that does not exist is NoSuchRun(). No call hangs on a service that cannot be reached.
+class RunService {
+ public:
+  virtual ~RunService() = default;
+
+  // Makes sure that the service has a file that a run is about to name, getting from `source` only what it lacks.
+  virtual Result<> Store(const FileRef& file, BlobSource& source) = 0;
+  // `spec.Files()` have been stored. Submitting the same id again changes nothing.
+  virtual Result<> Submit(RunId run, const RunSpec& spec) = 0;
+
+  // Returns when the run has finished and, if the service can acknowledge it, that has been done.
+  // kCancelled soon after `watcher.stop` is requested.
+  virtual Result<Manifest> Wait(RunId run, const Watcher& watcher) = 0;
+  // The run as it is now. The record of one that is going on has the text and steps that it has reached.
+  virtual Result<Manifest> Describe(RunId run) = 0;
+  // Reads the files of a manifest that Wait or Describe gave. It must not outlive the service.
+  virtual Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) = 0;
+  // In any order.
+  virtual Result<std::vector<RunSummary>> List() = 0;
+
+  // Aborts the run, unless it has finished.
+  virtual Result<> Cancel(RunId run) = 0;
+  // Cancels the run and forgets it.
+  virtual Result<> Remove(RunId run) = 0;
+};
+
+}  // namespace tine

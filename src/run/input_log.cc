@@ -1,0 +1,47 @@
+#include "run/input_log.h"
+
+namespace tine {
+namespace {
+
+constexpr std::uint8_t kFormatVersion = 1;
+
+}  // namespace
+
+Hash ExtendChain(Hash head, std::span<const LogEntry> entries) {
+  for (const LogEntry& entry : entries) head = HashValues("log entry", head, entry);
+  return head;
+}
+
+std::span<const LogEntry> InputLog::Chain(const TaskId& task) const {
+  const auto found = chains_.find(task);
+  if (found == chains_.end()) return {};
+  return found->second.entries;
+}
+
+bool InputLog::Append(const TaskId& task, const Hash& head, std::span<const LogEntry> entries) {
+  const auto found = chains_.find(task);
+  const Hash current = found == chains_.end() ? Hash() : found->second.head;
+  const Hash extended = ExtendChain(head, entries);
+  if (extended == current) return true;
+  if (head != current) return false;
+  TaskChain& chain = chains_[task];
+  chain.entries.insert(chain.entries.end(), entries.begin(), entries.end());
+  chain.head = extended;
+  return true;
+}
+
+Result<FileRef> InputLog::Save(BlobSink& sink) const {
+  if (chains_.empty()) return FileRef();
+  return WriteFile(sink, Encode(kFormatVersion, *this));
+}
+
+Result<InputLog> InputLog::Load(BlobSource& source, const FileRef& file) {
+  const Bytes bytes = TRY(FileReader(source, file).ReadAll());
+  if (bytes.empty()) return InputLog();
+  if (bytes[0] != kFormatVersion) {
+    return Fail(ErrorKind::kBadInput, "the input log has format {}; use the version of Tine that wrote it", bytes[0]);
+  }
+  return Decode<InputLog>(ByteView(bytes).subspan(1), "input log");
+}
+
+}  // namespace tine

@@ -1,0 +1,79 @@
+// What a run has to show. docs/formats/run.md describes how it is stored and hashed.
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "task/result.h"
+
+namespace tine {
+
+enum class RunStatus : std::uint8_t {
+  kQueued,
+  kRunning,
+  kOk,
+  kFailed,
+  kConflict,
+  kAborted,
+  kRefused,
+  kLast = kRefused
+};
+
+std::string_view ToString(RunStatus status);
+inline bool IsFinished(RunStatus status) { return status > RunStatus::kRunning; }
+// Ok, failed or conflict: what every run of the same job and input log would give.
+inline bool IsAnswer(RunStatus status) { return IsFinished(status) && status < RunStatus::kAborted; }
+
+// These differ from run to run, and are in no hash.
+struct RunStats {
+  std::chrono::nanoseconds wall_time{};
+  std::chrono::nanoseconds task_cpu_time{};
+  std::uint64_t tasks = 0;
+  std::uint64_t attempts = 0;
+  TINE_FIELDS(wall_time, task_cpu_time, tasks, attempts)
+};
+
+// The next `size` bytes of `stream` were written by `task`.
+struct TextSpan {
+  TaskId task;
+  abi::Stream stream = abi::Stream::kStdout;
+  std::uint64_t size = 0;
+  TINE_FIELDS(task, stream, size)
+};
+
+// Made by RecordBuilder. A run that has no answer shows the text and steps that it has reached, and no files.
+struct RunRecord {
+  RunStatus status = RunStatus::kQueued;
+  std::int32_t exit_code = 0;
+  std::string reason;  // Why the root failed, or why the run was aborted or refused.
+  std::optional<Conflict> conflict;
+
+  FileRef stdout_text;
+  FileRef stderr_text;
+  FileRef text_spans;  // Encoded TextSpans, one after another.
+  FileRef steps;       // Encoded Steps, one after another.
+  std::uint64_t step_count = 0;
+  std::map<std::string, FileRef> files;
+
+  std::optional<Hash> output_hash;  // Only an answer has these two.
+  std::optional<Hash> steps_hash;
+  RunStats stats;
+
+  TINE_FIELDS(status, exit_code, reason, conflict, stdout_text, stderr_text, text_spans, steps, step_count, files,
+              output_hash, steps_hash, stats)
+
+  // Every file named above.
+  std::vector<FileRef> Files() const;
+};
+
+Result<std::vector<Step>> ReadSteps(const RunRecord& record, BlobSource& source);
+
+// Visits both streams' text, interleaved in program order. One span may come in several parts.
+using TextVisitor = std::function<Result<>(const TaskId& task, abi::Stream stream, ByteView text)>;
+Result<> ReadText(const RunRecord& record, BlobSource& source, const TextVisitor& visit);
+
+}  // namespace tine

@@ -1,0 +1,85 @@
+#include "run/record_builder.h"
+
+namespace tine {
+namespace {
+
+RunStatus StatusOf(const TaskResult& root) {
+  // No join is left to report a file that the root itself made a second time, so that counts here.
+  if (root.conflict) return RunStatus::kConflict;
+  return root.outcome == Outcome::kOk && root.exit_code == 0 ? RunStatus::kOk : RunStatus::kFailed;
+}
+
+Result<FileRef> Copy(const OutputFile& file, BlobSource& source, BlobSink& sink) {
+  FileWriter writer(sink);
+  TRY(FileReader(source, file.contents, file.maker).ForEachChunk([&](ByteView chunk) { return writer.Append(chunk); }));
+  return std::move(writer).Finish();
+}
+
+}  // namespace
+
+RecordBuilder::RecordBuilder(BlobSource& source, BlobSink& sink)
+    : source_(source), stdout_text_(sink), stderr_text_(sink), text_spans_(sink), steps_(sink) {}
+
+Result<RunRecord> RecordBuilder::ForAnswer(const TaskResult& root, BlobSource& source, BlobSink& sink) {
+  RecordBuilder builder(source, sink);
+  TRY(builder.Add(root.transcript));
+  RunRecord record = TRY(builder.SoFar(StatusOf(root)));
+  record.exit_code = root.exit_code;
+  record.conflict = root.conflict;
+  if (record.status == RunStatus::kFailed) {
+    record.reason = root.reason.empty() ? fmt::format("exit code {}", root.exit_code) : root.reason;
+  }
+
+  std::vector<Ref> roots;
+  for (const auto& [name, file] : root.files) {
+    if (file.contents.size > 0) roots.push_back({file.contents.root, file.maker});
+  }
+  source.Prefetch(roots);
+  for (const auto& [name, file] : root.files) record.files[name] = TRY(Copy(file, source, sink));
+
+  record.output_hash = HashValues("output 1", ToBytes(AsBytes(ToString(record.status))), record.exit_code,
+                                  record.stdout_text, record.stderr_text, record.files, record.conflict);
+  record.steps_hash = HashValues("steps 1", builder.steps_chain_);
+  return record;
+}
+
+Result<> RecordBuilder::Add(const Transcript& addition, const TextVisitor& visit) {
+  std::vector<Ref> remote;
+  for (const TextPiece& piece : addition.text) {
+    if (const Ref* ref = std::get_if<Ref>(&piece.text.value)) remote.push_back(*ref);
+  }
+  source_.Prefetch(remote);
+  for (const TextPiece& piece : addition.text) TRY(AddText(piece, visit));
+
+  for (const Step& step : addition.steps) {
+    TRY(steps_.Append(Encode(step)));
+    steps_chain_ = HashValues("step", steps_chain_, step.task, step.digest);
+    ++step_count_;
+  }
+  return {};
+}
+
+Result<> RecordBuilder::AddText(const TextPiece& piece, const TextVisitor& visit) {
+  const Blob text = TRY(piece.text.Read(source_));
+  if (text.bytes().empty()) return {};
+  TRY((piece.stream == abi::Stream::kStdout ? stdout_text_ : stderr_text_).Append(text.bytes()));
+  if (piece.task != open_span_.task || piece.stream != open_span_.stream) {
+    if (open_span_.size > 0) TRY(text_spans_.Append(Encode(open_span_)));
+    open_span_ = {piece.task, piece.stream, 0};
+  }
+  open_span_.size += text.bytes().size();
+  return visit ? visit(piece.task, piece.stream, text.bytes()) : Result<>();
+}
+
+Result<RunRecord> RecordBuilder::SoFar(RunStatus status, std::string reason) const {
+  RunRecord record{.status = status, .reason = std::move(reason), .step_count = step_count_};
+  FileWriter spans = text_spans_;
+  if (open_span_.size > 0) TRY(spans.Append(Encode(open_span_)));
+  record.text_spans = TRY(std::move(spans).Finish());
+  record.stdout_text = TRY(FileWriter(stdout_text_).Finish());
+  record.stderr_text = TRY(FileWriter(stderr_text_).Finish());
+  record.steps = TRY(FileWriter(steps_).Finish());
+  return record;
+}
+
+}  // namespace tine

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "run/record.h"
+
+namespace tine {
+
+// Turns what the root task gives into a RunRecord. The record's files are written to `sink`, so that they outlive the
+// run's cache, which `source` reads. The caller fills in the stats.
+class RecordBuilder {
+ public:
+  RecordBuilder(BlobSource& source, BlobSink& sink);
+
+  // The record of a run whose root has ended. It depends on nothing but `root`.
+  static Result<RunRecord> ForAnswer(const TaskResult& root, BlobSource& source, BlobSink& sink);
+
+  // Adds what the root has published, and shows its text to `visit`, if there is one.
+  Result<> Add(const Transcript& addition, const TextVisitor& visit = {});
+  // All that has been added, for a run that is going on, aborted or refused. More can be added afterwards.
+  Result<RunRecord> SoFar(RunStatus status, std::string reason = {}) const;
+
+ private:
+  Result<> AddText(const TextPiece& piece, const TextVisitor& visit);
+
+  BlobSource& source_;
+  FileWriter stdout_text_;
+  FileWriter stderr_text_;
+  FileWriter text_spans_;
+  FileWriter steps_;
+  TextSpan open_span_;  // Not yet in `text_spans_`, since the next piece may extend it.
+  std::uint64_t step_count_ = 0;
+  Hash steps_chain_;
+};
+
+}  // namespace tine

@@ -1,0 +1,12 @@
+#include "run/run_spec.h"
+
+namespace tine {
+
+std::vector<FileRef> RunSpec::Files() const {
+  std::vector<FileRef> files = {job.program};
+  for (const auto& [name, file] : job.inputs) files.push_back(file);
+  if (given_log) files.push_back(*given_log);
+  return files;
+}
+
+}  // namespace tine

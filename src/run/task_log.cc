@@ -1,0 +1,122 @@
+#include "run/task_log.h"
+
+namespace tine {
+namespace {
+
+std::string Describe(const LogRequest& request) {
+  if (request.kind == LogRequest::Kind::kNow) return "the time";
+  return fmt::format("{} bytes at {} of {}", request.size, request.offset,
+                     request.kind == LogRequest::Kind::kReadLive ? "live file " + request.name : "stdin");
+}
+
+// Puts each call as a LogRequest, and answers from a chain for as long as that lasts.
+class ChainLog : public TaskLog {
+ public:
+  Result<std::chrono::nanoseconds> Now() final {
+    latest_time_ = TRY(Next({.kind = LogRequest::Kind::kNow})).time;
+    return latest_time_;
+  }
+  Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) final {
+    return TRY(Next({LogRequest::Kind::kReadLive, name, offset, size})).bytes;
+  }
+  Result<Bytes> ReadStdin(std::uint64_t size) final {
+    Bytes bytes = TRY(Next({LogRequest::Kind::kReadStdin, {}, stdin_offset_, size})).bytes.value_or(Bytes());
+    stdin_offset_ += bytes.size();
+    return bytes;
+  }
+
+ protected:
+  explicit ChainLog(TaskId task) : task_(std::move(task)) {}
+
+  virtual Result<std::span<const LogEntry>> Chain() = 0;
+  // The answer to a call that comes after the end of the chain.
+  virtual Result<LogValue> Beyond(const LogRequest& request) = 0;
+
+  const TaskId task_;
+  std::chrono::nanoseconds latest_time_{};
+
+ private:
+  Result<LogValue> Next(const LogRequest& request) {
+    const std::span<const LogEntry> chain = TRY(Chain());
+    if (position_ == chain.size()) return Beyond(request);
+    const LogEntry& entry = chain[position_++];
+    if (entry.request != request || (entry.value.bytes && entry.value.bytes->size() > request.size)) {
+      return Fail(ErrorKind::kAbort, "task {} asked for {}, where the input log has {}", task_.ToString(),
+                  Describe(request), Describe(entry.request));
+    }
+    return entry.value;
+  }
+
+  std::size_t position_ = 0;
+  std::uint64_t stdin_offset_ = 0;
+};
+
+class Recording : public ChainLog {
+ public:
+  Recording(TaskId task, LogStore& store, World& world) : ChainLog(std::move(task)), store_(store), world_(world) {}
+
+  Result<> Commit() override {
+    if (fresh_.empty()) return {};
+    TRY(store_.Append(task_, head_, fresh_));
+    head_ = ExtendChain(head_, fresh_);
+    fresh_.clear();
+    fresh_bytes_ = 0;
+    return {};
+  }
+
+ private:
+  // Entries are committed early once there are this many bytes of them, which bounds the size of an append.
+  static constexpr std::size_t kMaxFreshBytes = 512 << 10;
+
+  Result<std::span<const LogEntry>> Chain() override {
+    if (!earlier_) {
+      earlier_ = TRY(store_.Read(task_));
+      head_ = ExtendChain({}, *earlier_);
+    }
+    return *earlier_;
+  }
+
+  Result<LogValue> Beyond(const LogRequest& request) override {
+    LogValue value = TRY(world_.Sample(request));
+    // An earlier attempt may have run on a host whose clock is ahead of this one's.
+    if (request.kind == LogRequest::Kind::kNow) value.time = std::max(value.time, latest_time_);
+    fresh_.push_back({request, value});
+    fresh_bytes_ += sizeof(LogEntry) + request.name.size() + (value.bytes ? value.bytes->size() : 0);
+    if (fresh_bytes_ >= kMaxFreshBytes) TRY(Commit());
+    return value;
+  }
+
+  LogStore& store_;
+  World& world_;
+  std::optional<std::vector<LogEntry>> earlier_;
+  Hash head_;  // Of all that has been committed.
+  std::vector<LogEntry> fresh_;
+  std::size_t fresh_bytes_ = 0;
+};
+
+class Replaying : public ChainLog {
+ public:
+  Replaying(TaskId task, const InputLog& given) : ChainLog(std::move(task)), given_(given) {}
+  Result<> Commit() override { return {}; }
+
+ private:
+  Result<std::span<const LogEntry>> Chain() override { return given_.Chain(task_); }
+  Result<LogValue> Beyond(const LogRequest& request) override {
+    return Fail(ErrorKind::kAbort, "task {} asked for {}, which the input log lacks; run it without --input-log",
+                task_.ToString(), Describe(request));
+  }
+
+  const InputLog& given_;
+};
+
+}  // namespace
+
+std::unique_ptr<TaskLog> RecordingLog(TaskId task, LogStore& store, World& world) {
+  return std::make_unique<Recording>(std::move(task), store, world);
+}
+
+std::unique_ptr<TaskLog> ReplayingLog(TaskId task, const InputLog& given) {
+  return std::make_unique<Replaying>(std::move(task), given);
+}
+
+}  // namespace tine

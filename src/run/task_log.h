@@ -1,0 +1,36 @@
+// The two kinds of TaskLog: one that records a run's input log, and one that follows another run's.
+// Either serves one attempt, and does nothing until that makes a logged call. What they are given must outlive them.
+#pragma once
+
+#include <memory>
+
+#include "run/input_log.h"
+#include "task/host.h"
+
+namespace tine {
+
+// Where new values come from. Thread-safe, and may block.
+class World {
+ public:
+  virtual ~World() = default;
+  // Every read of the same offset of stdin gives the same bytes, so an attempt that is lost consumes none.
+  virtual Result<LogValue> Sample(const LogRequest& request) = 0;
+};
+
+// Where a run's InputLog is kept. Thread-safe, and may block.
+class LogStore {
+ public:
+  virtual ~LogStore() = default;
+  // Only entries that are safe.
+  virtual Result<std::vector<LogEntry>> Read(const TaskId& task) = 0;
+  // InputLog::Append. Returns once the entries are safe; kUnavailable if `head` is not current.
+  virtual Result<> Append(const TaskId& task, const Hash& head, std::span<const LogEntry> entries) = 0;
+};
+
+// Gives what earlier attempts logged, then samples the world. The task's clock never goes backwards.
+std::unique_ptr<TaskLog> RecordingLog(TaskId task, LogStore& store, World& world);
+
+// Gives only what `given` holds for the task. Any other call is kAbort.
+std::unique_ptr<TaskLog> ReplayingLog(TaskId task, const InputLog& given);
+
+}  // namespace tine
