@@ -1,0 +1,107 @@
+// How a closure gets to its child, and a value back. Not part of the API; journal/closures.md has the reasons.
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <memory>
+#include <new>
+#include <type_traits>
+#include <utility>
+
+#include "tine/detail/children.h"
+#include "tine/detail/place.h"
+
+namespace tine::detail {
+
+template <class R>
+inline constexpr Returns kReturns = std::is_reference_v<R> || PlainData<R> ? Returns::kBytes : Returns::kHeapObject;
+template <>
+inline constexpr Returns kReturns<void> = Returns::kNothing;
+
+template <class F>
+inline constexpr bool kIsFunctionWrapper = false;
+template <class Signature>
+inline constexpr bool kIsFunctionWrapper<std::function<Signature>> = true;
+
+// A closure that owns nothing runs where it is, and the parent need not keep it. Any other must outlive its children.
+template <class F>
+Body BodyOf(F& f, void (*run)(void*, std::size_t)) {
+  if constexpr (PlainData<F>) {
+    return {.run = run, .closure = std::addressof(f)};
+  } else {
+    return {.run = run, .closure = new F(std::move(f)), .destroy = [](void* kept) { delete static_cast<F*>(kept); }};
+  }
+}
+
+template <class T>
+void ReturnBytesOf(const T& value) {
+  Return(std::addressof(value), sizeof(T));
+}
+
+template <class F>
+void RunOne(void* closure, std::size_t) {
+  F& f = *static_cast<F*>(closure);
+  using R = decltype(f());
+  if constexpr (std::is_void_v<R>) {
+    f();
+  } else if constexpr (std::is_reference_v<R>) {
+    R referent = f();
+    ReturnBytesOf(std::addressof(referent));
+  } else if constexpr (PlainData<R>) {
+    ReturnBytesOf(f());
+  } else {
+    ReturnBytesOf(new std::remove_cv_t<R>(f()));
+  }
+}
+
+template <class T>
+T JoinForBytes(const Children& child) {
+  alignas(T) std::byte bytes[sizeof(T)];
+  child.JoinNext(bytes);
+  return std::move(*std::launder(reinterpret_cast<T*>(bytes)));
+}
+
+template <class R>
+R JoinForValue(const Children& child) {
+  if constexpr (std::is_void_v<R>) {
+    child.JoinNext({});
+  } else if constexpr (std::is_reference_v<R>) {
+    return static_cast<R>(*JoinForBytes<std::remove_reference_t<R>*>(child));
+  } else if constexpr (PlainData<R>) {
+    return JoinForBytes<std::remove_cv_t<R>>(child);
+  } else {
+    const std::unique_ptr<std::remove_cv_t<R>> value(JoinForBytes<std::remove_cv_t<R>*>(child));
+    return std::move(*value);
+  }
+}
+
+template <class F>
+Children ForkOne(F& f, const ForkOptions& options) {
+  Body body = BodyOf(f, RunOne<F>);
+  // A closure that owns something is this child's alone. The parent destroys it as the child left it.
+  if constexpr (PlainData<F>) body.unmerged = {reinterpret_cast<std::uintptr_t>(body.closure), sizeof(F)};
+  body.returns = kReturns<decltype(f())>;
+  return Children(1, body, options);
+}
+
+template <class F>
+void RunOneOfMany(void* closure, std::size_t index) {
+  F& f = *static_cast<F*>(closure);
+  constexpr bool kMayChangeWhatItOwns =
+      !PlainData<F> && (kIsFunctionWrapper<F> || !std::is_invocable_v<const F&, std::size_t&>);
+  if constexpr (kMayChangeWhatItOwns && std::is_copy_constructible_v<F>) {
+    F copy(std::as_const(f));
+    static_cast<void>(copy(index));
+  } else {
+    static_cast<void>(f(index));
+  }
+}
+
+template <class F>
+Children ForkMany(std::size_t count, F& f, const ForkOptions& options) {
+  Body body = BodyOf(f, RunOneOfMany<F>);
+  body.unmerged = {reinterpret_cast<std::uintptr_t>(body.closure), sizeof(F)};
+  return Children(count, body, options);
+}
+
+}  // namespace tine::detail
