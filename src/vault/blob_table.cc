@@ -1,0 +1,132 @@
+#include "vault/blob_table.h"
+
+#include "store/file.h"
+
+namespace tine {
+namespace {
+
+using enum Database::Durability;
+
+// Large enough that the syncs cost little beside the writing, and small enough that a manifest never waits long.
+constexpr std::size_t kGroupBytes = 8 << 20;
+
+Result<bool> IsIndexed(Database& database, const Hash& hash) {
+  return database.Any("SELECT 1 FROM blobs WHERE hash = ?", hash);
+}
+
+}  // namespace
+
+Result<Hash> BlobTable::Put(ByteView bytes) {
+  const Hash hash = HashBytes(bytes);
+  if (TRY(Contains(hash))) return hash;
+  Blob blob(ToBytes(bytes));
+  std::unique_lock lock(mutex_);
+  gathering_.emplace(hash, std::move(blob));
+  gathered_bytes_ += bytes.size();
+  if (gathered_bytes_ < kGroupBytes) return hash;
+  lock.unlock();
+  TRY(Flush());
+  return hash;
+}
+
+Result<Blob> BlobTable::Get(const Hash& hash) {
+  if (std::optional<Blob> blob = FindUnwritten(hash)) return *std::move(blob);
+  auto rows = TRY(index_.Read([&](Database& database) {
+    return database.Rows<std::uint64_t, std::uint64_t, Bytes>("SELECT pack, position, bytes FROM blobs WHERE hash = ?",
+                                                              hash);
+  }));
+  if (rows.empty()) return Fail(ErrorKind::kNotFound, "blob {} is not saved here", hash.Hex());
+
+  auto& [pack, position, inline_bytes] = rows[0];
+  Result<Bytes> bytes = pack == 0 ? std::move(inline_bytes) : packs_.Read({pack, position});
+  if (bytes && HashBytes(*bytes) == hash) return Blob(*std::move(bytes));
+  // Being out of descriptors, say, is no sign of damage.
+  if (!bytes && bytes.error().kind == ErrorKind::kUnavailable) return std::unexpected(bytes.error());
+  TRY(Forget(hash, {pack, position}));
+  return Fail(ErrorKind::kNotFound, "the saved copy of blob {} is damaged", hash.Hex());
+}
+
+Result<bool> BlobTable::Contains(const Hash& hash) {
+  if (FindUnwritten(hash)) return true;
+  return index_.Read([&](Database& database) { return IsIndexed(database, hash); });
+}
+
+std::optional<Blob> BlobTable::FindUnwritten(const Hash& hash) {
+  const std::lock_guard lock(mutex_);
+  for (const Group* group : {&gathering_, &writing_}) {
+    if (const auto found = group->find(hash); found != group->end()) return found->second;
+  }
+  return std::nullopt;
+}
+
+Result<> BlobTable::Flush() {
+  const std::lock_guard one_at_a_time(flush_mutex_);
+  std::unique_lock lock(mutex_);
+  if (gathering_.empty()) return {};
+  writing_ = std::exchange(gathering_, {});
+  gathered_bytes_ = 0;
+  lock.unlock();
+  const Result<> written = index_.Write(kUnsynced, [&](Database& database) { return WriteGroup(database, writing_); });
+  lock.lock();
+  writing_.clear();
+  return written;
+}
+
+// The pack is written inside the transaction. So to whoever else is in one, a pack that no row names is garbage.
+Result<> BlobTable::WriteGroup(Database& database, const Group& group) {
+  std::vector<Hash> hashes;
+  std::vector<ByteView> chunks;
+  for (const auto& [hash, blob] : group) {
+    if (TRY(IsIndexed(database, hash))) continue;
+    TRY(database.Run("REPLACE INTO suspects VALUES(?, ?)", hash, MillisecondsSince1970()));
+    if (blob.bytes().size() == kChunkBytes) {
+      hashes.push_back(hash);
+      chunks.push_back(blob.bytes());
+    } else {
+      TRY(database.Run("INSERT INTO blobs(hash, bytes) VALUES(?, ?)", hash, blob.bytes()));
+    }
+  }
+  if (chunks.empty()) return {};
+  const std::uint64_t pack = TRY(packs_.Write(chunks));
+  for (std::size_t position = 0; position < hashes.size(); ++position) {
+    TRY(database.Run("INSERT INTO blobs(hash, pack, position) VALUES(?, ?, ?)", hashes[position], pack, position));
+  }
+  return {};
+}
+
+Result<> BlobTable::Forget(const Hash& hash, PackSlot slot) {
+  return index_.Write(kUnsynced, [&](Database& database) -> Result<> {
+    // Since it was read, it may have been collected and put again somewhere else.
+    if (!TRY(database.Any("DELETE FROM blobs WHERE hash = ? AND ifnull(pack, 0) = ? RETURNING 1", hash, slot.pack))) {
+      return {};
+    }
+    return database.Run("UPDATE files SET whole = 0 WHERE id IN (SELECT file FROM contents WHERE hash = ?)", hash);
+  });
+}
+
+Result<> BlobTable::Collect(std::uint64_t cutoff_ms) {
+  std::vector<std::tuple<std::uint64_t, std::uint64_t>> freed;
+  // Synced before any space is given back, or a power cut could bring back rows that name holes.
+  TRY(index_.Write(kSynced, [&](Database& database) -> Result<> {
+    freed = TRY(database.Rows<std::uint64_t, std::uint64_t>(
+        "DELETE FROM blobs WHERE hash IN (SELECT hash FROM suspects WHERE put_ms <= ?) "
+        "AND NOT EXISTS (SELECT 1 FROM contents WHERE contents.hash = blobs.hash) RETURNING pack, position",
+        cutoff_ms));
+    return database.Run("DELETE FROM suspects WHERE put_ms <= ?", cutoff_ms);
+  }));
+
+  std::vector<std::uint64_t> unnamed;
+  TRY(index_.Write(kUnsynced, [&](Database& database) -> Result<> {
+    for (const std::uint64_t pack : packs_.List()) {
+      if (!TRY(database.Any("SELECT 1 FROM blobs WHERE pack = ? LIMIT 1", pack))) unnamed.push_back(pack);
+    }
+    return {};
+  }));
+  for (const std::uint64_t pack : unnamed) packs_.Remove(pack);
+  for (const auto& [pack, position] : freed) {
+    if (pack != 0) packs_.Free({pack, position});
+  }
+  return {};
+}
+
+}  // namespace tine

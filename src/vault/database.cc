@@ -1,0 +1,87 @@
+#include "vault/database.h"
+
+#include <sqlite3.h>
+
+namespace tine {
+namespace {
+
+constexpr int kBusyTimeoutMs = 60'000;
+
+}  // namespace
+
+void Database::Closer::operator()(sqlite3* connection) const { sqlite3_close(connection); }
+void Database::Closer::operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
+
+Result<Database> Database::Open(const std::filesystem::path& file) {
+  Database database;
+  database.file_ = file;
+  sqlite3* connection = nullptr;
+  const int status = sqlite3_open_v2(file.c_str(), &connection,
+                                     SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
+  database.connection_.reset(connection);
+  if (status != SQLITE_OK) return database.LastError();
+  sqlite3_busy_timeout(connection, kBusyTimeoutMs);
+  // The log's files keep their space, so that a database on a full disk can still be read and have rows deleted.
+  int keep_log = 1;
+  sqlite3_file_control(connection, "main", SQLITE_FCNTL_PERSIST_WAL, &keep_log);
+  return database;
+}
+
+Result<> Database::RunScript(const char* sql) {
+  if (sqlite3_exec(connection_.get(), sql, nullptr, nullptr, nullptr) != SQLITE_OK) return LastError();
+  return {};
+}
+
+Result<> Database::Transact(Durability durability, const std::function<Result<>()>& body) {
+  TRY(RunScript(durability == Durability::kSynced ? "PRAGMA synchronous = FULL" : "PRAGMA synchronous = NORMAL"));
+  TRY(Run("BEGIN IMMEDIATE"));
+  Result<> outcome = body();
+  if (outcome) outcome = Run("COMMIT");
+  // Some errors have already rolled it back.
+  if (sqlite3_get_autocommit(connection_.get()) == 0) TRY(Run("ROLLBACK"));
+  return outcome;
+}
+
+Result<sqlite3_stmt*> Database::Prepare(const char* sql) {
+  auto& statement = statements_[sql];
+  if (!statement) {
+    sqlite3_stmt* compiled = nullptr;
+    if (sqlite3_prepare_v2(connection_.get(), sql, -1, &compiled, nullptr) != SQLITE_OK) return LastError();
+    statement.reset(compiled);
+  }
+  return statement.get();
+}
+
+Result<bool> Database::Step(sqlite3_stmt* statement) {
+  if (sqlite3_step(statement) == SQLITE_ROW) return true;
+  if (sqlite3_reset(statement) != SQLITE_OK) return LastError();
+  return false;
+}
+
+std::unexpected<Error> Database::LastError() const {
+  const int code = sqlite3_errcode(connection_.get());
+  if (code == SQLITE_FULL || (code == SQLITE_IOERR && sqlite3_system_errno(connection_.get()) == ENOSPC)) {
+    return Fail(ErrorKind::kUnavailable, "{}: the disk is full; free some space, or remove runs with `tine rm`",
+                file_.parent_path().native());
+  }
+  return Fail(ErrorKind::kUnavailable, "{}: {}", file_.native(), sqlite3_errmsg(connection_.get()));
+}
+
+void Database::Bind(sqlite3_stmt* statement, int position, std::uint64_t number) {
+  sqlite3_bind_int64(statement, position, static_cast<std::int64_t>(number));
+}
+
+void Database::Bind(sqlite3_stmt* statement, int position, ByteView bytes) {
+  sqlite3_bind_blob64(statement, position, bytes.data(), bytes.size(), SQLITE_STATIC);
+}
+
+void Database::Read(sqlite3_stmt* statement, int column, std::uint64_t& number) {
+  number = sqlite3_column_int64(statement, column);
+}
+
+void Database::Read(sqlite3_stmt* statement, int column, Bytes& bytes) {
+  const auto* data = static_cast<const std::uint8_t*>(sqlite3_column_blob(statement, column));
+  bytes.assign(data, data + sqlite3_column_bytes(statement, column));
+}
+
+}  // namespace tine

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <tuple>
+#include <unordered_map>
+#include <vector>
+
+#include "base/hash.h"
+
+struct sqlite3;
+struct sqlite3_stmt;
+
+namespace tine {
+
+// One connection to an SQLite database. Not thread-safe.
+// `sql` is always a literal, and is compiled once. Arguments are integers, bytes or Hashes; columns the first two.
+class Database {
+ public:
+  static Result<Database> Open(const std::filesystem::path& file);
+
+  // Any number of statements, compiled each time.
+  Result<> RunScript(const char* sql);
+
+  template <class... Columns>
+  Result<std::vector<std::tuple<Columns...>>> Rows(const char* sql, const auto&... arguments) {
+    sqlite3_stmt* statement = TRY(Prepare(sql));
+    [[maybe_unused]] int position = 0;
+    (Bind(statement, ++position, arguments), ...);
+    std::vector<std::tuple<Columns...>> rows;
+    while (TRY(Step(statement))) {
+      [[maybe_unused]] int column = 0;
+      std::apply([&](auto&... values) { (Read(statement, column++, values), ...); }, rows.emplace_back());
+    }
+    return rows;
+  }
+  Result<bool> Any(const char* sql, const auto&... arguments) { return !TRY(Rows(sql, arguments...)).empty(); }
+  Result<> Run(const char* sql, const auto&... arguments) {
+    TRY(Rows(sql, arguments...));
+    return {};
+  }
+
+  // A synced transaction makes all the earlier ones durable too. A power cut can undo later ones, each as a whole.
+  enum class Durability : std::uint8_t { kUnsynced, kSynced };
+  // Runs `body` while no other connection, in any process, can write. An error undoes its changes.
+  Result<> Transact(Durability durability, const std::function<Result<>()>& body);
+
+ private:
+  struct Closer {
+    void operator()(sqlite3* connection) const;
+    void operator()(sqlite3_stmt* statement) const;
+  };
+
+  Result<sqlite3_stmt*> Prepare(const char* sql);
+  // False after the last row.
+  Result<bool> Step(sqlite3_stmt* statement);
+  std::unexpected<Error> LastError() const;
+
+  static void Bind(sqlite3_stmt* statement, int position, std::uint64_t number);
+  static void Bind(sqlite3_stmt* statement, int position, ByteView bytes);
+  static void Bind(sqlite3_stmt* statement, int position, const Hash& hash) {
+    Bind(statement, position, ByteView(hash.bytes));
+  }
+  static void Read(sqlite3_stmt* statement, int column, std::uint64_t& number);
+  static void Read(sqlite3_stmt* statement, int column, Bytes& bytes);
+
+  std::filesystem::path file_;
+  std::unique_ptr<sqlite3, Closer> connection_;
+  std::unordered_map<const char*, std::unique_ptr<sqlite3_stmt, Closer>> statements_;
+};
+
+}  // namespace tine

@@ -1,0 +1,193 @@
+#include "vault/vault.h"
+
+#include "run/run_id.h"
+#include "vault/blob_table.h"
+
+namespace tine {
+namespace {
+
+using enum Database::Durability;
+
+constexpr std::size_t kCopyAheadBlobs = 64;
+
+// SQLite does not notice a flipped bit inside a value, so each is stored after its hash.
+Bytes Seal(const auto& value) {
+  const Bytes encoded = Encode(value);
+  return Encode(HashBytes(encoded), encoded);
+}
+
+template <class T>
+Result<T> Unseal(ByteView sealed, RunId run) {
+  const auto parts = Decode<std::pair<Hash, Bytes>>(sealed, "manifest");
+  if (!parts || HashBytes(parts->second) != parts->first) {
+    return Fail(ErrorKind::kBadInput, "the saved manifest of run {} is damaged", ToString(run));
+  }
+  return Decode<T>(parts->second, "manifest");
+}
+
+// Reads a vault, first copying into it whatever it lacks.
+class CopyingSource : public BlobSource {
+ public:
+  CopyingSource(BlobSource& from, Vault& to) : from_(from), to_(to) {}
+
+  Result<Blob> Get(const Ref& ref) override {
+    if (Result<Blob> here = to_.Get(ref)) return here;
+    Blob blob = TRY(from_.Get(ref));
+    TRY(to_.Put(blob.bytes()));
+    return blob;
+  }
+
+ private:
+  BlobSource& from_;
+  Vault& to_;
+};
+
+// Records that the file is whole and wanted, given its blobs; those are not needed if it is already known to be whole.
+// Returns its id. From now on its blobs stay for as long as it does.
+Result<std::uint64_t> EnterFile(Database& database, const FileRef& file, std::span<const Hash> blobs) {
+  const auto rows = TRY(
+      database.Rows<std::uint64_t, std::uint64_t>("INSERT INTO files(root, size, whole, used_ms) VALUES(?1, ?2, 0, ?3) "
+                                                  "ON CONFLICT DO UPDATE SET used_ms = ?3 RETURNING id, whole",
+                                                  file.root, file.size, MillisecondsSince1970()));
+  const auto [id, whole] = rows.at(0);
+  if (whole != 0) return id;
+  for (const Hash& hash : blobs) TRY(database.Run("INSERT OR IGNORE INTO contents VALUES(?, ?)", id, hash));
+  if (blobs.empty() ||
+      TRY(database.Any("SELECT 1 FROM contents WHERE file = ? AND hash NOT IN (SELECT hash FROM blobs) LIMIT 1", id))) {
+    return Fail(ErrorKind::kNotFound, "part of file {} is not saved here", file.root.Hex());
+  }
+  TRY(database.Run("UPDATE files SET whole = 1 WHERE id = ?", id));
+  return id;
+}
+
+// The files count as just used, since another run may have been told that they are here.
+Result<> Unpin(Database& database, RunId run) {
+  TRY(database.Run("UPDATE files SET used_ms = ? WHERE id IN (SELECT file FROM pins WHERE run = ?)",
+                   MillisecondsSince1970(), std::to_underlying(run)));
+  return database.Run("DELETE FROM pins WHERE run = ?", std::to_underlying(run));
+}
+
+}  // namespace
+
+struct Vault::State {
+  State(std::unique_ptr<VaultIndex> opened, PackFolder packs)
+      : index(std::move(opened)), blobs(*index, std::move(packs)) {}
+
+  // What EnterFile needs to be given.
+  Result<std::vector<Hash>> ListUnlessWhole(const FileRef& file, BlobSource& source) const {
+    const bool whole = TRY(index->Read([&](Database& database) {
+      return database.Any("SELECT 1 FROM files WHERE root = ? AND size = ? AND whole", file.root, file.size);
+    }));
+    if (whole) return {};
+    return FileReader(source, file).ListBlobs();
+  }
+
+  Result<> Enter(const FileRef& file, std::span<const Hash> hashes) {
+    TRY(blobs.Flush());
+    return index->Write(kUnsynced, [&](Database& database) -> Result<> {
+      TRY(EnterFile(database, file, hashes));
+      return {};
+    });
+  }
+
+  std::unique_ptr<VaultIndex> index;
+  BlobTable blobs;
+};
+
+Vault::Vault(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Vault::~Vault() = default;
+
+Result<std::unique_ptr<Vault>> Vault::Open(const std::filesystem::path& folder) {
+  TRY(MakeSyncedFolder(folder / "packs"));
+  auto state = std::make_unique<State>(TRY(VaultIndex::Open(folder)), PackFolder(folder / "packs"));
+  return std::unique_ptr<Vault>(new Vault(std::move(state)));
+}
+
+Result<Hash> Vault::Put(ByteView bytes) { return state_->blobs.Put(bytes); }
+Result<Blob> Vault::Get(const Ref& ref) { return state_->blobs.Get(ref.hash); }
+Result<bool> Vault::Contains(const Hash& hash) { return state_->blobs.Contains(hash); }
+
+Result<bool> Vault::HasFile(const FileRef& file) {
+  if (file.size == 0) return true;
+  const bool pinned = TRY(state_->index->Read([&](Database& database) {
+    return database.Any("SELECT 1 FROM files JOIN pins ON file = id WHERE root = ? AND size = ? AND whole LIMIT 1",
+                        file.root, file.size);
+  }));
+  if (pinned) return true;
+  if (!TRY(Contains(file.root))) return false;
+  const Result<std::vector<Hash>> hashes = state_->ListUnlessWhole(file, *this);
+  const Result<> entered = hashes ? state_->Enter(file, *hashes) : std::unexpected(hashes.error());
+  if (!entered && entered.error().kind != ErrorKind::kNotFound) return std::unexpected(entered.error());
+  return entered.has_value();
+}
+
+Result<> Vault::CopyFile(const FileRef& file, BlobSource& source) {
+  if (TRY(HasFile(file))) return {};
+  CopyingSource copying(source, *this);
+  const std::vector<Hash> hashes = TRY(FileReader(copying, file).ListBlobs());
+  std::vector<Ref> missing;
+  for (const Hash& hash : hashes) {
+    if (!TRY(Contains(hash))) missing.push_back({hash});
+  }
+  std::size_t announced = 0;
+  for (std::size_t i = 0; i < missing.size(); ++i) {
+    const std::size_t horizon = std::min(i + kCopyAheadBlobs, missing.size());
+    source.Prefetch(std::span(missing).subspan(announced, horizon - announced));
+    announced = horizon;
+    // A chunk may occur in the file many times.
+    if (!TRY(Contains(missing[i].hash))) TRY(Put(TRY(source.Get(missing[i])).bytes()));
+  }
+  return state_->Enter(file, hashes);
+}
+
+Result<> Vault::SaveManifest(const Manifest& manifest) {
+  TRY(state_->blobs.Flush());
+  std::vector<std::pair<FileRef, std::vector<Hash>>> files;
+  for (const FileRef& file : manifest.Files()) files.emplace_back(file, TRY(state_->ListUnlessWhole(file, *this)));
+  const std::uint64_t run = std::to_underlying(manifest.id);
+  return state_->index->Write(kSynced, [&](Database& database) -> Result<> {
+    TRY(Unpin(database, manifest.id));
+    for (const auto& [file, hashes] : files) {
+      const std::uint64_t id = TRY(EnterFile(database, file, hashes));
+      TRY(database.Run("INSERT INTO pins VALUES(?, ?)", run, id));
+    }
+    return database.Run("REPLACE INTO manifests VALUES(?, ?, ?)", run, Seal(manifest.Summary()), Seal(manifest));
+  });
+}
+
+Result<Manifest> Vault::LoadManifest(RunId run) {
+  const auto rows = TRY(state_->index->Read([&](Database& database) {
+    return database.Rows<Bytes>("SELECT manifest FROM manifests WHERE run = ?", std::to_underlying(run));
+  }));
+  if (rows.empty()) return NoSuchRun(ToString(run));
+  Manifest manifest = TRY(Unseal<Manifest>(std::get<Bytes>(rows[0]), run));
+  if (manifest.id != run) return Fail(ErrorKind::kBadInput, "the saved manifest of run {} is another's", ToString(run));
+  return manifest;
+}
+
+Result<std::vector<RunSummary>> Vault::ListManifests() {
+  const auto rows = TRY(state_->index->Read(
+      [](Database& database) { return database.Rows<std::uint64_t, Bytes>("SELECT run, summary FROM manifests"); }));
+  std::vector<RunSummary> summaries;
+  for (const auto& [run, sealed] : rows) {
+    if (Result<RunSummary> summary = Unseal<RunSummary>(sealed, RunId{run})) summaries.push_back(*std::move(summary));
+  }
+  return summaries;
+}
+
+Result<> Vault::RemoveManifest(RunId run) {
+  return state_->index->Write(kSynced, [&](Database& database) -> Result<> {
+    TRY(Unpin(database, run));
+    return database.Run("DELETE FROM manifests WHERE run = ?", std::to_underlying(run));
+  });
+}
+
+Result<> Vault::Collect(std::chrono::seconds grace) {
+  const std::uint64_t cutoff_ms = MillisecondsSince1970(grace);
+  TRY(state_->index->Write(kUnsynced, [&](Database& database) {
+    return database.Run("DELETE FROM files WHERE used_ms <= ? AND id NOT IN (SELECT file FROM pins)", cutoff_ms);
+  }));
+  return state_->blobs.Collect(cutoff_ms);
+}
+
+}  // namespace tine
