@@ -47,12 +47,16 @@ class RunCache : public BlobSink {
   // From memory or the spill file. A spilled blob that no longer matches its hash is forgotten.
   std::optional<Blob> Find(const Hash& hash);
 
-  // A frame that is in memory or the spill file: a blob of exactly 64 KiB, or one made by DeriveFrame.
+  // The frame that DeriveFrame kept under this key, or else a blob of exactly 64 KiB.
   std::optional<Frame> FindFrame(const Hash& key);
-  // Keeps 64 KiB that were computed from other blobs. They are dropped rather than spilled. `key` is no blob's hash.
+  // Keeps 64 KiB that were computed from the blob whose hash is `key`. They are dropped rather than spilled.
   Result<Frame> DeriveFrame(const Hash& key, ByteView bytes);
   // Read-only.
   const Fd& arena() const;
+
+  // Takes memory out of the node's budget for some other use, unless half of the budget is already lent.
+  bool Borrow(std::uint64_t size_bytes);
+  void GiveBack(std::uint64_t size_bytes);
 
  private:
   friend Cache;

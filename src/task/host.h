@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "store/cache.h"
 #include "task/result.h"
 #include "task/spec.h"
 
@@ -43,6 +44,10 @@ class TaskHost : public BlobSource {
 
   // The rest of the fork's children will never be joined. The end of the attempt implies this for all its forks.
   virtual void Abandon(std::uint32_t first_child) = 0;
+
+  // The block that a recipe describes, merged by the owner of its address shard or, failing that, here. Called only
+  // when several of the recipe's edits are on other nodes.
+  virtual Result<Frame> Merge(BlockIndex block, const Ref& recipe) = 0;
 
   virtual TaskLog& log() = 0;
 

@@ -1,0 +1,80 @@
+#include "store/cache.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "store/arena.h"
+
+namespace tine {
+namespace {
+
+Bytes Numbered(std::uint32_t number, std::size_t size = kFrameBytes) {
+  Bytes bytes(size, static_cast<std::uint8_t>(number));
+  std::memcpy(bytes.data(), &number, sizeof number);
+  return bytes;
+}
+
+class CacheTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kBudgetBytes = 8 * kFrameBytes;
+
+  void Flood() {
+    for (std::uint32_t i = 0; i < 100; ++i) ASSERT_TRUE(run_->Put(Numbered(1000 + i)));
+  }
+
+  Cache cache_{kBudgetBytes, testing::TempDir()};
+  std::unique_ptr<RunCache> run_ = cache_.OpenRun().value();
+};
+
+TEST_F(CacheTest, HoldsFarMoreThanItsBudgetFromManyThreads) {
+  std::vector<std::jthread> threads;
+  for (std::uint32_t first = 0; first < 400; first += 100) {
+    threads.emplace_back([this, first] {
+      const auto blob = [](std::uint32_t i) { return Numbered(i, i % 3 == 0 ? 5000 : kFrameBytes); };
+      for (std::uint32_t i = first; i < first + 200; ++i) ASSERT_TRUE(run_->Put(blob(i)));
+      for (std::uint32_t i = first; i < first + 200; ++i) {
+        EXPECT_TRUE(std::ranges::equal(run_->Find(HashBytes(blob(i))).value().bytes(), blob(i)));
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_LE(cache_.resident_bytes(), kBudgetBytes);
+}
+
+TEST_F(CacheTest, LeavesAFrameInPlaceWhileItIsHeld) {
+  const Frame frame = run_->FindFrame(run_->Put(Numbered(7)).value()).value();
+  Flood();
+  Bytes mapped(kFrameBytes);
+  ASSERT_TRUE(run_->arena().ReadAt(frame.arena_offset, mapped));
+  EXPECT_EQ(mapped, Numbered(7));
+}
+
+TEST_F(CacheTest, DropsADerivedFrameButKeepsItsSource) {
+  const Hash source = run_->Put(AsBytes("recipe")).value();
+  ASSERT_TRUE(run_->DeriveFrame(source, Numbered(1)));
+  EXPECT_TRUE(run_->FindFrame(source));
+  Flood();
+  EXPECT_FALSE(run_->FindFrame(source));
+  EXPECT_EQ(AsText(run_->Find(source).value().bytes()), "recipe");
+}
+
+TEST_F(CacheTest, RunsShareNothingAndReturnTheirMemory) {
+  const Hash hash = run_->Put(Numbered(1)).value();
+  EXPECT_FALSE(cache_.OpenRun().value()->Contains(hash));
+  run_.reset();
+  EXPECT_EQ(cache_.resident_bytes(), 0);
+}
+
+TEST_F(CacheTest, LendsAtMostHalfOfItsBudget) {
+  Flood();
+  EXPECT_TRUE(run_->Borrow(kBudgetBytes / 2));
+  EXPECT_FALSE(run_->Borrow(1));
+  EXPECT_LE(cache_.resident_bytes(), kBudgetBytes);
+  run_->GiveBack(kBudgetBytes / 2);
+  EXPECT_TRUE(run_->Borrow(1));
+}
+
+}  // namespace
+}  // namespace tine
