@@ -1,0 +1,34 @@
+// The C library's string, formatting and reading functions store what they fill. They are prebuilt, without marks, so
+// the compiler's pass sends marked code to a wrapper of each, in guest/marked.
+#pragma once
+
+namespace tine::abi {
+
+// A wrapper's name is this, then the function's.
+inline constexpr char kMarkedPrefix[] = "__tine_marked_";
+
+// clang-format off
+inline constexpr const char* kMarkedFunctions[] = {
+    // strings.cc
+    "memcpy", "memmove", "memset", "mempcpy", "memccpy", "bcopy", "bzero", "explicit_bzero", "swab",
+    "strcpy", "stpcpy", "strncpy", "stpncpy", "strcat", "strncat", "strxfrm", "strtok", "strtok_r", "strsep",
+    "wmemcpy", "wmemmove", "wmemset", "wmempcpy", "wcscpy", "wcpcpy", "wcsncpy", "wcpncpy", "wcscat", "wcsncat",
+    "mbstowcs", "wcstombs",
+    "__memcpy_chk", "__memmove_chk", "__memset_chk", "__mempcpy_chk", "__explicit_bzero_chk",
+    "__strcpy_chk", "__stpcpy_chk", "__strncpy_chk", "__stpncpy_chk", "__strcat_chk", "__strncat_chk",
+    // atomics.cc
+    "__atomic_store", "__atomic_exchange", "__atomic_compare_exchange",
+    // formatting.cc
+    "sprintf", "snprintf", "asprintf", "swprintf", "vsprintf", "vsnprintf", "vasprintf", "vswprintf",
+    "__sprintf_chk", "__snprintf_chk", "__vsprintf_chk", "__vsnprintf_chk",
+    "strftime", "wcsftime", "asctime_r", "ctime_r", "strfromf", "strfromd", "strfroml",
+    // reading.cc
+    "read", "pread", "pread64", "readv", "fread", "fread_unlocked", "fgets", "fgets_unlocked", "fgetws",
+    "getline", "getdelim", "__getdelim", "__read_chk", "__fread_chk", "__fgets_chk",
+    "strtol", "strtoul", "strtoll", "strtoull", "strtoimax", "strtoumax", "strtof", "strtod", "strtold",
+    // scanning.cc
+    "__isoc99_scanf", "__isoc99_fscanf", "__isoc99_sscanf", "__isoc99_vscanf", "__isoc99_vfscanf", "__isoc99_vsscanf",
+};
+// clang-format on
+
+}  // namespace tine::abi

@@ -1,0 +1,49 @@
+// tine-c++: clang++, set up to build Tine programs.
+
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "compiler/clang_command.h"
+#include "compiler/response_files.h"
+
+namespace tine {
+namespace {
+
+constexpr char kHelp[] = R"(Builds a Tine program.
+
+Usage: tine c++ [CLANG++ ARGUMENTS]      (or CXX=tine-c++)
+  e.g. tine c++ -O2 prog.cc -o prog
+
+  -fno-tine-marks   Judge this code's writes by net change only. Faster; meant for generated simulator models.
+  -ftine-marks      Record every store, even of the value already there. The default.
+
+Defaults: -std=gnu++20 -march=x86-64-v3 -ffp-contract=off -gline-tables-only
+The program is always static. -flto, -mrecip and any -march beyond x86-64-v3 are ignored.
+For the other arguments, see clang++ --help.
+)";
+
+// Returns only if there is no need to run clang, or no way.
+Result<> BecomeClang(std::span<const char* const> arguments) {
+  const Arguments given = TRY(ExpandResponseFiles(arguments));
+  if (given == Arguments{"--help"} || given == Arguments{"-h"}) {
+    fmt::print("{}", kHelp);
+    return {};
+  }
+  ClangCommand command = TRY(MakeClangCommand(Toolchain::AroundThisExecutable(1), given));
+  for (const std::string& warning : command.warnings) fmt::print(stderr, "tine-c++: warning: {}\n", warning);
+  std::vector<char*> argv;
+  for (std::string& argument : command.arguments) argv.push_back(argument.data());
+  argv.push_back(nullptr);
+  execv(argv[0], argv.data());
+  return FailWithErrno(fmt::format("cannot run {} (install clang-19)", argv[0]));
+}
+
+}  // namespace
+}  // namespace tine
+
+int main(int argc, char** argv) {
+  const tine::Result<> result = tine::BecomeClang({argv + 1, argv + argc});
+  if (!result) fmt::print(stderr, "tine-c++: {}\n", result.error().message);
+  return result ? 0 : 2;
+}

@@ -1,0 +1,42 @@
+#include "compiler/link_command.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace tine {
+namespace {
+
+bool MakesNoProgram(const std::string& argument) {
+  return argument == "-r" || argument == "--relocatable" || argument == "--version" || argument == "--help";
+}
+
+std::string OutputOf(const Arguments& given) {
+  std::string output = "a.out";
+  for (std::size_t i = 0; i + 1 < given.size(); ++i) {
+    if (given[i] == "-o") output = given[i + 1];
+  }
+  return output;
+}
+
+}  // namespace
+
+LinkCommand MakeLinkCommand(const Toolchain& toolchain, const Arguments& given) {
+  LinkCommand command{.arguments = {Toolchain::Lld()}};
+  const auto add = [&](const Arguments& more) { std::ranges::copy(more, std::back_inserter(command.arguments)); };
+  if (std::ranges::any_of(given, MakesNoProgram)) {
+    add(given);
+    return command;
+  }
+  // Of two archives that define a symbol, lld takes the first. So ours come before any -lm of the user's.
+  add({"--script", toolchain.SupportFile("program.ld"), "--gc-sections", "-z", "nostart-stop-gc", "-z", "norelro",
+       toolchain.SupportFile("libtine_support.a")});
+  add(given);
+  // Of two copies of an inline function, lld keeps the first, and that must be the user's.
+  add({"--whole-archive", toolchain.SupportFile("libtine_guest.a"), "--no-whole-archive",
+       "@" + toolchain.SupportFile("link_flags.txt")});
+  // Configure scripts link to /dev/null to see whether they can.
+  if (const std::string output = OutputOf(given); output != "/dev/null") command.program = output;
+  return command;
+}
+
+}  // namespace tine

@@ -1,0 +1,58 @@
+// The plugin that tine-c++ loads into clang. It instruments the code that the optimiser has finished with, at every -O
+// level, so it neither hinders an optimisation nor can be undone by one.
+
+#include <llvm/Passes/PassBuilder.h>
+#include <llvm/Passes/PassPlugin.h>
+#include <llvm/Support/CommandLine.h>
+
+#include "compiler/pass/library_calls.h"
+#include "compiler/pass/marks.h"
+#include "compiler/pass/shared_definitions.h"
+#include "compiler/pass/ticks.h"
+
+namespace tine {
+namespace {
+
+llvm::cl::opt<bool> with_marks("tine-marks", llvm::cl::desc("Mark every store"), llvm::cl::init(true));
+
+// Runs before inlining, while functions still have their names.
+struct PreparePass : llvm::PassInfoMixin<PreparePass> {
+  static bool isRequired() { return true; }
+
+  static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& /*analyses*/) {
+    for (llvm::Function& function : module) ExemptReferenceCounts(function);
+    return llvm::PreservedAnalyses::all();
+  }
+};
+
+struct InstrumentPass : llvm::PassInfoMixin<InstrumentPass> {
+  static bool isRequired() { return true; }
+
+  static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& analyses) {
+    auto& function_analyses = analyses.getResult<llvm::FunctionAnalysisManagerModuleProxy>(module).getManager();
+    // Planned first, because a volatile mark makes a loop harder to reason about, and a tick must not be marked.
+    const TickPlan ticks = PlanTicks(module, function_analyses);
+    if (with_marks) {
+      for (llvm::Function& function : module) AddMarks(function);
+      RedirectLibraryCalls(module);
+    }
+    AddTicks(module, ticks);
+    SeparateSharedDefinitions(module, with_marks);
+    return llvm::PreservedAnalyses::none();
+  }
+};
+
+template <class Pass>
+void Add(llvm::ModulePassManager& passes, llvm::OptimizationLevel /*level*/) {
+  passes.addPass(Pass());
+}
+
+}  // namespace
+}  // namespace tine
+
+extern "C" llvm::PassPluginLibraryInfo llvmGetPassPluginInfo() {
+  return {LLVM_PLUGIN_API_VERSION, "tine", "1", [](llvm::PassBuilder& builder) {
+            builder.registerPipelineStartEPCallback(tine::Add<tine::PreparePass>);
+            builder.registerOptimizerLastEPCallback(tine::Add<tine::InstrumentPass>);
+          }};
+}

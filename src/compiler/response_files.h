@@ -1,0 +1,13 @@
+#pragma once
+
+#include <span>
+
+#include "base/error.h"
+#include "compiler/toolchain.h"
+
+namespace tine {
+
+// `arguments`, with each @FILE replaced by the arguments in that file, as clang and lld read them.
+Result<Arguments> ExpandResponseFiles(std::span<const char* const> arguments);
+
+}  // namespace tine

@@ -1,0 +1,71 @@
+// Wrappers of the functions that format into a buffer.
+
+#include <cstdint>
+#include <cstdio>
+#include <cstdlib>
+#include <ctime>
+
+#include "guest/marked/mark.h"
+#include "guest/marked/variadic.h"
+
+namespace tine::marked {
+
+extern "C" {
+
+int MARKED(vsprintf)(char* to, const char* format, va_list arguments) {
+  return MarkTruncated(to, SIZE_MAX, vsprintf(to, format, arguments));
+}
+int MARKED(vsnprintf)(char* to, size_t size, const char* format, va_list arguments) {
+  return MarkTruncated(to, size, vsnprintf(to, size, format, arguments));
+}
+int MARKED(vswprintf)(wchar_t* to, size_t count, const wchar_t* format, va_list arguments) {
+  return MarkTruncated(to, count, vswprintf(to, count, format, arguments));
+}
+int MARKED(vasprintf)(char** to, const char* format, va_list arguments) {
+  const int length = vasprintf(to, format, arguments);
+  return length < 0 ? length : MarkTruncated(*Mark(to), SIZE_MAX, length);
+}
+int MARKED(__vsprintf_chk)(char* to, int flag, size_t capacity, const char* format, va_list arguments) {
+  return MarkTruncated(to, SIZE_MAX, __builtin___vsprintf_chk(to, flag, capacity, format, arguments));
+}
+int MARKED(__vsnprintf_chk)(char* to, size_t size, int flag, size_t capacity, const char* format, va_list arguments) {
+  return MarkTruncated(to, size, __builtin___vsnprintf_chk(to, size, flag, capacity, format, arguments));
+}
+
+int MARKED(sprintf)(char* to, const char* format, ...) { RETURN_WITH_ARGUMENTS(MARKED(vsprintf)(to, format, arguments)); }
+int MARKED(snprintf)(char* to, size_t size, const char* format, ...) {
+  RETURN_WITH_ARGUMENTS(MARKED(vsnprintf)(to, size, format, arguments));
+}
+int MARKED(swprintf)(wchar_t* to, size_t count, const wchar_t* format, ...) {
+  RETURN_WITH_ARGUMENTS(MARKED(vswprintf)(to, count, format, arguments));
+}
+int MARKED(asprintf)(char** to, const char* format, ...) { RETURN_WITH_ARGUMENTS(MARKED(vasprintf)(to, format, arguments)); }
+int MARKED(__sprintf_chk)(char* to, int flag, size_t capacity, const char* format, ...) {
+  RETURN_WITH_ARGUMENTS(MARKED(__vsprintf_chk)(to, flag, capacity, format, arguments));
+}
+int MARKED(__snprintf_chk)(char* to, size_t size, int flag, size_t capacity, const char* format, ...) {
+  RETURN_WITH_ARGUMENTS(MARKED(__vsnprintf_chk)(to, size, flag, capacity, format, arguments));
+}
+
+size_t MARKED(strftime)(char* to, size_t size, const char* format, const tm* time) {
+  return MarkTruncated(to, size, strftime(to, size, format, time));
+}
+size_t MARKED(wcsftime)(wchar_t* to, size_t count, const wchar_t* format, const tm* time) {
+  return MarkTruncated(to, count, wcsftime(to, count, format, time));
+}
+char* MARKED(asctime_r)(const tm* time, char* to) { return MarkString(asctime_r(time, to)); }
+char* MARKED(ctime_r)(const time_t* time, char* to) { return MarkString(ctime_r(time, to)); }
+
+int MARKED(strfromf)(char* to, size_t size, const char* format, float value) {
+  return MarkTruncated(to, size, strfromf(to, size, format, value));
+}
+int MARKED(strfromd)(char* to, size_t size, const char* format, double value) {
+  return MarkTruncated(to, size, strfromd(to, size, format, value));
+}
+int MARKED(strfroml)(char* to, size_t size, const char* format, long double value) {
+  return MarkTruncated(to, size, strfroml(to, size, format, value));
+}
+
+}  // extern "C"
+
+}  // namespace tine::marked

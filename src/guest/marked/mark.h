@@ -1,0 +1,38 @@
+// What the wrappers of abi/marked_functions.h are made of. Each calls the real function, then marks what that filled.
+#pragma once
+
+#include <cstddef>
+#include <cstring>
+#include <cwchar>
+
+#include "abi/layout.h"
+
+// The name of a function's wrapper.
+#define MARKED(name) __tine_marked_##name
+
+namespace tine::marked {
+
+// Marks `count` objects. Returns `first`.
+template <class T>
+T* Mark(T* first, std::size_t count = 1) {
+  std::memset(reinterpret_cast<void*>(reinterpret_cast<abi::Address>(first) + abi::kMarksOffset), 0xFF,
+              count * sizeof(T));
+  return first;
+}
+inline void* Mark(void* first, std::size_t size_bytes) { return Mark(static_cast<char*>(first), size_bytes); }
+
+// Marks a string and its terminator, unless it is null. Returns it.
+inline char* MarkString(char* text) { return text == nullptr ? nullptr : Mark(text, std::strlen(text) + 1); }
+inline wchar_t* MarkString(wchar_t* text) { return text == nullptr ? nullptr : Mark(text, std::wcslen(text) + 1); }
+
+// Marks what fitted in `capacity` of a string of `length` and its terminator. Returns `length`, which is negative, or
+// the largest size_t, if the function failed.
+template <class Char, class Length>
+Length MarkTruncated(Char* text, std::size_t capacity, Length length) {
+  if (text == nullptr || static_cast<std::ptrdiff_t>(length) < 0) return length;
+  const std::size_t whole = static_cast<std::size_t>(length) + 1;
+  Mark(text, whole < capacity ? whole : capacity);
+  return length;
+}
+
+}  // namespace tine::marked

@@ -1,0 +1,153 @@
+// Wrappers of the functions that copy, fill and split strings.
+
+#include <strings.h>
+#include <unistd.h>
+
+#include <cstdlib>
+
+#include "guest/marked/mark.h"
+
+// How _FORTIFY_SOURCE reports an overflow.
+extern "C" [[noreturn]] void __chk_fail();
+
+namespace tine::marked {
+namespace {
+
+// Marks from `begin` to the terminator at `end`, inclusive. Returns `end`.
+template <class Char>
+Char* MarkThrough(Char* begin, Char* end) {
+  Mark(begin, end - begin + 1);
+  return end;
+}
+
+size_t Checked(size_t size, size_t capacity) {
+  if (size > capacity) __chk_fail();
+  return size;
+}
+
+// Where the last call of strtok stopped.
+char* strtok_rest = nullptr;
+
+}  // namespace
+
+extern "C" {
+
+void* MARKED(memcpy)(void* to, const void* from, size_t size) { return Mark(memcpy(to, from, size), size); }
+void* MARKED(memmove)(void* to, const void* from, size_t size) { return Mark(memmove(to, from, size), size); }
+void* MARKED(memset)(void* to, int byte, size_t size) { return Mark(memset(to, byte, size), size); }
+void* MARKED(mempcpy)(void* to, const void* from, size_t size) {
+  return static_cast<char*>(MARKED(memcpy)(to, from, size)) + size;
+}
+void* MARKED(memccpy)(void* to, const void* from, int last, size_t size) {
+  void* end = memccpy(to, from, last, size);
+  Mark(to, end == nullptr ? size : static_cast<char*>(end) - static_cast<char*>(to));
+  return end;
+}
+void MARKED(bcopy)(const void* from, void* to, size_t size) { MARKED(memmove)(to, from, size); }
+void MARKED(bzero)(void* to, size_t size) { MARKED(memset)(to, 0, size); }
+void MARKED(explicit_bzero)(void* to, size_t size) { MARKED(memset)(to, 0, size); }
+void MARKED(swab)(const void* from, void* to, ssize_t size) {
+  swab(from, to, size);
+  if (size > 0) Mark(to, size & ~1);
+}
+
+char* MARKED(strcpy)(char* to, const char* from) { return MarkString(strcpy(to, from)); }
+char* MARKED(stpcpy)(char* to, const char* from) { return MarkThrough(to, stpcpy(to, from)); }
+char* MARKED(strncpy)(char* to, const char* from, size_t size) { return Mark(strncpy(to, from, size), size); }
+char* MARKED(stpncpy)(char* to, const char* from, size_t size) {
+  char* end = stpncpy(to, from, size);
+  Mark(to, size);
+  return end;
+}
+char* MARKED(strcat)(char* to, const char* from) {
+  MARKED(strcpy)(to + strlen(to), from);
+  return to;
+}
+char* MARKED(strncat)(char* to, const char* from, size_t size) {
+  MarkString(strncat(to + strlen(to), from, size));
+  return to;
+}
+size_t MARKED(strxfrm)(char* to, const char* from, size_t size) {
+  return MarkTruncated(to, size, strxfrm(to, from, size));
+}
+
+char* MARKED(strtok_r)(char* text, const char* delimiters, char** rest) {
+  char* token = strtok_r(text, delimiters, rest);
+  // The token's terminator was stored unless it is the whole text's, in which case the rest starts on it.
+  if (token != nullptr && *rest != token + strlen(token)) Mark(*rest - 1);
+  Mark(rest);
+  return token;
+}
+char* MARKED(strtok)(char* text, const char* delimiters) { return MARKED(strtok_r)(text, delimiters, &strtok_rest); }
+char* MARKED(strsep)(char** rest, const char* delimiters) {
+  char* token = strsep(rest, delimiters);
+  if (token != nullptr) Mark(rest);
+  if (*rest != nullptr) Mark(*rest - 1);
+  return token;
+}
+
+wchar_t* MARKED(wmemcpy)(wchar_t* to, const wchar_t* from, size_t count) { return Mark(wmemcpy(to, from, count), count); }
+wchar_t* MARKED(wmemmove)(wchar_t* to, const wchar_t* from, size_t count) { return Mark(wmemmove(to, from, count), count); }
+wchar_t* MARKED(wmemset)(wchar_t* to, wchar_t value, size_t count) { return Mark(wmemset(to, value, count), count); }
+wchar_t* MARKED(wmempcpy)(wchar_t* to, const wchar_t* from, size_t count) { return MARKED(wmemcpy)(to, from, count) + count; }
+wchar_t* MARKED(wcscpy)(wchar_t* to, const wchar_t* from) { return MarkString(wcscpy(to, from)); }
+wchar_t* MARKED(wcpcpy)(wchar_t* to, const wchar_t* from) { return MarkThrough(to, wcpcpy(to, from)); }
+wchar_t* MARKED(wcsncpy)(wchar_t* to, const wchar_t* from, size_t count) { return Mark(wcsncpy(to, from, count), count); }
+wchar_t* MARKED(wcpncpy)(wchar_t* to, const wchar_t* from, size_t count) {
+  return MARKED(wcsncpy)(to, from, count) + wcsnlen(from, count);
+}
+wchar_t* MARKED(wcscat)(wchar_t* to, const wchar_t* from) {
+  MARKED(wcscpy)(to + wcslen(to), from);
+  return to;
+}
+wchar_t* MARKED(wcsncat)(wchar_t* to, const wchar_t* from, size_t count) {
+  MarkString(wcsncat(to + wcslen(to), from, count));
+  return to;
+}
+size_t MARKED(mbstowcs)(wchar_t* to, const char* from, size_t count) {
+  return MarkTruncated(to, count, mbstowcs(to, from, count));
+}
+size_t MARKED(wcstombs)(char* to, const wchar_t* from, size_t size) {
+  const size_t length = wcstombs(to, from, size);
+  // It may stop short of `size`, with no terminator, before a character that does not fit.
+  const bool is_whole = length == wcstombs(nullptr, from, 0);
+  return MarkTruncated(to, is_whole ? size : length, length);
+}
+
+void* MARKED(__memcpy_chk)(void* to, const void* from, size_t size, size_t capacity) {
+  return MARKED(memcpy)(to, from, Checked(size, capacity));
+}
+void* MARKED(__memmove_chk)(void* to, const void* from, size_t size, size_t capacity) {
+  return MARKED(memmove)(to, from, Checked(size, capacity));
+}
+void* MARKED(__memset_chk)(void* to, int byte, size_t size, size_t capacity) {
+  return MARKED(memset)(to, byte, Checked(size, capacity));
+}
+void* MARKED(__mempcpy_chk)(void* to, const void* from, size_t size, size_t capacity) {
+  return MARKED(mempcpy)(to, from, Checked(size, capacity));
+}
+void MARKED(__explicit_bzero_chk)(void* to, size_t size, size_t capacity) { MARKED(bzero)(to, Checked(size, capacity)); }
+char* MARKED(__strcpy_chk)(char* to, const char* from, size_t capacity) {
+  return MarkString(__builtin___strcpy_chk(to, from, capacity));
+}
+char* MARKED(__stpcpy_chk)(char* to, const char* from, size_t capacity) {
+  return MarkThrough(to, __builtin___stpcpy_chk(to, from, capacity));
+}
+char* MARKED(__strncpy_chk)(char* to, const char* from, size_t size, size_t capacity) {
+  return MARKED(strncpy)(to, from, Checked(size, capacity));
+}
+char* MARKED(__stpncpy_chk)(char* to, const char* from, size_t size, size_t capacity) {
+  return MARKED(stpncpy)(to, from, Checked(size, capacity));
+}
+char* MARKED(__strcat_chk)(char* to, const char* from, size_t capacity) {
+  Checked(strlen(to) + strlen(from) + 1, capacity);
+  return MARKED(strcat)(to, from);
+}
+char* MARKED(__strncat_chk)(char* to, const char* from, size_t size, size_t capacity) {
+  Checked(strlen(to) + strnlen(from, size) + 1, capacity);
+  return MARKED(strncat)(to, from, size);
+}
+
+}  // extern "C"
+
+}  // namespace tine::marked
