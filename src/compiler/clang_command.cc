@@ -14,12 +14,17 @@ constexpr std::string_view kRepeatableTargets[] = {"-march=x86-64", "-march=x86-
 
 // Requests that a program does not need granted in order to work.
 constexpr std::string_view kIgnored[] = {
-    "-flto",          // The pass must see the final code.
+    "-flto",  // The pass must see the final code.
     "-fwhole-program-vtables",
     "-march=",        // Any but the above: every node must be able to run the program.
     "-mtune=native",  // The program file must not depend on who built it.
     "-mrecip",        // Estimates differ between processors.
-    "-ffinite-loops", "-pie", "-static-pie", "-rdynamic", "-fuse-ld=", "--ld-path=",
+    "-ffinite-loops",
+    "-pie",
+    "-static-pie",
+    "-rdynamic",
+    "-fuse-ld=",
+    "--ld-path=",
 };
 
 struct Refusal {
@@ -77,7 +82,7 @@ Arguments Requirements(const Toolchain& toolchain, bool marks) {
   return {"-isystem",
           toolchain.include_dir(),
           "-D__TINE__=1",
-          "-fno-finite-loops",           // An endless loop must stay, and tick.
+          "-fno-finite-loops",  // An endless loop must stay, and tick.
           "-mrecip=none",
           "-fno-assume-unique-vtables",  // See pass/shared_definitions.h.
           "-fplugin=" + pass,            // Loads it early enough for its option to be known.

@@ -27,13 +27,12 @@ LinkCommand MakeLinkCommand(const Toolchain& toolchain, const Arguments& given) 
     add(given);
     return command;
   }
-  // Of two archives that define a symbol, lld takes the first. So ours come before any -lm of the user's.
   add({"--script", toolchain.SupportFile("program.ld"), "--gc-sections", "-z", "nostart-stop-gc", "-z", "norelro",
+       "@" + toolchain.SupportFile("link_flags.txt")});
+  // lld takes a symbol from the first archive that has it. Ours replace parts of libc and libm, so they come first.
+  add({"--whole-archive", toolchain.SupportFile("libtine_guest.a"), "--no-whole-archive",
        toolchain.SupportFile("libtine_support.a")});
   add(given);
-  // Of two copies of an inline function, lld keeps the first, and that must be the user's.
-  add({"--whole-archive", toolchain.SupportFile("libtine_guest.a"), "--no-whole-archive",
-       "@" + toolchain.SupportFile("link_flags.txt")});
   // Configure scripts link to /dev/null to see whether they can.
   if (const std::string output = OutputOf(given); output != "/dev/null") command.program = output;
   return command;

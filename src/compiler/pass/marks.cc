@@ -147,7 +147,8 @@ class Marker {
   void MarkLanes(llvm::IntrinsicInst& store, Value* target) {
     const unsigned values = store.getArgOperand(0) == target ? 2 : 0;
     llvm::Type* type = store.getArgOperand(values)->getType();
-    llvm::Constant* ones = llvm::Constant::getAllOnesValue(type->isPtrOrPtrVectorTy() ? layout_.getIntPtrType(type) : type);
+    llvm::Constant* ones =
+        llvm::Constant::getAllOnesValue(type->isPtrOrPtrVectorTy() ? layout_.getIntPtrType(type) : type);
     auto* mark = llvm::cast<llvm::IntrinsicInst>(store.clone());
     mark->dropUnknownNonDebugMetadata();
     mark->setArgOperand(values, builder_.CreateBitOrPointerCast(ones, type));

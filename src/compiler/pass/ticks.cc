@@ -96,7 +96,11 @@ bool IsSelfContained(const llvm::Loop& loop) {
 class Ticker {
  public:
   Ticker(llvm::Function& function, llvm::Constant* counter, llvm::FunctionCallee out_of_ticks)
-      : function_(function), counter_(counter), out_of_ticks_(out_of_ticks), dominators_(function), loops_(dominators_) {}
+      : function_(function),
+        counter_(counter),
+        out_of_ticks_(out_of_ticks),
+        dominators_(function),
+        loops_(dominators_) {}
 
   void TickBefore(llvm::ArrayRef<llvm::Instruction*> places) {
     llvm::SmallVector<llvm::Value*> counters;
@@ -191,10 +195,12 @@ TickPlan PlanTicks(llvm::Module& module, llvm::FunctionAnalysisManager& analyses
 void AddTicks(llvm::Module& module, const TickPlan& plan) {
   if (plan.empty()) return;
   llvm::LLVMContext& context = module.getContext();
-  auto* counter = llvm::cast<llvm::GlobalValue>(module.getOrInsertGlobal("__tine_ticks_left", llvm::Type::getInt64Ty(context)));
+  auto* counter =
+      llvm::cast<llvm::GlobalValue>(module.getOrInsertGlobal("__tine_ticks_left", llvm::Type::getInt64Ty(context)));
   counter->setDSOLocal(true);
-  const auto attributes = llvm::AttributeList::get(context, llvm::AttributeList::FunctionIndex,
-                                                   {llvm::Attribute::NoReturn, llvm::Attribute::NoUnwind, llvm::Attribute::Cold});
+  const auto attributes =
+      llvm::AttributeList::get(context, llvm::AttributeList::FunctionIndex,
+                               {llvm::Attribute::NoReturn, llvm::Attribute::NoUnwind, llvm::Attribute::Cold});
   const llvm::FunctionCallee out_of_ticks =
       module.getOrInsertFunction("__tine_out_of_ticks", attributes, llvm::Type::getVoidTy(context));
   for (const auto& [function, places] : plan) Ticker(*function, counter, out_of_ticks).TickBefore(places);

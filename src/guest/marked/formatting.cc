@@ -32,14 +32,18 @@ int MARKED(__vsnprintf_chk)(char* to, size_t size, int flag, size_t capacity, co
   return MarkTruncated(to, size, __builtin___vsnprintf_chk(to, size, flag, capacity, format, arguments));
 }
 
-int MARKED(sprintf)(char* to, const char* format, ...) { RETURN_WITH_ARGUMENTS(MARKED(vsprintf)(to, format, arguments)); }
+int MARKED(sprintf)(char* to, const char* format, ...) {
+  RETURN_WITH_ARGUMENTS(MARKED(vsprintf)(to, format, arguments));
+}
 int MARKED(snprintf)(char* to, size_t size, const char* format, ...) {
   RETURN_WITH_ARGUMENTS(MARKED(vsnprintf)(to, size, format, arguments));
 }
 int MARKED(swprintf)(wchar_t* to, size_t count, const wchar_t* format, ...) {
   RETURN_WITH_ARGUMENTS(MARKED(vswprintf)(to, count, format, arguments));
 }
-int MARKED(asprintf)(char** to, const char* format, ...) { RETURN_WITH_ARGUMENTS(MARKED(vasprintf)(to, format, arguments)); }
+int MARKED(asprintf)(char** to, const char* format, ...) {
+  RETURN_WITH_ARGUMENTS(MARKED(vasprintf)(to, format, arguments));
+}
 int MARKED(__sprintf_chk)(char* to, int flag, size_t capacity, const char* format, ...) {
   RETURN_WITH_ARGUMENTS(MARKED(__vsprintf_chk)(to, flag, capacity, format, arguments));
 }

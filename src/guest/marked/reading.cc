@@ -42,7 +42,9 @@ Number MarkEnd(char** end, Number number) {
 extern "C" {
 
 ssize_t MARKED(read)(int file, void* to, size_t size) { return MarkRead(to, read(file, to, size)); }
-ssize_t MARKED(pread)(int file, void* to, size_t size, off_t offset) { return MarkRead(to, pread(file, to, size, offset)); }
+ssize_t MARKED(pread)(int file, void* to, size_t size, off_t offset) {
+  return MarkRead(to, pread(file, to, size, offset));
+}
 ssize_t MARKED(pread64)(int file, void* to, size_t size, off_t offset) { return MARKED(pread)(file, to, size, offset); }
 ssize_t MARKED(__read_chk)(int file, void* to, size_t size, size_t capacity) {
   return MarkRead(to, __read_chk(file, to, size, capacity));
@@ -58,7 +60,9 @@ ssize_t MARKED(readv)(int file, const iovec* parts, int count) {
 size_t MARKED(fread)(void* to, size_t size, size_t count, FILE* stream) {
   return MarkItems(to, size, fread(to, 1, size * count, stream));
 }
-size_t MARKED(fread_unlocked)(void* to, size_t size, size_t count, FILE* stream) { return MARKED(fread)(to, size, count, stream); }
+size_t MARKED(fread_unlocked)(void* to, size_t size, size_t count, FILE* stream) {
+  return MARKED(fread)(to, size, count, stream);
+}
 size_t MARKED(__fread_chk)(void* to, size_t capacity, size_t size, size_t count, FILE* stream) {
   return MarkItems(to, size, __fread_chk(to, capacity, 1, size * count, stream));
 }
@@ -78,13 +82,17 @@ ssize_t MARKED(getdelim)(char** line, size_t* capacity, int delimiter, FILE* str
 ssize_t MARKED(__getdelim)(char** line, size_t* capacity, int delimiter, FILE* stream) {
   return MARKED(getdelim)(line, capacity, delimiter, stream);
 }
-ssize_t MARKED(getline)(char** line, size_t* capacity, FILE* stream) { return MARKED(getdelim)(line, capacity, '\n', stream); }
+ssize_t MARKED(getline)(char** line, size_t* capacity, FILE* stream) {
+  return MARKED(getdelim)(line, capacity, '\n', stream);
+}
 
 long MARKED(strtol)(const char* text, char** end, int base) { return MarkEnd(end, strtol(text, end, base)); }
 long long MARKED(strtoll)(const char* text, char** end, int base) { return MarkEnd(end, strtoll(text, end, base)); }
 intmax_t MARKED(strtoimax)(const char* text, char** end, int base) { return MarkEnd(end, strtoimax(text, end, base)); }
 unsigned long MARKED(strtoul)(const char* text, char** end, int base) { return MarkEnd(end, strtoul(text, end, base)); }
-unsigned long long MARKED(strtoull)(const char* text, char** end, int base) { return MarkEnd(end, strtoull(text, end, base)); }
+unsigned long long MARKED(strtoull)(const char* text, char** end, int base) {
+  return MarkEnd(end, strtoull(text, end, base));
+}
 uintmax_t MARKED(strtoumax)(const char* text, char** end, int base) { return MarkEnd(end, strtoumax(text, end, base)); }
 float MARKED(strtof)(const char* text, char** end) { return MarkEnd(end, strtof(text, end)); }
 double MARKED(strtod)(const char* text, char** end) { return MarkEnd(end, strtod(text, end)); }

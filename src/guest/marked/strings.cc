@@ -86,13 +86,21 @@ char* MARKED(strsep)(char** rest, const char* delimiters) {
   return token;
 }
 
-wchar_t* MARKED(wmemcpy)(wchar_t* to, const wchar_t* from, size_t count) { return Mark(wmemcpy(to, from, count), count); }
-wchar_t* MARKED(wmemmove)(wchar_t* to, const wchar_t* from, size_t count) { return Mark(wmemmove(to, from, count), count); }
+wchar_t* MARKED(wmemcpy)(wchar_t* to, const wchar_t* from, size_t count) {
+  return Mark(wmemcpy(to, from, count), count);
+}
+wchar_t* MARKED(wmemmove)(wchar_t* to, const wchar_t* from, size_t count) {
+  return Mark(wmemmove(to, from, count), count);
+}
 wchar_t* MARKED(wmemset)(wchar_t* to, wchar_t value, size_t count) { return Mark(wmemset(to, value, count), count); }
-wchar_t* MARKED(wmempcpy)(wchar_t* to, const wchar_t* from, size_t count) { return MARKED(wmemcpy)(to, from, count) + count; }
+wchar_t* MARKED(wmempcpy)(wchar_t* to, const wchar_t* from, size_t count) {
+  return MARKED(wmemcpy)(to, from, count) + count;
+}
 wchar_t* MARKED(wcscpy)(wchar_t* to, const wchar_t* from) { return MarkString(wcscpy(to, from)); }
 wchar_t* MARKED(wcpcpy)(wchar_t* to, const wchar_t* from) { return MarkThrough(to, wcpcpy(to, from)); }
-wchar_t* MARKED(wcsncpy)(wchar_t* to, const wchar_t* from, size_t count) { return Mark(wcsncpy(to, from, count), count); }
+wchar_t* MARKED(wcsncpy)(wchar_t* to, const wchar_t* from, size_t count) {
+  return Mark(wcsncpy(to, from, count), count);
+}
 wchar_t* MARKED(wcpncpy)(wchar_t* to, const wchar_t* from, size_t count) {
   return MARKED(wcsncpy)(to, from, count) + wcsnlen(from, count);
 }
@@ -126,7 +134,9 @@ void* MARKED(__memset_chk)(void* to, int byte, size_t size, size_t capacity) {
 void* MARKED(__mempcpy_chk)(void* to, const void* from, size_t size, size_t capacity) {
   return MARKED(mempcpy)(to, from, Checked(size, capacity));
 }
-void MARKED(__explicit_bzero_chk)(void* to, size_t size, size_t capacity) { MARKED(bzero)(to, Checked(size, capacity)); }
+void MARKED(__explicit_bzero_chk)(void* to, size_t size, size_t capacity) {
+  MARKED(bzero)(to, Checked(size, capacity));
+}
 char* MARKED(__strcpy_chk)(char* to, const char* from, size_t capacity) {
   return MarkString(__builtin___strcpy_chk(to, from, capacity));
 }

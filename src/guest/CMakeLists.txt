@@ -1,0 +1,2 @@
+add_subdirectory(marked)
+add_subdirectory(math)
