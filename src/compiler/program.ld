@@ -21,7 +21,7 @@ SECTIONS {
   .rela.dyn : { *(.rela.dyn .rela.iplt) }
   .rodata : { *(.rodata .rodata.*) }
   /* Nothing is relocated at run time, so these are constant. Only libc writes to its own, while it starts. */
-  .data.rel.ro : { EXCLUDE_FILE(*/libc.a:*) *(.data.rel.ro .data.rel.ro.*) }
+  .data.rel.ro : { *(EXCLUDE_FILE(*/libc.a:*) .data.rel.ro .data.rel.ro.*) }
   .preinit_array : { KEEP(*(.preinit_array)) }
   .init_array : { KEEP(*(SORT_BY_INIT_PRIORITY(.init_array.*))) KEEP(*(.init_array)) }
   .fini_array : { KEEP(*(SORT_BY_INIT_PRIORITY(.fini_array.*))) KEEP(*(.fini_array)) }
@@ -79,6 +79,7 @@ SECTIONS {
   .lrodata : { *(.lrodata .lrodata.*) }
   .ldata : { *(.ldata .ldata.*) }
   .lbss : { *(.lbss .lbss.*) }
+  _end = .;
 
   /* Filled in after the link (program/stamp.h). */
   .tine.checksum 0 (INFO) : { QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) }
