@@ -8,6 +8,10 @@
 #include "abi/descriptor.h"
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/fd.h"
+#include "program/elf_file.h"
+#include "program/source_lines.h"
+#include "program/symbols.h"
 
 namespace tine {
 
@@ -15,13 +19,8 @@ struct Segment {
   enum class Access : std::uint8_t { kRead, kExecute, kWrite };
   abi::Range range;  // Whole blocks.
   Access access = Access::kRead;
-  ByteView bytes;  // The start of the range, with unrepeatable instructions patched. The rest is zero.
-};
-
-struct Symbol {
-  std::string name;  // Demangled.
-  std::uint64_t offset = 0;
-  bool function_local_static = false;  // Such a variable, or its guard.
+  ByteView bytes;                  // The start of the range, with unrepeatable instructions patched. The rest is zero.
+  std::uint64_t image_offset = 0;  // Where those bytes are in Program::image().
 };
 
 // A program file that has been checked and scanned. Immutable and thread-safe.
@@ -29,14 +28,35 @@ class Program {
  public:
   // kBadInput if it is not a whole Tine program; kAbort if it was built for other rules.
   static Result<std::shared_ptr<const Program>> Load(Bytes file);
+  // The same verdict, without the cost of the scan.
+  static Result<> Check(ByteView file);
 
-  const abi::Descriptor& descriptor() const;
-  std::span<const Segment> segments() const;  // In address order.
+  const abi::Descriptor& descriptor() const { return descriptor_; }
+  std::span<const Segment> segments() const { return segments_; }  // In address order.
+  // A read-only file for sandboxes to share. It holds the whole range of each segment that is not writable.
+  const Fd& image() const { return image_; }
+
+  bool IsCode(abi::Address address) const;
+  // The bytes from an address on, as they were before the scan.
+  ByteView OriginalAt(abi::Address address) const { return elf_.LoadedAt(address); }
 
   // The variable or function at an address.
-  std::optional<Symbol> SymbolAt(abi::Address address) const;
+  std::optional<Symbol> SymbolAt(abi::Address address) const { return symbols_.Find(address); }
   // "in main at prog.cc:12", or as much of that as the file tells. The same on every host.
   std::string DescribeCode(abi::Address address) const;
+
+ private:
+  Program(Bytes file, ElfFile elf);
+  Result<> BuildImage();
+
+  Bytes file_;
+  ElfFile elf_;
+  SymbolTable symbols_;
+  SourceLines lines_;
+  abi::Descriptor descriptor_{};
+  std::vector<Segment> segments_;  // One for each of elf_.loads.
+  Fd image_;
+  Mapping image_bytes_;
 };
 
 }  // namespace tine

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <elf.h>
+
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/error.h"
+
+namespace tine {
+
+// The tables of a static x86-64 executable, as views into the file. Parse checks that each lies inside the file, and
+// nothing about what it means.
+struct ElfFile {
+  struct Load {
+    Elf64_Phdr header;
+    ByteView bytes;
+  };
+  struct Section {
+    std::string_view name;
+    Elf64_Shdr header;
+    ByteView bytes;
+  };
+  struct Symbol {
+    std::string_view name;
+    std::uint64_t address;
+    std::uint64_t size;
+    bool function;
+  };
+
+  static Result<ElfFile> Parse(ByteView file);
+
+  const Section* FindSection(std::string_view name) const;
+  // What the loader would put at an address, up to the end of that segment's bytes. Empty if nothing.
+  ByteView LoadedAt(std::uint64_t address) const;
+
+  ByteView file;
+  std::vector<Load> loads;  // Those that are not empty.
+  std::vector<Section> sections;
+  std::vector<Symbol> symbols;  // Functions and variables, but not thread-local ones.
+};
+
+// The two ways in which a program file is refused. `why` is a few words.
+[[nodiscard]] std::unexpected<Error> FailAsForeign(std::string_view why);
+[[nodiscard]] std::unexpected<Error> FailAsCorrupted(std::string_view why);
+
+}  // namespace tine

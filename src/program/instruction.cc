@@ -1,0 +1,137 @@
+#include "program/instruction.h"
+
+#include <Zydis/Zydis.h>
+
+#include <algorithm>
+
+namespace tine {
+namespace {
+
+using Kind = Instruction::Kind;
+
+ZydisDecoder MakeDecoder(bool minimal) {
+  ZydisDecoder decoder;
+  ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
+  ZydisDecoderEnableMode(&decoder, ZYDIS_DECODER_MODE_MINIMAL, minimal);
+  // These extensions reuse no-ops, and in a sandbox no-ops they remain. The unwinder's `rdssp` relies on that.
+  for (const auto mode : {ZYDIS_DECODER_MODE_CET, ZYDIS_DECODER_MODE_MPX, ZYDIS_DECODER_MODE_CLDEMOTE}) {
+    ZydisDecoderEnableMode(&decoder, mode, false);
+  }
+  return decoder;
+}
+
+// Tables, since every instruction of every program is looked up in them.
+template <std::size_t kMaxKey, class Value>
+struct Table {
+  constexpr void Set(Value value, std::initializer_list<std::size_t> keys) {
+    for (const std::size_t key : keys) values[key] = value;
+  }
+  std::array<Value, kMaxKey + 1> values{};
+};
+
+constexpr auto kInV3 = [] {
+  Table<ZYDIS_ISA_SET_MAX_VALUE, bool> table;
+  table.Set(true,
+            {ZYDIS_ISA_SET_I86,          ZYDIS_ISA_SET_I186,        ZYDIS_ISA_SET_I386,     ZYDIS_ISA_SET_I486,
+             ZYDIS_ISA_SET_I486REAL,     ZYDIS_ISA_SET_PENTIUMREAL, ZYDIS_ISA_SET_PPRO,     ZYDIS_ISA_SET_LONGMODE,
+             ZYDIS_ISA_SET_CMOV,         ZYDIS_ISA_SET_CMPXCHG16B,  ZYDIS_ISA_SET_LAHF,     ZYDIS_ISA_SET_FAT_NOP,
+             ZYDIS_ISA_SET_PREFETCH_NOP, ZYDIS_ISA_SET_PAUSE,       ZYDIS_ISA_SET_CLFSH,    ZYDIS_ISA_SET_X87,
+             ZYDIS_ISA_SET_FCMOV,        ZYDIS_ISA_SET_PENTIUMMMX,  ZYDIS_ISA_SET_SSE,      ZYDIS_ISA_SET_SSEMXCSR,
+             ZYDIS_ISA_SET_SSE_PREFETCH, ZYDIS_ISA_SET_SSE2,        ZYDIS_ISA_SET_SSE2MMX,  ZYDIS_ISA_SET_SSE3,
+             ZYDIS_ISA_SET_SSE3X87,      ZYDIS_ISA_SET_SSSE3,       ZYDIS_ISA_SET_SSSE3MMX, ZYDIS_ISA_SET_SSE4,
+             ZYDIS_ISA_SET_SSE42,        ZYDIS_ISA_SET_POPCNT,      ZYDIS_ISA_SET_AVX,      ZYDIS_ISA_SET_AVX2,
+             ZYDIS_ISA_SET_AVX2GATHER,   ZYDIS_ISA_SET_BMI1,        ZYDIS_ISA_SET_BMI2,     ZYDIS_ISA_SET_F16C,
+             ZYDIS_ISA_SET_FMA,          ZYDIS_ISA_SET_LZCNT,       ZYDIS_ISA_SET_MOVBE});
+  return table.values;
+}();
+
+// kNative here means only that the mnemonic does not decide.
+constexpr auto kKindByMnemonic = [] {
+  Table<ZYDIS_MNEMONIC_MAX_VALUE, Kind> table;
+  table.Set(Kind::kCpuid, {ZYDIS_MNEMONIC_CPUID});
+  table.Set(Kind::kXgetbv, {ZYDIS_MNEMONIC_XGETBV});
+  table.Set(Kind::kStoreX87Environment, {ZYDIS_MNEMONIC_FNSTENV});
+  table.Set(Kind::kClock, {ZYDIS_MNEMONIC_RDTSC, ZYDIS_MNEMONIC_RDTSCP, ZYDIS_MNEMONIC_RDPMC, ZYDIS_MNEMONIC_RDPRU});
+  table.Set(Kind::kEntropy, {ZYDIS_MNEMONIC_RDRAND, ZYDIS_MNEMONIC_RDSEED});
+  table.Set(Kind::kApproximation,
+            {ZYDIS_MNEMONIC_RCPPS, ZYDIS_MNEMONIC_RCPSS, ZYDIS_MNEMONIC_RSQRTPS, ZYDIS_MNEMONIC_RSQRTSS,
+             ZYDIS_MNEMONIC_VRCPPS, ZYDIS_MNEMONIC_VRCPSS, ZYDIS_MNEMONIC_VRSQRTPS, ZYDIS_MNEMONIC_VRSQRTSS});
+  table.Set(Kind::kTranscendental,
+            {ZYDIS_MNEMONIC_F2XM1, ZYDIS_MNEMONIC_FYL2X, ZYDIS_MNEMONIC_FYL2XP1, ZYDIS_MNEMONIC_FSIN,
+             ZYDIS_MNEMONIC_FCOS, ZYDIS_MNEMONIC_FSINCOS, ZYDIS_MNEMONIC_FPTAN, ZYDIS_MNEMONIC_FPATAN});
+  table.Set(Kind::kProcessorState,
+            {ZYDIS_MNEMONIC_RDPID, ZYDIS_MNEMONIC_FNSAVE, ZYDIS_MNEMONIC_FXSAVE, ZYDIS_MNEMONIC_FXSAVE64,
+             ZYDIS_MNEMONIC_FXRSTOR, ZYDIS_MNEMONIC_FXRSTOR64, ZYDIS_MNEMONIC_PUSHF, ZYDIS_MNEMONIC_PUSHFQ,
+             ZYDIS_MNEMONIC_POPF, ZYDIS_MNEMONIC_POPFQ, ZYDIS_MNEMONIC_LAHF});
+  table.Set(Kind::kIllegal, {ZYDIS_MNEMONIC_HLT, ZYDIS_MNEMONIC_CLI, ZYDIS_MNEMONIC_STI, ZYDIS_MNEMONIC_INT,
+                             ZYDIS_MNEMONIC_INT1, ZYDIS_MNEMONIC_IRET, ZYDIS_MNEMONIC_IRETD, ZYDIS_MNEMONIC_IRETQ,
+                             ZYDIS_MNEMONIC_SYSENTER, ZYDIS_MNEMONIC_UD0});
+  return table.values;
+}();
+
+constexpr auto kKindByCategory = [] {
+  Table<ZYDIS_CATEGORY_MAX_VALUE, Kind> table;
+  table.Set(Kind::kBranch, {ZYDIS_CATEGORY_CALL, ZYDIS_CATEGORY_RET, ZYDIS_CATEGORY_COND_BR, ZYDIS_CATEGORY_UNCOND_BR});
+  table.Set(Kind::kProcessorState, {ZYDIS_CATEGORY_SYSTEM, ZYDIS_CATEGORY_SEGOP, ZYDIS_CATEGORY_RDWRFSGS,
+                                    ZYDIS_CATEGORY_PKU, ZYDIS_CATEGORY_XSAVE, ZYDIS_CATEGORY_XSAVEOPT});
+  table.Set(Kind::kIllegal, {ZYDIS_CATEGORY_IO, ZYDIS_CATEGORY_IOSTRINGOP, ZYDIS_CATEGORY_SYSRET});
+  return table.values;
+}();
+
+// The forms of `mov`, `push` and `pop` that name a segment, control or debug register.
+bool MovesSystemRegister(const ZydisDecodedInstruction& decoded) {
+  if (decoded.encoding != ZYDIS_INSTRUCTION_ENCODING_LEGACY) return false;
+  const std::uint8_t opcode = decoded.opcode;
+  if (decoded.opcode_map == ZYDIS_OPCODE_MAP_DEFAULT) return opcode == 0x8c || opcode == 0x8e;
+  return decoded.opcode_map == ZYDIS_OPCODE_MAP_0F && ((opcode & 0xfc) == 0x20 || (opcode & 0xf6) == 0xa0);
+}
+
+// With a 16-bit prefix, a branch means different things to Intel and AMD, and these others have undefined results or
+// another layout.
+bool IsOddIn16Bits(const ZydisDecodedInstruction& decoded, Kind kind) {
+  if ((decoded.attributes & ZYDIS_ATTRIB_HAS_OPERANDSIZE) == 0 || decoded.raw.rex.W != 0) return false;
+  return kind == Kind::kBranch || kind == Kind::kStoreX87Environment || decoded.mnemonic == ZYDIS_MNEMONIC_BSWAP ||
+         decoded.mnemonic == ZYDIS_MNEMONIC_SHLD || decoded.mnemonic == ZYDIS_MNEMONIC_SHRD;
+}
+
+Kind Classify(const ZydisDecodedInstruction& decoded) {
+  Kind kind = kKindByMnemonic[decoded.mnemonic];
+  if (kind == Kind::kNative) kind = kKindByCategory[decoded.meta.category];
+  if (kind <= Kind::kBranch && !kInV3[decoded.meta.isa_set]) return Kind::kBeyondV3;
+  if (decoded.meta.branch_type == ZYDIS_BRANCH_TYPE_FAR) return Kind::kIllegal;
+  if (MovesSystemRegister(decoded) || IsOddIn16Bits(decoded, kind)) return Kind::kProcessorState;
+  return kind;
+}
+
+}  // namespace
+
+Instruction Instruction::Decode(ByteView code) {
+  static const ZydisDecoder decoder = MakeDecoder(/*minimal=*/true);
+  ZydisDecodedInstruction decoded;
+  if (ZYAN_FAILED(ZydisDecoderDecodeInstruction(&decoder, nullptr, code.data(), code.size(), &decoded))) return {};
+  return {Classify(decoded), decoded.length, static_cast<std::uint16_t>(decoded.mnemonic)};
+}
+
+std::string_view Instruction::name() const { return ZydisMnemonicGetString(static_cast<ZydisMnemonic>(mnemonic)); }
+
+std::optional<abi::Address> OperandAddress(ByteView code, const AddressRegisters& registers) {
+  const ZydisDecoder decoder = MakeDecoder(/*minimal=*/false);
+  ZydisDecodedInstruction decoded;
+  ZydisDecodedOperand operands[ZYDIS_MAX_OPERAND_COUNT];
+  if (ZYAN_FAILED(ZydisDecoderDecodeFull(&decoder, code.data(), code.size(), &decoded, operands))) return std::nullopt;
+  if (operands[0].type != ZYDIS_OPERAND_TYPE_MEMORY) return std::nullopt;
+
+  const ZydisDecodedOperandMem& memory = operands[0].mem;
+  const auto value = [&](ZydisRegister name) -> std::uint64_t {
+    if (name == ZYDIS_REGISTER_NONE) return 0;
+    if (ZydisRegisterGetClass(name) == ZYDIS_REGCLASS_IP) return registers.instruction + decoded.length;
+    return registers.general[ZydisRegisterGetId(name)];
+  };
+  abi::Address address = value(memory.base) + value(memory.index) * memory.scale + memory.disp.value;
+  if (decoded.address_width == 32) address = static_cast<std::uint32_t>(address);
+  if (memory.segment == ZYDIS_REGISTER_FS) address += registers.thread_pointer;
+  if (memory.segment == ZYDIS_REGISTER_GS) address += abi::kMarksOffset;
+  return address;
+}
+
+}  // namespace tine

@@ -1,0 +1,146 @@
+#include "program/program.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "program/scan.h"
+#include "program/stamp.h"
+
+namespace tine {
+namespace {
+
+using Access = Segment::Access;
+
+constexpr std::uint64_t RoundDown(std::uint64_t bytes) { return bytes / abi::kBlockBytes * abi::kBlockBytes; }
+constexpr std::uint64_t RoundUp(std::uint64_t bytes) { return RoundDown(bytes + abi::kBlockBytes - 1); }
+
+bool Allows(std::span<const Segment> segments, abi::Address address, Access access) {
+  return std::ranges::any_of(
+      segments, [&](const Segment& segment) { return segment.access == access && segment.range.Contains(address); });
+}
+
+Result<Segment> PlaceSegment(const Elf64_Phdr& load) {
+  if (!abi::kImage.Contains(load.p_vaddr) || load.p_memsz > abi::kImage.end - load.p_vaddr) {
+    return FailAsForeign("a segment lies outside the addresses kept for programs");
+  }
+  const bool writable = (load.p_flags & PF_W) != 0;
+  const bool executable = (load.p_flags & PF_X) != 0;
+  if (writable && executable) return FailAsForeign("it has writable code");
+  const abi::Range range = {RoundDown(load.p_vaddr), RoundUp(load.p_vaddr + load.p_memsz)};
+  if (load.p_filesz > load.p_memsz || (!writable && RoundUp(load.p_vaddr + load.p_filesz) != range.end)) {
+    return FailAsForeign("a segment's sizes disagree");
+  }
+  return Segment{range, writable ? Access::kWrite : executable ? Access::kExecute : Access::kRead};
+}
+
+Result<std::vector<Segment>> PlaceSegments(const ElfFile& elf) {
+  std::vector<Segment> segments;
+  for (const ElfFile::Load& load : elf.loads) {
+    const Segment segment = TRY(PlaceSegment(load.header));
+    if (!segments.empty() && segment.range.begin < segments.back().range.end) {
+      return FailAsForeign("two segments share a block");
+    }
+    segments.push_back(segment);
+  }
+  return segments;
+}
+
+Result<abi::Descriptor> ReadDescriptor(const ElfFile& elf) {
+  const ElfFile::Section* section = elf.FindSection(abi::kDescriptorSection);
+  const ByteView bytes = section == nullptr ? ByteView() : section->bytes;
+  // Under other rules it may have another size, but it begins the same way.
+  abi::Descriptor descriptor{};
+  std::copy_n(bytes.begin(), std::min(bytes.size(), sizeof descriptor), reinterpret_cast<std::uint8_t*>(&descriptor));
+  if (descriptor.magic != abi::kDescriptorMagic) return FailAsForeign("it lacks Tine's runtime");
+  if (descriptor.rules_version != abi::kRulesVersion) {
+    return Fail(ErrorKind::kAbort,
+                "the program was built for version {} of Tine's rules, and this node has version {}; "
+                "build it again with this version's `tine c++`",
+                descriptor.rules_version, abi::kRulesVersion);
+  }
+  return descriptor;
+}
+
+struct CheckedFile {
+  ElfFile elf;
+  abi::Descriptor descriptor;
+  std::vector<Segment> segments;  // As yet without bytes.
+};
+
+Result<CheckedFile> CheckFile(ByteView file) {
+  ElfFile elf = TRY(ElfFile::Parse(file));
+  TRY(CheckStamp(elf));
+  const abi::Descriptor descriptor = TRY(ReadDescriptor(elf));
+  std::vector<Segment> segments = TRY(PlaceSegments(elf));
+  for (const auto entry : {descriptor.start_root, descriptor.start_child, descriptor.on_syscall, descriptor.on_fault}) {
+    if (!Allows(segments, entry, Access::kExecute)) return FailAsForeign("an entry point is not in its code");
+  }
+  if (!Allows(segments, descriptor.fault_stack_top - 1, Access::kWrite)) {
+    return FailAsForeign("its fault stack is not in its data");
+  }
+  return CheckedFile{std::move(elf), descriptor, std::move(segments)};
+}
+
+// Where sections and functions begin, counted from `base`.
+std::vector<std::size_t> KnownStarts(const ElfFile& elf, abi::Address base) {
+  std::vector<std::size_t> starts;
+  for (const ElfFile::Section& section : elf.sections) {
+    if ((section.header.sh_flags & SHF_EXECINSTR) != 0) starts.push_back(section.header.sh_addr - base);
+  }
+  for (const ElfFile::Symbol& symbol : elf.symbols) {
+    if (symbol.function) starts.push_back(symbol.address - base);
+  }
+  return starts;
+}
+
+}  // namespace
+
+Result<> Program::Check(ByteView file) {
+  TRY(CheckFile(file));
+  return {};
+}
+
+Result<std::shared_ptr<const Program>> Program::Load(Bytes file) {
+  CheckedFile checked = TRY(CheckFile(file));
+  std::shared_ptr<Program> program(new Program(std::move(file), std::move(checked.elf)));
+  program->descriptor_ = checked.descriptor;
+  program->segments_ = std::move(checked.segments);
+  TRY(program->BuildImage());
+  return program;
+}
+
+Program::Program(Bytes file, ElfFile elf)
+    : file_(std::move(file)), elf_(std::move(elf)), symbols_(elf_), lines_(elf_) {}
+
+Result<> Program::BuildImage() {
+  std::uint64_t size_bytes = 0;
+  for (std::size_t i = 0; i < segments_.size(); ++i) {
+    segments_[i].image_offset = size_bytes;
+    size_bytes += RoundUp(elf_.loads[i].header.p_vaddr % abi::kBlockBytes + elf_.loads[i].bytes.size());
+  }
+  const Fd writable = TRY(Fd::InMemory("tine-program", size_bytes));
+  image_ = TRY(writable.ReopenReadOnly());
+  image_bytes_ = TRY(Mapping::Of(writable, size_bytes));
+
+  for (std::size_t i = 0; i < segments_.size(); ++i) {
+    Segment& segment = segments_[i];
+    const auto& [header, original] = elf_.loads[i];
+    const std::uint64_t lead_bytes = header.p_vaddr - segment.range.begin;
+    TRY(writable.WriteAt(segment.image_offset + lead_bytes, original));
+    const MutableByteView bytes = image_bytes_.bytes().subspan(segment.image_offset, lead_bytes + original.size());
+    if (segment.access == Access::kExecute) PatchCode(bytes.subspan(lead_bytes), KnownStarts(elf_, header.p_vaddr));
+    segment.bytes = bytes;
+  }
+  return {};
+}
+
+bool Program::IsCode(abi::Address address) const { return Allows(segments_, address, Access::kExecute); }
+
+std::string Program::DescribeCode(abi::Address address) const {
+  if (abi::kMonitor.Contains(address)) return "in Tine's runtime";
+  const std::optional<Symbol> function = SymbolAt(address);
+  const std::string place = lines_.Find(address).value_or(fmt::format("{:#x}", address));
+  return function ? fmt::format("in {} at {}", function->name, place) : "at " + place;
+}
+
+}  // namespace tine
