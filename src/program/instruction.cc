@@ -2,7 +2,7 @@
 
 #include <Zydis/Zydis.h>
 
-#include <algorithm>
+#include "base/check.h"
 
 namespace tine {
 namespace {
@@ -114,12 +114,11 @@ Instruction Instruction::Decode(ByteView code) {
 
 std::string_view Instruction::name() const { return ZydisMnemonicGetString(static_cast<ZydisMnemonic>(mnemonic)); }
 
-std::optional<abi::Address> OperandAddress(ByteView code, const AddressRegisters& registers) {
+abi::Address OperandAddress(ByteView code, const AddressRegisters& registers) {
   const ZydisDecoder decoder = MakeDecoder(/*minimal=*/false);
   ZydisDecodedInstruction decoded;
   ZydisDecodedOperand operands[ZYDIS_MAX_OPERAND_COUNT];
-  if (ZYAN_FAILED(ZydisDecoderDecodeFull(&decoder, code.data(), code.size(), &decoded, operands))) return std::nullopt;
-  if (operands[0].type != ZYDIS_OPERAND_TYPE_MEMORY) return std::nullopt;
+  CHECK(ZYAN_SUCCESS(ZydisDecoderDecodeFull(&decoder, code.data(), code.size(), &decoded, operands)));
 
   const ZydisDecodedOperandMem& memory = operands[0].mem;
   const auto value = [&](ZydisRegister name) -> std::uint64_t {

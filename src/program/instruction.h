@@ -3,7 +3,6 @@
 
 #include <array>
 #include <cstdint>
-#include <optional>
 #include <string_view>
 
 #include "abi/layout.h"
@@ -49,7 +48,7 @@ struct AddressRegisters {
   abi::Address thread_pointer;
 };
 
-// Where the first operand of the instruction at the start of `code` is, if it is in memory.
-std::optional<abi::Address> OperandAddress(ByteView code, const AddressRegisters& registers);
+// Where the first operand is, of an instruction that is known to have it in memory.
+abi::Address OperandAddress(ByteView code, const AddressRegisters& registers);
 
 }  // namespace tine

@@ -3,30 +3,16 @@
 
 #include <chrono>
 #include <memory>
-#include <string>
-#include <variant>
+#include <vector>
 
 #include "abi/calls.h"
 #include "base/fd.h"
 #include "program/program.h"
+#include "sandbox/control.h"
+#include "sandbox/process.h"
+#include "sandbox/stop.h"
 
 namespace tine {
-
-// Why the program stopped. System calls, `cpuid` and `xgetbv` are dealt with inside the sandbox.
-struct GateCall {
-  std::uint64_t call = 0;  // An abi::Call, if the program is honest.
-  abi::Address arguments = 0;
-};
-struct PageFault {  // A read or write of memory that is not mapped for it. Continue() tries it again.
-  abi::Address address = 0;
-  bool write = false;
-  abi::Address instruction = 0;
-};
-struct Crash {         // Anything else that fails a task.
-  std::string reason;  // The same on every host.
-  int signal = 0;
-};
-using Stop = std::variant<GateCall, PageFault, Crash>;
 
 // Used by one thread at a time. The process dies with this object, and with the node.
 class Sandbox {
@@ -35,10 +21,9 @@ class Sandbox {
   // The sandbox can map `arena` (read-only), and a scratch file of its own.
   static Result<std::unique_ptr<Sandbox>> Start(std::shared_ptr<const Program> program, const Fd& arena,
                                                 std::uint64_t scratch_bytes);
-  ~Sandbox();
 
   // The scratch file, which a hostile program can change at any moment.
-  MutableByteView scratch() const;
+  MutableByteView scratch() const { return scratch_.bytes(); }
   // Zeroes part of it and gives its memory back.
   void ReleaseScratch(std::uint64_t offset, std::uint64_t size_bytes);
 
@@ -47,16 +32,36 @@ class Sandbox {
   void MapScratch(abi::Range range, std::uint64_t offset, bool populate);  // Writable.
   void MapZeros(abi::Range range);                                         // Read-only.
   void Unmap(abi::Range range);
+  // It starts as 0, and outlasts Enter(). An address that no host could map counts as 0.
   void SetThreadPointer(abi::Address address);
 
-  // Each runs the program until it stops. An error means that the process is gone.
+  // Each runs the program until it stops. An error means that the process is gone. Enter() may follow any stop, and
+  // leaves nothing of earlier runs in any register.
   Result<Stop> Enter(abi::Address function, abi::Address stack_top, std::uint64_t first, std::uint64_t second);
   Result<Stop> Return(std::uint64_t value);  // After a GateCall.
   Result<Stop> Continue();                   // After a PageFault.
 
-  // Both are thread-safe.
-  void Kill();
-  std::chrono::nanoseconds cpu_time() const;
+  // These are thread-safe.
+  void Kill() { process_->Kill(); }
+  std::chrono::nanoseconds cpu_time() const { return process_->cpu_time(); }
+  pid_t pid() const { return process_->pid(); }
+
+ private:
+  Sandbox() = default;
+  monitor::Control& control() const { return *reinterpret_cast<monitor::Control*>(control_.bytes().data()); }
+
+  void Queue(const monitor::Change& change);
+  void Post(monitor::Order order, std::span<const monitor::Change> changes);
+  Result<monitor::Report> Exchange(const monitor::Order& order);
+  Result<Stop> Run(monitor::Order order);
+
+  std::shared_ptr<const Program> program_;
+  Fd scratch_file_;
+  Mapping scratch_;
+  Mapping control_;
+  std::vector<monitor::Change> changes_;
+  abi::Address thread_pointer_ = 0;
+  std::unique_ptr<MonitorProcess> process_;
 };
 
 }  // namespace tine

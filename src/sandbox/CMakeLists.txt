@@ -1,0 +1,8 @@
+add_subdirectory(monitor)
+
+tine_library(sandbox SOURCES emulation.cc fault.cc process.cc sandbox.cc monitor_binary.S LINKS tine_program)
+add_dependencies(tine_sandbox tine_monitor)
+set(MONITOR_BINARY ${CMAKE_CURRENT_BINARY_DIR}/monitor/tine_monitor)
+set_source_files_properties(monitor_binary.S PROPERTIES OBJECT_DEPENDS ${MONITOR_BINARY}
+                            COMPILE_DEFINITIONS MONITOR_BINARY="${MONITOR_BINARY}")
+tine_test(sandbox SOURCES fault_test.cc sandbox_test.cc seal_test.cc LINKS tine_specimen)

@@ -1,0 +1,83 @@
+// What a node and the monitor in its sandbox share. They take turns: the node fills in `order` and `changes` and rings,
+// the monitor obeys, runs the program, fills in `report` and rings back.
+//
+// A hostile program can write here at any moment. So the node copies a report once, and believes it no more than it
+// would believe the program.
+#pragma once
+
+#include <sys/ucontext.h>
+
+#include <cstdint>
+
+#include "abi/layout.h"
+
+namespace tine::monitor {
+
+// The descriptors that the monitor is started with.
+enum File : int {
+  kOrdersPipe = 3,
+  kReportsPipe,
+  kLifelinePipe,  // Never written. When the node's end closes, the kernel kills the sandbox.
+  kArenaFile,
+  kScratchFile,
+  kImageFile,    // Closed before the program runs.
+  kControlFile,  // Likewise.
+  kFileEnd,
+};
+
+// The monitor's exit status.
+enum class Exit : int { kNodeGone = 1, kCannotStart, kCannotFilter, kCannotMap, kSignalled };
+
+// A change to the address space.
+struct Change {
+  enum class Kind : std::uint64_t { kUnmap, kZeros, kArena, kScratch, kPopulatedScratch, kConstants, kCode };
+  Kind kind;
+  abi::Range range;
+  std::uint64_t offset;  // In the file that `kind` implies.
+};
+
+struct Order {
+  enum class Action : std::uint32_t {
+    kWait,                 // Only make the changes.
+    kEnter,                // Jump to `target` on `stack`, with `values` as the arguments.
+    kReturn,               // From the gate, with values[0].
+    kResume,               // From a fault, with Control::registers.
+    kStoreX87Environment,  // The same, after a repeatable `fnstenv` to `target`.
+  };
+  Action action;
+  std::uint32_t change_count;
+  abi::Address thread_pointer;
+  abi::Address target;
+  abi::Address stack;
+  std::uint64_t values[2];
+};
+
+struct Report {
+  enum class Event : std::uint32_t { kWaiting, kGateCall, kFault };
+  Event event;
+  int signal;            // Of a fault.
+  std::uint64_t call;    // Of a gate call.
+  abi::Address address;  // The arguments of a gate call, or what a fault touched.
+};
+
+struct Registers {
+  gregset_t values;  // By REG_RAX and so on. They include the exception's number and error code.
+
+  std::uint64_t operator[](int name) const { return values[name]; }
+  void Set(int name, std::uint64_t value) { values[name] = static_cast<greg_t>(value); }
+};
+
+inline constexpr std::uint32_t kMaxChanges = 1000;
+
+struct Control {
+  Order order;
+  Report report;
+  Registers registers;  // Of the latest fault.
+  abi::Address on_syscall;
+  Change changes[kMaxChanges];
+};
+
+// The end of the address space on a host with four levels of page tables, less the page that Linux keeps back.
+inline constexpr abi::Address kAddressLimit = 128 * abi::kTiB - 4096;
+
+}  // namespace tine::monitor

@@ -1,0 +1,87 @@
+// The ways into and out of the monitor. See monitor.h. None of them writes to the program's stack.
+
+#include <sys/syscall.h>
+
+#define CLEAN_FLAGS 0x202
+#define VECTOR_STATE 0xe7  // x87, SSE, AVX and AVX-512, as far as the processor has them.
+
+.macro zero registers:vararg
+  .irp register, \registers
+  mov $0, %\register  // Unlike xor, leaves the flags.
+  .endr
+.endm
+
+  .section .text.gate, "ax"
+Gate:
+  mov %rsp, program_stack(%rip)
+  lea stack_top(%rip), %rsp
+  cld
+  call OnGateCall
+  push $CLEAN_FLAGS
+  popfq
+  zero ecx, edx, esi, edi, r8d, r9d, r10d, r11d
+  mov program_stack(%rip), %rsp
+  ret
+
+  .text
+  .globl _start, EnterProgram, RawSyscall, ReturnFromSignal, StoreX87Environment, x87_store
+_start:
+  lea stack_top(%rip), %rsp
+  call Start
+
+EnterProgram:
+  mov %rdx, program_entry(%rip)
+  mov $VECTOR_STATE, %eax
+  xor %edx, %edx
+  xrstor64 clean_state(%rip)
+  push $CLEAN_FLAGS
+  popfq
+  mov %rcx, %rsp
+  zero eax, ebx, ecx, ebp, r8d, r9d, r10d, r11d, r12d, r13d, r14d, r15d
+  jmp *program_entry(%rip)
+
+RawSyscall:
+  mov %rcx, %r10
+  mov 8(%rsp), %rax
+  syscall
+  ret
+
+ReturnFromSignal:
+  mov $SYS_rt_sigreturn, %eax
+  syscall
+
+// Processors differ in what they record of the last x87 instruction and its operand, and in the reserved words.
+StoreX87Environment:
+  mov %rax, program_rax(%rip)
+  mov x87_store(%rip), %rax
+  fnstenv (%rax)
+  movq $0, 12(%rax)
+  movq $0, 20(%rax)
+  .irp offset, 2, 6, 10, 26
+  movw $0xffff, \offset(%rax)
+  .endr
+  mov program_rax(%rip), %rax
+  jmp *x87_store+8(%rip)
+
+// An XSAVE area whose header marks every component as initial. Only MXCSR is read from it.
+  .section .rodata
+  .balign 64
+clean_state:
+  .skip 24
+  .long 0x1f80
+  .skip 4096 - 28
+
+  .bss
+  .balign 16
+  .skip 16384
+stack_top:
+x87_store:
+  .skip 16
+program_stack:
+  .skip 8
+program_entry:
+  .skip 8
+program_rax:
+  .skip 8
+
+  .section .note.GNU-stack, "", @progbits

@@ -1,0 +1,87 @@
+#include "sandbox/monitor/monitor.h"
+
+#include <asm/prctl.h>
+
+namespace tine::monitor {
+namespace {
+
+constexpr abi::Address kVsyscallPage = 0xffff'ffff'ff60'0000;
+
+abi::Address thread_pointer = 0;
+
+void SetThreadPointer(abi::Address address) {
+  if (address != thread_pointer) Syscall(SYS_arch_prctl, ARCH_SET_FS, address);
+  thread_pointer = address;
+}
+
+void RingAndWait() {
+  char byte = 0;
+  if (Syscall(SYS_write, kReportsPipe, &byte, 1) != 1 || Syscall(SYS_read, kOrdersPipe, &byte, 1) != 1) {
+    Quit(Exit::kNodeGone);
+  }
+}
+
+void CopyRegisters(gregset_t& to, const gregset_t& from) {
+  for (int i = 0; i < NGREG; ++i) to[i] = from[i];
+}
+
+}  // namespace
+
+void MakeChanges() {
+  for (std::uint32_t i = 0; i < control.order.change_count; ++i) {
+    const auto& [kind, range, offset] = control.changes[i];
+    const auto [protection, flags, file] = ArgumentsFor(kind);
+    const long result = kind == Change::Kind::kUnmap
+                            ? Syscall(SYS_munmap, range.begin, range.size())
+                            : Syscall(SYS_mmap, range.begin, range.size(), protection, flags, file, offset);
+    if (result < 0) Quit(Exit::kCannotMap);
+  }
+}
+
+void ReportAndWait(Report::Event event) {
+  const Order& order = control.order;
+  do {
+    control.report.event = event;
+    RingAndWait();
+    MakeChanges();
+    event = Report::Event::kWaiting;
+  } while (order.action == Order::Action::kWait);
+  SetThreadPointer(order.thread_pointer);
+  if (order.action == Order::Action::kEnter) EnterProgram(order.values[0], order.values[1], order.target, order.stack);
+}
+
+std::uint64_t OnGateCall(std::uint64_t call, abi::Address arguments) {
+  control.report.call = call;
+  control.report.address = arguments;
+  ReportAndWait(Report::Event::kGateCall);
+  return control.order.values[0];
+}
+
+void OnSignal(int signal, siginfo_t* info, void* context) {
+  if (info->si_code <= 0) Quit(Exit::kSignalled);  // Sent by a process, so it is not the program's doing.
+  gregset_t& registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
+
+  if (signal == SIGSYS) {
+    const auto after_call = reinterpret_cast<greg_t>(info->si_call_addr);
+    if (static_cast<abi::Address>(after_call) < kVsyscallPage) {
+      registers[REG_RCX] = after_call;
+      registers[REG_R11] = 0;
+      registers[REG_RIP] = static_cast<greg_t>(control.on_syscall);
+      return;
+    }
+    // Some kernels emulate a call to that page, and have already returned from it. On the others it faults.
+    registers[REG_RIP] = after_call;
+  }
+
+  control.report.signal = signal;
+  control.report.address = reinterpret_cast<abi::Address>(info->si_addr);
+  CopyRegisters(control.registers.values, registers);
+  ReportAndWait(Report::Event::kFault);
+  CopyRegisters(registers, control.registers.values);
+  if (control.order.action == Order::Action::kStoreX87Environment) {
+    x87_store = {control.order.target, static_cast<abi::Address>(registers[REG_RIP])};
+    registers[REG_RIP] = reinterpret_cast<greg_t>(&StoreX87Environment);
+  }
+}
+
+}  // namespace tine::monitor

@@ -1,0 +1,143 @@
+#include "sandbox/process.h"
+
+#include <fcntl.h>
+#include <signal.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <vector>
+
+#include "sandbox/control.h"
+
+extern "C" const std::uint8_t tine_monitor_begin[], tine_monitor_end[];
+
+namespace tine {
+namespace {
+
+constexpr unsigned kMemfdExec = 0x10;  // MFD_EXEC, which Linux has had since 6.3.
+
+// A copy whose number is none of those that the monitor's files are given.
+Result<Fd> AboveMonitorFiles(const Fd& fd) {
+  Fd copy(fcntl(fd.get(), F_DUPFD_CLOEXEC, monitor::kFileEnd));
+  if (!copy) return FailWithErrno("cannot start a sandbox");
+  return copy;
+}
+
+Result<Fd> WriteMonitorFile() {
+  Fd file(memfd_create("tine-sandbox", MFD_CLOEXEC | kMemfdExec));
+  if (!file && errno == EINVAL) file = Fd(memfd_create("tine-sandbox", MFD_CLOEXEC));
+  if (!file) return FailWithErrno("cannot make an executable file in memory (is vm.memfd_noexec set to 2?)");
+  TRY(file.WriteAt(0, {tine_monitor_begin, tine_monitor_end}));
+  return AboveMonitorFiles(file);
+}
+
+// posix_spawn does not copy the node's page tables, so its cost does not grow with the node.
+Result<pid_t> SpawnMonitor(std::initializer_list<std::pair<monitor::File, const Fd&>> files) {
+  const Fd executable = TRY(WriteMonitorFile());
+  std::vector<std::pair<monitor::File, Fd>> copies;
+  for (const auto& [number, fd] : files) copies.emplace_back(number, TRY(AboveMonitorFiles(fd)));
+
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  for (const auto& [number, fd] : copies) posix_spawn_file_actions_adddup2(&actions, fd.get(), number);
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t all;
+  sigfillset(&all);
+  posix_spawnattr_setsigmask(&attributes, &all);  // Until the monitor has said what each one does.
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
+
+  pid_t pid = 0;
+  char name[] = "tine-sandbox";
+  char* const arguments[] = {name, nullptr};
+  char* const environment[] = {nullptr};
+  const std::string path = fmt::format("/proc/self/fd/{}", executable.get());
+  const int error = posix_spawn(&pid, path.c_str(), &actions, &attributes, arguments, environment);
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  errno = error;
+  if (error != 0) return FailWithErrno("cannot start a sandbox");
+  return pid;
+}
+
+std::string_view DescribeExit(monitor::Exit status) {
+  switch (status) {
+    case monitor::Exit::kCannotStart:
+      return "could not start; Tine needs Linux 6.1 or later";
+    case monitor::Exit::kCannotFilter:
+      return "could not be sealed; this host must allow seccomp filters";
+    case monitor::Exit::kCannotMap:
+      return "could not map memory; check the host's free memory and vm.max_map_count";
+    case monitor::Exit::kSignalled:
+      return "was sent a signal by another process";
+    default:
+      return "ended unexpectedly";
+  }
+}
+
+}  // namespace
+
+Result<MonitorProcess::Pipe> MonitorProcess::Pipe::Make() {
+  int ends[2];
+  if (pipe2(ends, O_CLOEXEC) != 0) return FailWithErrno("cannot make a pipe for a sandbox");
+  return Pipe{Fd(ends[0]), Fd(ends[1])};
+}
+
+Result<std::unique_ptr<MonitorProcess>> MonitorProcess::Spawn(const Files& files) {
+  Pipe orders = TRY(Pipe::Make());
+  Pipe reports = TRY(Pipe::Make());
+  Pipe lifeline = TRY(Pipe::Make());
+  fcntl(orders.writer.get(), F_SETFL, O_NONBLOCK);  // A hostile program need never read it.
+  const pid_t pid = TRY(SpawnMonitor({{monitor::kOrdersPipe, orders.reader},
+                                      {monitor::kReportsPipe, reports.writer},
+                                      {monitor::kLifelinePipe, lifeline.reader},
+                                      {monitor::kArenaFile, files.arena},
+                                      {monitor::kScratchFile, files.scratch},
+                                      {monitor::kImageFile, files.image},
+                                      {monitor::kControlFile, files.control}}));
+  std::unique_ptr<MonitorProcess> process(new MonitorProcess);
+  process->pid_ = pid;
+  process->orders_ = std::move(orders);
+  process->reports_ = std::move(reports.reader);
+  process->lifeline_ = std::move(lifeline.writer);
+  return process;
+}
+
+MonitorProcess::~MonitorProcess() {
+  Kill();
+  TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
+}
+
+void MonitorProcess::Ring() {
+  const char byte = 0;
+  std::ignore = write(orders_.writer.get(), &byte, 1);
+}
+
+Result<> MonitorProcess::Wait() {
+  char byte = 0;
+  if (TEMP_FAILURE_RETRY(read(reports_.get(), &byte, 1)) == 1) return {};
+  return Fail(ErrorKind::kUnavailable, "a task's sandbox process {}", DescribeEnd());
+}
+
+std::string MonitorProcess::DescribeEnd() const {
+  siginfo_t end{};
+  TEMP_FAILURE_RETRY(waitid(P_PID, pid_, &end, WEXITED | WNOWAIT));
+  if (end.si_code == CLD_EXITED) return std::string(DescribeExit(static_cast<monitor::Exit>(end.si_status)));
+  if (end.si_status == SIGKILL) return "was killed; if nobody meant that, the host may be out of memory";
+  if (end.si_status == SIGSYS) return "was killed for trying to reach the host";
+  return fmt::format("was killed by signal {}", end.si_status);
+}
+
+void MonitorProcess::Kill() const { kill(pid_, SIGKILL); }
+
+std::chrono::nanoseconds MonitorProcess::cpu_time() const {
+  clockid_t clock = 0;
+  timespec time{};
+  if (clock_getcpuclockid(pid_, &clock) == 0) clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+}  // namespace tine

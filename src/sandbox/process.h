@@ -1,0 +1,51 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <chrono>
+#include <memory>
+
+#include "base/error.h"
+#include "base/fd.h"
+
+namespace tine {
+
+// A process that runs the monitor. It is killed and reaped with this object, and dies if the node does.
+class MonitorProcess {
+ public:
+  struct Files {
+    const Fd& arena;
+    const Fd& scratch;
+    const Fd& image;
+    const Fd& control;
+  };
+  static Result<std::unique_ptr<MonitorProcess>> Spawn(const Files& files);
+  ~MonitorProcess();
+
+  // Gives the monitor its turn.
+  void Ring();
+  // Waits for the node's turn. An error says how the process ended.
+  Result<> Wait();
+
+  // These are thread-safe.
+  pid_t pid() const { return pid_; }
+  void Kill() const;
+  std::chrono::nanoseconds cpu_time() const;
+
+ private:
+  struct Pipe {
+    static Result<Pipe> Make();
+    Fd reader;
+    Fd writer;
+  };
+
+  MonitorProcess() = default;
+  std::string DescribeEnd() const;
+
+  pid_t pid_ = 0;  // Not reaped before the destructor, so it cannot come to name another process.
+  Pipe orders_;    // We keep the reader too, so that ringing for a dead process raises no SIGPIPE.
+  Fd reports_;
+  Fd lifeline_;
+};
+
+}  // namespace tine

@@ -1,0 +1,128 @@
+#include "sandbox/sandbox.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+
+#include "base/check.h"
+#include "sandbox/emulation.h"
+#include "sandbox/fault.h"
+
+namespace tine {
+namespace {
+
+using monitor::Change;
+using monitor::Order;
+using monitor::Report;
+
+std::vector<Change> ImageChanges(const Program& program) {
+  std::vector<Change> changes;
+  for (const Segment& segment : program.segments()) {
+    if (segment.access == Segment::Access::kWrite) continue;
+    const bool code = segment.access == Segment::Access::kExecute;
+    changes.push_back({code ? Change::Kind::kCode : Change::Kind::kConstants, segment.range, segment.image_offset});
+  }
+  return changes;
+}
+
+bool Extends(const Change& next, const Change& last) {
+  const bool has_file = last.kind != Change::Kind::kUnmap && last.kind != Change::Kind::kZeros;
+  return next.kind == last.kind && next.range.begin == last.range.end &&
+         (!has_file || next.offset == last.offset + last.range.size());
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Sandbox>> Sandbox::Start(std::shared_ptr<const Program> program, const Fd& arena,
+                                                std::uint64_t scratch_bytes) {
+  std::unique_ptr<Sandbox> sandbox(new Sandbox);
+  sandbox->program_ = program;
+  sandbox->scratch_file_ = TRY(Fd::InMemory("tine-scratch", scratch_bytes));
+  sandbox->scratch_ = TRY(Mapping::Of(sandbox->scratch_file_, scratch_bytes));
+  const Fd control = TRY(Fd::InMemory("tine-control", sizeof(monitor::Control)));
+  sandbox->control_ = TRY(Mapping::Of(control, sizeof(monitor::Control)));
+
+  sandbox->control().on_syscall = program->descriptor().on_syscall;
+  sandbox->Post({.action = Order::Action::kWait}, ImageChanges(*program));
+  sandbox->process_ = TRY(MonitorProcess::Spawn({arena, sandbox->scratch_file_, program->image(), control}));
+  TRY(sandbox->process_->Wait());
+  return sandbox;
+}
+
+void Sandbox::ReleaseScratch(std::uint64_t offset, std::uint64_t size_bytes) {
+  const int result = TEMP_FAILURE_RETRY(fallocate(scratch_file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                                                  static_cast<off_t>(offset), static_cast<off_t>(size_bytes)));
+  if (result != 0) std::ranges::fill(scratch().subspan(offset, size_bytes), 0);
+}
+
+void Sandbox::MapArena(abi::Range range, std::uint64_t offset) { Queue({Change::Kind::kArena, range, offset}); }
+
+void Sandbox::MapScratch(abi::Range range, std::uint64_t offset, bool populate) {
+  Queue({populate ? Change::Kind::kPopulatedScratch : Change::Kind::kScratch, range, offset});
+}
+
+void Sandbox::MapZeros(abi::Range range) { Queue({Change::Kind::kZeros, range}); }
+
+void Sandbox::Unmap(abi::Range range) { Queue({Change::Kind::kUnmap, range}); }
+
+void Sandbox::SetThreadPointer(abi::Address address) {
+  thread_pointer_ = address < monitor::kAddressLimit ? address : 0;
+}
+
+Result<Stop> Sandbox::Enter(abi::Address function, abi::Address stack_top, std::uint64_t first, std::uint64_t second) {
+  return Run({.action = Order::Action::kEnter,
+              .target = function,
+              .stack = stack_top / 16 * 16 - sizeof(abi::Address),
+              .values = {first, second}});
+}
+
+Result<Stop> Sandbox::Return(std::uint64_t value) { return Run({.action = Order::Action::kReturn, .values = {value}}); }
+
+Result<Stop> Sandbox::Continue() { return Run({.action = Order::Action::kResume}); }
+
+void Sandbox::Queue(const Change& change) {
+  CHECK(change.range.end <= abi::kMonitor.begin);
+  if (change.range.empty()) return;
+  if (!changes_.empty() && Extends(change, changes_.back())) {
+    changes_.back().range.end = change.range.end;
+  } else {
+    changes_.push_back(change);
+  }
+}
+
+void Sandbox::Post(Order order, std::span<const Change> changes) {
+  order.change_count = changes.size();
+  order.thread_pointer = thread_pointer_;
+  control().order = order;
+  std::ranges::copy(changes, control().changes);
+}
+
+Result<Report> Sandbox::Exchange(const Order& order) {
+  std::span<const Change> rest = changes_;
+  do {
+    const auto batch = rest.first(std::min<std::size_t>(rest.size(), monitor::kMaxChanges));
+    rest = rest.subspan(batch.size());
+    Post(rest.empty() ? order : Order{.action = Order::Action::kWait}, batch);
+    process_->Ring();
+    TRY(process_->Wait());
+  } while (!rest.empty());
+  changes_.clear();
+  return control().report;
+}
+
+Result<Stop> Sandbox::Run(Order order) {
+  for (;;) {
+    const Report report = TRY(Exchange(order));
+    if (report.event == Report::Event::kGateCall) return GateCall{report.call, report.address};
+    Fault fault = {report.signal, report.address, control().registers};
+    std::atomic_signal_fence(std::memory_order_seq_cst);  // The compiler must not read the shared page again instead.
+    const std::optional<Order> resumption = Emulate(*program_, thread_pointer_, fault);
+    if (!resumption) return Diagnose(*program_, fault);
+    control().registers = fault.registers;
+    order = *resumption;
+  }
+}
+
+}  // namespace tine
