@@ -28,3 +28,36 @@ add_executable(tine-cxx compiler_main.cc)
 target_link_libraries(tine-cxx PRIVATE tine_compiler)
 set_target_properties(tine-cxx PROPERTIES OUTPUT_NAME tine-c++ RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_dependencies(tine-cxx tine_pass tine-ld)
+
+tine_test(compiler SOURCES clang_command_test.cc link_command_test.cc)
+
+add_library(tine_test_bed STATIC pass/test_bed.cc)
+target_include_directories(tine_test_bed PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(tine_test_bed PUBLIC tine_support GTest::gmock GTest::gtest_main)
+target_link_options(tine_test_bed INTERFACE -fuse-ld=lld -no-pie LINKER:--wrap=__libc_start_main)
+
+# tine_instrumented_test(NAME FLAGS ... SOURCES ... [UNMARKED ...]) makes NAME_test, of sources that tine-c++ compiles.
+# It runs outside any sandbox: see pass/test_bed.h. The UNMARKED sources are linked first.
+function(tine_instrumented_test name)
+  cmake_parse_arguments(ARG "" "" "FLAGS;SOURCES;UNMARKED" ${ARGN})
+  add_executable(${name}_test)
+  foreach(source ${ARG_UNMARKED} ${ARG_SOURCES})
+    cmake_path(GET source STEM stem)
+    set(object ${CMAKE_CURRENT_BINARY_DIR}/${name}_${stem}.o)
+    set(marks -ftine-marks)
+    if(source IN_LIST ARG_UNMARKED)
+      set(marks -fno-tine-marks)
+    endif()
+    add_custom_command(OUTPUT ${object} DEPENDS ${source} tine-cxx tine_pass DEPFILE ${object}.d
+                       COMMAND tine-cxx ${ARG_FLAGS} ${marks} -I${PROJECT_SOURCE_DIR}/src -MD -MF ${object}.d
+                               -c ${CMAKE_CURRENT_SOURCE_DIR}/${source} -o ${object})
+    target_sources(${name}_test PRIVATE ${object})
+  endforeach()
+  target_link_libraries(${name}_test PRIVATE tine_test_bed)
+  add_test(NAME ${name} COMMAND ${name}_test)
+endfunction()
+
+foreach(level 0 2)
+  tine_instrumented_test(pass_O${level} FLAGS -O${level} SOURCES pass/marks_test.cc pass/ticks_test.cc
+                         UNMARKED pass/test_subjects.cc)
+endforeach()

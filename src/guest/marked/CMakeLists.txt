@@ -5,3 +5,11 @@ target_compile_options(tine_support PRIVATE -march=x86-64-v3 -ffp-contract=off -
                        -ffunction-sections -Wall -Wextra -Werror)
 set_target_properties(tine_support PROPERTIES ARCHIVE_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/tine)
 add_dependencies(tine-cxx tine_support)
+
+tine_instrumented_test(marked FLAGS -O1 -fno-builtin SOURCES wrappers_test.cc)
+# Every function in the table must have its wrapper.
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/abi/marked_functions.h)
+file(STRINGS ${PROJECT_SOURCE_DIR}/src/abi/marked_functions.h rows REGEX "^    \"")
+string(REGEX MATCHALL "[a-z0-9_]+" functions "${rows}")
+list(TRANSFORM functions REPLACE ".+" "LINKER:--defsym=has_\\0=__tine_marked_\\0")
+target_link_options(marked_test PRIVATE ${functions})

@@ -1,0 +1,18 @@
+#include "compiler/pass/test_subjects.h"
+
+#include "compiler/pass/test_bed.h"
+
+namespace tine {
+
+void SetUnmarked(char& place) {
+  SetInline(place);
+  InlineSetter setter;
+  Opaque(&setter)->Set(place);
+}
+
+void SpinUnmarked() {
+  while (Opaque(true)) {
+  }
+}
+
+}  // namespace tine
