@@ -16,11 +16,7 @@ set_target_properties(tine_pass PROPERTIES PREFIX "" OUTPUT_NAME pass LIBRARY_OU
                       CXX_STANDARD 20)
 
 add_executable(tine-ld linker_main.cc)
-target_link_libraries(tine-ld PRIVATE tine_compiler)
-if(TARGET tine_program)
-  target_link_libraries(tine-ld PRIVATE tine_program)
-  target_compile_definitions(tine-ld PRIVATE TINE_HAS_STAMP)
-endif()
+target_link_libraries(tine-ld PRIVATE tine_compiler tine_program)
 set_target_properties(tine-ld PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${SUPPORT_DIR})
 configure_file(program.ld ${SUPPORT_DIR}/program.ld COPYONLY)
 

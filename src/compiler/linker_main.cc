@@ -6,9 +6,7 @@
 
 #include "compiler/link_command.h"
 #include "compiler/response_files.h"
-#ifdef TINE_HAS_STAMP
 #include "program/stamp.h"
-#endif
 
 namespace tine {
 namespace {
@@ -20,9 +18,7 @@ Result<int> Link(std::span<const char* const> arguments) {
   std::string error;
   const int exit_code = llvm::sys::ExecuteAndWait(argv[0], argv, std::nullopt, {}, 0, 0, &error);
   if (exit_code < 0) return Fail(ErrorKind::kUnavailable, "{}: {} (is lld-19 installed?)", Toolchain::Lld(), error);
-#ifdef TINE_HAS_STAMP
   if (exit_code == 0 && command.program) TRY(StampProgram(*command.program));
-#endif
   return exit_code;
 }
 
