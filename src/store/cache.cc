@@ -248,9 +248,8 @@ std::optional<Blob> RunCache::Find(const Hash& hash) {
   return Blob(body->bytes(), body);
 }
 
-std::optional<Frame> RunCache::FindFrame(const Hash& key) {
-  std::shared_ptr<Body> body = state_->Find(DerivedKey(key));
-  if (!body) body = state_->Find(key);
+std::optional<Frame> RunCache::FindFrame(const Hash& hash) {
+  const std::shared_ptr<Body> body = state_->Find(hash);
   if (!body || !body->is_frame()) return std::nullopt;
   return FrameOf(body);
 }
@@ -261,6 +260,8 @@ Result<Frame> RunCache::DeriveFrame(const Hash& key, ByteView bytes) {
   TRY(state_->budget.Trim());
   return FrameOf(body);
 }
+
+std::optional<Frame> RunCache::FindDerivedFrame(const Hash& key) { return FindFrame(DerivedKey(key)); }
 
 const Fd& RunCache::arena() const { return state_->shelf->arena->read_only_file(); }
 

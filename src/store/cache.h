@@ -46,11 +46,13 @@ class RunCache : public BlobSink {
   bool Contains(const Hash& hash) const;
   // From memory or the spill file. A spilled blob that no longer matches its hash is forgotten.
   std::optional<Blob> Find(const Hash& hash);
+  // The same, for a blob of exactly 64 KiB.
+  std::optional<Frame> FindFrame(const Hash& hash);
 
-  // The frame that DeriveFrame kept under this key, or else a blob of exactly 64 KiB.
-  std::optional<Frame> FindFrame(const Hash& key);
   // Keeps 64 KiB that were computed from the blob whose hash is `key`. They are dropped rather than spilled.
   Result<Frame> DeriveFrame(const Hash& key, ByteView bytes);
+  std::optional<Frame> FindDerivedFrame(const Hash& key);
+
   // Read-only.
   const Fd& arena() const;
 

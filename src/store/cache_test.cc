@@ -54,9 +54,9 @@ TEST_F(CacheTest, LeavesAFrameInPlaceWhileItIsHeld) {
 TEST_F(CacheTest, DropsADerivedFrameButKeepsItsSource) {
   const Hash source = run_->Put(AsBytes("recipe")).value();
   ASSERT_TRUE(run_->DeriveFrame(source, Numbered(1)));
-  EXPECT_TRUE(run_->FindFrame(source));
+  EXPECT_TRUE(run_->FindDerivedFrame(source));
   Flood();
-  EXPECT_FALSE(run_->FindFrame(source));
+  EXPECT_FALSE(run_->FindDerivedFrame(source));
   EXPECT_EQ(AsText(run_->Find(source).value().bytes()), "recipe");
 }
 

@@ -8,23 +8,41 @@
 
 namespace tine {
 
+// Where one task reads blobs, and keeps those that it makes.
+class TaskBlobs : public BlobSource, public BlobSink {
+ public:
+  virtual const TaskId& task() const = 0;
+
+  Result<Ref> Make(ByteView bytes) { return Ref{TRY(Put(bytes)), task()}; }
+};
+
 // Bytes that travel with their description if they are few, and otherwise stay where they were made.
 struct Payload {
+  static constexpr std::size_t kMostInlineBytes = 2048;
+
   std::variant<Bytes, Ref> value;
   TINE_FIELDS(value)
+  bool operator==(const Payload&) const = default;
 
-  static Result<Payload> Of(ByteView bytes, BlobSink& sink, const TaskId& origin);
+  static Result<Payload> Of(ByteView bytes, TaskBlobs& blobs);
   // The Blob may point into this Payload.
   Result<Blob> Read(BlobSource& source) const;
+  const Ref* ref() const { return std::get_if<Ref>(&value); }
 };
 
 // A change to one block.
 struct Edit {
   BlockIndex block{};
-  Mask mask;      // Which bytes.
-  Payload bytes;  // Their new values, packed together in address order.
+  Mask mask;  // Which bytes.
+  // Their new values, packed together in address order. Or nothing, for zeros. Or, if they are most of the block, all
+  // of the block, which a reader can then map as it is.
+  Payload bytes;
   TINE_FIELDS(block, mask, bytes)
   bool Valid() const { return block < BlockOf(abi::kMarksOffset) && !mask.empty(); }
+
+  // The edit that gives the bytes in `mask` the values that they have in `contents`.
+  static Result<Edit> Of(BlockIndex block, Mask mask, const Block& contents, TaskBlobs& blobs);
+  Result<> ApplyTo(Block& contents, BlobSource& source) const;
 };
 
 }  // namespace tine

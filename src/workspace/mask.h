@@ -1,18 +1,84 @@
 #pragma once
 
+#include <cstring>
+
 #include "base/bytes.h"
 #include "base/fields.h"
+#include "workspace/bitmap.h"
 
 namespace tine {
 
-// A set of the bytes of one block, in compact form.
+// A set of the bytes of one block, in compact form. A range costs 8 bytes, and so does any regular interleaving;
+// nothing costs more than a Bitmap. Equal sets have equal codes.
 class Mask {
  public:
+  Mask() = default;
+  explicit Mask(const Bitmap& bitmap);
+  static Mask Span(std::uint32_t begin, std::uint32_t end);
+  static Mask Full() { return Span(0, Bitmap::kBits); }
+
   bool empty() const { return code_.empty(); }
+  bool full() const { return count() == Bitmap::kBits; }
+  std::uint32_t count() const;
+  std::size_t code_bytes() const { return code_.size(); }
+  // Bounds on the offsets in a mask that is not empty.
+  std::uint32_t begin() const;
+  std::uint32_t end() const;
+
+  bool Contains(std::uint32_t offset) const;
+  bool Overlaps(const Bitmap& bitmap) const { return AnyIs(true, bitmap); }
+  bool IsWithin(const Bitmap& bitmap) const { return !AnyIs(false, bitmap); }
+  void AddTo(Bitmap& bitmap) const;
+
+  // Calls `visit(begin, end)` for each run of bytes, in order.
+  void ForEachRun(auto visit) const {
+    if (is_bitmap()) {
+      const Bitmap bitmap = ToBitmap();
+      for (std::uint32_t at = bitmap.Find(true); at < Bitmap::kBits;) {
+        const std::uint32_t stop = bitmap.Find(false, at);
+        visit(at, stop);
+        at = bitmap.Find(true, stop);
+      }
+      return;
+    }
+    for (std::size_t i = 0; i < stripe_count(); ++i) {
+      const Stripe stripe = StripeAt(i);
+      for (std::uint32_t run = 0, at = stripe.begin; run < stripe.runs(); ++run, at += stripe.stride) {
+        visit(at, at + stripe.length());
+      }
+    }
+  }
+  Bitmap ToBitmap() const;
+
+  bool operator==(const Mask&) const = default;
   TINE_FIELDS(code_)
+  bool Valid() const;
 
  private:
-  Bytes code_;
+  // Runs of one length at one distance.
+  struct Stripe {
+    std::uint16_t begin;
+    std::uint16_t length_less_one;
+    std::uint16_t stride;
+    std::uint16_t runs_less_one;
+
+    std::uint32_t length() const { return length_less_one + 1U; }
+    std::uint32_t runs() const { return runs_less_one + 1U; }
+    std::uint64_t end() const { return begin + std::uint64_t{stride} * runs_less_one + length(); }
+  };
+  static constexpr std::size_t kBitmapBytes = Bitmap::kBits / 8;
+
+  bool is_bitmap() const { return code_.size() == kBitmapBytes; }
+  std::size_t stripe_count() const { return code_.size() / sizeof(Stripe); }
+  Stripe StripeAt(std::size_t index) const {
+    Stripe stripe{};
+    std::memcpy(&stripe, &code_[index * sizeof stripe], sizeof stripe);
+    return stripe;
+  }
+  void Add(const Stripe& stripe);
+  bool AnyIs(bool value, const Bitmap& bitmap) const;
+
+  Bytes code_;  // Stripes in order, if they take less room than the bitmap; otherwise the bitmap. Little-endian.
 };
 
 }  // namespace tine

@@ -6,6 +6,7 @@
 
 #include "abi/layout.h"
 #include "base/fields.h"
+#include "workspace/mask.h"
 
 namespace tine {
 
@@ -19,6 +20,8 @@ constexpr Address StartOf(BlockIndex block) { return static_cast<Address>(block)
 constexpr BlockIndex operator+(BlockIndex block, std::uint32_t count) {
   return static_cast<BlockIndex>(static_cast<std::uint32_t>(block) + count);
 }
+constexpr BlockIndex operator-(BlockIndex block, std::uint32_t count) { return block + -count; }
+constexpr BlockIndex& operator++(BlockIndex& block) { return block = block + 1; }
 
 // A range of the addresses that a task can write.
 struct Range : abi::Range {
@@ -29,6 +32,15 @@ struct Range : abi::Range {
   bool Valid() const { return begin <= end && end <= abi::kMarksOffset; }
 
   Range Intersect(const Range& other) const { return {std::max(begin, other.begin), std::min(end, other.end)}; }
+
+  // The blocks that it touches are those from first_block() up to end_block().
+  BlockIndex first_block() const { return BlockOf(begin); }
+  BlockIndex end_block() const { return empty() ? first_block() : BlockOf(end - 1) + 1; }
+  // Its part of one of those blocks, as offsets from the start of that block.
+  std::pair<std::uint32_t, std::uint32_t> OffsetsIn(BlockIndex block) const {
+    const Address start = StartOf(block);
+    return {std::max(begin, start) - start, std::min(end, start + kBlockBytes) - start};
+  }
 };
 
 inline Range RangeOf(BlockIndex block) { return {StartOf(block), StartOf(block) + kBlockBytes}; }
@@ -41,7 +53,19 @@ struct RangeSet {
 
   // Those that share a byte with `range`.
   std::span<const Range> Overlapping(const Range& range) const;
+  bool Touches(BlockIndex block) const { return !Overlapping(RangeOf(block)).empty(); }
   RangeSet Without(const RangeSet& other) const;
+  Bitmap In(BlockIndex block) const;
+
+  // Calls `visit(block, mask)` for each range's part of each block, in order.
+  void ForEachBlock(auto visit) const {
+    for (const Range& range : ranges) {
+      for (BlockIndex block = range.first_block(); block < range.end_block(); ++block) {
+        const auto [begin, end] = range.OffsetsIn(block);
+        visit(block, Mask::Span(begin, end));
+      }
+    }
+  }
 };
 
 }  // namespace tine

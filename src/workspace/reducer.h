@@ -21,4 +21,6 @@ struct Reducer {
   void Combine(MutableByteView parent, ByteView child) const;
 };
 
+RangeSet PlacesOf(std::span<const Reducer> reducers);
+
 }  // namespace tine

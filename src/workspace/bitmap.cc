@@ -1,0 +1,101 @@
+#include "workspace/bitmap.h"
+
+#include <immintrin.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+namespace tine {
+namespace {
+
+constexpr std::size_t kLineBytes = 64;
+
+__m256i Load(const std::uint8_t* bytes) { return _mm256_loadu_si256(reinterpret_cast<const __m256i*>(bytes)); }
+
+// One bit for each byte that is not zero, of the block that `load(offset)` gives 32 bytes at a time.
+void CollectNonZero(std::array<std::uint64_t, Bitmap::kWords>& words, auto load) {
+  const auto bits = [](__m256i bytes) -> std::uint64_t {
+    return ~static_cast<std::uint32_t>(_mm256_movemask_epi8(_mm256_cmpeq_epi8(bytes, _mm256_setzero_si256())));
+  };
+  for (std::size_t word = 0; word < words.size(); word += 2) {
+    const std::size_t at = word * kLineBytes;
+    const __m256i a = load(at);
+    const __m256i b = load(at + 32);
+    const __m256i c = load(at + 64);
+    const __m256i d = load(at + 96);
+    const __m256i any = a | b | c | d;
+    if (_mm256_testz_si256(any, any) != 0) continue;  // Most of most blocks.
+    words[word] = bits(a) | bits(b) << 32;
+    words[word + 1] = bits(c) | bits(d) << 32;
+  }
+}
+
+}  // namespace
+
+Bitmap Bitmap::OfDifferences(const std::uint8_t* a, const std::uint8_t* b) {
+  Bitmap bitmap;
+  CollectNonZero(bitmap.words_, [&](std::size_t at) { return Load(a + at) ^ Load(b + at); });
+  return bitmap;
+}
+
+Bitmap Bitmap::OfNonZero(const std::uint8_t* bytes) {
+  Bitmap bitmap;
+  CollectNonZero(bitmap.words_, [&](std::size_t at) { return Load(bytes + at); });
+  return bitmap;
+}
+
+void Bitmap::Set(std::uint32_t begin, std::uint32_t end) {
+  if (begin >= end) return;
+  const std::uint32_t first = begin / 64;
+  const std::uint32_t last = (end - 1) / 64;
+  const std::uint64_t head = ~0ULL << begin % 64;
+  const std::uint64_t tail = ~0ULL >> (63 - (end - 1) % 64);
+  if (first == last) {
+    words_[first] |= head & tail;
+    return;
+  }
+  words_[first] |= head;
+  std::fill(&words_[first + 1], &words_[last], ~0ULL);
+  words_[last] |= tail;
+}
+
+std::uint32_t Bitmap::Find(bool value, std::uint32_t begin, std::uint32_t end) const {
+  if (begin >= end) return end;
+  const std::uint64_t flip = value ? 0 : ~0ULL;
+  std::uint32_t word = begin / 64;
+  std::uint64_t bits = (words_[word] ^ flip) & ~0ULL << begin % 64;
+  while (bits == 0) {
+    if (++word * 64 >= end) return end;
+    bits = words_[word] ^ flip;
+  }
+  return std::min(end, word * 64 + std::countr_zero(bits));
+}
+
+Bitmap& Bitmap::operator|=(const Bitmap& other) {
+  for (std::size_t i = 0; i < kWords; ++i) words_[i] |= other.words_[i];
+  return *this;
+}
+
+Bitmap& Bitmap::operator&=(const Bitmap& other) {
+  for (std::size_t i = 0; i < kWords; ++i) words_[i] &= other.words_[i];
+  return *this;
+}
+
+Bitmap& Bitmap::operator-=(const Bitmap& other) {
+  for (std::size_t i = 0; i < kWords; ++i) words_[i] &= ~other.words_[i];
+  return *this;
+}
+
+void Bitmap::CopyLines(const std::uint8_t* from, std::uint8_t* to) const {
+  for (std::size_t i = 0; i < kWords; ++i) {
+    if (words_[i] != 0) std::memcpy(to + i * kLineBytes, from + i * kLineBytes, kLineBytes);
+  }
+}
+
+const Block& ZeroBlock() {
+  alignas(kLineBytes) static Block zeros;  // Not const, so that it takes no room in the executable.
+  return zeros;
+}
+
+}  // namespace tine

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "abi/layout.h"
+
+namespace tine {
+
+using Block = std::array<std::uint8_t, abi::kBlockBytes>;
+
+// A set of the bytes of one block, one bit each: the form for computing. Mask is the form for keeping.
+class Bitmap {
+ public:
+  static constexpr std::uint32_t kBits = abi::kBlockBytes;
+  static constexpr std::uint32_t kWords = kBits / 64;
+
+  // Both take a block's worth of bytes.
+  static Bitmap OfDifferences(const std::uint8_t* a, const std::uint8_t* b);
+  static Bitmap OfNonZero(const std::uint8_t* bytes);
+
+  bool Test(std::uint32_t offset) const { return (words_[offset / 64] >> offset % 64 & 1) != 0; }
+  void Set(std::uint32_t begin, std::uint32_t end);
+
+  // The first offset from `begin` up to `end` whose bit is `value`, or else `end`.
+  std::uint32_t Find(bool value, std::uint32_t begin = 0, std::uint32_t end = kBits) const;
+  bool empty() const { return Find(true) == kBits; }
+  bool full() const { return Find(false) == kBits; }
+
+  Bitmap& operator|=(const Bitmap& other);
+  Bitmap& operator&=(const Bitmap& other);
+  Bitmap& operator-=(const Bitmap& other);
+
+  // Copies at least the bytes in the set, and at most the 64-byte lines that hold them.
+  void CopyLines(const std::uint8_t* from, std::uint8_t* to) const;
+
+  std::array<std::uint64_t, kWords>& words() { return words_; }
+  const std::array<std::uint64_t, kWords>& words() const { return words_; }
+
+ private:
+  alignas(32) std::array<std::uint64_t, kWords> words_{};
+};
+
+const Block& ZeroBlock();
+
+}  // namespace tine

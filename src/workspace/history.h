@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "workspace/own_write.h"
+#include "workspace/workspace.h"
+#include "workspace/write_log.h"
+
+namespace tine {
+
+// What a task has written and merged since the oldest of its forks that can still be joined. It decides conflicts, from
+// masks alone: only the parent's unmarked changes ever make it read a block.
+class History {
+ public:
+  struct ForkPoint {
+    Moment moment{};
+    Ref snapshot;  // The parent's own memory then.
+  };
+  struct Clash {
+    Address address = 0;  // The lowest, so that a report does not depend on which block was compared first.
+    TaskId other;         // Whose write to it came last.
+  };
+
+  explicit History(const Workspace& workspace) : workspace_(workspace) {}
+
+  // Only what happens while a fork is open is remembered.
+  ForkPoint OpenFork(Ref snapshot);
+  void CloseFork(const ForkPoint& fork);
+  bool has_open_forks() const { return !open_.empty(); }
+
+  void Wrote(BlockIndex block, const Mask& stored, const Mask& changed);
+  void Merged(const TaskId& child, const Edit& edit);
+  void Reduced(const TaskId& child, const RangeSet& places);
+
+  // For a child's edits, in block order.
+  Result<std::optional<Clash>> CheckEdits(const ForkPoint& fork, std::span<const Edit> edits) const;
+  // For a child's reductions, which clash only with what other children stored.
+  std::optional<Clash> CheckReductions(const ForkPoint& fork, const RangeSet& places) const;
+
+ private:
+  void Add(WriteLog& log, BlockIndex block, const TaskId& author, const Mask& mask);
+  // The parent's unmarked changes to the edit's bytes, less those that it has undone since the fork.
+  Result<std::unique_ptr<Bitmap>> NetChanges(const ForkPoint& fork, const Edit& edit) const;
+
+  const Workspace& workspace_;
+  std::set<Moment> open_;
+  std::uint64_t clock_ = 0;
+  std::uint64_t next_sweep_ = 0;
+  WriteLog stored_;
+  WriteLog changed_;
+  WriteLog merged_;
+  WriteLog reduced_;
+};
+
+}  // namespace tine

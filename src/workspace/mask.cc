@@ -1,0 +1,98 @@
+#include "workspace/mask.h"
+
+#include <bit>
+#include <optional>
+
+namespace tine {
+
+Mask::Mask(const Bitmap& bitmap) {
+  std::optional<Stripe> open;
+  std::uint32_t last_begin = 0;
+  for (std::uint32_t at = bitmap.Find(true); at < Bitmap::kBits && !is_bitmap();) {
+    const std::uint32_t stop = bitmap.Find(false, at);
+    if (open && open->length() == stop - at && (open->runs() == 1 || open->stride == at - last_begin)) {
+      open->stride = static_cast<std::uint16_t>(at - last_begin);
+      ++open->runs_less_one;
+    } else {
+      if (open) Add(*open);
+      open = Stripe{static_cast<std::uint16_t>(at), static_cast<std::uint16_t>(stop - at - 1), 0, 0};
+    }
+    last_begin = at;
+    at = bitmap.Find(true, stop);
+  }
+  if (open && !is_bitmap()) Add(*open);
+  if (is_bitmap()) std::memcpy(code_.data(), bitmap.words().data(), kBitmapBytes);
+}
+
+Mask Mask::Span(std::uint32_t begin, std::uint32_t end) {
+  Mask mask;
+  if (begin < end) mask.Add({static_cast<std::uint16_t>(begin), static_cast<std::uint16_t>(end - begin - 1), 0, 0});
+  return mask;
+}
+
+void Mask::Add(const Stripe& stripe) {
+  Append(code_, ByteView(reinterpret_cast<const std::uint8_t*>(&stripe), sizeof stripe));
+}
+
+std::uint32_t Mask::count() const {
+  std::uint32_t count = 0;
+  if (is_bitmap()) {
+    const Bitmap bitmap = ToBitmap();
+    for (const std::uint64_t word : bitmap.words()) count += std::popcount(word);
+    return count;
+  }
+  for (std::size_t i = 0; i < stripe_count(); ++i) count += StripeAt(i).length() * StripeAt(i).runs();
+  return count;
+}
+
+std::uint32_t Mask::begin() const { return is_bitmap() ? 0 : StripeAt(0).begin; }
+
+std::uint32_t Mask::end() const {
+  return is_bitmap() ? Bitmap::kBits : static_cast<std::uint32_t>(StripeAt(stripe_count() - 1).end());
+}
+
+bool Mask::Contains(std::uint32_t offset) const {
+  return !empty() && begin() <= offset && offset < end() && ToBitmap().Test(offset);
+}
+
+bool Mask::AnyIs(bool value, const Bitmap& bitmap) const {
+  if (is_bitmap()) {
+    Bitmap mine = ToBitmap();
+    return !(value ? mine &= bitmap : mine -= bitmap).empty();
+  }
+  bool found = false;
+  ForEachRun([&](std::uint32_t begin, std::uint32_t end) { found = found || bitmap.Find(value, begin, end) < end; });
+  return found;
+}
+
+void Mask::AddTo(Bitmap& bitmap) const {
+  if (is_bitmap()) {
+    bitmap |= ToBitmap();
+  } else {
+    ForEachRun([&](std::uint32_t begin, std::uint32_t end) { bitmap.Set(begin, end); });
+  }
+}
+
+Bitmap Mask::ToBitmap() const {
+  Bitmap bitmap;
+  if (is_bitmap()) {
+    std::memcpy(bitmap.words().data(), code_.data(), kBitmapBytes);
+  } else {
+    AddTo(bitmap);
+  }
+  return bitmap;
+}
+
+bool Mask::Valid() const {
+  if (is_bitmap()) return true;
+  if (code_.size() > kBitmapBytes || code_.size() % sizeof(Stripe) != 0) return false;
+  std::uint64_t end = 0;
+  for (std::size_t i = 0; i < stripe_count(); ++i) {
+    const Stripe stripe = StripeAt(i);
+    if (stripe.begin < end || (stripe.runs() > 1 && stripe.stride <= stripe.length())) return false;
+    end = stripe.end();
+  }
+  return end <= Bitmap::kBits;
+}
+
+}  // namespace tine

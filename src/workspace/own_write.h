@@ -1,0 +1,20 @@
+#pragma once
+
+#include "workspace/edit.h"
+
+namespace tine {
+
+// What a task's own code has done to one block since its last fork or join.
+struct BlockChanges {
+  Bitmap stored;   // Marked.
+  Bitmap changed;  // Not marked, yet different. These count only if they are still different when it matters.
+};
+
+// The same, in the form for keeping.
+struct OwnWrite {
+  Mask stored;
+  Mask changed;
+  Edit edit;  // Covers both.
+};
+
+}  // namespace tine

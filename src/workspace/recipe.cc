@@ -1,0 +1,66 @@
+#include "workspace/recipe.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace tine {
+
+void Recipe::Add(Edit edit) {
+  if (edit.mask.full()) {
+    *this = {};
+    if (edit.bytes == Payload()) return;
+    if (edit.bytes.ref() != nullptr) {
+      base = *edit.bytes.ref();
+      return;
+    }
+  }
+  edits.push_back(std::move(edit));
+}
+
+void Recipe::Prune() {
+  Bitmap covered;
+  std::vector<Edit> visible;
+  for (auto edit = edits.rbegin(); edit != edits.rend(); ++edit) {
+    if (edit->mask.IsWithin(covered)) continue;
+    edit->mask.AddTo(covered);
+    visible.push_back(std::move(*edit));
+  }
+  std::ranges::reverse(visible);
+  edits = std::move(visible);
+  if (covered.full()) base = {};
+}
+
+std::vector<Ref> Recipe::Ingredients() const {
+  std::vector<Ref> refs;
+  if (!base.hash.empty()) refs.push_back(base);
+  for (const Edit& edit : edits) {
+    if (edit.bytes.ref() != nullptr) refs.push_back(*edit.bytes.ref());
+  }
+  return refs;
+}
+
+Result<> Recipe::Materialize(BlobSource& source, Block& out) const {
+  if (const std::vector<Ref> refs = Ingredients(); refs.size() > 1) source.Prefetch(refs);
+  if (base.hash.empty()) {
+    out.fill(0);
+  } else {
+    const Blob blob = TRY(source.Get(base));
+    if (blob.bytes().size() != out.size()) return Fail(ErrorKind::kBadInput, "a block has the wrong size");
+    std::ranges::copy(blob.bytes(), out.begin());
+  }
+  for (const Edit& edit : edits) TRY(edit.ApplyTo(out, source));
+  return {};
+}
+
+Result<Recipe> ReadRecipe(BlobSource& source, const Ref& recipe) {
+  const Blob blob = TRY(source.Get(recipe));
+  return Decode<Recipe>(blob.bytes(), "recipe");
+}
+
+Result<> MaterializeRecipe(BlobSource& source, const Ref& recipe, MutableByteView out) {
+  CHECK(out.size() == kBlockBytes);
+  return TRY(ReadRecipe(source, recipe)).Materialize(source, *reinterpret_cast<Block*>(out.data()));
+}
+
+}  // namespace tine

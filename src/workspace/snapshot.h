@@ -1,0 +1,47 @@
+// A snapshot is an immutable, sparse tree of blobs over a task's blocks, named by the Ref of its root. A Ref with no
+// hash is the snapshot in which all is zero. Two snapshots share every subtree in which they do not differ.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <unordered_map>
+
+#include "workspace/edit.h"
+
+namespace tine {
+
+// What a snapshot holds for one block.
+struct Leaf {
+  Ref ref;                 // With no hash: zeros.
+  bool is_recipe = false;  // Otherwise the blob is the block itself.
+  TINE_FIELDS(ref, is_recipe)
+  bool operator==(const Leaf&) const = default;
+
+  bool is_zero() const { return ref.hash.empty(); }
+};
+
+// Reads and writes snapshots, remembering a bounded number of their nodes. Not thread-safe.
+class SnapshotTrees {
+ public:
+  explicit SnapshotTrees(TaskBlobs& blobs) : blobs_(blobs) {}
+
+  Result<Leaf> Find(const Ref& snapshot, BlockIndex block);
+  // The blocks of `range` that are not zero, in order.
+  Result<std::vector<BlockIndex>> List(const Ref& snapshot, Range range);
+  // A new snapshot, at a cost that depends only on the changes.
+  Result<Ref> Update(const Ref& snapshot, const std::map<BlockIndex, Leaf>& changes);
+
+ private:
+  using Node = std::map<std::uint8_t, Leaf>;  // Above the lowest level, a Leaf's Ref is a node.
+  using Change = std::map<BlockIndex, Leaf>::const_iterator;
+
+  Result<std::shared_ptr<const Node>> Load(const Ref& ref);
+  void Remember(const Hash& hash, std::shared_ptr<const Node> node);
+  Result<> ListUnder(const Ref& ref, int level, BlockIndex first, Range range, std::vector<BlockIndex>& blocks);
+  Result<Ref> UpdateUnder(const Ref& ref, int level, Change first, Change last);
+
+  TaskBlobs& blobs_;
+  std::unordered_map<Hash, std::shared_ptr<const Node>> nodes_;
+};
+
+}  // namespace tine

@@ -1,0 +1,99 @@
+#include "workspace/workspace.h"
+
+#include <algorithm>
+
+namespace tine {
+namespace {
+
+// Flattening costs a new block, and may pull data to the joining task's node; a long recipe costs every reader.
+constexpr std::size_t kMostRecipeBytes = 256 << 10;
+constexpr std::size_t kMostSnapshotRecipeBytes = 8 << 10;  // Leaving out masks, which are large only for bulk data.
+static_assert(2 * kMostRecipeBytes <= kMaxBlobBytes);
+
+std::size_t SizeWithoutMask(const Edit& edit) {
+  constexpr std::size_t kOverheadBytes = 48;
+  const Ref* ref = edit.bytes.ref();
+  return kOverheadBytes + (ref != nullptr ? 4 * ref->origin.depth() : std::get<Bytes>(edit.bytes.value).size());
+}
+
+std::size_t SizeOf(const Edit& edit) { return SizeWithoutMask(edit) + edit.mask.code_bytes(); }
+
+std::size_t Total(const Recipe& recipe, std::size_t (*size_of)(const Edit&)) {
+  std::size_t total = 0;
+  for (const Edit& edit : recipe.edits) total += size_of(edit);
+  return total;
+}
+
+}  // namespace
+
+Result<std::optional<Leaf>> Workspace::LeafOf(BlockIndex block) const {
+  const auto found = edited_.find(block);
+  if (found == edited_.end()) return TRY(trees_.Find(snapshot_, block));
+  const Recipe& recipe = found->second.recipe;
+  return recipe.edits.empty() ? std::optional(Leaf{recipe.base}) : std::nullopt;
+}
+
+Result<Recipe> Workspace::RecipeOf(BlockIndex block) const {
+  if (const auto found = edited_.find(block); found != edited_.end()) return found->second.recipe;
+  const Leaf leaf = TRY(trees_.Find(snapshot_, block));
+  return leaf.is_recipe ? ReadRecipe(blobs_, leaf.ref) : Recipe{leaf.ref};
+}
+
+Result<> Workspace::Read(BlockIndex block, Block& out) const {
+  if (const auto found = edited_.find(block); found != edited_.end()) {
+    return found->second.recipe.Materialize(blobs_, out);
+  }
+  return TRY(RecipeOf(block)).Materialize(blobs_, out);
+}
+
+Result<> Workspace::Apply(Edit edit) {
+  const BlockIndex block = edit.block;
+  auto found = edited_.find(block);
+  if (found == edited_.end()) {
+    Recipe recipe = edit.mask.full() ? Recipe() : TRY(RecipeOf(block));
+    const std::size_t size_bytes = Total(recipe, SizeOf);
+    found = edited_.emplace(block, Edited{std::move(recipe), size_bytes}).first;
+  }
+  auto& [recipe, size_bytes] = found->second;
+  size_bytes += SizeOf(edit);
+  recipe.Add(std::move(edit));
+  if (size_bytes > kMostRecipeBytes) {
+    recipe.Prune();
+    if (Total(recipe, SizeOf) > kMostRecipeBytes / 2) TRY(Flatten(block, recipe));
+    size_bytes = Total(recipe, SizeOf);
+  }
+  return {};
+}
+
+Result<std::vector<BlockIndex>> Workspace::Zero(Range range) {
+  for (const BlockIndex block : TRY(trees_.List(snapshot_, range))) edited_.try_emplace(block);
+  std::vector<BlockIndex> blocks;
+  for (auto at = edited_.lower_bound(range.first_block()); at != edited_.end() && at->first < range.end_block(); ++at) {
+    at->second = {};
+    blocks.push_back(at->first);
+  }
+  return blocks;
+}
+
+Result<Ref> Workspace::TakeSnapshot() {
+  std::map<BlockIndex, Leaf> changes;
+  for (auto& [block, edited] : edited_) {
+    Recipe& recipe = edited.recipe;
+    if (!recipe.edits.empty()) recipe.Prune();
+    if (Total(recipe, SizeWithoutMask) > kMostSnapshotRecipeBytes) TRY(Flatten(block, recipe));
+    Leaf leaf = recipe.edits.empty() ? Leaf{recipe.base} : Leaf{TRY(blobs_.Make(Encode(recipe))), /*is_recipe=*/true};
+    changes.emplace_hint(changes.end(), block, std::move(leaf));
+  }
+  snapshot_ = TRY(trees_.Update(snapshot_, changes));
+  edited_.clear();
+  return snapshot_;
+}
+
+Result<> Workspace::Flatten(BlockIndex block, Recipe& recipe) {
+  Block contents;
+  TRY(recipe.Materialize(blobs_, contents));
+  recipe.Add(TRY(Edit::Of(block, Mask::Full(), contents, blobs_)));
+  return {};
+}
+
+}  // namespace tine

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "workspace/recipe.h"
+#include "workspace/snapshot.h"
+
+namespace tine {
+
+// A task's memory as of its last fork or join: a snapshot, and the edits made since.
+//
+// Every blob and snapshot that it makes depends only on the calls made to it, never on what is cached or where. That is
+// what lets a second attempt at the task remake a lost blob under the same hash.
+class Workspace {
+ public:
+  Workspace(SnapshotTrees& trees, TaskBlobs& blobs, Ref snapshot)
+      : trees_(trees), blobs_(blobs), snapshot_(std::move(snapshot)) {}
+
+  // Nothing, if the block has edits that are in no snapshot yet.
+  Result<std::optional<Leaf>> LeafOf(BlockIndex block) const;
+  Result<Recipe> RecipeOf(BlockIndex block) const;
+  Result<> Read(BlockIndex block, Block& out) const;
+
+  Result<> Apply(Edit edit);
+  // Zeroes whole blocks. Returns those that may not have been zero.
+  Result<std::vector<BlockIndex>> Zero(Range range);
+
+  Result<Ref> TakeSnapshot();
+  // A workspace that starts from another snapshot, on behalf of the same task.
+  Workspace At(Ref snapshot) const { return {trees_, blobs_, std::move(snapshot)}; }
+  TaskBlobs& blobs() const { return blobs_; }
+
+ private:
+  struct Edited {
+    Recipe recipe;
+    std::size_t size_bytes = 0;  // Roughly, of its edits when encoded.
+  };
+
+  // Replaces a recipe by the block that it describes.
+  Result<> Flatten(BlockIndex block, Recipe& recipe);
+
+  SnapshotTrees& trees_;
+  TaskBlobs& blobs_;
+  Ref snapshot_;
+  std::map<BlockIndex, Edited> edited_;
+};
+
+}  // namespace tine

@@ -1,0 +1,89 @@
+#include "workspace/write_set.h"
+
+#include <algorithm>
+
+namespace tine {
+namespace {
+
+void AddAll(const std::vector<Mask>& masks, Bitmap& bitmap) {
+  for (const Mask& mask : masks) mask.AddTo(bitmap);
+}
+
+void AddToUnion(std::vector<Mask>& masks, const Mask& mask) {
+  constexpr std::size_t kMostMasks = 32;
+  if (!mask.empty()) masks.push_back(mask);
+  if (masks.size() < kMostMasks) return;
+  Bitmap all;
+  AddAll(masks, all);
+  masks = {Mask(all)};
+}
+
+}  // namespace
+
+void WriteSet::Add(BlockIndex block, const Mask& stored, const Mask& changed, const Edit* edit) {
+  if (!Wanted(block)) return;
+  const auto [at, first] = written_.try_emplace(block);
+  Written& written = at->second;
+  AddToUnion(written.stored, stored);
+  AddToUnion(written.changed, changed);
+  written.only_edit = first && edit != nullptr ? std::optional(*edit) : std::nullopt;
+}
+
+void WriteSet::Reduced(const RangeSet& places) {
+  places.ForEachBlock([&](BlockIndex block, const Mask& mask) { Add(block, mask, {}, nullptr); });
+}
+
+Result<> WriteSet::Zeroed(BlockIndex block) {
+  written_.erase(block);
+  if (Wanted(block) && TRY(start_.LeafOf(block)) != Leaf()) Add(block, {}, Mask::Full(), nullptr);
+  return {};
+}
+
+Result<> WriteSet::FinishBlock(BlockIndex block, const BlockChanges& changes, const Block& contents) {
+  if (!Wanted(block)) return {};
+  Bitmap all = changes.stored;
+  Bitmap changed = changes.changed;
+  if (const auto earlier = written_.extract(block)) {
+    AddAll(earlier.mapped().stored, all);
+    AddAll(earlier.mapped().changed, changed);
+    if (!(changed -= all).empty()) {
+      Block start;
+      TRY(start_.Read(block, start));
+      changed &= Bitmap::OfDifferences(start.data(), contents.data());
+    }
+  }
+  all |= changed;
+
+  for (const auto& [places, edits] : {std::pair(&keep_, &delta_.edits), std::pair(&reduced_, &delta_.contributions)}) {
+    if (!places->Touches(block)) continue;
+    Mask mask(places->In(block) &= all);
+    if (!mask.empty()) edits->push_back(TRY(Edit::Of(block, std::move(mask), contents, workspace_.blobs())));
+  }
+  return {};
+}
+
+bool WriteSet::PassOn(const Edit& edit) {
+  if (!edit.mask.IsWithin(keep_.In(edit.block))) return false;
+  delta_.edits.push_back(edit);
+  return true;
+}
+
+Result<Delta> WriteSet::Finish() && {
+  static const BlockChanges kNoChanges{};
+  Block contents;
+  while (!written_.empty()) {
+    const BlockIndex block = written_.begin()->first;
+    const std::optional<Edit>& only_edit = written_.begin()->second.only_edit;
+    if (!Wanted(block) || (only_edit && PassOn(*only_edit))) {
+      written_.erase(written_.begin());
+      continue;
+    }
+    TRY(workspace_.Read(block, contents));
+    TRY(FinishBlock(block, kNoChanges, contents));
+  }
+  std::ranges::sort(delta_.edits, {}, &Edit::block);
+  std::ranges::sort(delta_.contributions, {}, &Edit::block);
+  return std::move(delta_);
+}
+
+}  // namespace tine

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "workspace/own_write.h"
+#include "workspace/workspace.h"
+
+namespace tine {
+
+// What a child hands to its parent, in block order.
+struct Delta {
+  std::vector<Edit> edits;
+  std::vector<Edit> contributions;
+};
+
+// All that a task has written or merged, in the places that its parent will look at. At the task's end it becomes a
+// Delta.
+class WriteSet {
+ public:
+  // `start` is the task's fork snapshot. `keep` and `reduced` are disjoint.
+  WriteSet(const Workspace& workspace, Ref start, RangeSet keep, RangeSet reduced)
+      : workspace_(workspace),
+        start_(workspace.At(std::move(start))),
+        keep_(std::move(keep)),
+        reduced_(std::move(reduced)) {}
+
+  // Each follows the same change to the workspace.
+  void Wrote(const OwnWrite& write) { Add(write.edit.block, write.stored, write.changed, &write.edit); }
+  void Merged(const Edit& edit) { Add(edit.block, edit.mask, {}, &edit); }
+  void Reduced(const RangeSet& places);
+  Result<> Zeroed(BlockIndex block);
+
+  // The end of the task, in three steps. First the ranges that turned out not to be kept; then each block with changes
+  // that the workspace has not seen; then the rest. A block gives the same edits by either way.
+  void Drop(const RangeSet& ranges) { keep_ = keep_.Without(ranges); }
+  Result<> FinishBlock(BlockIndex block, const BlockChanges& changes, const Block& contents);
+  Result<Delta> Finish() &&;
+
+ private:
+  struct Written {
+    std::vector<Mask> stored;
+    std::vector<Mask> changed;
+    std::optional<Edit> only_edit;  // If just one edit was ever made, it can be passed on without reading the block.
+  };
+
+  bool Wanted(BlockIndex block) const { return keep_.Touches(block) || reduced_.Touches(block); }
+  void Add(BlockIndex block, const Mask& stored, const Mask& changed, const Edit* edit);
+  bool PassOn(const Edit& edit);
+
+  const Workspace& workspace_;
+  const Workspace start_;
+  RangeSet keep_;
+  RangeSet reduced_;
+  std::map<BlockIndex, Written> written_;
+  Delta delta_;
+};
+
+}  // namespace tine
