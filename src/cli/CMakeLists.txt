@@ -1,8 +1,24 @@
+find_package(pugixml REQUIRED)
+
 add_executable(tine
   command_line.cc
+  console.cc
+  delivery.cc
+  interruption.cc
+  job.cc
+  job_commands.cc
+  json.cc
+  junit.cc
   main.cc
+  open_service.cc
+  outcome_text.cc
+  saved_run_commands.cc
 )
 target_link_libraries(tine PRIVATE
-  tine_run
+  pugixml::pugixml
+  tine_client
 )
 set_target_properties(tine PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+if(NOT TARGET tine_engine)
+  target_link_options(tine PRIVATE -Wl,--unresolved-symbols=ignore-all)
+endif()

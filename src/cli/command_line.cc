@@ -24,8 +24,10 @@ CLI::App& CommandLine::Add(CLI::App& parent, const std::string& name, const std:
 }
 
 ExitCode CommandLine::Run(int argc, char** argv) {
+  char** const dashes = std::find(argv + 1, argv + argc, std::string_view("--"));
+  if (dashes != argv + argc) program_arguments_.assign(dashes + 1, argv + argc);
   try {
-    root_.parse(argc, argv);
+    root_.parse(static_cast<int>(dashes - argv), argv);
     if (!chosen_) throw CLI::RequiredError("a command");
   } catch (const CLI::Success& help) {
     root_.exit(help);
@@ -42,6 +44,10 @@ ExitCode CommandLine::Run(int argc, char** argv) {
 
 CLI::Option* AddClusterOption(CLI::App& command, std::string& folder) {
   return command.add_option("--cluster", folder, "The cluster's folder")->envname("TINE_CLUSTER")->type_name("DIR");
+}
+
+void AddRunArgument(CLI::App& command, std::string& run) {
+  command.add_option("RUN", run, "A run's id, or enough of its start")->required()->type_name("");
 }
 
 CLI::Option* AddMemoryOption(CLI::App& command, std::uint64_t& bytes) {

@@ -24,15 +24,23 @@ class CommandLine {
   CLI::App& Add(CLI::App& parent, const std::string& name, const std::string& description, Action action);
 
   ExitCode Run(int argc, char** argv);
+  // What came after "--", untouched by the parser.
+  const std::vector<std::string>& program_arguments() const { return program_arguments_; }
 
  private:
   CLI::App root_;
   Action chosen_;
+  std::vector<std::string> program_arguments_;
 };
 
 // Adds --cluster DIR, whose default is $TINE_CLUSTER.
 CLI::Option* AddClusterOption(CLI::App& command, std::string& folder);
+// Adds the positional RUN.
+void AddRunArgument(CLI::App& command, std::string& run);
 // Adds --memory SIZE, such as 512M or 4GiB.
 CLI::Option* AddMemoryOption(CLI::App& command, std::uint64_t& bytes);
+
+void AddJobCommands(CommandLine& command_line);
+void AddSavedRunCommands(CommandLine& command_line);
 
 }  // namespace tine

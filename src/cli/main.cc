@@ -39,6 +39,8 @@ ExitCode Main(int argc, char** argv) {
 
   CommandLine command_line;
   command_line.root().add_subcommand("c++", "Build a program; it takes clang++'s arguments");
+  AddJobCommands(command_line);
+  AddSavedRunCommands(command_line);
   return command_line.Run(argc, argv);
 }
 

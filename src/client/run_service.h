@@ -25,7 +25,7 @@ struct Watcher {
   // takes the rest from the record.
   std::function<void(abi::Stream stream, std::uint64_t offset, ByteView text)> on_text;
   // Serves stdin and the --live files, if this is the client that attends the run. A read of stdin can block until the
-  // World is destroyed or `stop` is requested, so it needs a thread of its own, which shares the World.
+  // World is closed, so it needs a thread of its own.
   std::shared_ptr<World> world;
   std::stop_token stop;
 };

@@ -13,26 +13,37 @@ Result<std::vector<T>> ReadSequence(BlobSource& source, const FileRef& file, std
   return values;
 }
 
-// Reads a file from the start, in pieces of the caller's choice.
+// Reads a file forwards, in pieces of the caller's choice.
 class FileCursor {
  public:
-  FileCursor(BlobSource& source, const FileRef& file) : reader_(source, file) {}
+  FileCursor(BlobSource& source, const FileRef& file) : source_(source), file_(file), reader_(source, file) {}
 
   // At least one byte, valid until the next call.
-  Result<ByteView> TakeUpTo(std::uint64_t size) {
-    if (rest_.empty()) {
-      chunk_ = TRY(reader_.Chunk(next_chunk_++));
-      rest_ = chunk_.bytes();
+  Result<ByteView> ReadUpTo(std::uint64_t offset, std::uint64_t size) {
+    if (const std::uint64_t index = offset / kChunkBytes; index != chunk_index_) {
+      std::vector<Ref> ahead;
+      for (announced_ = std::max(announced_, index + 1);
+           announced_ < std::min(index + kReadAheadChunks, file_.chunk_count()); ++announced_) {
+        ahead.push_back(TRY(reader_.ChunkRef(announced_)));
+      }
+      source_.Prefetch(ahead);
+      chunk_ = TRY(reader_.Chunk(index));
+      chunk_index_ = index;
     }
-    size = std::min(size, rest_.size());
-    return std::exchange(rest_, rest_.subspan(size)).first(size);
+    if (offset >= file_.size) return Fail(ErrorKind::kBadInput, "malformed index of text");
+    const ByteView rest = chunk_.bytes().subspan(offset % kChunkBytes);
+    return rest.first(std::min(size, rest.size()));
   }
 
  private:
+  static constexpr std::uint64_t kReadAheadChunks = 16;
+
+  BlobSource& source_;
+  FileRef file_;
   FileReader reader_;
-  std::uint64_t next_chunk_ = 0;
+  std::uint64_t announced_ = 0;
+  std::optional<std::uint64_t> chunk_index_;
   Blob chunk_;
-  ByteView rest_;
 };
 
 }  // namespace
@@ -52,16 +63,19 @@ Result<std::vector<Step>> ReadSteps(const RunRecord& record, BlobSource& source)
   return ReadSequence<Step>(source, record.steps, "list of steps");
 }
 
-Result<> ReadText(const RunRecord& record, BlobSource& source, const TextVisitor& visit) {
+Result<> ReadText(const RunRecord& record, BlobSource& source, const TextVisitor& visit, TextPosition from) {
+  if (from.stdout_bytes >= record.stdout_text.size && from.stderr_bytes >= record.stderr_text.size) return {};
   FileCursor out(source, record.stdout_text);
   FileCursor err(source, record.stderr_text);
   const std::vector<TextSpan> spans = TRY(ReadSequence<TextSpan>(source, record.text_spans, "index of text"));
+  TextPosition span_end;
   for (const TextSpan& span : spans) {
     FileCursor& cursor = span.stream == abi::Stream::kStdout ? out : err;
-    for (std::uint64_t left = span.size; left > 0;) {
-      const ByteView text = TRY(cursor.TakeUpTo(left));
+    const std::uint64_t end = span_end[span.stream] += span.size;
+    for (std::uint64_t& offset = from[span.stream]; offset < end;) {
+      const ByteView text = TRY(cursor.ReadUpTo(offset, end - offset));
       TRY(visit(span.task, span.stream, text));
-      left -= text.size();
+      offset += text.size();
     }
   }
   return {};

@@ -72,8 +72,15 @@ struct RunRecord {
 
 Result<std::vector<Step>> ReadSteps(const RunRecord& record, BlobSource& source);
 
-// Visits both streams' text, interleaved in program order. One span may come in several parts.
+// How far a reader has come in each stream.
+struct TextPosition {
+  std::uint64_t stdout_bytes = 0;
+  std::uint64_t stderr_bytes = 0;
+  std::uint64_t& operator[](abi::Stream stream) { return stream == abi::Stream::kStdout ? stdout_bytes : stderr_bytes; }
+};
+
+// Visits both streams' text after `from`, interleaved in program order. One span may come in several parts.
 using TextVisitor = std::function<Result<>(const TaskId& task, abi::Stream stream, ByteView text)>;
-Result<> ReadText(const RunRecord& record, BlobSource& source, const TextVisitor& visit);
+Result<> ReadText(const RunRecord& record, BlobSource& source, const TextVisitor& visit, TextPosition from = {});
 
 }  // namespace tine

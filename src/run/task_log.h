@@ -15,6 +15,8 @@ class World {
   virtual ~World() = default;
   // Every read of the same offset of stdin gives the same bytes, so an attempt that is lost consumes none.
   virtual Result<LogValue> Sample(const LogRequest& request) = 0;
+  // The run is over: calls that wait for stdin, now or later, fail with kCancelled.
+  virtual void Close() {}
 };
 
 // Where a run's InputLog is kept. Thread-safe, and may block.

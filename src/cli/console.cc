@@ -1,0 +1,95 @@
+#include "cli/console.h"
+
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::string_view kEraseLine = "\r\033[K";
+
+// False, with errno set, on an error.
+bool WriteAll(int fd, std::string_view text) {
+  while (!text.empty()) {
+    const ssize_t count = write(fd, text.data(), text.size());
+    if (count >= 0) {
+      text.remove_prefix(count);
+    } else if (pollfd room{fd, POLLOUT}; errno == EAGAIN) {
+      poll(&room, 1, -1);
+    } else if (errno != EINTR) {
+      return false;
+    }
+  }
+  return true;
+}
+
+std::size_t TerminalWidth() {
+  winsize size{};
+  return ioctl(STDERR_FILENO, TIOCGWINSZ, &size) == 0 && size.ws_col > 0 ? size.ws_col : 80;
+}
+
+}  // namespace
+
+Console::Console() : stdout_is_terminal_(isatty(STDOUT_FILENO)), stderr_is_terminal_(isatty(STDERR_FILENO)) {}
+
+void Console::PrintJobText(abi::Stream stream, std::uint64_t offset, ByteView text) {
+  std::uint64_t& printed = printed_[stream];
+  if (offset > printed || offset + text.size() <= printed) return;
+  Print(stream, AsText(text.subspan(printed - offset)));
+  printed = offset + text.size();
+}
+
+Result<> Console::PrintRestOfJobText(const RunRecord& record, BlobSource& blobs) {
+  const auto print = [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) -> Result<> {
+    PrintJobText(stream, printed_[stream], text);
+    return {};
+  };
+  return ReadText(record, blobs, print, printed_);
+}
+
+void Console::Print(abi::Stream stream, std::string_view text) {
+  const bool is_stdout = stream == abi::Stream::kStdout;
+  if (!text.empty() && (!is_stdout || (stdout_is_terminal_ && stderr_is_terminal_))) {
+    EraseProgress();
+    in_mid_line_ = !text.ends_with('\n');
+  }
+  if (!WriteAll(is_stdout ? STDOUT_FILENO : STDERR_FILENO, text) && is_stdout && errno != EPIPE) {
+    status_ = FailWithErrno("cannot write to stdout");
+  }
+}
+
+void Console::Say(std::string_view message) {
+  Print(abi::Stream::kStderr, fmt::format("{}{}\n", in_mid_line_ ? "\n" : "", message));
+}
+
+void Console::ShowProgress(const RunProgress& progress) {
+  const Clock::time_point now = Clock::now();
+  if (!stderr_is_terminal_ || in_mid_line_ || now - last_progress_ < 200ms) return;
+  last_progress_ = now;
+  std::string line =
+      fmt::format("{} of {} tasks done, {} running, {} retried, {} so far", progress.tasks_done, progress.tasks_forked,
+                  progress.tasks_running, progress.tasks_retried, DescribeDuration(now - start_));
+  // Only tasks that have been forked can be foreseen, and the root is always among those left.
+  if (progress.tasks_done > 0 && progress.tasks_forked > progress.tasks_done + 1) {
+    const double left = static_cast<double>(progress.tasks_forked - progress.tasks_done - 1);
+    line += fmt::format(", about {} left", DescribeDuration((now - start_) * left / progress.tasks_done));
+  }
+  WriteAll(STDERR_FILENO, fmt::format("{}{:.{}}", kEraseLine, line, TerminalWidth() - 1));
+  progress_is_shown_ = true;
+}
+
+void Console::EraseProgress() {
+  if (std::exchange(progress_is_shown_, false)) WriteAll(STDERR_FILENO, kEraseLine);
+}
+
+std::string DescribeDuration(std::chrono::duration<double> time) {
+  if (time < 1min) return fmt::format("{:.{}f} s", time.count(), time < 1s ? 2 : time < 10s ? 1 : 0);
+  const auto whole = std::chrono::round<std::chrono::seconds>(time);
+  if (whole < 1h) return fmt::format("{} min {} s", whole / 1min, whole % 1min / 1s);
+  return fmt::format("{} h {} min", whole / 1h, whole % 1h / 1min);
+}
+
+}  // namespace tine

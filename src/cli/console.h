@@ -1,0 +1,47 @@
+#pragma once
+
+#include <chrono>
+#include <string_view>
+
+#include "client/run_service.h"
+
+namespace tine {
+
+// Stdout and stderr, as shared by a job's text, Tine's messages, and on a terminal the progress line.
+class Console {
+ public:
+  Console();
+  ~Console() { EraseProgress(); }
+
+  // Prints whatever part of the text, which is at `offset` in the job's stream, comes next. So nothing is repeated.
+  void PrintJobText(abi::Stream stream, std::uint64_t offset, ByteView text);
+  // Prints what the record has beyond that.
+  Result<> PrintRestOfJobText(const RunRecord& record, BlobSource& blobs);
+  void Print(abi::Stream stream, std::string_view text);
+  // A line of our own, on stderr.
+  void Say(std::string_view message);
+  void ShowProgress(const RunProgress& progress);
+
+  // An error if some of stdout was lost, other than because its reader had had enough.
+  Result<> status() const { return status_; }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  void EraseProgress();
+
+  const bool stdout_is_terminal_;
+  const bool stderr_is_terminal_;
+  TextPosition printed_;
+  bool in_mid_line_ = false;  // Where stderr goes.
+  Result<> status_;
+
+  const Clock::time_point start_ = Clock::now();
+  Clock::time_point last_progress_ = start_;
+  bool progress_is_shown_ = false;
+};
+
+// "42 s", "3 min 5 s", "2 h 10 min".
+std::string DescribeDuration(std::chrono::duration<double> time);
+
+}  // namespace tine

@@ -1,0 +1,103 @@
+#include "cli/delivery.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "cli/json.h"
+#include "cli/junit.h"
+#include "cli/outcome_text.h"
+
+namespace tine {
+namespace {
+
+namespace fs = std::filesystem;
+
+Result<> MakeFolder(const fs::path& folder) {
+  std::error_code error;
+  if (!folder.empty()) fs::create_directories(folder, error);
+  if (error) return Fail(ErrorKind::kBadInput, "cannot make the folder {}: {}", folder.native(), error.message());
+  return {};
+}
+
+// Never seeks or renames, so `path` may be a pipe or /dev/stdout.
+Result<> WriteUserFile(const fs::path& path, const std::function<Result<>(std::ostream&)>& fill) {
+  std::ofstream file(path, std::ios::binary);
+  if (file) TRY(fill(file));
+  if (file) file.close();
+  if (!file) return FailWithErrno("cannot write " + path.native());
+  return {};
+}
+
+Result<> WriteUserFile(const fs::path& path, const std::string& text) {
+  return WriteUserFile(path, [&](std::ostream& file) -> Result<> {
+    file << text;
+    return {};
+  });
+}
+
+Result<> WriteOutput(const fs::path& folder, const std::string& name, const FileRef& contents, BlobSource& blobs) {
+  if (!IsPlainRelativeName(name))
+    return Fail(ErrorKind::kBadInput, "the run has a file with the unsafe name {:?}", name);
+  const fs::path path = folder / name;
+  TRY(MakeFolder(path.parent_path()));
+  return WriteUserFile(path, [&](std::ostream& file) {
+    return FileReader(blobs, contents).ForEachChunk([&](ByteView chunk) -> Result<> {
+      if (!(file << AsText(chunk))) return FailWithErrno("cannot write " + path.native());
+      return {};
+    });
+  });
+}
+
+ExitCode ExitCodeFor(RunStatus status) {
+  switch (status) {
+    case RunStatus::kOk:
+      return ExitCode::kOk;
+    case RunStatus::kFailed:
+      return ExitCode::kFailed;
+    case RunStatus::kConflict:
+      return ExitCode::kConflict;
+    default:
+      return ExitCode::kAborted;
+  }
+}
+
+}  // namespace
+
+Result<> PrepareDestinations(const Destinations& destinations) {
+  TRY(MakeFolder(destinations.out_folder));
+  for (const fs::path& file : {destinations.result_file, destinations.junit_file}) {
+    TRY(MakeFolder(file.parent_path()));
+    if (std::error_code ignored; fs::is_directory(file, ignored)) {
+      return Fail(ErrorKind::kBadInput, "{} is a folder; name a file", file.native());
+    }
+  }
+  return {};
+}
+
+Watcher WatchOn(Console& console) {
+  return {.on_progress = std::bind_front(&Console::ShowProgress, &console),
+          .on_text = std::bind_front(&Console::PrintJobText, &console)};
+}
+
+Result<ExitCode> Deliver(RunService& service, const Manifest& manifest, const Destinations& destinations,
+                         Console& console) {
+  const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
+  TRY(console.PrintRestOfJobText(manifest.record, *blobs));
+  console.Say(DescribeOutcome(manifest));
+  if (!destinations.result_file.empty()) TRY(WriteUserFile(destinations.result_file, ResultJson(manifest)));
+  if (!destinations.junit_file.empty()) TRY(WriteUserFile(destinations.junit_file, TRY(JunitReport(manifest, *blobs))));
+  if (!destinations.out_folder.empty()) {
+    for (const auto& [name, file] : manifest.record.files)
+      TRY(WriteOutput(destinations.out_folder, name, file, *blobs));
+  }
+  TRY(console.status());
+  return ExitCodeFor(manifest.record.status);
+}
+
+bool IsPlainRelativeName(std::string_view name) {
+  const std::string parts = fmt::format("/{}/", name);
+  return !parts.contains('\0') && !parts.contains("//") && !parts.contains("/./") && !parts.contains("/../");
+}
+
+}  // namespace tine

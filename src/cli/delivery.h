@@ -1,0 +1,32 @@
+// Handing a finished run to the user: what `run` and `wait` have in common.
+#pragma once
+
+#include <filesystem>
+
+#include "cli/console.h"
+#include "cli/exit_code.h"
+#include "client/run_service.h"
+
+namespace tine {
+
+// Each is empty if it was not asked for.
+struct Destinations {
+  std::filesystem::path out_folder;
+  std::filesystem::path result_file;
+  std::filesystem::path junit_file;
+};
+
+// Makes the folders that they need, so that a bad path is found before the run rather than after it.
+Result<> PrepareDestinations(const Destinations& destinations);
+
+// Shows a run's text and progress on `console`.
+Watcher WatchOn(Console& console);
+
+// Prints the rest of the run's text and its outcome, and writes the files that were asked for.
+Result<ExitCode> Deliver(RunService& service, const Manifest& manifest, const Destinations& destinations,
+                         Console& console);
+
+// True if `name`, put after a folder's path, stays inside that folder.
+bool IsPlainRelativeName(std::string_view name);
+
+}  // namespace tine

@@ -1,0 +1,143 @@
+// `tine run`, `submit` and `wait`.
+#include "cli/command_line.h"
+#include "cli/delivery.h"
+#include "cli/interruption.h"
+#include "cli/job.h"
+#include "cli/open_service.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+constexpr double kMaxTimeoutSeconds = 1e9;
+
+struct Flags {
+  std::string cluster;
+  JobFlags job;
+  std::optional<unsigned> nodes;
+  std::optional<unsigned> slots;
+  std::uint64_t memory_bytes = 0;
+  std::string run;
+  Destinations destinations;
+
+  HostLimits limits() const { return {slots, memory_bytes == 0 ? std::nullopt : std::optional(memory_bytes)}; }
+};
+
+// Submits the job and stays with it. If we are interrupted, so is the run.
+Result<Manifest> Attend(Job& job, RunService& service, Console& console) {
+  const RunId run = TRY(job.Submit(service, /*attended=*/true));
+  const Interruption interruption;
+  console.Say("tine: run " + ToString(run));
+  Watcher watcher = WatchOn(console);
+  watcher.world = job.world();
+  watcher.stop = interruption.token();
+  Result<Manifest> manifest = service.Wait(run, watcher);
+  if (manifest || !watcher.stop.stop_requested()) return manifest;
+  TRY(service.Cancel(run));
+  return service.Wait(run, WatchOn(console));
+}
+
+Result<ExitCode> Run(const Flags& flags) {
+  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.limits()));
+  Job job = TRY(Job::Prepare(flags.job, *service));
+  TRY(PrepareDestinations(flags.destinations));
+  Console console;
+  if (!flags.cluster.empty() && (flags.nodes || flags.slots || flags.memory_bytes != 0)) {
+    console.Say("tine: --nodes, --slots and --memory have no effect on a cluster that is already up");
+  }
+  return Deliver(*service, TRY(Attend(job, *service, console)), flags.destinations, console);
+}
+
+Result<ExitCode> Submit(const Flags& flags) {
+  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.limits()));
+  const RunId run = TRY(TRY(Job::Prepare(flags.job, *service)).Submit(*service, /*attended=*/false));
+  Console console;
+  console.Print(abi::Stream::kStdout, ToString(run) + "\n");
+  TRY(console.status());
+  return ExitCode::kOk;
+}
+
+Result<ExitCode> Wait(const Flags& flags) {
+  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
+  const RunId run = TRY(ResolveRun(*service, flags.run));
+  TRY(PrepareDestinations(flags.destinations));
+  Console console;
+  return Deliver(*service, TRY(service->Wait(run, WatchOn(console))), flags.destinations, console);
+}
+
+// The parser alone would take "-1", and numbers too large to hold.
+std::string CheckSeed(const std::string& text) {
+  errno = 0;
+  char* end = nullptr;
+  std::strtoull(text.c_str(), &end, 0);
+  const bool is_number = !text.empty() && std::isdigit(text[0]) != 0 && *end == '\0' && errno == 0;
+  return is_number ? "" : fmt::format("'{}' is not a number from 0 to 2^64 - 1", text);
+}
+
+std::string CheckTimeout(const std::string& text) {
+  const double seconds = std::strtod(text.c_str(), nullptr);
+  return seconds > 0 && seconds <= kMaxTimeoutSeconds ? "" : fmt::format("'{}' is not a positive number", text);
+}
+
+void AddJobOptions(CLI::App& command, Flags& flags) {
+  JobFlags& job = flags.job;
+  command.add_option("PROGRAM", job.program, "Built with `tine c++`; its arguments follow --")
+      ->required()
+      ->type_name("");
+  command.add_option("--input", job.inputs, "A file that the program finds at /in/NAME")
+      ->type_name("NAME=PATH")
+      ->allow_extra_args(false);
+  command.add_option("--live", job.live, "A file that `tine run` serves to tine::io::read, as it is at each read")
+      ->type_name("NAME=PATH")
+      ->allow_extra_args(false);
+  command.add_option("--seed", job.seed, "Decides all randomness; by default it is fresh")
+      ->type_name("N")
+      ->check(CheckSeed);
+  command.add_option("--input-log", job.input_log, "Take every logged value from that run, the seed included")
+      ->type_name("RUN");
+  command.add_option("--name", job.name, "Shown by `tine ls`; by default the program's");
+  command.add_option("--timeout", job.timeout_seconds, "Abort the run if it takes longer")
+      ->type_name("SECONDS")
+      ->check(CheckTimeout);
+  command.add_option("--slots", flags.slots, "How many tasks each node runs at once; by default every core is used")
+      ->type_name("K")
+      ->check(CLI::Range(1, 4096).description(""));
+  AddMemoryOption(command, flags.memory_bytes);
+  AddClusterOption(command, flags.cluster);
+}
+
+void AddDestinationOptions(CLI::App& command, Destinations& destinations) {
+  command.add_option("--out", destinations.out_folder, "Write the run's /out files here")->type_name("DIR");
+  command.add_option("--result", destinations.result_file, "Write the status, hashes and statistics, as JSON")
+      ->type_name("FILE");
+  command.add_option("--junit", destinations.junit_file, "Write one JUnit test case for each child of the root")
+      ->type_name("FILE");
+}
+
+}  // namespace
+
+void AddJobCommands(CommandLine& command_line) {
+  const auto flags = std::make_shared<Flags>();
+  const auto add = [&](const std::string& name, const std::string& description, auto action) -> CLI::App& {
+    return command_line.Add(command_line.root(), name, description, [flags, action, &command_line] {
+      flags->job.arguments = command_line.program_arguments();
+      return action(*flags);
+    });
+  };
+
+  CLI::App& run = add("run", "Submit a job, wait for it, and print its text", Run);
+  AddJobOptions(run, *flags);
+  run.add_option("--nodes", flags->nodes, "Run on a cluster of this many nodes, started on this host for this run")
+      ->type_name("N")
+      ->check(CLI::Range(1, 1000).description(""));
+  AddDestinationOptions(run, flags->destinations);
+
+  AddJobOptions(add("submit", "Submit a job, print the run's id, and return", Submit), *flags);
+
+  CLI::App& wait = add("wait", "Wait for a run, or fetch a finished one, and print its text", Wait);
+  AddRunArgument(wait, flags->run);
+  AddDestinationOptions(wait, flags->destinations);
+  AddClusterOption(wait, flags->cluster);
+}
+
+}  // namespace tine

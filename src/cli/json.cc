@@ -1,0 +1,83 @@
+#include "cli/json.h"
+
+#include <fmt/chrono.h>
+
+#include <nlohmann/json.hpp>
+
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+using Json = nlohmann::ordered_json;
+using Seconds = std::chrono::duration<double>;
+
+std::string Dump(const Json& json, int indent = -1) {
+  return json.dump(indent, ' ', /*ensure_ascii=*/false, Json::error_handler_t::replace) + "\n";
+}
+
+Json HashJson(const std::optional<Hash>& hash) { return hash ? Json(hash->Hex()) : Json(); }
+
+Json ConflictJson(const Conflict& conflict) {
+  Json json = {{"task", conflict.task.ToString()}, {"other", conflict.other.ToString()}};
+  if (conflict.file.empty()) {
+    json["address"] = fmt::format("{:#x}", conflict.address);
+    json["symbol"] = conflict.symbol;
+  } else {
+    json["file"] = conflict.file;
+  }
+  return json;
+}
+
+}  // namespace
+
+std::string ResultJson(const Manifest& manifest) {
+  const RunRecord& record = manifest.record;
+  const bool is_answer = IsAnswer(record.status);
+  Json replicas = Json::array();
+  for (const NodeId node : manifest.replicas) replicas.push_back(ToString(node));
+  const Json result = {
+      {"run", ToString(manifest.id)},
+      {"name", manifest.spec.name},
+      {"seed", manifest.spec.job.seed},
+      {"status", ToString(record.status)},
+      {"exit_code", is_answer ? Json(record.exit_code) : Json()},
+      {"output_hash", HashJson(record.output_hash)},
+      {"steps", record.step_count},
+      {"steps_hash", HashJson(record.steps_hash)},
+      {"conflict", record.conflict ? ConflictJson(*record.conflict) : Json()},
+      {"failure", record.status == RunStatus::kFailed ? Json{{"task", "0"}, {"reason", record.reason}} : Json()},
+      {"reason", is_answer ? Json() : Json(record.reason)},
+      {"acknowledged", manifest.acknowledged},
+      {"replicas", replicas},
+      {"stats",
+       {{"wall_seconds", record.stats.wall_time / Seconds(1)},
+        {"task_cpu_seconds", record.stats.task_cpu_time / Seconds(1)},
+        {"tasks", record.stats.tasks},
+        {"attempts", record.stats.attempts}}}};
+  return Dump(result, 2);
+}
+
+std::string RunsJson(std::span<const RunSummary> runs) {
+  Json list = Json::array();
+  for (const RunSummary& run : runs) {
+    list.push_back({{"run", ToString(run.id)},
+                    {"name", run.name},
+                    {"user", run.user},
+                    {"submitted", fmt::format("{:%FT%TZ}", fmt::gmtime(run.submit_time / 1s))},
+                    {"status", ToString(run.status)},
+                    {"acknowledged", run.acknowledged}});
+  }
+  return Dump(list, 2);
+}
+
+std::string StepJson(std::uint64_t number, const Step& step) {
+  Json json = {{"step", number}, {"task", step.task.ToString()}, {"digest", step.digest.Hex()}};
+  if (step.failure) json["failure"] = *step.failure;
+  return Dump(json);
+}
+
+std::string AsValidUtf8(const std::string& text) { return Json::parse(Dump(text)); }
+
+}  // namespace tine

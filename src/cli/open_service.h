@@ -1,0 +1,17 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "client/hosted_run.h"
+#include "client/run_service.h"
+
+namespace tine {
+
+// The cluster in `cluster_folder`; or if that is empty, TINE_HOME and this host.
+Result<std::unique_ptr<RunService>> OpenService(const std::string& cluster_folder, const HostLimits& limits = {});
+
+// `text` is a run's id, or the start of only one.
+Result<RunId> ResolveRun(RunService& service, const std::string& text);
+
+}  // namespace tine

@@ -1,0 +1,49 @@
+#include "cli/outcome_text.h"
+
+#include "cli/console.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+std::string Remedy(const Conflict& conflict) {
+  if (conflict.function_local_static) {
+    return "it is a function-local static, which each initialised: touch it before the fork";
+  }
+  const std::string variable = conflict.symbol.substr(0, conflict.symbol.rfind('+'));
+  const bool is_named = !variable.empty() && variable != "heap" && !variable.contains(' ');
+  return fmt::format("give each task its own element, or fork with .reduce = {{tine::sum({})}}",
+                     is_named ? variable : "...");
+}
+
+std::string DescribeSafety(const Manifest& manifest) {
+  if (!manifest.acknowledged) return "not acknowledged, which takes a cluster of three nodes";
+  std::string text = "acknowledged on";
+  for (const NodeId node : manifest.replicas) text += " " + ToString(node);
+  return text;
+}
+
+}  // namespace
+
+std::string DescribeConflict(const Conflict& conflict) {
+  const std::string tasks = fmt::format("tasks {} and {}", conflict.other.ToString(), conflict.task.ToString());
+  if (!conflict.file.empty()) {
+    return fmt::format("{} both made the file /out/{}\n  give each task's file a name of its own", tasks,
+                       conflict.file);
+  }
+  return fmt::format("{} both wrote {} ({:#x})\n  {}", tasks, conflict.symbol, conflict.address, Remedy(conflict));
+}
+
+std::string DescribeOutcome(const Manifest& manifest) {
+  const RunRecord& record = manifest.record;
+  std::string text;
+  if (record.conflict) text = fmt::format("conflict: {}\n", DescribeConflict(*record.conflict));
+  if (record.status == RunStatus::kFailed) text = fmt::format("failed: task 0: {}\n", record.reason);
+  text += fmt::format("tine: run {}: {}", ToString(manifest.id), ToString(record.status));
+  if (!record.output_hash) return fmt::format("{}: {}", text, record.reason);
+  return fmt::format("{}, {} step{} in {}, output hash {:.12}; {}", text, record.step_count,
+                     record.step_count == 1 ? "" : "s", DescribeDuration(record.stats.wall_time),
+                     record.output_hash->Hex(), DescribeSafety(manifest));
+}
+
+}  // namespace tine

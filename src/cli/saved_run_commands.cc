@@ -1,0 +1,119 @@
+// `tine ls`, `logs`, `steps`, `cancel` and `rm`.
+#include <fmt/chrono.h>
+
+#include "cli/command_line.h"
+#include "cli/console.h"
+#include "cli/json.h"
+#include "cli/open_service.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+using enum abi::Stream;
+
+struct Flags {
+  std::string cluster;
+  std::string run;
+  std::string task = "0";
+  bool json = false;
+};
+
+// For a table's cell, which must stay on its line and must not steer the terminal.
+std::string OneLine(std::string text) {
+  std::ranges::replace_if(text, [](unsigned char c) { return std::iscntrl(c) != 0; }, ' ');
+  return text;
+}
+
+Result<> List(RunService& service, const Flags& flags, Console& console) {
+  std::vector<RunSummary> runs = TRY(service.List());
+  std::ranges::sort(runs, {}, [](const RunSummary& run) { return std::pair(run.submit_time, run.id); });
+  if (flags.json) {
+    console.Print(kStdout, RunsJson(runs));
+    return {};
+  }
+  const auto print_row = [&](const auto&... cells) {
+    console.Print(kStdout, fmt::format("{:12}  {:8}  {:3}  {:19}  {:10}  {}\n", cells...));
+  };
+  print_row("RUN", "STATUS", "ACK", "SUBMITTED", "USER", "NAME");
+  for (const RunSummary& run : runs) {
+    print_row(ToString(run.id), ToString(run.status), run.acknowledged ? "yes" : "no",
+              fmt::format("{:%F %T}", fmt::localtime(run.submit_time / 1s)), OneLine(run.user), OneLine(run.name));
+  }
+  return {};
+}
+
+Result<bool> WasJoined(const TaskId& task, const RunRecord& record, BlobSource& blobs) {
+  if (task.is_root() || (record.conflict && task.Contains(record.conflict->task))) return true;
+  return std::ranges::any_of(TRY(ReadSteps(record, blobs)), [&](const Step& step) { return task.Contains(step.task); });
+}
+
+Result<> Logs(RunService& service, const Flags& flags, Console& console) {
+  const std::optional<TaskId> wanted = TaskId::Parse(flags.task);
+  if (!wanted) return Fail(ErrorKind::kBadInput, "'{}' is not a task's name, such as 0.17", flags.task);
+  const Manifest manifest = TRY(service.Describe(TRY(ResolveRun(service, flags.run))));
+  const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
+  if (IsFinished(manifest.record.status) && !TRY(WasJoined(*wanted, manifest.record, *blobs))) {
+    return Fail(ErrorKind::kNotFound, "run {0} joined no task {1}; `tine steps {0}` lists those it did",
+                ToString(manifest.id), flags.task);
+  }
+  return ReadText(manifest.record, *blobs, [&](const TaskId& task, abi::Stream stream, ByteView text) {
+    if (wanted->Contains(task)) console.Print(stream, AsText(text));
+    return console.status();
+  });
+}
+
+Result<> Steps(RunService& service, const Flags& flags, Console& console) {
+  const Manifest manifest = TRY(service.Describe(TRY(ResolveRun(service, flags.run))));
+  const std::vector<Step> steps = TRY(ReadSteps(manifest.record, *TRY(service.OpenBlobs(manifest))));
+  std::string text;
+  for (std::uint64_t number = 1; const Step& step : steps) {
+    text += flags.json ? StepJson(number, step)
+                       : fmt::format("{:>7}  {:12}  {:.16}{}\n", number, step.task.ToString(), step.digest.Hex(),
+                                     step.failure ? "  failed: " + OneLine(*step.failure) : "");
+    ++number;
+  }
+  console.Print(kStdout, text);
+  return {};
+}
+
+Result<> Cancel(RunService& service, const Flags& flags, Console& /*console*/) {
+  return service.Cancel(TRY(ResolveRun(service, flags.run)));
+}
+
+Result<> Remove(RunService& service, const Flags& flags, Console& /*console*/) {
+  return service.Remove(TRY(ResolveRun(service, flags.run)));
+}
+
+}  // namespace
+
+void AddSavedRunCommands(CommandLine& command_line) {
+  const auto flags = std::make_shared<Flags>();
+  const auto add = [&](const std::string& name, const std::string& description, auto action) -> CLI::App& {
+    CLI::App& command = command_line.Add(command_line.root(), name, description, [flags, action]() -> Result<ExitCode> {
+      const std::unique_ptr<RunService> service = TRY(OpenService(flags->cluster));
+      Console console;
+      TRY(action(*service, *flags, console));
+      TRY(console.status());
+      return ExitCode::kOk;
+    });
+    AddClusterOption(command, flags->cluster);
+    return command;
+  };
+
+  add("ls", "List the runs, oldest first", List).add_flag("--json", flags->json, "As a JSON array");
+
+  CLI::App& logs = add("logs", "Print the text that a run has so far", Logs);
+  AddRunArgument(logs, flags->run);
+  logs.add_option("--task", flags->task, "Only that task's, with what it joined")->type_name("ID");
+
+  CLI::App& steps = add("steps", "List a run's joins, in program order", Steps);
+  AddRunArgument(steps, flags->run);
+  steps.add_flag("--json", flags->json, "One JSON object a line");
+
+  AddRunArgument(add("cancel", "Abort a run, unless it has finished", Cancel), flags->run);
+  AddRunArgument(add("rm", "Cancel a run, and delete all that only it needs", Remove), flags->run);
+}
+
+}  // namespace tine

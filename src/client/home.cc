@@ -1,0 +1,54 @@
+#include "client/home.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include "vault/pack_folder.h"
+
+namespace tine {
+namespace {
+
+constexpr char kGarbageNote[] = "has-garbage";
+
+std::filesystem::path PathFromEnvironment(const char* name) {
+  const char* value = std::getenv(name);
+  return value == nullptr ? "" : value;
+}
+
+}  // namespace
+
+Result<std::filesystem::path> Home::DefaultFolder() {
+  if (const auto folder = PathFromEnvironment("TINE_HOME"); !folder.empty()) return folder;
+  if (const auto data = PathFromEnvironment("XDG_DATA_HOME"); data.is_absolute()) return data / "tine";
+  if (const auto home = PathFromEnvironment("HOME"); !home.empty()) return home / ".local/share/tine";
+  return Fail(ErrorKind::kBadInput, "there is nowhere to keep runs; set TINE_HOME to a folder");
+}
+
+Result<std::unique_ptr<Home>> Home::Open(const std::filesystem::path& folder) {
+  if (const Result<> made = MakeSyncedFolder(folder / "scratch"); !made) {
+    return Fail(ErrorKind::kBadInput, "{}; set TINE_HOME to a folder that you can write", made.error().message);
+  }
+  Fd in_use = TRY(Fd::Open(folder, O_RDONLY | O_DIRECTORY));
+  if (flock(in_use.get(), LOCK_SH) != 0) return FailWithErrno("cannot lock " + folder.native());
+  std::unique_ptr<Vault> vault = TRY(Vault::Open(folder / "vault"));
+  return std::unique_ptr<Home>(new Home(std::filesystem::absolute(folder), std::move(in_use), std::move(vault)));
+}
+
+Home::~Home() {
+  // Letting go first means that of two processes that leave together, the second finds itself alone.
+  flock(in_use_.get(), LOCK_UN);
+  const std::filesystem::path note = folder_ / kGarbageNote;
+  if (access(note.c_str(), F_OK) != 0 || flock(in_use_.get(), LOCK_EX | LOCK_NB) != 0) return;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(scratch_folder(), error); entry != end(entry);
+       entry.increment(error)) {
+    const Result<Fd> held = Fd::Open(entry->path(), O_RDONLY);
+    if (held && flock(held->get(), LOCK_EX | LOCK_NB) == 0) std::filesystem::remove_all(*entry, error);
+  }
+  if (vault_->Collect(std::chrono::seconds(0))) unlink(note.c_str());
+}
+
+void Home::NoteGarbage() const { std::ignore = Fd::Open(folder_ / kGarbageNote, O_WRONLY | O_CREAT); }
+
+}  // namespace tine

@@ -1,0 +1,155 @@
+#include "client/hosted_run.h"
+
+#include <sched.h>
+#include <unistd.h>
+
+#include <future>
+
+#include "client/lone_node.h"
+#include "program/program.h"
+#include "run/record_builder.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kPollInterval = 20ms;
+
+Engine::Options EngineOptions(const Home& home, const HostLimits& limits) {
+  cpu_set_t cores;
+  const unsigned core_count =
+      sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : std::thread::hardware_concurrency();
+  return {.slots = limits.slots.value_or(core_count),
+          .memory_bytes = limits.memory_bytes.value_or(sysconf(_SC_PHYS_PAGES) / 2 * sysconf(_SC_PAGESIZE)),
+          .spill_folder = home.scratch_folder()};
+}
+
+// Watches over a run that an engine is leading, and keeps its manifest.
+class Supervisor {
+ public:
+  Supervisor(Home& home, Manifest& manifest, LoneNode& node, LedRun& run, Clock::time_point start)
+      : home_(home), manifest_(manifest), node_(node), run_(run), start_(start), builder_(run, home.vault()) {}
+
+  // Blocks until the root has ended or been stopped. An error is the reason why the run was aborted.
+  Result<RunRecord> Compute(const HostFile& host_file, World& world, const std::stop_token& stop) {
+    std::stop_source root_stop;
+    std::future<Result<TaskResult>> root = std::async(std::launch::async, [&] {
+      return run_.Compute(root_stop.get_token(), [&](const Transcript& addition) { Publish(addition); });
+    });
+    Result<> going;
+    while (going && root.wait_for(kPollInterval) != std::future_status::ready) going = Poll(host_file, stop);
+    root_stop.request_stop();
+    world.Close();
+    const Result<TaskResult> result = root.get();
+    if (result) return RecordBuilder::ForAnswer(*result, run_, home_.vault());
+    return std::unexpected(going ? result.error() : going.error());
+  }
+
+  Result<RunRecord> SoFar(RunStatus status, std::string reason = {}) {
+    const std::lock_guard lock(mutex_);
+    unsaved_ = false;
+    return builder_.SoFar(status, std::move(reason));
+  }
+
+  Result<> Save(RunRecord record) {
+    const Progress progress = run_.progress();
+    record.stats = {Clock::now() - start_, progress.task_cpu, progress.forked, progress.attempts};
+    manifest_.record = std::move(record);
+    // After the record was made, so that the log has all that its steps rest on.
+    if (!manifest_.spec.given_log) manifest_.input_log = TRY(node_.SaveLog());
+    return home_.vault().SaveManifest(manifest_);
+  }
+
+ private:
+  void Publish(const Transcript& addition) {
+    const std::lock_guard lock(mutex_);
+    if (published_) published_ = builder_.Add(addition);
+    unsaved_ = true;
+  }
+
+  // An error is a reason to abort the run.
+  Result<> Poll(const HostFile& host_file, const std::stop_token& stop) {
+    if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "interrupted");
+    if (host_file.cancel_requested()) return Fail(ErrorKind::kCancelled, "cancelled");
+    if (const auto& timeout = manifest_.spec.timeout; timeout && Clock::now() - start_ >= *timeout) {
+      return Fail(ErrorKind::kCancelled, "its --timeout of {} s ran out", *timeout / 1.0s);
+    }
+    const Progress progress = run_.progress();
+    host_file.SetProgress({progress.forked, progress.done, progress.running, progress.retried});
+    return SaveIfDue();
+  }
+
+  // Often while the run is young and someone is likely to be watching, and never for more than a twentieth of the time.
+  Result<> SaveIfDue() {
+    const Clock::time_point now = Clock::now();
+    if (now < next_save_) return {};
+    {
+      const std::lock_guard lock(mutex_);
+      if (!published_ || !unsaved_) return published_;
+    }
+    home_.NoteGarbage();
+    TRY(Save(TRY(SoFar(RunStatus::kRunning))));
+    next_save_ = now + std::max(std::clamp<Clock::duration>((now - start_) / 20, 200ms, 2s), (Clock::now() - now) * 20);
+    return {};
+  }
+
+  Home& home_;
+  Manifest& manifest_;
+  LoneNode& node_;
+  LedRun& run_;
+  const Clock::time_point start_;
+  Clock::time_point next_save_ = start_ + 200ms;
+
+  std::mutex mutex_;
+  RecordBuilder builder_;
+  Result<> published_;  // The first error in adding to `builder_`.
+  bool unsaved_ = false;
+};
+
+// An error means that the run's end has not been saved.
+Result<> ComputeAndSave(Home& home, Manifest& manifest, const HostLimits& limits, const HostFile& host_file,
+                        World& world, const std::stop_token& stop) {
+  const Clock::time_point start = Clock::now();
+  const RunSpec& spec = manifest.spec;
+  std::optional<InputLog> given_log;
+  if (spec.given_log) given_log = TRY(InputLog::Load(home.vault(), *spec.given_log));
+  LoneNode node(home.vault(), world, std::move(given_log));
+  const std::unique_ptr<Engine> engine = Engine::Start(EngineOptions(home, limits), node, /*transport=*/nullptr);
+  const std::unique_ptr<LedRun> run =
+      TRY(engine->Lead({.run = manifest.id, .epoch = manifest.epoch, .user = spec.user, .job = spec.job}));
+
+  Supervisor supervisor(home, manifest, node, *run, start);
+  Result<RunRecord> record = supervisor.Compute(host_file, world, stop);
+  run->End();
+  if (!record) record = supervisor.SoFar(RunStatus::kAborted, record.error().message);
+  return supervisor.Save(TRY(std::move(record)));
+}
+
+// Saves the run as it last was, with an end that needs no new blobs.
+Result<> SaveUnanswered(Vault& vault, RunId run, RunStatus status, const Error& why) {
+  Manifest manifest = TRY(vault.LoadManifest(run));
+  manifest.record.status = status;
+  manifest.record.reason = why.message;
+  return vault.SaveManifest(manifest);
+}
+
+Result<> CheckProgram(Vault& vault, const FileRef& program) {
+  return Program::Check(TRY(FileReader(vault, program).ReadAll()));
+}
+
+}  // namespace
+
+Result<> HostRun(Home& home, Manifest manifest, const HostLimits& limits, const HostFile& host_file, World& world,
+                 const std::stop_token& stop) {
+  if (const Result<> runnable = CheckProgram(home.vault(), manifest.spec.job.program); !runnable) {
+    return SaveUnanswered(home.vault(), manifest.id, RunStatus::kRefused, runnable.error());
+  }
+  const Result<> saved = ComputeAndSave(home, manifest, limits, host_file, world, stop);
+  if (saved) return {};
+  home.NoteGarbage();
+  return SaveUnanswered(home.vault(), manifest.id, RunStatus::kAborted, saved.error());
+}
+
+}  // namespace tine

@@ -1,0 +1,176 @@
+#include "client/standalone_service.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <future>
+
+#include "client/local_world.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+constexpr auto kPollInterval = 20ms;
+constexpr auto kShowInterval = 100ms;
+constexpr auto kCancelPatience = 30s;
+
+// Leaves the terminal, and every descriptor but `kept`: whoever started us may be waiting for a pipe to close.
+void LeaveCaller(int kept) {
+  setsid();
+  const int null = open("/dev/null", O_RDWR);
+  for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) dup2(null, standard);
+  close_range(STDERR_FILENO + 1, kept - 1, 0);
+  close_range(kept + 1, ~0U, 0);
+}
+
+class StandaloneService : public RunService {
+ public:
+  StandaloneService(std::unique_ptr<Home> home, const HostLimits& limits) : home_(std::move(home)), limits_(limits) {}
+
+  Result<> Store(const FileRef& file, BlobSource& source) override {
+    if (TRY(vault().HasFile(file))) return {};
+    home_->NoteGarbage();  // If we are killed before a manifest pins it.
+    return vault().CopyFile(file, source);
+  }
+
+  Result<> Submit(RunId run, const RunSpec& spec) override {
+    if (vault().LoadManifest(run)) return {};
+    HostFile host_file = TRY(HostFile::Create(*home_, run));
+    TRY(vault().SaveManifest({.id = run,
+                              .epoch = Epoch{1},
+                              .spec = spec,
+                              .record = {.status = RunStatus::kRunning},
+                              .input_log = spec.given_log.value_or(FileRef())}));
+    if (!spec.attended) return Detach(run, std::move(host_file));
+    to_host_.emplace(run, std::move(host_file));
+    return {};
+  }
+
+  Result<Manifest> Wait(RunId run, const Watcher& watcher) override {
+    std::future<Result<>> hosting;
+    if (auto ours = to_host_.extract(run)) {
+      hosting = std::async(std::launch::async, &StandaloneService::Host, this, run, std::move(ours.mapped()),
+                           std::ref(*watcher.world), watcher.stop);
+    }
+    const std::optional<HostFile> host_file = HostFile::Find(*home_, run);
+    TextPosition shown;
+    while (host_file && host_file->host_is_alive()) {
+      if (hosting.valid()) {
+        if (hosting.wait_for(kShowInterval) == std::future_status::ready) break;
+      } else if (watcher.stop.stop_requested()) {
+        return Fail(ErrorKind::kCancelled, "interrupted");
+      } else {
+        std::this_thread::sleep_for(kPollInterval);
+      }
+      if (watcher.on_progress) watcher.on_progress(host_file->progress());
+      // The client takes whatever this misses from the final record.
+      if (watcher.on_text) std::ignore = ShowText(run, watcher, shown);
+    }
+    if (hosting.valid()) TRY(hosting.get());
+    return Describe(run);
+  }
+
+  Result<Manifest> Describe(RunId run) override {
+    // In this order: a host saves the run's end before it lets go.
+    const bool has_host = HostFile::Find(*home_, run).has_value();
+    Manifest manifest = TRY(vault().LoadManifest(run));
+    if (!has_host && !IsFinished(manifest.record.status)) {
+      manifest.record.status = RunStatus::kAborted;
+      manifest.record.reason = "the process that was running it died";
+    }
+    return manifest;
+  }
+
+  Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& /*manifest*/) override {
+    return std::shared_ptr<BlobSource>(&vault(), [](BlobSource*) {});
+  }
+
+  Result<std::vector<RunSummary>> List() override {
+    std::vector<RunSummary> runs = TRY(vault().ListManifests());
+    for (RunSummary& run : runs) {
+      if (IsFinished(run.status)) continue;
+      if (const Result<Manifest> now = Describe(run.id)) run = now->Summary();
+    }
+    return runs;
+  }
+
+  Result<> Cancel(RunId run) override {
+    to_host_.erase(run);
+    const std::optional<HostFile> host_file = HostFile::Find(*home_, run);
+    if (!host_file) {
+      // A run whose manifest is damaged can still be cancelled, and so removed.
+      const Result<Manifest> saved = vault().LoadManifest(run);
+      return saved || saved.error().kind == ErrorKind::kBadInput ? Result<>() : std::unexpected(saved.error());
+    }
+    TRY(host_file->RequestCancel());
+    for (const auto deadline = Clock::now() + kCancelPatience; host_file->host_is_alive();) {
+      if (Clock::now() > deadline) {
+        return Fail(ErrorKind::kUnavailable, "the process that hosts run {} does not answer; resume it or kill it",
+                    ToString(run));
+      }
+      std::this_thread::sleep_for(kPollInterval);
+    }
+    return {};
+  }
+
+  Result<> Remove(RunId run) override {
+    TRY(Cancel(run));
+    home_->NoteGarbage();
+    return vault().RemoveManifest(run);
+  }
+
+ private:
+  Vault& vault() { return home_->vault(); }
+
+  Result<> Host(RunId run, HostFile host_file, World& world, const std::stop_token& stop) {
+    const Result<> saved = HostRun(*home_, TRY(vault().LoadManifest(run)), limits_, host_file, world, stop);
+    std::move(host_file).Remove();
+    return saved;
+  }
+
+  Result<> Detach(RunId run, HostFile host_file) {
+    const std::filesystem::path folder = home_->folder();
+    home_.reset();  // An SQLite connection must not cross a fork.
+    const pid_t child = fork();
+    if (child < 0) return FailWithErrno("cannot start a process for the run");
+    if (child == 0) {
+      LeaveCaller(host_file.descriptor());
+      const Result<> saved = HostDetached(folder, run, std::move(host_file));
+      home_.reset();
+      _exit(saved ? EXIT_SUCCESS : EXIT_FAILURE);
+    }
+    home_ = TRY(Home::Open(folder));
+    return {};
+  }
+
+  Result<> HostDetached(const std::filesystem::path& folder, RunId run, HostFile host_file) {
+    home_ = TRY(Home::Open(folder));
+    const std::shared_ptr<World> world = TRY(OpenLocalWorld({}));
+    return Host(run, std::move(host_file), *world, {});
+  }
+
+  Result<> ShowText(RunId run, const Watcher& watcher, TextPosition& shown) {
+    const auto show = [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) -> Result<> {
+      watcher.on_text(stream, shown[stream], text);
+      shown[stream] += text.size();
+      return {};
+    };
+    return ReadText(TRY(vault().LoadManifest(run)).record, vault(), show, shown);
+  }
+
+  std::unique_ptr<Home> home_;
+  const HostLimits limits_;
+  std::map<RunId, HostFile> to_host_;  // Attended runs that have not yet been waited for.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<RunService>> OpenStandalone(const std::filesystem::path& home_folder, const HostLimits& limits) {
+  return std::make_unique<StandaloneService>(TRY(Home::Open(home_folder)), limits);
+}
+
+}  // namespace tine
