@@ -1,0 +1,27 @@
+// A file belongs to the task that made it, whether that was before or after the fork.
+//
+// each: before after inherited
+// conflict: task=0.0 other=0 file=report
+// file: report=parent
+
+#include <tine/tine.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <string_view>
+
+FILE* file;
+
+void Make(const char* text) {
+  file = fopen("/out/report", "w");
+  fputs(text, file);
+  fflush(file);
+}
+
+int main(int, char** argv) {
+  const std::string_view when = argv[1];
+  if (when != "after") Make("parent");
+  auto task = tine::fork([=] { when == "inherited" ? void(fputs("child", file)) : Make("child"); });
+  if (when == "after") Make("parent");
+  task.join();
+}
