@@ -24,7 +24,7 @@ enum class Call : std::uint64_t {
   kJoin,      // Join. The answer: a JoinReport for each child that has something to say.
   kAbandon,   // A uint64_t, Fork::first_child: the rest of those children will never be joined.
   kGrowHeap,  // GrowHeap.
-  kDiscard,   // A Range of whole blocks of the task's own heap. They become zero, and no longer count as written.
+  kDiscard,   // An Array<Range> of whole blocks of its own heap. They become zero, and no longer count as written.
 
   kWriteText,   // WriteText.
   kFindInput,   // FindInput. Returns 1 if there is one.
