@@ -5,6 +5,7 @@
 namespace tine {
 
 std::vector<FileRef> Manifest::Files() const {
+  if (share) return share->files;
   std::vector<FileRef> files = record.Files();
   std::ranges::copy(spec.Files(), std::back_inserter(files));
   files.push_back(input_log);
