@@ -72,6 +72,12 @@ std::uint32_t Bitmap::Find(bool value, std::uint32_t begin, std::uint32_t end) c
   return std::min(end, word * 64 + std::countr_zero(bits));
 }
 
+std::uint32_t Bitmap::count() const {
+  std::uint32_t count = 0;
+  for (const std::uint64_t word : words_) count += std::popcount(word);
+  return count;
+}
+
 Bitmap& Bitmap::operator|=(const Bitmap& other) {
   for (std::size_t i = 0; i < kWords; ++i) words_[i] |= other.words_[i];
   return *this;

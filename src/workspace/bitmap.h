@@ -27,6 +27,7 @@ class Bitmap {
   std::uint32_t Find(bool value, std::uint32_t begin = 0, std::uint32_t end = kBits) const;
   bool empty() const { return Find(true) == kBits; }
   bool full() const { return Find(false) == kBits; }
+  std::uint32_t count() const;
 
   Bitmap& operator|=(const Bitmap& other);
   Bitmap& operator&=(const Bitmap& other);

@@ -40,7 +40,7 @@ Result<Blob> Payload::Read(BlobSource& source) const {
 Result<Edit> Edit::Of(BlockIndex block, Mask mask, const Block& contents, TaskBlobs& blobs) {
   ByteView values = contents;
   Block packed;
-  if (mask.count() <= kBlockBytes / 2) {
+  if (!CarriesWholeBlock(mask.count())) {
     std::size_t size = 0;
     mask.ForEachRun([&](std::uint32_t begin, std::uint32_t end) {
       CopyRun(&packed[size], &contents[begin], end - begin);

@@ -42,6 +42,7 @@ struct Edit {
 
   // The edit that gives the bytes in `mask` the values that they have in `contents`.
   static Result<Edit> Of(BlockIndex block, Mask mask, const Block& contents, TaskBlobs& blobs);
+  static bool CarriesWholeBlock(std::uint32_t masked_bytes) { return masked_bytes > kBlockBytes / 2; }
   Result<> ApplyTo(Block& contents, BlobSource& source) const;
 };
 

@@ -1,6 +1,5 @@
 #include "workspace/mask.h"
 
-#include <bit>
 #include <optional>
 
 namespace tine {
@@ -30,17 +29,11 @@ Mask Mask::Span(std::uint32_t begin, std::uint32_t end) {
   return mask;
 }
 
-void Mask::Add(const Stripe& stripe) {
-  Append(code_, ByteView(reinterpret_cast<const std::uint8_t*>(&stripe), sizeof stripe));
-}
+void Mask::Add(const Stripe& stripe) { Append(code_, BytesOf(stripe)); }
 
 std::uint32_t Mask::count() const {
+  if (is_bitmap()) return ToBitmap().count();
   std::uint32_t count = 0;
-  if (is_bitmap()) {
-    const Bitmap bitmap = ToBitmap();
-    for (const std::uint64_t word : bitmap.words()) count += std::popcount(word);
-    return count;
-  }
   for (std::size_t i = 0; i < stripe_count(); ++i) count += StripeAt(i).length() * StripeAt(i).runs();
   return count;
 }

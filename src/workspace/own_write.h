@@ -8,6 +8,8 @@ namespace tine {
 struct BlockChanges {
   Bitmap stored;   // Marked.
   Bitmap changed;  // Not marked, yet different. These count only if they are still different when it matters.
+
+  Bitmap All() const { return Bitmap(stored) |= changed; }
 };
 
 // The same, in the form for keeping.

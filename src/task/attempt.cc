@@ -1,0 +1,264 @@
+#include "task/attempt.h"
+
+#include <csignal>
+
+namespace tine {
+namespace {
+
+constexpr std::uint64_t kMostReasonBytes = 64 << 10;
+
+Result<std::optional<Stop>> Next(Result<Stop> stop) { return TRY(std::move(stop)); }
+
+}  // namespace
+
+Attempt::Attempt(Stage& stage, const TaskSpec& task, const Ref& snapshot, TaskHost& host)
+    : stage_(stage),
+      task_(task),
+      id_(task.id()),
+      snapshot_(snapshot),
+      host_(host),
+      guest_(stage.pager, stage.map),
+      memory_(task, snapshot, stage.trees, stage.blobs, stage.pager),
+      files_(task.fork.get(), stage.blobs),
+      transcriber_(stage.blobs, host),
+      children_(memory_, files_, transcriber_, stage.map, host) {}
+
+Result<TaskResult> Attempt::Run() && {
+  TRY(memory_.Begin(snapshot_));
+  const abi::Descriptor& program = stage_.context.program->descriptor();
+  const Address stack_top = abi::StackAt(id_.depth()).end;
+  SetThreadPointer(task_.fork ? task_.fork->thread_pointer : 0);
+  std::optional<Stop> stop =
+      TRY(task_.fork ? stage_.sandbox->Enter(program.start_child, stack_top, task_.fork->argument, task_.index)
+                     : stage_.sandbox->Enter(program.start_root, stack_top, 0, 0));
+  while (stop) stop = TRY(std::visit([&](const auto& why) { return this->Handle(why); }, *stop));
+
+  if (result_.outcome != Outcome::kNeedsHeap) {
+    TRY(std::move(files_).Finish(result_));
+    result_.transcript = std::move(transcriber_).Finish();
+  }
+  TRY(host_.log().Commit());
+  return std::move(result_);
+}
+
+Result<std::optional<Stop>> Attempt::Handle(const PageFault& fault) {
+  if (TRY(stage_.pager.Fault(fault.address, fault.write))) return Next(stage_.sandbox->Continue());
+  return Handle(Crash{stage_.map.DescribeBadAccess(fault.address, fault.instruction, id_.depth()), SIGSEGV});
+}
+
+Result<std::optional<Stop>> Attempt::Handle(const Crash& crash) {
+  if (result_.outcome == Outcome::kFailed) return std::nullopt;  // It crashed again while flushing.
+  result_.outcome = Outcome::kFailed;
+  result_.reason = crash.reason;
+  result_.exit_code = 128 + crash.signal;
+  const abi::Descriptor& program = stage_.context.program->descriptor();
+  return Next(stage_.sandbox->Enter(program.on_fault, program.fault_stack_top, 0, 0));
+}
+
+Result<std::optional<Stop>> Attempt::Handle(const GateCall& call) {
+  std::uint64_t value = 0;
+  try {
+    value = TRY(Serve(static_cast<abi::Call>(call.call), call.arguments));
+  } catch (const TaskFault& fault) {
+    return Handle(Crash{fault.reason, SIGSYS});
+  }
+  if (ended_) return std::nullopt;
+  return Next(stage_.sandbox->Return(value));
+}
+
+Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
+  using enum abi::Call;
+  switch (call) {
+    case kTakeAnswer: {
+      const auto into = TRY(guest_.Read<abi::Buffer>(arguments));
+      TRY(guest_.Write(into.address, ByteView(answer_).first(std::min(into.size, answer_.size()))));
+      return 0;
+    }
+    case kArguments:
+      return AnswerWithList(stage_.context.job.arguments);
+    case kSetThreadPointer:
+      SetThreadPointer(TRY(guest_.Read<Address>(arguments)));
+      return 0;
+    case kExit:
+      TRY(Exit(TRY(guest_.Read<abi::Exit>(arguments))));
+      return 0;
+    case kFork:
+      TRY(Fork(TRY(guest_.Read<abi::Fork>(arguments))));
+      return 0;
+    case kJoin:
+      return Join(TRY(guest_.Read<abi::Join>(arguments)));
+    case kAbandon:
+      children_.Abandon(TRY(guest_.Read<std::uint64_t>(arguments)));
+      return 0;
+    case kGrowHeap:
+      TRY(GrowHeap(arguments));
+      return 0;
+    case kDiscard:
+      TRY(Discard(TRY(guest_.Read<abi::Range>(arguments))));
+      return 0;
+    case kWriteText:
+      TRY(WriteText(TRY(guest_.Read<abi::WriteText>(arguments))));
+      return 0;
+    case kFindInput:
+      return FindInput(arguments);
+    case kListFiles:
+      return ListFiles(TRY(guest_.Read<abi::Folder>(arguments)));
+    case kFileSize:
+    case kResizeFile:
+    case kWriteFile:
+    case kReadFile:
+    case kRemoveFile:
+      return AccessFile(call, TRY(guest_.Read<abi::FileAccess>(arguments)));
+    case kRandom:
+      return std::bit_cast<std::array<std::uint64_t, 4>>(
+          HashValues("random", stage_.context.job.seed, id_, random_calls_++))[0];
+    case kNow:
+      return TRY(host_.log().Now()).count();
+    case kReadLive:
+      return ReadLive(TRY(guest_.Read<abi::ReadLive>(arguments)));
+    case kReadStdin:
+      return Answer(id_.is_root() ? TRY(host_.log().ReadStdin(TRY(guest_.Read<std::uint64_t>(arguments)))) : Bytes());
+  }
+  throw TaskFault{"the task made a call that its node does not know"};
+}
+
+std::uint64_t Attempt::Answer(Bytes answer) {
+  answer_ = std::move(answer);
+  return answer_.size();
+}
+
+std::uint64_t Attempt::AnswerWithList(const std::vector<std::string>& items) {
+  Bytes list;
+  for (const std::string& item : items) Append(list, AsBytes({item.c_str(), item.size() + 1}));
+  return Answer(std::move(list));
+}
+
+void Attempt::SetThreadPointer(Address address) {
+  if (address >= abi::kMarksOffset) throw TaskFault{"the task set its thread pointer outside its memory"};
+  if (std::exchange(stage_.thread_pointer, address) != address) stage_.sandbox->SetThreadPointer(address);
+}
+
+Result<> Attempt::Exit(const abi::Exit& exit) {
+  if (result_.outcome == Outcome::kFailed) {
+    // The reason for the crash stands.
+  } else if (exit.failed != 0) {
+    result_.reason = TRY(guest_.ReadText({exit.reason.address, std::min(exit.reason.size, kMostReasonBytes)}));
+    result_.exit_code = static_cast<std::int32_t>(exit.exit_code);
+    result_.outcome = Outcome::kFailed;
+  } else if (task_.fork) {
+    const RangeSet dropped = TRY(guest_.ReadRanges(exit.drop));
+    result_.message = ToBytes(AsBytes(TRY(guest_.ReadText(exit.message))));
+    Delta delta = TRY(memory_.Finish(dropped));
+    result_.edits = std::move(delta.edits);
+    result_.contributions = std::move(delta.contributions);
+  }
+  ended_ = true;
+  return {};
+}
+
+Result<> Attempt::Fork(const abi::Fork& fork) {
+  if (fork.count > UINT32_MAX || fork.first_child + fork.count > UINT32_MAX) {
+    throw TaskFault{fmt::format("a task cannot fork more than {} children", UINT32_MAX)};
+  }
+  ForkSpec spec{
+      .parent = id_,
+      .first_child = static_cast<std::uint32_t>(fork.first_child),
+      .count = static_cast<std::uint32_t>(fork.count),
+      .argument = fork.argument,
+      .thread_pointer = stage_.thread_pointer,
+      .keep = TRY(guest_.ReadRanges(fork.keep)),
+  };
+  for (const abi::Reducer& given : TRY(guest_.Read(fork.reducers))) {
+    const Reducer reducer{given.place, given.op, given.element};
+    if (!reducer.Valid() || !stage_.map.IsWritable(reducer.place, id_.depth())) {
+      throw TaskFault{"a reducer's place is not writable memory"};
+    }
+    if (!reducer.place.empty()) spec.reducers.push_back(reducer);
+  }
+  if (!PlacesOf(spec.reducers).Valid()) throw TaskFault{"the places of two reducers overlap"};
+  return children_.Fork(std::move(spec));
+}
+
+Result<std::uint64_t> Attempt::Join(const abi::Join& join) {
+  Children::Joined joined = TRY(children_.Join(join));
+  if (joined.conflict) {
+    result_ = {.outcome = Outcome::kConflict, .conflict = std::move(joined.conflict)};
+    ended_ = true;
+  }
+  return Answer(std::move(joined.reports));
+}
+
+Result<> Attempt::GrowHeap(Address arguments) {
+  const auto request = TRY(guest_.Read<abi::GrowHeap>(arguments));
+  if (!task_.fork) throw TaskFault{"the root has no parent to ask for heap"};
+  if (grants_used_ < task_.heap_grants.size()) {
+    return guest_.Write(arguments + offsetof(abi::GrowHeap, grant), BytesOf(task_.heap_grants[grants_used_++]));
+  }
+  result_ = {.outcome = Outcome::kNeedsHeap, .wanted_heap_bytes = request.size_bytes};
+  ended_ = true;
+  return {};
+}
+
+Result<> Attempt::Discard(Range range) {
+  if (!range.Valid() || range.Intersect(abi::kHeap) != range || (range.begin | range.end) % kBlockBytes != 0) {
+    throw TaskFault{"the task discarded memory that is not whole blocks of the heap"};
+  }
+  return memory_.Discard(range);
+}
+
+Result<> Attempt::WriteText(const abi::WriteText& write) {
+  if (write.stream > abi::Stream::kLast) throw TaskFault{"the task wrote to a stream that does not exist"};
+  TRY(guest_.ForEachPiece(write.text, [&](ByteView piece) { return transcriber_.AddOwnText(write.stream, piece); }));
+  return transcriber_.Publish();
+}
+
+Result<std::uint64_t> Attempt::FindInput(Address arguments) {
+  const AddressMap::Input* input =
+      stage_.map.FindInput(TRY(guest_.ReadText(TRY(guest_.Read<abi::FindInput>(arguments)).name)));
+  if (input == nullptr) return 0;
+  TRY(guest_.Write(arguments + offsetof(abi::FindInput, bytes), BytesOf(input->bytes)));
+  return 1;
+}
+
+Result<std::uint64_t> Attempt::ListFiles(abi::Folder folder) {
+  if (folder != abi::Folder::kIn) return AnswerWithList(TRY(files_.Names()));
+  std::vector<std::string> names;
+  for (const AddressMap::Input& input : stage_.map.inputs()) names.push_back(input.name);
+  return AnswerWithList(names);
+}
+
+Result<std::uint64_t> Attempt::AccessFile(abi::Call call, const abi::FileAccess& access) {
+  const std::string name = TRY(guest_.ReadText(access.name));
+  if (call == abi::Call::kFileSize) return TRY(files_.Size(name)).value_or(abi::kNoFile);
+  if (call == abi::Call::kRemoveFile) return files_.Remove(name) ? 1 : 0;
+  if (call == abi::Call::kReadFile) return ReadFile(name, access.offset, access.data);
+
+  std::uint64_t offset = access.offset;
+  if (call == abi::Call::kResizeFile) {
+    TRY(TRY(files_.Make(name, offset))->Resize(offset));
+    return 0;
+  }
+  DraftFile* file = TRY(files_.Make(name, std::max({offset, access.data.size, offset + access.data.size})));
+  TRY(guest_.ForEachPiece(
+      access.data, [&](ByteView piece) { return file->Write(std::exchange(offset, offset + piece.size()), piece); }));
+  return access.data.size;
+}
+
+Result<std::uint64_t> Attempt::ReadFile(const std::string& name, std::uint64_t offset, abi::Buffer into) {
+  std::uint64_t done = 0;
+  while (done < into.size) {
+    const Blob some = TRY(files_.ReadSome(name, offset + done));
+    if (some.bytes().empty()) break;
+    const ByteView piece = some.bytes().first(std::min(some.bytes().size(), into.size - done));
+    TRY(guest_.Write(into.address + done, piece));
+    done += piece.size();
+  }
+  return done;
+}
+
+Result<std::uint64_t> Attempt::ReadLive(const abi::ReadLive& read) {
+  std::optional<Bytes> bytes = TRY(host_.log().ReadLive(TRY(guest_.ReadText(read.name)), read.offset, read.size));
+  return bytes ? Answer(*std::move(bytes)) : abi::kNoFile;
+}
+
+}  // namespace tine

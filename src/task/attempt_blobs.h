@@ -1,0 +1,36 @@
+#pragma once
+
+#include "store/cache.h"
+#include "task/host.h"
+#include "workspace/snapshot.h"
+
+namespace tine {
+
+// The blobs of whichever task a Runner is running: from the run's cache, and failing that from the task's host.
+class AttemptBlobs : public TaskBlobs {
+ public:
+  explicit AttemptBlobs(RunCache& cache) : cache_(cache) {}
+
+  // `host` must stay valid until the next call.
+  void Begin(TaskId task, TaskHost& host);
+
+  const TaskId& task() const override { return task_; }
+  Result<Hash> Put(ByteView bytes) override { return cache_.Put(bytes); }
+  Result<Blob> Get(const Ref& ref) override;
+  void Prefetch(std::span<const Ref> refs) override;
+
+  // Whether these can be read without waiting for another node.
+  bool AreHere(std::span<const Ref> refs) const;
+
+  // A block of a snapshot that is not zero, in a form that can be mapped.
+  Result<Frame> FrameOf(BlockIndex block, const Leaf& leaf);
+  // The same for a chunk of an input, padded with zeros.
+  Result<Frame> FrameOfChunk(const Ref& chunk);
+
+ private:
+  RunCache& cache_;
+  TaskHost* host_ = nullptr;
+  TaskId task_;
+};
+
+}  // namespace tine

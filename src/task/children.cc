@@ -1,0 +1,147 @@
+#include "task/children.h"
+
+#include "task/task_fault.h"
+
+namespace tine {
+namespace {
+
+void Report(Bytes& reports, std::uint32_t index, abi::JoinReport::Kind kind, ByteView body) {
+  Append(reports, BytesOf(abi::JoinReport{index, kind, body.size()}));
+  Append(reports, body);
+  reports.resize((reports.size() + 7) / 8 * 8);
+}
+
+}  // namespace
+
+Result<> Children::Fork(ForkSpec fork) {
+  if (!fork.Valid() || fork.first_child < forked_) throw TaskFault{"the task asked for a fork that is out of order"};
+  if (fork.parent.depth() >= abi::kMaxDepth)
+    throw TaskFault{fmt::format("forks nest more than {} deep", abi::kMaxDepth)};
+  forked_ = fork.first_child + fork.count;
+
+  TRY(memory_.Pause());
+  const Ref own = TRY(memory_.workspace().TakeSnapshot());
+  fork.snapshot = TRY(WithIdentities(memory_.workspace().At(own), fork.reducers));
+  fork.files = TRY(files_.SaveTable());
+  fork.digest = memory_.digest();
+
+  const auto spec = std::make_shared<const ForkSpec>(std::move(fork));
+  open_[spec->first_child] = {spec, memory_.history().OpenFork(own), PlacesOf(spec->reducers)};
+  memory_.Resume();
+  TRY(host_.log().Commit());
+  return host_.Fork(spec);
+}
+
+Result<Children::Joined> Children::Join(const abi::Join& join) {
+  OpenFork& fork = Find(join.first_child);
+  const ForkSpec& spec = *fork.spec;
+  if (join.count > spec.count - fork.next || (join.granting != 0) != fork.next_needs_heap ||
+      !Range(join.grant).Valid()) {
+    throw TaskFault{"the task asked for a join that is out of order"};
+  }
+  if (std::exchange(fork.next_needs_heap, false)) {
+    TRY(host_.log().Commit());
+    TRY(host_.Grant(spec.first_child, fork.next, join.grant));
+  }
+
+  TRY(memory_.Pause());
+  Joining joining{fork, Reduction(memory_.workspace(), spec.reducers)};
+  const auto end = static_cast<std::uint32_t>(fork.next + join.count);
+  while (fork.next < end && !joining.stopped()) {
+    for (const auto& result : TRY(host_.Await(spec.first_child, fork.next, end))) {
+      if (!joining.stopped()) TRY(JoinOne(joining, *result));
+    }
+    TRY(transcriber_.Publish());
+  }
+  if (!joining.last_contributor.empty()) {
+    TRY(memory_.MergeReduction(joining.last_contributor, fork.reduced, TRY(std::move(joining.reduction).Finish())));
+  }
+  if (fork.next == spec.count) Close(fork);
+  memory_.Resume();
+  return std::move(joining.joined);
+}
+
+Result<> Children::JoinOne(Joining& joining, const TaskResult& result) {
+  OpenFork& fork = joining.fork;
+  if (result.outcome == Outcome::kNeedsHeap) {
+    fork.next_needs_heap = true;
+    Report(joining.joined.reports, fork.next, abi::JoinReport::kNeedsHeap, BytesOf(result.wanted_heap_bytes));
+    return {};
+  }
+
+  const TaskId child = fork.spec->ChildId(fork.next);
+  joining.joined.conflict = TRY(FindConflict(joining, child, result));
+  const std::optional<Conflict>& conflict = joining.joined.conflict;
+  if (!conflict) TRY(Merge(joining, child, result));
+
+  // What came before the join that conflicted is kept. If that is this join, it is only a file's first version.
+  if (!conflict || result.outcome == Outcome::kConflict) {
+    transcriber_.AddChildText(result.transcript);
+    files_.Join(result.files);
+  } else if (child.Contains(conflict->other) && result.files.contains(conflict->file)) {
+    files_.Join({*result.files.find(conflict->file)});
+  }
+
+  memory_.FoldIntoDigest("join", child, conflict.has_value(), result.outcome, result.reason, result.message,
+                         result.edits, result.contributions);
+  const bool failed = result.outcome == Outcome::kFailed;
+  transcriber_.AddChildSteps(result.transcript,
+                             {child, memory_.digest(), failed ? std::optional(result.reason) : std::nullopt});
+  ++fork.next;
+  return {};
+}
+
+Result<std::optional<Conflict>> Children::FindConflict(const Joining& joining, const TaskId& child,
+                                                       const TaskResult& result) {
+  if (result.outcome == Outcome::kConflict) return result.conflict;
+
+  const OpenFork& fork = joining.fork;
+  std::optional<History::Clash> clash = TRY(memory_.history().CheckEdits(fork.point, result.edits));
+  // No child of this fork can store to its reducers' places, so one look serves all that one call joins.
+  if (result.outcome == Outcome::kOk && joining.last_contributor.empty()) {
+    const std::optional<History::Clash> other = memory_.history().CheckReductions(fork.point, fork.reduced);
+    if (other && (!clash || other->address < clash->address)) clash = other;
+  }
+  if (!clash) return files_.Check(child, result);
+
+  const Symbol symbol = map_.SymbolAt(clash->address, child);
+  return Conflict{
+      .task = child,
+      .other = clash->other,
+      .address = clash->address,
+      .symbol = symbol.offset == 0 ? symbol.name : fmt::format("{}+{}", symbol.name, symbol.offset),
+      .function_local_static = symbol.function_local_static,
+  };
+}
+
+Result<> Children::Merge(Joining& joining, const TaskId& child, const TaskResult& result) {
+  Bytes& reports = joining.joined.reports;
+  if (result.outcome == Outcome::kFailed) {
+    Report(reports, joining.fork.next, abi::JoinReport::kFailed, AsBytes(result.reason));
+    return {};
+  }
+  if (!result.message.empty()) Report(reports, joining.fork.next, abi::JoinReport::kMessage, result.message);
+  for (const Edit& edit : result.edits) TRY(memory_.Merge(child, edit));
+  if (joining.fork.reduced.ranges.empty()) return {};
+  joining.last_contributor = child;
+  return joining.reduction.Add(result.contributions);
+}
+
+void Children::Abandon(std::uint64_t first_child) {
+  OpenFork& fork = Find(first_child);
+  host_.Abandon(fork.spec->first_child);
+  Close(fork);
+}
+
+Children::OpenFork& Children::Find(std::uint64_t first_child) {
+  const auto found = open_.find(first_child);
+  if (found == open_.end()) throw TaskFault{"the task named a fork that it does not have"};
+  return found->second;
+}
+
+void Children::Close(OpenFork& fork) {
+  memory_.history().CloseFork(fork.point);
+  open_.erase(std::uint64_t{fork.spec->first_child});
+}
+
+}  // namespace tine

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "task/out_files.h"
+#include "task/task_memory.h"
+#include "task/transcriber.h"
+#include "workspace/reduction.h"
+
+namespace tine {
+
+// One attempt's forks and joins. Throws TaskFault if they are asked for out of order.
+class Children {
+ public:
+  struct Joined {
+    Bytes reports;                     // abi::JoinReports.
+    std::optional<Conflict> conflict;  // It ends the task.
+  };
+
+  Children(TaskMemory& memory, OutFiles& files, Transcriber& transcriber, const AddressMap& map, TaskHost& host)
+      : memory_(memory), files_(files), transcriber_(transcriber), map_(map), host_(host) {}
+
+  // `fork` holds what the program chose; this adds the snapshot.
+  Result<> Fork(ForkSpec fork);
+  Result<Joined> Join(const abi::Join& join);
+  void Abandon(std::uint64_t first_child);
+
+ private:
+  struct OpenFork {
+    std::shared_ptr<const ForkSpec> spec;
+    History::ForkPoint point;
+    RangeSet reduced;
+    std::uint32_t next = 0;  // The index to join next.
+    bool next_needs_heap = false;
+  };
+  // The state of one call to Join.
+  struct Joining {
+    OpenFork& fork;
+    Reduction reduction;
+    TaskId last_contributor;
+    Joined joined;
+
+    bool stopped() const { return joined.conflict || fork.next_needs_heap; }
+  };
+
+  OpenFork& Find(std::uint64_t first_child);
+  void Close(OpenFork& fork);
+  Result<> JoinOne(Joining& joining, const TaskResult& result);
+  Result<std::optional<Conflict>> FindConflict(const Joining& joining, const TaskId& child, const TaskResult& result);
+  Result<> Merge(Joining& joining, const TaskId& child, const TaskResult& result);
+
+  TaskMemory& memory_;
+  OutFiles& files_;
+  Transcriber& transcriber_;
+  const AddressMap& map_;
+  TaskHost& host_;
+  std::map<std::uint64_t, OpenFork> open_;  // By first child.
+  std::uint64_t forked_ = 0;
+};
+
+}  // namespace tine

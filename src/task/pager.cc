@@ -1,0 +1,267 @@
+#include "task/pager.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace tine {
+namespace {
+
+constexpr std::uint32_t kMostBlocksAhead = 32;
+constexpr std::size_t kMostChangingBlocks = 16;
+
+std::vector<BlockIndex> KeysIn(const auto& blocks, Range range = {0, abi::kMarksOffset}) {
+  std::vector<BlockIndex> keys;
+  for (auto at = blocks.lower_bound(range.first_block()); at != blocks.end() && at->first < range.end_block(); ++at) {
+    keys.push_back(at->first);
+  }
+  return keys;
+}
+
+}  // namespace
+
+Pager::Pager(Sandbox& sandbox, RunCache& cache, AttemptBlobs& blobs, const AddressMap& map, std::uint64_t window_bytes)
+    : blobs_(blobs),
+      map_(map),
+      readable_(sandbox, cache, window_bytes / 2),
+      writable_(sandbox, cache, window_bytes / 2) {}
+
+Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth) {
+  if (!finished_) TRY(Finish(nullptr));
+  finished_ = false;
+  workspace_ = &workspace;
+  const bool same = shown_ == snapshot && depth_ == depth;
+  shown_ = snapshot;
+  depth_ = depth;
+  return same ? Result<>() : Revalidate();
+}
+
+Result<> Pager::Revalidate() {
+  changing_.clear();
+  for (const BlockIndex block : KeysIn(readable_.entries())) {
+    const std::optional<Leaf>& leaf = readable_.entries().at(block).leaf;
+    if (!leaf || (map_.KindOf(block, depth_) == Kind::kWorkspace && TRY(workspace_->LeafOf(block)) == leaf)) continue;
+    readable_.Remove(RangeOf(block));
+    if (changing_.size() < kMostChangingBlocks) changing_.insert(block);
+  }
+  for (const BlockIndex block : KeysIn(writable_.entries())) {
+    WritableBlock& writable = *writable_.Find(block);
+    const bool accessible = map_.KindOf(block, depth_) == Kind::kWorkspace;
+    if (accessible && writable.leaf() && TRY(workspace_->LeafOf(block)) == writable.leaf()) continue;
+    if (accessible && writable.is_hot()) {
+      TRY(Load(block, writable));
+    } else {
+      writable_.Remove(block);
+    }
+  }
+  return {};
+}
+
+Result<bool> Pager::Fault(Address address, bool write) {
+  if (address >= 2 * abi::kMarksOffset) return false;
+  // A block's marks come and go with the block. They fault by themselves only if it was evicted just after the store.
+  write |= address >= abi::kMarksOffset;
+  const BlockIndex block = BlockOf(address % abi::kMarksOffset);
+  const Kind kind = map_.KindOf(block, depth_);
+  if (kind != Kind::kWorkspace && (write || kind != Kind::kInput)) return false;
+  if (writable_.Find(block) != nullptr || (!write && IsMapped(block))) {
+    return Fail(ErrorKind::kUnavailable, "the sandbox faulted on a block that it should have had");
+  }
+  TRY(write ? FaultToWrite(block) : FaultToRead(block));
+  return true;
+}
+
+Result<const Block*> Pager::View(BlockIndex block) {
+  if (!IsMapped(block) && !TRY(Fault(StartOf(block), /*write=*/false))) return nullptr;
+  if (const WritableBlock* writable = writable_.Find(block)) return &writable->contents();
+  return reinterpret_cast<const Block*>(readable_.entries().at(block).contents.bytes().data());
+}
+
+Result<Block*> Pager::ViewToWrite(BlockIndex block) {
+  if (writable_.Find(block) == nullptr && !TRY(Fault(StartOf(block), /*write=*/true))) return nullptr;
+  return &writable_.Find(block)->contents();
+}
+
+Result<> Pager::FaultToRead(BlockIndex block) {
+  const std::optional<Leaf> source = TRY(SourceOf(block));
+  // A block that changes at every fork or join is cheaper to patch in a copy of our own than to map anew each time.
+  if (!source || (source->is_recipe && changing_.contains(block))) {
+    TRY(FaultToWrite(block));
+    writable_.Find(block)->Used();
+    return {};
+  }
+
+  const std::uint32_t run = RunBelow(block, /*writable_only=*/false);
+  const Kind kind = map_.KindOf(block, depth_);
+  std::vector<std::pair<BlockIndex, Leaf>> ahead;
+  std::vector<Ref> wanted;
+  for (BlockIndex next = block + 1; next < block + 2 * run && map_.KindOf(next, depth_) == kind; ++next) {
+    const std::optional<Leaf> leaf = IsMapped(next) ? std::nullopt : TRY(SourceOf(next));
+    if (!leaf) continue;
+    if (!leaf->is_zero()) wanted.push_back(leaf->ref);
+    if (next < block + run) ahead.emplace_back(next, *leaf);
+  }
+  if (!wanted.empty()) {
+    if (!source->is_zero()) wanted.insert(wanted.begin(), source->ref);
+    blobs_.Prefetch(wanted);
+  }
+
+  if (!readable_.Reserve()) readable_.Evict();
+  TRY(MapToRead(block, *source));
+  for (const auto& [next, leaf] : ahead) {
+    if (!TRY(IsAtHand(leaf)) || !readable_.Reserve()) break;
+    TRY(MapToRead(next, leaf));
+  }
+  return {};
+}
+
+Result<> Pager::FaultToWrite(BlockIndex block) {
+  const std::uint32_t count = RunBelow(block, /*writable_only=*/true) / 2 + 1;
+  const bool scanning = count > 1;
+  WritableBlock* writable = writable_.Add(block, scanning);
+  if (writable == nullptr) {
+    TRY(EvictWritable());
+    writable = writable_.Add(block, scanning);
+    CHECK(writable != nullptr);
+  }
+  TRY(Load(block, *writable));
+
+  for (BlockIndex next = block + 1; next < block + count && map_.KindOf(next, depth_) == Kind::kWorkspace; ++next) {
+    const std::optional<Leaf> source = TRY(SourceOf(next));
+    if (writable_.Find(next) != nullptr || !source || !TRY(IsAtHand(*source))) break;
+    writable = writable_.Add(next, scanning);
+    if (writable == nullptr) break;
+    TRY(Load(next, *writable));
+  }
+  return {};
+}
+
+std::uint32_t Pager::RunBelow(BlockIndex block, bool writable_only) {
+  std::uint32_t run = 0;
+  const auto counts = [&](BlockIndex below) {
+    return writable_only ? writable_.Find(below) != nullptr : IsMapped(below);
+  };
+  while (run < kMostBlocksAhead && counts(block - (run + 1))) ++run;
+  return run;
+}
+
+Result<std::optional<Leaf>> Pager::SourceOf(BlockIndex block) {
+  if (const AddressMap::Input* input = map_.InputAt(block)) {
+    return Leaf{TRY(FileReader(blobs_, input->file).ChunkRef((StartOf(block) - input->bytes.begin) / kBlockBytes))};
+  }
+  if (evicted_.contains(block)) return std::nullopt;
+  return workspace_->LeafOf(block);
+}
+
+Result<bool> Pager::IsAtHand(const Leaf& leaf) {
+  if (leaf.is_zero()) return true;
+  if (!blobs_.AreHere({&leaf.ref, 1})) return false;
+  return !leaf.is_recipe || blobs_.AreHere(TRY(ReadRecipe(blobs_, leaf.ref)).Ingredients());
+}
+
+Result<> Pager::MapToRead(BlockIndex block, const Leaf& source) {
+  std::optional<Frame> frame;
+  if (!source.is_zero()) frame = TRY(blobs_.FrameOf(block, source));
+  readable_.Add(block, std::move(frame), map_.InputAt(block) != nullptr ? std::nullopt : std::optional(source));
+  return {};
+}
+
+Result<> Pager::Load(BlockIndex block, WritableBlock& writable) {
+  if (const auto readable = readable_.entries().find(block); readable != readable_.entries().end()) {
+    std::ranges::copy(readable->second.contents.bytes(), writable.contents().begin());
+    readable_.Forget(block);
+  } else {
+    TRY(workspace_->Read(block, writable.contents()));
+  }
+  writable.Loaded(TRY(workspace_->LeafOf(block)));
+  if (const auto evicted = evicted_.extract(block)) {
+    TRY(evicted.mapped().edit.ApplyTo(writable.contents(), blobs_));
+    writable.Mark(evicted.mapped().stored);
+  }
+  return {};
+}
+
+Result<> Pager::EvictWritable() {
+  for (const BlockIndex block : writable_.PickVictims()) {
+    WritableBlock& writable = *writable_.Find(block);
+    if (writable.TakeChanges(changes_)) TRY(SetAside(block, writable));
+    writable_.Remove(block);
+  }
+  return {};
+}
+
+Result<> Pager::SetAside(BlockIndex block, const WritableBlock& writable) {
+  OwnWrite write;
+  Mask mask;
+  if (masks_matter_) {
+    write.stored = Mask(changes_.stored);
+    write.changed = Mask(changes_.changed);
+    mask = write.changed.empty() ? write.stored : Mask(changes_.All());
+  } else {
+    // An evicted block then keeps no marks, so the edit must not depend on them.
+    const Bitmap differences = writable.Differences();
+    mask = Edit::CarriesWholeBlock(differences.count()) ? Mask::Full() : Mask(differences);
+  }
+  if (mask.empty()) return {};
+  write.edit = TRY(Edit::Of(block, std::move(mask), writable.contents(), blobs_));
+  evicted_.emplace(block, std::move(write));
+  return {};
+}
+
+Result<std::vector<OwnWrite>> Pager::Seal() {
+  shown_.reset();
+  for (const BlockIndex block : KeysIn(writable_.entries())) {
+    WritableBlock& writable = *writable_.Find(block);
+    if (writable.TakeChanges(changes_)) {
+      TRY(SetAside(block, writable));
+      writable.Accept(changes_);
+    } else if (writable.is_idle()) {
+      writable_.Remove(block);
+    }
+  }
+  return TakeEvicted();
+}
+
+std::vector<OwnWrite> Pager::TakeEvicted() {
+  std::vector<OwnWrite> writes;
+  writes.reserve(evicted_.size());
+  while (!evicted_.empty()) writes.push_back(std::move(evicted_.extract(evicted_.begin()).mapped()));
+  return writes;
+}
+
+Result<> Pager::Show(const Edit& edit) {
+  readable_.Remove(RangeOf(edit.block));
+  WritableBlock* writable = writable_.Find(edit.block);
+  if (writable == nullptr) return {};
+  const Ref* ref = edit.bytes.ref();
+  if (ref == nullptr || blobs_.AreHere({ref, 1})) return writable->Apply(edit, blobs_);
+  writable_.Remove(edit.block);  // A join fetches nothing.
+  return {};
+}
+
+void Pager::Discard(Range range) {
+  shown_.reset();
+  readable_.Remove(range);
+  for (const BlockIndex block : KeysIn(writable_.entries(), range)) {
+    writable_.Find(block)->TakeChanges(changes_);  // Clears its marks.
+    writable_.Remove(block);
+  }
+  evicted_.erase(evicted_.lower_bound(range.first_block()), evicted_.lower_bound(range.end_block()));
+}
+
+Result<> Pager::Finish(WriteSet* writes) {
+  evicted_.clear();
+  for (const BlockIndex block : KeysIn(writable_.entries())) {
+    WritableBlock& writable = *writable_.Find(block);
+    if (writable.TakeChanges(changes_)) {
+      if (writes != nullptr) TRY(writes->FinishBlock(block, changes_, writable.contents()));
+      writable.Undo(changes_);
+    } else if (writable.is_idle()) {
+      writable_.Remove(block);
+    }
+  }
+  finished_ = true;
+  return {};
+}
+
+}  // namespace tine

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "task/address_map.h"
+#include "task/attempt_blobs.h"
+#include "task/readable_blocks.h"
+#include "task/writable_blocks.h"
+#include "workspace/workspace.h"
+#include "workspace/write_set.h"
+
+namespace tine {
+
+// Shows a task's workspace and inputs to a sandbox, through a bounded window of mappings, and finds what the task
+// writes. The window outlives the task, so a sibling usually runs without a single fault.
+//
+// What is mapped, read ahead or evicted depends on the host and on earlier tasks. Nothing that the Pager returns does.
+class Pager {
+ public:
+  Pager(Sandbox& sandbox, RunCache& cache, AttemptBlobs& blobs, const AddressMap& map, std::uint64_t window_bytes);
+
+  // Forgets the last task, however it ended. `workspace` is at `snapshot`, and must stay valid until the next call.
+  Result<> Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth);
+
+  // Maps the block; false if the task may not make this access.
+  Result<bool> Fault(Address address, bool write);
+  // A block as the task sees it, until the next call. Null if the task may not make this access.
+  Result<const Block*> View(BlockIndex block);
+  Result<Block*> ViewToWrite(BlockIndex block);
+
+  // What the task has written since the last call, in block order. The caller must apply it to the workspace.
+  Result<std::vector<OwnWrite>> Seal();
+  // Between Seal and the task's next instruction. If nobody will ask which bytes it wrote, Seal gives only the edits.
+  void set_masks_matter(bool matter) { masks_matter_ = matter; }
+  // Between Seal and the task's next instruction: this edit is being made to the workspace.
+  Result<> Show(const Edit& edit);
+  // These whole blocks are being zeroed in the workspace, and what the task wrote to them no longer counts.
+  void Discard(Range range);
+
+  // The end of a task, cheaper than Seal: the writes that have left the window, then those that are still in it.
+  std::vector<OwnWrite> TakeEvicted();
+  Result<> Finish(WriteSet* writes);
+
+ private:
+  using Kind = AddressMap::Kind;
+
+  Result<> Revalidate();
+  Result<> FaultToRead(BlockIndex block);
+  Result<> FaultToWrite(BlockIndex block);
+  // How many of the blocks just below this one are mapped: the length of the scan that seems to be going on.
+  std::uint32_t RunBelow(BlockIndex block, bool writable_only);
+  bool IsMapped(BlockIndex block) { return readable_.entries().contains(block) || writable_.Find(block) != nullptr; }
+
+  // The snapshot's leaf or the input's chunk; nothing if the block has changes that are in no snapshot.
+  Result<std::optional<Leaf>> SourceOf(BlockIndex block);
+  Result<bool> IsAtHand(const Leaf& leaf);
+  Result<> MapToRead(BlockIndex block, const Leaf& source);
+  Result<> Load(BlockIndex block, WritableBlock& writable);
+  Result<> EvictWritable();
+  // Moves `changes_` into `evicted_`.
+  Result<> SetAside(BlockIndex block, const WritableBlock& writable);
+
+  AttemptBlobs& blobs_;
+  const AddressMap& map_;
+  ReadableBlocks readable_;
+  WritableBlocks writable_;
+  std::map<BlockIndex, OwnWrite> evicted_;  // Not yet sealed, so that eviction never moves a baseline.
+  std::set<BlockIndex> changing_;           // Read-only blocks that the last task's snapshot had otherwise.
+
+  const Workspace* workspace_ = nullptr;
+  std::size_t depth_ = 0;
+  std::optional<Ref> shown_;  // The snapshot that every baseline and read-only block shows, if there is one.
+  bool finished_ = true;
+  bool masks_matter_ = true;
+  BlockChanges changes_;  // Scratch space.
+};
+
+}  // namespace tine

@@ -1,0 +1,36 @@
+#include "task/runner.h"
+
+#include "task/attempt.h"
+
+namespace tine {
+
+struct Runner::State : Stage {
+  using Stage::Stage;
+};
+
+Result<std::unique_ptr<Runner>> Runner::Create(const RunContext& context) {
+  AddressMap map = TRY(AddressMap::Create(*context.program, context.job));
+  auto sandbox = TRY(Sandbox::Start(context.program, context.cache.arena(), WritableBlocks::kScratchBytes));
+  return std::unique_ptr<Runner>(new Runner(std::make_unique<State>(context, std::move(map), std::move(sandbox))));
+}
+
+Runner::Runner(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Runner::~Runner() = default;
+
+Result<TaskResult> Runner::Run(const TaskSpec& task, TaskHost& host, const std::stop_token& stop) {
+  const auto run = [&]() -> Result<TaskResult> {
+    const std::stop_callback interrupt(stop, [&] { state_->sandbox->Kill(); });
+    state_->blobs.Begin(task.id(), host);
+    const Ref snapshot =
+        task.fork ? task.fork->snapshot : TRY(InitialSnapshot(*state_->context.program, state_->trees, state_->blobs));
+    return Attempt(*state_, task, snapshot, host).Run();
+  };
+  Result<TaskResult> result = run();
+  // Even if it finished, the sandbox may have been killed since.
+  if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "task {} was stopped", task.id().ToString());
+  return result;
+}
+
+std::chrono::nanoseconds Runner::cpu_time() const { return state_->sandbox->cpu_time(); }
+
+}  // namespace tine

@@ -1,0 +1,84 @@
+#include "task/task_memory.h"
+
+#include <algorithm>
+
+namespace tine {
+
+TaskMemory::TaskMemory(const TaskSpec& task, const Ref& snapshot, SnapshotTrees& trees, TaskBlobs& blobs, Pager& pager)
+    : pager_(pager), workspace_(trees, blobs, snapshot), history_(workspace_) {
+  if (task.fork) {
+    RangeSet reduced = PlacesOf(task.fork->reducers);
+    writes_.emplace(workspace_, snapshot, task.fork->keep.Without(reduced), reduced);
+    digest_ = task.fork->digest;
+  }
+  FoldIntoDigest("start", snapshot.hash, task.index);
+}
+
+Result<> TaskMemory::Begin(const Ref& snapshot) {
+  Resume();
+  return pager_.Begin(workspace_, snapshot, workspace_.blobs().task().depth());
+}
+
+Result<> TaskMemory::Pause() { return Absorb(TRY(pager_.Seal())); }
+
+Result<> TaskMemory::Absorb(std::vector<OwnWrite> writes) {
+  for (OwnWrite& write : writes) {
+    history_.Wrote(write.edit.block, write.stored, write.changed);
+    if (writes_) writes_->Wrote(write);
+    // All of a block, as the task itself left it, needs no recipe.
+    if (Edit::CarriesWholeBlock(write.edit.mask.count())) write.edit.mask = Mask::Full();
+    FoldIntoDigest("write", write.edit);
+    TRY(workspace_.Apply(std::move(write.edit)));
+  }
+  return {};
+}
+
+Result<> TaskMemory::Merge(const TaskId& child, const Edit& edit) {
+  history_.Merged(child, edit);
+  if (writes_) writes_->Merged(edit);
+  TRY(pager_.Show(edit));
+  return workspace_.Apply(edit);
+}
+
+Result<> TaskMemory::MergeReduction(const TaskId& child, const RangeSet& places, std::vector<Edit> totals) {
+  history_.Reduced(child, places);
+  if (writes_) writes_->Reduced(places);
+  for (Edit& edit : totals) {
+    TRY(pager_.Show(edit));
+    TRY(workspace_.Apply(std::move(edit)));
+  }
+  return {};
+}
+
+Result<> TaskMemory::Discard(Range range) {
+  pager_.Discard(range);
+  FoldIntoDigest("discard", range);
+  for (const BlockIndex block : TRY(workspace_.Zero(range))) {
+    history_.Wrote(block, {}, Mask::Full());
+    if (writes_) TRY(writes_->Zeroed(block));
+  }
+  return {};
+}
+
+Result<Delta> TaskMemory::Finish(const RangeSet& dropped) {
+  writes_->Drop(dropped);
+  TRY(Absorb(pager_.TakeEvicted()));
+  TRY(pager_.Finish(&*writes_));
+  return std::move(*writes_).Finish();
+}
+
+Result<Ref> InitialSnapshot(const Program& program, SnapshotTrees& trees, TaskBlobs& blobs) {
+  Workspace workspace(trees, blobs, Ref());
+  for (const Segment& segment : program.segments()) {
+    if (segment.access != Segment::Access::kWrite) continue;
+    for (std::size_t offset = 0; offset < segment.bytes.size(); offset += kBlockBytes) {
+      Block contents{};
+      std::ranges::copy(segment.bytes.subspan(offset, std::min(kBlockBytes, segment.bytes.size() - offset)),
+                        contents.begin());
+      TRY(workspace.Apply(TRY(Edit::Of(BlockOf(segment.range.begin + offset), Mask::Full(), contents, blobs))));
+    }
+  }
+  return workspace.TakeSnapshot();
+}
+
+}  // namespace tine

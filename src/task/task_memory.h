@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+
+#include "task/pager.h"
+#include "task/spec.h"
+#include "workspace/history.h"
+#include "workspace/write_set.h"
+
+namespace tine {
+
+// One attempt's memory. Every change goes through here, which keeps its four views in step: the workspace (what it is),
+// the pager (what the sandbox sees), the history (what a child would conflict with) and the write set (what the parent
+// will get). The digest covers them all.
+class TaskMemory {
+ public:
+  TaskMemory(const TaskSpec& task, const Ref& snapshot, SnapshotTrees& trees, TaskBlobs& blobs, Pager& pager);
+  Result<> Begin(const Ref& snapshot);
+
+  // Takes in what the task's own code has written. Forks and joins come between this and Resume.
+  Result<> Pause();
+  void Resume() { pager_.set_masks_matter(writes_ || history_.has_open_forks()); }
+
+  Result<> Merge(const TaskId& child, const Edit& edit);
+  // `child` is the last whose contribution is in `totals`.
+  Result<> MergeReduction(const TaskId& child, const RangeSet& places, std::vector<Edit> totals);
+  Result<> Discard(Range range);
+  // The end of a task that is not the root. Writes in `dropped` are left out.
+  Result<Delta> Finish(const RangeSet& dropped);
+
+  // Two tasks whose memory differs have different digests, provided that each merge is folded in by its caller.
+  const Hash& digest() const { return digest_; }
+  void FoldIntoDigest(std::string_view purpose, const auto&... values) {
+    digest_ = HashValues(purpose, digest_, values...);
+  }
+
+  Workspace& workspace() { return workspace_; }
+  History& history() { return history_; }
+
+ private:
+  Result<> Absorb(std::vector<OwnWrite> writes);
+
+  Pager& pager_;
+  Workspace workspace_;
+  History history_;
+  std::optional<WriteSet> writes_;  // The root has none.
+  Hash digest_;
+};
+
+// The root's snapshot: the program's initialised data.
+Result<Ref> InitialSnapshot(const Program& program, SnapshotTrees& trees, TaskBlobs& blobs);
+
+}  // namespace tine

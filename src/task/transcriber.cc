@@ -1,0 +1,52 @@
+#include "task/transcriber.h"
+
+namespace tine {
+namespace {
+
+// Endless output aborts its job, before it fills a node's memory or disk.
+constexpr std::uint64_t kMostTextBytes = 1ULL << 30;
+constexpr std::size_t kMostPieces = 1 << 22;
+
+}  // namespace
+
+Result<> Transcriber::AddOwnText(abi::Stream stream, ByteView text) {
+  own_text_bytes_ += text.size();
+  if (own_text_bytes_ > kMostTextBytes || own_pieces_ > kMostPieces) {
+    return Fail(ErrorKind::kAbort, "task {} printed more than {} GiB or {} pieces of text; write to a file under /out",
+                blobs_.task().ToString(), kMostTextBytes >> 30, kMostPieces);
+  }
+  if (transcript_.text.size() > published_pieces_) {
+    TextPiece& last = transcript_.text.back();
+    Bytes* bytes = std::get_if<Bytes>(&last.text.value);
+    if (bytes != nullptr && last.stream == stream && last.task == blobs_.task()) {
+      Append(*bytes, text);
+      if (bytes->size() > Payload::kMostInlineBytes) last.text = TRY(Payload::Of(*bytes, blobs_));
+      return {};
+    }
+  }
+  ++own_pieces_;
+  transcript_.text.push_back({blobs_.task(), stream, TRY(Payload::Of(text, blobs_))});
+  return {};
+}
+
+void Transcriber::AddChildText(const Transcript& child) {
+  transcript_.text.insert(transcript_.text.end(), child.text.begin(), child.text.end());
+}
+
+void Transcriber::AddChildSteps(const Transcript& child, Step join) {
+  transcript_.steps.insert(transcript_.steps.end(), child.steps.begin(), child.steps.end());
+  transcript_.steps.push_back(std::move(join));
+}
+
+Result<> Transcriber::Publish() {
+  if (!blobs_.task().is_root()) return {};
+  const auto take_new = [](const auto& all, std::size_t& published) {
+    const auto first = all.begin() + static_cast<std::ptrdiff_t>(std::exchange(published, all.size()));
+    return std::vector(first, all.end());
+  };
+  TRY(host_.log().Commit());
+  host_.Publish({take_new(transcript_.text, published_pieces_), take_new(transcript_.steps, published_steps_)});
+  return {};
+}
+
+}  // namespace tine

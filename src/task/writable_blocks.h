@@ -1,0 +1,91 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "sandbox/sandbox.h"
+#include "store/cache.h"
+#include "workspace/own_write.h"
+#include "workspace/snapshot.h"
+
+namespace tine {
+
+// A block that a sandbox can write. Its contents and marks are in the sandbox's scratch file, which the node sees too.
+// Being writable means nothing by itself: what was written is found by looking at the marks and the baseline.
+class WritableBlock {
+ public:
+  WritableBlock(std::uint32_t slot, Block& contents, Block& marks) : slot_(slot), contents_(contents), marks_(marks) {}
+
+  Block& contents() const { return contents_; }
+  std::uint32_t slot() const { return slot_; }
+
+  // Makes the present contents the baseline. `leaf` is what they are, if a snapshot holds them.
+  void Loaded(std::optional<Leaf> leaf);
+  const std::optional<Leaf>& leaf() const { return leaf_; }
+  void Mark(const Mask& mask);
+
+  Bitmap Differences() const { return Bitmap::OfDifferences(contents_.data(), baseline().data()); }
+  // What has happened since the baseline. Returns false if nothing has. Clears the marks.
+  bool TakeChanges(BlockChanges& changes);
+  // After TakeChanges, one of these: moves the baseline up to the contents, or the contents back to the baseline.
+  void Accept(const BlockChanges& changes);
+  void Undo(const BlockChanges& changes);
+  // Changes contents and baseline alike.
+  Result<> Apply(const Edit& edit, BlobSource& source);
+
+  // Looking for changes costs a few microseconds and a new fault ten times that, so a block stays writable for a while
+  // after its last use: the longer, the more often it has been used.
+  bool is_idle() const { return idle_looks_ >= std::min(2 * uses_, kMostIdleLooks) && idle_looks_ > 0; }
+  bool is_hot() const { return uses_ > 1; }
+  void Used();
+
+ private:
+  static constexpr std::uint32_t kMostIdleLooks = 16;
+
+  const Block& baseline() const { return baseline_ ? *baseline_ : ZeroBlock(); }
+  Block& MutableBaseline();
+
+  std::uint32_t slot_;
+  Block& contents_;
+  Block& marks_;
+  std::unique_ptr<Block> baseline_;  // Null: zeros.
+  std::optional<Leaf> leaf_;
+  std::uint32_t uses_ = 0;
+  std::uint32_t idle_looks_ = 0;
+};
+
+// All of a sandbox's writable blocks.
+class WritableBlocks {
+ public:
+  // Each takes two of the 65,530 mappings that Linux allows a process.
+  static constexpr std::uint32_t kMostBlocks = 16384;
+  static constexpr std::uint64_t kScratchBytes = 2 * kMostBlocks * kBlockBytes;
+
+  // Beyond `own_bytes` it borrows from the cache's budget.
+  WritableBlocks(Sandbox& sandbox, RunCache& cache, std::uint64_t own_bytes);
+  ~WritableBlocks();
+
+  std::map<BlockIndex, WritableBlock>& entries() { return entries_; }
+  WritableBlock* Find(BlockIndex block);
+
+  // Maps a block, with no marks and whatever contents. Null if there is no room.
+  WritableBlock* Add(BlockIndex block, bool populate);
+  // Those to remove when there is no room.
+  std::vector<BlockIndex> PickVictims();
+  // Its marks must be clear.
+  void Remove(BlockIndex block);
+
+ private:
+  Sandbox& sandbox_;
+  RunCache& cache_;
+  const std::uint32_t own_slots_;
+  std::uint32_t borrowed_slots_ = 0;
+  std::uint32_t slots_ever_used_ = 0;
+  std::set<std::uint32_t> free_slots_;
+  std::map<BlockIndex, WritableBlock> entries_;
+  BlockIndex hand_{};
+};
+
+}  // namespace tine
