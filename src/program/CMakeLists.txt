@@ -2,3 +2,4 @@ tine_library(program SOURCES elf_file.cc instruction.cc processor.cc program.cc 
              symbols.cc LINKS tine_base Zydis dw elf)
 
 add_subdirectory(testing)
+tine_test(program SOURCES instruction_test.cc program_test.cc LINKS tine_specimen)

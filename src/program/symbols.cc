@@ -26,8 +26,9 @@ std::size_t CountBackReferences(std::string_view mangled) {
 }
 
 std::string Demangle(std::string_view name) {
+  name = name.substr(0, name.find('.', 1));  // The compiler adds suffixes such as ".cold" and ".marked".
   if (!name.starts_with("_Z") || CountBackReferences(name) > kMaxBackReferences) return Printable(name);
-  const std::string mangled(name.substr(0, name.find('.')));  // The optimiser adds suffixes such as ".cold".
+  const std::string mangled(name);
   const std::unique_ptr<char, decltype(&std::free)> plain(
       __cxxabiv1::__cxa_demangle(mangled.c_str(), nullptr, nullptr, nullptr), &std::free);
   return Printable(plain ? plain.get() : name);

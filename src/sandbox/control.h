@@ -10,6 +10,7 @@
 #include <cstdint>
 
 #include "abi/layout.h"
+#include "sandbox/doorbell.h"
 
 namespace tine::monitor {
 
@@ -70,6 +71,8 @@ struct Registers {
 inline constexpr std::uint32_t kMaxChanges = 1000;
 
 struct Control {
+  Doorbell order_bell;
+  Doorbell report_bell;
   Order order;
   Report report;
   Registers registers;  // Of the latest fault.

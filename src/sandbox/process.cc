@@ -111,14 +111,14 @@ MonitorProcess::~MonitorProcess() {
   TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
 }
 
-void MonitorProcess::Ring() {
+void MonitorProcess::Ring(monitor::Doorbell& bell) {
   const char byte = 0;
-  std::ignore = write(orders_.writer.get(), &byte, 1);
+  if (bell.Ring()) std::ignore = write(orders_.writer.get(), &byte, 1);
 }
 
-Result<> MonitorProcess::Wait() {
+Result<> MonitorProcess::Wait(monitor::Doorbell& bell) {
   char byte = 0;
-  if (TEMP_FAILURE_RETRY(read(reports_.get(), &byte, 1)) == 1) return {};
+  if (listener_.Wait(bell, [&] { return TEMP_FAILURE_RETRY(read(reports_.get(), &byte, 1)) == 1; })) return {};
   return Fail(ErrorKind::kUnavailable, "a task's sandbox process {}", DescribeEnd());
 }
 

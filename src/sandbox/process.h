@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/fd.h"
+#include "sandbox/doorbell.h"
 
 namespace tine {
 
@@ -23,9 +24,9 @@ class MonitorProcess {
   ~MonitorProcess();
 
   // Gives the monitor its turn.
-  void Ring();
+  void Ring(monitor::Doorbell& bell);
   // Waits for the node's turn. An error says how the process ended.
-  Result<> Wait();
+  Result<> Wait(monitor::Doorbell& bell);
 
   // These are thread-safe.
   pid_t pid() const { return pid_; }
@@ -46,6 +47,7 @@ class MonitorProcess {
   Pipe orders_;    // We keep the reader too, so that ringing for a dead process raises no SIGPIPE.
   Fd reports_;
   Fd lifeline_;
+  monitor::Listener listener_;
 };
 
 }  // namespace tine

@@ -47,7 +47,7 @@ Result<std::unique_ptr<Sandbox>> Sandbox::Start(std::shared_ptr<const Program> p
   sandbox->control().on_syscall = program->descriptor().on_syscall;
   sandbox->Post({.action = Order::Action::kWait}, ImageChanges(*program));
   sandbox->process_ = TRY(MonitorProcess::Spawn({arena, sandbox->scratch_file_, program->image(), control}));
-  TRY(sandbox->process_->Wait());
+  TRY(sandbox->process_->Wait(sandbox->control().report_bell));
   return sandbox;
 }
 
@@ -105,8 +105,8 @@ Result<Report> Sandbox::Exchange(const Order& order) {
     const auto batch = rest.first(std::min<std::size_t>(rest.size(), monitor::kMaxChanges));
     rest = rest.subspan(batch.size());
     Post(rest.empty() ? order : Order{.action = Order::Action::kWait}, batch);
-    process_->Ring();
-    TRY(process_->Wait());
+    process_->Ring(control().order_bell);
+    TRY(process_->Wait(control().report_bell));
   } while (!rest.empty());
   changes_.clear();
   return control().report;

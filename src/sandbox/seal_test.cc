@@ -57,8 +57,7 @@ TEST_F(SealTest, AProgramThatJumpsIntoTheMonitorStillCannotReachTheHost) {
   };
   constexpr std::uint64_t kUretprobe = 335, kUprobe = 336;  // No filter sees these.
   for (std::uint64_t number = 0; number < 470; ++number) {
-    const std::array<std::uint64_t, 6> harmless = {SYS_munmap,      SYS_rt_sigreturn, SYS_exit_group,
-                                                   SYS_sched_yield, kUretprobe,       kUprobe};
+    const std::array<std::uint64_t, 5> harmless = {SYS_munmap, SYS_rt_sigreturn, SYS_exit_group, kUretprobe, kUprobe};
     if (!std::ranges::count(harmless, number)) attacks.push_back({number});
   }
   for (const SyscallWords& attack : attacks) {

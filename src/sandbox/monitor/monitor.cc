@@ -8,6 +8,7 @@ namespace {
 constexpr abi::Address kVsyscallPage = 0xffff'ffff'ff60'0000;
 
 abi::Address thread_pointer = 0;
+Listener listener;
 
 void SetThreadPointer(abi::Address address) {
   if (address != thread_pointer) Syscall(SYS_arch_prctl, ARCH_SET_FS, address);
@@ -16,9 +17,9 @@ void SetThreadPointer(abi::Address address) {
 
 void RingAndWait() {
   char byte = 0;
-  if (Syscall(SYS_write, kReportsPipe, &byte, 1) != 1 || Syscall(SYS_read, kOrdersPipe, &byte, 1) != 1) {
-    Quit(Exit::kNodeGone);
-  }
+  if (control.report_bell.Ring()) Syscall(SYS_write, kReportsPipe, &byte, 1);
+  const auto sleep = [&] { return Syscall(SYS_read, kOrdersPipe, &byte, 1) == 1; };
+  if (!listener.Wait(control.order_bell, sleep)) Quit(Exit::kNodeGone);
 }
 
 void CopyRegisters(gregset_t& to, const gregset_t& from) {

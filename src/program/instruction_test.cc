@@ -1,0 +1,93 @@
+#include "program/instruction.h"
+
+#include <gmock/gmock.h>
+
+#include "program/scan.h"
+
+namespace tine {
+namespace {
+
+using Kind = Instruction::Kind;
+using namespace std::string_view_literals;
+
+struct Example {
+  std::string_view name;
+  std::string_view code;
+};
+
+void ExpectAll(Kind kind, std::initializer_list<Example> examples) {
+  for (const auto& [name, code] : examples) {
+    const Instruction instruction = Instruction::Decode(AsBytes(code));
+    EXPECT_EQ(instruction.name(), name);
+    EXPECT_EQ(instruction.kind, kind) << name;
+    EXPECT_EQ(instruction.length, code.size()) << name;
+  }
+}
+
+TEST(Instruction, OrdinaryCodeRunsNatively) {
+  // clang-format off
+  ExpectAll(Kind::kNative, {
+      {"syscall", "\x0f\x05"}, {"ud2", "\x0f\x0b"}, {"int3", "\xcc"}, {"pause", "\xf3\x90"}, {"sahf", "\x9e"},
+      {"nop", "\xf3\x0f\x1e\xfa"}, {"nop", "\xf3\x48\x0f\x1e\xc8"},  // endbr64, rdsspq
+      {"fprem", "\xd9\xf8"}, {"fscale", "\xd9\xfd"}, {"fldenv", "\xd9\x20"}, {"fnstcw", "\xd9\x38"},
+      {"stmxcsr", "\x0f\xae\x18"}, {"mfence", "\x0f\xae\xf0"}, {"prefetchw", "\x0f\x0d\x08"},
+      {"tzcnt", "\xf3\x0f\xbc\xc0"}, {"lzcnt", "\xf3\x0f\xbd\xc0"}, {"crc32", "\xf2\x0f\x38\xf1\xc0"},
+      {"vzeroupper", "\xc5\xf8\x77"}, {"vfmadd132ps", "\xc4\xe2\x79\x98\xc0"}, {"cmpxchg16b", "\x48\x0f\xc7\x08"},
+      {"vpmaskmovd", "\xc4\xe2\x79\x8c\x00"sv}});
+  ExpectAll(Kind::kBranch, {{"ret", "\xc3"}, {"jmp", "\x3e\xff\xe0"}, {"call", "\x66\x66\x48\xe8\1\1\1\1"}});
+  // clang-format on
+}
+
+TEST(Instruction, AllThatCanDifferIsCaught) {
+  // clang-format off
+  ExpectAll(Kind::kClock, {{"rdtsc", "\x0f\x31"}, {"rdtscp", "\x0f\x01\xf9"}, {"rdpmc", "\x0f\x33"}});
+  ExpectAll(Kind::kEntropy, {{"rdrand", "\x0f\xc7\xf0"}, {"rdseed", "\x0f\xc7\xf8"}});
+  ExpectAll(Kind::kApproximation, {{"rsqrtps", "\x0f\x52\xc0"}, {"vrcpss", "\xc5\xfa\x53\xc0"}});
+  ExpectAll(Kind::kTranscendental, {{"fsin", "\xd9\xfe"}, {"fyl2x", "\xd9\xf1"}, {"f2xm1", "\xd9\xf0"}});
+  ExpectAll(Kind::kProcessorState, {
+      {"rdpid", "\xf3\x0f\xc7\xf8"}, {"lsl", "\x0f\x03\xc0"}, {"lar", "\x0f\x02\xc0"}, {"verr", "\x0f\x00\xe0"sv},
+      {"sgdt", "\x0f\x01\x01"}, {"sidt", "\x0f\x01\x08"}, {"sldt", "\x0f\x00\xc0"sv}, {"str", "\x0f\x00\xc8"sv},
+      {"smsw", "\x0f\x01\xe0"}, {"xsave", "\x0f\xae\x20"}, {"xsavec", "\x0f\xc7\x20"}, {"xrstor", "\x0f\xae\x28"},
+      {"fxsave", "\x0f\xae\x01"}, {"fnsave", "\xdd\x30"}, {"fnstenv", "\x66\xd9\x30"},
+      {"mov", "\x8c\xc8"}, {"mov", "\x8e\xe8"}, {"push", "\x0f\xa0"}, {"pop", "\x0f\xa9"}, {"lfs", "\x0f\xb4\x01"},
+      {"rdgsbase", "\xf3\x0f\xae\xc8"}, {"wrfsbase", "\xf3\x0f\xae\xd0"}, {"rdpkru", "\x0f\x01\xee"},
+      {"wrpkru", "\x0f\x01\xef"}, {"pushfq", "\x9c"}, {"popfq", "\x9d"}, {"lahf", "\x9f"},
+      {"ret", "\x66\xc3"}, {"bswap", "\x66\x0f\xc8"}});
+  ExpectAll(Kind::kBeyondV3, {
+      {"xbegin", "\xc7\xf8\1\1\1\1"}, {"xtest", "\x0f\x01\xd6"}, {"vaddps", "\x62\xf1\x7c\x48\x58\xc0"},
+      {"vaddps", "\x62\xf1\x7c\x08\x58\xc0"}, {"kmovw", "\xc5\xf8\x90\xc0"}, {"aesenc", "\x66\x0f\x38\xdc\xc0"},
+      {"sha1msg1", "\x0f\x38\xc9\xc0"}, {"pclmulqdq", "\x66\x0f\x3a\x44\xc0\x01"}, {"adcx", "\x66\x0f\x38\xf6\xc0"},
+      {"vaesenc", "\xc4\xe2\x79\xdc\xc0"}, {"vpclmulqdq", "\xc4\xe3\x79\x44\xc0\x01"},
+      {"extrq", "\x66\x0f\x79\xc0"}, {"incsspd", "\xf3\x0f\xae\xe8"}});
+  ExpectAll(Kind::kIllegal, {
+      {"int", "\xcd\x80"}, {"sysenter", "\x0f\x34"}, {"jmp", "\xff\x28"}, {"ret", "\xcb"}, {"iretq", "\x48\xcf"},
+      {"in", "\xec"}, {"invalid", "\x06"}});
+  // clang-format on
+}
+
+TEST(Instruction, FindsAnOperandInMemory) {
+  AddressRegisters registers = {.instruction = 0x1000, .thread_pointer = 0x5000};
+  registers.general[4] = 0x1'0000'0200;
+  registers.general[9] = 3;
+  EXPECT_EQ(OperandAddress(AsBytes("\x42\xd9\x74\x8c\xf0"), registers), 0x1'0000'0200 + 4 * 3 - 16);
+  EXPECT_EQ(OperandAddress(AsBytes("\xd9\x35\x10\0\0\0"sv), registers), 0x1000 + 6 + 16);
+  EXPECT_EQ(OperandAddress(AsBytes("\x64\x67\xd9\x34\x24"), registers), 0x5200);
+}
+
+TEST(Scan, PatchesWholeInstructionsAndFallsBackIntoStepAtEachStart) {
+  // `rdtsc`, a `mov` whose immediate looks like two more, and the stray first byte of another `mov`.
+  const Bytes function = {0x0f, 0x31, 0xb8, 0x0f, 0x31, 0x0f, 0x31, 0xb8};
+  const Bytes patched = {kTrapByte, kTrapByte, 0xb8, 0x0f, 0x31, 0x0f, 0x31, kTrapByte};
+  Bytes code, expected;
+  std::vector<std::size_t> starts = {~0ULL};
+  while (code.size() < 1 << 20) {  // Enough for several threads.
+    starts.push_back(code.size());
+    Append(code, function);
+    Append(expected, patched);
+  }
+  PatchCode(code, starts);
+  EXPECT_TRUE(code == expected);
+}
+
+}  // namespace
+}  // namespace tine

@@ -1,0 +1,64 @@
+// How the node and the monitor hand each other the turn. Waking a core that has gone idle costs far more than most
+// turns last, so the one who waits spins for a while, as long as that has lately paid off, and then sleeps on a pipe.
+// See journal/sandbox-doorbell.md.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+namespace tine::monitor {
+
+// One for each direction, in shared memory. Any value is safe: at worst a wait ends early, or only with the sandbox.
+struct alignas(64) Doorbell {
+  enum State : std::uint32_t { kQuiet, kRung, kAsleep };
+
+  // True if the listener is asleep, and must be woken by a byte in its pipe.
+  [[nodiscard]] bool Ring() {
+    unsigned cpu = 0;
+    __builtin_ia32_rdtscp(&cpu);
+    ringer_cpu.store(cpu, std::memory_order_relaxed);
+    return state.exchange(kRung) == kAsleep;
+  }
+
+  std::atomic<State> state;
+  std::atomic<unsigned> ringer_cpu;
+};
+
+class Listener {
+ public:
+  // Returns true once the bell has rung. `sleep` reads a byte from the pipe, and returns false if the ringer is gone.
+  bool Wait(Doorbell& bell, auto sleep) {
+    const bool rung = Spin(bell) || bell.state.exchange(Doorbell::kAsleep) == Doorbell::kRung || sleep();
+    bell.state.store(Doorbell::kQuiet, std::memory_order_relaxed);
+    return rung;
+  }
+
+ private:
+  static constexpr std::uint64_t kSpinCycles = 200'000;  // About two wake-ups of an idle core.
+  static constexpr std::uint32_t kMaxBackoff = 1023;
+
+  bool Spin(const Doorbell& bell) {
+    if (waits_to_skip_ > 0) {
+      --waits_to_skip_;
+      return false;
+    }
+    unsigned cpu = 0;
+    const std::uint64_t start = __builtin_ia32_rdtscp(&cpu);
+    if (cpu == bell.ringer_cpu.load(std::memory_order_relaxed)) return false;  // We would only be in its way.
+    while (__builtin_ia32_rdtsc() - start < kSpinCycles) {
+      if (bell.state.load(std::memory_order_acquire) == Doorbell::kRung) {
+        backoff_ /= 2;
+        return true;
+      }
+      __builtin_ia32_pause();
+    }
+    waits_to_skip_ = backoff_;
+    backoff_ = (2 * backoff_ + 1) & kMaxBackoff;
+    return false;
+  }
+
+  std::uint32_t backoff_ = 0;
+  std::uint32_t waits_to_skip_ = 0;
+};
+
+}  // namespace tine::monitor
