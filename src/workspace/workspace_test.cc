@@ -1,0 +1,70 @@
+#include "workspace/workspace.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "workspace/test_blobs.h"
+
+namespace tine {
+namespace {
+
+class WorkspaceTest : public testing::Test {
+ protected:
+  TestBlobs blobs_;
+  SnapshotTrees trees_{blobs_};
+  Workspace workspace_{trees_, blobs_, Ref()};
+};
+
+TEST_F(WorkspaceTest, EverySnapshotKeepsWhatAPlainMemoryHeldThen) {
+  using Plain = std::map<BlockIndex, Block>;
+  const std::vector<Address> starts = {abi::kImage.begin, abi::kHeap.begin, abi::kHeap.begin + kBlockBytes,
+                                       abi::kHeap.end - kBlockBytes};
+  std::mt19937 random(2);
+  Plain plain;
+  std::vector<std::pair<Ref, Plain>> snapshots;
+  for (int round = 0; round < 20000; ++round) {
+    const Address start = starts[random() % starts.size()];
+    const std::uint32_t size = round % 500 == 0 ? kBlockBytes : 1 + random() % (1U << random() % 13);
+    const std::uint32_t offset = random() % (kBlockBytes - size + 1);
+    const auto value = static_cast<std::uint8_t>(random() % 4);
+    ASSERT_TRUE(workspace_.Apply(blobs_.Fill({start + offset, start + offset + size}, value)));
+    std::fill_n(&plain[BlockOf(start)][offset], size, value);
+    if (random() % 3000 == 0) {
+      ASSERT_TRUE(workspace_.Zero(RangeOf(BlockOf(start))));
+      plain[BlockOf(start)].fill(0);
+    }
+    if (random() % 400 == 0) snapshots.emplace_back(workspace_.TakeSnapshot().value(), plain);
+  }
+  for (const auto& [snapshot, expected] : snapshots) {
+    for (const auto& [block, contents] : expected) {
+      Block read;
+      ASSERT_TRUE(workspace_.At(snapshot).Read(block, read));
+      ASSERT_TRUE(read == contents);
+    }
+  }
+}
+
+TEST_F(WorkspaceTest, MergesAndSnapshotsLargeEditsWithoutReadingThem) {
+  const Address start = abi::kHeap.begin;
+  ASSERT_TRUE(workspace_.Apply(blobs_.Fill({start, start + 30000}, 1)));
+  ASSERT_TRUE(workspace_.Apply(blobs_.Fill({start + 30000, start + kBlockBytes}, 2)));
+  ASSERT_TRUE(workspace_.Apply(blobs_.Fill(RangeOf(BlockOf(start) + 1), 3)));
+  ASSERT_TRUE(workspace_.TakeSnapshot());
+  EXPECT_EQ(blobs_.reads, 0);
+}
+
+TEST_F(WorkspaceTest, ASnapshotCostsOnlyWhatChanged) {
+  Edit edit = blobs_.Fill(RangeOf(BlockOf(abi::kHeap.begin)), 1);
+  for (int i = 0; i < 100000; ++i, ++edit.block) ASSERT_TRUE(workspace_.Apply(edit));
+  const Ref before = workspace_.TakeSnapshot().value();
+  const std::size_t blob_count = blobs_.size();
+  EXPECT_EQ(workspace_.TakeSnapshot().value(), before);
+
+  ASSERT_TRUE(workspace_.Apply(blobs_.Fill({abi::kHeap.begin, abi::kHeap.begin + 1}, 2)));
+  EXPECT_NE(workspace_.TakeSnapshot().value(), before);
+  EXPECT_EQ(blobs_.size(), blob_count + 6);  // A recipe, and five levels of the tree.
+}
+
+}  // namespace
+}  // namespace tine
