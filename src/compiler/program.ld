@@ -55,8 +55,18 @@ SECTIONS {
   } :private
   .got : { *(.got) }
   .got.plt : { *(.got.plt) }
-  .tdata : { *(.tdata .tdata.*) } :private :tls
-  .tbss : { *(.tbss .tbss.*) } :private :tls
+  /* The program's own thread_local variables lie together between the libraries', because only they are merged. */
+  .tdata : {
+    */libc.a:*(.tdata .tdata.*)
+    __tine_thread_locals_begin = ABSOLUTE(.);
+    *(.tdata .tdata.*)
+  } :private :tls
+  .tbss : {
+    *(EXCLUDE_FILE(*/libc.a:* */libstdc++.a:*) .tbss)
+    *(EXCLUDE_FILE(*/libc.a:* */libstdc++.a:*) .tbss.*)
+    __tine_thread_locals_end = ABSOLUTE(.);
+    *(.tbss .tbss.*)
+  } :private :tls
   __libc_freeres_ptrs : { *(__libc_freeres_ptrs) } :private
   .private.bss : {
     */libc.a:*(.bss .bss.* COMMON)

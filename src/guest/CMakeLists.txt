@@ -1,2 +1,26 @@
+# libtine_guest.a: the runtime that is linked, whole, into every program. It has no marks or ticks.
+set(heap_sources heap/address_space.cc heap/heap.cc heap/range_set.cc)
+add_library(tine_guest STATIC ${heap_sources} api.cc children.cc entry.S exit.cc image.cc malloc.cc options.cc
+            private_memory.cc start.cc streams.cc task.cc text.cc will.cc linux/clock.cc linux/descriptors.cc
+            linux/file_tree.cc linux/memory_calls.cc linux/open_file.cc linux/path_calls.cc linux/process_calls.cc
+            linux/system_call.cc)
+target_include_directories(tine_guest PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
+target_compile_options(tine_guest PRIVATE $<$<COMPILE_LANGUAGE:CXX>:-O2 -march=x86-64-v3 -fno-pic -fno-stack-protector
+                       -fno-c++-static-destructors -fno-strict-aliasing -ffunction-sections -Wall -Wextra -Werror
+                       -Wno-missing-field-initializers> -ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
+set_source_files_properties(streams.cc PROPERTIES COMPILE_OPTIONS "-fno-access-control;-Wno-invalid-offsetof")
+set_source_files_properties(malloc.cc PROPERTIES COMPILE_OPTIONS -fno-builtin)
+set_target_properties(tine_guest PROPERTIES ARCHIVE_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/tine)
+add_dependencies(tine-cxx tine_guest)
+
+configure_file(link_flags.txt ${PROJECT_BINARY_DIR}/lib/tine/link_flags.txt COPYONLY)
+foreach(header tine.h detail/children.h detail/closure.h detail/place.h)
+  configure_file(${PROJECT_SOURCE_DIR}/include/tine/${header} ${PROJECT_BINARY_DIR}/include/tine/${header} COPYONLY)
+endforeach()
+
+# The heap makes no calls of its own, so it is also built for the host, to be tested there.
+tine_library(guest_heap SOURCES ${heap_sources})
+tine_test(guest_heap SOURCES heap/address_space_test.cc heap/heap_test.cc heap/range_set_test.cc)
+
 add_subdirectory(marked)
 add_subdirectory(math)

@@ -1,0 +1,180 @@
+// The parent's side of fork and join.
+#include "tine/detail/children.h"
+
+#include <xmmintrin.h>
+
+#include <algorithm>
+#include <cstring>
+#include <optional>
+
+#include "guest/exit.h"
+#include "guest/gate.h"
+#include "guest/numbers.h"
+#include "guest/options.h"
+#include "guest/streams.h"
+#include "guest/task.h"
+#include "guest/will.h"
+#include "tine/tine.h"
+
+namespace tine::guest {
+namespace {
+
+using abi::JoinReport;
+
+void DestroyClosure(const detail::Body& body) {
+  if (body.destroy != nullptr) body.destroy(body.closure);
+}
+
+PrivateVector<abi::Reducer> CheckOptions(const detail::Body& body, const ForkOptions& options) try {
+  if (!options.keep.all && body.returns == detail::Returns::kHeapObject) {
+    throw std::invalid_argument("tine: a child forked with only(...) must return a trivially copyable value");
+  }
+  return CheckedReducers(options.reduce);
+} catch (...) {
+  DestroyClosure(body);
+  throw;
+}
+
+// A cap of 0 is none.
+std::int64_t CapOr(std::uint64_t cap, std::int64_t otherwise, std::int64_t most) {
+  return cap == 0 ? otherwise : std::cmp_less(cap, most) ? static_cast<std::int64_t>(cap) : most;
+}
+
+std::uint16_t X87Control() {
+  std::uint16_t control = 0;
+  asm volatile("fnstcw %0" : "=m"(control));
+  return control;
+}
+
+void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOptions& options,
+                   std::span<const abi::Reducer> reducers) {
+  if (task.depth + 1 >= abi::kMaxDepth) {
+    FailTask("forks are nested more than " + NumberText(abi::kMaxDepth - 1) + " deep");
+  }
+  FlushStreams();
+  const std::uint64_t first_child = std::exchange(task.children_forked, task.children_forked + count);
+  Fork planned = {.first_child = first_child,
+                  .count = count,
+                  .body = body,
+                  .keep = KeptRanges(options.keep, body.unmerged),
+                  .keeps_heap = options.keep.all,
+                  .heap_budget_bytes = CapOr(options.heap_bytes, task.heap.budget_bytes(), task.heap.budget_bytes()),
+                  .tick_cap = CapOr(options.max_ticks, task.tick_cap, kNoTickCap),
+                  .mxcsr = _mm_getcsr(),
+                  .x87_control = X87Control(),
+                  .loan = task.heap.space().BeginFork(options.keep.all ? count : 0)};
+  const Fork& fork = task.forks->emplace(first_child, std::move(planned)).first->second;
+  CallNode(Call::kFork, abi::Fork{first_child, count, AddressOf(&fork), ArrayOf(fork.keep), ArrayOf(reducers)});
+}
+
+void Retire(Fork& fork) {
+  const detail::Body body = fork.body;
+  task.forks->erase(std::uint64_t{fork.first_child});
+  task.heap.space().EndFork();
+  DestroyClosure(body);
+}
+
+// Null if all its children have been joined.
+Fork* FindFork(std::uint64_t first_child) {
+  const auto fork = task.forks->find(first_child);
+  return fork == task.forks->end() ? nullptr : &fork->second;
+}
+
+struct Report {
+  std::uint64_t index;
+  JoinReport::Kind kind;
+  std::span<const char> bytes;
+};
+
+PrivateVector<Report> SplitReports(std::span<const char> answer) {
+  PrivateVector<Report> reports;
+  while (!answer.empty()) {
+    const auto& header = *reinterpret_cast<const JoinReport*>(answer.data());
+    reports.push_back({header.index, header.kind, answer.subspan(sizeof(header), header.size)});
+    answer = answer.subspan(sizeof(header) + RoundUp(header.size, 8));
+  }
+  return reports;
+}
+
+void AddFailure(std::vector<TaskFailed>& failures, const Fork& fork, const Report& report) {
+  const UncappedHeap uncapped;
+  const PrivateString name = TaskName() + "." + NumberText(fork.first_child + report.index);
+  failures.emplace_back(std::string(report.bytes.begin(), report.bytes.end()), std::string(name), report.index);
+}
+
+// Joins the children up to `end`. Returns those that failed.
+std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::byte> value) {
+  FlushStreams();
+  AddressSpace& space = task.heap.space();
+  std::vector<TaskFailed> failures;
+  std::optional<Range> grant;
+  while (fork.joined < end) {
+    const abi::Join join = {fork.first_child, end - fork.joined, grant.has_value(), grant.value_or(Range{})};
+    const PrivateVector<char> answer = TakeAnswer(CallNode(Call::kJoin, join));
+    const PrivateVector<Report> reports = SplitReports(answer);
+    const bool stopped = !reports.empty() && reports.back().kind == JoinReport::kNeedsHeap;
+    const std::uint64_t joined = stopped ? reports.back().index : end;
+    if (joined != fork.joined) space.TakeBack(fork.loan, std::exchange(fork.joined, joined), joined);
+
+    // Nothing may be allocated until all that the children kept is known.
+    for (const Report& report : reports) {
+      if (report.kind != JoinReport::kMessage) continue;
+      std::ranges::copy(std::as_bytes(ExecuteWill(report.bytes)).first(value.size()), value.begin());
+    }
+    for (const Report& report : reports) {
+      if (report.kind == JoinReport::kFailed) AddFailure(failures, fork, report);
+    }
+    if (stopped) grant = space.Grant(fork.loan, *reinterpret_cast<const std::uint64_t*>(reports.back().bytes.data()));
+  }
+  if (end == fork.count) Retire(fork);
+  return failures;
+}
+
+void CheckParentIs(std::uint64_t parent) {
+  if (parent != task.identity) throw std::logic_error("tine: only the task that forked a child can join it");
+}
+
+}  // namespace
+}  // namespace tine::guest
+
+namespace tine::detail {
+
+using guest::task;
+
+Children::Children(std::size_t count, const Body& body, const ForkOptions& options)
+    : name_{task.identity, task.children_forked, count} {
+  const auto reducers = guest::CheckOptions(body, options);
+  if (count == 0) {
+    guest::DestroyClosure(body);
+  } else {
+    guest::StartChildren(count, body, options, reducers);
+  }
+}
+
+Children::~Children() {
+  if (name_.count == 0 || name_.parent != task.identity) return;
+  guest::Fork* fork = guest::FindFork(name_.first_child);
+  if (fork == nullptr) return;
+  guest::CallNode(abi::Call::kAbandon, name_.first_child);
+  task.heap.space().TakeBack(fork->loan, fork->joined, fork->count);
+  guest::Retire(*fork);
+}
+
+void Children::JoinNext(std::span<std::byte> value) const {
+  if (name_.count == 0) throw std::logic_error("tine: there is no child to join");
+  guest::CheckParentIs(name_.parent);
+  guest::Fork* fork = guest::FindFork(name_.first_child);
+  if (fork == nullptr) throw std::logic_error("tine: each child has already been joined");
+  std::vector<TaskFailed> failures = guest::JoinUpTo(*fork, fork->joined + 1, value);
+  if (!failures.empty()) throw std::move(failures.front());
+}
+
+std::vector<TaskFailed> Children::JoinRest() const {
+  if (name_.count == 0) return {};
+  guest::CheckParentIs(name_.parent);
+  guest::Fork* fork = guest::FindFork(name_.first_child);
+  if (fork == nullptr) return {};
+  return guest::JoinUpTo(*fork, fork->count, {});
+}
+
+}  // namespace tine::detail

@@ -1,0 +1,76 @@
+// The entry points of abi::Descriptor that C++ cannot express.
+
+        .text
+
+// Both are the outermost frame, at which the unwinder and debuggers stop.
+.macro OUTERMOST name, target
+        .globl \name
+        .type \name, @function
+\name:
+        .cfi_startproc
+        .cfi_undefined rip
+        push %rax
+        call \target
+        ud2
+        .cfi_endproc
+        .size \name, . - \name
+.endm
+
+        OUTERMOST __tine_start_root, __tine_run_root
+        OUTERMOST __tine_start_child, __tine_run_child
+
+// Like the kernel, this changes only %rax, %rcx and %r11, and leaves the red zone alone. It saves the vector registers
+// one by one, because what xsave writes differs between processors.
+        .globl __tine_on_syscall
+        .type __tine_on_syscall, @function
+__tine_on_syscall:
+        .cfi_startproc
+        .cfi_def_cfa rsp, 0
+        .cfi_register rip, rcx
+        lea -128(%rsp), %rsp
+        push %rcx
+        push %rbp
+        mov %rsp, %rbp
+        .cfi_def_cfa rbp, 144
+        .cfi_offset rip, -136
+        .cfi_offset rbp, -144
+        .irp register, r9, r8, r10, rdx, rsi, rdi, rax
+        push %\register
+        .endr
+        mov %rsp, %rdi  // A SystemCall.
+
+        sub $512, %rsp
+        and $-32, %rsp
+        .irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+        vmovdqa %ymm\n, 32 * \n(%rsp)
+        .endr
+        vzeroupper
+
+        call __tine_answer_syscall
+
+        // SSE code runs slowly after upper halves have been loaded, even with zeros. So test whether they are all zero.
+        vpxor %xmm0, %xmm0, %xmm0
+        .irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+        vpor 32 * \n + 16(%rsp), %xmm0, %xmm0
+        .endr
+        vptest %xmm0, %xmm0
+        .irp n, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
+        vmovdqa 32 * \n(%rsp), %ymm\n
+        .endr
+        jnz 1f
+        vzeroupper
+1:
+        lea -48(%rbp), %rsp
+        .irp register, rdi, rsi, rdx, r10, r8, r9, rbp, rcx
+        pop %\register
+        .endr
+        lea 128(%rsp), %rsp
+        .cfi_def_cfa rsp, 0
+        .cfi_register rip, rcx
+        .cfi_same_value rbp
+        xor %r11d, %r11d
+        jmp *%rcx
+        .cfi_endproc
+        .size __tine_on_syscall, . - __tine_on_syscall
+
+        .section .note.GNU-stack, "", @progbits

@@ -1,0 +1,132 @@
+#include "guest/exit.h"
+
+#include <cxxabi.h>
+
+#include <exception>
+#include <typeinfo>
+
+#include "guest/gate.h"
+#include "guest/numbers.h"
+#include "guest/streams.h"
+#include "guest/task.h"
+#include "guest/text.h"
+#include "guest/will.h"
+#include "tine/tine.h"
+
+namespace tine::guest {
+namespace {
+
+[[noreturn]] void Exit(const abi::Exit& exit) {
+  CallNode(Call::kExit, exit);
+  __builtin_trap();
+}
+
+[[noreturn]] void Fail(std::string_view reason, int exit_code) {
+  // Flushing can run the program's own stream buffers, and they can fail in turn.
+  constinit static bool flushing = false;
+  SendText();
+  if (!std::exchange(flushing, true)) {
+    __tine_ticks_left = task.tick_cap;
+    FlushStreams();
+  }
+  Exit({.failed = 1, .exit_code = exit_code, .reason = ArrayOf(reason)});
+}
+
+PrivateString DescribeCurrentException(const std::type_info& type) {
+  const UncappedHeap uncapped;
+  const char* name = __cxxabiv1::__cxa_demangle(type.name(), nullptr, nullptr, nullptr);
+  const PrivateString reason = PrivateString("uncaught exception ") + (name == nullptr ? type.name() : name);
+  try {
+    throw;
+  } catch (const TaskFailed& failure) {
+    return reason + ": task " + failure.task.c_str() + " failed: " + failure.what();
+  } catch (const std::exception& exception) {
+    return reason + ": " + exception.what();
+  } catch (const char* text) {
+    return reason + ": " + text;
+  } catch (...) {
+    return reason;
+  }
+}
+
+}  // namespace
+
+void FailTask(std::string_view reason, int signal) { Fail(reason, 128 + signal); }
+
+void OnFault() { FailTask(""); }
+
+void ExitWithStatus(int status) {
+  if (status != 0) {
+    const int low_byte = status & 0xFF;
+    Fail("exit with status " + NumberText(status), low_byte == 0 ? status : low_byte);
+  }
+  if (task.is_root()) {
+    FlushStreams();
+    Exit({});
+  }
+  if (task.origin->body.returns != detail::Returns::kNothing) FailTask("exit(0) instead of returning a value");
+  FinishChild({});
+}
+
+void FinishChild(std::span<const char> value) {
+  FlushStreams();
+  const Range slice = task.heap.slice();
+  if (value.empty() && !HasHeapToLeave()) Exit({.drop = {AddressOf(&slice), slice.empty() ? 0U : 1U}});
+  const WrittenWill will = WriteWill(value);
+  Exit({.message = ArrayOf(will.message), .drop = ArrayOf(will.unused)});
+}
+
+extern "C" {
+
+[[noreturn]] void __tine_out_of_ticks() {
+  FailTask("passed max_ticks (" + NumberText(task.tick_cap) + "): a loop may never end", SIGXCPU);
+}
+
+[[noreturn]] void __wrap___assert_fail(const char* expression, const char* file, unsigned line, const char*) {
+  FailTask(PrivateString("assert(") + expression + ") failed at " + file + ":" + NumberText(line));
+}
+
+[[noreturn]] void __wrap___stack_chk_fail() { FailTask("stack smashing detected"); }
+
+// Exit handlers and static destructors belong to the root. A child neither runs nor adds any.
+[[noreturn]] void __real_exit(int status);
+[[noreturn]] void __wrap_exit(int status) {
+  if (task.is_root()) __real_exit(status);
+  ExitWithStatus(status);
+}
+
+int __real___cxa_atexit(void (*handler)(void*), void* argument, void* module);
+int __wrap___cxa_atexit(void (*handler)(void*), void* argument, void* module) {
+  return task.is_root() ? __real___cxa_atexit(handler, argument, module) : 0;
+}
+
+int __real___cxa_thread_atexit(void (*handler)(void*), void* argument, void* module);
+int __wrap___cxa_thread_atexit(void (*handler)(void*), void* argument, void* module) {
+  return task.is_root() ? __real___cxa_thread_atexit(handler, argument, module) : 0;
+}
+
+// The library's fallback is a pool on the root's heap, in which siblings would conflict.
+void* __real___cxa_allocate_exception(std::size_t size);
+void* __wrap___cxa_allocate_exception(std::size_t size) {
+  const UncappedHeap uncapped;
+  return __real___cxa_allocate_exception(size);
+}
+
+// With frames registered, each task's first throw would sort them all into a table on the heap. Without, the unwinder
+// uses the linker's table.
+void __wrap___register_frame_info(const void*, void*) {}
+void* __wrap___deregister_frame_info(const void*) { return nullptr; }
+
+}  // extern "C"
+}  // namespace tine::guest
+
+void tine::detail::Return(const void* value, std::size_t size) {
+  guest::FinishChild({static_cast<const char*>(value), size});
+}
+
+// Replaces the C++ library's default for std::terminate.
+void __gnu_cxx::__verbose_terminate_handler() {
+  const std::type_info* type = __cxxabiv1::__cxa_current_exception_type();
+  if (type == nullptr) tine::guest::FailTask("std::terminate was called");
+  tine::guest::FailTask(tine::guest::DescribeCurrentException(*type));
+}

@@ -1,0 +1,28 @@
+#include "guest/image.h"
+
+#include <algorithm>
+
+#include "guest/gate.h"
+#include "guest/heap/range_set.h"
+
+extern "C" const Elf64_Ehdr __ehdr_start;
+extern "C" char __tine_private_begin[], __tine_private_end[];
+extern "C" char __tine_thread_locals_begin[], __tine_thread_locals_end[];
+
+namespace tine::guest {
+
+std::span<const Elf64_Phdr> ProgramHeaders() {
+  return {reinterpret_cast<const Elf64_Phdr*>(AddressOf(&__ehdr_start) + __ehdr_start.e_phoff), __ehdr_start.e_phnum};
+}
+
+Range LibraryData() { return {AddressOf(__tine_private_begin), AddressOf(__tine_private_end)}; }
+
+Range ProgramThreadLocals() {
+  const Elf64_Phdr& segment = *std::ranges::find(ProgramHeaders(), Elf64_Word{PT_TLS}, &Elf64_Phdr::p_type);
+  // The symbols are in the segment, of which the live variables are a copy that ends at the thread pointer.
+  const Address copy = AddressOf(__builtin_thread_pointer()) - RoundUp(segment.p_memsz, segment.p_align);
+  return {copy + (AddressOf(__tine_thread_locals_begin) - segment.p_vaddr),
+          copy + (AddressOf(__tine_thread_locals_end) - segment.p_vaddr)};
+}
+
+}  // namespace tine::guest

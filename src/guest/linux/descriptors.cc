@@ -1,0 +1,154 @@
+#include "guest/linux/descriptors.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include <cerrno>
+#include <memory>
+
+#include "guest/linux/identity.h"
+#include "guest/linux/system_call.h"
+
+namespace tine::guest {
+namespace {
+
+using SharedFile = std::shared_ptr<OpenFile>;
+
+SharedFile Share(OpenFile file) {
+  return std::allocate_shared<OpenFile>(PrivateAllocator<OpenFile>(), std::move(file));
+}
+
+struct Table {
+  PrivateMap<int, SharedFile> files = {{0, Share({{FileKind::kStdin, "/dev/stdin"}, O_RDONLY})},
+                                       {1, Share({{FileKind::kStdout, "/dev/stdout"}, O_WRONLY})},
+                                       {2, Share({{FileKind::kStderr, "/dev/stderr"}, O_WRONLY})}};
+};
+constinit Lazy<Table> table;
+
+long AddFrom(int descriptor, SharedFile file) {
+  while (table->files.contains(descriptor)) ++descriptor;
+  if (descriptor >= kMaxDescriptors) return -EMFILE;
+  table->files.emplace(descriptor, std::move(file));
+  return descriptor;
+}
+
+// The rest are called only with a descriptor that is open.
+
+long Read(int descriptor, char* bytes, std::size_t size) { return FileOf(descriptor)->Read({bytes, size}); }
+long Write(int descriptor, char* bytes, std::size_t size) { return FileOf(descriptor)->Write({bytes, size}); }
+
+long ReadAt(int descriptor, char* bytes, std::size_t size, off_t offset) {
+  return offset < 0 ? -EINVAL : FileOf(descriptor)->ReadAt(offset, {bytes, size});
+}
+
+long WriteAt(int descriptor, const char* bytes, std::size_t size, off_t offset) {
+  return offset < 0 ? -EINVAL : FileOf(descriptor)->WriteAt(offset, {bytes, size});
+}
+
+template <auto kTransfer>
+long TransferPieces(int descriptor, const iovec* pieces, unsigned count) {
+  long total = 0;
+  for (const iovec& piece : std::span(pieces, count)) {
+    const long result = kTransfer(descriptor, static_cast<char*>(piece.iov_base), piece.iov_len);
+    if (result < 0) return result;
+    total += result;
+    if (std::cmp_less(result, piece.iov_len)) break;
+  }
+  return total;
+}
+
+long Seek(int descriptor, off_t offset, int whence) { return FileOf(descriptor)->Seek(offset, whence); }
+long Resize(int descriptor, off_t size_bytes) { return FileOf(descriptor)->Resize(size_bytes); }
+long Status(int descriptor, struct stat* result) { return Fill(result, FileOf(descriptor)->file().Status()); }
+
+long ReadEntries(int descriptor, char* bytes, std::size_t size) {
+  return FileOf(descriptor)->ReadEntries({bytes, size});
+}
+
+long Close(int descriptor) {
+  table->files.erase(descriptor);
+  return 0;
+}
+
+long Duplicate(int descriptor) { return AddFrom(0, table->files[descriptor]); }
+
+long DuplicateTo(int descriptor, int copy) {
+  if (copy < 0 || copy >= kMaxDescriptors) return -EBADF;
+  table->files[copy] = table->files[descriptor];
+  return copy;
+}
+
+long Control(int descriptor, int command, int argument) {
+  if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) {
+    return argument < 0 ? -EINVAL : AddFrom(argument, table->files[descriptor]);
+  }
+  return command == F_GETFL ? FileOf(descriptor)->flags() : 0;
+}
+
+long NotATerminal() { return -ENOTTY; }
+long NothingToDo() { return 0; }
+
+}  // namespace
+
+OpenFile* FileOf(int descriptor) {
+  const auto entry = table->files.find(descriptor);
+  return entry == table->files.end() ? nullptr : entry->second.get();
+}
+
+long AddDescriptor(OpenFile file) { return AddFrom(0, Share(std::move(file))); }
+
+void RedirectDescriptors(const PrivateString& path, const File& file) {
+  for (const auto& [descriptor, open] : table->files) {
+    if (open->file().path == path) open->Redirect(file);
+  }
+}
+
+Answer AnswerDescriptorCall(const SystemCall& call) {
+  const auto if_open = [&](auto answer) {
+    return FileOf(static_cast<int>(call.arguments[0])) == nullptr ? -EBADF : call(answer);
+  };
+  switch (call.number) {
+    case SYS_read:
+      return if_open(Read);
+    case SYS_write:
+      return if_open(Write);
+    case SYS_pread64:
+      return if_open(ReadAt);
+    case SYS_pwrite64:
+      return if_open(WriteAt);
+    case SYS_readv:
+      return if_open(TransferPieces<Read>);
+    case SYS_writev:
+      return if_open(TransferPieces<Write>);
+    case SYS_lseek:
+      return if_open(Seek);
+    case SYS_ftruncate:
+      return if_open(Resize);
+    case SYS_fstat:
+      return if_open(Status);
+    case SYS_getdents64:
+      return if_open(ReadEntries);
+    case SYS_close:
+      return if_open(Close);
+    case SYS_dup:
+      return if_open(Duplicate);
+    case SYS_dup2:
+    case SYS_dup3:
+      return if_open(DuplicateTo);
+    case SYS_fcntl:
+      return if_open(Control);
+    case SYS_ioctl:
+      return if_open(NotATerminal);
+    case SYS_fsync:
+    case SYS_fdatasync:
+    case SYS_fadvise64:
+    case SYS_fchmod:
+    case SYS_flock:
+      return if_open(NothingToDo);
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace tine::guest

@@ -1,0 +1,17 @@
+// The task's table of file descriptors, and the system calls on them.
+#pragma once
+
+#include "guest/linux/open_file.h"
+
+namespace tine::guest {
+
+// Null if it is not open.
+OpenFile* FileOf(int descriptor);
+
+// Returns the lowest free descriptor, or -EMFILE.
+long AddDescriptor(OpenFile file);
+
+// Makes all that have `path` open refer to `file` instead.
+void RedirectDescriptors(const PrivateString& path, const File& file);
+
+}  // namespace tine::guest

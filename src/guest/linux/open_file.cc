@@ -1,0 +1,121 @@
+#include "guest/linux/open_file.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstddef>
+#include <cstring>
+
+#include "guest/gate.h"
+#include "guest/heap/range_set.h"
+#include "guest/numbers.h"
+#include "guest/text.h"
+
+namespace tine::guest {
+namespace {
+
+// One logged number is stretched over the whole read, or filling a stream's buffer would take a thousand calls.
+std::uint64_t FillRandomly(std::span<char> bytes) {
+  const std::uint64_t seed = CallNode(Call::kRandom);
+  for (std::size_t offset = 0; offset < bytes.size(); offset += sizeof(seed)) {
+    const std::uint64_t word = offset == 0 ? seed : Scramble(seed + offset);
+    std::memcpy(&bytes[offset], &word, std::min(sizeof(word), bytes.size() - offset));
+  }
+  return bytes.size();
+}
+
+std::uint64_t Fetch(const File& file, std::uint64_t offset, std::span<char> bytes) {
+  switch (file.kind) {
+    case FileKind::kInput: {
+      if (offset >= file.input.size()) return 0;
+      const std::uint64_t size_bytes = std::min(bytes.size(), file.input.size() - offset);
+      std::memcpy(bytes.data(), reinterpret_cast<const void*>(file.input.begin + offset), size_bytes);
+      return size_bytes;
+    }
+    case FileKind::kOutput:
+      return ReadOutput(OutputNameOf(file.path), offset, bytes);
+    case FileKind::kZero:
+      std::ranges::fill(bytes, 0);
+      return bytes.size();
+    case FileKind::kRandom:
+      return FillRandomly(bytes);
+    case FileKind::kStdin: {
+      const std::uint64_t size_bytes = CallNode(Call::kReadStdin, bytes.size());
+      TakeAnswer(bytes.data(), size_bytes);
+      return size_bytes;
+    }
+    default:
+      return 0;
+  }
+}
+
+}  // namespace
+
+long OpenFile::Read(std::span<char> bytes) {
+  const long result = ReadAt(position_, bytes);
+  if (result > 0) position_ += result;
+  return result;
+}
+
+long OpenFile::ReadAt(std::uint64_t offset, std::span<char> bytes) const {
+  if ((flags_ & O_ACCMODE) == O_WRONLY) return -EBADF;
+  if (file_.kind == FileKind::kFolder) return -EISDIR;
+  return bytes.empty() ? 0 : static_cast<long>(Fetch(file_, offset, bytes));
+}
+
+long OpenFile::Write(std::span<const char> bytes) {
+  if ((flags_ & O_APPEND) != 0) position_ = file_.Size();
+  const long result = WriteAt(position_, bytes);
+  if (result > 0) position_ += result;
+  return result;
+}
+
+long OpenFile::WriteAt(std::uint64_t offset, std::span<const char> bytes) const {
+  if ((flags_ & O_ACCMODE) == O_RDONLY) return -EBADF;
+  if (file_.kind == FileKind::kOutput) WriteOutput(OutputNameOf(file_.path), offset, bytes);
+  if (file_.kind == FileKind::kStdout) WriteText(abi::Stream::kStdout, {bytes.data(), bytes.size()});
+  if (file_.kind == FileKind::kStderr) WriteText(abi::Stream::kStderr, {bytes.data(), bytes.size()});
+  return std::ssize(bytes);
+}
+
+long OpenFile::Seek(std::int64_t offset, int whence) {
+  if (file_.kind >= FileKind::kStdin) return -ESPIPE;
+  if (whence != SEEK_SET && whence != SEEK_CUR && whence != SEEK_END) return -EINVAL;
+  const std::uint64_t origin = whence == SEEK_SET ? 0 : whence == SEEK_CUR ? position_ : file_.Size();
+  const auto position = static_cast<long>(origin + offset);
+  if (position < 0) return -EINVAL;
+  position_ = position;
+  return position;
+}
+
+long OpenFile::Resize(std::int64_t size_bytes) const {
+  if (file_.kind != FileKind::kOutput || (flags_ & O_ACCMODE) == O_RDONLY || size_bytes < 0) return -EINVAL;
+  ResizeOutput(OutputNameOf(file_.path), size_bytes);
+  return 0;
+}
+
+long OpenFile::ReadEntries(std::span<char> bytes) {
+  if (file_.kind != FileKind::kFolder) return -ENOTDIR;
+  if (position_ == 0) {
+    entries_ = ListFolder(file_.path);
+    entries_.insert({{".", true}, {"..", true}});
+  }
+  std::size_t used_bytes = 0;
+  for (; !entries_.empty(); entries_.erase(entries_.begin())) {
+    const auto& [name, is_folder] = *entries_.begin();
+    constexpr std::size_t kHeaderBytes = offsetof(dirent64, d_name);
+    const std::size_t entry_bytes = RoundUp(kHeaderBytes + name.size() + 1, alignof(dirent64));
+    if (entry_bytes > bytes.size() - used_bytes) break;
+    ++position_;
+    const dirent64 header = {position_, static_cast<off64_t>(position_), static_cast<unsigned short>(entry_bytes),
+                             static_cast<unsigned char>(is_folder ? DT_DIR : DT_REG)};
+    std::memcpy(&bytes[used_bytes], &header, kHeaderBytes);
+    std::memcpy(&bytes[used_bytes + kHeaderBytes], name.c_str(), name.size() + 1);
+    used_bytes += entry_bytes;
+  }
+  return used_bytes == 0 && !entries_.empty() ? -EINVAL : static_cast<long>(used_bytes);
+}
+
+}  // namespace tine::guest

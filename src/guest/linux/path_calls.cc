@@ -1,0 +1,206 @@
+// The system calls that name a file. There are no links, owners, permissions or times.
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "guest/linux/descriptors.h"
+#include "guest/linux/system_call.h"
+
+namespace tine::guest {
+namespace {
+
+struct WorkingFolder {
+  PrivateString path = "/";
+};
+constinit Lazy<WorkingFolder> working_folder;
+
+// Empty, which names nothing, if `path` is empty or `folder` is not open.
+PrivateString Resolve(int folder, const char* path) {
+  if (path == nullptr || *path == '\0') return {};
+  if (folder == AT_FDCWD || *path == '/') return AbsolutePath(working_folder->path, path);
+  const OpenFile* open = FileOf(folder);
+  return open == nullptr ? PrivateString() : AbsolutePath(open->file().path, path);
+}
+
+File Find(int folder, const char* path) {
+  const PrivateString absolute = Resolve(folder, path);
+  return absolute.empty() ? File() : FindFileOrFolder(absolute);
+}
+
+long OpenAt(int folder, const char* path, int flags) {
+  const bool creating = (flags & O_CREAT) != 0;
+  const bool writing = (flags & O_ACCMODE) != O_RDONLY;
+  File file = creating ? FindFile(Resolve(folder, path)) : Find(folder, path);
+  const bool existed = file.kind != FileKind::kMissing;
+  if (!existed) {
+    if (!creating) return -ENOENT;
+    if (OutputNameOf(file.path).empty()) return -EROFS;
+    file.kind = FileKind::kOutput;
+  }
+  if (existed && creating && (flags & O_EXCL) != 0) return -EEXIST;
+  if (file.kind == FileKind::kFolder && writing) return -EISDIR;
+  if (file.kind != FileKind::kFolder && (flags & O_DIRECTORY) != 0) return -ENOTDIR;
+  if (file.kind == FileKind::kInput && writing) return -EROFS;
+  if (file.kind == FileKind::kOutput && (!existed || (writing && (flags & O_TRUNC) != 0))) {
+    ResizeOutput(OutputNameOf(file.path), 0);
+  }
+  return AddDescriptor({std::move(file), flags});
+}
+
+long StatusAt(int folder, const char* path, struct stat* result, int flags) {
+  const OpenFile* open = (flags & AT_EMPTY_PATH) != 0 && *path == '\0' ? FileOf(folder) : nullptr;
+  const File file = open == nullptr ? Find(folder, path) : open->file();
+  return file.kind == FileKind::kMissing ? -ENOENT : Fill(result, file.Status());
+}
+
+long AccessAt(int folder, const char* path, int mode) {
+  const File file = Find(folder, path);
+  if (file.kind == FileKind::kMissing) return -ENOENT;
+  return (mode & W_OK) != 0 && (file.path == "/" || file.path.starts_with("/in")) ? -EROFS : 0;
+}
+
+long IgnoreChangeAt(int folder, const char* path) { return AccessAt(folder, path, W_OK); }
+long ReadLinkAt(int folder, const char* path) {
+  return Find(folder, path).kind == FileKind::kMissing ? -ENOENT : -EINVAL;
+}
+
+long MakeFolderAt(int folder, const char* path) {
+  const File file = Find(folder, path);
+  if (file.kind != FileKind::kMissing) return -EEXIST;
+  if (OutputNameOf(file.path).empty()) return -EROFS;
+  MakeFolder(file.path);
+  return 0;
+}
+
+// Removing a folder's last file must not make the folder vanish.
+bool RemoveKeepingFolder(const PrivateString& path) {
+  if (!RemoveOutput(OutputNameOf(path))) return false;
+  MakeFolder(AbsolutePath(path, ".."));
+  return true;
+}
+
+long RemoveAt(int folder, const char* path, int flags) {
+  const File file = Find(folder, path);
+  if (file.kind == FileKind::kMissing) return -ENOENT;
+  if (OutputNameOf(file.path).empty()) return -EROFS;
+  if (file.kind == FileKind::kFolder) {
+    if ((flags & AT_REMOVEDIR) == 0) return -EISDIR;
+    if (!ListFolder(file.path).empty()) return -ENOTEMPTY;
+    RemoveFolder(file.path);
+    MakeFolder(AbsolutePath(file.path, ".."));
+    return 0;
+  }
+  if ((flags & AT_REMOVEDIR) != 0) return -ENOTDIR;
+  if (!RemoveKeepingFolder(file.path)) return -EPERM;
+  RedirectDescriptors(file.path, {FileKind::kNull});
+  return 0;
+}
+
+void CopyOutput(std::string_view from, std::string_view to) {
+  ResizeOutput(to, 0);
+  PrivateVector<char> buffer(abi::kBlockBytes);
+  for (std::uint64_t offset = 0; const std::uint64_t size_bytes = ReadOutput(from, offset, buffer);) {
+    WriteOutput(to, std::exchange(offset, offset + size_bytes), std::span(buffer).first(size_bytes));
+  }
+}
+
+long RenameAt(int from_folder, const char* from_path, int to_folder, const char* to_path) {
+  const File from = Find(from_folder, from_path);
+  const File to = FindFile(Resolve(to_folder, to_path));
+  if (from.kind == FileKind::kMissing) return -ENOENT;
+  if (OutputNameOf(from.path).empty() || OutputNameOf(to.path).empty()) return -EROFS;
+  if (from.kind == FileKind::kFolder) return -EXDEV;
+  if (to.kind == FileKind::kFolder) return -EISDIR;
+  if (from.path == to.path) return 0;
+  CopyOutput(OutputNameOf(from.path), OutputNameOf(to.path));
+  if (!RemoveKeepingFolder(from.path)) {
+    RemoveOutput(OutputNameOf(to.path));
+    return -EPERM;
+  }
+  RedirectDescriptors(to.path, {FileKind::kNull});
+  RedirectDescriptors(from.path, {FileKind::kOutput, to.path});
+  return 0;
+}
+
+long Truncate(const char* path, off_t size_bytes) {
+  File file = Find(AT_FDCWD, path);
+  return file.kind == FileKind::kMissing ? -ENOENT : OpenFile(std::move(file), O_WRONLY).Resize(size_bytes);
+}
+
+long ChangeFolder(const char* path) {
+  const File file = Find(AT_FDCWD, path);
+  if (file.kind != FileKind::kFolder) return file.kind == FileKind::kMissing ? -ENOENT : -ENOTDIR;
+  working_folder->path = file.path;
+  return 0;
+}
+
+long GetFolder(char* result, std::size_t room_bytes) {
+  const std::size_t size_bytes = working_folder->path.size() + 1;
+  if (size_bytes > room_bytes) return -ERANGE;
+  std::memcpy(result, working_folder->path.c_str(), size_bytes);
+  return static_cast<long>(size_bytes);
+}
+
+}  // namespace
+
+Answer AnswerPathCall(const SystemCall& call) {
+  const auto [a, b, c, d, e, f] = call.arguments;
+  // The older calls are the newer ones from the working folder.
+  const auto here = [](auto... arguments) { return SystemCall{0, {AT_FDCWD, arguments...}}; };
+  switch (call.number) {
+    case SYS_openat:
+      return call(OpenAt);
+    case SYS_open:
+      return here(a, b)(OpenAt);
+    case SYS_creat:
+      return here(a, O_CREAT | O_WRONLY | O_TRUNC)(OpenAt);
+    case SYS_newfstatat:
+      return call(StatusAt);
+    case SYS_stat:
+    case SYS_lstat:
+      return here(a, b)(StatusAt);
+    case SYS_faccessat:
+    case SYS_faccessat2:
+      return call(AccessAt);
+    case SYS_access:
+      return here(a, b)(AccessAt);
+    case SYS_fchmodat:
+      return call(IgnoreChangeAt);
+    case SYS_chmod:
+      return here(a)(IgnoreChangeAt);
+    case SYS_readlinkat:
+      return call(ReadLinkAt);
+    case SYS_readlink:
+      return here(a)(ReadLinkAt);
+    case SYS_mkdirat:
+      return call(MakeFolderAt);
+    case SYS_mkdir:
+      return here(a)(MakeFolderAt);
+    case SYS_unlinkat:
+      return call(RemoveAt);
+    case SYS_unlink:
+      return here(a)(RemoveAt);
+    case SYS_rmdir:
+      return here(a, AT_REMOVEDIR)(RemoveAt);
+    case SYS_renameat:
+    case SYS_renameat2:
+      return call(RenameAt);
+    case SYS_rename:
+      return here(a, AT_FDCWD, b)(RenameAt);
+    case SYS_truncate:
+      return call(Truncate);
+    case SYS_chdir:
+      return call(ChangeFolder);
+    case SYS_getcwd:
+      return call(GetFolder);
+    case SYS_umask:
+      return S_IWGRP | S_IWOTH;
+    default:
+      return std::nullopt;
+  }
+}
+
+}  // namespace tine::guest

@@ -1,0 +1,130 @@
+#include "guest/malloc.h"
+
+#include <malloc.h>
+
+#include <algorithm>
+#include <bit>
+#include <cerrno>
+#include <cstdlib>
+#include <cstring>
+#include <new>
+
+#include "guest/exit.h"
+#include "guest/gate.h"
+#include "guest/linux/identity.h"
+#include "guest/marked/mark.h"
+#include "guest/numbers.h"
+#include "guest/task.h"
+
+namespace tine::guest {
+namespace {
+
+void* PointerOrError(Address object) {
+  if (object == 0) [[unlikely]] {
+    errno = ENOMEM;
+  }
+  return reinterpret_cast<void*>(object);
+}
+
+// So that two tasks that free one object conflict.
+void StoreFirstByte(Address object) {
+  auto* byte = reinterpret_cast<volatile char*>(object);
+  *byte = *byte;
+  marked::Mark(reinterpret_cast<char*>(object));
+}
+
+// An object that the parent cannot see being changed, such as an open FILE, is still in use there.
+void PassFreeUp(Address object) {
+  if (task.origin->keeps_heap && task.Keeps(object)) task.freed_inherited->push_back(object);
+}
+
+[[gnu::noinline]] void FreeShared(Address object) {
+  if (AllocatedBytesAt(object) == 0) FailBadFree(object);
+  const bool owned = task.heap.Owns(object);
+  if (task.heap.has_children() || task.Keeps(object)) StoreFirstByte(object);
+  if (!owned) return PassFreeUp(object);
+  if (!task.heap.Free(object)) FailBadFree(object);
+}
+
+bool IsThisTasksAlone(Address object) { return !task.heap.has_children() && task.heap.Owns(object); }
+
+}  // namespace
+
+std::uint64_t AllocatedBytesAt(Address object) { return kProgramHeap.Contains(object - 1) ? Heap::SizeOf(object) : 0; }
+
+void FreeForChild(Address object) {
+  if (!task.heap.Owns(object)) return PassFreeUp(object);
+  if (!task.heap.Free(object)) FailBadFree(object);
+}
+
+void FailBadFree(Address object) {
+  FailTask("invalid or double free of 0x" + NumberText(object, 16) + ": it is not an allocated block");
+}
+
+extern "C" {
+
+void* malloc(std::size_t size) noexcept { return PointerOrError(task.heap.Allocate(size)); }
+
+void free(void* pointer) noexcept {
+  const Address object = AddressOf(pointer);
+  if (object == 0) return;
+  if (!IsThisTasksAlone(object)) [[unlikely]] {
+    return FreeShared(object);
+  }
+  if (!task.heap.Free(object)) FailBadFree(object);
+}
+
+void* calloc(std::size_t count, std::size_t size) noexcept {
+  return PointerOrError(__builtin_mul_overflow(count, size, &size) ? 0 : task.heap.AllocateZeroed(size));
+}
+
+void* realloc(void* pointer, std::size_t size) noexcept {
+  const Address object = AddressOf(pointer);
+  if (object == 0) return malloc(size);
+  const std::uint64_t old_size = AllocatedBytesAt(object);
+  if (old_size == 0) FailBadFree(object);
+  void* moved = nullptr;
+  if (size != 0) {
+    if (IsThisTasksAlone(object) && task.heap.Resize(object, size)) return pointer;
+    moved = PointerOrError(size > old_size ? task.heap.AllocateGrowing(size) : task.heap.Allocate(size));
+    if (moved == nullptr) return nullptr;
+    std::memcpy(moved, pointer, std::min(size, old_size));
+  }
+  free(pointer);
+  return moved;
+}
+
+void* memalign(std::size_t alignment, std::size_t size) noexcept {
+  return PointerOrError(task.heap.AllocateAligned(size, std::bit_ceil(std::min(alignment, abi::kHeap.end))));
+}
+
+void* aligned_alloc(std::size_t alignment, std::size_t size) noexcept { return memalign(alignment, size); }
+void* valloc(std::size_t size) noexcept { return memalign(kPageBytes, size); }
+void* pvalloc(std::size_t size) noexcept { return valloc(std::max(size, RoundUp(size, kPageBytes))); }
+
+int posix_memalign(void** result, std::size_t alignment, std::size_t size) noexcept {
+  if (!std::has_single_bit(alignment) || alignment < sizeof(void*)) return EINVAL;
+  const Address object = task.heap.AllocateAligned(size, alignment);
+  if (object == 0) return ENOMEM;
+  *result = reinterpret_cast<void*>(object);
+  marked::Mark(result);
+  return 0;
+}
+
+std::size_t malloc_usable_size(void* pointer) noexcept { return AllocatedBytesAt(AddressOf(pointer)); }
+
+// A program that tuned the C library's allocator would otherwise link it in beside this one.
+int mallopt(int, int) noexcept { return 1; }
+int malloc_trim(std::size_t) noexcept { return 0; }
+struct mallinfo2 mallinfo2() noexcept { return {}; }
+
+}  // extern "C"
+}  // namespace tine::guest
+
+// The C++ library's other operators call the functions above. A program may replace this one too.
+[[gnu::weak]] void operator delete(void* pointer, std::size_t size) noexcept {
+  using namespace tine::guest;
+  const Address object = AddressOf(pointer);
+  if (size > kMaxSmallBytes && IsThisTasksAlone(object) && task.heap.FreeUnseen(object, size)) return;
+  ::operator delete(pointer);
+}

@@ -1,0 +1,18 @@
+// The C library's allocation functions, on this task's Heap.
+#pragma once
+
+#include <cstdint>
+
+#include "abi/layout.h"
+
+namespace tine::guest {
+
+// The size of the live heap object at any address; 0 if there is none.
+std::uint64_t AllocatedBytesAt(abi::Address object);
+
+// Frees an inherited object that a joined child freed. The write to its first byte came with the join.
+void FreeForChild(abi::Address object);
+
+[[noreturn]] void FailBadFree(abi::Address object);
+
+}  // namespace tine::guest

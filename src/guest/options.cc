@@ -1,0 +1,62 @@
+#include "guest/options.h"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "guest/gate.h"
+#include "guest/image.h"
+#include "guest/streams.h"
+#include "guest/task.h"
+
+namespace tine::guest {
+namespace {
+
+Range RangeOf(detail::Bytes bytes) { return {bytes.address, bytes.address + bytes.size}; }
+
+abi::Element ElementOf(const detail::Numbers& numbers) {
+  if (numbers.is_floating) return numbers.width_bytes == sizeof(float) ? abi::Element::kF32 : abi::Element::kF64;
+  const abi::Element narrowest = numbers.is_signed ? abi::Element::kI8 : abi::Element::kU8;
+  return static_cast<abi::Element>(std::to_underlying(narrowest) + std::countr_zero(numbers.width_bytes));
+}
+
+abi::ReduceOp OpOf(detail::Operation operation) {
+  using enum abi::ReduceOp;
+  return std::array{kSum, kMin, kMax, kOr, kAnd, kXor}[std::to_underlying(operation)];
+}
+
+}  // namespace
+
+Ranges KeptRanges(const Keep& keep, detail::Bytes closure) {
+  RangeSet kept(PrivateMemory());
+  if (keep.all) {
+    kept.Add(abi::kImage);
+    kept.Add({abi::StackAt(0).begin, abi::StackAt(task.depth).end});
+    kept.Add(kProgramHeap);
+    kept.Add(ProgramThreadLocals());
+  }
+  for (const detail::Bytes place : keep.places) kept.Add(RangeOf(place));
+  kept.Remove(LibraryData());
+  kept.Remove(RangeOf(closure));
+  RemoveStreams(kept);
+  return kept.ToVector();
+}
+
+PrivateVector<abi::Reducer> CheckedReducers(const std::vector<Reducer>& reducers) {
+  PrivateVector<abi::Reducer> checked;
+  for (const auto& [operation, place] : reducers) {
+    if (place.bytes.size == 0) continue;
+    if (place.bytes.address % place.width_bytes != 0) {
+      throw std::invalid_argument("tine: a reducer's place is not aligned to its elements");
+    }
+    checked.push_back({RangeOf(place.bytes), OpOf(operation), ElementOf(place)});
+  }
+  std::ranges::sort(checked, {}, [](const abi::Reducer& reducer) { return reducer.place.begin; });
+  const auto overlap = [](const abi::Reducer& a, const abi::Reducer& b) { return a.place.end > b.place.begin; };
+  if (std::ranges::adjacent_find(checked, overlap) != checked.end()) {
+    throw std::invalid_argument("tine: the places of two reducers overlap");
+  }
+  return checked;
+}
+
+}  // namespace tine::guest

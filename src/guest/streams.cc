@@ -1,0 +1,144 @@
+// Built with -fno-access-control: it reads the insides of libstdc++'s streams.
+#include "guest/streams.h"
+
+#include <array>
+#include <cstddef>
+#include <cstdio>
+#include <fstream>
+#include <locale>
+
+#include "guest/gate.h"
+#include "guest/malloc.h"
+#include "guest/text.h"
+
+extern "C" std::FILE* _IO_list_all;
+extern "C" void _IO_doallocbuf(std::FILE* file);
+
+namespace tine::guest {
+namespace {
+
+constinit std::array<char, 1024> stdin_buffer{};
+constinit std::array<char, 4096> stdout_buffer{};
+
+// Every basic_filebuf, open or not. A wide one differs only in members that are not used here.
+constinit Lazy<PrivateSet<std::filebuf*>> filebufs;
+constinit const void* plain_filebuf_vtable = nullptr;
+
+const std::ptrdiff_t* VtableOf(const void* object) { return *static_cast<const std::ptrdiff_t* const*>(object); }
+
+std::filebuf* FilebufHolding(std::__basic_file<char>* file) {
+  return reinterpret_cast<std::filebuf*>(AddressOf(file) - offsetof(std::filebuf, _M_file));
+}
+
+// One that a child destroyed is still listed in its parent, which may have reused the memory.
+bool StillExists(const std::filebuf* buffer) {
+  if (VtableOf(buffer) == plain_filebuf_vtable) return true;
+  for (const std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
+    if (file == buffer->_M_file._M_cfile) return true;
+  }
+  return false;
+}
+
+// With its enclosing ifstream, ofstream or fstream, whose basic_ios comes straight after it and points back to it.
+Range StreamAround(const std::filebuf* buffer) {
+  const auto* ios = reinterpret_cast<const std::ios*>(buffer + 1);
+  if (ios->_M_streambuf != buffer) return {AddressOf(buffer), AddressOf(buffer + 1)};
+  const std::ptrdiff_t offset_to_top = VtableOf(ios)[-2];
+  return {AddressOf(ios) + offset_to_top, AddressOf(ios + 1)};
+}
+
+Range Between(const void* begin, const void* end) { return {AddressOf(begin), AddressOf(end)}; }
+
+// A locale fills this cache when it first formats a number. Two children that did so would conflict.
+void FillNumberCache(const std::locale& locale) { std::__use_cache<std::__numpunct_cache<char>>()(locale); }
+
+}  // namespace
+
+void SetStandardBuffers() {
+  std::setvbuf(stdin, stdin_buffer.data(), _IOFBF, stdin_buffer.size());
+  std::setvbuf(stdout, stdout_buffer.data(), _IOFBF, stdout_buffer.size());
+}
+
+void FlushStreams() {
+  if (filebufs.made()) {
+    for (std::filebuf* buffer : *filebufs) {
+      if (buffer->pptr() > buffer->pbase() && StillExists(buffer)) buffer->pubsync();
+    }
+  }
+  for (std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
+    const bool wide = file->_mode > 0;
+    if (file->_fileno >= 0 && (wide || file->_IO_write_ptr > file->_IO_write_base)) fflush_unlocked(file);
+  }
+  SendText();
+}
+
+void RemoveStreams(RangeSet& kept) {
+  for (std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
+    _IO_doallocbuf(file);  // Or each child that used the file would leak a buffer.
+    kept.Remove({AddressOf(file), AddressOf(file) + AllocatedBytesAt(AddressOf(file))});
+    kept.Remove(Between(file->_IO_buf_base, file->_IO_buf_end));
+    // ungetc's buffer is one of these two, and the other lies within the main buffer.
+    kept.Remove(Between(file->_IO_save_base, file->_IO_save_end));
+    kept.Remove(Between(file->_IO_read_base, file->_IO_read_end));
+  }
+  if (!filebufs.made()) return;
+  std::erase_if(*filebufs, [](const std::filebuf* buffer) { return !StillExists(buffer); });
+  for (const std::filebuf* buffer : *filebufs) {
+    kept.Remove(StreamAround(buffer));
+    const Address bytes = AddressOf(buffer->_M_buf);
+    if (bytes == 0) continue;
+    kept.Remove({bytes, bytes + (buffer->_M_buf_allocated ? AllocatedBytesAt(bytes) : buffer->_M_buf_size)});
+  }
+}
+
+extern "C" {
+
+// __basic_file's constructor, which every basic_filebuf calls unless it is being moved to.
+void __real__ZNSt12__basic_fileIcEC1EP15pthread_mutex_t(std::__basic_file<char>* file, void* lock);
+void __wrap__ZNSt12__basic_fileIcEC1EP15pthread_mutex_t(std::__basic_file<char>* file, void* lock) {
+  __real__ZNSt12__basic_fileIcEC1EP15pthread_mutex_t(file, lock);
+  if (plain_filebuf_vtable == nullptr) plain_filebuf_vtable = VtableOf(FilebufHolding(file));
+  filebufs->insert(FilebufHolding(file));
+}
+
+// basic_filebuf's move constructor.
+void __real__ZNSt13basic_filebufIcSt11char_traitsIcEEC1EOS2_(std::filebuf* buffer, std::filebuf* from);
+void __wrap__ZNSt13basic_filebufIcSt11char_traitsIcEEC1EOS2_(std::filebuf* buffer, std::filebuf* from) {
+  __real__ZNSt13basic_filebufIcSt11char_traitsIcEEC1EOS2_(buffer, from);
+  filebufs->insert(buffer);
+}
+
+// __basic_file::open. It catches those that a joined child made, and those of the program's own classes.
+void* __real__ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei(std::__basic_file<char>* file, const char* path,
+                                                               int mode, int permissions);
+void* __wrap__ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei(std::__basic_file<char>* file, const char* path,
+                                                               int mode, int permissions) {
+  filebufs->insert(FilebufHolding(file));
+  return __real__ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei(file, path, mode, permissions);
+}
+
+// __basic_file's destructor.
+void __real__ZNSt12__basic_fileIcED1Ev(std::__basic_file<char>* file);
+void __wrap__ZNSt12__basic_fileIcED1Ev(std::__basic_file<char>* file) {
+  filebufs->erase(FilebufHolding(file));
+  __real__ZNSt12__basic_fileIcED1Ev(file);
+}
+
+// ios_base::imbue.
+std::locale* __real__ZNSt8ios_base5imbueERKSt6locale(std::locale* old, std::ios_base* stream,
+                                                     const std::locale* locale);
+std::locale* __wrap__ZNSt8ios_base5imbueERKSt6locale(std::locale* old, std::ios_base* stream,
+                                                     const std::locale* locale) {
+  FillNumberCache(*locale);
+  return __real__ZNSt8ios_base5imbueERKSt6locale(old, stream, locale);
+}
+
+// locale::global.
+std::locale* __real__ZNSt6locale6globalERKS_(std::locale* old, const std::locale* locale);
+std::locale* __wrap__ZNSt6locale6globalERKS_(std::locale* old, const std::locale* locale) {
+  FillNumberCache(*locale);
+  return __real__ZNSt6locale6globalERKS_(old, locale);
+}
+
+}  // extern "C"
+}  // namespace tine::guest

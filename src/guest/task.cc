@@ -1,0 +1,58 @@
+#include "guest/task.h"
+
+#include <algorithm>
+#include <array>
+
+#include "guest/gate.h"
+#include "guest/numbers.h"
+
+constinit std::int64_t __tine_ticks_left = tine::guest::kNoTickCap;
+
+namespace tine::guest {
+namespace {
+
+class NodeHeapHost final : public HeapHost {
+  void Discard(std::span<const Range> blocks) override { CallNode(Call::kDiscard, ArrayOf(blocks)); }
+
+  Range AskParent(std::uint64_t size_bytes) override {
+    abi::GrowHeap request = {.size_bytes = size_bytes};
+    if (!task.is_root()) CallNode(Call::kGrowHeap, request);
+    return request.grant;
+  }
+
+  std::pmr::memory_resource* memory() override { return PrivateMemory(); }
+};
+
+constinit NodeHeapHost heap_host;
+
+// The numbers in the task's name, after the root's.
+constinit std::array<std::uint64_t, abi::kMaxDepth> path{};
+
+}  // namespace
+
+constinit ThisTask task = {.heap = Heap(heap_host, kProgramHeap, nullptr, Heap::kNoCap)};
+
+bool ThisTask::Keeps(Address address) const {
+  const auto range = std::ranges::upper_bound(origin->keep, address, {}, &Range::end);
+  return range != origin->keep.end() && range->Contains(address);
+}
+
+void BecomeChild(const Fork& origin, std::uint64_t index) {
+  const std::uint64_t number = origin.first_child + index;
+  path[task.depth] = number;
+  AddressSpace* borrowed = origin.keeps_heap ? nullptr : &task.heap.space();
+  task = {.origin = &origin,
+          .depth = task.depth + 1,
+          .identity = Scramble(Scramble(task.identity) + number),
+          .tick_cap = origin.tick_cap,
+          .heap = Heap(heap_host, origin.loan.SliceOf(index), borrowed, origin.heap_budget_bytes)};
+  __tine_ticks_left = origin.tick_cap;
+}
+
+PrivateString TaskName() {
+  PrivateString name = "0";
+  for (const std::uint64_t number : std::span(path).first(task.depth)) name += "." + NumberText(number);
+  return name;
+}
+
+}  // namespace tine::guest

@@ -1,0 +1,67 @@
+// What the runtime knows about the task that it is running. A child starts by replacing its copy of its parent's.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "guest/heap/heap.h"
+#include "guest/private_memory.h"
+#include "tine/detail/children.h"
+
+// Compiled code counts this down, and calls __tine_out_of_ticks when it is negative.
+extern "C" std::int64_t __tine_ticks_left;
+
+namespace tine::guest {
+
+inline constexpr std::int64_t kNoTickCap = std::numeric_limits<std::int64_t>::max();
+
+// A fork with children still to be joined. They read it in their snapshot.
+struct Fork {
+  std::uint64_t first_child;
+  std::uint64_t count;
+  std::uint64_t joined = 0;
+  detail::Body body;
+  Ranges keep;
+  bool keeps_heap;
+  std::int64_t heap_budget_bytes;
+  std::int64_t tick_cap;
+  std::uint32_t mxcsr;
+  std::uint16_t x87_control;
+  Loan loan;
+};
+
+struct ThisTask {
+  const Fork* origin = nullptr;  // The fork that made it. The root has none.
+  std::uint32_t depth = 0;
+  std::uint64_t identity = 1;  // A hash of its name.
+  std::int64_t tick_cap = kNoTickCap;
+  Heap heap;
+
+  std::uint64_t children_forked = 0;
+  Lazy<PrivateMap<std::uint64_t, Fork>> forks;   // By Fork::first_child.
+  Lazy<PrivateVector<Address>> freed_inherited;  // For the parent to free.
+
+  bool is_root() const { return origin == nullptr; }
+  // Whether a write there reaches the parent. Not for the root.
+  bool Keeps(Address address) const;
+};
+
+extern constinit ThisTask task;
+
+void BecomeChild(const Fork& origin, std::uint64_t index);
+
+PrivateString TaskName();
+
+// Lifts the cap on the heap while it lives, so that running out can still be reported.
+class UncappedHeap {
+ public:
+  UncappedHeap() { task.heap.Charge(-kLiftBytes); }
+  ~UncappedHeap() { task.heap.Charge(kLiftBytes); }
+  UncappedHeap(const UncappedHeap&) = delete;
+  UncappedHeap& operator=(const UncappedHeap&) = delete;
+
+ private:
+  static constexpr std::int64_t kLiftBytes = abi::kHeap.size();
+};
+
+}  // namespace tine::guest

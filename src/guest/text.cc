@@ -1,0 +1,35 @@
+#include "guest/text.h"
+
+#include <algorithm>
+#include <array>
+
+#include "guest/gate.h"
+
+namespace tine::guest {
+namespace {
+
+constinit struct {
+  abi::Stream stream = abi::Stream::kStdout;
+  std::size_t size = 0;
+  std::array<char, 4096> bytes{};
+} pending;
+
+void Send(abi::Stream stream, std::string_view text) {
+  CallNode(Call::kWriteText, abi::WriteText{stream, ArrayOf(text)});
+}
+
+}  // namespace
+
+void WriteText(abi::Stream stream, std::string_view text) {
+  if (stream != pending.stream || text.size() > pending.bytes.size() - pending.size) SendText();
+  if (text.size() >= pending.bytes.size()) return Send(stream, text);
+  std::ranges::copy(text, pending.bytes.begin() + pending.size);
+  pending.stream = stream;
+  pending.size += text.size();
+}
+
+void SendText() {
+  if (pending.size != 0) Send(pending.stream, {pending.bytes.data(), std::exchange(pending.size, 0)});
+}
+
+}  // namespace tine::guest

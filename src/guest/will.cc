@@ -1,0 +1,84 @@
+#include "guest/will.h"
+
+#include <algorithm>
+
+#include "guest/malloc.h"
+#include "guest/task.h"
+
+namespace tine::guest {
+namespace {
+
+// Followed by those three lists, and then the value.
+struct Header {
+  std::int64_t allocated_bytes = 0;
+  std::uint64_t kept_blocks = 0;
+  std::uint64_t scraps = 0;
+  std::uint64_t freed = 0;
+};
+
+template <class T>
+void Append(PrivateVector<char>& message, std::span<const T> items) {
+  const auto* bytes = reinterpret_cast<const char*>(items.data());
+  message.insert(message.end(), bytes, bytes + items.size_bytes());
+}
+
+template <class T>
+std::span<const T> Consume(std::span<const char>& message, std::uint64_t count) {
+  const std::span items(reinterpret_cast<const T*>(message.data()), count);
+  message = message.subspan(items.size_bytes());
+  return items;
+}
+
+Legacy FinishHeap() {
+  if (!task.origin->keeps_heap || !task.heap.used()) {
+    Legacy nothing = {.unused = Ranges(PrivateMemory())};
+    if (!task.heap.slice().empty()) nothing.unused.push_back(task.heap.slice());
+    return nothing;
+  }
+  if (task.forks.made()) {
+    for (auto& [first_child, fork] : *task.forks) task.heap.space().TakeBack(fork.loan, fork.joined, fork.count);
+  }
+  return task.heap.Finish();
+}
+
+std::span<const Address> SortedFrees() {
+  if (!task.freed_inherited.made()) return {};
+  PrivateVector<Address>& freed = *task.freed_inherited;
+  std::ranges::sort(freed);
+  if (const auto twice = std::ranges::adjacent_find(freed); twice != freed.end()) FailBadFree(*twice);
+  return freed;
+}
+
+}  // namespace
+
+bool HasHeapToLeave() { return task.origin->keeps_heap && (task.heap.used() || task.freed_inherited.made()); }
+
+WrittenWill WriteWill(std::span<const char> value) {
+  const std::span<const Address> freed = SortedFrees();
+  Legacy legacy = FinishHeap();
+  WrittenWill will = {.unused = std::move(legacy.unused)};
+  if (value.empty() && freed.empty() && legacy.kept_blocks.empty()) return will;
+
+  const Header header = {
+      .allocated_bytes = legacy.kept_blocks.empty() ? 0 : task.origin->heap_budget_bytes - task.heap.budget_bytes(),
+      .kept_blocks = legacy.kept_blocks.size(),
+      .scraps = legacy.scraps.size(),
+      .freed = freed.size()};
+  Append(will.message, std::span(&header, 1));
+  Append<Range>(will.message, legacy.kept_blocks);
+  Append<Range>(will.message, legacy.scraps);
+  Append(will.message, freed);
+  Append(will.message, value);
+  return will;
+}
+
+std::span<const char> ExecuteWill(std::span<const char> message) {
+  const Header header = Consume<Header>(message, 1).front();
+  const auto kept_blocks = Consume<Range>(message, header.kept_blocks);
+  task.heap.space().Adopt(kept_blocks, Consume<Range>(message, header.scraps));
+  task.heap.Charge(header.allocated_bytes);
+  for (const Address object : Consume<Address>(message, header.freed)) FreeForChild(object);
+  return message;
+}
+
+}  // namespace tine::guest

@@ -1,0 +1,24 @@
+// A child's last message to its parent's runtime: its return value, and what became of the heap.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "guest/heap/range_set.h"
+#include "guest/private_memory.h"
+
+namespace tine::guest {
+
+struct WrittenWill {
+  PrivateVector<char> message;  // Empty if there is nothing to say, so that the parent has nothing to do.
+  Ranges unused;                // Heap addresses whose contents need not be merged.
+};
+
+// In the child. After WriteWill its heap must not be used.
+bool HasHeapToLeave();
+WrittenWill WriteWill(std::span<const char> value);
+
+// In the parent, once it has taken back the child's addresses. `message` is aligned to 8. Returns the value.
+std::span<const char> ExecuteWill(std::span<const char> message);
+
+}  // namespace tine::guest
