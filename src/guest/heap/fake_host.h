@@ -1,0 +1,27 @@
+// A HeapHost for tests.
+#pragma once
+
+#include <functional>
+
+#include "guest/heap/address_space.h"
+
+namespace tine::guest {
+
+struct FakeHost final : HeapHost {
+  std::function<void(Range)> discard = [](Range) {};
+  std::function<Range(std::uint64_t)> ask_parent = [](std::uint64_t) { return Range{}; };
+  int calls = 0;
+  std::pmr::unsynchronized_pool_resource tables;
+
+  void Discard(std::span<const Range> blocks) override {
+    ++calls;
+    for (const Range range : blocks) discard(range);
+  }
+  Range AskParent(std::uint64_t size_bytes) override {
+    ++calls;
+    return ask_parent(size_bytes);
+  }
+  std::pmr::memory_resource* memory() override { return &tables; }
+};
+
+}  // namespace tine::guest
