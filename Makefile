@@ -5,7 +5,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 JOBS ?= $(shell nproc)
 SOURCES = $(shell git ls-files '*.cc' '*.h')
 
-.PHONY: all packages test unit-test system-test format lint clean
+.PHONY: all packages examples plain-examples bench-overhead test unit-test system-test format lint clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -16,12 +16,35 @@ packages:
 $(BUILD)/build.ninja: | packages
 	cmake --preset $(PRESET)
 
+EXAMPLES := hello race regression fault_campaign
+PLAIN_CXX := clang++-19 -std=gnu++20 -march=x86-64-v3 -ffp-contract=off -static -fno-pic
+
+# Their own makefiles do not know that the compiler may change, so start afresh when it has.
+examples: all
+	@stale=$$(find $(BUILD)/lib/tine $(BUILD)/include $(BUILD)/bin/tine-c++ -newer $(BUILD)/examples -type f 2>&1); \
+	  [ -z "$$stale" ] || { rm -rf $(BUILD)/examples; mkdir $(BUILD)/examples; }
+	@$(MAKE) -s -j $(JOBS) $(EXAMPLES:%=example-%)
+
+example-%:
+	@$(MAKE) -C examples/$* OUT=$(abspath $(BUILD))/examples CXX=$(abspath $(BUILD))/bin/tine-c++
+
+# The same code on Unix fork(), built by plain clang with tine-c++'s code generation flags.
+plain-examples: | packages
+	@$(MAKE) -s -j $(JOBS) plain-example-regression plain-example-fault_campaign
+
+plain-example-%:
+	@mkdir -p $(BUILD)/plain
+	@$(MAKE) -C examples/$* OUT=$(abspath $(BUILD))/plain CXX="$(PLAIN_CXX)" MODEL_FLAGS= CXXFLAGS=-I$(CURDIR)/bench/plain
+
+bench-overhead: examples plain-examples
+	/usr/bin/python3 bench/overhead.py --build $(BUILD) --plain-cxx "$(PLAIN_CXX)"
+
 test: unit-test system-test
 
 unit-test: all
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress
 
-system-test: all
+system-test: examples plain-examples
 	TINE_BUILD=$(abspath $(BUILD)) /usr/bin/python3 -m pytest tests -q -n $$(( ($(JOBS) + 3) / 4 ))
 
 format:

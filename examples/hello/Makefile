@@ -1,0 +1,5 @@
+CXX = tine-c++
+OUT = .
+
+$(OUT)/hello: hello.cc
+	$(CXX) -O2 -g $< -o $@
