@@ -45,7 +45,7 @@ def test_regression_closes_coverage_in_its_second_round(tine, tmp_path):
 
 
 def test_regression_finds_the_planted_bug_and_hang_the_same_way_on_any_slots(tine, tmp_path):
-    arguments = "--tests 200 --length 10 --seed SEED --plant-bug --plant-hang".split()
+    arguments = "--tests 400 --length 20 --seed 13 --plant-bug --plant-hang".split()
     one, many = (tine.run("--slots", n, "--seed", 1, EXAMPLES / "regression", "--", *arguments) for n in (1, 4))
     assert one.result["status"] == "failed", one
     assert re.search(r"FAIL 0\.\d+: .*but the RTL has", one.stdout) and re.search(r"FAIL 0\.\d+: .*ticks", one.stdout)

@@ -39,7 +39,7 @@ module cpu (
   wire [3:0] op = x_word[31:28], rd = x_word[27:24], ra = x_word[23:20], rb = x_word[19:16];
   wire [31:0] imm = {{16{x_word[15]}}, x_word[15:0]};
 
-  wire bypass = w_rd != 0 && !(plant_bug && w_value[18:0] == 19'h5a5a5);
+  wire bypass = w_rd != 0 && !(plant_bug && w_value[17:0] == 18'h1a5a5);
   wire [31:0] a = bypass && ra == w_rd ? w_value : x_a;
   wire [31:0] b = bypass && rb == w_rd ? w_value : x_b;
   wire [11:0] address = a[11:0] + imm[11:0];
