@@ -17,6 +17,8 @@ PHDRS {
 SECTIONS {
   . = 4M + SIZEOF_HEADERS;
   .tine : { KEEP(*(.tine)) } :constants
+  /* Filled in after the link (program/stamp.h). Loaded, or llvm-strip would remove it. */
+  .tine.checksum : { QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) }
   .note : { *(.note.ABI-tag .note.gnu.build-id) }
   .rela.dyn : { *(.rela.dyn .rela.iplt) }
   .rodata : { *(.rodata .rodata.*) }
@@ -90,9 +92,6 @@ SECTIONS {
   .ldata : { *(.ldata .ldata.*) }
   .lbss : { *(.lbss .lbss.*) }
   _end = .;
-
-  /* Filled in after the link (program/stamp.h). */
-  .tine.checksum 0 (INFO) : { QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) QUAD(0) }
 
   /DISCARD/ : { *(.note.gnu.property .note.stapsdt .stapsdt.base .gnu.warning.*) }
 }

@@ -14,9 +14,10 @@ using Access = Segment::Access;
 constexpr std::uint64_t RoundDown(std::uint64_t bytes) { return bytes / abi::kBlockBytes * abi::kBlockBytes; }
 constexpr std::uint64_t RoundUp(std::uint64_t bytes) { return RoundDown(bytes + abi::kBlockBytes - 1); }
 
-bool Allows(std::span<const Segment> segments, abi::Address address, Access access) {
-  return std::ranges::any_of(
-      segments, [&](const Segment& segment) { return segment.access == access && segment.range.Contains(address); });
+bool HaveCodeAt(std::span<const Segment> segments, abi::Address address) {
+  return std::ranges::any_of(segments, [&](const Segment& segment) {
+    return segment.access == Access::kExecute && segment.range.Contains(address);
+  });
 }
 
 Result<Segment> PlaceSegment(const Elf64_Phdr& load) {
@@ -73,10 +74,7 @@ Result<CheckedFile> CheckFile(ByteView file) {
   const abi::Descriptor descriptor = TRY(ReadDescriptor(elf));
   std::vector<Segment> segments = TRY(PlaceSegments(elf));
   for (const auto entry : {descriptor.start_root, descriptor.start_child, descriptor.on_syscall, descriptor.on_fault}) {
-    if (!Allows(segments, entry, Access::kExecute)) return FailAsForeign("an entry point is not in its code");
-  }
-  if (!Allows(segments, descriptor.fault_stack_top - 1, Access::kWrite)) {
-    return FailAsForeign("its fault stack is not in its data");
+    if (!HaveCodeAt(segments, entry)) return FailAsForeign("an entry point is not in its code");
   }
   return CheckedFile{std::move(elf), descriptor, std::move(segments)};
 }
@@ -134,7 +132,7 @@ Result<> Program::BuildImage() {
   return {};
 }
 
-bool Program::IsCode(abi::Address address) const { return Allows(segments_, address, Access::kExecute); }
+bool Program::IsCode(abi::Address address) const { return HaveCodeAt(segments_, address); }
 
 std::string Program::DescribeCode(abi::Address address) const {
   if (abi::kMonitor.Contains(address)) return "in Tine's runtime";

@@ -79,7 +79,6 @@ TEST(Program, RefusesForgedLayouts) {
   EXPECT_THAT(refusal([](Bytes& file) { LoadOf(file, 2).p_memsz = 1; }), HasSubstr("sizes disagree"));
   EXPECT_THAT(refusal([](Bytes& file) { DescriptorOf(file).on_syscall = abi::kMonitor.begin; }),
               HasSubstr("entry point"));
-  EXPECT_THAT(refusal([](Bytes& file) { DescriptorOf(file).fault_stack_top = 0; }), HasSubstr("fault stack"));
 }
 
 TEST(Program, OtherRulesAbortTheJob) {

@@ -44,7 +44,7 @@ ShortHash HashWhole(ByteView file, std::uint64_t stamp_offset) {
 ShortHash HashLoaded(const ElfFile& elf, std::uint64_t file_bytes) {
   std::vector<std::pair<std::uint64_t, Hash>> parts;
   for (const ElfFile::Section& section : elf.sections) {
-    if ((section.header.sh_flags & SHF_ALLOC) == 0 || section.bytes.empty()) continue;
+    if ((section.header.sh_flags & SHF_ALLOC) == 0 || section.bytes.empty() || section.name == kStampSection) continue;
     const ByteView loaded = elf.LoadedAt(section.header.sh_addr);
     parts.emplace_back(section.header.sh_addr, HashBytes(loaded.first(std::min(loaded.size(), section.bytes.size()))));
   }

@@ -3,7 +3,7 @@
 #define GATE 0x7c0000000000
 #define HEAP 0x40000000000
 
-  .section .tine.checksum, "", @progbits
+  .section .tine.checksum, "a", @progbits
   .skip 64
   .section .note.GNU-stack, "", @progbits
   .text

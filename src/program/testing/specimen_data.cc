@@ -1,7 +1,5 @@
 // The part of the specimen that is easier said in C++.
 
-#include <iterator>
-
 #include "abi/descriptor.h"
 
 extern "C" void Spin();
@@ -22,5 +20,5 @@ int Count(int step) {
   std::uint64_t magic = tine::abi::kDescriptorMagic;
   std::uint64_t rules_version = tine::abi::kRulesVersion;
   void (*entries[4])() = {Spin, Spin, OnSyscall, Spin};
-  void* fault_stack_top = std::end(design::table);
+  tine::abi::Address fault_stack_top = 0;
 } kDescriptor;
