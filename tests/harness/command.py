@@ -41,13 +41,14 @@ class Outcome:
 class Running:
     """A `tine` command that has been started, in a session of its own."""
 
-    def __init__(self, argv, folder, stdin, **popen):
+    def __init__(self, argv, folder, stdin, keep_stdout=True, **popen):
         self._command = shlex.join(argv)
         self._folder = folder
         (folder / "stdin").write_bytes(stdin.encode() if isinstance(stdin, str) else stdin)
         # Files rather than pipes: a node that outlives the command may hold them open.
         with open(folder / "stdin") as i, open(folder / "stdout", "w") as o, open(folder / "stderr", "w") as e:
-            self.process = subprocess.Popen(argv, stdin=i, stdout=o, stderr=e, start_new_session=True, **popen)
+            stdout = o if keep_stdout else subprocess.DEVNULL
+            self.process = subprocess.Popen(argv, stdin=i, stdout=stdout, stderr=e, start_new_session=True, **popen)
         self.pid = self.process.pid
 
     def text_so_far(self, stream="stdout"):
@@ -85,8 +86,8 @@ class Tine:
         tine("ls", "--json").stdout
         tine.run("--slots", 2, program, "--", "argument").result["status"]
 
-    Every method takes `stdin`, `env` (additions) and the other keywords of subprocess.Popen. `run` and `wait` add
-    --result and --out, which fill in Outcome.result and Outcome.files. Leaving a `with` block ends what is running.
+    Every method takes `stdin`, `keep_stdout`, `env` (additions) and the other keywords of subprocess.Popen. `run` and
+    `wait` add --result and --out, for Outcome.result and Outcome.files. Leaving a `with` block ends what is running.
     """
 
     def __init__(self, folder, executable=TINE):
@@ -104,9 +105,14 @@ class Tine:
         for running in self._started:
             running.kill()
 
+    def new_folder(self):
+        folder = Path(tempfile.mkdtemp(dir=self.folder))
+        folder.chmod(0o755)
+        return folder
+
     def start(self, *arguments, collect=False, stdin=b"", env=None, **popen):
         """Starts a command and returns a Running. `collect` adds --result and --out."""
-        folder = Path(tempfile.mkdtemp(prefix="command-", dir=self.folder))
+        folder = self.new_folder()
         if "user" in popen:
             os.chown(folder, popen["user"], -1)
         if collect:

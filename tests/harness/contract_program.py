@@ -47,7 +47,7 @@ class Case:
         flags = [*flags, *(["--input-log", log_of.result["run"]] if log_of else ["--seed", SEED])]
         for kind in ["input"] if log_of else ["input", "live"]:
             for name, contents in _named(self.header[kind]).items():
-                path = tine.folder / f"{kind}-{name}"
+                path = tine.new_folder() / name
                 path.write_bytes(_unescape(contents))
                 flags += [f"--{kind}", f"{name}={path}"]
         arguments = [self.each] if self.each else shlex.split(" ".join(self.header["arguments"]))

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import time
 from pathlib import Path
 
@@ -37,3 +38,11 @@ def send_signal(pid, number):
     """Signals a process that may have just ended."""
     with contextlib.suppress(ProcessLookupError):
         os.kill(pid, number)
+
+
+def peak_memory_bytes(pid):
+    """The most memory that the process has had resident, or 0 if it has ended."""
+    with contextlib.suppress(OSError):
+        if peak := re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text()):
+            return int(peak[1]) << 10
+    return 0

@@ -86,7 +86,7 @@ class Generator:
             return Store(place.start, len(place), count, stride, self._value())
         if kind is StoreSame:
             return StoreSame(place.start, len(place))
-        return Nudge(place.start, len(place), random.choice([1, 255, random.randrange(256)]))
+        return Nudge(place.start, min(len(place), 5000), random.choice([1, 255, random.randrange(256)]))
 
     def _resize(self, lane):
         slot = self._random.randrange(SLOTS) if self._chance(self._straying) else lane

@@ -103,8 +103,8 @@ class Task:
 
     def _note(self, offsets, write):
         self._last.update(dict.fromkeys(offsets, write))
-        for offset in [offset for offset in self._before_nudges if offset in offsets]:
-            del self._before_nudges[offset]
+        for offset in offsets if self._before_nudges else []:
+            self._before_nudges.pop(offset, None)
 
     def store(self, offsets, values):
         self.memory[offsets.start : offsets.stop] = values

@@ -1,0 +1,51 @@
+// Tries to use up whatever its argument names.
+
+#include <fcntl.h>
+#include <tine/tine.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <string>
+
+namespace {
+
+constexpr std::size_t kTerabyte = std::size_t{1} << 40;
+volatile bool forever = true;
+
+void Deep() { tine::fork(Deep).join(); }
+void Wide(std::size_t) { tine::parallel_for(16, Wide); }
+
+}  // namespace
+
+int main(int, char** argv) {
+  const std::string_view what = argv[1];
+  char* const huge = static_cast<char*>(malloc(kTerabyte));
+  const std::string line(100000, 'x');
+
+  if (what == "depth") Deep();
+  if (what == "tasks") Wide(0);
+  if (what == "group") tine::parallel_for(4'000'000'000, [](std::size_t) {});
+  if (what == "impossible_group") tine::parallel_for(~std::size_t{0}, [](std::size_t) {});
+  while (what == "forks") new tine::Task<void>(tine::fork([] {}));
+  while (what == "text") puts(line.c_str());
+  if (what == "unjoined_text") {
+    auto children = tine::fork_each(100, [&](std::size_t) {
+      while (forever) puts(line.c_str());
+    });
+    while (forever) {
+    }
+  }
+  if (what == "text_at_once") write(1, huge, kTerabyte);
+  if (what == "reason")
+    tine::parallel_for(10000, [](std::size_t) { throw std::runtime_error(std::string(50 << 20, 'x')); });
+  if (what == "file_at_once") tine::output("huge", std::as_bytes(std::span(huge, kTerabyte)));
+  if (what == "sparse_file") pwrite(open("/out/sparse", O_WRONLY | O_CREAT, 0644), "x", 1, std::size_t{1} << 62);
+  for (std::size_t i = 0; what == "files"; ++i) tine::output(std::to_string(i) + line.substr(0, 200), {});
+  if (what == "reducer") tine::fork([] {}, {.reduce = {tine::min(std::span(huge, kTerabyte))}}).join();
+  for (std::size_t at = 0; what == "memory" && at < kTerabyte; at += 65536)
+    *reinterpret_cast<volatile std::size_t*>(huge + at) = at;
+  while (what == "log") tine::io::now();
+  if (what == "live_read") tine::io::read("endless", 0, kTerabyte);
+}

@@ -1,0 +1,111 @@
+"""Tine is a good guest on its host: it needs no root, leaves no process behind, and keeps to its memory budget."""
+
+import os
+import random
+import shutil
+import signal
+import tempfile
+import time
+import zlib
+
+import pytest
+
+from harness.build import TINE
+from harness.command import Tine
+from harness.contract_program import all_cases
+from harness.processes import descendants, is_running, peak_memory_bytes, wait_until
+
+NOBODY = 65534
+BUDGET_MIB = 32
+DATA_MIB = 12 * BUDGET_MIB
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="every other test is already running without root")
+def test_a_user_who_is_not_root_gets_the_same_answers(tine, compile_program):
+    cases = [case for case in all_cases() if case.name.startswith(("leaks/", "files/inputs")) and not case.is_logged]
+    # The build and pytest's own folders may be closed to that user.
+    with tempfile.TemporaryDirectory() as folder, Tine(folder, shutil.copy(TINE, folder)) as unprivileged:
+        os.chown(folder, NOBODY, NOBODY)
+        for case in cases:
+            program = compile_program(case.source, *case.flags)
+            copy = shutil.copy(program, folder)
+            outcome = case.start(unprivileged, copy, user=NOBODY, group=NOBODY, extra_groups=[], cwd="/").wait()
+            assert outcome.answer == case.start(tine, program).wait().answer, outcome
+
+
+SPINS = """
+#include <tine/tine.h>
+volatile bool forever = true;
+int main() {
+  tine::parallel_for(4, [](size_t) { tine::parallel_for(2, [](size_t) { while (forever) {} }); });
+}
+"""
+
+
+@pytest.mark.parametrize("flags", [[], ["--nodes", 3]], ids=["one_node", "three_nodes"])
+@pytest.mark.parametrize("ending", ["SIGINT", "SIGTERM", "SIGHUP", "SIGKILL"])
+def test_no_process_is_left_behind(ending, flags, tine, compile_program):
+    running = tine.start_run(*flags, "--slots", 2, compile_program(SPINS))
+    at_least = 10 if flags else 4
+    wait_until(lambda: len(descendants(running.pid)) >= at_least, "tasks are running")
+    below = descendants(running.pid)
+    # A terminal signals the whole foreground group; `kill` only the one process.
+    (os.killpg if ending == "SIGINT" else os.kill)(running.pid, signal.Signals[ending])
+    assert running.wait().code != 0
+    wait_until(lambda: not any(map(is_running, below)), "every process has ended")
+
+
+def run_within_budget(tine, *arguments):
+    """The bound leaves room for code, for the windows of running tasks and for bookkeeping, but not for the data."""
+    running = tine.start_run("--slots", 2, "--memory", f"{BUDGET_MIB}M", *arguments)
+    while running.process.poll() is None:
+        assert max(map(peak_memory_bytes, [running.pid, *descendants(running.pid)])) < DATA_MIB // 2 << 20
+        time.sleep(0.02)
+    return running.wait()
+
+
+FILLS = """
+#include <tine/tine.h>
+#include <cstdio>
+#include <cstdlib>
+int main(int, char** argv) {
+  std::vector<uint64_t> words(size_t(atoi(argv[1])) << 17);
+  for (size_t i = 0; i < words.size(); ++i) words[i] = i;
+  tine::parallel_for(3, [&](size_t child) {
+    for (size_t i = child; i < words.size(); i += 3000) words[i] *= 2;
+  });
+  uint64_t sum = 0;
+  for (uint64_t word : words) sum += word;
+  printf("%lu", sum);
+}
+"""
+
+
+def test_a_root_may_fill_many_times_the_budget(tine, compile_program):
+    count = DATA_MIB << 17
+    expected = count * (count - 1) // 2 + sum(sum(range(child, count, 3000)) for child in range(3))
+    outcome = run_within_budget(tine, compile_program(FILLS), "--", DATA_MIB)
+    assert (outcome.code, outcome.stdout) == (0, str(expected)), outcome
+
+
+COPIES = """
+#include <tine/tine.h>
+int main() {
+  const auto data = tine::input("data");
+  tine::parallel_for(3, [&](size_t i) {
+    tine::output(std::to_string(i), data.subspan(data.size() / 3 * i + 1, data.size() / 3 - 1));
+  });
+}
+"""
+
+
+def test_an_input_and_the_outputs_may_be_many_times_the_budget(tine, compile_program, tmp_path):
+    chance, expected = random.Random(0), {}
+    with open(tmp_path / "data", "wb") as data:
+        for name in "012":
+            third = chance.randbytes(DATA_MIB // 3 << 20)
+            data.write(third)
+            expected[name] = zlib.crc32(third[1:])
+    outcome = run_within_budget(tine, "--input", f"data={data.name}", compile_program(COPIES))
+    assert {name: zlib.crc32(contents) for name, contents in outcome.files.items()} == expected, outcome
+    shutil.rmtree(tmp_path)

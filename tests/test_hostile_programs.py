@@ -1,0 +1,75 @@
+"""No program, however hostile, crashes its node or touches the host. In these tests `tine run` itself is the node."""
+
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.build import REPO
+from harness.command import TIMEOUT_S
+from harness.processes import descendants, peak_memory_bytes
+
+EXIT_CODES = {"ok": 0, "failed": 1, "conflict": 3, "aborted": 4}
+
+
+@pytest.fixture
+def hostile(compile_program):
+    return lambda name: compile_program(Path(__file__).parent / "hostile" / f"{name}.cc", f"-I{REPO}/src")
+
+
+def assert_node_survived(outcome):
+    assert outcome.result and outcome.code == EXIT_CODES[outcome.result["status"]], outcome
+
+
+@pytest.mark.parametrize("route", ["plain", "hidden", "legacy", "monitor"])
+def test_system_calls_never_reach_the_host(route, tine, hostile, tmp_path):
+    folder = tmp_path / "host"
+    folder.mkdir()
+    (folder / "secret").write_text("swordfish")
+    with socket.create_server(("127.0.0.1", 0)) as server, subprocess.Popen("cat", stdin=subprocess.PIPE) as victim:
+        command = [hostile("reach_the_host"), "--", route, folder, victim.pid, server.getsockname()[1]]
+        for attack in range(int(tine.check("run", *command))):
+            outcome = tine.run("--timeout", 60, *command, attack)
+            assert_node_survived(outcome)
+            assert "swordfish" not in outcome.stdout
+            assert {file.name: file.read_text() for file in folder.iterdir()} == {"secret": "swordfish"}, outcome
+            assert victim.poll() is None and "TracerPid:\t0\n" in Path(f"/proc/{victim.pid}/status").read_text()
+        server.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            server.accept()
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_garbage_at_the_gate_has_one_answer(seed, tine, hostile, tmp_path):
+    (tmp_path / "data").write_text("abc")
+    command = ["--input", f"data={tmp_path}/data", hostile("garbage_at_the_gate")]
+    first = tine.run("--slots", 1, "--seed", seed, *command)
+    assert_node_survived(first)
+    assert first.result["status"] != "aborted", first
+    assert tine.run("--slots", 4, "--input-log", first.result["run"], *command).answer == first.answer
+
+
+def test_a_wrecked_monitor_costs_only_its_job(tine, hostile):
+    for seed in range(40):
+        assert_node_survived(tine.run("--seed", seed, "--timeout", 2, hostile("wreck_the_monitor")))
+
+
+RESOURCES = """depth tasks group impossible_group forks text unjoined_text text_at_once reason file_at_once sparse_file
+files reducer memory log live_read""".split()
+
+
+@pytest.mark.parametrize("resource", RESOURCES)
+def test_a_greedy_program_is_held_within_bounds(resource, tine, hostile, tmp_path):
+    flags = ["--slots", 2, "--memory", "64M", "--timeout", 3, "--live", "endless=/dev/zero"]
+    # Without --out and with no stdout: what the user asks to be given is not the node's to limit.
+    running = tine.start("run", *flags, hostile("exhaust"), "--", resource, keep_stdout=False)
+    deadline = time.monotonic() + TIMEOUT_S
+    while running.process.poll() is None:
+        assert peak_memory_bytes(running.pid) < 1 << 30
+        assert len(descendants(running.pid)) < 1000
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+    outcome = running.wait()
+    assert outcome.code in EXIT_CODES.values(), outcome
