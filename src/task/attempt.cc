@@ -94,7 +94,9 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
       TRY(GrowHeap(arguments));
       return 0;
     case kDiscard:
-      TRY(Discard(TRY(guest_.Read<abi::Range>(arguments))));
+      for (const abi::Range& range : TRY(guest_.Read(TRY(guest_.Read<abi::Array<abi::Range>>(arguments))))) {
+        TRY(Discard(range));
+      }
       return 0;
     case kWriteText:
       TRY(WriteText(TRY(guest_.Read<abi::WriteText>(arguments))));
