@@ -17,7 +17,8 @@ TaskId Task(std::string_view name) { return *TaskId::Parse(name); }
 class RecordTest : public testing::Test {
  protected:
   TextPiece Piece(std::string_view task, abi::Stream stream, std::string_view text) {
-    return {Task(task), stream, *Payload::Of(AsBytes(text), cache_, Task(task))};
+    if (text.size() < kChunkBytes) return {Task(task), stream, {ToBytes(AsBytes(text))}};
+    return {Task(task), stream, {Ref{*cache_.Put(AsBytes(text)), Task(task)}}};
   }
   OutputFile File(std::string_view task, std::string_view text) {
     return {Task(task), *WriteFile(cache_, AsBytes(text))};

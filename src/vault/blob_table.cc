@@ -107,7 +107,7 @@ Result<> BlobTable::Forget(const Hash& hash, PackSlot slot) {
 Result<> BlobTable::Collect(std::uint64_t cutoff_ms) {
   std::vector<std::tuple<std::uint64_t, std::uint64_t>> freed;
   // Synced before any space is given back, or a power cut could bring back rows that name holes.
-  TRY(index_.Write(kSynced, [&](Database& database) -> Result<> {
+  TRY(index_.WriteToFreeSpace(kSynced, [&](Database& database) -> Result<> {
     freed = TRY(database.Rows<std::uint64_t, std::uint64_t>(
         "DELETE FROM blobs WHERE hash IN (SELECT hash FROM suspects WHERE put_ms <= ?) "
         "AND NOT EXISTS (SELECT 1 FROM contents WHERE contents.hash = blobs.hash) RETURNING pack, position",

@@ -21,9 +21,10 @@ Result<Database> Database::Open(const std::filesystem::path& file) {
   database.connection_.reset(connection);
   if (status != SQLITE_OK) return database.LastError();
   sqlite3_busy_timeout(connection, kBusyTimeoutMs);
-  // The log's files keep their space, so that a database on a full disk can still be read and have rows deleted.
+  // The log's files stay when the last connection closes, so that a database on a full disk can still be read.
   int keep_log = 1;
   sqlite3_file_control(connection, "main", SQLITE_FCNTL_PERSIST_WAL, &keep_log);
+  TRY(database.RunScript("PRAGMA journal_size_limit = 4194304"));
   return database;
 }
 

@@ -2,11 +2,13 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 namespace tine {
 namespace {
 
 constexpr std::uint64_t kFormatVersion = 1;
+constexpr off_t kReserveBytes = 1 << 20;
 
 // docs/formats/vault.md explains each table.
 constexpr char kSchema[] = R"sql(
@@ -47,7 +49,18 @@ Result<std::unique_ptr<VaultIndex>> VaultIndex::Open(const std::filesystem::path
   }
   TRY(index->writer_.RunScript("PRAGMA foreign_keys = ON"));
   index->reader_ = TRY(Database::Open(folder / "index.db"));
+  index->reserve_ = folder / "reserve";
+  index->Reserve();
   return index;
+}
+
+Result<> VaultIndex::WriteToFreeSpace(Database::Durability durability, const std::function<Result<>(Database&)>& body) {
+  const Result<> written = Write(durability, body);
+  return written || unlink(reserve_.c_str()) != 0 ? written : Write(durability, body);
+}
+
+void VaultIndex::Reserve() const {
+  if (const Result<Fd> file = Fd::Open(reserve_, O_WRONLY | O_CREAT)) fallocate(file->get(), 0, 0, kReserveBytes);
 }
 
 std::uint64_t MillisecondsSince1970(std::chrono::seconds ago) {

@@ -14,7 +14,7 @@ class VaultIndex {
   // Makes the tables if they are not there.
   static Result<std::unique_ptr<VaultIndex>> Open(const std::filesystem::path& folder);
 
-  // Both return what `body(database)` does.
+  // Each returns what `body(database)` does.
   auto Read(const auto& body) {
     const std::lock_guard lock(reader_mutex_);
     return body(reader_);
@@ -24,7 +24,13 @@ class VaultIndex {
     return writer_.Transact(durability, [&] { return body(writer_); });
   }
 
+  // For a write that deletes. Even that takes room, so if it fails, it is tried again in room that was set aside.
+  Result<> WriteToFreeSpace(Database::Durability durability, const std::function<Result<>(Database&)>& body);
+  // Sets that room aside again, as far as the disk allows.
+  void Reserve() const;
+
  private:
+  std::filesystem::path reserve_;
   std::mutex reader_mutex_;
   Database reader_;
   std::mutex writer_mutex_;

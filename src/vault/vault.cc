@@ -176,7 +176,7 @@ Result<std::vector<RunSummary>> Vault::ListManifests() {
 }
 
 Result<> Vault::RemoveManifest(RunId run) {
-  return state_->index->Write(kSynced, [&](Database& database) -> Result<> {
+  return state_->index->WriteToFreeSpace(kSynced, [&](Database& database) -> Result<> {
     TRY(Unpin(database, run));
     return database.Run("DELETE FROM manifests WHERE run = ?", std::to_underlying(run));
   });
@@ -184,10 +184,12 @@ Result<> Vault::RemoveManifest(RunId run) {
 
 Result<> Vault::Collect(std::chrono::seconds grace) {
   const std::uint64_t cutoff_ms = MillisecondsSince1970(grace);
-  TRY(state_->index->Write(kUnsynced, [&](Database& database) {
+  TRY(state_->index->WriteToFreeSpace(kUnsynced, [&](Database& database) {
     return database.Run("DELETE FROM files WHERE used_ms <= ? AND id NOT IN (SELECT file FROM pins)", cutoff_ms);
   }));
-  return state_->blobs.Collect(cutoff_ms);
+  TRY(state_->blobs.Collect(cutoff_ms));
+  state_->index->Reserve();
+  return {};
 }
 
 }  // namespace tine
