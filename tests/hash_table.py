@@ -2,7 +2,7 @@
 """Checks that two machines, say an Intel and an AMD one, give the same answers for the same program files.
 
     tests/hash_table.py make FOLDER     Copies `tine` and every program that needs no input log into FOLDER, and
-                                        writes their hashes there.
+                                        writes their hashes there. Run `make examples` first.
     tests/hash_table.py check FOLDER    Runs them again and compares. It needs no compiler, build or pytest.
 """
 
@@ -15,6 +15,7 @@ import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from harness import examples
 from harness.build import TINE, compile_program
 from harness.command import Tine
 from harness.contract_program import all_cases
@@ -40,6 +41,7 @@ def run_all(folder):
 
     with tempfile.TemporaryDirectory() as scratch, Tine(scratch, folder / "tine") as tine:
         rows = {case.name: row(case.start(tine, copy_of(case.source, folder))) for case in CASES}
+        rows |= {f"examples/{name}": row(examples.start_example(tine, name, folder)) for name in examples.NAMES}
         for seed in range(MODEL_BATCHES):
             rows[f"model/{seed}"] = row(Batch(seed).start(tine, copy_of(INTERPRETER, folder)))
     return rows
@@ -47,7 +49,8 @@ def run_all(folder):
 
 def make(folder):
     folder.mkdir(parents=True, exist_ok=True)
-    shutil.copy(TINE, folder)
+    for file in [TINE, *(examples.EXAMPLES / name for name in examples.NAMES)]:
+        shutil.copy(file, folder)
     flags = {case.source: case.flags for case in CASES} | {INTERPRETER: []}
     with ThreadPoolExecutor() as pool:
         for source, program in zip(flags, pool.map(lambda source: compile_program(source, *flags[source]), flags)):

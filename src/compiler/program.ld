@@ -92,6 +92,7 @@ SECTIONS {
   .ldata : { *(.ldata .ldata.*) }
   .lbss : { *(.lbss .lbss.*) }
   _end = .;
+  PROVIDE(end = .);
 
   /DISCARD/ : { *(.note.gnu.property .note.stapsdt .stapsdt.base .gnu.warning.*) }
 }
