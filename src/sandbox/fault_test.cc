@@ -22,7 +22,7 @@ TEST_F(FaultTest, SaysWhatHappenedAndWhere) {
               MatchesRegex("division by zero.* in design::Count\\(int\\) at specimen_data.cc:[0-9]+"));
   EXPECT_THAT(ReasonFor("Trap"), StartsWith("trap in Trap at specimen_code.S:"));
   EXPECT_THAT(ReasonFor("Breakpoint"), StartsWith("trap in Breakpoint at "));
-  EXPECT_THAT(ReasonFor("Halt"), StartsWith("illegal instruction in Halt at "));
+  EXPECT_THAT(ReasonFor("Halt"), StartsWith("illegal instruction (hlt) in Halt at "));
   EXPECT_THAT(ReasonFor("LoadAligned", kHeap + 1), MatchesRegex("bad access .* misaligned address in LoadAligned .*"));
   EXPECT_THAT(ReasonFor("ReadClock"), MatchesRegex(".* rdtsc in ReadClock at specimen_code.S:.* use tine::ticks.*"));
 }
