@@ -33,7 +33,8 @@ std::string_view Remedy(Kind kind) {
 }
 
 Crash Refuse(const Instruction& instruction, std::string_view place) {
-  if (instruction.kind == Kind::kIllegal) return {fmt::format("illegal instruction ({}) {}", instruction.name(), place), SIGILL};
+  if (instruction.kind == Kind::kIllegal)
+    return {fmt::format("illegal instruction ({}) {}", instruction.name(), place), SIGILL};
   return {fmt::format("the instruction {} {} cannot be made repeatable: {}", instruction.name(), place,
                       Remedy(instruction.kind)),
           SIGILL};

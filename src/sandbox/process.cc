@@ -7,7 +7,6 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <cstring>
 #include <vector>
 
 #include "sandbox/control.h"
@@ -78,6 +77,12 @@ std::string_view DescribeExit(monitor::Exit status) {
   }
 }
 
+std::string DescribeEnd(const siginfo_t& end) {
+  if (end.si_code == CLD_EXITED) return std::string(DescribeExit(static_cast<monitor::Exit>(end.si_status)));
+  if (end.si_status == SIGKILL) return "was killed; if nobody meant that, the host may be out of memory";
+  return fmt::format("was killed by signal {}", end.si_status);
+}
+
 }  // namespace
 
 Result<MonitorProcess::Pipe> MonitorProcess::Pipe::Make() {
@@ -119,16 +124,17 @@ void MonitorProcess::Ring(monitor::Doorbell& bell) {
 Result<> MonitorProcess::Wait(monitor::Doorbell& bell) {
   char byte = 0;
   if (listener_.Wait(bell, [&] { return TEMP_FAILURE_RETRY(read(reports_.get(), &byte, 1)) == 1; })) return {};
-  return Fail(ErrorKind::kUnavailable, "a task's sandbox process {}", DescribeEnd());
+  return FailAsEnded();
 }
 
-std::string MonitorProcess::DescribeEnd() const {
+std::unexpected<Error> MonitorProcess::FailAsEnded() const {
   siginfo_t end{};
   TEMP_FAILURE_RETRY(waitid(P_PID, pid_, &end, WEXITED | WNOWAIT));
-  if (end.si_code == CLD_EXITED) return std::string(DescribeExit(static_cast<monitor::Exit>(end.si_status)));
-  if (end.si_status == SIGKILL) return "was killed; if nobody meant that, the host may be out of memory";
-  if (end.si_status == SIGSYS) return "was killed for trying to reach the host";
-  return fmt::format("was killed by signal {}", end.si_status);
+  // Only the filter kills with SIGSYS, and it would do so again.
+  if (end.si_code != CLD_EXITED && end.si_status == SIGSYS) {
+    return Fail(ErrorKind::kAbort, "a task was killed for trying to reach the host through its sandbox's own code");
+  }
+  return Fail(ErrorKind::kUnavailable, "a task's sandbox process {}", DescribeEnd(end));
 }
 
 void MonitorProcess::Kill() const { kill(pid_, SIGKILL); }

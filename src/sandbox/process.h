@@ -41,7 +41,7 @@ class MonitorProcess {
   };
 
   MonitorProcess() = default;
-  std::string DescribeEnd() const;
+  std::unexpected<Error> FailAsEnded() const;
 
   pid_t pid_ = 0;  // Not reaped before the destructor, so it cannot come to name another process.
   Pipe orders_;    // We keep the reader too, so that ringing for a dead process raises no SIGPIPE.

@@ -35,8 +35,8 @@ class Sandbox {
   // It starts as 0, and outlasts Enter(). An address that no host could map counts as 0.
   void SetThreadPointer(abi::Address address);
 
-  // Each runs the program until it stops. An error means that the process is gone. Enter() may follow any stop, and
-  // leaves nothing of earlier runs in any register.
+  // Each runs the program until it stops. An error means that the sandbox is of no more use. Enter() may follow any
+  // stop, and leaves nothing of earlier runs in any register.
   Result<Stop> Enter(abi::Address function, abi::Address stack_top, std::uint64_t first, std::uint64_t second);
   Result<Stop> Return(std::uint64_t value);  // After a GateCall.
   Result<Stop> Continue();                   // After a PageFault.
