@@ -39,6 +39,10 @@ plain-example-%:
 bench-overhead: examples plain-examples
 	/usr/bin/python3 bench/overhead.py --build $(BUILD) --plain-cxx "$(PLAIN_CXX)"
 
+# make bench-merge-storm ARGS="--scale 0.1"; also bench-straggler, bench-hot-snapshot and bench-empty-tasks.
+bench-%: all
+	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/scale/$(subst -,_,$*).py $(ARGS)
+
 test: unit-test system-test
 
 unit-test: all
