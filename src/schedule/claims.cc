@@ -1,0 +1,71 @@
+#include "schedule/claims.h"
+
+namespace tine::schedule {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLongestQueueing = 100ms;
+
+}  // namespace
+
+Claim* Claims::Find(const TaskId& task) {
+  const auto claim = claims_.find(task);
+  return claim == claims_.end() ? nullptr : &claim->second;
+}
+
+Claim* Claims::Find(const AttemptId& id) {
+  Claim* claim = Find(id.task);
+  return claim != nullptr && claim->serial == id.serial ? claim : nullptr;
+}
+
+Claim& Claims::Add(const TaskId& task, Claim claim) {
+  claim.since = link_.now();
+  queued_.insert(KeyOf(task));
+  if (claim.remake || task.is_root()) MarkCritical(task);
+  return claims_.emplace(task, std::move(claim)).first->second;
+}
+
+void Claims::Start(const TaskId& task, bool extra) {
+  Claim& claim = claims_.at(task);
+  queued_.erase(KeyOf(task));
+  claim.since = link_.now();
+  claim.serial = link_.node().next_serial++;
+  claim.extra = extra;
+  SetPhase(claim, Claim::Phase::kRunning);
+  ++link_.progress().attempts;
+  link_.Emit(StartAttempt{{link_.run(), task, claim.serial},
+                          {claim.family->spec, claim.assignment.index, claim.assignment.grants},
+                          link_.ticket()});
+}
+
+void Claims::SetPhase(Claim& claim, Claim::Phase phase) {
+  Count(claim, -1);
+  claim.phase = phase;
+  Count(claim, 1);
+}
+
+void Claims::Remove(const TaskId& task) {
+  const auto claim = claims_.find(task);
+  Count(claim->second, -1);
+  queued_.erase(KeyOf(task));
+  critical_.erase(task);
+  claims_.erase(claim);
+}
+
+std::vector<TaskId> Claims::Stale() const {
+  std::vector<TaskId> stale;
+  for (const auto& [order, task] : queued_) {
+    if (link_.now() - claims_.at(task).since > kLongestQueueing && !critical_.contains(task)) stale.push_back(task);
+  }
+  return stale;
+}
+
+void Claims::Count(const Claim& claim, int change) {
+  if (claim.phase == Claim::Phase::kFetching) fetching_ += change;
+  if (claim.phase != Claim::Phase::kRunning) return;
+  link_.progress().running += change;
+  (claim.extra ? extra_running_ : link_.node().busy_slots) += change;
+}
+
+}  // namespace tine::schedule

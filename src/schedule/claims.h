@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "schedule/forks.h"
+
+namespace tine::schedule {
+
+// A task that this node has undertaken to run. There is at most one for each task.
+struct Claim {
+  enum class Phase : std::uint8_t {
+    kQueued,
+    kRunning,  // The only phase that holds a slot.
+    kAwaiting,
+    kFetching,
+  };
+
+  const Lineage::Family* family;
+  Assignment assignment;
+  NodeId owner{};  // Who gets the result. May be this node.
+  bool remake = false;
+
+  Phase phase = Phase::kQueued;
+  Time since{};              // When it was queued, and then when it started.
+  std::uint64_t serial = 0;  // Of its attempt.
+  bool extra = false;        // It runs beside the node's slots rather than in one.
+  Join join;                 // While kAwaiting.
+  std::uint32_t forked = 0;  // How many children it has had.
+};
+
+// The worker's side of a run: the tasks queued and started on this node, and the slots that they hold.
+class Claims {
+ public:
+  explicit Claims(Link& link) : link_(link) {}
+
+  Claim* Find(const TaskId& task);
+  // Null if the attempt has been stopped.
+  Claim* Find(const AttemptId& id);
+  const std::map<TaskId, Claim>& all() const { return claims_; }
+
+  Claim& Add(const TaskId& task, Claim claim);
+  void Start(const TaskId& task, bool extra);
+  // A blocked attempt takes its slot back at once, even if the node is full: it then starts nothing until it is not.
+  void SetPhase(Claim& claim, Claim::Phase phase);
+  // Stopping its attempt is up to the caller.
+  void Remove(const TaskId& task);
+
+  // The deepest, and of those the first.
+  const TaskId* NextQueued() const { return queued_.empty() ? nullptr : &queued_.begin()->second; }
+  // Queued tasks that have waited for a slot so long that their owners should try elsewhere.
+  std::vector<TaskId> Stale() const;
+
+  // The run waits for this task, and so for whatever child it is joining.
+  void MarkCritical(const TaskId& task) { critical_.insert(task); }
+  const std::set<TaskId>& critical() const { return critical_; }
+
+  std::size_t started() const { return claims_.size() - queued_.size(); }
+  std::size_t fetching() const { return fetching_; }
+  bool extra_running() const { return extra_running_ > 0; }
+
+ private:
+  using QueueKey = std::pair<std::ptrdiff_t, TaskId>;
+  static QueueKey KeyOf(const TaskId& task) { return {-static_cast<std::ptrdiff_t>(task.depth()), task}; }
+  void Count(const Claim& claim, int change);
+
+  Link& link_;
+  std::map<TaskId, Claim> claims_;
+  std::set<QueueKey> queued_;
+  std::set<TaskId> critical_;
+  std::uint32_t fetching_ = 0;
+  std::uint32_t extra_running_ = 0;
+};
+
+}  // namespace tine::schedule

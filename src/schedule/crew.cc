@@ -1,0 +1,79 @@
+#include "schedule/crew.h"
+
+namespace tine::schedule {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kWorkingPulse = 500ms;
+constexpr Duration kIdlePulse = 3s;
+constexpr Duration kShortestPulse = 20ms;
+constexpr Duration kLeaderlessLife = 120s;
+
+}  // namespace
+
+void Crew::OnNewEpoch() {
+  members_ = {link_.lead()};
+  progress_.clear();
+  heard_ = link_.now();
+  if (enlisted_) SendPulse();
+}
+
+void Crew::Enlist() {
+  if (std::exchange(enlisted_, true)) return;
+  heard_ = link_.now();
+  SendPulse();
+}
+
+void Crew::OnPulse(NodeId from, const Pulse& pulse) {
+  if (pulse.abort) link_.Abort(pulse.abort->message);
+  OnProgress(from, pulse.progress);
+  heard_ = link_.now();
+  const auto first = static_cast<std::uint32_t>(std::min<std::size_t>(pulse.crew_known, members_.size()));
+  link_.Tell(from, Roster{first, {members_.begin() + first, members_.end()}});
+}
+
+void Crew::OnProgress(NodeId from, const Progress& progress) {
+  const auto [known, added] = progress_.try_emplace(from);
+  if (added) members_.push_back(from);
+  if (progress.attempts >= known->second.attempts) known->second = progress;
+}
+
+Progress Crew::Total() const {
+  Progress total = link_.progress();
+  for (const auto& [node, share] : progress_) {
+    total.forked += share.forked;
+    total.done += share.done;
+    total.retried += share.retried;
+    total.attempts += share.attempts;
+    total.task_cpu += share.task_cpu;
+    if (link_.peers().HeardSince(node, link_.now() - kIdlePulse)) total.running += share.running;
+  }
+  return total;
+}
+
+void Crew::OnRoster(const Roster& roster) {
+  heard_ = link_.now();
+  if (roster.first == members_.size()) members_.insert(members_.end(), roster.crew.begin(), roster.crew.end());
+}
+
+void Crew::Tick(bool working) {
+  if (!enlisted_) return;
+  if (working) told_idle_ = false;
+  const bool news = (link_.abort() && !told_abort_) || (!working && !told_idle_);
+  const Duration period = news ? kShortestPulse : working || link_.abort() ? kWorkingPulse : kIdlePulse;
+  if (link_.now() - pulsed_ < period) return;
+  told_abort_ = link_.abort().has_value();
+  told_idle_ = !working;
+  SendPulse();
+}
+
+bool Crew::Leaderless() const { return link_.now() - heard_ > kLeaderlessLife; }
+
+void Crew::SendPulse() {
+  pulsed_ = link_.now();
+  if (link_.lead() == link_.self()) return;
+  link_.Tell(link_.lead(), Pulse{link_.progress(), static_cast<std::uint32_t>(members_.size()), link_.abort()});
+}
+
+}  // namespace tine::schedule

@@ -1,0 +1,69 @@
+#include "schedule/directory.h"
+
+namespace tine::schedule {
+namespace {
+
+using Kind = Hint::Kind;
+
+// A holder denies having a blob after it restarts, which is rare; or every time, if the task does not make that blob.
+constexpr int kMostDenials = 20;
+
+}  // namespace
+
+void Directory::OnWant(NodeId from, const Want& want) {
+  const Ref& ref = want.ref;
+  if (link_.options().has_blob(link_.run(), ref.hash)) {
+    return from == link_.self() ? OnStored(ref.hash) : spread_.Give(from, want);
+  }
+  if (want.as_peer || ref.origin.empty()) {
+    if (!want.as_peer && link_.lead() == link_.self()) fetches_.Demand(ref);
+    if (fetches_.Fetching(ref.hash)) return spread_.Park(from, want);
+    return link_.Tell(from, HintFor(want, Kind::kDenied));
+  }
+  link_.Tell(from, want.via == ref.origin ? AnswerForOwn(want) : AnswerForChild(from, want));
+}
+
+void Directory::OnStored(const Hash& hash) {
+  fetches_.OnStored(hash);
+  spread_.OnFetchEnded(hash, /*stored=*/true);
+}
+
+void Directory::OnSavedMissing(const Hash& hash, const Error& error) {
+  if (fetches_.OnSavedMissing(hash, error)) spread_.OnFetchEnded(hash, /*stored=*/false);
+}
+
+Hint Directory::AnswerForOwn(const Want& want) {
+  const Claim* claim = tasks_.FindClaim(want.via);
+  if (claim == nullptr) return HintFor(want, Kind::kDenied);
+  // Only a first attempt can have told anybody of its blobs, so this one made the blob, and the cache has lost it.
+  const bool first = !claim->assignment.again && !link_.ticket()->resumed;
+  if (first && claim->forked > 0) tasks_.Restart(want.via, "a blob that it had made was damaged on disk");
+  return HintFor(want, Kind::kWait);
+}
+
+Hint Directory::AnswerForChild(NodeId from, const Want& want) {
+  const TaskId child = want.ref.origin.AncestorAt(want.via.empty() ? 0 : want.via.depth() + 1);
+  const auto unless_failed = [&](const Location& location) {
+    const bool failed = want.failed && want.failed->node == location.node;
+    return failed ? HintFor(want, Kind::kWait) : HintFor(want, Kind::kLocated, location);
+  };
+  if (const Forks::Loan* loan = tasks_.forks().FindLoan(child)) return unless_failed({child, loan->node});
+
+  const std::optional<Lineage::Done> done = tasks_.lineage().FindDone(child);
+  if (done) {
+    const Location location{child, done->record->holder, done->record->generation};
+    if (want.failed != location) return HintFor(want, Kind::kLocated, location);
+  }
+  if (!done || !(done->family->spec || child.is_root())) {
+    const bool on_its_way = want.via.empty() || tasks_.FindClaim(want.via) != nullptr;
+    return HintFor(want, on_its_way ? Kind::kWait : Kind::kDenied);
+  }
+  if (want.denied && ++denials_[child] > kMostDenials) {
+    link_.Abort(fmt::format("running task {} again does not bring back its data", child.ToString()));
+  } else {
+    tasks_.Remake(*done, from);
+  }
+  return HintFor(want, Kind::kWait);
+}
+
+}  // namespace tine::schedule

@@ -1,0 +1,176 @@
+#include "schedule/fetches.h"
+
+namespace tine::schedule {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kWindow = 64;
+constexpr std::size_t kMostGuesses = 4096;
+constexpr Duration kInterest = 5s;
+constexpr Duration kShortestRest = 10ms;
+constexpr Duration kLongestRest = 200ms;
+constexpr int kMostPeersTried = 12;
+
+}  // namespace
+
+void Fetches::Demand(const Ref& ref) {
+  const auto fetch = active_.find({ref.hash, ref.origin});
+  if (fetch == active_.end()) return Begin(ref);
+  fetch->second.wanted_until = link_.now() + kInterest;
+}
+
+void Fetches::Guess(const Ref& ref) {
+  if (guesses_.size() < kMostGuesses) guesses_.push_back(ref);
+  BeginGuesses();
+}
+
+bool Fetches::Fetching(const Hash& hash) const {
+  const auto fetch = active_.lower_bound({hash, {}});
+  return fetch != active_.end() && fetch->first.first == hash;
+}
+
+void Fetches::OnHint(const Hint& hint) {
+  for (auto it = active_.lower_bound({hint.hash, {}}); it != active_.end() && it->first.first == hint.hash; ++it) {
+    if (it->second.want.serial == hint.serial) return Follow(it->second, hint);
+  }
+}
+
+bool Fetches::OnSavedMissing(const Hash& hash, const Error& error) {
+  const auto fetch = active_.find({hash, {}});
+  if (fetch == active_.end()) return false;
+  if (fetch->second.stage == Fetch::Stage::kOwnDisk) Ask(fetch->second);
+  else if (fetch->second.stage == Fetch::Stage::kSavedElsewhere) {
+    EndAll(hash, error);
+    return true;
+  }
+  return false;
+}
+
+void Fetches::RetryWaiting() {
+  for (auto& [key, fetch] : active_) {
+    if (fetch.stage == Fetch::Stage::kResting && !fetch.want.as_peer) Ask(fetch);
+  }
+}
+
+void Fetches::Tick() {
+  std::erase_if(active_, [&](const auto& entry) { return entry.second.wanted_until < link_.now(); });
+  for (auto& [key, fetch] : active_) {
+    if (fetch.stage == Fetch::Stage::kResting && link_.now() >= fetch.deadline) {
+      if (fetch.want.as_peer) fetch.want.insist = true;
+      Ask(fetch);
+    } else if (fetch.stage == Fetch::Stage::kAsking) {
+      const bool late = link_.now() >= fetch.deadline;
+      if (late) link_.peers().SuspectIfSilent(fetch.asked.node);
+      // The lead is asked even when it is a suspect, since there is nobody above it.
+      if (late || (link_.peers().IsSuspect(fetch.asked.node) && (fetch.want.as_peer || !fetch.want.via.empty()))) {
+        OnFailure(fetch, /*denied=*/false);
+      }
+    }
+  }
+  BeginGuesses();
+}
+
+void Fetches::Begin(const Ref& ref) {
+  Fetch& fetch = active_[{ref.hash, ref.origin}] = {.want = {ref}, .wanted_until = link_.now() + kInterest};
+  if (!ref.origin.empty()) return Ask(fetch);
+  LoadFromOutside(fetch, /*own_disk_only=*/link_.lead() != link_.self());
+}
+
+void Fetches::BeginGuesses() {
+  for (; !guesses_.empty() && active_.size() < kWindow; guesses_.pop_front()) {
+    const Ref& ref = guesses_.front();
+    if (!Fetching(ref.hash) && !link_.options().has_blob(link_.run(), ref.hash)) Begin(ref);
+  }
+}
+
+void Fetches::Ask(Fetch& fetch) {
+  Want& want = fetch.want;
+  want = {.ref = want.ref, .via = want.ref.origin, .insist = want.insist};
+  fetch.asked = {.node = link_.lead()};
+  if (want.via.empty() && (link_.lead() == link_.self() || link_.peers().IsSuspect(link_.lead()))) {
+    return LoadFromOutside(fetch, /*own_disk_only=*/false);
+  }
+  for (; !want.via.empty(); want.via = want.via.Parent()) {
+    const auto known = known_.find(want.via);
+    if (known == known_.end()) continue;
+    if (!known->second.denied && !link_.peers().IsSuspect(known->second.location.node)) {
+      fetch.asked = known->second.location;
+      break;
+    }
+  }
+  if (want.via != want.ref.origin) {
+    const auto next = known_.find(want.ref.origin.AncestorAt(want.via.empty() ? 0 : want.via.depth() + 1));
+    if (next != known_.end()) std::tie(want.failed, want.denied) = std::tie(next->second.location, next->second.denied);
+  }
+  SendWant(fetch);
+}
+
+void Fetches::AskPeer(Fetch& fetch, NodeId peer) {
+  fetch.want = {.ref = fetch.want.ref, .as_peer = true};
+  fetch.asked = {.node = peer};
+  if (++fetch.peers_tried > kMostPeersTried || link_.peers().IsSuspect(peer)) return OnFailure(fetch, false);
+  SendWant(fetch);
+}
+
+void Fetches::SendWant(Fetch& fetch) {
+  fetch.want.serial = link_.node().next_serial++;
+  fetch.stage = Fetch::Stage::kAsking;
+  fetch.deadline = link_.now() + link_.peers().patience();
+  link_.Tell(fetch.asked.node, fetch.want);
+}
+
+void Fetches::LoadFromOutside(Fetch& fetch, bool own_disk_only) {
+  fetch.want.serial = 0;
+  fetch.stage = own_disk_only ? Fetch::Stage::kOwnDisk : Fetch::Stage::kSavedElsewhere;
+  link_.Emit(LoadSaved{link_.ticket(), fetch.want.ref.hash, own_disk_only});
+}
+
+void Fetches::Follow(Fetch& fetch, const Hint& hint) {
+  switch (hint.kind) {
+    case Hint::Kind::kLocated:
+      if (hint.location.task.empty() || !hint.location.task.Contains(fetch.want.ref.origin)) return;
+      Learn(hint.location);
+      return Ask(fetch);
+    case Hint::Kind::kTryPeer:
+      return AskPeer(fetch, hint.location.node);
+    case Hint::Kind::kParked:
+      fetch.stage = Fetch::Stage::kResting;
+      fetch.deadline = link_.now() + link_.peers().patience();
+      return;
+    case Hint::Kind::kWait:
+      // Whatever was wrong is being put right, so start afresh next time.
+      if (fetch.want.failed) known_.erase(fetch.want.failed->task);
+      return Rest(fetch);
+    case Hint::Kind::kDenied:
+      return OnFailure(fetch, /*denied=*/true);
+  }
+}
+
+void Fetches::OnFailure(Fetch& fetch, bool denied) {
+  if (fetch.want.as_peer) {
+    fetch.want.insist = true;
+  } else if (fetch.want.ref.origin.empty()) {
+    return LoadFromOutside(fetch, /*own_disk_only=*/false);
+  } else if (fetch.want.via.empty()) {
+    return Rest(fetch);
+  } else if (const auto known = known_.find(fetch.want.via); known != known_.end()) {
+    if (denied && known->second.location == fetch.asked) known->second.denied = true;
+  }
+  Ask(fetch);
+}
+
+void Fetches::Rest(Fetch& fetch) {
+  fetch.stage = Fetch::Stage::kResting;
+  fetch.rest = std::clamp(2 * fetch.rest, kShortestRest, kLongestRest);
+  fetch.deadline = link_.now() + fetch.rest;
+}
+
+void Fetches::EndAll(const Hash& hash, std::optional<Error> error) {
+  auto it = active_.lower_bound({hash, {}});
+  while (it != active_.end() && it->first.first == hash) it = active_.erase(it);
+  link_.Emit(FetchEnded{link_.run(), hash, std::move(error)});
+  BeginGuesses();
+}
+
+}  // namespace tine::schedule

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "schedule/link.h"
+
+namespace tine::schedule {
+
+// Gets the blobs that a node lacks, each once however many tasks wait for it.
+//
+// A blob is where its origin ran, and whoever ran a task knows where its children did. So a fetch asks the nearest
+// ancestor whose location is known, the lead at worst, and walks down. If a location fails it goes up a level and says
+// so, and the node there has the task run again. Locations are remembered, so most fetches take one round trip.
+class Fetches {
+ public:
+  explicit Fetches(Link& link) : link_(link) {}
+
+  // Ends in FetchEnded, provided that it is repeated every second or so. Demands go first; guesses wait their turn, and
+  // are dropped if too many are waiting.
+  void Demand(const Ref& ref);
+  void Guess(const Ref& ref);
+  bool Fetching(const Hash& hash) const;
+
+  void Learn(const Location& location) { known_[location.task] = {location}; }
+  void OnHint(const Hint& hint);
+  void OnStored(const Hash& hash) { EndAll(hash, std::nullopt); }
+  // Returns whether that ended the fetch.
+  bool OnSavedMissing(const Hash& hash, const Error& error);
+  // Something was just made again on this node: it may be what a fetch is waiting for.
+  void RetryWaiting();
+
+  void Tick();
+  bool empty() const { return active_.empty(); }
+
+ private:
+  struct Fetch {
+    enum class Stage : std::uint8_t { kOwnDisk, kAsking, kResting, kSavedElsewhere };
+    Want want;  // As last sent.
+    Location asked;
+    Stage stage = Stage::kResting;
+    Time deadline{};
+    Time wanted_until{};
+    Duration rest{};
+    int peers_tried = 0;
+  };
+  struct Known {
+    Location location;
+    bool denied = false;
+  };
+  // Two tasks can make the same bytes, and remaking one may need the other's: so the origin is part of the key.
+  using Key = std::pair<Hash, TaskId>;
+
+  void Begin(const Ref& ref);
+  void BeginGuesses();
+  void Ask(Fetch& fetch);
+  void AskPeer(Fetch& fetch, NodeId peer);
+  void SendWant(Fetch& fetch);
+  void LoadFromOutside(Fetch& fetch, bool own_disk_only);
+  void Follow(Fetch& fetch, const Hint& hint);
+  void OnFailure(Fetch& fetch, bool denied);
+  void Rest(Fetch& fetch);
+  void EndAll(const Hash& hash, std::optional<Error> error);
+
+  Link& link_;
+  std::map<Key, Fetch> active_;
+  std::deque<Ref> guesses_;
+  std::map<TaskId, Known> known_;
+};
+
+}  // namespace tine::schedule

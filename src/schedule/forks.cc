@@ -1,0 +1,293 @@
+#include "schedule/forks.h"
+
+namespace tine::schedule {
+namespace {
+
+using namespace std::chrono_literals;
+namespace icl = boost::icl;
+
+constexpr Duration kLeaseTime = 20ms;  // How much work a slot is given at once, if tasks are shorter than that.
+constexpr std::int64_t kMostTasksPerSlot = 512;
+constexpr std::uint32_t kWakeBatch = 128;
+constexpr std::size_t kMostTaken = 4096;
+constexpr Duration kSweepPeriod = 100ms;
+
+// With doubling pauses, these span about 25 s: long enough for a lead to be replaced.
+constexpr int kMostFailures = 10;
+constexpr Duration kFirstRetryPause = 25ms;
+
+std::uint64_t SizeOf(const Ending& ending) {
+  const Answer* answer = std::get_if<Answer>(&ending);
+  return sizeof(Ending) + (answer != nullptr ? answer->bytes->size() : 0);
+}
+
+// Whether the parent must deal with this ending before it looks at the next.
+bool Interrupts(const Ending& ending) {
+  const Answer* answer = std::get_if<Answer>(&ending);
+  return answer == nullptr || answer->needs_heap;
+}
+
+std::int64_t TasksPerLease(Duration mean_time) {
+  return mean_time == 0s ? 1 : std::clamp<std::int64_t>(kLeaseTime / mean_time, 1, kMostTasksPerSlot);
+}
+
+}  // namespace
+
+std::vector<Range> Forks::Fork::GrantsOf(std::uint32_t index) const {
+  const auto found = grants.find(index);
+  return found == grants.end() ? std::vector<Range>() : found->second;
+}
+
+void Forks::Open(const Lineage::Family& family, bool held) {
+  const std::uint32_t count = family.spec ? family.spec->count : 1;
+  const Indexes all(Interval(0, count));
+  Fork& fork = open_[family.id] = {&family, count, held, all, all};
+  link_.progress().forked += count;
+  for (const auto& [key, record] : family.records) {
+    if (key.second == 0 && key.first < count && record.answer.bytes) MakeReady(fork, key.first, record.answer);
+  }
+  // Workers that were recalled may be busy with some children already.
+  const TaskId end = family.ChildId(count);
+  for (auto loan = loans_.lower_bound(family.ChildId(0)); loan != loans_.end() && loan->first < end; ++loan) {
+    if (loan->first.Parent() == family.id.parent) fork.pending.subtract(fork.IndexOf(loan->first));
+  }
+  UpdateBacklog(fork);
+}
+
+void Forks::Release(const TaskId& parent) {
+  for (auto it = open_.lower_bound({parent}); it != open_.end() && it->first.parent == parent; ++it) {
+    it->second.held = false;
+    UpdateBacklog(it->second);
+  }
+}
+
+std::vector<TaskId> Forks::Close(const TaskId& parent, std::uint32_t first, std::uint32_t last) {
+  std::vector<TaskId> lent_here;
+  auto it = open_.lower_bound({parent, first});
+  for (; it != open_.end() && it->first.parent == parent && it->first.first_child <= last; it = open_.erase(it)) {
+    Fork& fork = it->second;
+    const TaskId end = fork.family->ChildId(fork.count);
+    for (auto loan = loans_.lower_bound(fork.family->ChildId(0)); loan != loans_.end() && loan->first < end;) {
+      const bool ends = !loan->second.remake && loan->first.Parent() == parent;
+      if (ends && loan->second.node == link_.self()) lent_here.push_back(loan->first);
+      loan = ends ? loans_.erase(loan) : std::next(loan);
+    }
+    for (const auto& [index, ending] : fork.ready) ready_bytes_ -= SizeOf(ending);
+    link_.progress().forked -= icl::length(fork.unfinished);
+    fork.pending.clear();
+    UpdateBacklog(fork);
+  }
+  return lent_here;
+}
+
+bool Forks::CanTake(const TaskId& parent, const Join& join, bool in_bulk) const {
+  const Fork& fork = open_.at({parent, join.first_child});
+  const auto first = fork.ready.find(join.index);
+  if (first == fork.ready.end()) return false;
+  if (!in_bulk || Interrupts(first->second)) return true;
+  return !icl::intersects(fork.unfinished,
+                          Interval(join.index, join.index + std::min(join.end - join.index, kWakeBatch)));
+}
+
+std::vector<Ending> Forks::Take(const TaskId& parent, const Join& join) {
+  auto& ready = open_.at({parent, join.first_child}).ready;
+  std::vector<Ending> taken;
+  auto it = ready.find(join.index);
+  while (it != ready.end() && it->first == join.index + taken.size() && it->first < join.end) {
+    // An error goes by itself, since the joins before it may end the parent first.
+    if (taken.size() == kMostTaken || (!taken.empty() && std::holds_alternative<Error>(it->second))) break;
+    ready_bytes_ -= SizeOf(it->second);
+    taken.push_back(std::move(it->second));
+    it = ready.erase(it);
+    if (Interrupts(taken.back())) break;
+  }
+  return taken;
+}
+
+void Forks::Grant(const ForkId& id, std::uint32_t index, Range grant) {
+  Fork& fork = open_.at(id);
+  fork.grants[index].push_back(grant);
+  --link_.progress().done;
+  const Lineage::Record* record = fork.family->Find(index, fork.grants[index].size());
+  if (record != nullptr && record->answer.bytes) return MakeReady(fork, index, record->answer);
+  fork.unfinished.add(index);
+  MarkAgain(fork.family->ChildId(index));
+  Requeue(fork.family->ChildId(index));
+}
+
+std::optional<std::size_t> Forks::DeepestPending() const {
+  if (backlog_.empty()) return std::nullopt;
+  return backlog_.rbegin()->first;
+}
+
+bool Forks::IsPending(const TaskId& task) const {
+  const Fork* fork = Find(task);
+  return fork != nullptr && !fork->held && icl::contains(fork->pending, fork->IndexOf(task));
+}
+
+std::uint64_t Forks::Backlog() const {
+  std::uint64_t leases = 0;
+  for (const auto& [depth, id] : backlog_) {
+    if (leases > link_.peers().live().size()) break;
+    const Fork& fork = open_.at(id);
+    if (depth > 0) leases += (icl::length(fork.pending) - 1) / TasksPerLease(fork.mean_time) + 1;
+  }
+  return leases;
+}
+
+Forks::Lent Forks::LendDeepest() {
+  Fork& fork = open_.at(backlog_.lower_bound({*DeepestPending(), {}})->second);
+  return {fork.family, {Lend(fork, icl::first(fork.pending), link_.self())}};
+}
+
+Forks::Lent Forks::LendHere(const TaskId& task) {
+  Fork& fork = *Find(task);
+  return {fork.family, {Lend(fork, fork.IndexOf(task), link_.self())}};
+}
+
+std::optional<Forks::Lent> Forks::LendShallowest(NodeId to, std::uint32_t slots, std::size_t rivals) {
+  const auto shallowest = backlog_.lower_bound({1, {}});  // The root runs only on the lead.
+  if (shallowest == backlog_.end()) return std::nullopt;
+  Fork& fork = open_.at(shallowest->second);
+  // Leases shrink as the fork nears its end, so that all nodes finish together.
+  const std::uint64_t share = std::max<std::uint64_t>(slots, icl::length(fork.pending) / (2 * (rivals + 1)));
+  const std::uint64_t count = std::min<std::uint64_t>(slots * TasksPerLease(fork.mean_time), share);
+  Lent lent{fork.family};
+  while (lent.children.size() < count && !fork.pending.empty()) {
+    lent.children.push_back(Lend(fork, icl::first(fork.pending), to));
+  }
+  return lent;
+}
+
+const Forks::Loan* Forks::FindLoan(const TaskId& task) const {
+  const auto loan = loans_.find(task);
+  return loan == loans_.end() ? nullptr : &loan->second;
+}
+
+bool Forks::Confirm(const TaskId& task, NodeId node, bool expected) {
+  if (const auto loan = loans_.find(task); loan != loans_.end()) {
+    if (loan->second.node == node) loan->second.confirmed = link_.now();
+    return true;
+  }
+  Fork* fork = Find(task);
+  if (fork != nullptr ? !icl::contains(fork->unfinished, fork->IndexOf(task)) : !expected) return false;
+  loans_[task] = {node, link_.now()};
+  if (fork != nullptr) {
+    fork->pending.subtract(fork->IndexOf(task));
+    UpdateBacklog(*fork);
+  }
+  return true;
+}
+
+void Forks::OnReturned(const TaskId& task, NodeId from) {
+  const Loan* loan = FindLoan(task);
+  if (loan == nullptr || loan->node != from) return;
+  loans_.erase(task);
+  Requeue(task);
+}
+
+bool Forks::OnFinished(const Finished& finished, NodeId from) {
+  const TaskId& task = finished.task;
+  Fork* fork = Find(task);
+  const bool due = fork != nullptr && icl::contains(fork->unfinished, fork->IndexOf(task)) &&
+                   fork->GrantsOf(fork->IndexOf(task)).size() == finished.grants.size();
+  const auto loan = loans_.find(task);
+  const bool borrower = loan != loans_.end() && loan->second.node == from;
+  const bool remake = borrower && loan->second.remake;
+  if (borrower) loans_.erase(loan);
+
+  if (const Error* error = std::get_if<Error>(&finished.ending)) {
+    if (!borrower) return false;
+    const std::optional<Error> last = RetryOrGiveUp(task, *error);
+    if (last && remake) link_.Abort(last->message);
+    if (last && due) MakeReady(*fork, fork->IndexOf(task), *last);
+    return last && due;
+  }
+  if (!due) {
+    if (borrower) Requeue(task);
+    return false;
+  }
+  if (const Loan* rival = FindLoan(task); rival != nullptr && !rival->remake) loans_.erase(task);
+  if (finished.took > 0s) fork->mean_time = fork->mean_time == 0s ? finished.took : (3 * fork->mean_time + finished.took) / 4;
+  MakeReady(*fork, fork->IndexOf(task), finished.ending);
+  return true;
+}
+
+void Forks::Tick(const std::function<bool(const TaskId&)>& claimed) {
+  for (; !retries_.empty() && retries_.begin()->first <= link_.now(); retries_.erase(retries_.begin())) {
+    Requeue(retries_.begin()->second);
+  }
+  if (link_.now() < next_sweep_) return;
+  next_sweep_ = link_.now() + kSweepPeriod;
+  std::vector<TaskId> late;
+  for (const auto& [task, loan] : loans_) {
+    if (loan.node == link_.self()) {
+      if (!claimed(task)) late.push_back(task);
+      continue;
+    }
+    const bool overdue = link_.now() - loan.confirmed > link_.peers().patience();
+    if (overdue) link_.peers().SuspectIfSilent(loan.node);
+    if (overdue || link_.peers().IsSuspect(loan.node)) late.push_back(task);
+  }
+  for (const TaskId& task : late) {
+    loans_.erase(task);
+    ++link_.progress().retried;
+    MarkAgain(task);
+    Requeue(task);
+  }
+}
+
+const Forks::Fork* Forks::Find(const TaskId& task) const {
+  const auto fork = FindForkOf(open_, task);
+  return fork != open_.end() && fork->second.IndexOf(task) < fork->second.count ? &fork->second : nullptr;
+}
+
+void Forks::UpdateBacklog(const Fork& fork) {
+  const ForkId& id = fork.family->id;
+  const BacklogKey key{id.parent.empty() ? 0 : id.parent.depth() + 1, id};
+  if (fork.held || fork.pending.empty()) {
+    backlog_.erase(key);
+  } else {
+    backlog_.insert(key);
+  }
+}
+
+Assignment Forks::Lend(Fork& fork, std::uint32_t index, NodeId to) {
+  const TaskId task = fork.family->ChildId(index);
+  fork.pending.subtract(index);
+  if (fork.pending.empty()) UpdateBacklog(fork);
+  loans_[task] = {to, link_.now()};
+  return {index, fork.GrantsOf(index), again_.contains(task)};
+}
+
+void Forks::Requeue(const TaskId& task) {
+  Fork* fork = Find(task);
+  if (fork == nullptr || loans_.contains(task) || !icl::contains(fork->unfinished, fork->IndexOf(task))) return;
+  fork->pending.add(fork->IndexOf(task));
+  UpdateBacklog(*fork);
+}
+
+void Forks::MakeReady(Fork& fork, std::uint32_t index, Ending ending) {
+  ++link_.progress().done;
+  ready_bytes_ += SizeOf(ending);
+  fork.ready.emplace(index, std::move(ending));
+  fork.unfinished.subtract(index);
+  if (!icl::contains(fork.pending, index)) return;
+  fork.pending.subtract(index);
+  UpdateBacklog(fork);
+}
+
+std::optional<Error> Forks::RetryOrGiveUp(const TaskId& task, const Error& error) {
+  if (error.kind == ErrorKind::kAbort || error.kind == ErrorKind::kBadInput) return error;
+  const int failures = ++failures_[task];
+  if (failures > kMostFailures) {
+    return Error{ErrorKind::kAbort,
+                 fmt::format("task {} could not be run in {} attempts: {}", task.ToString(), failures, error.message)};
+  }
+  ++link_.progress().retried;
+  MarkAgain(task);
+  retries_.emplace(link_.now() + kFirstRetryPause * (1 << (failures - 1)), task);
+  return std::nullopt;
+}
+
+}  // namespace tine::schedule

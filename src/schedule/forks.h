@@ -1,0 +1,113 @@
+#pragma once
+
+#include <boost/icl/interval_set.hpp>
+#include <boost/icl/right_open_interval.hpp>
+#include <map>
+#include <set>
+
+#include "schedule/lineage.h"
+
+namespace tine::schedule {
+
+// A task is joining its children at `index` up to `end` of the fork that `first_child` names.
+struct Join {
+  std::uint32_t first_child = 0;
+  std::uint32_t index = 0;
+  std::uint32_t end = 0;
+};
+
+// The owner's side of the forks that this node's attempts have open. Each child goes from pending to lent, perhaps
+// several times, and then to ready and taken exactly once, however many results arrive for it.
+class Forks {
+ public:
+  struct Loan {
+    NodeId node{};  // May be this one.
+    Time confirmed{};
+    bool remake = false;
+  };
+  struct Lent {
+    const Lineage::Family* family;
+    std::vector<Assignment> children;
+  };
+
+  explicit Forks(Link& link) : link_(link) {}
+
+  // Children whose results are remembered are ready at once. If `held`, the rest are not lent until Release.
+  void Open(const Lineage::Family& family, bool held);
+  void Release(const TaskId& parent);
+  // Closes the forks of `parent` whose first child is in [first, last]. Returns the children lent to this node.
+  std::vector<TaskId> Close(const TaskId& parent, std::uint32_t first, std::uint32_t last);
+
+  // Whether Take would return anything; if `in_bulk`, enough to be worth waking the parent for.
+  bool CanTake(const TaskId& parent, const Join& join, bool in_bulk) const;
+  std::vector<Ending> Take(const TaskId& parent, const Join& join);
+  // Makes a child that was taken pending again.
+  void Grant(const ForkId& id, std::uint32_t index, Range grant);
+
+  // The depth of the deepest pending child, if there is any.
+  std::optional<std::size_t> DeepestPending() const;
+  bool IsPending(const TaskId& task) const;
+  // How many other nodes the pending children could keep busy.
+  std::uint64_t Backlog() const;
+
+  // To this node, which goes deep first so that few parents are blocked at a time. There must be such a child.
+  Lent LendDeepest();
+  Lent LendHere(const TaskId& task);
+  // To another, which gets big subtrees, and enough to outlast a round trip. `rivals` others want some too.
+  std::optional<Lent> LendShallowest(NodeId to, std::uint32_t slots, std::size_t rivals);
+  void LendRemake(const TaskId& task, NodeId to) { loans_[task] = {to, link_.now(), true}; }
+
+  const Loan* FindLoan(const TaskId& task) const;
+  // `node` says that it is working on `task`. Returns whether that is wanted. `expected`: its fork is yet to be opened.
+  bool Confirm(const TaskId& task, NodeId node, bool expected);
+  void OnReturned(const TaskId& task, NodeId from);
+  // Returns whether the child became ready.
+  bool OnFinished(const Finished& finished, NodeId from);
+  // An earlier attempt at the child has left results of its descendants about.
+  void MarkAgain(const TaskId& task) { again_.insert(task); }
+
+  // Takes back what was lent to nodes that have gone quiet. `claimed` says whether this node is still working on a task.
+  void Tick(const std::function<bool(const TaskId&)>& claimed);
+
+  bool empty() const { return open_.empty() && loans_.empty(); }
+  std::uint64_t ready_bytes() const { return ready_bytes_; }
+
+ private:
+  using Interval = boost::icl::right_open_interval<std::uint32_t>;
+  using Indexes = boost::icl::interval_set<std::uint32_t, std::less, Interval>;
+
+  struct Fork {
+    const Lineage::Family* family;
+    std::uint32_t count = 0;
+    bool held = false;
+    Indexes unfinished;  // Neither ready nor taken.
+    Indexes pending;     // Unfinished, and not lent.
+    std::map<std::uint32_t, Ending> ready;
+    std::map<std::uint32_t, std::vector<Range>> grants;
+    Duration mean_time{};
+
+    std::uint32_t IndexOf(const TaskId& task) const { return task.number() - family->id.first_child; }
+    std::vector<Range> GrantsOf(std::uint32_t index) const;
+  };
+  using BacklogKey = std::pair<std::size_t, ForkId>;  // The children's depth comes first.
+
+  const Fork* Find(const TaskId& task) const;
+  Fork* Find(const TaskId& task) { return const_cast<Fork*>(std::as_const(*this).Find(task)); }
+  void UpdateBacklog(const Fork& fork);
+  Assignment Lend(Fork& fork, std::uint32_t index, NodeId to);
+  void Requeue(const TaskId& task);
+  void MakeReady(Fork& fork, std::uint32_t index, Ending ending);
+  std::optional<Error> RetryOrGiveUp(const TaskId& task, const Error& error);
+
+  Link& link_;
+  std::map<ForkId, Fork> open_;
+  std::set<BacklogKey> backlog_;  // Forks that have children to lend.
+  std::map<TaskId, Loan> loans_;
+  std::set<TaskId> again_;
+  std::map<TaskId, int> failures_;
+  std::multimap<Time, TaskId> retries_;
+  std::uint64_t ready_bytes_ = 0;
+  Time next_sweep_{};
+};
+
+}  // namespace tine::schedule

@@ -1,0 +1,78 @@
+#include "schedule/invitations.h"
+
+namespace tine::schedule {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t kFirstInvitations = 8;
+constexpr Duration kRenewal = 3s;  // In case the invitation was lost, or its node restarted.
+// The invited may all be busy with other jobs, so their number doubles this often, a few times.
+constexpr Duration kWidening = 300ms;
+constexpr std::int64_t kMostWidenings = 3;
+constexpr Duration kSlotReservation = 30ms;
+
+}  // namespace
+
+void Recruiter::Tick(std::uint64_t backlog) {
+  if (backlog == 0) return backlog_since_.reset();
+  const Time now = link_.now();
+  if (!backlog_since_) backlog_since_ = now;
+  std::erase_if(invited_, [&](const auto& entry) {
+    return now - entry.second.renewed > kRenewal || link_.peers().IsSuspect(entry.first);
+  });
+  const std::uint64_t working = accepted();
+  const std::uint64_t unanswered = std::min(backlog, kFirstInvitations + 2 * working)
+                                   << std::min((now - *backlog_since_) / kWidening, kMostWidenings);
+  const std::uint64_t wanted = std::min<std::uint64_t>(working + unanswered, link_.peers().live().size());
+  if (wanted > invited_.size()) InviteMore(wanted - invited_.size());
+}
+
+void Recruiter::OnLeased(NodeId node) { invited_[node] = {link_.now(), true}; }
+
+std::size_t Recruiter::accepted() const {
+  return std::ranges::count_if(invited_, [](const auto& entry) { return entry.second.accepted; });
+}
+
+void Recruiter::InviteMore(std::size_t count) {
+  // Always in the same order, so that a run returns to the nodes that have its data; but each owner has its own.
+  const std::uint64_t key = Rank(std::to_underlying(link_.run()), link_.self());
+  std::vector<std::pair<std::uint64_t, NodeId>> candidates;
+  for (const NodeId node : link_.peers().live()) {
+    if (!invited_.contains(node) && !link_.peers().IsSuspect(node)) candidates.emplace_back(Rank(key, node), node);
+  }
+  std::ranges::sort(candidates);
+  candidates.resize(std::min(count, candidates.size()));
+  for (const auto& [rank, node] : candidates) {
+    invited_[node] = {link_.now()};
+    link_.Tell(node, Invite{*link_.ticket()});
+  }
+}
+
+bool Offers::Promising() const {
+  return std::ranges::any_of(pulled_, [&](const auto& entry) { return !entry.second || ReplyDue(entry.second); });
+}
+
+void Offers::PullOrWait(std::uint32_t slots) {
+  if (std::ranges::any_of(pulled_, [&](const auto& entry) { return ReplyDue(entry.second); })) return;
+  // Stay with an owner while it has work: its children share a snapshot.
+  auto offer = pulled_.find(last_);
+  if (offer == pulled_.end() || offer->second) {
+    offer = std::ranges::find_if(pulled_, [](const auto& entry) { return !entry.second; });
+  }
+  last_ = offer->first;
+  offer->second = link_.now();
+  link_.Tell(last_, Pull{slots});
+}
+
+void Offers::Tick() {
+  std::erase_if(pulled_, [&](const auto& entry) {
+    return entry.second && link_.now() - *entry.second > link_.peers().patience();
+  });
+}
+
+bool Offers::ReplyDue(const std::optional<Time>& pulled) const {
+  return pulled && link_.now() - *pulled < kSlotReservation;
+}
+
+}  // namespace tine::schedule

@@ -1,0 +1,62 @@
+// How work finds idle slots with no master. An owner with a backlog invites a number of nodes in proportion to it; an
+// invited node pulls whenever it has a slot to spare, until it is told that there is nothing left.
+#pragma once
+
+#include <map>
+
+#include "schedule/link.h"
+
+namespace tine::schedule {
+
+// The owner's side.
+class Recruiter {
+ public:
+  explicit Recruiter(Link& link) : link_(link) {}
+
+  // `backlog`: how many more nodes could be kept busy.
+  void Tick(std::uint64_t backlog);
+  void OnLeased(NodeId node);
+  void OnTurnedAway(NodeId node) { invited_.erase(node); }
+
+  // How many of the invited have taken work.
+  std::size_t accepted() const;
+
+ private:
+  struct Invitation {
+    Time renewed{};
+    bool accepted = false;
+  };
+
+  void InviteMore(std::size_t count);
+
+  Link& link_;
+  std::map<NodeId, Invitation> invited_;
+  std::optional<Time> backlog_since_;
+};
+
+// The worker's side: the owners that have invited this node to a run.
+class Offers {
+ public:
+  explicit Offers(Link& link) : link_(link) {}
+
+  void OnInvite(NodeId owner) { pulled_.try_emplace(owner); }
+  void OnLease(NodeId owner) { pulled_[owner].reset(); }
+  void OnNoWork(NodeId owner) { pulled_.erase(owner); }
+
+  // Whether there is an owner to pull from, or one whose reply is worth keeping a slot idle for.
+  bool Promising() const;
+  // Pulls, unless such a reply is due.
+  void PullOrWait(std::uint32_t slots);
+
+  void Tick();
+  bool empty() const { return pulled_.empty(); }
+
+ private:
+  bool ReplyDue(const std::optional<Time>& pulled) const;
+
+  Link& link_;
+  std::map<NodeId, std::optional<Time>> pulled_;  // When, if the pull is unanswered.
+  NodeId last_{};
+};
+
+}  // namespace tine::schedule

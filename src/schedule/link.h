@@ -1,0 +1,75 @@
+// How the parts of a scheduler see their node, and act on the world.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "schedule/effects.h"
+#include "schedule/peers.h"
+
+namespace tine::schedule {
+
+struct Options {
+  NodeId self{};
+  std::uint32_t slots = 1;
+  // For each run. It bounds results that wait for their join, and, separately, results kept for a parent's next attempt.
+  std::uint64_t result_bytes = 64 << 20;
+  // For each run. One whose lineage outgrows this is aborted.
+  std::uint64_t lineage_bytes = 256 << 20;
+  // Whether a blob is in a run's cache.
+  std::function<bool(RunId, const Hash&)> has_blob;
+};
+
+// What all the runs on a node share.
+struct Node {
+  explicit Node(Options given) : options(std::move(given)) {}
+
+  Options options;
+  Time now{};
+  Peers peers{options.self, now};
+  std::uint32_t busy_slots = 0;
+  std::uint64_t next_serial = 1;
+  std::vector<Effect> effects;
+  std::deque<Message> loopback;  // Messages to itself, handled before the current event returns.
+};
+
+// One run's side of that.
+class Link {
+ public:
+  Link(Node& node, RunTicket ticket) : node_(node) { SetTicket(std::move(ticket)); }
+
+  Node& node() const { return node_; }
+  const Options& options() const { return node_.options; }
+  NodeId self() const { return node_.options.self; }
+  Time now() const { return node_.now; }
+  Peers& peers() const { return node_.peers; }
+
+  RunId run() const { return ticket_->run; }
+  NodeId lead() const { return ticket_->lead; }
+  const std::shared_ptr<const RunTicket>& ticket() const { return ticket_; }
+  void SetTicket(RunTicket ticket) { ticket_ = std::make_shared<const RunTicket>(std::move(ticket)); }
+
+  void Emit(Effect effect) { node_.effects.push_back(std::move(effect)); }
+  void Tell(NodeId to, Message::Body body) {
+    Message message{run(), ticket_->epoch, std::move(body)};
+    if (to == self()) return node_.loopback.push_back(std::move(message));
+    Emit(Send{to, std::move(message)});
+  }
+
+  // The job cannot go on, whichever tasks it joins. The first reason is kept, and finds its way to the lead.
+  void Abort(std::string reason) {
+    if (!abort_) abort_ = Error{ErrorKind::kAbort, std::move(reason)};
+  }
+  const std::optional<Error>& abort() const { return abort_; }
+
+  // This node's share of the run's.
+  Progress& progress() { return progress_; }
+
+ private:
+  Node& node_;
+  std::shared_ptr<const RunTicket> ticket_;
+  std::optional<Error> abort_;
+  Progress progress_;
+};
+
+}  // namespace tine::schedule

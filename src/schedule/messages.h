@@ -1,0 +1,189 @@
+// What schedulers say to each other. Any message may be lost, repeated or late, and its sender may since have restarted
+// empty. That can cost time but never an answer, since a result is named by its task and is the same whoever made it.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "schedule/ticket.h"
+
+namespace tine::schedule {
+
+using Duration = std::chrono::nanoseconds;
+using Time = std::chrono::nanoseconds;  // Since some moment. Never compared between nodes.
+
+// 64 bits of a hash: enough to notice that two attempts differ, which is an accident and not an attack.
+enum class Fingerprint : std::uint64_t {};
+inline Fingerprint FingerprintOf(ByteView bytes) { return Fingerprint{std::hash<Hash>()(HashBytes(bytes))}; }
+
+// A task's result, which the scheduler never looks into.
+struct Answer {
+  std::shared_ptr<const Bytes> bytes;
+  Fingerprint fingerprint{};
+  bool needs_heap = false;  // The task will run again with one more grant.
+  TINE_FIELDS(bytes, fingerprint, needs_heap)
+  bool Valid() const { return bytes != nullptr; }
+};
+
+// An error of kind kAbort or kBadInput is final, and reaches the parent at its join. Any other means "try again".
+using Ending = std::variant<Answer, Error>;
+
+// Where a task's blobs are, and who knows where its children's are.
+struct Location {
+  TaskId task;
+  NodeId node{};
+  std::uint32_t generation = 0;  // Rises with each remake. 0 if not known, or while the task is running.
+  TINE_FIELDS(task, node, generation)
+  bool operator==(const Location&) const = default;
+};
+
+// Handing out work. The owner of a fork is the node of the task that forked; a worker is any node that runs a child.
+
+struct Invite {
+  RunTicket ticket;
+  TINE_FIELDS(ticket)
+};
+
+struct Pull {
+  std::uint32_t slots = 0;
+  TINE_FIELDS(slots)
+};
+
+// Also withdraws the invitation.
+struct NoWork {
+  TINE_FIELDS()
+};
+
+struct Assignment {
+  std::uint32_t index = 0;
+  std::vector<Range> grants;
+  bool again = false;  // An earlier attempt may have left children's results about.
+  TINE_FIELDS(index, grants, again)
+};
+
+struct Lease {
+  std::shared_ptr<const ForkSpec> fork;
+  std::vector<Assignment> children;
+  bool remake = false;  // Not pulled: the worker asked for a blob that is lost.
+  TINE_FIELDS(fork, children, remake)
+  bool Valid() const {
+    return fork && std::ranges::all_of(children, [&](const Assignment& child) { return child.index < fork->count; });
+  }
+};
+
+struct Finished {
+  TaskId task;
+  std::uint32_t first_child = 0;  // With the task's parent, names its fork.
+  Fingerprint fork{};
+  std::vector<Range> grants;
+  Ending ending;
+  Duration took{};  // Zero if it was only remembered.
+  TINE_FIELDS(task, first_child, fork, grants, ending, took)
+  bool Valid() const { return !task.empty() && first_child <= task.number() && task.number() < UINT32_MAX; }
+};
+
+// Leased, but it waited too long for a slot.
+struct Returned {
+  TaskId task;
+  TINE_FIELDS(task)
+};
+
+// The end of a node's reply to Recall.
+struct Recalled {
+  TaskId task;
+  std::vector<TaskId> deeper;  // The task's children whose own descendants the node has run.
+  TINE_FIELDS(task, deeper)
+};
+
+using ReportItem = std::variant<Finished, Returned, Recalled>;
+
+// From worker to owner. It is also the worker's heartbeat.
+struct Report {
+  std::vector<ReportItem> items;
+  std::uint64_t through = 0;    // To be echoed. Zero if there are no items.
+  std::vector<TaskId> holding;  // All else that the worker owes this owner.
+  Progress progress;            // So that a lead's counts are whole when the last result arrives.
+  TINE_FIELDS(items, through, holding, progress)
+  bool Valid() const { return std::ranges::none_of(holding, &TaskId::empty); }
+};
+
+struct Receipt {
+  std::uint64_t through = 0;
+  std::vector<TaskId> unwanted;
+  std::vector<TaskId> critical;  // The run cannot end until these do.
+  TINE_FIELDS(through, unwanted, critical)
+};
+
+// "I am running this task again: report its children to me from now on, those that you have finished too."
+struct Recall {
+  TaskId task;
+  TINE_FIELDS(task)
+  bool Valid() const { return !task.empty(); }
+};
+
+// Between a run's lead and its crew, the nodes that have worked on it.
+
+struct Pulse {
+  Progress progress;
+  std::uint32_t crew_known = 0;
+  std::optional<Error> abort;
+  TINE_FIELDS(progress, crew_known, abort)
+};
+
+struct Roster {
+  std::uint32_t first = 0;
+  std::vector<NodeId> crew;  // From position `first` on.
+  TINE_FIELDS(first, crew)
+};
+
+// The reply to anything from an earlier epoch.
+struct NewEpoch {
+  RunTicket ticket;
+  TINE_FIELDS(ticket)
+};
+
+struct End {
+  TINE_FIELDS()
+};
+
+// Finding blobs. The reply to a Want is the blob itself, which the driver carries, or a Hint.
+
+struct Want {
+  Ref ref;
+  std::uint64_t serial = 0;
+  // The origin or its ancestor, which the receiver is thought to have run. Empty: it is asked as the lead.
+  TaskId via;
+  bool as_peer = false;  // Or it is asked only because it was once sent this blob.
+  bool insist = false;   // Peers have been tried.
+  // The next task from `via` towards the origin, if asking there failed.
+  std::optional<Location> failed;
+  bool denied = false;  // It failed by a denial rather than by silence.
+  TINE_FIELDS(ref, serial, via, as_peer, insist, failed, denied)
+  bool Valid() const { return via.Contains(ref.origin); }
+};
+
+struct Hint {
+  enum class Kind : std::uint8_t {
+    kLocated,  // `location` is one step nearer to the origin.
+    kTryPeer,  // `location.node` has been sent the blob.
+    kParked,   // The blob is on its way here, and will be passed on.
+    kWait,     // It is being made: ask again.
+    kDenied,   // This node has neither the blob nor news of it.
+    kLast = kDenied,
+  };
+  Hash hash;
+  std::uint64_t serial = 0;
+  Kind kind = Kind::kWait;
+  Location location;
+  TINE_FIELDS(hash, serial, kind, location)
+};
+
+struct Message {
+  using Body = std::variant<Invite, Pull, NoWork, Lease, Report, Receipt, Recall, Pulse, Roster, NewEpoch, End, Want, Hint>;
+  RunId run{};
+  Epoch epoch{};
+  Body body;
+  TINE_FIELDS(run, epoch, body)
+};
+
+}  // namespace tine::schedule

@@ -1,0 +1,79 @@
+#include "schedule/run.h"
+
+namespace tine::schedule {
+
+void Run::Adopt(const RunTicket& ticket) {
+  if (ticket.epoch <= this->ticket().epoch) return;
+  Resign({ErrorKind::kCancelled, fmt::format("node {} has taken over the run", ToString(ticket.lead))});
+  link_.SetTicket(ticket);
+  crew_.OnNewEpoch();
+}
+
+void Run::Lead() {
+  leading_ = true;
+  if (ticket().resumed) {
+    for (const NodeId node : link_.peers().live()) link_.Tell(node, NewEpoch{ticket()});
+  }
+}
+
+void Run::Resign(Error reason) {
+  if (!std::exchange(leading_, false)) return;
+  tasks_.StopRoot();
+  crew_.OnNewEpoch();
+  link_.Emit(RootEnded{link_.run(), ticket().epoch, std::move(reason)});
+}
+
+void Run::End() {
+  if (ticket().lead == link_.self()) {
+    for (const NodeId node : crew_.members()) {
+      if (node != link_.self()) link_.Tell(node, schedule::End{});
+    }
+  }
+  Resign({ErrorKind::kCancelled, "the run has ended"});
+  tasks_.StopAll();
+}
+
+void Run::OnMessage(NodeId from, const Message& message) {
+  if (message.epoch < ticket().epoch) {
+    if (from != link_.self()) link_.Tell(from, NewEpoch{ticket()});
+    return;
+  }
+  std::visit(
+      [&](const auto& body) {
+        if constexpr (requires { this->On(from, body); }) {
+          On(from, body);
+        } else if constexpr (requires { tasks_.On(from, body); }) {
+          tasks_.On(from, body);
+        }
+      },
+      message.body);
+}
+
+void Run::Tick() {
+  if (link_.abort() && leading_) {
+    link_.Emit(RootEnded{link_.run(), ticket().epoch, *link_.abort()});
+    tasks_.StopRoot();
+  }
+  tasks_.Tick();
+  fetches_.Tick();
+  crew_.Tick(tasks_.working());
+}
+
+bool Run::expired() const { return !leading_ && (crew_.enlisted() ? crew_.Leaderless() : !busy()); }
+
+NodeId Run::ShardOwner(std::uint64_t shard) const {
+  return std::ranges::max(crew_.members(), {}, [&](NodeId node) {
+    return link_.peers().IsSuspect(node) ? 0 : Rank(shard, node);
+  });
+}
+
+void Run::On(NodeId from, const Report& report) {
+  if (leading_ && report.progress.attempts > 0) crew_.OnProgress(from, report.progress);
+  tasks_.On(from, report);
+}
+
+void Run::On(NodeId from, const Pulse& pulse) {
+  if (leading_) crew_.OnPulse(from, pulse);
+}
+
+}  // namespace tine::schedule

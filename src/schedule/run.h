@@ -1,0 +1,53 @@
+#pragma once
+
+#include "schedule/directory.h"
+
+namespace tine::schedule {
+
+// All that a node's scheduler has for one run: it wires the parts together, and keeps track of who leads.
+class Run {
+ public:
+  Run(Node& node, RunTicket ticket) : link_(node, std::move(ticket)) {}
+
+  const RunTicket& ticket() const { return *link_.ticket(); }
+  // Moves to the ticket's epoch if that is later, which fences this node if it was leading.
+  void Adopt(const RunTicket& ticket);
+
+  void Lead();
+  void Resign(Error reason);
+  bool leading() const { return leading_; }
+  // Stops every attempt. A lead also tells the crew to.
+  void End();
+
+  void OnMessage(NodeId from, const Message& message);
+  void Tick();
+  // It has work in hand, and so needs frequent ticks.
+  bool busy() const { return tasks_.working() || tasks_.invited() || !fetches_.empty(); }
+  // There is no reason left to keep it.
+  bool expired() const;
+
+  // The crew member that merges the blocks of an address shard, as far as this node knows the crew.
+  NodeId ShardOwner(std::uint64_t shard) const;
+
+  Link& link() { return link_; }
+  const Crew& crew() const { return crew_; }
+  Fetches& fetches() { return fetches_; }
+  Tasks& tasks() { return tasks_; }
+  Directory& directory() { return directory_; }
+
+ private:
+  void On(NodeId from, const Report& report);
+  void On(NodeId from, const Pulse& pulse);
+  void On(NodeId, const Roster& roster) { crew_.OnRoster(roster); }
+  void On(NodeId from, const Want& want) { directory_.OnWant(from, want); }
+  void On(NodeId, const Hint& hint) { fetches_.OnHint(hint); }
+
+  Link link_;
+  Crew crew_{link_};
+  Fetches fetches_{link_};
+  Tasks tasks_{link_, crew_, fetches_};
+  Directory directory_{link_, tasks_, fetches_};
+  bool leading_ = false;
+};
+
+}  // namespace tine::schedule

@@ -1,0 +1,286 @@
+#include "schedule/scheduler.h"
+
+#include <bit>
+
+#include "schedule/run.h"
+
+namespace tine::schedule {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kBusyTick = 10ms;
+constexpr Duration kIdleTick = 200ms;
+// A longer gap between events means that this node was paused, and must not be held against its peers.
+constexpr Duration kLongestStep = 2 * kIdleTick;
+
+// A node stays with a user, and with one of that user's runs, for about this much slot time: changing means cold caches.
+constexpr Duration kUserQuantum = 500ms;
+constexpr Duration kRunQuantum = 2s;
+
+constexpr Duration kStall = 100ms;
+constexpr Duration kBoost = 1s;
+constexpr std::size_t kMostEndedKept = 4096;
+
+}  // namespace
+
+struct Scheduler::Entry {
+  Entry(Node& node, const RunTicket& ticket, Duration& user_usage)
+      : run(node, ticket), user_usage(user_usage), arrival(node.next_serial++) {}
+
+  // Lowest first: the user who has had least, then runs whose data is here, then those that have had least, then the
+  // oldest.
+  auto Standing() const {
+    return std::tuple(user_usage / kUserQuantum, !run.crew().enlisted(),
+                      std::bit_width(static_cast<std::uint64_t>(usage / kRunQuantum)), arrival);
+  }
+
+  Run run;
+  Duration& user_usage;
+  Duration usage{};
+  std::uint64_t arrival;
+  Time boosted_until{};
+};
+
+Scheduler::Scheduler(Options options) : node_(std::move(options)) {}
+Scheduler::~Scheduler() = default;
+
+void Scheduler::Advance(Time now) {
+  node_.now += std::clamp(now - last_advance_.value_or(now), Duration(0), kLongestStep);
+  last_advance_ = now;
+}
+
+void Scheduler::Tick() {
+  Charge(node_.now - std::exchange(last_tick_, node_.now));
+  std::vector<RunId> expired;
+  for (const auto& [id, entry] : runs_) {
+    entry->run.Tick();
+    if (entry->run.expired()) expired.push_back(id);
+  }
+  for (const RunId run : expired) Forget(run);
+  BoostIfStalled();
+}
+
+std::optional<Duration> Scheduler::TickPeriod() const {
+  if (runs_.empty()) return std::nullopt;
+  if (node_.busy_slots > 0) return kBusyTick;
+  return std::ranges::any_of(runs_, [](const auto& entry) { return entry.second->run.busy(); }) ? kBusyTick : kIdleTick;
+}
+
+void Scheduler::TakeEffects(std::vector<Effect>& effects) {
+  while (!node_.loopback.empty()) {
+    const Message message = std::move(node_.loopback.front());
+    node_.loopback.pop_front();
+    if (Run* run = Find(message.run)) run->OnMessage(node_.options.self, message);
+  }
+  FillSlots();
+  std::ranges::move(node_.effects, std::back_inserter(effects));
+  node_.effects.clear();
+}
+
+void Scheduler::OnMessage(NodeId from, const Message& message) {
+  node_.peers.OnHeard(from);
+  Run* run = Find(message.run);
+  if (std::holds_alternative<End>(message.body)) {
+    Bury(message.run, message.epoch);
+    if (run != nullptr && run->ticket().epoch <= message.epoch) Forget(message.run);
+    return;
+  }
+  if (const auto* news = std::get_if<NewEpoch>(&message.body)) {
+    if (run != nullptr && news->ticket.run == message.run) run->Adopt(news->ticket);
+    return;
+  }
+  const auto* invite = std::get_if<Invite>(&message.body);
+  if (invite != nullptr && invite->ticket.run == message.run && !Buried(message.run, message.epoch)) {
+    run = &Admit(invite->ticket);
+  }
+  if (run == nullptr) return OnUnknownRun(from, message);
+  run->OnMessage(from, message);
+}
+
+Result<> Scheduler::Lead(const RunTicket& ticket) {
+  const Run* known = Find(ticket.run);
+  if (Buried(ticket.run, ticket.epoch) ||
+      (known != nullptr && (known->ticket().epoch > ticket.epoch || FindLed(ticket.run, ticket.epoch) != nullptr))) {
+    return Fail(ErrorKind::kCancelled, "the run has ended, or has another lead");
+  }
+  Admit(ticket).Lead();
+  return {};
+}
+
+void Scheduler::StartRoot(RunId run, Epoch epoch) {
+  if (Run* led = FindLed(run, epoch)) led->tasks().StartRoot();
+}
+
+void Scheduler::Resign(RunId run, Epoch epoch) {
+  if (Run* led = FindLed(run, epoch)) led->Resign({ErrorKind::kCancelled, "the lead was given up"});
+}
+
+void Scheduler::EndRun(RunId run, Epoch epoch) {
+  if (FindLed(run, epoch) == nullptr) return;
+  Bury(run, epoch);
+  Forget(run);
+}
+
+std::optional<Progress> Scheduler::progress(RunId run, Epoch epoch) const {
+  const Run* led = FindLed(run, epoch);
+  return led != nullptr ? std::optional(led->crew().Total()) : std::nullopt;
+}
+
+void Scheduler::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec) {
+  if (Run* run = Find(id.run)) run->tasks().Fork(id, spec);
+}
+
+std::vector<Ending> Scheduler::Await(const AttemptId& id, std::uint32_t first_child, std::uint32_t index,
+                                     std::uint32_t end) {
+  Run* run = Find(id.run);
+  return run != nullptr ? run->tasks().Await(id, {first_child, index, end}) : std::vector<Ending>();
+}
+
+void Scheduler::Grant(const AttemptId& id, std::uint32_t first_child, std::uint32_t index, Range grant) {
+  if (Run* run = Find(id.run)) run->tasks().Grant(id, first_child, index, grant);
+}
+
+void Scheduler::Abandon(const AttemptId& id, std::uint32_t first_child) {
+  if (Run* run = Find(id.run)) run->tasks().Abandon(id, first_child);
+}
+
+void Scheduler::SetFetching(const AttemptId& id, bool fetching) {
+  if (Run* run = Find(id.run)) run->tasks().SetFetching(id, fetching);
+}
+
+void Scheduler::Finish(const AttemptId& id, Ending ending, Duration cpu) {
+  Run* run = Find(id.run);
+  if (run == nullptr) return;
+  run->link().progress().task_cpu += cpu;
+  run->tasks().Finish(id, std::move(ending));
+}
+
+void Scheduler::Fetch(RunId run, const Ref& ref) {
+  if (Run* known = Find(run)) known->fetches().Demand(ref);
+}
+
+void Scheduler::Prefetch(RunId run, std::span<const Ref> refs) {
+  Run* known = Find(run);
+  if (known == nullptr) return;
+  for (const Ref& ref : refs) known->fetches().Guess(ref);
+}
+
+void Scheduler::OnBlobStored(RunId run, const Hash& hash) {
+  if (Run* known = Find(run)) known->directory().OnStored(hash);
+}
+
+void Scheduler::OnSavedMissing(RunId run, const Hash& hash, const Error& error) {
+  if (Run* known = Find(run)) known->directory().OnSavedMissing(hash, error);
+}
+
+std::shared_ptr<const RunTicket> Scheduler::ticket(RunId run) const {
+  Run* known = Find(run);
+  return known != nullptr ? known->link().ticket() : nullptr;
+}
+
+NodeId Scheduler::ShardOwner(RunId run, std::uint64_t shard) const {
+  const Run* known = Find(run);
+  return known != nullptr ? known->ShardOwner(shard) : node_.options.self;
+}
+
+Run* Scheduler::Find(RunId run) const {
+  const auto entry = runs_.find(run);
+  return entry == runs_.end() ? nullptr : &entry->second->run;
+}
+
+Run* Scheduler::FindLed(RunId run, Epoch epoch) const {
+  Run* known = Find(run);
+  return known != nullptr && known->leading() && known->ticket().epoch == epoch ? known : nullptr;
+}
+
+Run& Scheduler::Admit(const RunTicket& ticket) {
+  std::unique_ptr<Entry>& entry = runs_[ticket.run];
+  if (!entry) {
+    Duration& usage = user_usage_.try_emplace(ticket.user, usage_floor_).first->second;
+    entry = std::make_unique<Entry>(node_, ticket, usage);
+  }
+  entry->run.Adopt(ticket);
+  return entry->run;
+}
+
+// Says so to whoever would otherwise wait for a timeout.
+void Scheduler::OnUnknownRun(NodeId from, const Message& message) {
+  std::optional<Message::Body> reply;
+  if (Buried(message.run, message.epoch)) {
+    reply = End{};
+  } else if (std::holds_alternative<Pull>(message.body)) {
+    reply = NoWork{};
+  } else if (const auto* want = std::get_if<Want>(&message.body)) {
+    reply = HintFor(*want, Hint::Kind::kDenied);
+  } else if (const auto* recall = std::get_if<Recall>(&message.body)) {
+    reply = Report{.items = {Recalled{recall->task}}};
+  }
+  if (reply) node_.effects.push_back(Send{from, {message.run, message.epoch, *std::move(reply)}});
+}
+
+void Scheduler::Forget(RunId run) {
+  Find(run)->End();
+  runs_.erase(run);
+  std::erase(boosted_, run);
+  node_.effects.push_back(ForgetRun{run});
+}
+
+void Scheduler::Bury(RunId run, Epoch epoch) {
+  const auto [entry, added] = ended_.try_emplace(run, epoch);
+  entry->second = std::max(entry->second, epoch);
+  if (added) ended_order_.push_back(run);
+  if (ended_order_.size() <= kMostEndedKept) return;
+  ended_.erase(ended_order_.front());
+  ended_order_.pop_front();
+}
+
+bool Scheduler::Buried(RunId run, Epoch epoch) const {
+  const auto ended = ended_.find(run);
+  return ended != ended_.end() && epoch <= ended->second;
+}
+
+template <class Predicate>
+Scheduler::Entry* Scheduler::MostDeserving(Predicate eligible) {
+  Entry* best = nullptr;
+  for (const auto& [id, entry] : runs_) {
+    if ((best == nullptr || entry->Standing() < best->Standing()) && eligible(*entry)) best = entry.get();
+  }
+  return best;
+}
+
+void Scheduler::FillSlots() {
+  while (node_.busy_slots < node_.options.slots) {
+    last_start_ = node_.now;
+    Entry* best = MostDeserving([](Entry& entry) { return entry.run.tasks().CanUseSlot(); });
+    if (best == nullptr) break;
+    usage_floor_ = std::max(usage_floor_, best->user_usage - kUserQuantum);
+    if (!best->run.tasks().UseSlot(node_.options.slots - node_.busy_slots)) break;
+  }
+  for (const RunId run : boosted_) {
+    if (Tasks& tasks = Find(run)->tasks(); tasks.CanStartExtra()) tasks.StartExtra();
+  }
+}
+
+void Scheduler::Charge(Duration elapsed) {
+  for (const auto& [id, entry] : runs_) {
+    const Duration used = elapsed * static_cast<std::int64_t>(entry->run.link().progress().running);
+    entry->usage += used;
+    // A user who has been away does not get that time back.
+    entry->user_usage = std::max(entry->user_usage + used, usage_floor_);
+  }
+}
+
+// If no slot has come free for a while, their tasks may be endless. Then a run may start its critical task beside them.
+void Scheduler::BoostIfStalled() {
+  std::erase_if(boosted_, [&](RunId run) { return runs_.at(run)->boosted_until <= node_.now; });
+  if (node_.now - last_start_ < kStall * std::ssize(boosted_) + kStall) return;
+  Entry* starved = MostDeserving(
+      [&](Entry& entry) { return entry.boosted_until <= node_.now && entry.run.tasks().CanStartExtra(); });
+  if (starved == nullptr) return;
+  starved->boosted_until = node_.now + kBoost;
+  boosted_.push_back(starved->run.ticket().run);
+  last_start_ = node_.now;
+}
+
+}  // namespace tine::schedule

@@ -1,0 +1,92 @@
+// One node's part in computing runs: which task runs where, where blobs are, and what to do when either is lost.
+// It has no sockets, threads or clock. Its driver calls Advance, then one event, then TakeEffects.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <span>
+
+#include "schedule/effects.h"
+#include "schedule/link.h"
+
+namespace tine::schedule {
+
+class Run;
+
+class Scheduler {
+ public:
+  explicit Scheduler(Options options);
+  ~Scheduler();
+
+  // Tells it the time, by any steady clock. Timers are looked at only in Tick.
+  void Advance(Time now);
+  void Tick();
+  // How often Tick should be called just now. Nothing, if there are no runs.
+  std::optional<Duration> TickPeriod() const;
+  // Hands out idle slots, and appends all that is to be done.
+  void TakeEffects(std::vector<Effect>& effects);
+
+  void SetPeers(std::vector<NodeId> live) { node_.peers.SetLive(std::move(live)); }
+  void OnMessage(NodeId from, const Message& message);
+  void OnLoss(NodeId peer) { node_.peers.Suspect(peer); }
+
+  // Leading. Once Lead has succeeded, RootEnded follows at least once; the first is the one that counts.
+  Result<> Lead(const RunTicket& ticket);
+  void StartRoot(RunId run, Epoch epoch);
+  // Both do nothing unless this node leads the run in that epoch.
+  void Resign(RunId run, Epoch epoch);
+  void EndRun(RunId run, Epoch epoch);
+  std::optional<Progress> progress(RunId run, Epoch epoch) const;
+
+  // From attempts, as in TaskHost. Those from an attempt that has been stopped are ignored.
+  void Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec);
+  // If it returns nothing, the attempt has given up its slot until WakeAttempt.
+  std::vector<Ending> Await(const AttemptId& id, std::uint32_t first_child, std::uint32_t index, std::uint32_t end);
+  void Grant(const AttemptId& id, std::uint32_t first_child, std::uint32_t index, Range grant);
+  void Abandon(const AttemptId& id, std::uint32_t first_child);
+  // An attempt holds no slot while it waits for a slow fetch.
+  void SetFetching(const AttemptId& id, bool fetching);
+  void Finish(const AttemptId& id, Ending ending, Duration cpu);
+
+  // For blobs that the run's cache lacks. Fetch ends in FetchEnded if it is repeated every second until then.
+  void Fetch(RunId run, const Ref& ref);
+  void Prefetch(RunId run, std::span<const Ref> refs);
+  void OnBlobStored(RunId run, const Hash& hash);
+  void OnSavedMissing(RunId run, const Hash& hash, const Error& error);
+
+  // Null if the run is not known here.
+  std::shared_ptr<const RunTicket> ticket(RunId run) const;
+  // Who should merge the blocks of an address shard.
+  NodeId ShardOwner(RunId run, std::uint64_t shard) const;
+  const Peers& peers() const { return node_.peers; }
+
+ private:
+  struct Entry;
+
+  Run* Find(RunId run) const;
+  Run* FindLed(RunId run, Epoch epoch) const;
+  Run& Admit(const RunTicket& ticket);
+  void OnUnknownRun(NodeId from, const Message& message);
+  void Forget(RunId run);
+  void Bury(RunId run, Epoch epoch);
+  bool Buried(RunId run, Epoch epoch) const;
+
+  template <class Predicate>
+  Entry* MostDeserving(Predicate eligible);
+  void FillSlots();
+  void Charge(Duration elapsed);
+  void BoostIfStalled();
+
+  Node node_;
+  std::optional<Time> last_advance_;
+  Time last_tick_{};
+  Time last_start_{};
+  std::map<RunId, std::unique_ptr<Entry>> runs_;
+  std::map<std::string, Duration> user_usage_;
+  Duration usage_floor_{};
+  std::vector<RunId> boosted_;
+  std::map<RunId, Epoch> ended_;
+  std::deque<RunId> ended_order_;
+};
+
+}  // namespace tine::schedule

@@ -1,0 +1,317 @@
+#include "schedule/tasks.h"
+
+namespace tine::schedule {
+namespace {
+
+using Phase = Claim::Phase;
+
+// Every started attempt is a thread and a process. Beyond the first bound only critical tasks start.
+constexpr std::size_t kAttemptsPerSlot = 16;
+constexpr std::size_t kSpareAttempts = 32;
+constexpr std::size_t kMostCriticalAttempts = 2048;
+
+}  // namespace
+
+void Tasks::StartRoot() {
+  crew_.Enlist();
+  if (link_.ticket()->resumed) recalls_.Begin(TaskId::Root(), link_.peers().live());
+  // A remake of the root under an earlier lead of this node's would not publish.
+  if (claims_.Find(TaskId::Root()) != nullptr) Drop(TaskId::Root(), /*stop=*/true);
+  if (const Lineage::Family* family = lineage_.Learn(nullptr)) forks_.Open(*family, /*held=*/false);
+}
+
+void Tasks::StopRoot() { CloseForks(TaskId(), 0, 0); }
+
+void Tasks::StopAll() {
+  while (!claims_.all().empty()) Drop(TaskId(claims_.all().begin()->first), /*stop=*/true);
+}
+
+void Tasks::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec) {
+  Claim* claim = claims_.Find(id);
+  if (claim == nullptr) return;
+  const Lineage::Family* family = lineage_.Learn(spec);
+  if (family == nullptr) return Conclude(id.task, *link_.abort(), /*stop=*/true);
+  if (claim->forked == 0) {
+    fetches_.Learn({id.task, link_.self()});
+    if (claim->assignment.again) recalls_.Begin(id.task, crew_.members());
+  }
+  claim->forked = spec->first_child + spec->count;
+  forks_.Open(*family, /*held=*/recalls_.Waiting(id.task));
+}
+
+std::vector<Ending> Tasks::Await(const AttemptId& id, const Join& join) {
+  Claim* claim = claims_.Find(id);
+  if (claim == nullptr) return {};
+  std::vector<Ending> endings = forks_.Take(id.task, join);
+  if (endings.empty()) {
+    claim->join = join;
+    claims_.SetPhase(*claim, Phase::kAwaiting);
+  }
+  return endings;
+}
+
+void Tasks::Grant(const AttemptId& id, std::uint32_t first_child, std::uint32_t index, Range grant) {
+  if (claims_.Find(id) != nullptr) forks_.Grant({id.task, first_child}, index, grant);
+}
+
+void Tasks::Abandon(const AttemptId& id, std::uint32_t first_child) {
+  if (claims_.Find(id) != nullptr) CloseForks(id.task, first_child, first_child);
+}
+
+void Tasks::SetFetching(const AttemptId& id, bool fetching) {
+  if (Claim* claim = claims_.Find(id)) claims_.SetPhase(*claim, fetching ? Phase::kFetching : Phase::kRunning);
+}
+
+void Tasks::Finish(const AttemptId& id, Ending ending) {
+  if (claims_.Find(id) != nullptr) Conclude(id.task, std::move(ending), /*stop=*/false);
+}
+
+void Tasks::On(NodeId from, const Lease& lease) {
+  Lineage::Family* family = lineage_.Learn(lease.fork);
+  if (family == nullptr) return;
+  family->leased = true;
+  if (!lease.remake) offers_.OnLease(from);
+  crew_.Enlist();
+  reports_.Serve(from);
+  fetches_.Learn({lease.fork->parent, from});
+  for (const Assignment& child : lease.children) Undertake(*family, child, from, lease.remake);
+  reports_.Flush(from);
+}
+
+void Tasks::On(NodeId from, const Receipt& receipt) {
+  const auto owed = [&](const TaskId& task) {
+    const Claim* claim = claims_.Find(task);
+    return claim != nullptr && claim->owner == from;
+  };
+  for (const TaskId& task : receipt.unwanted) {
+    if (owed(task)) Drop(task, /*stop=*/true);
+  }
+  for (const TaskId& task : receipt.critical) {
+    if (owed(task)) claims_.MarkCritical(task);
+  }
+  reports_.OnReceipt(from, receipt.through);
+}
+
+void Tasks::On(NodeId from, const Recall& recall) {
+  reports_.Serve(from);
+  for (const auto& [task, claim] : claims_.all()) {
+    if (task.Parent() == recall.task && claim.owner != link_.self() && !claim.remake) claims_.Find(task)->owner = from;
+  }
+  for (Finished& finished : lineage_.OwnResults(recall.task)) reports_.Add(from, std::move(finished));
+  reports_.Add(from, Recalled{recall.task, lineage_.ChildrenWithLeasesBelow(recall.task)});
+  reports_.Flush(from);
+}
+
+void Tasks::On(NodeId from, const Pull& pull) {
+  std::optional<Forks::Lent> lent;
+  if (forks_.ready_bytes() <= link_.options().result_bytes) {
+    lent = forks_.LendShallowest(from, pull.slots, recruiter_.accepted() + 1);
+  }
+  if (!lent) {
+    recruiter_.OnTurnedAway(from);
+    return link_.Tell(from, NoWork{});
+  }
+  recruiter_.OnLeased(from);
+  link_.Tell(from, Lease{lent->family->spec, std::move(lent->children)});
+}
+
+void Tasks::On(NodeId from, const Report& report) {
+  Receipt receipt{report.through};
+  for (const TaskId& task : report.holding) {
+    const Claim* parent = claims_.Find(task.Parent());
+    const bool expected = parent != nullptr && task.number() >= parent->forked;
+    if (!forks_.Confirm(task, from, expected)) receipt.unwanted.push_back(task);
+  }
+  for (const ReportItem& item : report.items) {
+    if (const auto* finished = std::get_if<Finished>(&item)) {
+      recalls_.OnResult(finished->task.Parent());
+      Accept(from, *finished);
+    } else if (const auto* returned = std::get_if<Returned>(&item)) {
+      forks_.OnReturned(returned->task, from);
+    } else {
+      const auto& recalled = std::get<Recalled>(item);
+      for (const TaskId& child : recalled.deeper) forks_.MarkAgain(child);
+      if (recalls_.OnReplied(recalled.task, from)) forks_.Release(recalled.task);
+    }
+  }
+  for (TaskId& task : CriticalEnds()) {
+    if (std::ranges::find(report.holding, task) != report.holding.end()) receipt.critical.push_back(std::move(task));
+  }
+  link_.Tell(from, std::move(receipt));
+}
+
+bool Tasks::CanUseSlot() const {
+  if (Throttled()) return CriticalUnstarted().has_value();
+  return claims_.NextQueued() != nullptr || forks_.DeepestPending() || offers_.Promising();
+}
+
+bool Tasks::UseSlot(std::uint32_t idle_slots) {
+  const TaskId* queued = claims_.NextQueued();
+  const std::optional<std::size_t> pending = forks_.DeepestPending();
+  if (const std::optional<TaskId> critical = CriticalUnstarted()) {
+    StartHere(*critical, /*extra=*/false);
+  } else if (queued != nullptr && (!pending || queued->depth() >= *pending)) {
+    StartHere(TaskId(*queued), /*extra=*/false);
+  } else if (pending) {
+    StartLent(forks_.LendDeepest(), /*extra=*/false);
+  } else {
+    offers_.PullOrWait(idle_slots);
+    return false;
+  }
+  return true;
+}
+
+void Tasks::Remake(const Lineage::Done& done, NodeId node) {
+  const TaskId task = done.family->ChildId(done.assignment.index);
+  if (task.is_root()) node = link_.self();
+  ++link_.progress().retried;
+  forks_.LendRemake(task, node);
+  if (node == link_.self()) {
+    Undertake(*done.family, done.assignment, node, /*remake=*/true);
+  } else {
+    link_.Tell(node, Lease{done.family->spec, {done.assignment}, /*remake=*/true});
+  }
+}
+
+void Tasks::Restart(const TaskId& task, std::string reason) {
+  Conclude(task, Error{ErrorKind::kUnavailable, std::move(reason)}, /*stop=*/true);
+}
+
+void Tasks::Tick() {
+  forks_.Tick([&](const TaskId& task) { return claims_.Find(task) != nullptr; });
+  for (const TaskId& task : recalls_.Tick()) forks_.Release(task);
+  for (const auto& [task, claim] : claims_.all()) {
+    if (claim.phase == Phase::kAwaiting) WakeIfReady(task, /*in_bulk=*/false);
+  }
+  for (const TaskId& task : claims_.Stale()) {
+    reports_.Add(claims_.Find(task)->owner, Returned{task});
+    Drop(task, /*stop=*/true);
+  }
+  for (const NodeId owner : reports_.Tick()) {
+    std::vector<TaskId> orphans;
+    for (const auto& [task, claim] : claims_.all()) {
+      if (claim.owner == owner) orphans.push_back(task);
+    }
+    for (const TaskId& task : orphans) Drop(task, /*stop=*/true);
+  }
+  offers_.Tick();
+  recruiter_.Tick(forks_.ready_bytes() <= link_.options().result_bytes ? forks_.Backlog() : 0);
+}
+
+const Claim* Tasks::FindClaim(const TaskId& task) const {
+  const auto claim = claims_.all().find(task);
+  return claim == claims_.all().end() ? nullptr : &claim->second;
+}
+
+std::vector<TaskId> Tasks::CriticalEnds() const {
+  std::vector<TaskId> ends;
+  if (forks_.IsPending(TaskId::Root())) ends.push_back(TaskId::Root());
+  for (TaskId task : claims_.critical()) {
+    const Claim* claim = FindClaim(task);
+    while (claim != nullptr && claim->phase == Phase::kAwaiting) {
+      task = task.Child(claim->join.first_child + claim->join.index);
+      claim = forks_.IsPending(task) ? nullptr : FindClaim(task);
+    }
+    if (claim == nullptr || claim->phase == Phase::kQueued) ends.push_back(std::move(task));
+  }
+  return ends;
+}
+
+std::optional<TaskId> Tasks::CriticalUnstarted() const {
+  for (TaskId& task : CriticalEnds()) {
+    if (FindClaim(task) != nullptr || forks_.IsPending(task)) return std::move(task);
+  }
+  return std::nullopt;
+}
+
+bool Tasks::Throttled() const {
+  const Options& options = link_.options();
+  return claims_.started() >= kAttemptsPerSlot * options.slots + kSpareAttempts || claims_.fetching() > options.slots ||
+         forks_.ready_bytes() > options.result_bytes;
+}
+
+void Tasks::StartHere(const TaskId& task, bool extra) {
+  if (claims_.started() >= kMostCriticalAttempts + kAttemptsPerSlot * link_.options().slots) {
+    link_.Abort(fmt::format("task {} would be one too many waiting on node {}: fork less deeply", task.ToString(),
+                            ToString(link_.self())));
+  }
+  if (forks_.IsPending(task)) return StartLent(forks_.LendHere(task), extra);
+  claims_.Start(task, extra);
+}
+
+void Tasks::StartLent(const Forks::Lent& lent, bool extra) {
+  const Assignment& child = lent.children.front();
+  if (Undertake(*lent.family, child, link_.self(), /*remake=*/false)) {
+    claims_.Start(lent.family->ChildId(child.index), extra);
+  }
+}
+
+bool Tasks::Undertake(const Lineage::Family& family, const Assignment& child, NodeId owner, bool remake) {
+  const TaskId task = family.ChildId(child.index);
+  if (Claim* claim = claims_.Find(task)) {
+    // One attempt serves both owners: this node hears of every result anyway, and another would time out and ask again.
+    if (claim->assignment.grants.size() != child.grants.size()) return false;
+    if (owner != link_.self()) claim->owner = owner;
+    if (remake) claims_.MarkCritical(task);
+    return false;
+  }
+  const Lineage::Record* record = family.Find(child.index, child.grants.size());
+  if (!remake && owner != link_.self() && record != nullptr && record->holder == link_.self() && record->answer.bytes) {
+    reports_.Add(owner, family.Remember(child.index, child.grants.size()));
+    return false;
+  }
+  claims_.Add(task, {&family, child, owner, remake});
+  return true;
+}
+
+void Tasks::Conclude(const TaskId& task, Ending ending, bool stop) {
+  const Claim claim = *claims_.Find(task);
+  Finished finished{task, claim.family->id.first_child, claim.family->fingerprint, claim.assignment.grants,
+                    std::move(ending), std::max(link_.now() - claim.since, Duration(1))};
+  Drop(task, stop);
+  Accept(link_.self(), finished);
+  if (claim.remake) fetches_.RetryWaiting();
+  if (claim.owner == link_.self()) return;
+  reports_.Add(claim.owner, std::move(finished));
+  if (claims_.NextQueued() == nullptr) reports_.Flush(claim.owner);
+}
+
+void Tasks::Accept(NodeId from, const Finished& finished) {
+  const TaskId& task = finished.task;
+  if (std::holds_alternative<Answer>(finished.ending)) {
+    const Forks::Loan* loan = forks_.FindLoan(task);
+    const bool asked = loan != nullptr && loan->node == from;
+    if (!lineage_.Note(finished, from, /*preferred=*/asked || from == link_.self())) return;
+  }
+  if (!forks_.OnFinished(finished, from)) return;
+  if (const Claim* rival = claims_.Find(task); rival != nullptr && rival->owner == link_.self() && !rival->remake) {
+    Drop(task, /*stop=*/true);
+  }
+  if (!task.is_root()) return WakeIfReady(task.Parent(), /*in_bulk=*/true);
+  link_.Emit(RootEnded{link_.run(), link_.ticket()->epoch, forks_.Take(TaskId(), {0, 0, 1}).front()});
+  StopRoot();
+}
+
+void Tasks::WakeIfReady(const TaskId& parent, bool in_bulk) {
+  Claim& claim = *claims_.Find(parent);
+  if (claim.phase != Phase::kAwaiting || !forks_.CanTake(parent, claim.join, in_bulk)) return;
+  claims_.SetPhase(claim, Phase::kRunning);
+  link_.Emit(WakeAttempt{claim.serial});
+}
+
+void Tasks::Drop(const TaskId& task, bool stop) {
+  const Claim& claim = *claims_.Find(task);
+  if (stop && claim.phase != Phase::kQueued) link_.Emit(StopAttempt{claim.serial});
+  const bool forked = claim.forked > 0;
+  claims_.Remove(task);
+  if (forked) CloseForks(task, 0, UINT32_MAX);
+}
+
+void Tasks::CloseForks(const TaskId& parent, std::uint32_t first, std::uint32_t last) {
+  for (const TaskId& child : forks_.Close(parent, first, last)) {
+    const Claim* claim = claims_.Find(child);
+    if (claim != nullptr && claim->owner == link_.self()) Drop(child, /*stop=*/true);
+  }
+}
+
+}  // namespace tine::schedule

@@ -1,0 +1,92 @@
+#pragma once
+
+#include "schedule/claims.h"
+#include "schedule/crew.h"
+#include "schedule/fetches.h"
+#include "schedule/invitations.h"
+#include "schedule/recalls.h"
+#include "schedule/reports.h"
+
+namespace tine::schedule {
+
+// The life of one run's tasks on a node, as owner and as worker: from fork, through lease and attempt, to join.
+//
+// A task is *critical* if the run cannot end before it does: the root, a remake, and the child that a critical task is
+// joining, on whichever node. Critical tasks go first, and are exempt from every limit; so others, which may be endless
+// and never joined, can be held back freely.
+class Tasks {
+ public:
+  Tasks(Link& link, Crew& crew, Fetches& fetches) : link_(link), crew_(crew), fetches_(fetches) {}
+
+  // The root's ending is emitted as RootEnded.
+  void StartRoot();
+  void StopRoot();
+  void StopAll();
+
+  // From attempts. They are ignored, or give false or nothing, if the attempt has been stopped.
+  void Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec);
+  std::vector<Ending> Await(const AttemptId& id, const Join& join);
+  void Grant(const AttemptId& id, std::uint32_t first_child, std::uint32_t index, Range grant);
+  void Abandon(const AttemptId& id, std::uint32_t first_child);
+  void SetFetching(const AttemptId& id, bool fetching);
+  void Finish(const AttemptId& id, Ending ending);
+
+  // From owners.
+  void On(NodeId from, const Invite&) { offers_.OnInvite(from); }
+  void On(NodeId from, const NoWork&) { offers_.OnNoWork(from); }
+  void On(NodeId from, const Lease& lease);
+  void On(NodeId from, const Receipt& receipt);
+  void On(NodeId from, const Recall& recall);
+  // From workers.
+  void On(NodeId from, const Pull& pull);
+  void On(NodeId from, const Report& report);
+
+  bool CanUseSlot() const;
+  // Returns false if the slot is being kept for the reply to a pull.
+  bool UseSlot(std::uint32_t idle_slots);
+  // For when endless tasks hold every slot. A run has at most one extra attempt running.
+  bool CanStartExtra() const { return !claims_.extra_running() && CriticalUnstarted(); }
+  void StartExtra() { StartHere(*CriticalUnstarted(), /*extra=*/true); }
+
+  // Has a finished task run again on `node`, for the sake of its blobs.
+  void Remake(const Lineage::Done& done, NodeId node);
+  // Fails the task's attempt, so that it runs again.
+  void Restart(const TaskId& task, std::string reason);
+
+  void Tick();
+  bool working() const { return !claims_.all().empty() || !forks_.empty() || !reports_.empty(); }
+  bool invited() const { return !offers_.empty(); }
+
+  const Lineage& lineage() const { return lineage_; }
+  const Forks& forks() const { return forks_; }
+  const Claim* FindClaim(const TaskId& task) const;
+
+ private:
+  // Where each chain of critical joins leaves this node's started attempts.
+  std::vector<TaskId> CriticalEnds() const;
+  std::optional<TaskId> CriticalUnstarted() const;
+  bool Throttled() const;
+
+  void StartHere(const TaskId& task, bool extra);
+  void StartLent(const Forks::Lent& lent, bool extra);
+  // Returns whether there is now a claim to run.
+  bool Undertake(const Lineage::Family& family, const Assignment& child, NodeId owner, bool remake);
+  void Conclude(const TaskId& task, Ending ending, bool stop);
+  void Accept(NodeId from, const Finished& finished);
+  void WakeIfReady(const TaskId& parent, bool in_bulk);
+  void Drop(const TaskId& task, bool stop);
+  void CloseForks(const TaskId& parent, std::uint32_t first, std::uint32_t last);
+
+  Link& link_;
+  Crew& crew_;
+  Fetches& fetches_;
+  Lineage lineage_{link_};
+  Forks forks_{link_};
+  Claims claims_{link_};
+  Reports reports_{link_, claims_};
+  Recalls recalls_{link_};
+  Recruiter recruiter_{link_};
+  Offers offers_{link_};
+};
+
+}  // namespace tine::schedule
