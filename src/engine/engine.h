@@ -13,15 +13,12 @@
 #include <stop_token>
 #include <vector>
 
+#include "net/transport.h"
 #include "schedule/ticket.h"
 #include "store/blob.h"
 #include "task/host.h"
 
 namespace tine {
-
-namespace net {
-class Transport;
-}
 
 // What an engine needs from the rest of its node, for any run that it works on, whoever leads it. Called from many
 // threads at once, with no lock held. Whatever blocks must give up when `stop` is requested.
@@ -73,7 +70,7 @@ class Engine {
   };
 
   // `transport` is null for a node that is alone. Both it and `services` must outlive the engine.
-  static std::unique_ptr<Engine> Start(const Options& options, RunServices& services, net::Transport* transport);
+  static std::unique_ptr<Engine> Start(const Options& options, RunServices& services, Transport* transport);
 
   // Stops every task, and waits for their threads.
   virtual ~Engine() = default;

@@ -15,6 +15,7 @@ constexpr int kMostPeersTried = 12;
 }  // namespace
 
 void Fetches::Demand(const Ref& ref) {
+  if (link_.options().has_blob(link_.run(), ref.hash)) return link_.Emit(FetchEnded{link_.run(), ref.hash});
   const auto fetch = active_.find({ref.hash, ref.origin});
   if (fetch == active_.end()) return Begin(ref);
   fetch->second.wanted_until = link_.now() + kInterest;
@@ -39,7 +40,8 @@ void Fetches::OnHint(const Hint& hint) {
 bool Fetches::OnSavedMissing(const Hash& hash, const Error& error) {
   const auto fetch = active_.find({hash, {}});
   if (fetch == active_.end()) return false;
-  if (fetch->second.stage == Fetch::Stage::kOwnDisk) Ask(fetch->second);
+  if (fetch->second.stage == Fetch::Stage::kOwnDisk)
+    Ask(fetch->second);
   else if (fetch->second.stage == Fetch::Stage::kSavedElsewhere) {
     EndAll(hash, error);
     return true;

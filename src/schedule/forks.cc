@@ -208,7 +208,8 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
     return false;
   }
   if (const Loan* rival = FindLoan(task); rival != nullptr && !rival->remake) loans_.erase(task);
-  if (finished.took > 0s) fork->mean_time = fork->mean_time == 0s ? finished.took : (3 * fork->mean_time + finished.took) / 4;
+  if (finished.took > 0s)
+    fork->mean_time = fork->mean_time == 0s ? finished.took : (3 * fork->mean_time + finished.took) / 4;
   MakeReady(*fork, fork->IndexOf(task), finished.ending);
   return true;
 }

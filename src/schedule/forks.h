@@ -66,7 +66,8 @@ class Forks {
   // An earlier attempt at the child has left results of its descendants about.
   void MarkAgain(const TaskId& task) { again_.insert(task); }
 
-  // Takes back what was lent to nodes that have gone quiet. `claimed` says whether this node is still working on a task.
+  // Takes back what was lent to nodes that have gone quiet. `claimed` says whether this node is still working on a
+  // task.
   void Tick(const std::function<bool(const TaskId&)>& claimed);
 
   bool empty() const { return open_.empty() && loans_.empty(); }

@@ -106,15 +106,17 @@ Lineage::Family* Lineage::FindOrAdd(const ForkId& id, Fingerprint fingerprint) {
 void Lineage::Grow(std::uint64_t bytes) {
   size_bytes_ += bytes;
   if (size_bytes_ <= link_.options().lineage_bytes) return;
-  link_.Abort(fmt::format("the job has forked more tasks than node {} can keep track of in {} MiB: fork fewer, or give "
-                          "the nodes more memory",
-                          ToString(link_.self()), link_.options().lineage_bytes >> 20));
+  link_.Abort(
+      fmt::format("the job has forked more tasks than node {} can keep track of in {} MiB: fork fewer, or give "
+                  "the nodes more memory",
+                  ToString(link_.self()), link_.options().lineage_bytes >> 20));
 }
 
 void Lineage::AbortForDisagreement(const TaskId& task) {
-  link_.Abort(fmt::format("two attempts at task {} disagree: either a processor is faulty or Tine has let something "
-                          "unrepeatable through; please report it",
-                          task.ToString()));
+  link_.Abort(
+      fmt::format("two attempts at task {} disagree: either a processor is faulty or Tine has let something "
+                  "unrepeatable through; please report it",
+                  task.ToString()));
 }
 
 }  // namespace tine::schedule

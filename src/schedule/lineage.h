@@ -26,8 +26,8 @@ auto FindForkOf(auto& forks, const TaskId& task) {
   return fork != forks.begin() && (--fork)->first.parent == bound.parent ? fork : forks.end();
 }
 
-// What a node knows of one run's finished tasks: those it ran, and the children of those. It is kept until the run ends,
-// to find blobs, to make them again, and to spare a parent's next attempt from redoing its children.
+// What a node knows of one run's finished tasks: those it ran, and the children of those. It is kept until the run
+// ends, to find blobs, to make them again, and to spare a parent's next attempt from redoing its children.
 class Lineage {
  public:
   struct Record {

@@ -12,7 +12,8 @@ namespace tine::schedule {
 struct Options {
   NodeId self{};
   std::uint32_t slots = 1;
-  // For each run. It bounds results that wait for their join, and, separately, results kept for a parent's next attempt.
+  // For each run. It bounds results that wait for their join, and, separately, results kept for a parent's next
+  // attempt.
   std::uint64_t result_bytes = 64 << 20;
   // For each run. One whose lineage outgrows this is aborted.
   std::uint64_t lineage_bytes = 256 << 20;

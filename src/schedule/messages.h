@@ -179,7 +179,8 @@ struct Hint {
 };
 
 struct Message {
-  using Body = std::variant<Invite, Pull, NoWork, Lease, Report, Receipt, Recall, Pulse, Roster, NewEpoch, End, Want, Hint>;
+  using Body =
+      std::variant<Invite, Pull, NoWork, Lease, Report, Receipt, Recall, Pulse, Roster, NewEpoch, End, Want, Hint>;
   RunId run{};
   Epoch epoch{};
   Body body;

@@ -9,12 +9,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Duration kBusyTick = 10ms;
 constexpr Duration kIdleTick = 200ms;
 // A longer gap between events means that this node was paused, and must not be held against its peers.
 constexpr Duration kLongestStep = 2 * kIdleTick;
 
-// A node stays with a user, and with one of that user's runs, for about this much slot time: changing means cold caches.
+// A node stays with a user, and with one of that user's runs, for about this much slot time: changing means cold
+// caches.
 constexpr Duration kUserQuantum = 500ms;
 constexpr Duration kRunQuantum = 2s;
 
@@ -110,6 +110,10 @@ Result<> Scheduler::Lead(const RunTicket& ticket) {
 
 void Scheduler::StartRoot(RunId run, Epoch epoch) {
   if (Run* led = FindLed(run, epoch)) led->tasks().StartRoot();
+}
+
+void Scheduler::StopRoot(RunId run, Epoch epoch) {
+  if (Run* led = FindLed(run, epoch)) led->tasks().StopRoot();
 }
 
 void Scheduler::Resign(RunId run, Epoch epoch) {

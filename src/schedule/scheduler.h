@@ -15,6 +15,8 @@ class Run;
 
 class Scheduler {
  public:
+  static constexpr Duration kBusyTick = std::chrono::milliseconds(10);  // The shortest TickPeriod.
+
   explicit Scheduler(Options options);
   ~Scheduler();
 
@@ -28,12 +30,14 @@ class Scheduler {
 
   void SetPeers(std::vector<NodeId> live) { node_.peers.SetLive(std::move(live)); }
   void OnMessage(NodeId from, const Message& message);
+  void OnHeard(NodeId peer) { node_.peers.OnHeard(peer); }  // By some other means than a Message.
   void OnLoss(NodeId peer) { node_.peers.Suspect(peer); }
 
   // Leading. Once Lead has succeeded, RootEnded follows at least once; the first is the one that counts.
   Result<> Lead(const RunTicket& ticket);
+  // These do nothing unless this node leads the run in that epoch. The root is started at most once.
   void StartRoot(RunId run, Epoch epoch);
-  // Both do nothing unless this node leads the run in that epoch.
+  void StopRoot(RunId run, Epoch epoch);
   void Resign(RunId run, Epoch epoch);
   void EndRun(RunId run, Epoch epoch);
   std::optional<Progress> progress(RunId run, Epoch epoch) const;

@@ -266,8 +266,12 @@ bool Tasks::Undertake(const Lineage::Family& family, const Assignment& child, No
 
 void Tasks::Conclude(const TaskId& task, Ending ending, bool stop) {
   const Claim claim = *claims_.Find(task);
-  Finished finished{task, claim.family->id.first_child, claim.family->fingerprint, claim.assignment.grants,
-                    std::move(ending), std::max(link_.now() - claim.since, Duration(1))};
+  Finished finished{task,
+                    claim.family->id.first_child,
+                    claim.family->fingerprint,
+                    claim.assignment.grants,
+                    std::move(ending),
+                    std::max(link_.now() - claim.since, Duration(1))};
   Drop(task, stop);
   Accept(link_.self(), finished);
   if (claim.remake) fetches_.RetryWaiting();

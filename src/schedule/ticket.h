@@ -15,7 +15,7 @@ struct RunTicket {
   Epoch epoch{};  // A node that has seen a higher one for this run ignores this ticket's lead.
   NodeId lead{};
   bool resumed = false;  // An earlier epoch may have left results on other nodes, so the lead asks them all.
-  std::string user;  // Slots are shared fairly between users.
+  std::string user;      // Slots are shared fairly between users.
   JobSpec job;
   Bytes context;  // Opaque here: whatever RunServices needs on other nodes. Keep it small.
   TINE_FIELDS(run, epoch, lead, resumed, user, job, context)

@@ -1,0 +1,35 @@
+#include "engine/answer.h"
+
+namespace tine::engine {
+namespace {
+
+constexpr std::size_t kLargestInline = 64 << 10;
+
+using Packed = std::variant<TaskResult, FileRef>;
+constexpr std::size_t kInlineAlternative = 0;
+
+Result<TaskResult> Unpack(ByteView bytes, const TaskId& task, BlobSource& source) {
+  Packed packed = TRY(Decode<Packed>(bytes, "task result"));
+  if (auto* result = std::get_if<TaskResult>(&packed)) return std::move(*result);
+  return Unpack(TRY(FileReader(source, std::get<FileRef>(packed), task).ReadAll()), task, source);
+}
+
+}  // namespace
+
+Result<schedule::Answer> PackResult(const TaskResult& result, const TaskId& task, BlobSink& sink) {
+  Bytes bytes = Encode(kInlineAlternative, result);
+  const bool needs_heap = result.outcome == Outcome::kNeedsHeap;
+  // The root's result never travels, and only a task that has ended can be run again for its blobs.
+  if (bytes.size() > kLargestInline && !task.is_root() && !needs_heap) {
+    bytes = Encode(Packed(TRY(WriteFile(sink, bytes))));
+  }
+  const schedule::Fingerprint fingerprint = schedule::FingerprintOf(bytes);
+  return schedule::Answer{std::make_shared<const Bytes>(std::move(bytes)), fingerprint, needs_heap};
+}
+
+Result<TaskResult> UnpackResult(const schedule::Ending& ending, const TaskId& task, BlobSource& source) {
+  if (const Error* error = std::get_if<Error>(&ending)) return std::unexpected(*error);
+  return Unpack(*std::get<schedule::Answer>(ending).bytes, task, source);
+}
+
+}  // namespace tine::engine

@@ -1,0 +1,14 @@
+// Between a TaskResult and the Answer that the scheduler carries. A large result stays in the cache as a file, like any
+// other bulk that a task makes, and its Answer only names it.
+#pragma once
+
+#include "schedule/messages.h"
+#include "task/result.h"
+
+namespace tine::engine {
+
+Result<schedule::Answer> PackResult(const TaskResult& result, const TaskId& task, BlobSink& sink);
+// An ending that is an error is returned as one.
+Result<TaskResult> UnpackResult(const schedule::Ending& ending, const TaskId& task, BlobSource& source);
+
+}  // namespace tine::engine

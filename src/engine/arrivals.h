@@ -1,0 +1,36 @@
+#pragma once
+
+#include <memory>
+#include <unordered_map>
+
+#include "base/hash.h"
+#include "engine/mailbox.h"
+
+namespace tine::engine {
+
+// Where the threads that wait for the same thing to reach a run's cache meet. Thread-safe.
+class Arrivals {
+ public:
+  using Arrival = std::shared_ptr<Mailbox<Result<>>>;
+
+  // Also says whether nobody else was waiting.
+  std::pair<Arrival, bool> Expect(const Hash& key) {
+    const std::lock_guard lock(mutex_);
+    const auto [entry, first] = expected_.try_emplace(key);
+    if (first) entry->second = std::make_shared<Mailbox<Result<>>>();
+    return {entry->second, first};
+  }
+
+  void Announce(const Hash& key, Result<> outcome) {
+    std::unique_lock lock(mutex_);
+    const auto entry = expected_.extract(key);
+    lock.unlock();
+    if (entry) entry.mapped()->Post(std::move(outcome));
+  }
+
+ private:
+  std::mutex mutex_;
+  std::unordered_map<Hash, Arrival> expected_;
+};
+
+}  // namespace tine::engine

@@ -1,0 +1,94 @@
+#include "engine/attempt.h"
+
+#include "engine/answer.h"
+#include "engine/driver.h"
+
+namespace tine::engine {
+namespace {
+
+using schedule::Scheduler;
+
+std::unexpected<Error> Stopped() { return Fail(ErrorKind::kCancelled, "the attempt has been stopped"); }
+
+}  // namespace
+
+Attempt::Attempt(Driver& driver, std::shared_ptr<Site> site, schedule::StartAttempt start)
+    : driver_(driver), site_(std::move(site)), start_(std::move(start)) {}
+
+Attempt::Outcome Attempt::Run() {
+  Outcome outcome;
+  Result<schedule::Answer> answer = RunAndPack(outcome.cpu);
+  outcome.ending = answer ? schedule::Ending(*std::move(answer)) : std::move(answer).error();
+  log_.reset();
+  return outcome;
+}
+
+Result<schedule::Answer> Attempt::RunAndPack(schedule::Duration& cpu) {
+  if (stop_.stop_requested()) return Stopped();
+  PooledRunner pooled = TRY(driver_.runners().Take(site_, start_.ticket->job, start_.spec, reader_));
+  const Result<TaskResult> result = pooled.runner->Run(start_.spec, *this, stop_.get_token());
+  const schedule::Duration counted = std::exchange(pooled.cpu_counted, pooled.runner->cpu_time());
+  cpu = std::max(pooled.cpu_counted - counted, {});
+  if (!result) return std::unexpected(result.error());
+  pooled.last_fork = start_.spec.fork;
+  driver_.runners().Put(std::move(pooled));
+  return PackResult(*result, id().task, *site_->cache);
+}
+
+Result<> Attempt::Reader::OnSlow(schedule::Duration /*waited*/) {
+  attempt_.driver_.Tell([&](Scheduler& scheduler) { scheduler.SetFetching(attempt_.id(), true); });
+  return {};
+}
+
+void Attempt::Reader::OnSlowEnded() {
+  attempt_.driver_.Tell([&](Scheduler& scheduler) { scheduler.SetFetching(attempt_.id(), false); });
+}
+
+Result<> Attempt::Fork(std::shared_ptr<const ForkSpec> fork) {
+  driver_.Tell([&](Scheduler& scheduler) { scheduler.Fork(id(), fork); });
+  return {};
+}
+
+Result<std::vector<std::shared_ptr<const TaskResult>>> Attempt::Await(std::uint32_t first_child, std::uint32_t index,
+                                                                      std::uint32_t end) {
+  std::vector<schedule::Ending> endings;
+  while (true) {
+    endings = driver_.Tell([&](Scheduler& scheduler) { return scheduler.Await(id(), first_child, index, end); });
+    if (!endings.empty()) break;
+    if (!woken_.Wait(stop_.get_token())) return Stopped();
+    woken_.Clear();
+  }
+  std::vector<std::shared_ptr<const TaskResult>> results;
+  results.reserve(endings.size());
+  for (const schedule::Ending& ending : endings) {
+    const TaskId child = id().task.Child(first_child + index++);
+    results.push_back(std::make_shared<const TaskResult>(TRY(UnpackResult(ending, child, reader_))));
+  }
+  return results;
+}
+
+Result<> Attempt::Grant(std::uint32_t first_child, std::uint32_t index, Range grant) {
+  driver_.Tell([&](Scheduler& scheduler) { scheduler.Grant(id(), first_child, index, grant); });
+  return {};
+}
+
+void Attempt::Abandon(std::uint32_t first_child) {
+  driver_.Tell([&](Scheduler& scheduler) { scheduler.Abandon(id(), first_child); });
+}
+
+void Attempt::Publish(const Transcript& addition) {
+  if (const auto leadership = driver_.FindLeadership(id().run, start_.ticket->epoch)) {
+    leadership->Publish(addition, published_);
+  }
+}
+
+Result<TaskLog*> Attempt::OpenLog() {
+  if (log_) return log_.get();
+  // The lead may have changed since the attempt started.
+  log_ticket_ = driver_.Tell([&](Scheduler& scheduler) { return scheduler.ticket(id().run); });
+  if (!log_ticket_) return Stopped();
+  log_ = TRY(driver_.services().OpenLog(*log_ticket_, id().task, stop_.get_token()));
+  return log_.get();
+}
+
+}  // namespace tine::engine

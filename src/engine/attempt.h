@@ -1,0 +1,75 @@
+#pragma once
+
+#include "engine/leadership.h"
+#include "engine/site_reader.h"
+#include "schedule/effects.h"
+
+namespace tine::engine {
+
+// One go at a task on this node: the host that its Runner talks to, which turns its calls into the scheduler's events.
+class Attempt final : public TaskHost, private TaskLog {
+ public:
+  struct Outcome {
+    schedule::Ending ending;
+    schedule::Duration cpu{};
+  };
+
+  Attempt(Driver& driver, std::shared_ptr<Site> site, schedule::StartAttempt start);
+
+  const schedule::AttemptId& id() const { return start_.id; }
+  // Blocks until the task ends.
+  Outcome Run();
+
+  // From any thread.
+  void Stop() { stop_.request_stop(); }
+  void Wake() { woken_.Post({}); }
+
+ private:
+  // Gives up the attempt's slot while a fetch is slow.
+  class Reader final : public SiteReader {
+   public:
+    explicit Reader(Attempt& attempt)
+        : SiteReader(attempt.driver_, attempt.site_, attempt.stop_.get_token()), attempt_(attempt) {}
+
+   private:
+    Result<> OnSlow(schedule::Duration waited) override;
+    void OnSlowEnded() override;
+
+    Attempt& attempt_;
+  };
+
+  Result<schedule::Answer> RunAndPack(schedule::Duration& cpu);
+
+  Result<Blob> Get(const Ref& ref) override { return reader_.Get(ref); }
+  void Prefetch(std::span<const Ref> refs) override { reader_.Prefetch(refs); }
+  Result<Frame> Merge(BlockIndex block, const Ref& recipe) override { return reader_.MergeAtOwner(block, recipe); }
+
+  Result<> Fork(std::shared_ptr<const ForkSpec> fork) override;
+  Result<std::vector<std::shared_ptr<const TaskResult>>> Await(std::uint32_t first_child, std::uint32_t index,
+                                                               std::uint32_t end) override;
+  Result<> Grant(std::uint32_t first_child, std::uint32_t index, Range grant) override;
+  void Abandon(std::uint32_t first_child) override;
+  void Publish(const Transcript& addition) override;
+
+  // The real log is opened at the first logged call.
+  TaskLog& log() override { return *this; }
+  Result<TaskLog*> OpenLog();
+  Result<std::chrono::nanoseconds> Now() override { return TRY(OpenLog())->Now(); }
+  Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
+    return TRY(OpenLog())->ReadLive(name, offset, size);
+  }
+  Result<Bytes> ReadStdin(std::uint64_t size) override { return TRY(OpenLog())->ReadStdin(size); }
+  Result<> Commit() override { return log_ ? log_->Commit() : Result<>(); }
+
+  Driver& driver_;
+  std::shared_ptr<Site> site_;
+  schedule::StartAttempt start_;
+  std::stop_source stop_;
+  Reader reader_{*this};
+  Mailbox<std::monostate> woken_;
+  std::shared_ptr<const RunTicket> log_ticket_;
+  std::unique_ptr<TaskLog> log_;
+  Leadership::Position published_;
+};
+
+}  // namespace tine::engine

@@ -1,0 +1,235 @@
+#include "engine/driver.h"
+
+#include "engine/attempt.h"
+#include "engine/led_run.h"
+#include "engine/wire.h"
+
+namespace tine {
+
+std::unique_ptr<Engine> Engine::Start(const Options& options, RunServices& services, Transport* transport) {
+  return std::make_unique<engine::Driver>(options, services, transport);
+}
+
+namespace engine {
+namespace {
+
+using schedule::Scheduler;
+
+std::uint64_t WindowBytes(const Engine::Options& options) {
+  return std::clamp<std::uint64_t>(options.memory_bytes / (4 * options.slots), 16 << 20, 256 << 20);
+}
+
+std::uint64_t CacheBytes(const Engine::Options& options) {
+  return options.memory_bytes - std::min(options.memory_bytes / 2, WindowBytes(options) * options.slots);
+}
+
+schedule::Options SchedulerOptions(const Engine::Options& options, std::function<bool(RunId, const Hash&)> has_blob) {
+  schedule::Options chosen{.self = options.node, .slots = options.slots, .has_blob = std::move(has_blob)};
+  chosen.result_bytes = std::max(chosen.result_bytes, options.memory_bytes / 16);
+  chosen.lineage_bytes = std::max(chosen.lineage_bytes, options.memory_bytes / 8);
+  return chosen;
+}
+
+}  // namespace
+
+Driver::Driver(const Options& options, RunServices& services, Transport* transport)
+    : services_(services),
+      transport_(transport),
+      cache_(CacheBytes(options), options.spill_folder),
+      runners_(2 * options.slots + 4, WindowBytes(options)),
+      transfers_(*this, options, transport),
+      scheduler_(SchedulerOptions(options,
+                                  [this](RunId run, const Hash& hash) {
+                                    const auto site = SiteOf(run);
+                                    return site && site->cache->Contains(hash);
+                                  })),
+      timer_([this](const std::stop_token& stop) { KeepTime(stop); }) {
+  if (transport == nullptr) return;
+  transport->Listen(Channel::kSchedule, [this](NodeId from, const Bytes& bytes) {
+    const auto message = FromWire<schedule::Message>(bytes);
+    if (message) Tell([&](Scheduler& scheduler) { scheduler.OnMessage(from, *message); });
+  });
+  transport->OnLoss([this](NodeId peer) { Tell([&](Scheduler& scheduler) { scheduler.OnLoss(peer); }); });
+}
+
+Driver::~Driver() {
+  timer_ = {};
+  std::unique_lock lock(mutex_);
+  closing_ = true;
+  const auto attempts = std::exchange(attempts_, {});
+  const auto sites = std::exchange(sites_, {});
+  lock.unlock();
+  for (const auto& [run, site] : sites) site->ended.request_stop();
+  for (const auto& [serial, attempt] : attempts) attempt->Stop();
+  transfers_.Join();
+  task_threads_.Join();
+}
+
+void Driver::SetPeers(std::vector<NodeId> live) {
+  if (transport_ != nullptr) Tell([&](Scheduler& scheduler) { scheduler.SetPeers(std::move(live)); });
+}
+
+Result<std::unique_ptr<LedRun>> Driver::Lead(RunTicket ticket) {
+  return Tell([&](Scheduler& scheduler) -> Result<std::unique_ptr<LedRun>> {
+    TRY(scheduler.Lead(ticket));
+    auto site = OpenSite(ticket.run);
+    if (!site) {
+      scheduler.Resign(ticket.run, ticket.epoch);
+      return std::unexpected(site.error());
+    }
+    auto leadership = leaderships_[{ticket.run, ticket.epoch}] = std::make_shared<Leadership>();
+    return MakeLedRun(*this, *std::move(site), ticket.epoch, std::move(leadership));
+  });
+}
+
+std::shared_ptr<Site> Driver::FindSite(RunId run) {
+  const std::lock_guard lock(mutex_);
+  return SiteOf(run);
+}
+
+std::shared_ptr<Leadership> Driver::FindLeadership(RunId run, Epoch epoch) {
+  const std::lock_guard lock(mutex_);
+  const auto found = leaderships_.find({run, epoch});
+  return found == leaderships_.end() ? nullptr : found->second;
+}
+
+Driver::Turn::Turn(Driver& driver, std::shared_ptr<Attempt>* next)
+    : driver_(driver), next_(next), lock_(driver.mutex_) {
+  driver.scheduler_.Advance(std::chrono::steady_clock::now().time_since_epoch());
+}
+
+Driver::Turn::~Turn() {
+  if (driver_.closing_) return;
+  driver_.ApplyEffects(next_);
+  const Deferred deferred = std::exchange(driver_.deferred_, {});
+  lock_.unlock();
+  for (const auto& action : deferred) action();
+}
+
+void Driver::ApplyEffects(std::shared_ptr<Attempt>* next) {
+  scheduler_.TakeEffects(effects_);
+  for (schedule::Effect& effect : effects_) {
+    std::visit(
+        [&]<class T>(T& alternative) {
+          if constexpr (std::is_same_v<T, schedule::StartAttempt>) {
+            Apply(alternative, next);
+          } else {
+            Apply(alternative);
+          }
+        },
+        effect);
+  }
+  effects_.clear();
+  if (tick_period_ == Scheduler::kBusyTick) return;
+  const auto period = scheduler_.TickPeriod();
+  if (period && (!tick_period_ || *period < *tick_period_)) {
+    tick_period_ = period;
+    tick_period_shortened_.notify_one();
+  }
+}
+
+void Driver::Apply(schedule::StartAttempt& start, std::shared_ptr<Attempt>* next) {
+  auto site = OpenSite(start.id.run);
+  if (!site) {
+    deferred_.emplace_back([this, id = start.id, error = site.error()] {
+      Tell([&](Scheduler& scheduler) { scheduler.Finish(id, error, {}); });
+    });
+    return;
+  }
+  auto attempt = std::make_shared<Attempt>(*this, *std::move(site), std::move(start));
+  attempts_.emplace(attempt->id().serial, attempt);
+  if (next != nullptr && !*next) {
+    *next = std::move(attempt);
+  } else {
+    deferred_.emplace_back([this, attempt] { task_threads_.Post([this, attempt] { RunAttempts(attempt); }); });
+  }
+}
+
+void Driver::Apply(schedule::Send& send) {
+  deferred_.emplace_back(
+      [this, send = std::move(send)] { transport_->Send(send.to, Channel::kSchedule, ToWire(send.message)); });
+}
+
+void Driver::Apply(const schedule::StopAttempt& stop) {
+  if (auto entry = attempts_.extract(stop.serial))
+    deferred_.emplace_back([attempt = entry.mapped()] { attempt->Stop(); });
+}
+
+void Driver::Apply(const schedule::WakeAttempt& wake) {
+  deferred_.emplace_back([attempt = attempts_.at(wake.serial)] { attempt->Wake(); });
+}
+
+void Driver::Apply(const schedule::SendBlob& send) {
+  deferred_.emplace_back([this, send, site = SiteOf(send.run)] { transfers_.SendBlob(site, send.to, send.hash); });
+}
+
+void Driver::Apply(const schedule::LoadSaved& load) {
+  if (auto site = SiteOf(load.ticket->run))
+    deferred_.emplace_back([this, load, site] { transfers_.LoadSaved(site, load); });
+}
+
+void Driver::Apply(const schedule::FetchEnded& ended) {
+  const auto site = SiteOf(ended.run);
+  if (!site) return;
+  deferred_.emplace_back(
+      [ended, site] { site->blobs.Announce(ended.hash, ended.error ? std::unexpected(*ended.error) : Result<>()); });
+}
+
+void Driver::Apply(const schedule::RootEnded& ended) {
+  const auto found = leaderships_.find({ended.run, ended.epoch});
+  if (found == leaderships_.end()) return;
+  deferred_.emplace_back([ended, leadership = found->second] { leadership->OnRootEnded(ended.ending); });
+  const Error* error = std::get_if<Error>(&ended.ending);
+  if (error != nullptr && error->kind == ErrorKind::kCancelled) leaderships_.erase(found);
+}
+
+void Driver::Apply(const schedule::ForgetRun& forget) {
+  auto entry = sites_.extract(forget.run);
+  if (!entry) return;
+  deferred_.emplace_back([this, site = entry.mapped()] {
+    site->ended.request_stop();
+    task_threads_.Post([this, site] { runners_.Purge(*site); });
+  });
+}
+
+Result<std::shared_ptr<Site>> Driver::OpenSite(RunId run) {
+  if (auto site = SiteOf(run)) return site;
+  auto cache = TRY(cache_.OpenRun());
+  return sites_[run] = std::make_shared<Site>(run, std::move(cache));
+}
+
+std::shared_ptr<Site> Driver::SiteOf(RunId run) const {
+  const auto site = sites_.find(run);
+  return site == sites_.end() ? nullptr : site->second;
+}
+
+void Driver::RunAttempts(std::shared_ptr<Attempt> attempt) {
+  while (attempt) {
+    const std::shared_ptr<Attempt> current = std::exchange(attempt, nullptr);
+    Attempt::Outcome outcome = current->Run();
+    Tell(
+        [&](Scheduler& scheduler) {
+          attempts_.erase(current->id().serial);
+          scheduler.Finish(current->id(), std::move(outcome.ending), outcome.cpu);
+        },
+        &attempt);
+  }
+}
+
+void Driver::KeepTime(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    Tell([&](Scheduler& scheduler) {
+      scheduler.Tick();
+      tick_period_ = scheduler.TickPeriod();
+    });
+    std::unique_lock lock(mutex_);
+    tick_period_shortened_.wait(lock, stop, [&] { return tick_period_.has_value(); });
+    while (tick_period_) {
+      const schedule::Duration period = *tick_period_;
+      if (!tick_period_shortened_.wait_for(lock, stop, period, [&] { return tick_period_ != period; })) break;
+    }
+  }
+}
+
+}  // namespace engine
+}  // namespace tine

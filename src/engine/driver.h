@@ -1,0 +1,96 @@
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "engine/leadership.h"
+#include "engine/runners.h"
+#include "engine/thread_pool.h"
+#include "engine/transfers.h"
+#include "schedule/scheduler.h"
+
+namespace tine::engine {
+
+class Attempt;
+
+// Gives the scheduler its events, one at a time, and carries out its effects. There is no scheduler thread: whichever
+// thread has an event takes the lock, so a task that ends goes on to the next with no hand-over.
+class Driver final : public Engine {
+ public:
+  Driver(const Options& options, RunServices& services, Transport* transport);
+  ~Driver() override;
+
+  void SetPeers(std::vector<NodeId> live) override;
+  Result<std::unique_ptr<LedRun>> Lead(RunTicket ticket) override;
+
+  // Calls `event(scheduler)` under the lock, and then does what follows from it. If that includes starting attempts and
+  // `next` is not null, the first is left there for the caller to run.
+  template <class Event>
+  auto Tell(Event event, std::shared_ptr<Attempt>* next = nullptr) {
+    Turn turn(*this, next);
+    return event(scheduler_);
+  }
+
+  // Null unless the scheduler knows the run.
+  std::shared_ptr<Site> FindSite(RunId run);
+  // Null unless this node leads the run in that epoch.
+  std::shared_ptr<Leadership> FindLeadership(RunId run, Epoch epoch);
+
+  RunServices& services() const { return services_; }
+  Runners& runners() { return runners_; }
+  Transfers& transfers() { return transfers_; }
+
+ private:
+  using Deferred = std::vector<std::function<void()>>;
+
+  // Holds the lock for one event.
+  class Turn {
+   public:
+    Turn(Driver& driver, std::shared_ptr<Attempt>* next);
+    ~Turn();
+
+   private:
+    Driver& driver_;
+    std::shared_ptr<Attempt>* next_;
+    std::unique_lock<std::mutex> lock_;
+  };
+
+  // These run under the lock, and leave all that is slow in `deferred_`.
+  void ApplyEffects(std::shared_ptr<Attempt>* next);
+  void Apply(schedule::StartAttempt& start, std::shared_ptr<Attempt>* next);
+  void Apply(schedule::Send& send);
+  void Apply(const schedule::StopAttempt& stop);
+  void Apply(const schedule::WakeAttempt& wake);
+  void Apply(const schedule::SendBlob& send);
+  void Apply(const schedule::LoadSaved& load);
+  void Apply(const schedule::FetchEnded& ended);
+  void Apply(const schedule::RootEnded& ended);
+  void Apply(const schedule::ForgetRun& forget);
+  Result<std::shared_ptr<Site>> OpenSite(RunId run);
+  std::shared_ptr<Site> SiteOf(RunId run) const;
+
+  void RunAttempts(std::shared_ptr<Attempt> attempt);
+  void KeepTime(const std::stop_token& stop);
+
+  RunServices& services_;
+  Transport* transport_;
+  Cache cache_;
+  Runners runners_;
+  Transfers transfers_;
+
+  std::mutex mutex_;
+  schedule::Scheduler scheduler_;
+  std::vector<schedule::Effect> effects_;
+  Deferred deferred_;
+  std::map<RunId, std::shared_ptr<Site>> sites_;
+  std::map<std::pair<RunId, Epoch>, std::shared_ptr<Leadership>> leaderships_;
+  std::unordered_map<std::uint64_t, std::shared_ptr<Attempt>> attempts_;
+  std::optional<schedule::Duration> tick_period_;
+  std::condition_variable_any tick_period_shortened_;
+  bool closing_ = false;
+
+  ThreadPool task_threads_{SIZE_MAX};  // The scheduler bounds the attempts.
+  std::jthread timer_;
+};
+
+}  // namespace tine::engine

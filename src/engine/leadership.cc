@@ -1,0 +1,36 @@
+#include "engine/leadership.h"
+
+namespace tine::engine {
+namespace {
+
+template <class T>
+std::vector<T> Unpublished(const std::vector<T>& addition, std::size_t& position, std::size_t& published) {
+  const std::size_t repeated = std::min(addition.size(), published - position);
+  position += addition.size();
+  published = std::max(published, position);
+  return {addition.begin() + static_cast<std::ptrdiff_t>(repeated), addition.end()};
+}
+
+}  // namespace
+
+void Leadership::OnRootEnded(const schedule::Ending& ending) {
+  ending_.Post(ending);
+  const Error* error = std::get_if<Error>(&ending);
+  if (error == nullptr) return;
+  failure_.Post(*error);
+  if (error->kind == ErrorKind::kCancelled) lost_.request_stop();
+}
+
+void Leadership::SetPublisher(const LedRun::Publish* publish) {
+  const std::lock_guard lock(publish_mutex_);
+  publish_ = publish;
+}
+
+void Leadership::Publish(const Transcript& addition, Position& position) {
+  const std::lock_guard lock(publish_mutex_);
+  const Transcript fresh{Unpublished(addition.text, position.text, published_.text),
+                         Unpublished(addition.steps, position.steps, published_.steps)};
+  if (publish_ != nullptr && *publish_ && !(fresh.text.empty() && fresh.steps.empty())) (*publish_)(fresh);
+}
+
+}  // namespace tine::engine

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "engine/engine.h"
+#include "engine/mailbox.h"
+#include "schedule/messages.h"
+
+namespace tine::engine {
+
+// What a run's root and the scheduler have to tell the LedRun that waits for them. Thread-safe.
+class Leadership {
+ public:
+  // How much of the root's transcript there has been.
+  struct Position {
+    std::size_t text = 0;
+    std::size_t steps = 0;
+  };
+
+  void OnRootEnded(const schedule::Ending& ending);
+  // The root's ending, or else why it will have none.
+  Mailbox<schedule::Ending>& ending() { return ending_; }
+  // The first error, even if it came after the root's result.
+  std::optional<Error> failure() { return failure_.WaitFor({}, {}); }
+  // Requested once this node no longer leads the run.
+  std::stop_token lost() const { return lost_.get_token(); }
+
+  // With null, waits for a call that is in progress.
+  void SetPublisher(const LedRun::Publish* publish);
+  // Passes on whatever an earlier attempt at the root has not, and advances this attempt's `position`.
+  void Publish(const Transcript& addition, Position& position);
+
+ private:
+  Mailbox<schedule::Ending> ending_;
+  Mailbox<Error> failure_;
+  std::stop_source lost_;
+
+  std::mutex publish_mutex_;
+  const LedRun::Publish* publish_ = nullptr;
+  Position published_;
+};
+
+}  // namespace tine::engine

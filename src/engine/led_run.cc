@@ -1,0 +1,90 @@
+#include "engine/led_run.h"
+
+#include "engine/answer.h"
+#include "engine/driver.h"
+#include "engine/site_reader.h"
+
+namespace tine::engine {
+namespace {
+
+using schedule::Scheduler;
+
+// What an aborted run has to show is worth a short wait, but its blobs may never come.
+constexpr schedule::Duration kLongestWaitAfterAbort = std::chrono::seconds(3);
+
+class LeadReader final : public SiteReader {
+ public:
+  LeadReader(Driver& driver, std::shared_ptr<Site> site, Leadership& leadership)
+      : SiteReader(driver, std::move(site), leadership.lost()), leadership_(leadership) {}
+
+ private:
+  Result<> OnSlow(schedule::Duration waited) override {
+    const std::optional<Error> failure = leadership_.failure();
+    if (failure && waited > kLongestWaitAfterAbort) return std::unexpected(*failure);
+    return {};
+  }
+
+  Leadership& leadership_;
+};
+
+class Led final : public LedRun {
+ public:
+  Led(Driver& driver, std::shared_ptr<Site> site, Epoch epoch, std::shared_ptr<Leadership> leadership)
+      : driver_(driver),
+        run_(site->run),
+        epoch_(epoch),
+        leadership_(std::move(leadership)),
+        reader_(driver, std::move(site), *leadership_) {}
+
+  ~Led() override {
+    driver_.Tell([&](Scheduler& scheduler) { scheduler.Resign(run_, epoch_); });
+  }
+
+  Result<TaskResult> Compute(const std::stop_token& stop, const Publish& publish) override {
+    leadership_->SetPublisher(&publish);
+    driver_.Tell([&](Scheduler& scheduler) { scheduler.StartRoot(run_, epoch_); });
+    std::optional<schedule::Ending> ending = leadership_->ending().Wait(stop);
+    if (!ending) {
+      driver_.Tell([&](Scheduler& scheduler) { scheduler.StopRoot(run_, epoch_); });
+      leadership_->OnRootEnded(Error{ErrorKind::kAbort, "the run was stopped before its data could be fetched"});
+      ending = Error{ErrorKind::kCancelled, "the run was stopped"};
+    }
+    leadership_->SetPublisher(nullptr);
+    return UnpackResult(*ending, TaskId::Root(), *this);
+  }
+
+  Progress progress() const override {
+    return driver_.Tell([&](Scheduler& scheduler) { return Latest(scheduler); });
+  }
+
+  void End() override {
+    driver_.Tell([&](Scheduler& scheduler) {
+      Latest(scheduler);
+      scheduler.EndRun(run_, epoch_);
+    });
+  }
+
+  Result<Blob> Get(const Ref& ref) override { return reader_.Get(ref); }
+  void Prefetch(std::span<const Ref> refs) override { reader_.Prefetch(refs); }
+
+ private:
+  Progress Latest(const Scheduler& scheduler) const {
+    return progress_ = scheduler.progress(run_, epoch_).value_or(progress_);
+  }
+
+  Driver& driver_;
+  RunId run_;
+  Epoch epoch_;
+  std::shared_ptr<Leadership> leadership_;
+  LeadReader reader_;
+  mutable Progress progress_;  // Under the driver's lock.
+};
+
+}  // namespace
+
+std::unique_ptr<LedRun> MakeLedRun(Driver& driver, std::shared_ptr<Site> site, Epoch epoch,
+                                   std::shared_ptr<Leadership> leadership) {
+  return std::make_unique<Led>(driver, std::move(site), epoch, std::move(leadership));
+}
+
+}  // namespace tine::engine

@@ -1,0 +1,68 @@
+#include "engine/runners.h"
+
+namespace tine::engine {
+namespace {
+
+constexpr std::size_t kMostPrograms = 8;
+
+}  // namespace
+
+Result<PooledRunner> Runners::Take(const std::shared_ptr<Site>& site, const JobSpec& job, const TaskSpec& task,
+                                   BlobSource& source) {
+  {
+    const std::lock_guard lock(mutex_);
+    auto found = std::ranges::find_if(
+        idle_, [&](const PooledRunner& idle) { return idle.site == site && idle.last_fork == task.fork; });
+    if (found == idle_.end()) found = std::ranges::find(idle_, site, &PooledRunner::site);
+    if (found != idle_.end()) {
+      PooledRunner taken = std::move(*found);
+      idle_.erase(found);
+      return taken;
+    }
+  }
+  const RunContext* context = TRY(ContextOf(*site, job, source));
+  return PooledRunner{site, TRY(Runner::Create(*context))};
+}
+
+void Runners::Put(PooledRunner runner) {
+  std::list<PooledRunner> evicted;  // Destroyed without the lock: that waits for a process to die.
+  const std::lock_guard lock(mutex_);
+  if (runner.site->ended.stop_requested()) return;
+  idle_.push_front(std::move(runner));
+  if (idle_.size() > most_idle_) evicted.splice(evicted.end(), idle_, std::prev(idle_.end()));
+}
+
+void Runners::Purge(const Site& site) {
+  std::list<PooledRunner> purged;
+  const std::lock_guard lock(mutex_);
+  for (auto it = idle_.begin(); it != idle_.end();) {
+    const auto idle = it++;
+    if (idle->site.get() == &site) purged.splice(purged.end(), idle_, idle);
+  }
+}
+
+Result<const RunContext*> Runners::ContextOf(Site& site, const JobSpec& job, BlobSource& source) {
+  const std::lock_guard lock(site.context_mutex);
+  if (!site.context) {
+    auto program = TRY(LoadProgram(job.program, source));
+    site.context = std::make_unique<const RunContext>(job, std::move(program), *site.cache, window_bytes_);
+  }
+  return site.context.get();
+}
+
+Result<std::shared_ptr<const Program>> Runners::LoadProgram(const FileRef& file, BlobSource& source) {
+  std::unique_lock lock(mutex_);
+  const auto loaded = std::ranges::find_if(programs_, [&](const auto& entry) { return entry.first == file; });
+  if (loaded != programs_.end()) {
+    programs_.splice(programs_.begin(), programs_, loaded);
+    return loaded->second;
+  }
+  lock.unlock();
+  auto program = TRY(Program::Load(TRY(FileReader(source, file).ReadAll())));
+  lock.lock();
+  programs_.emplace_front(file, program);
+  if (programs_.size() > kMostPrograms) programs_.pop_back();
+  return program;
+}
+
+}  // namespace tine::engine

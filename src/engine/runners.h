@@ -1,0 +1,39 @@
+#pragma once
+
+#include <list>
+
+#include "engine/site.h"
+
+namespace tine::engine {
+
+struct PooledRunner {
+  std::shared_ptr<Site> site;
+  std::unique_ptr<Runner> runner;
+  std::shared_ptr<const ForkSpec> last_fork;
+  std::chrono::nanoseconds cpu_counted{};
+};
+
+// A node's idle Runners, and the programs that it has loaded lately. Both are costly to make. Thread-safe.
+class Runners {
+ public:
+  Runners(std::size_t most_idle, std::uint64_t window_bytes) : most_idle_(most_idle), window_bytes_(window_bytes) {}
+
+  // Prefers one that last ran a sibling of the task. The program is read from `source` if need be.
+  Result<PooledRunner> Take(const std::shared_ptr<Site>& site, const JobSpec& job, const TaskSpec& task,
+                            BlobSource& source);
+  void Put(PooledRunner runner);
+  // For a site that has ended.
+  void Purge(const Site& site);
+
+ private:
+  Result<const RunContext*> ContextOf(Site& site, const JobSpec& job, BlobSource& source);
+  Result<std::shared_ptr<const Program>> LoadProgram(const FileRef& file, BlobSource& source);
+
+  const std::size_t most_idle_;
+  const std::uint64_t window_bytes_;
+  std::mutex mutex_;
+  std::list<PooledRunner> idle_;  // Both lists have the most recently used first.
+  std::list<std::pair<FileRef, std::shared_ptr<const Program>>> programs_;
+};
+
+}  // namespace tine::engine

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <stop_token>
+
+#include "engine/arrivals.h"
+#include "schedule/ticket.h"
+#include "task/runner.h"
+
+namespace tine::engine {
+
+// The memory and processes that one run has on this node. It lasts until the scheduler forgets the run and the last
+// thread has let go.
+struct Site {
+  RunId run{};
+  std::unique_ptr<RunCache> cache;
+  std::stop_source ended;
+  Arrivals blobs;
+  Arrivals merges;  // By the recipe's hash.
+
+  std::mutex context_mutex;
+  std::unique_ptr<const RunContext> context;  // Made by the first attempt.
+};
+
+}  // namespace tine::engine

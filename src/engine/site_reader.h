@@ -1,0 +1,39 @@
+#pragma once
+
+#include "engine/site.h"
+#include "schedule/messages.h"
+
+namespace tine::engine {
+
+class Driver;
+
+// Reads one run's blobs on behalf of one thread, from the cache or else from wherever the scheduler finds them.
+class SiteReader : public BlobSource {
+ public:
+  SiteReader(Driver& driver, std::shared_ptr<Site> site, std::stop_token stop)
+      : driver_(driver), site_(std::move(site)), stop_(std::move(stop)) {}
+
+  Result<Blob> Get(const Ref& ref) override;
+  void Prefetch(std::span<const Ref> refs) override;
+
+  // Materialises a recipe here, unless that has been done.
+  Result<Frame> MergeHere(const Ref& recipe);
+  // Has the owner of the block's address shard do it, if that is another node and it is prompt.
+  Result<Frame> MergeAtOwner(BlockIndex block, const Ref& recipe);
+
+ protected:
+  // Called a moment into a wait, and then every second. An error ends the wait.
+  virtual Result<> OnSlow(schedule::Duration waited) = 0;
+  // A wait that was slow is over.
+  virtual void OnSlowEnded() {}
+
+ private:
+  // Calls `remind` at the start and every second; it returns whether to go on waiting.
+  Result<> WaitFor(Mailbox<Result<>>& arrival, const std::function<bool(schedule::Duration waited)>& remind);
+
+  Driver& driver_;
+  std::shared_ptr<Site> site_;
+  std::stop_token stop_;
+};
+
+}  // namespace tine::engine

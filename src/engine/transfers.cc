@@ -1,0 +1,110 @@
+#include "engine/transfers.h"
+
+#include "engine/driver.h"
+#include "engine/site_reader.h"
+
+namespace tine::engine {
+namespace {
+
+using schedule::Scheduler;
+
+constexpr std::size_t kLoaders = 8;
+constexpr std::size_t kMergersPerSlot = 4;  // They mostly wait for edits.
+constexpr schedule::Duration kLongestMergeWait = std::chrono::seconds(2);
+
+// The node that asked for a merge does it itself if this one is late, so there is no point in waiting long.
+class MergeReader final : public SiteReader {
+ public:
+  using SiteReader::SiteReader;
+
+ private:
+  Result<> OnSlow(schedule::Duration waited) override {
+    if (waited < kLongestMergeWait) return {};
+    return Fail(ErrorKind::kUnavailable, "an edit is late");
+  }
+};
+
+}  // namespace
+
+Transfers::Transfers(Driver& driver, const Engine::Options& options, Transport* transport)
+    : driver_(driver),
+      self_(options.node),
+      transport_(transport),
+      copiers_(2 + options.slots / 4),
+      loaders_(kLoaders),
+      mergers_(kMergersPerSlot * options.slots) {
+  if (transport == nullptr) return;
+  transport->Listen(Channel::kBlobs, [this](NodeId from, Bytes bytes) {
+    copiers_.Post([this, from, bytes = std::move(bytes)] { OnCargo(from, bytes); });
+  });
+}
+
+void Transfers::Join() {
+  copiers_.Join();
+  loaders_.Join();
+  mergers_.Join();
+}
+
+void Transfers::SendBlob(std::shared_ptr<Site> site, NodeId to, const Hash& hash) {
+  copiers_.Post([this, site = std::move(site), to, hash] {
+    if (const auto blob = site->cache->Find(hash)) Ship(to, {site->run, BlobCargo{ToBytes(blob->bytes())}});
+  });
+}
+
+void Transfers::LoadSaved(std::shared_ptr<Site> site, const schedule::LoadSaved& load) {
+  loaders_.Post([this, site = std::move(site), load] {
+    Result<Blob> blob = driver_.services().FindSaved(*load.ticket, load.hash);
+    if (!blob && !load.own_disk_only) {
+      blob = driver_.services().FetchSaved(*load.ticket, load.hash, site->ended.get_token());
+    }
+    const Result<Hash> stored = blob ? site->cache->Put(blob->bytes()) : std::unexpected(blob.error());
+    driver_.Tell([&](Scheduler& scheduler) {
+      if (stored == load.hash) return scheduler.OnBlobStored(site->run, load.hash);
+      const Error damaged{ErrorKind::kUnavailable, "a saved copy of the program or an input is damaged"};
+      scheduler.OnSavedMissing(site->run, load.hash, stored ? damaged : stored.error());
+    });
+  });
+}
+
+void Transfers::RequestMerge(const Site& site, NodeId owner, const Ref& recipe) {
+  Ship(owner, {site.run, MergeRequest{recipe}});
+}
+
+void Transfers::OnCargo(NodeId from, ByteView bytes) {
+  const Result<Cargo> cargo = FromWire<Cargo>(bytes);
+  if (!cargo) return;
+  if (const auto site = driver_.FindSite(cargo->run)) {
+    std::visit([&](const auto& body) { On(from, site, body); }, cargo->body);
+  }
+}
+
+void Transfers::On(NodeId from, const std::shared_ptr<Site>& site, const BlobCargo& blob) {
+  const Result<Hash> hash = site->cache->Put(blob.bytes);
+  // With no room for it here, the attempts that wait for it had better fail, and be tried elsewhere.
+  if (!hash) return site->blobs.Announce(HashBytes(blob.bytes), std::unexpected(hash.error()));
+  driver_.Tell([&](Scheduler& scheduler) {
+    scheduler.OnHeard(from);
+    scheduler.OnBlobStored(site->run, *hash);
+  });
+}
+
+void Transfers::On(NodeId from, const std::shared_ptr<Site>& site, const MergeRequest& request) {
+  mergers_.Post([this, from, site, request] {
+    MergeReply reply{request.recipe.hash};
+    if (const auto frame = MergeReader(driver_, site, site->ended.get_token()).MergeHere(request.recipe)) {
+      reply.block = ToBytes(frame->blob.bytes());
+      reply.block_hash = HashBytes(reply.block);
+    }
+    Ship(from, {site->run, std::move(reply)});
+  });
+}
+
+void Transfers::On(NodeId /*from*/, const std::shared_ptr<Site>& site, const MergeReply& reply) {
+  // Those who wait look in the cache, and merge for themselves if it is not there.
+  if (reply.block.size() == kBlockBytes && HashBytes(reply.block) == reply.block_hash) {
+    std::ignore = site->cache->DeriveFrame(reply.recipe, reply.block);
+  }
+  site->merges.Announce(reply.recipe, {});
+}
+
+}  // namespace tine::engine

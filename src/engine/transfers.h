@@ -1,0 +1,41 @@
+#pragma once
+
+#include "engine/engine.h"
+#include "engine/site.h"
+#include "engine/thread_pool.h"
+#include "engine/wire.h"
+#include "schedule/effects.h"
+
+namespace tine::engine {
+
+class Driver;
+
+// Moves blobs between the cache, other nodes and the saved store, on threads of its own so that neither the scheduler
+// nor the transport ever waits for a disk.
+class Transfers {
+ public:
+  Transfers(Driver& driver, const Engine::Options& options, Transport* transport);
+  void Join();
+
+  void SendBlob(std::shared_ptr<Site> site, NodeId to, const Hash& hash);
+  void LoadSaved(std::shared_ptr<Site> site, const schedule::LoadSaved& load);
+  void RequestMerge(const Site& site, NodeId owner, const Ref& recipe);
+
+  NodeId self() const { return self_; }
+
+ private:
+  void OnCargo(NodeId from, ByteView bytes);
+  void On(NodeId from, const std::shared_ptr<Site>& site, const BlobCargo& blob);
+  void On(NodeId from, const std::shared_ptr<Site>& site, const MergeRequest& request);
+  void On(NodeId from, const std::shared_ptr<Site>& site, const MergeReply& reply);
+  void Ship(NodeId to, const Cargo& cargo) { transport_->Send(to, Channel::kBlobs, ToWire(cargo)); }
+
+  Driver& driver_;
+  NodeId self_;
+  Transport* transport_;
+  ThreadPool copiers_;  // Never wait for another node.
+  ThreadPool loaders_;
+  ThreadPool mergers_;
+};
+
+}  // namespace tine::engine

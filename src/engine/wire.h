@@ -1,0 +1,44 @@
+// What engines send each other: schedule::Message on Channel::kSchedule, and Cargo on Channel::kBlobs.
+#pragma once
+
+#include "schedule/messages.h"
+#include "workspace/range.h"
+
+namespace tine::engine {
+
+inline constexpr std::uint8_t kWireVersion = 1;
+
+// The receiver finds out which blob it is by hashing it.
+struct BlobCargo {
+  Bytes bytes;
+  TINE_FIELDS(bytes)
+  bool Valid() const { return bytes.size() <= kMaxBlobBytes; }
+};
+
+struct MergeRequest {
+  Ref recipe;
+  TINE_FIELDS(recipe)
+};
+
+struct MergeReply {
+  Hash recipe;
+  Bytes block;  // Empty if the shard's owner could not merge it.
+  Hash block_hash;
+  TINE_FIELDS(recipe, block, block_hash)
+};
+
+struct Cargo {
+  RunId run{};
+  std::variant<BlobCargo, MergeRequest, MergeReply> body;
+  TINE_FIELDS(run, body)
+};
+
+Bytes ToWire(const auto& message) { return Encode(kWireVersion, message); }
+
+template <class T>
+Result<T> FromWire(ByteView bytes) {
+  if (bytes.empty() || bytes[0] != kWireVersion) return Fail(ErrorKind::kBadInput, "message of another version");
+  return Decode<T>(bytes.subspan(1), "message");
+}
+
+}  // namespace tine::engine
