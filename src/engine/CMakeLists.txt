@@ -1,6 +1,3 @@
-if(NOT TARGET tine_task)
-  return()
-endif()
 tine_library(engine
   SOURCES answer.cc attempt.cc driver.cc leadership.cc led_run.cc runners.cc site_reader.cc thread_pool.cc transfers.cc
   LINKS tine_schedule tine_task)
