@@ -19,6 +19,3 @@ target_link_libraries(tine PRIVATE
   tine_client
 )
 set_target_properties(tine PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
-if(NOT TARGET tine_engine)
-  target_link_options(tine PRIVATE -Wl,--unresolved-symbols=ignore-all)
-endif()
