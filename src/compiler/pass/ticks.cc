@@ -34,16 +34,34 @@ bool IsFinite(const llvm::Loop& loop, llvm::ScalarEvolution& evolution) {
   return !llvm::isa<llvm::SCEVCouldNotCompute>(bound);
 }
 
+using Blocks = llvm::SmallSetVector<llvm::BasicBlock*, 2>;
+
+// A place that is passed on each jump from `sources` to `top`. If it can be helped, entering the loop does not pass it:
+// simulators are full of loops that mostly run once.
+llvm::Instruction* PlaceOnEdges(const Blocks& sources, llvm::BasicBlock* top) {
+  const auto is_plain = [](const llvm::BasicBlock* source) {
+    return !llvm::isa<llvm::IndirectBrInst, llvm::CallBrInst>(source->getTerminator());
+  };
+  if (top->isEHPad() || !llvm::all_of(sources, is_plain)) return &*top->getFirstInsertionPt();
+  llvm::Instruction* jump = llvm::SplitBlockPredecessors(top, sources.getArrayRef(), ".tick")->getTerminator();
+  // So that a failure can say which loop hung.
+  const llvm::DebugLoc& line = sources.front()->getTerminator()->getDebugLoc();
+  if (line && line.getLine() != 0) jump->setDebugLoc(line);
+  return jump;
+}
+
 // Every cycle has an edge that a depth-first search finds going back, even one made with goto that is not a loop.
 void PlanLoops(llvm::Function& function, llvm::FunctionAnalysisManager& analyses, Places& places) {
   llvm::SmallVector<std::pair<const llvm::BasicBlock*, const llvm::BasicBlock*>> back_edges;
   llvm::FindFunctionBackedges(function, back_edges);
+  llvm::MapVector<llvm::BasicBlock*, Blocks> sources;
   for (const auto& [from, to] : back_edges) {
     const llvm::Loop* loop = analyses.getResult<llvm::LoopAnalysis>(function).getLoopFor(to);
     const bool is_turn = loop != nullptr && loop->getHeader() == to && loop->contains(from);
     if (is_turn && IsFinite(*loop, analyses.getResult<llvm::ScalarEvolutionAnalysis>(function))) continue;
-    places.insert(&*const_cast<llvm::BasicBlock*>(to)->getFirstInsertionPt());
+    sources[const_cast<llvm::BasicBlock*>(to)].insert(const_cast<llvm::BasicBlock*>(from));
   }
+  for (const auto& [top, blocks] : sources) places.insert(PlaceOnEdges(blocks, top));
 }
 
 // Whether nothing that makes code comes between an instruction and the return.
@@ -146,22 +164,12 @@ class Ticker {
 
   void Tick(llvm::Instruction* place, llvm::Value* counter) {
     llvm::IRBuilder<> builder(place);
-    const llvm::DebugLoc line = LineNear(place);
-    builder.SetCurrentDebugLocation(line);
     llvm::Value* left = builder.CreateSub(builder.CreateLoad(builder.getInt64Ty(), counter), builder.getInt64(1));
     builder.CreateStore(left, counter);
     llvm::MDNode* unlikely = llvm::MDBuilder(builder.getContext()).createUnlikelyBranchWeights();
     builder.SetInsertPoint(llvm::SplitBlockAndInsertIfThen(builder.CreateIsNeg(left), place, true, unlikely));
-    builder.SetCurrentDebugLocation(line);
+    builder.SetCurrentDebugLocation(place->getDebugLoc());
     builder.CreateCall(out_of_ticks_)->addFnAttr(llvm::Attribute::NoMerge);
-  }
-
-  // So that a failure can say which loop hung.
-  static llvm::DebugLoc LineNear(const llvm::Instruction* place) {
-    for (const llvm::Instruction* next = place; next != nullptr; next = next->getNextNode()) {
-      if (next->getDebugLoc() && next->getDebugLoc().getLine() != 0) return next->getDebugLoc();
-    }
-    return place->getDebugLoc();
   }
 
   llvm::Function& function_;

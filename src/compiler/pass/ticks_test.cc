@@ -61,7 +61,7 @@ void Collatz() {
 }
 
 TEST(Ticks, CountTurnsAcrossLoopsAndExceptions) {
-  // Unoptimised code passes the top of the loop once more, to leave it.
+  // Optimised code tests at the bottom of the loop, and so jumps back once less.
   EXPECT_NEAR(TicksOf(Collatz), 111, 1);
   EXPECT_NEAR(TicksOf([] {
                 try {
