@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,10 @@
 
 namespace tine {
 
+// The folder of a node and that of a client each hold these two.
+inline constexpr const char* kClusterFile = "cluster.toml";
+inline constexpr const char* kCredentialsFolder = "credentials";
+
 // cluster.toml: the same for every node and client.
 struct ClusterConfig {
   std::vector<Address> nodes;  // By id. Nodes with equal `host`s are taken to fail together.
@@ -23,6 +28,8 @@ struct ClusterConfig {
   static Result<ClusterConfig> Load(const std::filesystem::path& file);
   std::string ToToml() const;
 
+  // Which member of etcd the node runs, if any.
+  std::optional<std::size_t> EtcdPosition(NodeId node) const;
   const Address& address(NodeId node) const { return nodes[std::to_underlying(node)]; }
 };
 
@@ -38,6 +45,25 @@ struct NodeConfig {
 
   static Result<NodeConfig> Load(const std::filesystem::path& file);
 };
+
+inline constexpr unsigned kMaxSlots = 4096;
+
+// What may be chosen for a node.
+struct NodeResources {
+  std::optional<unsigned> slots;
+  std::optional<std::uint64_t> memory_bytes;
+
+  // The defaults for one of `nodes` nodes on this host.
+  static NodeResources ShareOfHost(unsigned nodes);
+};
+
+Result<> WriteNodeFile(const std::filesystem::path& file, NodeId id, const Address& listen,
+                       const std::filesystem::path& data_dir, const NodeResources& resources);
+// Changes what `resources` gives, and keeps the rest.
+Result<> UpdateNodeFile(const std::filesystem::path& file, const NodeResources& resources);
+
+// Reads that alone.
+Result<std::filesystem::path> DataDirIn(const std::filesystem::path& node_file);
 
 // What `--cluster DIR` names.
 struct ClientConfig {

@@ -10,6 +10,8 @@
 
 namespace tine {
 
+inline constexpr unsigned kMaxLocalNodes = 2000;
+
 struct LocalClusterOptions {
   std::optional<unsigned> nodes;  // Needed for a new cluster. An existing one must have this many.
   // For each node that is started. By default the nodes of a new cluster share the host, and others stay as they were.
@@ -23,8 +25,9 @@ struct LocalClusterOptions {
 // that fails, it stops those that it started. Nodes are run as `tine node --config FILE`, from this executable.
 Result<> StartLocalCluster(const std::filesystem::path& folder, const LocalClusterOptions& options);
 
-// Kills the node if it is there, and starts it. Returns when it takes jobs; or, if etcd has no quorum, when it answers.
-Result<> RestartLocalNode(const std::filesystem::path& folder, NodeId node);
+// Kills the node if it is there, and starts it. Returns true once it takes jobs; or false, if it answers but waits for
+// etcd to have a quorum.
+Result<bool> RestartLocalNode(const std::filesystem::path& folder, NodeId node);
 
 // Returns when every process of every node is gone. Keeps the data.
 Result<> StopLocalCluster(const std::filesystem::path& folder);

@@ -19,4 +19,6 @@ struct Address {
   auto operator<=>(const Address&) const = default;
 };
 
+bool IsIpAddress(const std::string& host);
+
 }  // namespace tine

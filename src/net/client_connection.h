@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <string>
 
 #include "base/bytes.h"
 #include "base/error.h"
@@ -33,8 +34,9 @@ class ClientConnection {
   void Interrupt();
 
  private:
-  explicit ClientConnection(std::unique_ptr<BlockingStream> stream);
+  ClientConnection();
 
+  std::string where_;
   std::unique_ptr<BlockingStream> stream_;
 };
 

@@ -25,13 +25,13 @@ struct ClientRequest {
 struct TransportOptions {
   Address listen;
   std::vector<Address> nodes;  // By id.
-  unsigned bulk_threads = 2;   // One more serves the other channels.
+  unsigned bulk_threads = 2;   // One more serves the other channels, and another makes connections.
 
   // Beyond this many, the connections to nodes that were used least recently are closed as soon as they are quiet.
   std::size_t max_node_connections = 1024;
   std::size_t max_client_connections = 2048;
   std::size_t max_queued_bytes_per_connection = 256 << 20;
-  std::size_t max_queued_bytes = 1 << 30;
+  std::size_t max_queued_bytes = 1 << 30;  // Beyond this in all, a bulk connection queues one message only.
 
   // A connection is looked at once a beat. Counting beats, not time, a node that was paused blames nobody else.
   std::chrono::milliseconds beat{1000};

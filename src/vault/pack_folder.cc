@@ -1,23 +1,17 @@
 #include "vault/pack_folder.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <charconv>
 #include <random>
 
 #include "base/fd.h"
+#include "base/small_file.h"
 #include "store/file.h"
 
 namespace tine {
 namespace {
-
-Result<> SyncFolder(const std::filesystem::path& folder) {
-  const Fd fd = TRY(Fd::Open(folder, O_RDONLY | O_DIRECTORY));
-  if (fsync(fd.get()) != 0) return FailWithErrno(folder.native());
-  return {};
-}
 
 Result<> WritePack(const std::filesystem::path& path, std::span<const ByteView> chunks) {
   const Fd file = TRY(Fd::Open(path, O_WRONLY | O_CREAT | O_EXCL));
@@ -67,13 +61,5 @@ std::vector<std::uint64_t> PackFolder::List() const {
 }
 
 std::filesystem::path PackFolder::PathOf(std::uint64_t pack) const { return folder_ / fmt::format("{:016x}", pack); }
-
-Result<> MakeSyncedFolder(const std::filesystem::path& folder) {
-  if (access(folder.c_str(), F_OK) == 0) return {};
-  const std::filesystem::path parent = folder.has_parent_path() ? folder.parent_path() : ".";
-  if (parent != folder) TRY(MakeSyncedFolder(parent));
-  if (mkdir(folder.c_str(), 0777) != 0 && errno != EEXIST) return FailWithErrno("cannot make " + folder.native());
-  return SyncFolder(parent);
-}
 
 }  // namespace tine

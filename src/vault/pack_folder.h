@@ -35,7 +35,4 @@ class PackFolder {
   std::filesystem::path folder_;
 };
 
-// Makes a folder and any that are missing above it, durably.
-Result<> MakeSyncedFolder(const std::filesystem::path& folder);
-
 }  // namespace tine

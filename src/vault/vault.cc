@@ -1,5 +1,6 @@
 #include "vault/vault.h"
 
+#include "base/small_file.h"
 #include "run/run_id.h"
 #include "vault/blob_table.h"
 

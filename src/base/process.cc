@@ -1,0 +1,107 @@
+#include "base/process.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+// The C library's clone, by a name that sanitizers do not intercept: they would take it for a fork.
+extern "C" int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
+
+namespace tine {
+namespace {
+
+constexpr std::size_t kLaunchStackBytes = 256 << 10;
+
+// What the new process needs between clone and exec, during which it shares our memory and may allocate none.
+struct Launch {
+  const Command& command;
+  char* const* arguments;
+  char* const* environment;
+  int input;
+  int log;
+  pid_t parent;
+  int error = 0;
+};
+
+// Raw system calls where a sanitizer would otherwise take this for a thread of ours.
+[[clang::disable_sanitizer_instrumentation]] int Become(void* argument) {
+  Launch& launch = *static_cast<Launch*>(argument);
+  const std::uint64_t zeros[4] = {};  // As the kernel's sigaction, the default action; as a set of signals, none.
+  for (int number = 1; number < NSIG; ++number) syscall(SYS_rt_sigaction, number, zeros, nullptr, sizeof *zeros);
+  syscall(SYS_rt_sigprocmask, SIG_SETMASK, zeros, nullptr, sizeof *zeros);
+  if (launch.command.own_session) setsid();
+  if (launch.command.die_with_thread) {
+    syscall(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
+    if (getppid() != launch.parent) return 1;
+  }
+  syscall(SYS_dup2, launch.input, STDIN_FILENO);
+  syscall(SYS_dup2, launch.log, STDOUT_FILENO);
+  syscall(SYS_dup2, launch.log, STDERR_FILENO);
+  close_range(STDERR_FILENO + 1, ~0U, 0);
+  execve(launch.arguments[0], launch.arguments, launch.environment);
+  launch.error = errno;
+  return 1;
+}
+
+std::vector<char*> Pointers(std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  for (std::string& string : strings) pointers.push_back(string.data());
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+}  // namespace
+
+// Not posix_spawn, which cannot tie the process's life to ours; nor fork, which would copy a busy node's page tables.
+Result<Process> Process::Start(const Command& command) {
+  const Fd input = TRY(Fd::Open("/dev/null", O_RDONLY));
+  const Fd log = TRY(Fd::Open(command.log, O_WRONLY | O_CREAT | O_APPEND));
+  std::vector<std::string> arguments = command.arguments;
+  std::vector<std::string> environment = command.environment.value_or(std::vector<std::string>());
+  const std::vector<char*> argv = Pointers(arguments);
+  const std::vector<char*> envp = Pointers(environment);
+  Launch launch{command, argv.data(), command.environment ? envp.data() : environ, input.get(), log.get(), getpid()};
+
+  Bytes stack(kLaunchStackBytes);
+  sigset_t all, before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  int handle = -1;
+  const pid_t pid =
+      __clone(Become, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | CLONE_PIDFD | SIGCHLD, &launch, &handle);
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  if (pid < 0) return FailWithErrno("cannot start " + arguments[0]);
+
+  Process process(pid, Fd(handle));
+  if (launch.error == 0) return process;
+  waitpid(pid, nullptr, 0);
+  errno = launch.error;
+  return FailWithErrno("cannot start " + arguments[0]);
+}
+
+std::optional<Process> Process::Find(pid_t pid) {
+  Fd handle(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  if (!handle) return std::nullopt;
+  return Process(pid, std::move(handle));
+}
+
+void Process::Kill() const { syscall(SYS_pidfd_send_signal, handle_.get(), SIGKILL, nullptr, 0); }
+
+bool Process::AwaitEnd(std::chrono::milliseconds timeout) const {
+  pollfd wanted{.fd = handle_.get(), .events = POLLIN};
+  int ready = 0;
+  do {
+    ready = poll(&wanted, 1, static_cast<int>(timeout.count()));
+  } while (ready < 0 && errno == EINTR);
+  siginfo_t ignored;
+  if (ready > 0) waitid(P_PIDFD, handle_.get(), &ignored, WEXITED | WNOHANG);
+  return ready > 0;
+}
+
+}  // namespace tine

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <chrono>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/fd.h"
+
+namespace tine {
+
+struct Command {
+  std::vector<std::string> arguments;                   // The first is the program's path.
+  std::optional<std::vector<std::string>> environment;  // By default, ours.
+  std::filesystem::path log;                            // Its stdout and stderr are appended here.
+  bool own_session = false;                             // And so its own process group, with no terminal.
+  bool die_with_thread = false;                         // It is killed when the thread that started it ends.
+};
+
+// A handle on a process, which never comes to mean another, as a process id can. Destroying it leaves the process be.
+class Process {
+ public:
+  // The process inherits no descriptor and no handling of signals.
+  static Result<Process> Start(const Command& command);
+  static std::optional<Process> Find(pid_t pid);
+
+  pid_t pid() const { return pid_; }
+  void Kill() const;
+  // Whether it has ended within `timeout`, every thread of it. Reaps it if it is our child.
+  bool AwaitEnd(std::chrono::milliseconds timeout) const;
+  bool ended() const { return AwaitEnd({}); }
+
+ private:
+  Process(pid_t pid, Fd handle) : pid_(pid), handle_(std::move(handle)) {}
+
+  pid_t pid_;
+  Fd handle_;
+};
+
+}  // namespace tine

@@ -1,0 +1,62 @@
+#include "base/small_file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/fd.h"
+
+namespace tine {
+namespace {
+
+Result<> Replace(const std::filesystem::path& path, std::string_view contents, int mode, bool sync) {
+  const std::string draft = path.native() + ".new";
+  const Fd file = TRY(Fd::Open(draft, O_WRONLY | O_CREAT | O_TRUNC, mode));
+  if (!file.WriteAt(0, AsBytes(contents)) || (sync && fdatasync(file.get()) != 0) ||
+      rename(draft.c_str(), path.c_str()) != 0) {
+    return FailWithErrno("cannot write " + path.native());
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::string> ReadSmallFile(const std::filesystem::path& path) {
+  const Fd file = TRY(Fd::Open(path, O_RDONLY));
+  std::string contents;
+  char part[4096];
+  while (const ssize_t count = read(file.get(), part, sizeof part)) {
+    if (count < 0) return FailWithErrno(path.native());
+    contents.append(part, count);
+  }
+  return contents;
+}
+
+Result<> WriteSmallFile(const std::filesystem::path& path, std::string_view contents, int mode) {
+  std::error_code error;
+  std::filesystem::create_directories(path.parent_path(), error);
+  if (error) return Fail(ErrorKind::kUnavailable, "cannot make {}: {}", path.parent_path().native(), error.message());
+  return Replace(path, contents, mode, false);
+}
+
+Result<> WriteSyncedFile(const std::filesystem::path& path, std::string_view contents) {
+  TRY(MakeSyncedFolder(path.parent_path()));
+  TRY(Replace(path, contents, 0644, true));
+  return SyncFolder(path.parent_path());
+}
+
+Result<> SyncFolder(const std::filesystem::path& folder) {
+  const Fd fd = TRY(Fd::Open(folder, O_RDONLY | O_DIRECTORY));
+  if (fsync(fd.get()) != 0) return FailWithErrno(folder.native());
+  return {};
+}
+
+Result<> MakeSyncedFolder(const std::filesystem::path& folder) {
+  if (access(folder.c_str(), F_OK) == 0) return {};
+  const std::filesystem::path parent = folder.has_parent_path() ? folder.parent_path() : ".";
+  if (parent != folder) TRY(MakeSyncedFolder(parent));
+  if (mkdir(folder.c_str(), 0777) != 0 && errno != EEXIST) return FailWithErrno("cannot make " + folder.native());
+  return SyncFolder(parent);
+}
+
+}  // namespace tine

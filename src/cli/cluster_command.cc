@@ -1,0 +1,162 @@
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "cli/command_line.h"
+#include "cluster/local_cluster.h"
+#include "cluster/survey.h"
+#include "net/authority.h"
+
+namespace tine {
+namespace {
+
+constexpr std::uint16_t kDefaultPort = 7420;
+
+// The flags of all the commands. 0 stands for a number that was not given.
+struct Flags {
+  std::string folder;
+  unsigned nodes = 0;
+  unsigned slots = 0;
+  std::uint64_t memory_bytes = 0;
+  std::string node;
+  bool json = false;
+  std::vector<std::string> hosts;
+  std::uint16_t port = kDefaultPort;
+  std::string data_dir;
+  std::vector<std::string> users;
+};
+
+template <class T>
+std::optional<T> IfGiven(T number) {
+  return number == 0 ? std::nullopt : std::optional(number);
+}
+
+Result<> Up(const Flags& flags) {
+  TRY(StartLocalCluster(flags.folder, {IfGiven(flags.nodes), IfGiven(flags.slots), IfGiven(flags.memory_bytes)}));
+  std::cerr << fmt::format("the cluster is up; use it with --cluster {}\n", flags.folder);
+  return {};
+}
+
+Result<> Restart(const Flags& flags) {
+  const std::optional<NodeId> node = ParseNodeId(flags.node);
+  if (!node) return Fail(ErrorKind::kBadInput, "'{}' is not a node's id, such as n3; see `tine cluster status`", flags.node);
+  if (!TRY(RestartLocalNode(flags.folder, *node))) {
+    std::cerr << fmt::format("{} is running, but takes no jobs until etcd has a quorum\n", flags.node);
+  }
+  return {};
+}
+
+Result<> Down(const Flags& flags) { return StopLocalCluster(flags.folder); }
+
+std::string_view Name(NodeReport::State state) {
+  return state == NodeReport::State::kUp ? "up" : state == NodeReport::State::kDown ? "down" : "unresponsive";
+}
+
+void PrintJson(const ClusterFolder& folder, const ClusterConfig& cluster, const std::vector<NodeReport>& reports) {
+  using Json = nlohmann::ordered_json;
+  Json nodes = Json::array();
+  for (const NodeReport& report : reports) {
+    const Result<std::filesystem::path> data_dir = DataDirIn(folder.node_file(report.id));
+    nodes.push_back({{"id", ToString(report.id)},
+                     {"state", Name(report.state)},
+                     {"ready", report.status.ready},
+                     {"pid", report.pid ? Json(*report.pid) : Json()},
+                     {"address", cluster.address(report.id).ToString()},
+                     {"data_dir", data_dir ? Json(data_dir->string()) : Json()},
+                     {"bytes_sent", report.status.bytes_sent},
+                     {"bytes_received", report.status.bytes_received},
+                     {"etcd", cluster.EtcdPosition(report.id).has_value()}});
+  }
+  std::cout << Json{{"nodes", nodes}}.dump(-1, ' ', false, Json::error_handler_t::replace) << "\n";
+}
+
+void PrintTable(const ClusterConfig& cluster, const std::vector<NodeReport>& reports) {
+  const auto print_row = [](const auto&... cells) {
+    std::cout << fmt::format("{:<6}{:<15}{:<9}{:<24}{:<6}{:>14}{:>16}\n", cells...);
+  };
+  print_row("NODE", "STATE", "PID", "ADDRESS", "ETCD", "BYTES SENT", "BYTES RECEIVED");
+  for (const NodeReport& report : reports) {
+    const bool waiting = report.state == NodeReport::State::kUp && !report.status.ready;
+    print_row(ToString(report.id), waiting ? "up, not ready" : Name(report.state),
+              report.pid ? std::to_string(*report.pid) : "-", cluster.address(report.id).ToString(),
+              cluster.EtcdPosition(report.id) ? "yes" : "", report.status.bytes_sent, report.status.bytes_received);
+  }
+}
+
+Result<> Status(const Flags& flags) {
+  const ClusterFolder folder(flags.folder);
+  const ClientConfig client = TRY(ClientConfig::Load(flags.folder));
+  const std::vector<NodeReport> reports = Survey(folder, client, AllNodes(client.cluster));
+  const auto rejected = std::ranges::find_if(reports, &NodeReport::rejected);
+  if (rejected != reports.end() && std::ranges::count(reports, NodeReport::State::kUp, &NodeReport::state) == 0) {
+    return std::unexpected(*rejected->problem);
+  }
+  flags.json ? PrintJson(folder, client.cluster, reports) : PrintTable(client.cluster, reports);
+  return {};
+}
+
+Result<> AddUsers(const Flags& flags) {
+  const ClusterFolder folder(flags.folder);
+  for (const std::string& user : flags.users) {
+    TRY(folder.AddUser(user));
+    std::cerr << fmt::format("give {} to {}, for use with --cluster\n", folder.user_folder(user).string(), user);
+  }
+  return {};
+}
+
+Result<> Init(const Flags& flags) {
+  std::vector<Address> nodes;
+  for (const std::string& host : flags.hosts) nodes.push_back(TRY(Address::Parse(host, flags.port)));
+  for (const std::string& user : flags.users) TRY(Authority::CheckUserName(user));
+  const ClusterFolder folder(flags.folder);
+  TRY(folder.Create(TRY(PlanCluster(nodes)), {IfGiven(flags.slots), IfGiven(flags.memory_bytes)}, flags.data_dir));
+  std::cerr << fmt::format("copy {} to {}, and so on, and on each host run `tine node --config FOLDER/node.toml`\n",
+                           folder.node_folder(NodeId{0}).string(), nodes[0].host);
+  return AddUsers(flags);
+}
+
+}  // namespace
+
+void AddClusterCommands(CommandLine& command_line) {
+  CLI::App& group = *command_line.root().add_subcommand("cluster", "Set up, start, inspect and stop a cluster");
+  const auto flags = std::make_shared<Flags>();
+  const auto add = [&](const char* name, const char* description, Result<> (*act)(const Flags&)) -> CLI::App& {
+    CLI::App& command = command_line.Add(group, name, description, [flags, act]() -> Result<ExitCode> {
+      TRY(act(*flags));
+      return ExitCode::kOk;
+    });
+    AddClusterOption(command, flags->folder)->required();
+    return command;
+  };
+  const auto add_resources = [&](CLI::App& command) {
+    command.add_option("--slots", flags->slots, "How many tasks each node runs at once")->check(CLI::Range(1U, kMaxSlots));
+    AddMemoryOption(command, flags->memory_bytes);
+  };
+  const auto add_users = [&](CLI::App& command) {
+    return command.add_option("--user", flags->users, "Who gets a credential")->delimiter(',')->type_name("NAME");
+  };
+
+  CLI::App& up = add("up", "Start a cluster on this host, or resume one", Up);
+  up.add_option("--nodes", flags->nodes, "How many nodes; needed for a new cluster")->check(CLI::Range(1U, kMaxLocalNodes));
+  add_resources(up);
+
+  add("status", "Show each node's state", Status).add_flag("--json", flags->json, "Write JSON");
+  add("restart", "Start a local node again, killing it if it is there", Restart)
+      .add_option("--node", flags->node, "Which, such as n3")
+      ->type_name("ID")
+      ->required();
+  add("down", "Stop a local cluster, and keep its data", Down);
+
+  CLI::App& init = add("init", "Write the configuration and credentials for real hosts", Init);
+  init.add_option("--hosts", flags->hosts, "One for each node")->delimiter(',')->type_name("HOST[:PORT],...")->required();
+  init.add_option("--port", flags->port, "For a host without one; etcd takes the next two")
+      ->check(CLI::Range(1, 65533))
+      ->capture_default_str();
+  init.add_option("--data-dir", flags->data_dir, "Node n3 keeps its data in DIR/n3; by default, beside its node.toml")
+      ->type_name("DIR");
+  add_resources(init);
+  add_users(init);
+
+  add_users(add("add-user", "Issue a credential for another user", AddUsers))->required();
+}
+
+}  // namespace tine

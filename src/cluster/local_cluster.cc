@@ -1,0 +1,224 @@
+#include "cluster/local_cluster.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include <algorithm>
+#include <map>
+#include <random>
+#include <thread>
+
+#include "base/fd.h"
+#include "base/small_file.h"
+#include "cluster/node_process.h"
+#include "cluster/survey.h"
+#include "net/deadline.h"
+#include "net/socket.h"
+
+namespace tine {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr unsigned kLowestPort = 10'000;
+constexpr unsigned kHighestPort = 30'000;  // Below those that the kernel hands out.
+constexpr int kPlacementAttempts = 20;
+constexpr std::chrono::seconds kWaitForProgress{60};
+constexpr std::chrono::seconds kWaitForQuorum{10};
+constexpr std::chrono::milliseconds kPollInterval{20};
+
+// Held while a command starts or stops nodes.
+Result<Fd> Lock(const ClusterFolder& folder) {
+  Fd lock = TRY(Fd::Open(folder.path(), O_RDONLY | O_DIRECTORY));
+  if (flock(lock.get(), LOCK_EX) != 0) return FailWithErrno("cannot lock " + folder.path().string());
+  return lock;
+}
+
+Result<> CheckPortsAreFree(const ClusterConfig& cluster) {
+  for (const Address& address : cluster.nodes) TRY(ListenOn(address));
+  for (const etcd::MemberAddress& member : cluster.etcd) {
+    TRY(ListenOn(member.client));
+    TRY(ListenOn(member.peer));
+  }
+  return {};
+}
+
+// Each cluster gets one of the sixteen million loopback addresses, at random. So two clusters do not compete for ports,
+// whether they start at the same moment or one is down for a while. Only a program that listens on every address can.
+Result<ClusterConfig> PlanOnLoopback(unsigned nodes) {
+  std::random_device entropy;
+  const auto random = [&](unsigned low, unsigned high) { return std::uniform_int_distribution(low, high)(entropy); };
+  for (int attempt = 1;; ++attempt) {
+    const std::string host = fmt::format("127.{}.{}.{}", random(1, 254), random(0, 255), random(1, 254));
+    const unsigned first_port = random(kLowestPort, kHighestPort - nodes);
+    std::vector<Address> addresses;
+    for (unsigned i = 0; i < nodes; ++i) addresses.push_back({host, static_cast<std::uint16_t>(first_port + i)});
+    ClusterConfig cluster = TRY(PlanCluster(std::move(addresses)));
+    const Result<> free = CheckPortsAreFree(cluster);
+    if (free) return cluster;
+    if (attempt == kPlacementAttempts) return std::unexpected(free.error());
+  }
+}
+
+Result<> Create(const ClusterFolder& folder, const LocalClusterOptions& options) {
+  if (*options.nodes == 0 || *options.nodes > kMaxLocalNodes) {
+    return Fail(ErrorKind::kBadInput, "a local cluster has from 1 to {} nodes", kMaxLocalNodes);
+  }
+  return folder.Create(TRY(PlanOnLoopback(*options.nodes)), NodeResources::ShareOfHost(*options.nodes));
+}
+
+std::vector<NodeId> EtcdNodes(const ClusterConfig& cluster) {
+  std::vector<NodeId> nodes;
+  for (const etcd::MemberAddress& member : cluster.etcd) nodes.push_back(member.node);
+  return nodes;
+}
+
+// Starts nodes and waits for them.
+class Launcher {
+ public:
+  Launcher(const ClusterFolder& folder, const ClientConfig& client, const LocalClusterOptions& options)
+      : folder_(folder), client_(client), options_(options) {}
+
+  // Those of `nodes` that are not there.
+  Result<> Start(std::vector<NodeId> nodes) {
+    std::erase_if(nodes, [&](NodeId node) { return IsThere(folder_, node); });
+    TRY(KillNodeProcesses(folder_, nodes));
+    for (const NodeId node : nodes) {
+      if (options_.slots || options_.memory_bytes) {
+        TRY(UpdateNodeFile(folder_.node_file(node), {options_.slots, options_.memory_bytes}));
+      }
+      TRY(StartNodeProcess(folder_, node, options_.die_with_caller));
+      started_.push_back(node);
+    }
+    return {};
+  }
+
+  // Until all are ready, and know of each other.
+  Result<> AwaitReady(const std::vector<NodeId>& nodes) const {
+    std::map<NodeId, std::int64_t> ready;  // With the newest incarnation that each knew of.
+    std::int64_t newest = 0;
+    std::vector<NodeId> pending = nodes;
+    std::size_t fewest_pending = pending.size();
+    for (Deadline give_up = After(kWaitForProgress);; std::this_thread::sleep_for(kPollInterval)) {
+      const std::vector<NodeReport> reports = TRY(Ask(pending));
+      for (const NodeReport& report : reports) {
+        if (!report.status.ready) continue;
+        // A node that restarts meanwhile must not set the others back, or we might never finish.
+        if (ready.insert_or_assign(report.id, report.status.newest_incarnation).second) {
+          newest = std::max(newest, report.status.newest_incarnation);
+        }
+      }
+      pending = nodes;
+      std::erase_if(pending, [&](NodeId node) { return ready.contains(node) && ready.at(node) >= newest; });
+      if (pending.empty()) return {};
+      if (pending.size() < fewest_pending) fewest_pending = pending.size(), give_up = After(kWaitForProgress);
+      if (Passed(give_up)) return NotReady(pending.front());
+    }
+  }
+
+  // Returns whether the node is ready. It need not be, but it must answer.
+  Result<bool> AwaitRestart(NodeId node) const {
+    const Deadline enough = After(kWaitForQuorum);
+    for (const Deadline give_up = After(kWaitForProgress); !Passed(give_up); std::this_thread::sleep_for(kPollInterval)) {
+      const NodeReport report = TRY(Ask({node}))[0];
+      if (report.status.ready) return true;
+      if (report.state == NodeReport::State::kUp && (Passed(enough) || !MostOfEtcdIsRunning())) return false;
+    }
+    return NotReady(node);
+  }
+
+  void KillStarted() const { std::ignore = KillNodeProcesses(folder_, started_); }
+
+ private:
+  bool MostOfEtcdIsRunning() const {
+    const auto running = [&](const etcd::MemberAddress& member) {
+      return FindNodeProcess(folder_, member.node).value_or(NodeProcess()).state == NodeProcess::State::kRunning;
+    };
+    return std::cmp_greater(2 * std::ranges::count_if(client_.cluster.etcd, running), client_.cluster.etcd.size());
+  }
+
+  // Fails if waiting is of no use.
+  Result<std::vector<NodeReport>> Ask(const std::vector<NodeId>& nodes) const {
+    std::vector<NodeReport> reports = Survey(folder_, client_, nodes);
+    for (const NodeReport& report : reports) {
+      const std::string name = ToString(report.id);
+      if (report.state == NodeReport::State::kDown) {
+        return Fail(ErrorKind::kBadInput, "node {} did not start: {}", name, LastWords(folder_, report.id));
+      }
+      if (report.rejected()) return std::unexpected(*report.problem);
+      if (report.state == NodeReport::State::kPaused && std::ranges::count(started_, report.id) == 0) {
+        return Fail(ErrorKind::kUnavailable, "node {0} is paused; resume it, or use `tine cluster restart --node {0}`", name);
+      }
+    }
+    return reports;
+  }
+
+  std::unexpected<Error> NotReady(NodeId node) const {
+    return Fail(ErrorKind::kUnavailable, "node {} is not ready after {} s: {}", ToString(node), kWaitForProgress.count(),
+                LastWords(folder_, node));
+  }
+
+  const ClusterFolder& folder_;
+  const ClientConfig& client_;
+  const LocalClusterOptions options_;
+  std::vector<NodeId> started_;
+};
+
+// etcd's nodes go first, so that a thousand others do not crowd it while it starts.
+Result<> StartAll(Launcher& launcher, const ClusterConfig& cluster) {
+  for (const std::vector<NodeId>& nodes : {EtcdNodes(cluster), AllNodes(cluster)}) {
+    TRY(launcher.Start(nodes));
+    TRY(launcher.AwaitReady(nodes));
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> StartLocalCluster(const fs::path& path, const LocalClusterOptions& options) {
+  const ClusterFolder folder(path);
+  if (options.nodes) {
+    const Result<> made = MakeSyncedFolder(folder.path());
+    if (!made) return Fail(ErrorKind::kBadInput, "{}; name another folder", made.error().message);
+  } else {
+    TRY(ClientConfig::Load(path));
+  }
+  const Fd lock = TRY(Lock(folder));
+  if (options.nodes && !folder.has_cluster()) TRY(Create(folder, options));
+
+  const ClientConfig client = TRY(ClientConfig::Load(path));
+  if (const std::size_t nodes = client.cluster.nodes.size(); options.nodes.value_or(nodes) != nodes) {
+    return Fail(ErrorKind::kBadInput, "the cluster in {0} has {1} nodes; use --nodes {1}, or another folder",
+                path.string(), nodes);
+  }
+  Launcher launcher(folder, client, options);
+  const Result<> started = StartAll(launcher, client.cluster);
+  if (!started) launcher.KillStarted();
+  return started;
+}
+
+Result<bool> RestartLocalNode(const fs::path& path, NodeId node) {
+  const ClusterFolder folder(path);
+  const ClientConfig client = TRY(ClientConfig::Load(path));
+  if (const std::size_t nodes = client.cluster.nodes.size(); std::to_underlying(node) >= nodes) {
+    return Fail(ErrorKind::kBadInput, "there is no node {}; the nodes are n0 to n{}", ToString(node), nodes - 1);
+  }
+  Launcher launcher(folder, client, {});
+  {
+    const Fd lock = TRY(Lock(folder));
+    TRY(KillNodeProcesses(folder, {&node, 1}));
+    TRY(launcher.Start({node}));
+  }
+  return launcher.AwaitRestart(node);
+}
+
+Result<> StopLocalCluster(const fs::path& path) {
+  const ClusterFolder folder(path);
+  // Not by cluster.toml: a cluster can be stopped even when its configuration has been spoilt.
+  const std::vector<NodeId> nodes = folder.ListNodes();
+  if (nodes.empty()) return Fail(ErrorKind::kBadInput, "there is no local cluster in {}", path.string());
+  const Fd lock = TRY(Lock(folder));
+  return KillNodeProcesses(folder, nodes);
+}
+
+}  // namespace tine

@@ -1,0 +1,70 @@
+#include "cluster/node_network.h"
+
+#include <algorithm>
+
+#include "etcd/client.h"
+#include "etcd/member.h"
+
+namespace tine {
+namespace {
+
+// Encryption is what a bulk thread spends its time on, so a node with more slots has more to feed.
+unsigned BulkThreads(unsigned slots) { return std::clamp(slots / 2, 1U, 4U); }
+
+}  // namespace
+
+NodeNetwork::NodeNetwork() = default;
+NodeNetwork::~NodeNetwork() {
+  if (membership_) Stop();
+}
+
+Result<std::unique_ptr<NodeNetwork>> NodeNetwork::Open(const NodeConfig& config) {
+  const Credentials credentials = TRY(Credentials::Load(config.credentials));
+  if (credentials.identity() != Identity(config.id)) {
+    return Fail(ErrorKind::kBadInput, "the credential in {0} is not {1}'s; copy it from the cluster's nodes/{1}",
+                config.credentials.string(), ToString(config.id));
+  }
+  const ClusterConfig& cluster = config.cluster;
+  std::unique_ptr<NodeNetwork> network(new NodeNetwork());
+  network->transport_ = TRY(TlsTransport::Open({config.listen, cluster.nodes, BulkThreads(config.slots)}, credentials));
+  network->transport_->ServeProbes(std::bind_front(&NodeNetwork::Status, network.get()));
+  network->client_ = std::make_unique<etcd::Client>(cluster.etcd, credentials);
+
+  const std::optional<std::size_t> position = cluster.EtcdPosition(config.id);
+  if (position) {
+    network->member_ = TRY(etcd::Member::Open(
+        {cluster.etcd, *position, config.listen.host, config.data_dir / "etcd", credentials}, *network->transport_));
+  }
+  network->membership_ = std::make_unique<etcd::Membership>(
+      *network->client_, etcd::MembershipOptions{config.id, cluster.lease, position.has_value()});
+  return network;
+}
+
+etcd::KeyValueStore& NodeNetwork::store() { return *client_; }
+
+void NodeNetwork::Start() {
+  transport_->Start();
+  if (member_) member_->Start();
+  membership_->Start();
+}
+
+void NodeNetwork::Stop() {
+  client_->Cancel();
+  membership_->Stop();
+  if (member_) member_->Stop();
+  transport_->Stop();
+}
+
+NodeStatus NodeNetwork::Status() const {
+  const std::optional<etcd::Registration> registration = membership_->registration();
+  NodeStatus status;
+  for (const auto& [node, incarnation] : membership_->live()) {
+    status.newest_incarnation = std::max(status.newest_incarnation, std::to_underlying(incarnation));
+    if (node == transport_->self() && registration && incarnation == registration->incarnation) {
+      status.ready = !member_ || member_->voting();
+    }
+  }
+  return status;
+}
+
+}  // namespace tine

@@ -1,0 +1,62 @@
+#include "cluster/survey.h"
+
+#include <atomic>
+#include <thread>
+
+#include "cluster/node_process.h"
+#include "net/client_connection.h"
+
+namespace tine {
+namespace {
+
+constexpr std::chrono::seconds kPatience{3};
+constexpr std::size_t kMaxThreads = 64;
+
+Result<NodeStatus> Probe(const ClientConfig& client, NodeId node, Deadline deadline) {
+  return TRY(ClientConnection::Open(node, client.cluster.address(node), client.credentials, deadline)).Probe(deadline);
+}
+
+NodeReport Examine(const ClusterFolder& folder, const ClientConfig& client, NodeId node) {
+  using State = NodeReport::State;
+  NodeReport report{.id = node, .state = State::kUnresponsive};
+  const NodeProcess process = FindNodeProcess(folder, node).value_or(NodeProcess());
+  if (process.pid != 0) report.pid = process.pid;
+  if (process.state == NodeProcess::State::kPaused) {
+    report.state = State::kPaused;
+    return report;
+  }
+
+  const Deadline deadline = After(kPatience);
+  if (const Result<NodeStatus> status = Probe(client, node, deadline)) {
+    report.state = State::kUp;
+    report.status = *status;
+  } else {
+    report.problem = status.error();
+    // Look again, since a process that has just been killed takes a moment to end.
+    if (!IsThere(folder, node) && (report.pid || !Passed(deadline))) report.state = State::kDown;
+  }
+  return report;
+}
+
+}  // namespace
+
+std::vector<NodeId> AllNodes(const ClusterConfig& cluster) {
+  std::vector<NodeId> nodes;
+  for (std::uint32_t i = 0; i < cluster.nodes.size(); ++i) nodes.push_back(NodeId{i});
+  return nodes;
+}
+
+std::vector<NodeReport> Survey(const ClusterFolder& folder, const ClientConfig& client, std::span<const NodeId> nodes) {
+  std::vector<NodeReport> reports(nodes.size());
+  std::atomic<std::size_t> next = 0;
+  std::vector<std::jthread> threads;
+  while (threads.size() < std::min(nodes.size(), kMaxThreads)) {
+    threads.emplace_back([&] {
+      for (std::size_t i = next++; i < nodes.size(); i = next++) reports[i] = Examine(folder, client, nodes[i]);
+    });
+  }
+  threads.clear();
+  return reports;
+}
+
+}  // namespace tine

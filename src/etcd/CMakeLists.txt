@@ -1,0 +1,6 @@
+find_package(nlohmann_json REQUIRED)
+
+tine_library(etcd
+  SOURCES charter.cc client.cc gateway.cc gateway_connection.cc gateway_json.cc member.cc membership.cc memory_store.cc
+          prefix_watch.cc roster.cc seat.cc server_process.cc
+  LINKS tine_net nlohmann_json::nlohmann_json)

@@ -1,0 +1,109 @@
+#include "etcd/charter.h"
+
+#include <algorithm>
+
+namespace tine::etcd {
+namespace {
+
+using Phase = Charter::Phase;
+
+bool IsEmpty(const Charter& charter) { return charter.phase == Phase::kEmpty; }
+bool IsRestoring(const Charter& charter) { return charter.phase == Phase::kRestoring; }
+bool IsHeard(const Charter& /*charter*/) { return true; }
+
+}  // namespace
+
+Charter Charter::Empty(std::size_t members, std::uint64_t nonce) {
+  return {.nonce = nonce, .stamps = std::vector<Stamp>(members)};
+}
+
+std::size_t Council::Count(const auto& test) const {
+  return std::ranges::count_if(charters_, [&](const auto& charter) { return charter && test(*charter); });
+}
+
+Council::Step Council::NextStep() const {
+  // Without most of the others there could be no quorum anyway; and one of them may know that our disk is old.
+  if (!IsEmpty(own())) return IsOutdated() ? Step::kForget : Most(IsHeard) ? Step::kRun : Step::kWait;
+  // One member alone draws up the list of founders, so that there is only one list.
+  if (Invitation() || (self_ == 0 && Count(IsEmpty) == charters_.size())) return Step::kFound;
+  return Elder() && Count(IsRestoring) == 0 ? Step::kRejoin : Step::kWait;
+}
+
+Charter Council::Founding() const {
+  Charter charter = own();
+  charter.phase = Phase::kFounding;
+  if (const Charter* invitation = Invitation()) {
+    charter.lineage = invitation->lineage;
+  } else {
+    for (const auto& founder : charters_) charter.lineage.founders.push_back(founder->nonce);
+  }
+  return charter;
+}
+
+Charter Council::Rejoined() const {
+  Charter charter = own();
+  charter.phase = Phase::kMember;
+  charter.lineage = Elder()->lineage;
+  charter = WithKnownStamps(charter);
+  charter.stamps[self_] = {.rejoinings = charter.stamps[self_].rejoinings + 1};
+  return charter;
+}
+
+Charter Council::Stamped() const {
+  Charter charter = WithKnownStamps(own());
+  charter.stamps[self_] = {own().stamps[self_].rejoinings, own().stamps[self_].beats + 1};
+  return charter;
+}
+
+std::optional<Charter> Council::Restoring() const {
+  if (own().phase != Phase::kMember || Count(IsHeard) < charters_.size() || !Most(IsEmpty)) return std::nullopt;
+  const auto best = std::ranges::max_element(charters_, {}, [](const auto& charter) {
+    return std::tuple(charter->has_log(), charter->lineage.restorations, charter->revision);
+  });
+  if (&**best != &own()) return std::nullopt;
+  Charter charter = own();
+  charter.phase = Phase::kRestoring;
+  ++charter.lineage.restorations;
+  return charter;
+}
+
+bool Council::IsOutdated() const {
+  const auto knows_better = [&](const Charter& other) {
+    return other.lineage.founders == own().lineage.founders &&
+           (other.lineage.restorations > own().lineage.restorations || other.stamps[self_] > own().stamps[self_]);
+  };
+  const auto is_stranger = [&](const Charter& other) {
+    return !IsEmpty(other) && other.lineage.founders != own().lineage.founders;
+  };
+  return Count(knows_better) > 0 || Most(is_stranger);
+}
+
+const Charter* Council::Invitation() const {
+  for (const auto& other : charters_) {
+    if (other && other->lineage.restorations == 0 && std::ranges::count(other->lineage.founders, own().nonce) > 0) {
+      return &*other;
+    }
+  }
+  return nullptr;
+}
+
+// A member whose history an empty one should join: the one with the most company.
+const Charter* Council::Elder() const {
+  const auto standing = [&](const std::optional<Charter>& charter) -> std::pair<std::size_t, std::uint64_t> {
+    if (!charter || !charter->has_log()) return {};
+    return {Count([&](const Charter& other) { return other.lineage.founders == charter->lineage.founders; }),
+            charter->lineage.restorations};
+  };
+  const auto& elder = *std::ranges::max_element(charters_, {}, standing);
+  return standing(elder).first > 0 ? &*elder : nullptr;
+}
+
+Charter Council::WithKnownStamps(Charter charter) const {
+  for (const auto& other : charters_) {
+    if (!other || other->lineage.founders != charter.lineage.founders) continue;
+    std::ranges::transform(charter.stamps, other->stamps, charter.stamps.begin(), std::ranges::max);
+  }
+  return charter;
+}
+
+}  // namespace tine::etcd

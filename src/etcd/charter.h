@@ -1,0 +1,89 @@
+// When an etcd member may use the log on its disk. Raft is safe only if no member forgets what it voted for or accepted,
+// and etcd cannot tell by itself that its disk is empty or old. So the nodes that run members each keep a charter beside
+// the log, and show it to one another. There is no I/O here. journal/etcd-membership.md has the reasoning.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/fields.h"
+#include "etcd/key_value_store.h"
+
+namespace tine::etcd {
+
+// How far a member's disk has come. It is synced before anyone sees it, so a disk that is behind its own stamp is old.
+struct Stamp {
+  std::uint64_t rejoinings = 0;
+  std::uint64_t beats = 0;
+  TINE_FIELDS(rejoinings, beats)
+  auto operator<=>(const Stamp&) const = default;
+};
+
+// Which history a log belongs to.
+struct Lineage {
+  std::vector<std::uint64_t> founders;  // The nonce of each member, when all were empty.
+  std::uint64_t restorations = 0;
+  TINE_FIELDS(founders, restorations)
+  bool operator==(const Lineage&) const = default;
+};
+
+struct Charter {
+  enum class Phase : std::uint8_t {
+    kEmpty,      // It has no log that it may use.
+    kFounding,   // It is a founder, and has not yet made its log.
+    kMember,     // It has a log.
+    kRestoring,  // Its log is the best that is left, and is to become that of a cluster of one.
+    kLast = kRestoring,
+  };
+
+  Phase phase = Phase::kEmpty;
+  std::uint64_t nonce = 0;  // Drawn afresh each time it becomes empty, so that no founder can be a founder twice.
+  Lineage lineage;
+  std::vector<Stamp> stamps;  // The latest that it knows of for each member, itself included.
+  Revision revision = 0;      // The latest that it is known to have applied.
+  TINE_FIELDS(phase, nonce, lineage, stamps, revision)
+  bool operator==(const Charter&) const = default;
+
+  static Charter Empty(std::size_t members, std::uint64_t nonce);
+  bool has_log() const { return phase >= Phase::kMember; }
+};
+
+// The charters of the members that have been heard from lately, by position, with one's own.
+class Council {
+ public:
+  enum class Step {
+    kWait,
+    kForget,   // Stop, and become empty: our log is old, or of another history.
+    kFound,    // Take Founding().
+    kRejoin,   // Have the others replace our old self with a learner, then take Rejoined().
+    kRun,      // Run etcd.
+  };
+
+  Council(std::size_t self, std::vector<std::optional<Charter>> charters)
+      : self_(self), charters_(std::move(charters)) {}
+
+  Step NextStep() const;
+
+  Charter Founding() const;
+  Charter Rejoined() const;
+  // Ours one beat later, with what the others know.
+  Charter Stamped() const;
+  // If most members have lost their logs, no quorum is left to let them back in. Then, for the member with the best
+  // log: its charter for starting over from that.
+  std::optional<Charter> Restoring() const;
+
+ private:
+  const Charter& own() const { return *charters_[self_]; }
+  std::size_t Count(const auto& test) const;
+  bool Most(const auto& test) const { return 2 * Count(test) > charters_.size(); }
+  bool IsOutdated() const;
+  const Charter* Invitation() const;
+  const Charter* Elder() const;
+  Charter WithKnownStamps(Charter charter) const;
+
+  std::size_t self_;
+  std::vector<std::optional<Charter>> charters_;
+};
+
+}  // namespace tine::etcd

@@ -1,0 +1,45 @@
+#include "etcd/client.h"
+
+#include <algorithm>
+
+#include "etcd/gateway.h"
+#include "etcd/gateway_json.h"
+#include "etcd/prefix_watch.h"
+
+namespace tine::etcd {
+
+Client::Client(std::vector<MemberAddress> members, const Credentials& credentials) {
+  const NodeId self = std::get<NodeId>(credentials.identity());
+  const auto own = std::ranges::find(members, self, &MemberAddress::node);
+  const std::size_t first = own == members.end() ? std::to_underlying(self) : own - members.begin();
+  gateway_ = std::make_unique<Gateway>(std::move(members), first, credentials);
+}
+
+Client::~Client() = default;
+
+Result<Outcome> Client::Commit(const Transaction& transaction) {
+  const auto reads = [](const Operation& operation) { return std::holds_alternative<Get>(operation); };
+  const bool only_reads = std::ranges::all_of(transaction.then, reads) && std::ranges::all_of(transaction.otherwise, reads);
+  const auto repeat = only_reads ? Gateway::Repeat::kAlways : Gateway::Repeat::kIfNoEffect;
+  return ToOutcome(TRY(gateway_->Call("kv/txn", ToJson(transaction), repeat)));
+}
+
+Result<LeaseId> Client::GrantLease(std::chrono::seconds time_to_live) {
+  const Json response = TRY(gateway_->Call("lease/grant", {{"TTL", time_to_live.count()}}, Gateway::Repeat::kAlways));
+  return static_cast<LeaseId>(NumberField(response, "ID"));
+}
+
+Result<> Client::RenewLease(LeaseId lease) {
+  const Json response =
+      TRY(gateway_->Call("lease/keepalive", {{"ID", std::to_underlying(lease)}}, Gateway::Repeat::kAlways));
+  if (NumberField(Field(response, "result"), "TTL") == 0) return Fail(ErrorKind::kNotFound, "the lease has expired");
+  return {};
+}
+
+std::unique_ptr<Watch> Client::WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) {
+  return std::make_unique<PrefixWatch>(*gateway_, std::move(prefix), std::move(handler));
+}
+
+void Client::Cancel() { gateway_->Cancel(); }
+
+}  // namespace tine::etcd

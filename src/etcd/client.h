@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "etcd/key_value_store.h"
+#include "etcd/member_address.h"
+#include "net/credentials.h"
+
+namespace tine::etcd {
+
+class Gateway;
+
+// The KeyValueStore of a real node: etcd 3.4, through its JSON gateway, over mutual TLS. Nodes spread themselves over
+// the members by their ids, and move on when one fails.
+class Client final : public KeyValueStore {
+ public:
+  // `credentials` are a node's. Connects when it is first used.
+  Client(std::vector<MemberAddress> members, const Credentials& credentials);
+  ~Client() override;
+
+  Result<Outcome> Commit(const Transaction& transaction) override;
+  Result<LeaseId> GrantLease(std::chrono::seconds time_to_live) override;
+  Result<> RenewLease(LeaseId lease) override;
+  std::unique_ptr<Watch> WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) override;
+
+  // Fails every call, now and from now on, with kCancelled.
+  void Cancel();
+
+ private:
+  std::unique_ptr<Gateway> gateway_;
+};
+
+}  // namespace tine::etcd

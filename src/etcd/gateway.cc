@@ -1,0 +1,80 @@
+#include "etcd/gateway.h"
+
+#include "etcd/gateway_json.h"
+#include "etcd/pause.h"
+
+namespace tine::etcd {
+namespace {
+
+using std::chrono::milliseconds;
+
+constexpr milliseconds kPatience{2500};   // With one member. Short enough to try another before a lease runs out.
+constexpr milliseconds kPersistence{3500};  // After this, a call makes no new attempt.
+constexpr milliseconds kFirstPause{10};   // After each round of the members. It doubles.
+constexpr milliseconds kLongestPause{160};
+constexpr std::size_t kMaxIdleConnections = 4;
+
+}  // namespace
+
+Gateway::Gateway(std::vector<MemberAddress> members, std::size_t first, Credentials credentials)
+    : members_(std::move(members)), credentials_(std::move(credentials)), current_(first % members_.size()) {}
+
+Result<Json> Gateway::Call(std::string_view method, const Json& request, Repeat repeat, std::stop_token stop) {
+  const EitherStop stopped(std::move(stop), cancel_.get_token());
+  const Deadline give_up = After(kPersistence);
+  milliseconds pause = kFirstPause;
+  for (std::size_t attempts = 1; !stopped.token().stop_requested(); ++attempts) {
+    Result<Line> line = Open(stopped.token());
+    Refusal refusal{line ? Error() : line.error(), /*harmless=*/true};
+    if (line) {
+      Result<Json> response = line->connection->Call(method, request, kPatience, stopped.token());
+      const std::optional<Refusal> refused = response ? ToRefusal(*response) : Refusal{response.error()};
+      if (!refused || refused->error.kind != ErrorKind::kUnavailable) {
+        Keep(*std::move(line));
+        return refused ? std::unexpected(refused->error) : std::move(response);
+      }
+      if (stopped.token().stop_requested()) break;
+      Abandon(line->member);
+      refusal = *refused;
+    }
+    if (Passed(give_up) || repeat == Repeat::kNever || (repeat == Repeat::kIfNoEffect && !refusal.harmless)) {
+      return Fail(ErrorKind::kUnavailable, "etcd is unavailable ({}); `tine cluster status` shows which nodes are down",
+                  refusal.error.message);
+    }
+    if (attempts % members_.size() == 0) {
+      PauseUntil(After(pause), stopped.token());
+      pause = std::min(2 * pause, kLongestPause);
+    }
+  }
+  return Fail(ErrorKind::kCancelled, "the node is stopping");
+}
+
+Result<Gateway::Line> Gateway::Open(std::stop_token stop) {
+  std::unique_lock lock(mutex_);
+  Line line{.member = current_, .abandoned = abandon_current_.get_token()};
+  while (!idle_.empty()) {
+    line.connection = std::move(idle_.back());
+    idle_.pop_back();
+    if (line.connection->Reusable()) return line;
+  }
+  lock.unlock();
+  auto connection = GatewayConnection::Open(members_[line.member], credentials_, kPatience, stop);
+  if (!connection && !stop.stop_requested()) Abandon(line.member);
+  line.connection = TRY(std::move(connection));
+  return line;
+}
+
+void Gateway::Abandon(std::size_t member) {
+  const std::lock_guard lock(mutex_);
+  if (member != current_) return;
+  current_ = (current_ + 1) % members_.size();
+  idle_.clear();
+  std::exchange(abandon_current_, {}).request_stop();
+}
+
+void Gateway::Keep(Line line) {
+  const std::lock_guard lock(mutex_);
+  if (line.member == current_ && idle_.size() < kMaxIdleConnections) idle_.push_back(std::move(line.connection));
+}
+
+}  // namespace tine::etcd

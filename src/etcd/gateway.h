@@ -1,0 +1,71 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+#include <stop_token>
+#include <vector>
+
+#include "etcd/gateway_connection.h"
+
+namespace tine::etcd {
+
+// Calls to whichever member of etcd answers. It stays with one member, and keeps a few connections to it, until that
+// one fails. Thread-safe.
+class Gateway {
+ public:
+  // When a request that has failed is sent to the next member.
+  enum class Repeat { kAlways, kIfNoEffect, kNever };
+
+  // A connection of one's own, and a token that is stopped once the gateway gives up on that member.
+  struct Line {
+    std::size_t member = 0;
+    std::unique_ptr<GatewayConnection> connection;
+    std::stop_token abandoned;
+  };
+
+  // Begins with members[first], counted round.
+  Gateway(std::vector<MemberAddress> members, std::size_t first, Credentials credentials);
+
+  // Tries members in turn for a few seconds, and so rides out an election. An error from etcd is an error here.
+  Result<nlohmann::json> Call(std::string_view method, const nlohmann::json& request, Repeat repeat,
+                              std::stop_token stop = {});
+
+  // For a stream. Tries one member.
+  Result<Line> Open(std::stop_token stop);
+  // Moves on to the next member, unless someone already has.
+  void Abandon(std::size_t member);
+
+  // Fails every call, now and from now on, with kCancelled.
+  void Cancel() { cancel_.request_stop(); }
+  bool cancelled() const { return cancel_.stop_requested(); }
+
+ private:
+  void Keep(Line line);
+
+  const std::vector<MemberAddress> members_;
+  const Credentials credentials_;
+  std::stop_source cancel_;
+
+  std::mutex mutex_;
+  std::size_t current_;
+  std::stop_source abandon_current_;
+  std::vector<std::unique_ptr<GatewayConnection>> idle_;
+};
+
+// Is stopped when either of two tokens is.
+class EitherStop {
+ public:
+  EitherStop(std::stop_token a, std::stop_token b) : a_(std::move(a), Stop{source_}), b_(std::move(b), Stop{source_}) {}
+  std::stop_token token() const { return source_.get_token(); }
+
+ private:
+  struct Stop {
+    std::stop_source source;
+    void operator()() { source.request_stop(); }
+  };
+
+  std::stop_source source_;
+  std::stop_callback<Stop> a_, b_;
+};
+
+}  // namespace tine::etcd

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <stop_token>
+
+#include "etcd/member_address.h"
+#include "net/blocking_stream.h"
+
+namespace tine::etcd {
+
+// One HTTP connection to the JSON gateway of one member, for one thread at a time. After an error it is useless.
+class GatewayConnection {
+ public:
+  // Here and below, a call fails when the member has been silent for `patience`, or when `stop` is requested.
+  static Result<std::unique_ptr<GatewayConnection>> Open(const MemberAddress& member, const Credentials& credentials,
+                                                         std::chrono::milliseconds patience, std::stop_token stop);
+  explicit GatewayConnection(std::unique_ptr<BlockingStream> stream);
+  ~GatewayConnection();
+
+  // Returns the answer, which may be etcd's report of an error.
+  Result<nlohmann::json> Call(std::string_view method, const nlohmann::json& request,
+                              std::chrono::milliseconds patience, std::stop_token stop);
+
+  // For a method that answers with an endless stream: Begin, then Next for each message.
+  Result<> Begin(std::string_view method, const nlohmann::json& request, std::chrono::milliseconds patience);
+  Result<nlohmann::json> Next(std::stop_token stop);
+
+  // Whether it can take another call.
+  bool Reusable() const;
+
+ private:
+  struct Response;
+
+  Result<> ReadMore();
+
+  std::unique_ptr<BlockingStream> stream_;
+  std::unique_ptr<Response> response_;
+};
+
+}  // namespace tine::etcd

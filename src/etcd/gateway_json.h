@@ -1,0 +1,32 @@
+// The JSON of etcd's gateway: bytes are in base64, 64-bit numbers are strings, and whatever is zero is left out.
+// Readers take a field of the wrong type for one that is left out.
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "etcd/key_value_store.h"
+
+namespace tine::etcd {
+
+using Json = nlohmann::json;
+
+const Json& Field(const Json& object, const char* name);  // Null if there is none.
+std::uint64_t NumberField(const Json& object, const char* name);
+std::string TextField(const Json& object, const char* name);
+Revision RevisionOf(const Json& response);
+
+// The fields `key` and `range_end`.
+Json KeyRange(const std::string& key, bool prefix);
+Json ToJson(const Transaction& transaction);
+Outcome ToOutcome(const Json& response);
+// The net effect of a watch's `events`, of which there is at least one.
+Changes ToChanges(const Json& events);
+
+struct Refusal {
+  Error error;
+  bool harmless = false;  // The request has had no effect and never will, so another member may be asked.
+};
+// If that is what `response` is.
+std::optional<Refusal> ToRefusal(const Json& response);
+
+}  // namespace tine::etcd

@@ -1,0 +1,251 @@
+#include "etcd/member.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "base/hash.h"
+#include "base/small_file.h"
+#include "etcd/seat.h"
+
+namespace tine::etcd {
+namespace {
+
+using std::chrono::milliseconds;
+using Phase = Charter::Phase;
+
+constexpr milliseconds kBeat{1000};
+constexpr milliseconds kQuickBeat{25};  // Until it votes. It slows down if that takes long.
+constexpr milliseconds kStaleAfter{10'000};
+constexpr milliseconds kRestartInterval{500};
+// Long enough for the empty members to rejoin, if there is a quorum to let them.
+constexpr milliseconds kWaitBeforeRestoring{5000};
+constexpr unsigned kFailuresBeforeRejoining = 3;
+
+constexpr const char* kCharterFile = "charter";
+constexpr std::uint8_t kVersion = 1;
+
+// A charter, as it is stored and sent.
+struct Sealed {
+  std::uint8_t version = kVersion;
+  Charter charter;
+  Hash checksum = HashValues("charter", charter);
+  TINE_FIELDS(version, charter, checksum)
+  bool Valid() const { return version == kVersion && checksum == HashValues("charter", charter); }
+};
+
+struct Announcement {
+  Sealed sealed;
+  bool asks = false;  // For the receiver's in return.
+  TINE_FIELDS(sealed, asks)
+};
+
+Charter NewEmptyCharter(const MemberOptions& options) {
+  std::random_device entropy;
+  return Charter::Empty(options.members.size(), std::uniform_int_distribution<std::uint64_t>()(entropy));
+}
+
+Result<Charter> LoadCharter(const MemberOptions& options) {
+  const Result<std::string> file = ReadSmallFile(options.folder / kCharterFile);
+  if (!file && file.error().kind != ErrorKind::kNotFound) return std::unexpected(file.error());
+  const Result<Sealed> sealed = Decode<Sealed>(AsBytes(file.value_or("")), "charter");
+  // An empty member draws a new nonce at each start: this disk may be a copy from before it became a founder.
+  if (!sealed || sealed->charter.phase == Phase::kEmpty) return NewEmptyCharter(options);
+  if (sealed->charter.stamps.size() != options.members.size()) {
+    return Fail(ErrorKind::kBadInput, "{} is of an etcd with {} members, but cluster.toml lists {}; undo the change",
+                options.folder.string(), sealed->charter.stamps.size(), options.members.size());
+  }
+  return sealed->charter;
+}
+
+}  // namespace
+
+Member::Member(MemberOptions options, Transport& transport, ServerProcess server)
+    : options_(std::move(options)),
+      transport_(transport),
+      seat_(std::make_unique<Seat>(options_)),
+      server_(std::move(server)),
+      heard_(options_.members.size()) {}
+
+Member::~Member() { Stop(); }
+
+Result<std::unique_ptr<Member>> Member::Open(MemberOptions options, Transport& transport) {
+  std::unique_ptr<Member> member(new Member(options, transport, TRY(ServerProcess::Prepare(options))));
+  member->charter_ = TRY(LoadCharter(options));
+  member->revision_ = member->charter_.revision;
+  transport.Listen(Channel::kEtcd, std::bind_front(&Member::OnMessage, member.get()));
+  return member;
+}
+
+void Member::Start() {
+  thread_ = std::jthread([this](std::stop_token stop) { Run(std::move(stop)); });
+}
+
+void Member::Stop() {
+  thread_.request_stop();
+  seat_->Cancel();
+  thread_ = {};
+}
+
+void Member::Run(std::stop_token stop) {
+  std::string last_problem;
+  Deadline last_voted = std::chrono::steady_clock::now();
+  while (!stop.stop_requested()) {
+    const Result<> stepped = Step();
+    const std::string problem = stepped ? "" : stepped.error().message;
+    if (std::exchange(last_problem, problem) != problem && !stepped && !stop.stop_requested()) {
+      spdlog::warn("etcd's member: {}", problem);
+    }
+    if (!server_.started()) Announce(/*ask=*/true);
+
+    const Deadline now = std::chrono::steady_clock::now();
+    if (voting_) last_voted = now;
+    const auto pause = voting_ ? kBeat : std::clamp<Deadline::duration>((now - last_voted) / 20, kQuickBeat, kBeat / 4);
+    std::unique_lock lock(mutex_);
+    news_.wait_for(lock, stop, pause,
+                   [&, step = CouncilLocked().NextStep()] {
+                     const Council::Step next = CouncilLocked().NextStep();
+                     return next != step || (next == Council::Step::kForget && server_.started());
+                   });
+  }
+  server_.Kill();
+  voting_ = false;
+}
+
+Result<> Member::Step() {
+  const Council now = council();
+  switch (now.NextStep()) {
+    case Council::Step::kForget:
+      return Forget("the other members know of a later one");
+    case Council::Step::kFound:
+      TRY(server_.SetLogAside());
+      TRY(Adopt(now.Founding()));
+      return KeepRunning();
+    case Council::Step::kRejoin:
+      return Rejoin(now);
+    case Council::Step::kWait:
+      return server_.started() ? KeepRunning() : Result<>();
+    case Council::Step::kRun:
+      return KeepRunning();
+  }
+}
+
+Result<> Member::Forget(std::string_view why) {
+  server_.Kill();
+  voting_ = false;
+  TRY(Adopt(NewEmptyCharter(options_)));
+  spdlog::warn("giving up this node's log of etcd, because {}", why);
+  failures_ = 0;
+  revision_ = 0;
+  return {};
+}
+
+Result<> Member::Rejoin(const Council& council) {
+  TRY(server_.SetLogAside());
+  std::vector<MemberAddress> members = TRY(seat_->Vacate());
+  TRY(Adopt(council.Rejoined()));
+  spdlog::info("rejoining etcd as a learner");
+  return server_.Start({std::move(members)});
+}
+
+Result<> Member::KeepRunning() {
+  if (server_.Reap()) {
+    voting_ = false;
+    ++failures_;
+    spdlog::warn("etcd has ended; see {}", server_.output_file().string());
+  }
+  if (server_.started()) return Attend();
+  if (charter_.has_log() && !server_.HasLog()) return Forget("it is gone");
+  // So it goes when the log is corrupt, or the others have removed this member.
+  if (failures_ >= kFailuresBeforeRejoining && seat_->OthersHaveQuorum()) return Forget("etcd cannot run with it");
+  if (!Passed(next_start_)) return {};
+  next_start_ = After(kRestartInterval);
+  Bootstrap bootstrap{.members = options_.members, .restore = charter_.phase == Phase::kRestoring};
+  if (charter_.phase == Phase::kFounding) bootstrap.founding_token = HashValues("founders", charter_.lineage).Hex();
+  return server_.Start(bootstrap);
+}
+
+// While etcd is running.
+Result<> Member::Attend() {
+  server_.TrimOutput();
+  const Result<Revision> applied = seat_->CheckVoting();
+  if (voting_ != applied.has_value()) spdlog::info("etcd's member {}", applied ? "votes" : "is not part of a quorum");
+  if (applied) {
+    revision_ = *applied;
+    failures_ = 0;
+    restore_at_.reset();
+  }
+  Result<> stamped;
+  const bool settles = charter_.phase == Phase::kFounding ? server_.HasLog() : charter_.phase != Phase::kMember && applied;
+  if (settles || Passed(next_stamp_) || (applied && !voting_)) {
+    next_stamp_ = After(kBeat);
+    Charter charter = council().Stamped();
+    charter.revision = revision_;
+    if (settles) charter.phase = Phase::kMember;
+    stamped = Adopt(charter);
+    if (!stamped) Announce(/*ask=*/false);
+  }
+  voting_ = applied.has_value();
+  if (applied) return stamped;
+  // Only a member that has rejoined can be a learner.
+  if (charter_.stamps[options_.self].rejoinings > 0) std::ignore = seat_->AskForPromotion();
+  TRY(std::move(stamped));
+  return ConsiderRestoring();
+}
+
+Result<> Member::ConsiderRestoring() {
+  const std::optional<Charter> restoring = council().Restoring();
+  if (!restoring) restore_at_.reset();
+  if (restoring && !restore_at_) restore_at_ = After(kWaitBeforeRestoring);
+  if (!restore_at_ || !Passed(*restore_at_)) return {};
+  restore_at_.reset();
+  server_.Kill();
+  spdlog::warn("most members of etcd have lost their logs; starting over from ours, which may lack the last writes");
+  return Adopt(*restoring);
+}
+
+Result<> Member::Adopt(const Charter& charter) {
+  TRY(WriteSyncedFile(options_.folder / kCharterFile, AsText(Encode(Sealed{.charter = charter}))));
+  {
+    const std::lock_guard lock(mutex_);
+    charter_ = charter;
+  }
+  Announce(/*ask=*/false);
+  return {};
+}
+
+void Member::OnMessage(NodeId from, const Bytes& message) {
+  const auto sender = std::ranges::find(options_.members, from, &MemberAddress::node);
+  const Result<Announcement> announcement = Decode<Announcement>(message, "charter");
+  if (sender == options_.members.end() || !announcement) return;
+  const Charter& charter = announcement->sealed.charter;
+  if (charter.stamps.size() != options_.members.size()) return;
+
+  const std::lock_guard lock(mutex_);
+  heard_[sender - options_.members.begin()] = {charter, After(kStaleAfter)};
+  if (announcement->asks) transport_.Send(from, Channel::kEtcd, Encode(Announcement{{.charter = charter_}}));
+  news_.notify_one();
+}
+
+void Member::Announce(bool ask) {
+  for (const MemberAddress& member : options_.members) {
+    if (member.node == options_.own().node) continue;
+    transport_.Send(member.node, Channel::kEtcd, Encode(Announcement{{.charter = charter_}, ask}));
+  }
+}
+
+Council Member::CouncilLocked() const {
+  std::vector<std::optional<Charter>> charters;
+  for (const std::optional<Heard>& heard : heard_) {
+    charters.push_back(heard && !Passed(heard->stale_at) ? std::optional(heard->charter) : std::nullopt);
+  }
+  charters[options_.self] = charter_;
+  return {options_.self, std::move(charters)};
+}
+
+Council Member::council() const {
+  const std::lock_guard lock(mutex_);
+  return CouncilLocked();
+}
+
+}  // namespace tine::etcd

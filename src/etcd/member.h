@@ -1,0 +1,75 @@
+#pragma once
+
+#include <atomic>
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "etcd/charter.h"
+#include "etcd/server_process.h"
+#include "net/deadline.h"
+#include "net/transport.h"
+
+namespace tine::etcd {
+
+class Seat;
+
+// Runs this node's member of etcd, and restarts it if it ends. It founds etcd if no member has a log. If our log is
+// missing, old or broken, it rejoins as a learner, which does not vote until it has caught up. See charter.h.
+class Member {
+ public:
+  // Takes the transport's Channel::kEtcd. Fails if etcd is not installed, or its ports or its folder cannot be had.
+  static Result<std::unique_ptr<Member>> Open(MemberOptions options, Transport& transport);
+  ~Member();
+
+  void Start();
+  // Kills etcd.
+  void Stop();
+
+  // Whether it was part of a quorum when last checked, which is every second.
+  bool voting() const { return voting_; }
+
+ private:
+  struct Heard {
+    Charter charter;
+    Deadline stale_at;
+  };
+
+  Member(MemberOptions options, Transport& transport, ServerProcess server);
+
+  void Run(std::stop_token stop);
+  Result<> Step();
+  Result<> Forget(std::string_view why);
+  Result<> Rejoin(const Council& council);
+  Result<> KeepRunning();
+  Result<> Attend();
+  Result<> ConsiderRestoring();
+
+  Result<> Adopt(const Charter& charter);
+  void OnMessage(NodeId from, const Bytes& message);
+  void Announce(bool ask);
+  Council CouncilLocked() const;
+  Council council() const;
+
+  const MemberOptions options_;
+  Transport& transport_;
+  std::unique_ptr<Seat> seat_;
+  std::atomic<bool> voting_ = false;
+
+  // The thread's own.
+  ServerProcess server_;
+  Deadline next_start_;
+  Deadline next_stamp_;
+  std::optional<Deadline> restore_at_;
+  unsigned failures_ = 0;  // How often etcd has ended since it last voted.
+  Revision revision_ = 0;
+
+  mutable std::mutex mutex_;
+  std::condition_variable_any news_;
+  Charter charter_;  // As on the disk. Only the thread changes it.
+  std::vector<std::optional<Heard>> heard_;
+  std::jthread thread_;
+};
+
+}  // namespace tine::etcd

@@ -1,0 +1,90 @@
+#include "etcd/membership.h"
+
+#include <spdlog/spdlog.h>
+
+#include "etcd/pause.h"
+#include "etcd/roster.h"
+
+namespace tine::etcd {
+namespace {
+
+constexpr int kRenewalsPerLease = 4;
+constexpr std::chrono::milliseconds kRetryInterval{100};
+
+}  // namespace
+
+Unchanged IsRegistered(NodeId node, Incarnation incarnation) {
+  return {RegistrationKey(node), std::to_underlying(incarnation)};
+}
+
+Membership::Membership(KeyValueStore& store, MembershipOptions options) : store_(store), options_(options) {}
+Membership::~Membership() { Stop(); }
+
+void Membership::OnChange(std::function<void(const LiveNodes&)> handler) { handlers_.push_back(std::move(handler)); }
+
+void Membership::Start() {
+  if (options_.publishes_roster) publisher_ = std::make_unique<RosterPublisher>(store_);
+  roster_watch_ = store_.WatchPrefix(kRosterKey, std::bind_front(&Membership::OnRoster, this));
+  registrar_ = std::jthread([this](std::stop_token stop) { StayRegistered(std::move(stop)); });
+}
+
+void Membership::Stop() {
+  registrar_ = {};
+  roster_watch_.reset();
+  publisher_.reset();
+}
+
+LiveNodes Membership::live() const {
+  const std::lock_guard lock(mutex_);
+  return live_;
+}
+
+std::optional<Registration> Membership::registration() const {
+  const std::lock_guard lock(mutex_);
+  return registration_;
+}
+
+void Membership::StayRegistered(std::stop_token stop) {
+  bool was_fine = true;
+  for (Deadline next; PauseUntil(next, stop);) {
+    const Deadline began = std::chrono::steady_clock::now();
+    const Result<> fine = RegisterOrRenew();
+    next = began + (fine ? std::chrono::milliseconds(options_.lease) / kRenewalsPerLease : kRetryInterval);
+    if (std::exchange(was_fine, fine.has_value()) && !fine && fine.error().kind != ErrorKind::kCancelled) {
+      spdlog::warn("cannot stay registered: {}", fine.error().message);
+    }
+  }
+}
+
+Result<> Membership::RegisterOrRenew() {
+  if (const std::optional<Registration> current = registration()) {
+    Result<> renewed = store_.RenewLease(current->lease);
+    if (renewed || renewed.error().kind != ErrorKind::kNotFound) return renewed;
+    const std::lock_guard lock(mutex_);
+    registration_.reset();
+  }
+  const LeaseId lease = TRY(store_.GrantLease(options_.lease));
+  // The condition keeps an attempt that we gave up on from landing on top of a later one.
+  const std::string key = RegistrationKey(options_.self);
+  Transaction claim{{{key, 0}}, {Put{key, "", lease}}, {Get{key}}};
+  Outcome outcome = TRY(store_.Commit(claim));
+  while (!outcome.succeeded) {
+    claim.conditions[0].modified = outcome.entries.empty() ? 0 : outcome.entries[0].modified;
+    outcome = TRY(store_.Commit(claim));
+  }
+  spdlog::info("registered as incarnation {} of {}", outcome.revision, ToString(options_.self));
+  const std::lock_guard lock(mutex_);
+  registration_ = {Incarnation{outcome.revision}, lease};
+  return {};
+}
+
+void Membership::OnRoster(const Changes& changes) {
+  const LiveNodes live = changes.written.empty() ? LiveNodes() : DecodeRoster(changes.written[0].value);
+  {
+    const std::lock_guard lock(mutex_);
+    if (std::exchange(live_, live) == live) return;
+  }
+  for (const auto& handler : handlers_) handler(live);
+}
+
+}  // namespace tine::etcd

@@ -1,0 +1,70 @@
+#include "etcd/prefix_watch.h"
+
+#include <spdlog/spdlog.h>
+
+#include "etcd/gateway.h"
+#include "etcd/gateway_json.h"
+#include "etcd/pause.h"
+
+namespace tine::etcd {
+namespace {
+
+constexpr std::chrono::milliseconds kRetryInterval{100};
+
+std::uint64_t ClusterOf(const Json& response) { return NumberField(Field(response, "header"), "cluster_id"); }
+
+}  // namespace
+
+PrefixWatch::PrefixWatch(Gateway& gateway, std::string prefix, std::function<void(const Changes&)> handler)
+    : gateway_(gateway),
+      prefix_(std::move(prefix)),
+      handler_(std::move(handler)),
+      thread_([this](std::stop_token stop) { Run(std::move(stop)); }) {}
+
+void PrefixWatch::Run(std::stop_token stop) {
+  for (Deadline next_try; PauseUntil(next_try, stop) && !gateway_.cancelled();) {
+    next_try = After(kRetryInterval);
+    const Result<> ended = Follow(stop);
+    if (!ended) spdlog::debug("the watch of {} broke: {}", prefix_, ended.error().message);
+  }
+}
+
+Result<> PrefixWatch::List(std::stop_token stop) {
+  const Json response =
+      TRY(gateway_.Call("kv/txn", ToJson({.then = {Get{prefix_, true}}}), Gateway::Repeat::kAlways, std::move(stop)));
+  Outcome outcome = ToOutcome(response);
+  position_ = {ClusterOf(response), outcome.revision};
+  handler_({.reset = true, .revision = outcome.revision, .written = std::move(outcome.entries)});
+  return {};
+}
+
+// Ends without an error when the keys must be listed again.
+Result<> PrefixWatch::Follow(std::stop_token stop) {
+  if (!position_) TRY(List(stop));
+  const Gateway::Line line = TRY(gateway_.Open(stop));
+  const EitherStop stopped(std::move(stop), line.abandoned);
+  Json request = KeyRange(prefix_, true);
+  request["start_revision"] = position_->revision + 1;
+  request["progress_notify"] = true;
+  TRY(line.connection->Begin("watch", {{"create_request", request}}, 3 * kWatchProgressInterval));
+
+  while (true) {
+    const Result<Json> message = line.connection->Next(stopped.token());
+    const std::optional<Refusal> refusal = message ? ToRefusal(*message) : Refusal{message.error()};
+    if (refusal && !stopped.token().stop_requested()) gateway_.Abandon(line.member);
+    if (refusal) return std::unexpected(refusal->error);
+
+    const Json& news = Field(*message, "result");
+    const bool went_back = Field(news, "created") == true && RevisionOf(news) < position_->revision;
+    if (went_back || Field(news, "canceled") == true || ClusterOf(news) != position_->cluster) break;
+    if (const Json& events = Field(news, "events"); !events.empty()) {
+      const Changes changes = ToChanges(events);
+      position_->revision = changes.revision;
+      handler_(changes);
+    }
+  }
+  position_.reset();
+  return {};
+}
+
+}  // namespace tine::etcd

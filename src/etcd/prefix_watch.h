@@ -1,0 +1,41 @@
+#pragma once
+
+#include <chrono>
+#include <functional>
+#include <optional>
+#include <thread>
+
+#include "etcd/key_value_store.h"
+
+namespace tine::etcd {
+
+class Gateway;
+
+// Members are told to say this often that a quiet watch is still alive.
+inline constexpr std::chrono::seconds kWatchProgressInterval{4};
+
+// Lists the keys under a prefix, then follows them. When its member fails it resumes with another; and it lists again
+// if the history that it needs is gone.
+class PrefixWatch final : public Watch {
+ public:
+  PrefixWatch(Gateway& gateway, std::string prefix, std::function<void(const Changes&)> handler);
+
+ private:
+  // How far the handler has been told, and of which founding of etcd.
+  struct Position {
+    std::uint64_t cluster = 0;
+    Revision revision = 0;
+  };
+
+  void Run(std::stop_token stop);
+  Result<> List(std::stop_token stop);
+  Result<> Follow(std::stop_token stop);
+
+  Gateway& gateway_;
+  const std::string prefix_;
+  const std::function<void(const Changes&)> handler_;
+  std::optional<Position> position_;
+  std::jthread thread_;
+};
+
+}  // namespace tine::etcd

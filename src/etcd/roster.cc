@@ -1,0 +1,65 @@
+#include "etcd/roster.h"
+
+#include "base/codec.h"
+
+namespace tine::etcd {
+namespace {
+
+constexpr const char* kNodesPrefix = "nodes/";
+// Each new roster goes to every node, so a larger cluster gets them less often.
+constexpr std::chrono::microseconds kIntervalPerNode{1000};
+constexpr std::chrono::milliseconds kRetryInterval{200};
+constexpr std::uint8_t kRosterVersion = 1;
+
+std::optional<NodeId> NodeOf(std::string_view key) { return ParseNodeId(key.substr(key.find('/') + 1)); }
+
+}  // namespace
+
+std::string RegistrationKey(NodeId node) { return kNodesPrefix + ToString(node); }
+
+LiveNodes DecodeRoster(std::string_view value) {
+  const auto roster = Decode<std::pair<std::uint8_t, LiveNodes>>(AsBytes(value), "roster");
+  return roster && roster->first == kRosterVersion ? roster->second : LiveNodes();
+}
+
+RosterPublisher::RosterPublisher(KeyValueStore& store)
+    : store_(store),
+      watch_(store.WatchPrefix(kNodesPrefix, std::bind_front(&RosterPublisher::OnChanges, this))),
+      thread_([this](std::stop_token stop) { Publish(std::move(stop)); }) {}
+
+void RosterPublisher::OnChanges(const Changes& changes) {
+  const std::lock_guard lock(mutex_);
+  if (changes.reset) {
+    registered_ = published_ = {};
+    published_at_ = 0;
+  }
+  for (const std::string& key : changes.deleted) {
+    if (const auto node = NodeOf(key)) registered_.erase(*node);
+  }
+  for (const Entry& entry : changes.written) {
+    if (const auto node = NodeOf(entry.key)) registered_[*node] = Incarnation{entry.modified};
+    if (entry.key != kRosterKey) continue;
+    published_ = DecodeRoster(entry.value);
+    published_at_ = entry.modified;
+    not_before_ = After(published_.size() * kIntervalPerNode);
+  }
+  changed_.notify_one();
+}
+
+void RosterPublisher::Publish(std::stop_token stop) {
+  std::unique_lock lock(mutex_);
+  while (changed_.wait(lock, stop, [&] { return registered_ != published_; }) && !stop.stop_requested()) {
+    if (const Deadline until = not_before_; !Passed(until)) {
+      changed_.wait_until(lock, stop, until, [&] { return not_before_ < until; });
+      continue;
+    }
+    const Transaction update{{{kRosterKey, published_at_}},
+                             {Put{kRosterKey, std::string(AsText(Encode(kRosterVersion, registered_)))}}};
+    not_before_ = After(kRetryInterval);  // Whoever wins, the watch brings the outcome, and a new time.
+    lock.unlock();
+    std::ignore = store_.Commit(update);
+    lock.lock();
+  }
+}
+
+}  // namespace tine::etcd

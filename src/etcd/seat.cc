@@ -1,0 +1,89 @@
+#include "etcd/seat.h"
+
+#include <algorithm>
+
+#include "etcd/gateway_json.h"
+
+namespace tine::etcd {
+namespace {
+
+// etcd 3.4 allows one learner at a time. One that is never promoted must not keep the others out.
+constexpr std::chrono::seconds kLearnerPatience{20};
+
+std::vector<MemberAddress> Others(const MemberOptions& options) {
+  std::vector<MemberAddress> others = options.members;
+  if (others.size() > 1) others.erase(others.begin() + static_cast<std::ptrdiff_t>(options.self));
+  return others;
+}
+
+// Reads are linearizable, so one that succeeds was confirmed by a quorum. A learner refuses them.
+Result<Revision> ReadThroughQuorum(Gateway& gateway, Gateway::Repeat repeat) {
+  return RevisionOf(TRY(gateway.Call("kv/txn", ToJson({.then = {Get{"quorum"}}}), repeat)));
+}
+
+}  // namespace
+
+Seat::Seat(const MemberOptions& options)
+    : members_(options.members),
+      peer_url_(Url(options.own().peer)),
+      own_({options.own()}, 0, options.credentials),
+      others_(Others(options), 0, options.credentials) {}
+
+Result<Revision> Seat::CheckVoting() { return ReadThroughQuorum(own_, Gateway::Repeat::kNever); }
+
+bool Seat::OthersHaveQuorum() { return ReadThroughQuorum(others_, Gateway::Repeat::kAlways).has_value(); }
+
+Result<std::vector<MemberAddress>> Seat::Vacate() {
+  TRY(ReadThroughQuorum(others_, Gateway::Repeat::kAlways));  // So that the list is current.
+  bool blocked = false;
+  for (const Listed& member : TRY(List())) {
+    if (member.peer_url == peer_url_ || IsStuckLearner(member)) {
+      TRY(others_.Call("cluster/member/remove", {{"ID", member.id}}, Gateway::Repeat::kAlways));
+    } else {
+      blocked |= member.learner;
+    }
+  }
+  if (blocked) return Fail(ErrorKind::kUnavailable, "another member is rejoining first");
+  const std::vector<Listed> listed = ToListed(TRY(others_.Call(
+      "cluster/member/add", {{"peerURLs", Json::array({peer_url_})}, {"isLearner", true}}, Gateway::Repeat::kIfNoEffect)));
+  std::vector<MemberAddress> members = members_;
+  std::erase_if(members, [&](const MemberAddress& member) {
+    return std::ranges::count(listed, Url(member.peer), &Listed::peer_url) == 0;
+  });
+  return members;
+}
+
+Result<> Seat::AskForPromotion() {
+  for (const Listed& member : TRY(List())) {
+    if (member.peer_url != peer_url_ || !member.learner) continue;
+    TRY(others_.Call("cluster/member/promote", {{"ID", member.id}}, Gateway::Repeat::kNever));
+  }
+  return {};
+}
+
+void Seat::Cancel() {
+  own_.Cancel();
+  others_.Cancel();
+}
+
+std::vector<Seat::Listed> Seat::ToListed(const Json& response) {
+  std::vector<Listed> listed;
+  for (const Json& member : Field(response, "members")) {
+    for (const Json& url : Field(member, "peerURLs")) {
+      if (url.is_string()) listed.push_back({TextField(member, "ID"), url, Field(member, "isLearner") == true});
+    }
+  }
+  return listed;
+}
+
+Result<std::vector<Seat::Listed>> Seat::List() {
+  return ToListed(TRY(others_.Call("cluster/member/list", Json::object(), Gateway::Repeat::kNever)));
+}
+
+bool Seat::IsStuckLearner(const Listed& member) {
+  if (!member.learner) return false;
+  if (std::exchange(blocking_learner_, member.id) != member.id) evict_learner_at_ = After(kLearnerPatience);
+  return Passed(evict_learner_at_);
+}
+
+}  // namespace tine::etcd

@@ -1,0 +1,144 @@
+#include "etcd/server_process.h"
+
+#include <fmt/ranges.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <sstream>
+#include <thread>
+
+#include "base/small_file.h"
+#include "etcd/key_value_store.h"
+#include "etcd/prefix_watch.h"
+#include "net/deadline.h"
+#include "net/socket.h"
+
+namespace tine::etcd {
+namespace {
+
+namespace fs = std::filesystem;
+using std::chrono::milliseconds;
+
+constexpr std::uintmax_t kMaxOutputBytes = 4 << 20;
+// The etcd of a node that was just killed may hold the ports a moment longer.
+constexpr milliseconds kWaitForPorts{1000};
+
+Result<std::string> FindProgram() {
+  const char* path = getenv("PATH");
+  std::istringstream folders(fmt::format("{}:/usr/bin", path ? path : ""));
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    if (const std::string program = folder + "/etcd"; access(program.c_str(), X_OK) == 0) return program;
+  }
+  return Fail(ErrorKind::kBadInput, "there is no etcd on PATH; install it with `apt install etcd-server`");
+}
+
+}  // namespace
+
+std::string Url(const Address& address) { return "https://" + address.ToString(); }
+
+Result<ServerProcess> ServerProcess::Prepare(const MemberOptions& options) {
+  ServerProcess server(options, TRY(FindProgram()));
+  for (const Deadline deadline = After(kWaitForPorts); !server.CheckPorts() && !Passed(deadline);) {
+    std::this_thread::sleep_for(kWaitForPorts / 20);
+  }
+  TRY(server.CheckPorts());
+  TRY(MakeSyncedFolder(options.folder));
+  chmod(options.folder.c_str(), 0700);  // As etcd demands.
+  return server;
+}
+
+Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
+  TRY(CheckPorts());
+  process_ = TRY(Process::Start({.arguments = Arguments(bootstrap),
+                                 .environment = std::vector<std::string>{"GOMAXPROCS=4"},
+                                 .log = output_file(),
+                                 .die_with_thread = true}));
+  return {};
+}
+
+bool ServerProcess::Reap() {
+  if (!process_ || !process_->ended()) return false;
+  process_.reset();
+  return true;
+}
+
+// Not SIGTERM, on which etcd spends seconds handing over its leadership. Its log is always synced.
+void ServerProcess::Kill() {
+  if (!process_) return;
+  process_->Kill();
+  process_->AwaitEnd(milliseconds(-1));
+  process_.reset();
+}
+
+bool ServerProcess::HasLog() const { return access((options_.folder / "member/wal").c_str(), F_OK) == 0; }
+
+Result<> ServerProcess::SetLogAside() const {
+  std::error_code error;
+  if (!fs::exists(options_.folder / "member", error)) return {};
+  fs::remove_all(options_.folder / "discarded", error);
+  fs::rename(options_.folder / "member", options_.folder / "discarded", error);
+  if (error) return Fail(ErrorKind::kUnavailable, "cannot clear {}: {}", options_.folder.string(), error.message());
+  return SyncFolder(options_.folder);
+}
+
+void ServerProcess::TrimOutput() const {
+  std::error_code error;
+  if (fs::file_size(output_file(), error) > kMaxOutputBytes) fs::resize_file(output_file(), 0, error);
+}
+
+Result<> ServerProcess::CheckPorts() const {
+  TRY(ListenOn({options_.listen_host, options_.own().client.port}));
+  TRY(ListenOn({options_.listen_host, options_.own().peer.port}));
+  return {};
+}
+
+std::vector<std::string> ServerProcess::Arguments(const Bootstrap& bootstrap) const {
+  std::vector<std::string> arguments = {program_};
+  const auto flag = [&](std::string_view name, const auto& value) {
+    arguments.push_back(fmt::format("--{}={}", name, value));
+  };
+  const MemberAddress& own = options_.own();
+  flag("name", ToString(own.node));
+  flag("data-dir", options_.folder.string());
+  flag("listen-client-urls", Url({options_.listen_host, own.client.port}));
+  flag("listen-peer-urls", Url({options_.listen_host, own.peer.port}));
+  flag("advertise-client-urls", Url(own.client));
+  flag("initial-advertise-peer-urls", Url(own.peer));
+
+  std::vector<std::string> peers;
+  for (const MemberAddress& member : bootstrap.members) peers.push_back(ToString(member.node) + "=" + Url(member.peer));
+  flag("initial-cluster", fmt::format("{}", fmt::join(peers, ",")));
+  flag("initial-cluster-state", bootstrap.founding_token.empty() ? "existing" : "new");
+  flag("initial-cluster-token", bootstrap.founding_token);
+  flag("force-new-cluster", bootstrap.restore);
+  flag("strict-reconfig-check", false);  // It would let no learner in while any other member is down.
+
+  const fs::path& credentials = options_.credentials.folder();
+  for (const std::string side : {"", "peer-"}) {
+    flag(side + "cert-file", (credentials / Credentials::kIdentityFile).string());
+    flag(side + "key-file", (credentials / Credentials::kIdentityFile).string());
+    flag(side + "trusted-ca-file", (credentials / Credentials::kNodeAuthorityFile).string());
+    flag(side + "client-cert-auth", true);
+  }
+  // A host need not connect from the address at which it listens.
+  flag("experimental-peer-skip-client-san-verification", true);
+
+  // A member that is alone cannot lose an election, so it need not wait for one.
+  const int heartbeat_ms = options_.members.size() == 1 ? 10 : 100;
+  flag("heartbeat-interval", heartbeat_ms);
+  flag("election-timeout", 10 * heartbeat_ms);
+  flag("pre-vote", true);
+
+  flag("max-txn-ops", Transaction::kMaxOperations);
+  flag("experimental-watch-progress-notify-interval", fmt::format("{}s", kWatchProgressInterval.count()));
+  flag("auto-compaction-mode", "revision");
+  flag("auto-compaction-retention", 10'000);
+  flag("snapshot-count", 10'000);
+  flag("max-wals", 2);
+  flag("logger", "zap");
+  flag("log-level", "warn");
+  flag("log-outputs", "stderr");
+  return arguments;
+}
+
+}  // namespace tine::etcd

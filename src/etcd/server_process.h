@@ -1,0 +1,64 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/process.h"
+#include "etcd/member_address.h"
+#include "net/credentials.h"
+
+namespace tine::etcd {
+
+struct MemberOptions {
+  std::vector<MemberAddress> members;
+  std::size_t self = 0;     // Our position among them.
+  std::string listen_host;  // An IP address.
+  std::filesystem::path folder;
+  Credentials credentials;
+
+  const MemberAddress& own() const { return members[self]; }
+};
+
+// What etcd is told about its cluster. It heeds all but `restore` only if it has no log yet.
+struct Bootstrap {
+  std::vector<MemberAddress> members;
+  std::string founding_token;  // Empty: they are running, and expect us.
+  bool restore = false;        // Drop every other member from the log's configuration.
+};
+
+std::string Url(const Address& address);
+
+// The etcd program, as a child in our process group. It dies with the thread that starts it.
+class ServerProcess {
+ public:
+  // Fails if etcd is not installed or its ports are taken.
+  static Result<ServerProcess> Prepare(const MemberOptions& options);
+
+  Result<> Start(const Bootstrap& bootstrap);
+  bool started() const { return process_.has_value(); }
+  // Whether it has ended by itself since it was started. If so it is no longer started.
+  bool Reap();
+  void Kill();
+
+  bool HasLog() const;
+  // Moves the log and the database aside, in place of those that were moved last time.
+  Result<> SetLogAside() const;
+
+  std::filesystem::path output_file() const { return options_.folder / "output"; }
+  void TrimOutput() const;
+
+ private:
+  ServerProcess(MemberOptions options, std::string program)
+      : options_(std::move(options)), program_(std::move(program)) {}
+
+  Result<> CheckPorts() const;
+  std::vector<std::string> Arguments(const Bootstrap& bootstrap) const;
+
+  MemberOptions options_;
+  std::string program_;
+  std::optional<Process> process_;
+};
+
+}  // namespace tine::etcd

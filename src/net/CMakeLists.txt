@@ -1,0 +1,8 @@
+find_package(Boost 1.81 REQUIRED)
+find_package(OpenSSL 3 REQUIRED)
+find_package(spdlog REQUIRED)
+
+tine_library(net
+  SOURCES address.cc authority.cc blocking_stream.cc client_connection.cc credentials.cc frame.cc handshake.cc link.cc
+          listener.cc memory_network.cc openssl.cc rpc.cc socket.cc tls_stream.cc tls_transport.cc
+  LINKS tine_base Boost::headers OpenSSL::SSL spdlog::spdlog)

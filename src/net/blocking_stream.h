@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+
+#include "net/address.h"
+#include "net/deadline.h"
+#include "net/tls_stream.h"
+
+namespace tine {
+
+// The client's end of a TLS connection, for a thread that waits. Errors say what happened; the caller adds where.
+class BlockingStream {
+ public:
+  // Returns before the connection is made, so that Handshake can be interrupted.
+  static Result<std::unique_ptr<BlockingStream>> Dial(NodeId node, const Address& address,
+                                                      const Credentials& credentials);
+  BlockingStream(Fd socket, const Credentials& credentials, NodeId node) : tls_(std::move(socket), credentials, node) {}
+
+  // Later calls fail at `deadline`, or when the other side has done nothing for `patience`.
+  void Limit(Deadline deadline, std::chrono::milliseconds patience);
+
+  Result<> Handshake();
+  // Sends what was written, then fills at least one byte.
+  Result<std::size_t> Read(MutableByteView into);
+  // May keep some back until Read.
+  Result<> Write(ByteView bytes);
+
+  // Whether nothing has happened since the last Read, as on an idle connection that is still open.
+  bool Quiet() const;
+
+  // Makes the call in progress, and any later one, fail. From any thread, or a signal handler.
+  void Interrupt();
+
+ private:
+  Result<> Flush();
+  Result<> Await(short events) const;
+
+  TlsStream tls_;
+  Deadline deadline_;
+  std::chrono::milliseconds patience_{};
+};
+
+}  // namespace tine

@@ -1,0 +1,71 @@
+#include "net/client_connection.h"
+
+#include "base/codec.h"
+#include "net/blocking_stream.h"
+#include "net/frame.h"
+
+namespace tine {
+namespace {
+
+constexpr std::chrono::seconds kPatience{8};
+
+// Sends one frame, and returns the next that is not a mere sign of life.
+Result<Frame> Exchange(BlockingStream& stream, FrameKind kind, ByteView body) {
+  TRY(stream.Write(Frame::HeaderOf(kind, Channel{}, body.size())));
+  TRY(stream.Write(body));
+  FrameReader reader;
+  while (true) {
+    std::optional<Frame> frame = TRY(reader.Filled(TRY(stream.Read(reader.Space()))));
+    if (frame && frame->kind != FrameKind::kAlive) return *std::move(frame);
+  }
+}
+
+Result<std::unique_ptr<BlockingStream>> Connect(NodeId node, const Address& address, const Credentials& credentials,
+                                                Deadline deadline) {
+  std::unique_ptr<BlockingStream> stream = TRY(BlockingStream::Dial(node, address, credentials));
+  stream->Limit(deadline, kPatience);
+  TRY(stream->Handshake());
+  // In TLS 1.3 a client learns that its certificate was rejected only when it first reads.
+  TRY(CheckHello(TRY(Exchange(*stream, FrameKind::kHello, Hello(Channel{}).body))));
+  return stream;
+}
+
+Result<Bytes> Ask(BlockingStream& stream, std::string_view where, FrameKind kind, ByteView body, Deadline deadline) {
+  stream.Limit(deadline, kPatience);
+  Result<Frame> reply = Exchange(stream, kind, body);
+  if (reply && reply->kind == FrameKind::kReply) return std::move(reply->body);
+  stream.Interrupt();  // Or a late reply would be taken for that of the next request.
+  return Fail(ErrorKind::kUnavailable, "lost {}: {}", where, reply ? "it sent no reply" : reply.error().message);
+}
+
+}  // namespace
+
+ClientConnection::ClientConnection() = default;
+ClientConnection::ClientConnection(ClientConnection&&) noexcept = default;
+ClientConnection& ClientConnection::operator=(ClientConnection&&) noexcept = default;
+ClientConnection::~ClientConnection() = default;
+
+Result<ClientConnection> ClientConnection::Open(NodeId node, const Address& address, const Credentials& credentials,
+                                                Deadline deadline) {
+  ClientConnection connection;
+  connection.where_ = fmt::format("node {} at {}", ToString(node), address.ToString());
+  auto stream = Connect(node, address, credentials, deadline);
+  if (!stream) return Fail(stream.error().kind, "cannot connect to {}: {}", connection.where_, stream.error().message);
+  connection.stream_ = *std::move(stream);
+  return connection;
+}
+
+Result<Bytes> ClientConnection::Call(ByteView request, Deadline deadline) {
+  if (request.size() > kMaxMessageBytes) {
+    return Fail(ErrorKind::kBadInput, "a request of {} bytes is more than a node accepts", request.size());
+  }
+  return Ask(*stream_, where_, FrameKind::kRequest, request, deadline);
+}
+
+Result<NodeStatus> ClientConnection::Probe(Deadline deadline) {
+  return Decode<NodeStatus>(TRY(Ask(*stream_, where_, FrameKind::kProbe, {}, deadline)), "status of a node");
+}
+
+void ClientConnection::Interrupt() { stream_->Interrupt(); }
+
+}  // namespace tine

@@ -1,0 +1,53 @@
+#include "net/credentials.h"
+
+#include "base/check.h"
+#include "net/openssl.h"
+
+namespace tine {
+namespace {
+
+constexpr std::size_t kReadAheadBytes = 96 << 10;
+
+std::unexpected<Error> Unusable(const std::filesystem::path& file) {
+  return Fail(ErrorKind::kBadInput, "cannot use the credential {}: {}; copy it again from the cluster's folder",
+              file.string(), TakeOpenSslError());
+}
+
+std::shared_ptr<SSL_CTX> NewContext() {
+  std::shared_ptr<SSL_CTX> context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  CHECK(context);
+  SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
+  SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256");
+  SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_num_tickets(context.get(), 0);
+  // Both sides hold the authorities already, and parsing a certificate is much of what a handshake costs.
+  SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_set_read_ahead(context.get(), 1);
+  SSL_CTX_set_default_read_buffer_len(context.get(), kReadAheadBytes);
+  return context;
+}
+
+}  // namespace
+
+Result<Credentials> Credentials::Load(const std::filesystem::path& folder) {
+  Credentials credentials;
+  credentials.folder_ = folder;
+  credentials.context_ = NewContext();
+  SSL_CTX* context = credentials.context();
+
+  const std::filesystem::path file = folder / kIdentityFile;
+  if (SSL_CTX_use_certificate_file(context, file.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_use_PrivateKey_file(context, file.c_str(), SSL_FILETYPE_PEM) != 1) {
+    return Unusable(file);
+  }
+  std::optional<Identity> identity = IdentityOf(SSL_CTX_get0_certificate(context));
+  if (!identity) return Fail(ErrorKind::kBadInput, "the credential {} names no node or user of Tine", file.string());
+  credentials.identity_ = *std::move(identity);
+
+  for (const char* authority : {kNodeAuthorityFile, kUserAuthorityFile}) {
+    if (SSL_CTX_load_verify_file(context, (folder / authority).c_str()) != 1) return Unusable(folder / authority);
+  }
+  return credentials;
+}
+
+}  // namespace tine

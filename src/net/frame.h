@@ -1,0 +1,60 @@
+// What travels inside a TLS connection to a node's port. docs/formats/wire.md describes it.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "base/bytes.h"
+#include "base/error.h"
+#include "net/transport.h"
+
+namespace tine {
+
+enum class FrameKind : std::uint8_t {
+  kHello,    // First, each way.
+  kAlive,    // Shows the other side that it is being heard.
+  kMessage,  // From a node.
+  kGoodbye,  // From a node, which sends no more on this connection.
+  kRequest,  // From a client.
+  kProbe,    // From a client.
+  kReply,    // To a client.
+  kLast = kReply,
+};
+
+struct Frame {
+  static constexpr std::size_t kHeaderBytes = 6;
+  using Header = std::array<std::uint8_t, kHeaderBytes>;
+
+  FrameKind kind = FrameKind::kAlive;
+  Channel channel{};  // Of a message. In a hello: the one for which the connection is made.
+  Bytes body;
+
+  static Header HeaderOf(FrameKind kind, Channel channel, std::size_t body_bytes);
+  Header header() const { return HeaderOf(kind, channel, body.size()); }
+};
+
+Frame Hello(Channel channel);
+// kBadInput unless `frame` is a hello in our version of the protocol.
+Result<> CheckHello(const Frame& frame);
+
+// Cuts a stream of untrusted bytes into frames. It touches memory only as the bytes arrive.
+class FrameReader {
+ public:
+  // Where the next bytes go. Never empty, and never reaches into the next frame.
+  MutableByteView Space();
+  // Takes note that the first `size` bytes of Space() were filled.
+  Result<std::optional<Frame>> Filled(std::size_t size);
+
+  bool inside_frame() const { return header_filled_ != 0; }
+
+ private:
+  Result<> ParseHeader();
+
+  Frame::Header header_{};
+  std::size_t header_filled_ = 0;
+  Frame frame_;
+  std::size_t body_bytes_ = 0;
+  std::size_t body_filled_ = 0;
+};
+
+}  // namespace tine

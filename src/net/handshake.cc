@@ -1,0 +1,90 @@
+#include "net/handshake.h"
+
+namespace tine {
+namespace {
+
+class Handshaker : public std::enable_shared_from_this<Handshaker> {
+ public:
+  Handshaker(EventLoop& loop, const TransportOptions& options, std::unique_ptr<TlsStream> stream,
+             std::optional<Channel> channel, std::function<void(Result<Connection>)> done)
+      : options_(options),
+        stream_(std::move(stream)),
+        waiter_(std::in_place, loop, stream_->socket()),
+        alarm_(loop),
+        dialled_(channel.has_value()),
+        channel_(channel.value_or(Channel{})),
+        done_(std::move(done)) {}
+
+  void Start() {
+    Beat(0);
+    Continue();
+  }
+
+ private:
+  enum class Stage { kTls, kHello, kGreeted };
+
+  void Beat(unsigned beats) {
+    if (!stream_) return;
+    if (beats > options_.silent_beats) return Finish(Fail(ErrorKind::kUnavailable, "no answer in time"));
+    alarm_.Set(After(options_.beat), [self = shared_from_this(), beats] { self->Beat(beats + 1); });
+  }
+
+  void Continue() {
+    if (!stream_) return;
+    const Result<bool> flushed = Advance();
+    const auto again = [self = shared_from_this()] { self->Continue(); };
+    if (!flushed) return Finish(std::unexpected(flushed.error()));
+    if (!*flushed) return waiter_->WhenWritable(again);
+    if (stage_ != Stage::kGreeted) return waiter_->WhenReadable(again);
+    Finish({});
+  }
+
+  // Goes as far as the bytes that have come allow. Returns whether all that it wrote was sent.
+  Result<bool> Advance() {
+    if (stage_ == Stage::kTls && TRY(stream_->Handshake())) {
+      stage_ = Stage::kHello;
+      const Frame hello = Hello(channel_);
+      TRY(stream_->Write(hello.header()));
+      TRY(stream_->Write(hello.body));
+    }
+    while (stage_ == Stage::kHello) {
+      const std::size_t size = TRY(stream_->Read(reader_.Space()));
+      if (size == 0) break;
+      if (const std::optional<Frame> hello = TRY(reader_.Filled(size))) {
+        TRY(CheckHello(*hello));
+        if (!dialled_) channel_ = hello->channel;
+        stage_ = Stage::kGreeted;
+      }
+    }
+    return stream_->Flush();
+  }
+
+  void Finish(const Result<>& outcome) {
+    waiter_.reset();
+    alarm_.Cancel();
+    std::unique_ptr<TlsStream> stream = std::move(stream_);
+    if (!outcome) return done_(std::unexpected(outcome.error()));
+    done_(Connection{std::move(stream), channel_});
+  }
+
+  const TransportOptions& options_;
+  std::unique_ptr<TlsStream> stream_;  // Gone once finished.
+  std::optional<SocketWaiter> waiter_;
+  Alarm alarm_;
+  const bool dialled_;
+  Channel channel_;
+  std::function<void(Result<Connection>)> done_;
+  Stage stage_ = Stage::kTls;
+  FrameReader reader_;
+};
+
+}  // namespace
+
+void Handshake(EventLoop& loop, const TransportOptions& options, std::unique_ptr<TlsStream> stream,
+               std::optional<Channel> channel, std::function<void(Result<Connection>)> done) {
+  loop.Post([handshaker = std::make_shared<Handshaker>(loop, options, std::move(stream), channel, std::move(done))] {
+    handshaker->Start();
+  });
+}
+
+}  // namespace tine

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "net/event_loop.h"
+#include "net/frame.h"
+#include "net/tls_stream.h"
+#include "net/tls_transport.h"
+
+namespace tine {
+
+struct Connection {
+  std::unique_ptr<TlsStream> stream;
+  Channel channel;  // The one for which it was made.
+};
+
+// Takes a new socket through TLS and the exchange of hellos, on `loop`. The side that dialled names its `channel`.
+// Calls `done` once, there; with an error after `options.silent_beats` at the latest.
+void Handshake(EventLoop& loop, const TransportOptions& options, std::unique_ptr<TlsStream> stream,
+               std::optional<Channel> channel, std::function<void(Result<Connection>)> done);
+
+}  // namespace tine

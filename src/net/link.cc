@@ -1,0 +1,181 @@
+#include "net/link.h"
+
+#include <algorithm>
+
+namespace tine {
+namespace {
+
+// How much a link reads or writes before the others on its loop get a turn.
+constexpr std::size_t kTurnBytes = 256 << 10;
+
+std::size_t QueuedSize(const Frame& frame) { return sizeof frame + frame.body.size(); }
+
+// All links beat at the same moments, so that an idle node wakes once for them all.
+Deadline NextBeat(std::chrono::milliseconds beat) {
+  return Deadline((std::chrono::steady_clock::now().time_since_epoch() / beat + 1) * beat);
+}
+
+}  // namespace
+
+bool Link::ending() const {
+  const std::lock_guard lock(mutex_);
+  return ending_;
+}
+
+void Link::Attach(std::unique_ptr<TlsStream> stream) {
+  loop_.Post([self = shared_from_this(), this, stream = std::move(stream)]() mutable {
+    if (closed_) return;
+    stream_ = std::move(stream);
+    waiter_.emplace(loop_, stream_->socket());
+    alarm_.Set(NextBeat(context_.options.beat), [self] { self->Beat(); });
+    Write();
+    Read();
+  });
+}
+
+Link::Queued Link::Enqueue(Frame& frame) {
+  const std::lock_guard lock(mutex_);
+  if (ending_) return Queued::kEnding;
+  // An empty queue takes anything, so that a peer that has stalled cannot keep us from talking to the others.
+  const bool full = queued_bytes_ + QueuedSize(frame) > context_.options.max_queued_bytes_per_connection ||
+                    (bulk_ && context_.queued_bytes + QueuedSize(frame) > context_.options.max_queued_bytes);
+  if ((full && !queue_.empty()) || frame.body.size() > kMaxMessageBytes) return Queued::kFull;
+  PushLocked(std::move(frame));
+  return Queued::kYes;
+}
+
+void Link::SayGoodbye() {
+  const std::lock_guard lock(mutex_);
+  if (!std::exchange(ending_, true)) PushLocked({FrameKind::kGoodbye});
+}
+
+void Link::Abort(Error error) {
+  loop_.Post([self = shared_from_this(), error = std::move(error)] { self->Close(std::unexpected(error)); });
+}
+
+void Link::Discard() {
+  closed_ = true;
+  waiter_.reset();
+  stream_.reset();
+  alarm_.Cancel();
+  const std::lock_guard lock(mutex_);
+  ending_ = true;
+  queue_.clear();
+  context_.queued_bytes -= std::exchange(queued_bytes_, 0);
+}
+
+void Link::PushLocked(Frame frame) {
+  queued_bytes_ += QueuedSize(frame);
+  context_.queued_bytes += QueuedSize(frame);
+  queue_.push_back(std::move(frame));
+  if (!std::exchange(writing_, true)) loop_.Post([self = shared_from_this()] { self->Write(); });
+}
+
+void Link::Read() {
+  const auto again = [self = shared_from_this()] { self->Read(); };
+  for (std::size_t total = 0; !closed_ && !heard_goodbye_;) {
+    if (total >= kTurnBytes) return loop_.Post(again);
+    const Result<std::size_t> size = stream_->Read(reader_.Space());
+    if (!size) return Close(std::unexpected(size.error()));
+    if (*size == 0) return waiter_->WhenReadable(again);
+    total += *size;
+    awaits_answer_ = false;
+    silent_beats_ = 0;
+    Result<std::optional<Frame>> frame = reader_.Filled(*size);
+    if (!frame) return Close(std::unexpected(frame.error()));
+    if (!*frame) continue;
+    if (const Result<> received = Receive(**std::move(frame)); !received) return Close(received);
+  }
+}
+
+Result<> Link::Receive(Frame frame) {
+  if (frame.kind == FrameKind::kAlive) return {};
+  const bool is_request = frame.kind == FrameKind::kRequest || frame.kind == FrameKind::kProbe;
+  const bool expected = to_node() ? frame.kind == FrameKind::kMessage || frame.kind == FrameKind::kGoodbye
+                                  : is_request && !std::exchange(serving_, true);
+  if (!expected) return Fail(ErrorKind::kBadInput, "it broke the protocol");
+  if (frame.kind == FrameKind::kGoodbye) {
+    heard_goodbye_ = true;
+    SayGoodbye();
+    CloseIfBothSaidGoodbye();
+    return {};
+  }
+  owes_answer_ = true;
+  idle_beats_ = 0;
+  context_.on_frame(*this, std::move(frame));
+  return {};
+}
+
+void Link::Write() {
+  if (closed_) return;
+  if (heard_goodbye_) silent_beats_ = 0;  // It may send no more, so its reading is its only sign of life.
+  const auto again = [self = shared_from_this()] { self->Write(); };
+  const Result<bool> flushed = SendBatch();
+  if (!flushed) return Close(std::unexpected(flushed.error()));
+  if (!*flushed) return waiter_->WhenWritable(again);
+  {
+    const std::lock_guard lock(mutex_);
+    writing_ = outgoing_ || !queue_.empty();
+    if (writing_) return loop_.Post(again);
+  }
+  CloseIfBothSaidGoodbye();
+}
+
+// Returns whether the socket took it all.
+Result<bool> Link::SendBatch() {
+  if (stream_->unsent_bytes() != 0) return stream_->Flush();
+  while (stream_->unsent_bytes() < kTurnBytes) {
+    if (!outgoing_) {
+      std::unique_lock lock(mutex_);
+      if (queue_.empty()) break;
+      outgoing_ = std::move(queue_.front());
+      queue_.pop_front();
+      queued_bytes_ -= QueuedSize(*outgoing_);
+      context_.queued_bytes -= QueuedSize(*outgoing_);
+      lock.unlock();
+      outgoing_sealed_ = 0;
+      TRY(stream_->Write(outgoing_->header()));
+    }
+    const ByteView rest = ByteView(outgoing_->body).subspan(outgoing_sealed_);
+    const ByteView part = rest.first(std::min(rest.size(), kTurnBytes));
+    TRY(stream_->Write(part));
+    outgoing_sealed_ += part.size();
+
+    owes_answer_ = false;
+    if (outgoing_->kind == FrameKind::kMessage) awaits_answer_ = true, idle_beats_ = 0;
+    if (outgoing_->kind == FrameKind::kReply) serving_ = false;
+    if (outgoing_->kind == FrameKind::kGoodbye) said_goodbye_ = true;
+    if (part.size() == rest.size()) outgoing_.reset();
+  }
+  return stream_->Flush();
+}
+
+void Link::Beat() {
+  if (closed_) return;
+  const bool stalled = stream_->unsent_bytes() != 0;
+  if (to_node()) {
+    if (reader_.inside_frame()) idle_beats_ = 0;
+    const bool waiting = awaits_answer_ || said_goodbye_ || stalled || reader_.inside_frame();
+    silent_beats_ = waiting ? silent_beats_ + 1 : 0;
+    if (silent_beats_ > context_.options.silent_beats) return Close(Fail(ErrorKind::kUnavailable, "it fell silent"));
+    if (++idle_beats_ > context_.options.idle_beats) SayGoodbye();
+  }
+  if (!stalled && (owes_answer_ || serving_ || reader_.inside_frame())) {
+    Frame alive{FrameKind::kAlive};
+    Enqueue(alive);
+  }
+  stream_->Shrink();
+  alarm_.Set(NextBeat(context_.options.beat), [self = shared_from_this()] { self->Beat(); });
+}
+
+void Link::CloseIfBothSaidGoodbye() {
+  if (heard_goodbye_ && said_goodbye_ && stream_->unsent_bytes() == 0) Close({});
+}
+
+void Link::Close(const Result<>& how) {
+  if (closed_) return;
+  Discard();
+  context_.on_close(*this, how);
+}
+
+}  // namespace tine

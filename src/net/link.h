@@ -1,0 +1,91 @@
+#pragma once
+
+#include <atomic>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "net/event_loop.h"
+#include "net/frame.h"
+#include "net/tls_stream.h"
+#include "net/tls_transport.h"
+
+namespace tine {
+
+class Link;
+
+// What all the links of a node share. The handlers run on the link's loop.
+struct LinkContext {
+  const TransportOptions& options;
+  std::function<void(Link&, Frame)> on_frame;                // A node's message, or a client's request or probe.
+  std::function<void(Link&, const Result<>& how)> on_close;  // With an error if frames may have been lost.
+  std::atomic<std::size_t> queued_bytes = 0;
+};
+
+// One connection to a node or a client, and the frames that wait to go out on it. It takes frames before it is
+// connected. Its public functions are for any thread; the rest happens on its loop.
+//
+// Two nodes end a link without loss: each sends a goodbye as its last frame, and reads on until the other's.
+class Link : public std::enable_shared_from_this<Link> {
+ public:
+  enum class Queued { kYes, kFull, kEnding };
+
+  Link(LinkContext& context, EventLoop& loop, Identity peer, bool bulk)
+      : context_(context), loop_(loop), peer_(std::move(peer)), bulk_(bulk), alarm_(loop) {}
+
+  const Identity& peer() const { return peer_; }
+  bool bulk() const { return bulk_; }
+  bool ending() const;
+
+  void Attach(std::unique_ptr<TlsStream> stream);
+  // Moves from `frame` only if it is queued.
+  Queued Enqueue(Frame& frame);
+  // Takes no more frames, and ends once those that it has are sent.
+  void SayGoodbye();
+  void Abort(Error error);
+  // Only after its loop has stopped: closes the connection, and tells nobody.
+  void Discard();
+
+ private:
+  bool to_node() const { return std::holds_alternative<NodeId>(peer_); }
+  void PushLocked(Frame frame);
+
+  void Read();
+  Result<> Receive(Frame frame);
+  void Write();
+  Result<bool> SendBatch();
+  void Beat();
+  void CloseIfBothSaidGoodbye();
+  void Close(const Result<>& how);
+
+  LinkContext& context_;
+  EventLoop& loop_;
+  const Identity peer_;
+  const bool bulk_;
+
+  mutable std::mutex mutex_;
+  std::deque<Frame> queue_;
+  std::size_t queued_bytes_ = 0;
+  bool writing_ = true;  // Write is due to run, or will be when the link is attached.
+  bool ending_ = false;
+
+  std::unique_ptr<TlsStream> stream_;  // Only while connected.
+  std::optional<SocketWaiter> waiter_;
+  Alarm alarm_;
+  FrameReader reader_;
+  std::optional<Frame> outgoing_;  // Taken from the queue, and sealed up to `outgoing_sealed_`.
+  std::size_t outgoing_sealed_ = 0;
+  bool closed_ = false;
+  bool said_goodbye_ = false;
+  bool heard_goodbye_ = false;
+
+  bool serving_ = false;       // A client's request has no reply yet.
+  bool owes_answer_ = false;   // We have received something, and sent nothing since.
+  bool awaits_answer_ = false;  // The other way round.
+  unsigned silent_beats_ = 0;
+  unsigned idle_beats_ = 0;
+};
+
+}  // namespace tine

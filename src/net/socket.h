@@ -1,0 +1,20 @@
+// TCP sockets, all non-blocking.
+#pragma once
+
+#include "base/fd.h"
+#include "net/address.h"
+
+namespace tine {
+
+// kBadInput if the port is in use or the address is not this host's.
+Result<Fd> ListenOn(const Address& address);
+// No descriptor if nobody is waiting.
+Result<Fd> Accept(const Fd& listener);
+
+// Blocks only to look a name up. The socket becomes writable once connected; a refusal shows when it is first used.
+Result<Fd> BeginConnect(const Address& address);
+
+// The port that the kernel chose, for a listener on port 0.
+std::uint16_t LocalPort(const Fd& socket);
+
+}  // namespace tine

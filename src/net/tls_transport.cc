@@ -1,0 +1,247 @@
+#include "net/tls_transport.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "base/check.h"
+#include "base/codec.h"
+#include "net/handshake.h"
+#include "net/link.h"
+#include "net/listener.h"
+#include "net/socket.h"
+
+namespace tine {
+namespace {
+
+// So that whoever answers each hint of a loss by sending again does not spin.
+constexpr std::chrono::milliseconds kRedialPause{50};
+constexpr std::size_t kMaxIncomingHandshakes = 2048;
+
+// Chooses a link for each message, makes links as they are needed, and hands what comes in to the handlers.
+class LinkedTransport final : public TlsTransport {
+ public:
+  LinkedTransport(TransportOptions options, Credentials credentials, Fd listening_socket)
+      : options_(std::move(options)), credentials_(std::move(credentials)), bulk_loops_(options_.bulk_threads) {
+    listener_.emplace(dial_loop_, std::move(listening_socket), [this](Fd socket) { OnSocket(std::move(socket)); });
+  }
+  ~LinkedTransport() override { Stop(); }
+
+  NodeId self() const override { return std::get<NodeId>(credentials_.identity()); }
+  void Listen(Channel channel, Handler handler) override {
+    CHECK(handlers_.emplace(channel, std::move(handler)).second);
+  }
+  void OnLoss(LossHandler handler) override { loss_handlers_.push_back(std::move(handler)); }
+  void ServeClients(std::function<void(ClientRequest)> handler) override { client_handler_ = std::move(handler); }
+  void ServeProbes(std::function<NodeStatus()> handler) override { probe_handler_ = std::move(handler); }
+
+  void Start() override {
+    control_loop_.Start();
+    for (EventLoop& loop : bulk_loops_) loop.Start();
+    dial_loop_.Start();
+  }
+
+  void Stop() override {
+    dial_loop_.Stop();
+    control_loop_.Stop();
+    for (EventLoop& loop : bulk_loops_) loop.Stop();
+    const std::lock_guard lock(mutex_);
+    stopped_ = true;
+    listener_.reset();
+    routes_.clear();
+    for (const auto& link : std::exchange(links_, {})) link->Discard();
+  }
+
+  void Send(NodeId to, Channel channel, Bytes message) override {
+    const std::lock_guard lock(mutex_);
+    if (stopped_) return;
+    if (to == self()) {
+      return LoopFor(IsBulk(channel), 0).Post([=, this, message = std::move(message)]() mutable {
+        Deliver(to, channel, std::move(message));
+      });
+    }
+    Frame frame{FrameKind::kMessage, channel, std::move(message)};
+    if (!IsKnown(to) || EnqueueLocked(to, frame) != Link::Queued::kYes) {
+      control_loop_.Post([this, to] { HintLoss(to); });
+    }
+  }
+
+ private:
+  using RouteKey = std::pair<NodeId, bool>;  // The peer, and whether for bulk.
+  struct Route {
+    std::shared_ptr<Link> link;
+    Deadline made;
+    std::uint64_t last_use = 0;
+  };
+
+  bool IsKnown(NodeId node) const { return std::to_underlying(node) < options_.nodes.size(); }
+  EventLoop& LoopFor(bool bulk, std::size_t turn) {
+    return bulk ? bulk_loops_[turn % bulk_loops_.size()] : control_loop_;
+  }
+
+  Link::Queued EnqueueLocked(NodeId to, Frame& frame) {
+    const RouteKey key(to, IsBulk(frame.channel));
+    if (const auto route = routes_.find(key); route != routes_.end()) {
+      route->second.last_use = ++uses_;
+      if (const auto queued = route->second.link->Enqueue(frame); queued != Link::Queued::kEnding) return queued;
+    }
+    const std::shared_ptr<Link> link = NewLinkLocked(to, key.second);
+    RouteLocked(key, link);
+    const Link::Queued queued = link->Enqueue(frame);
+    dial_loop_.Post([this, link, channel = frame.channel, when = redial_after_[to]] {
+      const auto alarm = std::make_shared<Alarm>(dial_loop_);
+      alarm->Set(when, [this, alarm, link, channel] { Dial(link, channel); });
+    });
+    return queued;
+  }
+
+  std::shared_ptr<Link> NewLinkLocked(Identity peer, bool bulk) {
+    bulk_links_made_ += bulk;
+    return *links_.insert(std::make_shared<Link>(context_, LoopFor(bulk, bulk_links_made_), std::move(peer), bulk)).first;
+  }
+
+  void RouteLocked(const RouteKey& key, std::shared_ptr<Link> link) {
+    Route& route = routes_[key];
+    if (route.link) route.link->SayGoodbye();
+    route = {std::move(link), std::chrono::steady_clock::now(), ++uses_};
+    if (routes_.size() <= options_.max_node_connections) return;
+    const auto oldest = std::ranges::min_element(routes_, {}, [](const auto& entry) { return entry.second.last_use; });
+    oldest->second.link->SayGoodbye();
+    routes_.erase(oldest);
+  }
+
+  void Dial(const std::shared_ptr<Link>& link, Channel channel) {
+    const NodeId node = std::get<NodeId>(link->peer());
+    Result<Fd> socket = BeginConnect(options_.nodes[std::to_underlying(node)]);
+    if (!socket) return link->Abort(std::move(socket).error());
+    Handshake(dial_loop_, options_, std::make_unique<TlsStream>(*std::move(socket), credentials_, node, &traffic_),
+              channel, [link](Result<Connection> made) {
+                made ? link->Attach(std::move(made->stream)) : link->Abort(made.error());
+              });
+  }
+
+  void OnSocket(Fd socket) {
+    if (incoming_handshakes_ >= kMaxIncomingHandshakes) return;
+    ++incoming_handshakes_;
+    Handshake(dial_loop_, options_,
+              std::make_unique<TlsStream>(std::move(socket), credentials_, std::nullopt, &traffic_), std::nullopt,
+              [this](Result<Connection> made) {
+                --incoming_handshakes_;
+                if (made) return Admit(*std::move(made));
+                spdlog::debug("turned a connection away: {}", made.error().message);
+              });
+  }
+
+  void Admit(Connection connection) {
+    const Identity peer = connection.stream->peer();
+    const NodeId* node = std::get_if<NodeId>(&peer);
+    const std::lock_guard lock(mutex_);
+    if (node ? !IsKnown(*node) : clients_ >= options_.max_client_connections) return;
+    const std::shared_ptr<Link> link = NewLinkLocked(peer, !node || IsBulk(connection.channel));
+    link->Attach(std::move(connection.stream));
+    if (!node) return void(++clients_);
+
+    // A peer dials because it has no link to us, so the one we have is dead; unless we both dialled at once.
+    const RouteKey key(*node, link->bulk());
+    const auto route = routes_.find(key);
+    if (route == routes_.end() || route->second.link->ending() || Passed(route->second.made + 2 * options_.beat)) {
+      RouteLocked(key, link);
+    }
+  }
+
+  void OnFrame(Link& link, Frame frame) {
+    if (frame.kind == FrameKind::kMessage) {
+      return Deliver(std::get<NodeId>(link.peer()), frame.channel, std::move(frame.body));
+    }
+    const std::weak_ptr<Link> client = link.weak_from_this();
+    const auto reply = [client](Bytes body) {
+      Frame frame{.kind = FrameKind::kReply, .body = std::move(body)};
+      if (const auto link = client.lock(); link && link->Enqueue(frame) == Link::Queued::kFull) {
+        link->Abort({ErrorKind::kUnavailable, "no room for the reply"});
+      }
+    };
+    const auto connected = [client] {
+      const auto link = client.lock();
+      return link && !link->ending();
+    };
+    if (frame.kind == FrameKind::kProbe) return reply(Encode(Status()));
+    client_handler_({std::get<std::string>(link.peer()), std::move(frame.body), reply, connected});
+  }
+
+  NodeStatus Status() const {
+    NodeStatus status = probe_handler_();
+    status.bytes_sent = traffic_.bytes_sent;
+    status.bytes_received = traffic_.bytes_received;
+    return status;
+  }
+
+  void Deliver(NodeId from, Channel channel, Bytes message) const {
+    if (const auto handler = handlers_.find(channel); handler != handlers_.end()) {
+      handler->second(from, std::move(message));
+    }
+  }
+
+  void OnClose(Link& link, const Result<>& how) {
+    const NodeId* node = std::get_if<NodeId>(&link.peer());
+    {
+      const std::lock_guard lock(mutex_);
+      links_.erase(link.shared_from_this());
+      if (!node) return void(--clients_);
+      const auto route = routes_.find({*node, link.bulk()});
+      if (route != routes_.end() && route->second.link.get() == &link) routes_.erase(route);
+      if (how) return;
+      // A node that stays away is worth one line, not one for each attempt.
+      Deadline& redial_after = redial_after_[*node];
+      if (Passed(redial_after + options_.idle_beats * options_.beat) || redial_after == Deadline()) {
+        spdlog::info("lost the connection to {}: {}", ToString(*node), how.error().message);
+      }
+      redial_after = After(kRedialPause);
+    }
+    HintLoss(*node);
+  }
+
+  void HintLoss(NodeId peer) const {
+    for (const LossHandler& handler : loss_handlers_) handler(peer);
+  }
+
+  const TransportOptions options_;
+  const Credentials credentials_;
+  Traffic traffic_;
+  LinkContext context_{options_, std::bind_front(&LinkedTransport::OnFrame, this),
+                       std::bind_front(&LinkedTransport::OnClose, this)};
+
+  std::map<Channel, Handler> handlers_;
+  std::vector<LossHandler> loss_handlers_;
+  std::function<void(ClientRequest)> client_handler_ = [](const ClientRequest& request) { request.reply({}); };
+  std::function<NodeStatus()> probe_handler_ = [] { return NodeStatus(); };
+
+  EventLoop control_loop_;
+  std::vector<EventLoop> bulk_loops_;  // Clients are served here too.
+  // Handshakes and the looking up of names are slow, so they have a thread to themselves. What waits here may hold
+  // links of the other loops, so it is destroyed first.
+  EventLoop dial_loop_;
+  std::optional<Listener> listener_;
+  std::size_t incoming_handshakes_ = 0;
+
+  std::mutex mutex_;
+  std::set<std::shared_ptr<Link>> links_;
+  std::map<RouteKey, Route> routes_;
+  std::map<NodeId, Deadline> redial_after_;
+  std::uint64_t uses_ = 0;
+  std::size_t bulk_links_made_ = 0;
+  std::size_t clients_ = 0;
+  bool stopped_ = false;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<TlsTransport>> TlsTransport::Open(TransportOptions options, Credentials credentials) {
+  CHECK(std::holds_alternative<NodeId>(credentials.identity()) && options.bulk_threads > 0);
+  Fd socket = TRY(ListenOn(options.listen));
+  return std::make_unique<LinkedTransport>(std::move(options), std::move(credentials), std::move(socket));
+}
+
+}  // namespace tine
