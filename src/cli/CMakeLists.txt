@@ -1,6 +1,7 @@
 find_package(pugixml REQUIRED)
 
 add_executable(tine
+  cluster_command.cc
   command_line.cc
   console.cc
   delivery.cc
@@ -17,5 +18,6 @@ add_executable(tine
 target_link_libraries(tine PRIVATE
   pugixml::pugixml
   tine_client
+  tine_cluster
 )
 set_target_properties(tine PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)

@@ -38,7 +38,8 @@ Result<> Up(const Flags& flags) {
 
 Result<> Restart(const Flags& flags) {
   const std::optional<NodeId> node = ParseNodeId(flags.node);
-  if (!node) return Fail(ErrorKind::kBadInput, "'{}' is not a node's id, such as n3; see `tine cluster status`", flags.node);
+  if (!node)
+    return Fail(ErrorKind::kBadInput, "'{}' is not a node's id, such as n3; see `tine cluster status`", flags.node);
   if (!TRY(RestartLocalNode(flags.folder, *node))) {
     std::cerr << fmt::format("{} is running, but takes no jobs until etcd has a quorum\n", flags.node);
   }
@@ -128,7 +129,8 @@ void AddClusterCommands(CommandLine& command_line) {
     return command;
   };
   const auto add_resources = [&](CLI::App& command) {
-    command.add_option("--slots", flags->slots, "How many tasks each node runs at once")->check(CLI::Range(1U, kMaxSlots));
+    command.add_option("--slots", flags->slots, "How many tasks each node runs at once")
+        ->check(CLI::Range(1U, kMaxSlots));
     AddMemoryOption(command, flags->memory_bytes);
   };
   const auto add_users = [&](CLI::App& command) {
@@ -136,7 +138,8 @@ void AddClusterCommands(CommandLine& command_line) {
   };
 
   CLI::App& up = add("up", "Start a cluster on this host, or resume one", Up);
-  up.add_option("--nodes", flags->nodes, "How many nodes; needed for a new cluster")->check(CLI::Range(1U, kMaxLocalNodes));
+  up.add_option("--nodes", flags->nodes, "How many nodes; needed for a new cluster")
+      ->check(CLI::Range(1U, kMaxLocalNodes));
   add_resources(up);
 
   add("status", "Show each node's state", Status).add_flag("--json", flags->json, "Write JSON");
@@ -147,7 +150,10 @@ void AddClusterCommands(CommandLine& command_line) {
   add("down", "Stop a local cluster, and keep its data", Down);
 
   CLI::App& init = add("init", "Write the configuration and credentials for real hosts", Init);
-  init.add_option("--hosts", flags->hosts, "One for each node")->delimiter(',')->type_name("HOST[:PORT],...")->required();
+  init.add_option("--hosts", flags->hosts, "One for each node")
+      ->delimiter(',')
+      ->type_name("HOST[:PORT],...")
+      ->required();
   init.add_option("--port", flags->port, "For a host without one; etcd takes the next two")
       ->check(CLI::Range(1, 65533))
       ->capture_default_str();

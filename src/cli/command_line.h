@@ -40,6 +40,7 @@ void AddRunArgument(CLI::App& command, std::string& run);
 // Adds --memory SIZE, such as 512M or 4GiB.
 CLI::Option* AddMemoryOption(CLI::App& command, std::uint64_t& bytes);
 
+void AddClusterCommands(CommandLine& command_line);
 void AddJobCommands(CommandLine& command_line);
 void AddSavedRunCommands(CommandLine& command_line);
 

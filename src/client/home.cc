@@ -4,7 +4,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include "vault/pack_folder.h"
+#include "base/small_file.h"
 
 namespace tine {
 namespace {

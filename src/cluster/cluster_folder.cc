@@ -31,7 +31,8 @@ std::vector<NodeId> SpreadOverHosts(const std::vector<Address>& nodes) {
 
 Result<Address> TakeFreePort(Address address, std::set<Address>& taken) {
   while (!taken.insert(address).second) {
-    if (++address.port == 0) return Fail(ErrorKind::kBadInput, "no port is left for etcd on {}; use lower ones", address.host);
+    if (++address.port == 0)
+      return Fail(ErrorKind::kBadInput, "no port is left for etcd on {}; use lower ones", address.host);
   }
   return address;
 }
@@ -47,7 +48,8 @@ Result<ClusterConfig> PlanCluster(std::vector<Address> nodes) {
   std::set<Address> taken;
   for (const Address& node : nodes) {
     if (taken.insert(node).second) continue;
-    return Fail(ErrorKind::kBadInput, "{} is listed twice; give each node of a host a port of its own", node.ToString());
+    return Fail(ErrorKind::kBadInput, "{} is listed twice; give each node of a host a port of its own",
+                node.ToString());
   }
   ClusterConfig cluster{.nodes = std::move(nodes)};
   if (cluster.nodes.size() > kLargeCluster) cluster.lease = kLeaseInLargeCluster;

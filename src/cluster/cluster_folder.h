@@ -16,7 +16,8 @@
 namespace tine {
 
 // For nodes at these addresses: five members of etcd from five nodes up, three for three or four, and otherwise one.
-// They go on different hosts where there are enough, at the first ports above their nodes' that the cluster leaves free.
+// They go on different hosts where there are enough, at the first ports above their nodes' that the cluster leaves
+// free.
 Result<ClusterConfig> PlanCluster(std::vector<Address> nodes);
 
 class ClusterFolder {

@@ -58,7 +58,8 @@ Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
   const TomlFile file = TRY(TomlFile::Parse(path));
   TRY(file.CheckKeys(file.root(), {"nodes", "etcd", "lease_seconds"}));
   ClusterConfig config;
-  config.lease = std::chrono::seconds(TRY(file.Count("lease_seconds", kMaxLeaseSeconds)).value_or(config.lease.count()));
+  config.lease =
+      std::chrono::seconds(TRY(file.Count("lease_seconds", kMaxLeaseSeconds)).value_or(config.lease.count()));
 
   DistinctAddresses addresses(file);
   for (const toml::node& value : *TRY(List(file, "nodes"))) config.nodes.push_back(TRY(addresses.Read(value)));
@@ -80,8 +81,8 @@ std::string ClusterConfig::ToToml() const {
   for (std::size_t i = 0; i < nodes.size(); ++i) text += fmt::format("  \"{}\",  # n{}\n", nodes[i].ToString(), i);
   text += "]\n";
   for (const auto& [node, client, peer] : etcd) {
-    text += fmt::format("\n[[etcd]]\nnode = \"{}\"\nclient = \"{}\"\npeer = \"{}\"\n", ToString(node), client.ToString(),
-                        peer.ToString());
+    text += fmt::format("\n[[etcd]]\nnode = \"{}\"\nclient = \"{}\"\npeer = \"{}\"\n", ToString(node),
+                        client.ToString(), peer.ToString());
   }
   return text;
 }
@@ -101,11 +102,13 @@ Result<NodeConfig> NodeConfig::Load(const fs::path& path) {
 
   NodeConfig config;
   config.listen = TRY(file.ToAddress(listen));
-  if (!IsIpAddress(config.listen.host)) return file.Complain(listen.source(), "listen at an IP address, such as 0.0.0.0");
+  if (!IsIpAddress(config.listen.host))
+    return file.Complain(listen.source(), "listen at an IP address, such as 0.0.0.0");
   config.data_dir = TRY(DataDir(file));
   config.credentials = TRY(file.Path("credentials", kCredentialsFolder));
   config.slots = TRY(file.Count("slots", kMaxSlots)).value_or(*host.slots);
-  config.memory_bytes = TRY(file.Count("memory_mib", kMaxMemoryMebibytes)).value_or(*host.memory_bytes / kMebibyte) * kMebibyte;
+  config.memory_bytes =
+      TRY(file.Count("memory_mib", kMaxMemoryMebibytes)).value_or(*host.memory_bytes / kMebibyte) * kMebibyte;
   config.cluster = TRY(ClusterConfig::Load(TRY(file.Path("cluster", kClusterFile))));
   config.id = TRY(file.Node(root, "id", config.cluster.nodes.size()));
   return config;
@@ -120,7 +123,8 @@ NodeResources NodeResources::ShareOfHost(unsigned nodes) {
 Result<> WriteNodeFile(const fs::path& file, NodeId id, const Address& listen, const fs::path& data_dir,
                        const NodeResources& resources) {
   return WriteWithResources(
-      file, toml::table{{"id", ToString(id)}, {"listen", listen.ToString()}, {"data_dir", data_dir.string()}}, resources);
+      file, toml::table{{"id", ToString(id)}, {"listen", listen.ToString()}, {"data_dir", data_dir.string()}},
+      resources);
 }
 
 Result<> UpdateNodeFile(const fs::path& file, const NodeResources& resources) {
@@ -131,7 +135,8 @@ Result<fs::path> DataDirIn(const fs::path& node_file) { return DataDir(TRY(TomlF
 
 Result<ClientConfig> ClientConfig::Load(const fs::path& folder) {
   if (access((folder / kClusterFile).c_str(), F_OK) != 0 && (errno == ENOENT || errno == ENOTDIR)) {
-    return Fail(ErrorKind::kBadInput, "there is no cluster in {0}; start one with `tine cluster up --cluster {0} --nodes N`",
+    return Fail(ErrorKind::kBadInput,
+                "there is no cluster in {0}; start one with `tine cluster up --cluster {0} --nodes N`",
                 folder.string());
   }
   ClientConfig config;

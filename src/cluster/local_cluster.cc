@@ -119,7 +119,8 @@ class Launcher {
   // Returns whether the node is ready. It need not be, but it must answer.
   Result<bool> AwaitRestart(NodeId node) const {
     const Deadline enough = After(kWaitForQuorum);
-    for (const Deadline give_up = After(kWaitForProgress); !Passed(give_up); std::this_thread::sleep_for(kPollInterval)) {
+    for (const Deadline give_up = After(kWaitForProgress); !Passed(give_up);
+         std::this_thread::sleep_for(kPollInterval)) {
       const NodeReport report = TRY(Ask({node}))[0];
       if (report.status.ready) return true;
       if (report.state == NodeReport::State::kUp && (Passed(enough) || !MostOfEtcdIsRunning())) return false;
@@ -147,15 +148,16 @@ class Launcher {
       }
       if (report.rejected()) return std::unexpected(*report.problem);
       if (report.state == NodeReport::State::kPaused && std::ranges::count(started_, report.id) == 0) {
-        return Fail(ErrorKind::kUnavailable, "node {0} is paused; resume it, or use `tine cluster restart --node {0}`", name);
+        return Fail(ErrorKind::kUnavailable, "node {0} is paused; resume it, or use `tine cluster restart --node {0}`",
+                    name);
       }
     }
     return reports;
   }
 
   std::unexpected<Error> NotReady(NodeId node) const {
-    return Fail(ErrorKind::kUnavailable, "node {} is not ready after {} s: {}", ToString(node), kWaitForProgress.count(),
-                LastWords(folder_, node));
+    return Fail(ErrorKind::kUnavailable, "node {} is not ready after {} s: {}", ToString(node),
+                kWaitForProgress.count(), LastWords(folder_, node));
   }
 
   const ClusterFolder& folder_;

@@ -38,7 +38,7 @@ std::optional<Stat> ReadStat(pid_t pid) {
 // The contents of a pid file. It names the folder too, so that a copy of a cluster does not claim the original's nodes.
 std::string Fingerprint(const ClusterFolder& folder, pid_t pid, const Stat& stat) {
   static const std::string kBoot = ReadSmallFile("/proc/sys/kernel/random/boot_id").value_or("\n");
-  struct stat folder_stat {};
+  struct stat folder_stat{};
   ::stat(folder.path().c_str(), &folder_stat);
   return fmt::format("{}\n{} {} {}", pid, stat.start_ticks, folder_stat.st_ino, kBoot);
 }
@@ -64,7 +64,9 @@ std::optional<NodeProcess> FindNodeProcess(const ClusterFolder& folder, NodeId n
   if (stat && Fingerprint(folder, pid, *stat) != recorded) return std::nullopt;
   using State = NodeProcess::State;
   const char state = stat ? stat->state : 'X';
-  return NodeProcess{pid, state == 'X' || state == 'Z' ? State::kEnded : state == 'T' ? State::kPaused : State::kRunning};
+  return NodeProcess{pid, state == 'X' || state == 'Z' ? State::kEnded
+                          : state == 'T'               ? State::kPaused
+                                                       : State::kRunning};
 }
 
 bool IsThere(const ClusterFolder& folder, NodeId node) {
@@ -75,9 +77,9 @@ Result<> StartNodeProcess(const ClusterFolder& folder, NodeId node, bool die_wit
   std::error_code ignored;
   const fs::path program = fs::read_symlink("/proc/self/exe", ignored);
   const Process process = TRY(Process::Start({.arguments = {program, "node", "--config", folder.node_file(node)},
-                                        .log = LogFile(folder, node),
-                                        .own_session = true,
-                                        .die_with_thread = die_with_thread}));
+                                              .log = LogFile(folder, node),
+                                              .own_session = true,
+                                              .die_with_thread = die_with_thread}));
   const Stat stat = ReadStat(process.pid()).value_or(Stat());
   const Result<> recorded = WriteSmallFile(PidFile(folder, node), Fingerprint(folder, process.pid(), stat));
   if (!recorded) process.Kill();  // Or nothing could ever find it.

@@ -19,8 +19,8 @@ struct NodeReport {
 
   NodeId id{};
   State state = State::kDown;
-  std::optional<pid_t> pid;  // Of a local node; the last that it had, if it is down.
-  NodeStatus status;         // If it is up.
+  std::optional<pid_t> pid;      // Of a local node; the last that it had, if it is down.
+  NodeStatus status;             // If it is up.
   std::optional<Error> problem;  // Why asking it failed.
 
   bool rejected() const { return problem && problem->kind == ErrorKind::kBadInput; }

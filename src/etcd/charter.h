@@ -1,6 +1,7 @@
-// When an etcd member may use the log on its disk. Raft is safe only if no member forgets what it voted for or accepted,
-// and etcd cannot tell by itself that its disk is empty or old. So the nodes that run members each keep a charter beside
-// the log, and show it to one another. There is no I/O here. journal/etcd-membership.md has the reasoning.
+// When an etcd member may use the log on its disk. Raft is safe only if no member forgets what it voted for or
+// accepted, and etcd cannot tell by itself that its disk is empty or old. So the nodes that run members each keep a
+// charter beside the log, and show it to one another. There is no I/O here. journal/etcd-membership.md has the
+// reasoning.
 #pragma once
 
 #include <cstdint>
@@ -54,10 +55,10 @@ class Council {
  public:
   enum class Step {
     kWait,
-    kForget,   // Stop, and become empty: our log is old, or of another history.
-    kFound,    // Take Founding().
-    kRejoin,   // Have the others replace our old self with a learner, then take Rejoined().
-    kRun,      // Run etcd.
+    kForget,  // Stop, and become empty: our log is old, or of another history.
+    kFound,   // Take Founding().
+    kRejoin,  // Have the others replace our old self with a learner, then take Rejoined().
+    kRun,     // Run etcd.
   };
 
   Council(std::size_t self, std::vector<std::optional<Charter>> charters)

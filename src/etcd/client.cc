@@ -19,7 +19,8 @@ Client::~Client() = default;
 
 Result<Outcome> Client::Commit(const Transaction& transaction) {
   const auto reads = [](const Operation& operation) { return std::holds_alternative<Get>(operation); };
-  const bool only_reads = std::ranges::all_of(transaction.then, reads) && std::ranges::all_of(transaction.otherwise, reads);
+  const bool only_reads =
+      std::ranges::all_of(transaction.then, reads) && std::ranges::all_of(transaction.otherwise, reads);
   const auto repeat = only_reads ? Gateway::Repeat::kAlways : Gateway::Repeat::kIfNoEffect;
   return ToOutcome(TRY(gateway_->Call("kv/txn", ToJson(transaction), repeat)));
 }

@@ -8,9 +8,9 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr milliseconds kPatience{2500};   // With one member. Short enough to try another before a lease runs out.
+constexpr milliseconds kPatience{2500};     // With one member. Short enough to try another before a lease runs out.
 constexpr milliseconds kPersistence{3500};  // After this, a call makes no new attempt.
-constexpr milliseconds kFirstPause{10};   // After each round of the members. It doubles.
+constexpr milliseconds kFirstPause{10};     // After each round of the members. It doubles.
 constexpr milliseconds kLongestPause{160};
 constexpr std::size_t kMaxIdleConnections = 4;
 

@@ -113,7 +113,8 @@ Changes ToChanges(const Json& events) {
     changes.revision = entry.modified;
     latest[entry.key] = Field(event, "type") == "DELETE" ? std::nullopt : std::optional(entry);
   }
-  for (auto& [key, entry] : latest) entry ? changes.written.push_back(*std::move(entry)) : changes.deleted.push_back(key);
+  for (auto& [key, entry] : latest)
+    entry ? changes.written.push_back(*std::move(entry)) : changes.deleted.push_back(key);
   return changes;
 }
 

@@ -102,11 +102,10 @@ void Member::Run(std::stop_token stop) {
     if (voting_) last_voted = now;
     const auto pause = voting_ ? kBeat : std::clamp<Deadline::duration>((now - last_voted) / 20, kQuickBeat, kBeat / 4);
     std::unique_lock lock(mutex_);
-    news_.wait_for(lock, stop, pause,
-                   [&, step = CouncilLocked().NextStep()] {
-                     const Council::Step next = CouncilLocked().NextStep();
-                     return next != step || (next == Council::Step::kForget && server_.started());
-                   });
+    news_.wait_for(lock, stop, pause, [&, step = CouncilLocked().NextStep()] {
+      const Council::Step next = CouncilLocked().NextStep();
+      return next != step || (next == Council::Step::kForget && server_.started());
+    });
   }
   server_.Kill();
   voting_ = false;
@@ -176,7 +175,8 @@ Result<> Member::Attend() {
     restore_at_.reset();
   }
   Result<> stamped;
-  const bool settles = charter_.phase == Phase::kFounding ? server_.HasLog() : charter_.phase != Phase::kMember && applied;
+  const bool settles =
+      charter_.phase == Phase::kFounding ? server_.HasLog() : charter_.phase != Phase::kMember && applied;
   if (settles || Passed(next_stamp_) || (applied && !voting_)) {
     next_stamp_ = After(kBeat);
     Charter charter = council().Stamped();

@@ -44,8 +44,9 @@ Result<std::vector<MemberAddress>> Seat::Vacate() {
     }
   }
   if (blocked) return Fail(ErrorKind::kUnavailable, "another member is rejoining first");
-  const std::vector<Listed> listed = ToListed(TRY(others_.Call(
-      "cluster/member/add", {{"peerURLs", Json::array({peer_url_})}, {"isLearner", true}}, Gateway::Repeat::kIfNoEffect)));
+  const std::vector<Listed> listed =
+      ToListed(TRY(others_.Call("cluster/member/add", {{"peerURLs", Json::array({peer_url_})}, {"isLearner", true}},
+                                Gateway::Repeat::kIfNoEffect)));
   std::vector<MemberAddress> members = members_;
   std::erase_if(members, [&](const MemberAddress& member) {
     return std::ranges::count(listed, Url(member.peer), &Listed::peer_url) == 0;

@@ -74,9 +74,9 @@ class Authority::Signer {
 
   static Result<std::shared_ptr<const Signer>> CreateRoot(std::string_view role, const fs::path& file) {
     const Signer* const itself = nullptr;
-    auto root = std::make_shared<const Signer>(
-        Signer(fmt::format("Tine {} {:016x}", role, RandomSerial()),
-               {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}}, itself));
+    auto root = std::make_shared<const Signer>(Signer(
+        fmt::format("Tine {} {:016x}", role, RandomSerial()),
+        {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"}, {NID_key_usage, "critical,keyCertSign"}}, itself));
     TRY(WriteSmallFile(file, root->Pem(), kPrivate));
     return root;
   }

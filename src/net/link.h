@@ -81,8 +81,8 @@ class Link : public std::enable_shared_from_this<Link> {
   bool said_goodbye_ = false;
   bool heard_goodbye_ = false;
 
-  bool serving_ = false;       // A client's request has no reply yet.
-  bool owes_answer_ = false;   // We have received something, and sent nothing since.
+  bool serving_ = false;        // A client's request has no reply yet.
+  bool owes_answer_ = false;    // We have received something, and sent nothing since.
   bool awaits_answer_ = false;  // The other way round.
   unsigned silent_beats_ = 0;
   unsigned idle_beats_ = 0;

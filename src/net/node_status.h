@@ -8,9 +8,9 @@ namespace tine {
 
 // What a node tells any client that probes it.
 struct NodeStatus {
-  bool ready = false;            // It is registered in etcd, and its own etcd member, if it has one, votes.
+  bool ready = false;                   // It is registered in etcd, and its own etcd member, if it has one, votes.
   std::int64_t newest_incarnation = 0;  // Of the live nodes it knows. Ready nodes that agree on it know each other.
-  std::uint64_t bytes_sent = 0;  // On its own port and to other nodes', as encrypted, since its process started.
+  std::uint64_t bytes_sent = 0;         // On its own port and to other nodes', as encrypted, since its process started.
   std::uint64_t bytes_received = 0;
   TINE_FIELDS(ready, newest_incarnation, bytes_sent, bytes_received)
 };

@@ -100,7 +100,8 @@ class LinkedTransport final : public TlsTransport {
 
   std::shared_ptr<Link> NewLinkLocked(Identity peer, bool bulk) {
     bulk_links_made_ += bulk;
-    return *links_.insert(std::make_shared<Link>(context_, LoopFor(bulk, bulk_links_made_), std::move(peer), bulk)).first;
+    return *links_.insert(std::make_shared<Link>(context_, LoopFor(bulk, bulk_links_made_), std::move(peer), bulk))
+                .first;
   }
 
   void RouteLocked(const RouteKey& key, std::shared_ptr<Link> link) {
@@ -117,10 +118,9 @@ class LinkedTransport final : public TlsTransport {
     const NodeId node = std::get<NodeId>(link->peer());
     Result<Fd> socket = BeginConnect(options_.nodes[std::to_underlying(node)]);
     if (!socket) return link->Abort(std::move(socket).error());
-    Handshake(dial_loop_, options_, std::make_unique<TlsStream>(*std::move(socket), credentials_, node, &traffic_),
-              channel, [link](Result<Connection> made) {
-                made ? link->Attach(std::move(made->stream)) : link->Abort(made.error());
-              });
+    Handshake(
+        dial_loop_, options_, std::make_unique<TlsStream>(*std::move(socket), credentials_, node, &traffic_), channel,
+        [link](Result<Connection> made) { made ? link->Attach(std::move(made->stream)) : link->Abort(made.error()); });
   }
 
   void OnSocket(Fd socket) {
