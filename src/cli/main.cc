@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -18,6 +19,13 @@ void RaiseOpenFileLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// If one of them is closed, the next file that we opened would be taken for it.
+void FillStandardDescriptors() {
+  for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(standard, F_GETFD) < 0) open("/dev/null", O_RDWR);
+  }
+}
+
 // Becomes the tine-c++ that is beside this program. `argv[0]` is "c++".
 ExitCode ExecCompiler(char** argv) {
   std::error_code ignored;
@@ -32,6 +40,7 @@ ExitCode Main(int argc, char** argv) {
   // Its arguments are clang++'s, so they must not meet our parser.
   if (argc > 1 && std::string_view(argv[1]) == "c++") return ExecCompiler(argv + 1);
 
+  FillStandardDescriptors();
   RaiseOpenFileLimit();
   // A closed pipe and a file that is too large are errors to handle, not reasons to die.
   std::signal(SIGPIPE, SIG_IGN);

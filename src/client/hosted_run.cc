@@ -108,6 +108,12 @@ class Supervisor {
   bool unsaved_ = false;
 };
 
+bool IsBuiltForOtherRules(Vault& vault, const FileRef& program) {
+  const Result<Bytes> file = FileReader(vault, program).ReadAll();
+  const Result<> verdict = file ? Program::Check(*file) : Result<>();
+  return !verdict && verdict.error().kind == ErrorKind::kAbort;
+}
+
 // An error means that the run's end has not been saved.
 Result<> ComputeAndSave(Home& home, Manifest& manifest, const HostLimits& limits, const HostFile& host_file,
                         World& world, const std::stop_token& stop) {
@@ -123,33 +129,25 @@ Result<> ComputeAndSave(Home& home, Manifest& manifest, const HostLimits& limits
   Supervisor supervisor(home, manifest, node, *run, start);
   Result<RunRecord> record = supervisor.Compute(host_file, world, stop);
   run->End();
-  if (!record) record = supervisor.SoFar(RunStatus::kAborted, record.error().message);
+  if (!record) {
+    const bool refused = IsBuiltForOtherRules(home.vault(), spec.job.program);
+    record = supervisor.SoFar(refused ? RunStatus::kRefused : RunStatus::kAborted, record.error().message);
+  }
   return supervisor.Save(TRY(std::move(record)));
-}
-
-// Saves the run as it last was, with an end that needs no new blobs.
-Result<> SaveUnanswered(Vault& vault, RunId run, RunStatus status, const Error& why) {
-  Manifest manifest = TRY(vault.LoadManifest(run));
-  manifest.record.status = status;
-  manifest.record.reason = why.message;
-  return vault.SaveManifest(manifest);
-}
-
-Result<> CheckProgram(Vault& vault, const FileRef& program) {
-  return Program::Check(TRY(FileReader(vault, program).ReadAll()));
 }
 
 }  // namespace
 
 Result<> HostRun(Home& home, Manifest manifest, const HostLimits& limits, const HostFile& host_file, World& world,
                  const std::stop_token& stop) {
-  if (const Result<> runnable = CheckProgram(home.vault(), manifest.spec.job.program); !runnable) {
-    return SaveUnanswered(home.vault(), manifest.id, RunStatus::kRefused, runnable.error());
-  }
   const Result<> saved = ComputeAndSave(home, manifest, limits, host_file, world, stop);
   if (saved) return {};
+  // The run as it was last saved needs no new blobs, so this may succeed even on a full disk.
   home.NoteGarbage();
-  return SaveUnanswered(home.vault(), manifest.id, RunStatus::kAborted, saved.error());
+  manifest = TRY(home.vault().LoadManifest(manifest.id));
+  manifest.record.status = RunStatus::kAborted;
+  manifest.record.reason = saved.error().message;
+  return home.vault().SaveManifest(manifest);
 }
 
 }  // namespace tine
