@@ -78,9 +78,12 @@ bool Council::IsOutdated() const {
   return Count(knows_better) > 0 || Most(is_stranger);
 }
 
+// Only once the first founder has its log. A new etcd asks the others about itself before it answers anyone, so those
+// that start together each wait a second for every other.
 const Charter* Council::Invitation() const {
   for (const auto& other : charters_) {
-    if (other && other->lineage.restorations == 0 && std::ranges::count(other->lineage.founders, own().nonce) > 0) {
+    if (other && other->has_log() && other->lineage.restorations == 0 &&
+        std::ranges::count(other->lineage.founders, own().nonce) > 0) {
       return &*other;
     }
   }

@@ -51,6 +51,8 @@ Result<Charter> LoadCharter(const MemberOptions& options) {
   const Result<Sealed> sealed = Decode<Sealed>(AsBytes(file.value_or("")), "charter");
   // An empty member draws a new nonce at each start: this disk may be a copy from before it became a founder.
   if (!sealed || sealed->charter.phase == Phase::kEmpty) return NewEmptyCharter(options);
+  // A log that was cut short while being made lists no voters, and a lone founder has nobody to learn them from.
+  if (sealed->charter.phase == Phase::kFounding && options.members.size() == 1) return NewEmptyCharter(options);
   if (sealed->charter.stamps.size() != options.members.size()) {
     return Fail(ErrorKind::kBadInput, "{} is of an etcd with {} members, but cluster.toml lists {}; undo the change",
                 options.folder.string(), sealed->charter.stamps.size(), options.members.size());
@@ -96,7 +98,7 @@ void Member::Run(std::stop_token stop) {
     if (std::exchange(last_problem, problem) != problem && !stepped && !stop.stop_requested()) {
       spdlog::warn("etcd's member: {}", problem);
     }
-    if (!server_.started()) Announce(/*ask=*/true);
+    if (!server_.started() || !stepped) Announce(/*ask=*/true);
 
     const Deadline now = std::chrono::steady_clock::now();
     if (voting_) last_voted = now;
@@ -167,30 +169,33 @@ Result<> Member::KeepRunning() {
 // While etcd is running.
 Result<> Member::Attend() {
   server_.TrimOutput();
+  // The other founders are waiting for this.
+  if (charter_.phase == Phase::kFounding && options_.members.size() > 1) {
+    return server_.HasLog() ? Restamp(Phase::kMember) : Result<>();
+  }
   const Result<Revision> applied = seat_->CheckVoting();
-  if (voting_ != applied.has_value()) spdlog::info("etcd's member {}", applied ? "votes" : "is not part of a quorum");
+  const bool changed = voting_ != applied.has_value();
+  if (changed) spdlog::info("etcd's member {}", applied ? "votes" : "is not part of a quorum");
   if (applied) {
     revision_ = *applied;
     failures_ = 0;
     restore_at_.reset();
   }
-  Result<> stamped;
-  const bool settles =
-      charter_.phase == Phase::kFounding ? server_.HasLog() : charter_.phase != Phase::kMember && applied;
-  if (settles || Passed(next_stamp_) || (applied && !voting_)) {
-    next_stamp_ = After(kBeat);
-    Charter charter = council().Stamped();
-    charter.revision = revision_;
-    if (settles) charter.phase = Phase::kMember;
-    stamped = Adopt(charter);
-    if (!stamped) Announce(/*ask=*/false);
-  }
+  const Result<> stamped =
+      changed || Passed(next_stamp_) ? Restamp(applied ? Phase::kMember : charter_.phase) : Result<>();
   voting_ = applied.has_value();
-  if (applied) return stamped;
+  if (applied || !stamped) return stamped;
   // Only a member that has rejoined can be a learner.
   if (charter_.stamps[options_.self].rejoinings > 0) std::ignore = seat_->AskForPromotion();
-  TRY(std::move(stamped));
   return ConsiderRestoring();
+}
+
+Result<> Member::Restamp(Phase phase) {
+  next_stamp_ = After(kBeat);
+  Charter charter = council().Stamped();
+  charter.phase = phase;
+  charter.revision = revision_;
+  return Adopt(charter);
 }
 
 Result<> Member::ConsiderRestoring() {

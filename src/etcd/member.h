@@ -44,6 +44,7 @@ class Member {
   Result<> Rejoin(const Council& council);
   Result<> KeepRunning();
   Result<> Attend();
+  Result<> Restamp(Charter::Phase phase);
   Result<> ConsiderRestoring();
 
   Result<> Adopt(const Charter& charter);

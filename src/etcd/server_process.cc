@@ -1,7 +1,6 @@
 #include "etcd/server_process.h"
 
 #include <fmt/ranges.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <sstream>
@@ -43,7 +42,6 @@ Result<ServerProcess> ServerProcess::Prepare(const MemberOptions& options) {
   }
   TRY(server.CheckPorts());
   TRY(MakeSyncedFolder(options.folder));
-  chmod(options.folder.c_str(), 0700);  // As etcd demands.
   return server;
 }
 
@@ -70,13 +68,13 @@ void ServerProcess::Kill() {
   process_.reset();
 }
 
-bool ServerProcess::HasLog() const { return access((options_.folder / "member/wal").c_str(), F_OK) == 0; }
+bool ServerProcess::HasLog() const { return access((data_folder() / "member/wal").c_str(), F_OK) == 0; }
 
 Result<> ServerProcess::SetLogAside() const {
   std::error_code error;
-  if (!fs::exists(options_.folder / "member", error)) return {};
+  if (!fs::exists(data_folder(), error)) return {};
   fs::remove_all(options_.folder / "discarded", error);
-  fs::rename(options_.folder / "member", options_.folder / "discarded", error);
+  fs::rename(data_folder(), options_.folder / "discarded", error);
   if (error) return Fail(ErrorKind::kUnavailable, "cannot clear {}: {}", options_.folder.string(), error.message());
   return SyncFolder(options_.folder);
 }
@@ -99,7 +97,7 @@ std::vector<std::string> ServerProcess::Arguments(const Bootstrap& bootstrap) co
   };
   const MemberAddress& own = options_.own();
   flag("name", ToString(own.node));
-  flag("data-dir", options_.folder.string());
+  flag("data-dir", data_folder().string());
   flag("listen-client-urls", Url({options_.listen_host, own.client.port}));
   flag("listen-peer-urls", Url({options_.listen_host, own.peer.port}));
   flag("advertise-client-urls", Url(own.client));

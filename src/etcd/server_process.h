@@ -53,6 +53,7 @@ class ServerProcess {
   ServerProcess(MemberOptions options, std::string program)
       : options_(std::move(options)), program_(std::move(program)) {}
 
+  std::filesystem::path data_folder() const { return options_.folder / "data"; }
   Result<> CheckPorts() const;
   std::vector<std::string> Arguments(const Bootstrap& bootstrap) const;
 
