@@ -82,7 +82,8 @@ Arguments Requirements(const Toolchain& toolchain, bool marks) {
   return {"-isystem",
           toolchain.include_dir(),
           "-D__TINE__=1",
-          "-fno-finite-loops",  // An endless loop must stay, and tick.
+          "-fno-finite-loops",         // An endless loop must stay, and tick.
+          "-fstack-clash-protection",  // A huge frame must overflow, not land in an ancestor's stack.
           "-mrecip=none",
           "-fno-assume-unique-vtables",  // See pass/shared_definitions.h.
           "-fplugin=" + pass,            // Loads it early enough for its option to be known.
