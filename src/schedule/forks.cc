@@ -6,8 +6,6 @@ namespace {
 using namespace std::chrono_literals;
 namespace icl = boost::icl;
 
-constexpr Duration kLeaseTime = 20ms;  // How much work a slot is given at once, if tasks are shorter than that.
-constexpr std::int64_t kMostTasksPerSlot = 512;
 constexpr std::uint32_t kWakeBatch = 128;
 constexpr std::size_t kMostTaken = 4096;
 constexpr Duration kSweepPeriod = 100ms;
@@ -25,10 +23,6 @@ std::uint64_t SizeOf(const Ending& ending) {
 bool Interrupts(const Ending& ending) {
   const Answer* answer = std::get_if<Answer>(&ending);
   return answer == nullptr || answer->needs_heap;
-}
-
-std::int64_t TasksPerLease(Duration mean_time) {
-  return mean_time == 0s ? 1 : std::clamp<std::int64_t>(kLeaseTime / mean_time, 1, kMostTasksPerSlot);
 }
 
 }  // namespace
@@ -130,7 +124,7 @@ std::uint64_t Forks::Backlog() const {
   for (const auto& [depth, id] : backlog_) {
     if (leases > link_.peers().live().size()) break;
     const Fork& fork = open_.at(id);
-    if (depth > 0) leases += (icl::length(fork.pending) - 1) / TasksPerLease(fork.mean_time) + 1;
+    if (depth > 0) leases += (icl::length(fork.pending) - 1) / fork.pace.TasksPerLease() + 1;
   }
   return leases;
 }
@@ -151,12 +145,27 @@ std::optional<Forks::Lent> Forks::LendShallowest(NodeId to, std::uint32_t slots,
   Fork& fork = open_.at(shallowest->second);
   // Leases shrink as the fork nears its end, so that all nodes finish together.
   const std::uint64_t share = std::max<std::uint64_t>(slots, icl::length(fork.pending) / (2 * (rivals + 1)));
-  const std::uint64_t count = std::min<std::uint64_t>(slots * TasksPerLease(fork.mean_time), share);
+  const std::uint64_t count = std::min<std::uint64_t>(slots * fork.pace.TasksPerLease(), share);
   Lent lent{fork.family};
   while (lent.children.size() < count && !fork.pending.empty()) {
     lent.children.push_back(Lend(fork, icl::first(fork.pending), to));
   }
   return lent;
+}
+
+std::optional<Forks::Lent> Forks::LendBackup(NodeId to) {
+  for (; !lagging_.empty(); lagging_.pop_back()) {
+    const TaskId& task = lagging_.back();
+    Fork* fork = Find(task);
+    const Loan* loan = FindLoan(task);
+    if (fork == nullptr || loan == nullptr || loan->remake || loan->node == link_.self()) continue;
+    if (!fork->pace.IsSlow(loan->node)) continue;
+    if (fork->pace.IsSlow(to)) break;
+    ++link_.progress().retried;
+    MarkAgain(task);
+    return Lent{fork->family, {Lend(*fork, fork->IndexOf(task), to)}};
+  }
+  return std::nullopt;
 }
 
 const Forks::Loan* Forks::FindLoan(const TaskId& task) const {
@@ -208,8 +217,7 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
     return false;
   }
   if (const Loan* rival = FindLoan(task); rival != nullptr && !rival->remake) loans_.erase(task);
-  if (finished.took > 0s)
-    fork->mean_time = fork->mean_time == 0s ? finished.took : (3 * fork->mean_time + finished.took) / 4;
+  fork->pace.Observe(from, finished.took);
   MakeReady(*fork, fork->IndexOf(task), finished.ending);
   return true;
 }
@@ -221,6 +229,7 @@ void Forks::Tick(const std::function<bool(const TaskId&)>& claimed) {
   if (link_.now() < next_sweep_) return;
   next_sweep_ = link_.now() + kSweepPeriod;
   std::vector<TaskId> late;
+  lagging_.clear();
   for (const auto& [task, loan] : loans_) {
     if (loan.node == link_.self()) {
       if (!claimed(task)) late.push_back(task);
@@ -229,6 +238,7 @@ void Forks::Tick(const std::function<bool(const TaskId&)>& claimed) {
     const bool overdue = link_.now() - loan.confirmed > link_.peers().patience();
     if (overdue) link_.peers().SuspectIfSilent(loan.node);
     if (overdue || link_.peers().IsSuspect(loan.node)) late.push_back(task);
+    if (const Fork* fork = Find(task); fork != nullptr && fork->pace.IsSlow(loan.node)) lagging_.push_back(task);
   }
   for (const TaskId& task : late) {
     loans_.erase(task);

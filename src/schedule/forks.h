@@ -6,6 +6,7 @@
 #include <set>
 
 #include "schedule/lineage.h"
+#include "schedule/pace.h"
 
 namespace tine::schedule {
 
@@ -55,6 +56,8 @@ class Forks {
   Lent LendHere(const TaskId& task);
   // To another, which gets big subtrees, and enough to outlast a round trip. `rivals` others want some too.
   std::optional<Lent> LendShallowest(NodeId to, std::uint32_t slots, std::size_t rivals);
+  // When nothing is pending: a second attempt at a child that is running on a slow node.
+  std::optional<Lent> LendBackup(NodeId to);
   void LendRemake(const TaskId& task, NodeId to) { loans_[task] = {to, link_.now(), true}; }
 
   const Loan* FindLoan(const TaskId& task) const;
@@ -85,7 +88,7 @@ class Forks {
     Indexes pending;     // Unfinished, and not lent.
     std::map<std::uint32_t, Ending> ready;
     std::map<std::uint32_t, std::vector<Range>> grants;
-    Duration mean_time{};
+    Pace pace;
 
     std::uint32_t IndexOf(const TaskId& task) const { return task.number() - family->id.first_child; }
     std::vector<Range> GrantsOf(std::uint32_t index) const;
@@ -104,6 +107,7 @@ class Forks {
   std::map<ForkId, Fork> open_;
   std::set<BacklogKey> backlog_;  // Forks that have children to lend.
   std::map<TaskId, Loan> loans_;
+  std::vector<TaskId> lagging_;  // On slow nodes, as of the last sweep.
   std::set<TaskId> again_;
   std::map<TaskId, int> failures_;
   std::multimap<Time, TaskId> retries_;

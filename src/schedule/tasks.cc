@@ -106,6 +106,7 @@ void Tasks::On(NodeId from, const Pull& pull) {
   std::optional<Forks::Lent> lent;
   if (forks_.ready_bytes() <= link_.options().result_bytes) {
     lent = forks_.LendShallowest(from, pull.slots, recruiter_.accepted() + 1);
+    if (!lent) lent = forks_.LendBackup(from);
   }
   if (!lent) {
     recruiter_.OnTurnedAway(from);
@@ -292,7 +293,8 @@ void Tasks::Accept(NodeId from, const Finished& finished) {
     Drop(task, /*stop=*/true);
   }
   if (!task.is_root()) return WakeIfReady(task.Parent(), /*in_bulk=*/true);
-  link_.Emit(RootEnded{link_.run(), link_.ticket()->epoch, forks_.Take(TaskId(), {0, 0, 1}).front()});
+  const Ending ending = link_.abort() ? *link_.abort() : forks_.Take(TaskId(), {0, 0, 1}).front();
+  link_.Emit(RootEnded{link_.run(), link_.ticket()->epoch, ending});
   StopRoot();
 }
 

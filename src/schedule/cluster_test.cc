@@ -1,0 +1,167 @@
+// What a cluster of schedulers promises beyond the right answer. All times are simulated.
+
+#include <gtest/gtest.h>
+
+#include "schedule/testing/simulation.h"
+
+namespace tine::schedule::testing {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr NodeId kLead{0};
+constexpr Duration kForever = 1000s;
+
+// scripts[d] is the script of every task at depth d.
+ModelProgram ByDepth(std::vector<Script> scripts) {
+  return [scripts](const TaskId& task) { return scripts.at(task.depth()); };
+}
+
+ModelProgram FlatProgram(std::uint32_t children, std::uint32_t milliseconds) {
+  return ByDepth({{{Op::kFork, children}, {Op::kJoin}}, {{Op::kCompute, milliseconds}}});
+}
+
+void ExpectRightAnswer(Simulation& cluster, const Job& job) {
+  ASSERT_TRUE(cluster.RunUntil([&] { return job.ending.has_value(); }, kForever));
+  ASSERT_TRUE(std::holds_alternative<Answer>(*job.ending)) << std::get<Error>(*job.ending).message;
+  EXPECT_EQ(*std::get<Answer>(*job.ending).bytes, *RunSerially(job.program).bytes);
+}
+
+std::vector<TaskId> Repeated(const Job& job) {
+  std::vector<TaskId> repeated;
+  for (const auto& [task, starts] : job.starts) {
+    if (starts > 1) repeated.push_back(task);
+  }
+  return repeated;
+}
+
+TEST(Cluster, RunsEachTaskOnceHoweverUnevenTheyAre) {
+  Simulation cluster(1, 16, 2);
+  const Job& job = cluster.Submit(
+      [](const TaskId& task) -> Script {
+        if (task.is_root()) return {{Op::kFork, 2000}, {Op::kJoin}};
+        return {{Op::kCompute, task.number() % 400 == 17 ? 20'000U : task.number() % 7}};
+      },
+      kLead);
+  ExpectRightAnswer(cluster, job);
+  EXPECT_TRUE(Repeated(job).empty());
+  EXPECT_LT(job.ended_at, 21s);
+}
+
+TEST(Cluster, KeepsAThousandNodesBusy) {
+  Simulation cluster(1, 1000, 1);
+  const Job& job = cluster.Submit(FlatProgram(5000, 1000), kLead);
+  ExpectRightAnswer(cluster, job);
+  EXPECT_LT(job.ended_at, 5.5s);
+}
+
+TEST(Cluster, LeavesMostNodesAloneWhenAJobIsSmall) {
+  Simulation cluster(1, 200, 2);
+  ExpectRightAnswer(cluster, cluster.Submit(FlatProgram(10, 1000), kLead));
+  int disturbed = 0;
+  for (std::uint32_t node = 0; node < 200; ++node) disturbed += cluster.traffic(NodeId{node}).messages_received > 0;
+  EXPECT_LE(disturbed, 20);
+}
+
+TEST(Cluster, SpreadsAHotBlobAsATree) {
+  Simulation cluster(1, 64, 2);
+  const ModelProgram program =
+      ByDepth({{{Op::kWrite}, {Op::kFork, 500}, {Op::kJoin}}, {{Op::kRead}, {Op::kReadSaved}, {Op::kCompute, 100}}});
+  ExpectRightAnswer(cluster, cluster.Submit(program, kLead));
+  std::map<Hash, int> total;
+  for (std::uint32_t node = 0; node < 64; ++node) {
+    for (const auto& [hash, copies] : cluster.traffic(NodeId{node}).copies_sent) {
+      EXPECT_LE(copies, 3);
+      total[hash] += copies;
+    }
+  }
+  for (const auto& [hash, copies] : total) EXPECT_EQ(copies, 63);
+}
+
+TEST(Cluster, BacksUpThePausedNodesTasksWithinTwoSeconds) {
+  Simulation cluster(1, 8, 1);
+  const Job& job = cluster.Submit(FlatProgram(8, 200), kLead);
+  cluster.RunFor(100ms);
+  cluster.Pause(NodeId{3}, kForever);
+  ExpectRightAnswer(cluster, job);
+  EXPECT_EQ(Repeated(job).size(), 1);
+  EXPECT_LT(job.ended_at, 2s);
+}
+
+TEST(Cluster, ANewLeadRedoesOnlyWhatRanOnTheOldOne) {
+  Simulation cluster(1, 8, 1);
+  const Job& job = cluster.Submit(FlatProgram(40, 5000), kLead);
+  cluster.RunFor(11s);
+  const Job before = job;
+  cluster.Crash(kLead, kForever);
+  ExpectRightAnswer(cluster, job);
+  // The root, two children that had finished there, and one that was running.
+  EXPECT_EQ(Repeated(job).size(), 4);
+  for (const auto& [task, node] : before.finished_on) EXPECT_EQ(job.starts.at(task), node == kLead ? 2 : 1);
+}
+
+TEST(Cluster, ALostParentGetsItsFinishedChildrenBack) {
+  Simulation cluster(1, 6, 1);
+  const Job& job = cluster.Submit(
+      ByDepth(
+          {{{Op::kFork, 2}, {Op::kJoin}}, {{Op::kCompute, 50}, {Op::kFork, 60}, {Op::kJoin}}, {{Op::kCompute, 500}}}),
+      kLead);
+  cluster.RunFor(4s);
+  const Job before = job;
+  cluster.Crash(kLead, kForever);
+  ExpectRightAnswer(cluster, job);
+  EXPECT_EQ(job.starts.at(TaskId::Root().Child(0)), 2);
+  for (const auto& [task, node] : before.finished_on) EXPECT_EQ(job.starts.at(task), node == kLead ? 2 : 1);
+}
+
+TEST(Cluster, RemakesLostBlobsFromTheirLineage) {
+  Simulation cluster(1, 4, 1);
+  const Script root{{Op::kFork, 20}, {Op::kJoin}, {Op::kFork, 20}, {Op::kJoin}, {Op::kCompute, 5000}};
+  const Job& job = cluster.Submit(ByDepth({root, {{Op::kRead}, {Op::kCompute, 100}, {Op::kWrite}}}), kLead);
+  cluster.RunFor(3s);
+  const Job before = job;
+  ASSERT_EQ(before.finished_on.size(), 40);
+  cluster.Crash(NodeId{2}, 10ms);
+  ExpectRightAnswer(cluster, job);
+  EXPECT_FALSE(Repeated(job).empty());
+  for (const TaskId& task : Repeated(job)) EXPECT_EQ(before.finished_on.at(task), NodeId{2});
+}
+
+TEST(Cluster, JoinedChildrenRunThoughEndlessOnesHoldEverySlot) {
+  Simulation cluster(1, 3, 2);
+  const ModelProgram program = [](const TaskId& task) -> Script {
+    if (task.is_root()) return {{Op::kFork, 100}, {Op::kCompute, 500}, {Op::kFork, 200}, {Op::kJoin}};
+    if (task.depth() == 2) return {{Op::kCompute, 1}};
+    return task.number() < 100 ? Script{{Op::kSpin}} : Script{{Op::kFork, 2}, {Op::kJoin}};
+  };
+  ExpectRightAnswer(cluster, cluster.Submit(program, kLead));
+  EXPECT_TRUE(cluster.RunUntil([&] { return cluster.AllForgotten(); }, 1s));
+}
+
+TEST(Cluster, ADeepTreeBlocksFewParentsAtATime) {
+  Simulation cluster(1, 1, 4);
+  std::vector<Script> scripts(12, {{Op::kFork, 2}, {Op::kJoin}});
+  scripts.push_back({{Op::kCompute, 1}});
+  ExpectRightAnswer(cluster, cluster.Submit(ByDepth(scripts), kLead));
+  EXPECT_LE(cluster.most_attempts_on_a_node(), 4 * scripts.size());
+}
+
+TEST(Cluster, ASmallJobIsNotStuckBehindAnotherUsersBigOnes) {
+  Simulation cluster(1, 8, 2);
+  for (std::uint32_t node = 0; node < 8; ++node) cluster.Submit(FlatProgram(10'000, 50), NodeId{node}, "ann");
+  cluster.RunFor(10s);
+  const Job& small = cluster.Submit(FlatProgram(50, 50), kLead, "bob");
+  ExpectRightAnswer(cluster, small);
+  EXPECT_LT(small.ended_at, 11s);
+}
+
+TEST(Cluster, ASlowNodeDoesNotHoldUpTheEnd) {
+  Simulation cluster(1, 8, 2);
+  cluster.Slow(NodeId{5}, 10);
+  const Job& job = cluster.Submit(FlatProgram(450, 1000), kLead);
+  ExpectRightAnswer(cluster, job);
+  EXPECT_LT(job.ended_at, 35s);  // The other seven nodes alone would take 33.
+}
+
+}  // namespace
+}  // namespace tine::schedule::testing

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "schedule/messages.h"
+
+namespace tine::schedule {
+
+// How long the children of one fork take, and on which nodes.
+class Pace {
+ public:
+  void Observe(NodeId node, Duration took);
+
+  // How many make up one slot's share of a lease: one if they are long or unknown, more if a round trip would show.
+  std::uint64_t TasksPerLease() const;
+  // Whether the node takes several times as long as the rest, beyond what uneven tasks could explain. One long task
+  // says nothing about its node, so its age alone never earns it a backup.
+  bool IsSlow(NodeId node) const;
+
+ private:
+  // Of the logarithms of times, which tames heavy tails.
+  struct Sums {
+    double count = 0;
+    double sum = 0;
+    double squares = 0;
+  };
+
+  Duration recent_{};
+  Sums all_;
+  std::map<NodeId, Sums> by_node_;
+};
+
+}  // namespace tine::schedule

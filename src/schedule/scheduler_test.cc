@@ -1,0 +1,180 @@
+// One scheduler, leading a run, with the test playing its tasks and its peers.
+
+#include "schedule/scheduler.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+namespace tine::schedule {
+namespace {
+
+using namespace std::chrono_literals;
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+constexpr RunId kRun{7};
+constexpr Epoch kEpoch{3};
+constexpr NodeId kWorker{1};
+constexpr NodeId kOtherWorker{2};
+
+Answer AnswerOf(const std::string& text) {
+  return {std::make_shared<const Bytes>(ToBytes(AsBytes(text))), FingerprintOf(AsBytes(text))};
+}
+
+class Lead : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    scheduler_.Advance(now_);
+    ASSERT_TRUE(scheduler_.Lead({.run = kRun, .epoch = kEpoch}));
+    scheduler_.StartRoot(kRun, kEpoch);
+    root_ = Take<StartAttempt>().at(0).id;
+  }
+
+  template <class T>
+  std::vector<T> Take() {
+    scheduler_.TakeEffects(effects_);
+    std::vector<T> taken;
+    std::erase_if(effects_, [&](const Effect& effect) {
+      if (std::holds_alternative<T>(effect)) taken.push_back(std::get<T>(effect));
+      return std::holds_alternative<T>(effect);
+    });
+    return taken;
+  }
+
+  void Pass(Duration time) {
+    for (const Time end = now_ + time; now_ < end; scheduler_.Tick()) scheduler_.Advance(now_ += 10ms);
+  }
+
+  void Fork(std::uint32_t count) {
+    fork_ = std::make_shared<const ForkSpec>(TaskId::Root(), 0, count);
+    scheduler_.Fork(root_, fork_);
+  }
+
+  // The indexes that the node is given when it pulls.
+  std::vector<std::uint32_t> PullFor(NodeId node) {
+    Take<Send>();
+    scheduler_.OnMessage(node, {kRun, kEpoch, Pull{1}});
+    const Message reply = Take<Send>().at(0).message;
+    std::vector<std::uint32_t> indexes;
+    if (const auto* lease = std::get_if<Lease>(&reply.body)) {
+      for (const Assignment& child : lease->children) indexes.push_back(child.index);
+    }
+    return indexes;
+  }
+
+  void ReportFrom(NodeId node, std::uint32_t index, Ending ending, Epoch epoch = kEpoch) {
+    const Finished finished{fork_->ChildId(index), 0, FingerprintOf(Encode(fork_)), {}, std::move(ending)};
+    scheduler_.OnMessage(node, {kRun, epoch, Report{{finished}, 1}});
+  }
+
+  std::vector<std::string> Await(std::uint32_t index, std::uint32_t end) {
+    std::vector<std::string> texts;
+    for (const Ending& ending : scheduler_.Await(root_, 0, index, end)) {
+      const auto* answer = std::get_if<Answer>(&ending);
+      texts.emplace_back(answer != nullptr ? AsText(*answer->bytes) : std::get<Error>(ending).message);
+    }
+    return texts;
+  }
+
+  Error RootError() { return std::get<Error>(Take<RootEnded>().at(0).ending); }
+
+  Scheduler scheduler_{{.lineage_bytes = 1 << 20, .has_blob = [](RunId, const Hash&) { return false; }}};
+  Time now_{};
+  std::vector<Effect> effects_;
+  AttemptId root_;
+  std::shared_ptr<const ForkSpec> fork_;
+};
+
+TEST_F(Lead, HandsOverEachResultOnceInForkOrder) {
+  Fork(3);
+  for (const std::uint32_t index : {2, 1, 1, 0, 2}) ReportFrom(kWorker, index, AnswerOf(std::to_string(index)));
+  EXPECT_THAT(Await(0, 2), ElementsAre("0", "1"));
+  ReportFrom(kOtherWorker, 1, AnswerOf("1"));
+  EXPECT_THAT(Await(2, 3), ElementsAre("2"));
+  EXPECT_EQ(scheduler_.progress(kRun, kEpoch)->done, 3);
+}
+
+TEST_F(Lead, AWaitingParentGivesItsSlotToItsChild) {
+  Fork(1);
+  EXPECT_THAT(Take<StartAttempt>(), IsEmpty());
+  EXPECT_THAT(Await(0, 1), IsEmpty());
+  scheduler_.Finish(Take<StartAttempt>().at(0).id, AnswerOf("child"), {});
+  EXPECT_EQ(Take<WakeAttempt>().at(0).serial, root_.serial);
+  EXPECT_THAT(Await(0, 1), ElementsAre("child"));
+}
+
+TEST_F(Lead, LendsAChildAgainOnlyWhenItsWorkerGoesQuiet) {
+  Fork(1);
+  EXPECT_THAT(PullFor(kWorker), ElementsAre(0));
+  for (int beat = 0; beat < 100; ++beat) {
+    Pass(500ms);
+    scheduler_.OnMessage(kWorker, {kRun, kEpoch, Report{.holding = {fork_->ChildId(0)}}});
+  }
+  EXPECT_THAT(PullFor(kOtherWorker), IsEmpty());
+  Pass(1200ms);
+  EXPECT_THAT(PullFor(kOtherWorker), ElementsAre(0));
+}
+
+TEST_F(Lead, AbortsAndNamesTheTaskIfTwoAttemptsDisagree) {
+  Fork(20);
+  ReportFrom(kWorker, 17, AnswerOf("one thing"));
+  ReportFrom(kOtherWorker, 17, AnswerOf("another"));
+  Pass(10ms);
+  EXPECT_THAT(RootError().message, HasSubstr("two attempts at task 0.17 disagree"));
+}
+
+TEST_F(Lead, DoesNotFinishOnAResultThatIsInDispute) {
+  Fork(1);
+  ReportFrom(kWorker, 0, AnswerOf("one thing"));
+  ReportFrom(kOtherWorker, 0, AnswerOf("another"));
+  scheduler_.Finish(root_, AnswerOf("built on one thing"), {});
+  EXPECT_EQ(RootError().kind, ErrorKind::kAbort);
+}
+
+TEST_F(Lead, AChildsAbortMattersOnlyAtItsJoin) {
+  Fork(2);
+  PullFor(kWorker);
+  PullFor(kWorker);
+  ReportFrom(kWorker, 1, Error{ErrorKind::kAbort, "no such log entry"});
+  ReportFrom(kWorker, 0, AnswerOf("0"));
+  Pass(1s);
+  EXPECT_THAT(Take<RootEnded>(), IsEmpty());
+  EXPECT_THAT(Await(0, 2), ElementsAre("0"));
+  EXPECT_THAT(Await(1, 2), ElementsAre("no such log entry"));
+}
+
+TEST_F(Lead, GivesUpOnATaskThatCanNeverBeRun) {
+  for (std::vector<StartAttempt> starts{{root_}}; !starts.empty(); starts = Take<StartAttempt>()) {
+    scheduler_.Finish(starts[0].id, Error{ErrorKind::kUnavailable, "the sandbox was killed"}, {});
+    Pass(20s);
+  }
+  EXPECT_EQ(RootError().message, "task 0 could not be run in 11 attempts: the sandbox was killed");
+}
+
+TEST_F(Lead, AbortsAForkBomb) {
+  for (std::uint32_t child = 0; child < 10'000; ++child) {
+    scheduler_.Fork(root_, std::make_shared<const ForkSpec>(TaskId::Root(), child, 1));
+  }
+  Pass(10ms);
+  EXPECT_THAT(RootError().message, HasSubstr("forked more tasks"));
+}
+
+TEST_F(Lead, IgnoresAnEarlierEpochAndSaysSo) {
+  Fork(1);
+  ReportFrom(kWorker, 0, AnswerOf("stale"), Epoch{2});
+  EXPECT_TRUE(std::holds_alternative<NewEpoch>(Take<Send>().at(0).message.body));
+  EXPECT_THAT(Await(0, 1), IsEmpty());
+}
+
+TEST_F(Lead, IsFencedByALaterEpoch) {
+  scheduler_.OnMessage(kWorker, {kRun, Epoch{4}, NewEpoch{{kRun, Epoch{4}, kWorker}}});
+  EXPECT_EQ(RootError().kind, ErrorKind::kCancelled);
+  EXPECT_EQ(Take<StopAttempt>().at(0).serial, root_.serial);
+  EXPECT_FALSE(scheduler_.Lead({.run = kRun, .epoch = kEpoch}));
+  scheduler_.EndRun(kRun, kEpoch);
+  EXPECT_THAT(Take<ForgetRun>(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tine::schedule

@@ -1,0 +1,90 @@
+// A stand-in for a real task: it forks, joins, reads and makes blobs by a script. Its result depends on all that it has
+// read and joined, in order, so anything lost, repeated or swapped on the way shows in the root's.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <unordered_map>
+
+#include "schedule/forks.h"
+
+namespace tine::schedule::testing {
+
+using BlobMap = std::unordered_map<Hash, Bytes>;
+
+struct Op {
+  enum Kind : std::uint8_t {
+    kCompute,  // For `amount` milliseconds.
+    kSpin,     // For ever.
+    kFork,     // `amount` children.
+    kJoin,     // All of the latest fork that is still open.
+    kAbandon,  // Likewise.
+    kRead,     // One of the blobs that it has inherited, made or joined.
+    kReadSaved,
+    kWrite,
+    kNeedHeap,
+  };
+  Kind kind;
+  std::uint32_t amount = 0;
+};
+using Script = std::vector<Op>;
+using ModelProgram = std::function<Script(const TaskId&)>;
+
+// Nested forks of uneven tasks, with endless children that are never joined and requests for heap.
+ModelProgram RandomProgram(std::uint64_t seed);
+
+// What the program and inputs consist of.
+const BlobMap& SavedBlobs();
+
+// A task's result, and a snapshot.
+struct ModelState {
+  std::uint64_t value = 0;
+  std::vector<Ref> blobs;
+  TINE_FIELDS(value, blobs)
+};
+
+class ModelTask {
+ public:
+  struct Compute {
+    std::optional<Duration> time;  // Nothing: for ever.
+  };
+  struct Grant {
+    std::uint32_t first_child;
+    std::uint32_t index;
+    Range range;
+  };
+  struct Abandon {
+    std::uint32_t first_child;
+  };
+  // After a Ref, that blob must be in the map; after a Join, Deliver must have been called. Otherwise it is repeated.
+  using Request = std::variant<Compute, Ref, std::shared_ptr<const ForkSpec>, Join, Grant, Abandon, Ending>;
+
+  ModelTask(const ModelProgram& program, TaskSpec spec);
+
+  Request Next(BlobMap& blobs);
+  void Deliver(std::vector<Ending> endings) { delivered_.assign(endings.begin(), endings.end()); }
+
+ private:
+  std::optional<Request> Step(const Op& op, BlobMap& blobs);
+  std::optional<Request> StepJoin();
+  std::optional<Request> Read(const Ref& ref, const BlobMap& blobs);
+  Ref Write(BlobMap& blobs) const;
+  void Mix(std::uint64_t value) { state_.value = Rank(state_.value + value, NodeId{}); }
+  Ending End(bool needs_heap) const;
+
+  TaskSpec spec_;
+  Script script_;
+  std::size_t next_op_ = 0;
+  bool started_ = false;
+  ModelState state_;
+  std::size_t inherited_ = 0;
+  std::uint32_t forked_ = 0;
+  std::size_t grants_used_ = 0;
+  std::vector<Join> open_;
+  std::deque<Ending> delivered_;
+};
+
+// The root's result, by plain recursion with no scheduler.
+Answer RunSerially(const ModelProgram& program);
+
+}  // namespace tine::schedule::testing

@@ -1,0 +1,153 @@
+#include "schedule/testing/simulated_node.h"
+
+#include "schedule/testing/simulation.h"
+
+namespace tine::schedule::testing {
+
+using namespace std::chrono_literals;
+
+SimulatedNode::SimulatedNode(Simulation& simulation, NodeId id, std::uint32_t slots)
+    : simulation_(simulation),
+      id_(id),
+      scheduler_({.self = id, .slots = slots, .has_blob = [this](RunId run, const Hash& hash) {
+                    return blobs_.contains(run) && blobs_[run].contains(hash);
+                  }}) {}
+
+void SimulatedNode::Tell(const std::function<void(Scheduler&)>& event) {
+  scheduler_.Advance(simulation_.now());
+  event(scheduler_);
+  std::vector<Effect> effects;
+  scheduler_.TakeEffects(effects);
+  for (const Effect& effect : effects) std::visit([&](const auto& alternative) { Apply(alternative); }, effect);
+  ScheduleTick();
+}
+
+void SimulatedNode::Store(RunId run, const Bytes& blob) {
+  if (!scheduler_.ticket(run)) return;
+  blobs_[run][HashBytes(blob)] = blob;
+  Tell([&](Scheduler& scheduler) { scheduler.OnBlobStored(run, HashBytes(blob)); });
+}
+
+void SimulatedNode::Fetch(RunId run, const Ref& ref, std::function<bool()> wanted, std::function<void()> then) {
+  if (!wanted() || !scheduler_.ticket(run)) return;
+  const auto arrived = std::make_shared<bool>(false);
+  waiting_.emplace(std::pair(run, ref.hash), [=] {
+    if (!std::exchange(*arrived, true) && wanted()) then();
+  });
+  Later(1s, [=, this] {
+    if (!std::exchange(*arrived, true)) Fetch(run, ref, wanted, then);
+  });
+  Tell([&](Scheduler& scheduler) { scheduler.Fetch(run, ref); });
+}
+
+void SimulatedNode::Later(Duration delay, std::function<void()> action) {
+  simulation_.AtNode(id_, delay, std::move(action));
+}
+
+void SimulatedNode::ScheduleTick() {
+  const std::optional<Duration> period = scheduler_.TickPeriod();
+  if (!period || (next_tick_ && *next_tick_ <= simulation_.now() + *period)) return;
+  next_tick_ = simulation_.now() + *period;
+  Later(*period, [this, due = next_tick_] {
+    if (next_tick_ != due) return;
+    next_tick_.reset();
+    Tell([](Scheduler& scheduler) { scheduler.Tick(); });
+  });
+}
+
+void SimulatedNode::Continue(std::uint64_t serial) {
+  const auto found = attempts_.find(serial);
+  if (found == attempts_.end()) return;
+  Attempt& attempt = found->second;
+  if (simulation_.SandboxFails()) return Serve(attempt, Ending(Error{ErrorKind::kUnavailable, "sandbox killed"}));
+  std::visit([&](const auto& request) { Serve(attempt, request); }, attempt.task.Next(blobs_[attempt.id.run]));
+}
+
+void SimulatedNode::ContinueAfter(Duration delay, std::uint64_t serial) {
+  Later(delay + 10us, [this, serial] { Continue(serial); });
+}
+
+void SimulatedNode::Apply(const Send& send) {
+  simulation_.Transmit(id_, send.to, [from = id_, bytes = Encode(send.message)](SimulatedNode& node) {
+    node.Tell([&](Scheduler& scheduler) { scheduler.OnMessage(from, Decode<Message>(bytes, "message").value()); });
+  });
+}
+
+void SimulatedNode::Apply(const StartAttempt& start) {
+  Job& job = simulation_.job(start.id.run);
+  ++job.starts[start.id.task];
+  attempts_.emplace(start.id.serial, Attempt{start.id, ModelTask(job.program, start.spec)});
+  ContinueAfter({}, start.id.serial);
+}
+
+void SimulatedNode::Apply(const SendBlob& send) {
+  ++simulation_.traffic(id_).copies_sent[send.hash];
+  const Bytes& blob = blobs_.at(send.run).at(send.hash);
+  simulation_.Transmit(id_, send.to, [run = send.run, blob](SimulatedNode& node) { node.Store(run, blob); });
+}
+
+void SimulatedNode::Apply(const LoadSaved& load) {
+  Later(1ms, [this, load] {
+    if (!load.own_disk_only) return Store(load.ticket->run, SavedBlobs().at(load.hash));
+    Tell([&](Scheduler& scheduler) { scheduler.OnSavedMissing(load.ticket->run, load.hash, {ErrorKind::kNotFound}); });
+  });
+}
+
+void SimulatedNode::Apply(const FetchEnded& ended) {
+  while (auto waiter = waiting_.extract({ended.run, ended.hash})) Later({}, std::move(waiter.mapped()));
+}
+
+void SimulatedNode::Apply(const RootEnded& ended) {
+  Later({}, [this, ended] { simulation_.OnRootEnded(*this, ended); });
+}
+
+void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Compute& compute) {
+  if (compute.time) ContinueAfter(*compute.time * simulation_.slowness(id_), attempt.id.serial);
+}
+
+void SimulatedNode::Serve(Attempt& attempt, const Ref& ref) {
+  const AttemptId id = attempt.id;
+  const auto waiting = std::make_shared<bool>(true);
+  Later(3ms, [=, this] {
+    if (*waiting) Tell([&](Scheduler& scheduler) { scheduler.SetFetching(id, true); });
+  });
+  Fetch(
+      id.run, ref, [=, this] { return attempts_.contains(id.serial); },
+      [=, this] {
+        *waiting = false;
+        Tell([&](Scheduler& scheduler) { scheduler.SetFetching(id, false); });
+        Continue(id.serial);
+      });
+}
+
+void SimulatedNode::Serve(Attempt& attempt, const std::shared_ptr<const ForkSpec>& fork) {
+  ContinueAfter({}, attempt.id.serial);
+  Tell([&](Scheduler& scheduler) { scheduler.Fork(attempt.id, fork); });
+}
+
+void SimulatedNode::Serve(Attempt& attempt, const Join& join) {
+  Tell([&](Scheduler& scheduler) {
+    std::vector<Ending> endings = scheduler.Await(attempt.id, join.first_child, join.index, join.end);
+    if (!endings.empty()) ContinueAfter({}, attempt.id.serial);
+    attempt.task.Deliver(std::move(endings));
+  });
+}
+
+void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Grant& grant) {
+  ContinueAfter({}, attempt.id.serial);
+  Tell([&](Scheduler& scheduler) { scheduler.Grant(attempt.id, grant.first_child, grant.index, grant.range); });
+}
+
+void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Abandon& abandon) {
+  ContinueAfter({}, attempt.id.serial);
+  Tell([&](Scheduler& scheduler) { scheduler.Abandon(attempt.id, abandon.first_child); });
+}
+
+void SimulatedNode::Serve(Attempt& attempt, const Ending& ending) {
+  const AttemptId id = attempt.id;
+  if (std::holds_alternative<Answer>(ending)) simulation_.job(id.run).finished_on[id.task] = id_;
+  attempts_.erase(id.serial);
+  Tell([&](Scheduler& scheduler) { scheduler.Finish(id, ending, {}); });
+}
+
+}  // namespace tine::schedule::testing

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "schedule/scheduler.h"
+#include "schedule/testing/model_task.h"
+
+namespace tine::schedule::testing {
+
+class Simulation;
+
+// The shipped Scheduler under a driver that runs ModelTasks in simulated time. A restart makes a new one.
+class SimulatedNode {
+ public:
+  SimulatedNode(Simulation& simulation, NodeId id, std::uint32_t slots);
+
+  // Gives the scheduler an event, and carries out the effects.
+  void Tell(const std::function<void(Scheduler&)>& event);
+  void Store(RunId run, const Bytes& blob);
+  // Calls `then` once the blob is here, unless the run is forgotten or `wanted` stops being true first.
+  void Fetch(RunId run, const Ref& ref, std::function<bool()> wanted, std::function<void()> then);
+
+  // It has no run, attempt or blob.
+  bool empty() const { return !scheduler_.TickPeriod() && attempts_.empty() && blobs_.empty(); }
+  std::size_t attempts() const { return attempts_.size(); }
+
+ private:
+  struct Attempt {
+    AttemptId id;
+    ModelTask task;
+  };
+
+  void Later(Duration delay, std::function<void()> action);
+  void ScheduleTick();
+  void Continue(std::uint64_t serial);
+  void ContinueAfter(Duration delay, std::uint64_t serial);
+
+  void Apply(const Send& send);
+  void Apply(const StartAttempt& start);
+  void Apply(const StopAttempt& stop) { attempts_.erase(stop.serial); }
+  void Apply(const WakeAttempt& wake) { ContinueAfter({}, wake.serial); }
+  void Apply(const SendBlob& send);
+  void Apply(const LoadSaved& load);
+  void Apply(const FetchEnded& ended);
+  void Apply(const RootEnded& ended);
+  void Apply(const ForgetRun& forget) { blobs_.erase(forget.run); }
+
+  void Serve(Attempt& attempt, const ModelTask::Compute& compute);
+  void Serve(Attempt& attempt, const Ref& ref);
+  void Serve(Attempt& attempt, const std::shared_ptr<const ForkSpec>& fork);
+  void Serve(Attempt& attempt, const Join& join);
+  void Serve(Attempt& attempt, const ModelTask::Grant& grant);
+  void Serve(Attempt& attempt, const ModelTask::Abandon& abandon);
+  void Serve(Attempt& attempt, const Ending& ending);
+
+  Simulation& simulation_;
+  NodeId id_;
+  Scheduler scheduler_;
+  std::map<RunId, BlobMap> blobs_;
+  std::map<std::uint64_t, Attempt> attempts_;
+  std::multimap<std::pair<RunId, Hash>, std::function<void()>> waiting_;
+  std::optional<Time> next_tick_;
+};
+
+}  // namespace tine::schedule::testing
