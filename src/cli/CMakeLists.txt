@@ -11,6 +11,7 @@ add_executable(tine
   json.cc
   junit.cc
   main.cc
+  node_command.cc
   open_service.cc
   outcome_text.cc
   saved_run_commands.cc
@@ -19,5 +20,6 @@ target_link_libraries(tine PRIVATE
   pugixml::pugixml
   tine_client
   tine_cluster
+  tine_node
 )
 set_target_properties(tine PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)

@@ -42,6 +42,7 @@ CLI::Option* AddMemoryOption(CLI::App& command, std::uint64_t& bytes);
 
 void AddClusterCommands(CommandLine& command_line);
 void AddJobCommands(CommandLine& command_line);
+void AddNodeCommand(CommandLine& command_line);
 void AddSavedRunCommands(CommandLine& command_line);
 
 }  // namespace tine

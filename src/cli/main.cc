@@ -51,6 +51,7 @@ ExitCode Main(int argc, char** argv) {
   AddJobCommands(command_line);
   AddSavedRunCommands(command_line);
   AddClusterCommands(command_line);
+  AddNodeCommand(command_line);
   return command_line.Run(argc, argv);
 }
 

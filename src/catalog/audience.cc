@@ -1,0 +1,107 @@
+#include "catalog/audience.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kTailBytes = 1 << 20;
+constexpr std::size_t kMaxQuestionsAtOnce = 32;
+constexpr auto kQuestionHold = 2s;
+// Long enough for a client to give up on a paused node and find the run again.
+constexpr auto kClientPatience = 20s;
+
+}  // namespace
+
+Audience::Audience(const RunSpec& spec, Time now)
+    : user_(spec.user), attended_(spec.attended), live_names_(spec.live_names), last_attended_(now) {}
+
+void Audience::Watch(WatchRun request, Respond<WatchRun> respond, Time now) {
+  if (Attends(request)) {
+    last_attended_ = now;
+    for (const auto& [asked, answer] : std::exchange(request.answers, {})) {
+      std::erase_if(questions_, [&](const Question& question) {
+        if (question.request != asked) return false;
+        if (const LogValue* value = std::get_if<LogValue>(&answer)) question.respond(*value);
+        if (const Error* error = std::get_if<Error>(&answer)) {
+          question.respond(Fail(ErrorKind::kAbort, "{}", error->message));
+        }
+        return true;
+      });
+    }
+  }
+  Watcher watcher{std::move(request), std::move(respond)};
+  if (outcome_ || !NewQuestions(watcher.request).empty()) return Answer(watcher);
+  watchers_.push_back(std::move(watcher));
+}
+
+void Audience::Sample(LogRequest request, Respond<SampleWorld> respond, Time now) {
+  if (outcome_) return respond(Fail(ErrorKind::kUnavailable, "the run's lead has finished"));
+  const bool is_stdin = request.kind == LogRequest::Kind::kReadStdin;
+  if (is_stdin && !attended_) return respond(LogValue{.bytes = Bytes()});
+  if (!is_stdin && std::ranges::count(live_names_, request.name) == 0) return respond(LogValue());
+  questions_.push_back({std::move(request), std::move(respond), now});
+  std::erase_if(watchers_, [&](const Watcher& watcher) {
+    if (NewQuestions(watcher.request).empty()) return false;
+    Answer(watcher);
+    return true;
+  });
+}
+
+void Audience::AddText(abi::Stream stream, ByteView text) {
+  Tail& tail = stream == abi::Stream::kStdout ? stdout_ : stderr_;
+  Append(tail.bytes, text);
+  if (tail.bytes.size() <= 2 * kTailBytes) return;
+  tail.offset += tail.bytes.size() - kTailBytes;
+  tail.bytes.erase(tail.bytes.begin(), tail.bytes.end() - kTailBytes);
+}
+
+Result<> Audience::Tick(const Progress& progress, Time now) {
+  progress_ = progress;
+  for (const Watcher& watcher : std::exchange(watchers_, {})) Answer(watcher);
+  if (!questions_.empty() && now - last_attended_ > kClientPatience) {
+    const LogRequest& request = questions_.front().request;
+    return Fail(ErrorKind::kAbort, "the job read {}, but the `tine run` that serves it is gone; run the job again",
+                request.kind == LogRequest::Kind::kReadStdin ? "stdin" : "the live file " + request.name);
+  }
+  std::erase_if(questions_, [&](const Question& question) {
+    if (now - question.since < kQuestionHold) return false;
+    question.respond(std::nullopt);
+    return true;
+  });
+  return {};
+}
+
+void Audience::Close(Result<RunEntry> outcome) {
+  outcome_ = std::move(outcome);
+  for (const Question& question : std::exchange(questions_, {})) Sample(question.request, question.respond, {});
+  for (const Watcher& watcher : std::exchange(watchers_, {})) Answer(watcher);
+}
+
+Bytes Audience::Tail::From(std::uint64_t wanted) const {
+  if (wanted < offset || wanted - offset >= bytes.size()) return {};
+  return ToBytes(ByteView(bytes).subspan(wanted - offset));
+}
+
+std::vector<LogRequest> Audience::NewQuestions(const WatchRun& request) const {
+  std::vector<LogRequest> fresh;
+  for (const Question& question : questions_) {
+    if (!Attends(request) || fresh.size() == kMaxQuestionsAtOnce) break;
+    if (std::ranges::count(request.pondering, question.request) + std::ranges::count(fresh, question.request) == 0) {
+      fresh.push_back(question.request);
+    }
+  }
+  return fresh;
+}
+
+void Audience::Answer(const Watcher& watcher) const {
+  if (outcome_ && !*outcome_) return watcher.respond(std::unexpected(outcome_->error()));
+  RunNews news{.progress = progress_,
+               .stdout_text = stdout_.From(watcher.request.stdout_offset),
+               .stderr_text = stderr_.From(watcher.request.stderr_offset),
+               .questions = NewQuestions(watcher.request)};
+  if (outcome_) news.settled = **outcome_;
+  watcher.respond(std::move(news));
+}
+
+}  // namespace tine

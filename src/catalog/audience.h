@@ -1,0 +1,62 @@
+#pragma once
+
+#include <chrono>
+#include <vector>
+
+#include "abi/calls.h"
+#include "catalog/courier.h"
+
+namespace tine {
+
+// The clients that are watching a run, and the tasks that wait for one of them to read stdin or a live file. Neither side
+// has a session: each keeps asking, so either may move to another node or another lead. Not thread-safe.
+class Audience {
+ public:
+  using Time = std::chrono::steady_clock::time_point;
+
+  Audience(const RunSpec& spec, Time now);
+
+  void Watch(WatchRun request, Respond<WatchRun> respond, Time now);
+  void Sample(LogRequest request, Respond<SampleWorld> respond, Time now);
+  void AddText(abi::Stream stream, ByteView text);
+
+  // Call it a few times a second. kAbort if a task has long been waiting for a client that is gone.
+  Result<> Tick(const Progress& progress, Time now);
+  // Answers everyone, from now on too. An error sends them to look for the run's new lead.
+  void Close(Result<RunEntry> outcome);
+
+ private:
+  // The latest bytes of a stream. A client that falls further behind gets the rest from the record.
+  struct Tail {
+    std::uint64_t offset = 0;
+    Bytes bytes;
+    Bytes From(std::uint64_t wanted) const;
+  };
+  struct Watcher {
+    WatchRun request;
+    Respond<WatchRun> respond;
+  };
+  struct Question {
+    LogRequest request;
+    Respond<SampleWorld> respond;
+    Time since;
+  };
+
+  bool Attends(const WatchRun& request) const { return request.attendant == user_; }
+  std::vector<LogRequest> NewQuestions(const WatchRun& request) const;
+  void Answer(const Watcher& watcher) const;
+
+  const std::string user_;
+  const bool attended_;
+  const std::vector<std::string> live_names_;
+
+  Progress progress_;
+  Tail stdout_;
+  Tail stderr_;
+  std::vector<Watcher> watchers_;
+  std::vector<Question> questions_;
+  Time last_attended_;
+  std::optional<Result<RunEntry>> outcome_;
+};
+
+}  // namespace tine

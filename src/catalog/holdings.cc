@@ -1,0 +1,158 @@
+#include "catalog/holdings.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMaxProvenFiles = 1 << 16;
+constexpr auto kGrace = 5s;
+// A file is overdue after this long, and a second more for each so many bytes.
+constexpr auto kUploadTime = 10min;
+constexpr std::uint64_t kSlowestBytesPerSecond = 1 << 20;
+
+void SortAndDeduplicate(std::vector<FileRef>& files) {
+  std::ranges::sort(files, {}, [](const FileRef& file) { return file.Fields(); });
+  files.erase(std::unique(files.begin(), files.end()), files.end());
+}
+
+}  // namespace
+
+Result<std::vector<FileRef>> Holdings::Lacking(const std::vector<FileRef>& files) {
+  std::vector<FileRef> lacking;
+  for (const FileRef& file : files) {
+    const Result<bool> proved = Proves(file);
+    if (!proved) return Refusal(proved.error());
+    if (!*proved) lacking.push_back(file);
+  }
+  return lacking;
+}
+
+Result<bool> Holdings::Proves(const FileRef& file) {
+  if (!TRY(vault_.HasFile(file))) return false;
+  {
+    const std::lock_guard lock(mutex_);
+    if (proven_.contains(file.root)) return true;
+  }
+  return Scrub(file);
+}
+
+bool Holdings::Scrub(const FileRef& file) {
+  const Result<std::vector<Hash>> hashes = FileReader(vault_, file).ListBlobs();
+  // It goes on after a damaged blob, so that one copying mends them all.
+  const bool whole = hashes && std::ranges::count_if(*hashes, [&](const Hash& h) { return !vault_.Get({h}); }) == 0;
+  const std::lock_guard lock(mutex_);
+  if (proven_.size() >= kMaxProvenFiles) proven_.clear();
+  if (whole) proven_.insert(file.root);
+  if (!whole) proven_.erase(file.root);
+  return whole;
+}
+
+Result<> Holdings::Put(const std::vector<Bytes>& blobs) {
+  for (const Bytes& blob : blobs) {
+    if (blob.size() > kChunkBytes) return Fail(ErrorKind::kBadInput, "a file's chunk is too large");
+    if (const Result<Hash> put = vault_.Put(blob); !put) return Refusal(put.error());
+  }
+  return {};
+}
+
+Result<std::vector<FileRef>> Holdings::ShareOf(const RunEntry& entry) {
+  std::vector<FileRef> files;
+  for (const Part& part : entry.parts) {
+    if (std::ranges::count(part.holders, self_, &Member::node) == 0) continue;
+    Result<std::vector<FileRef>> listed = ListFiles(part, vault_);
+    if (!listed && listed.error().kind == ErrorKind::kNotFound) listed = std::vector{part.file};
+    std::ranges::copy(TRY(std::move(listed)), std::back_inserter(files));
+  }
+  SortAndDeduplicate(files);
+  return files;
+}
+
+Result<std::vector<FileRef>> Holdings::Keep(const RunEntry& entry) {
+  std::vector<FileRef> files = TRY(ShareOf(entry));
+  if (std::vector<FileRef> lacking = TRY(Lacking(files)); !lacking.empty()) return lacking;
+  // The record may have arrived between the two steps above, and it names more files.
+  if (TRY(ShareOf(entry)) != files) return Keep(entry);
+
+  const std::lock_guard lock(RunMutex(entry.id));
+  const Result<Held> held = Find(entry.id);
+  if (!held && held.error().kind == ErrorKind::kUnavailable) return std::unexpected(held.error());
+  if (held) {
+    std::ranges::copy_if(held->pins, std::back_inserter(files),
+                         [&](const FileRef& file) { return vault_.HasFile(file).value_or(true); });
+    SortAndDeduplicate(files);
+  }
+  TRY(Save(held && !Supersedes(entry, held->entry) ? held->entry : entry, std::move(files)));
+  return {};
+}
+
+Result<Verdict> Holdings::Review(const StoredEntry& current) {
+  const RunId run = current.entry.id;
+  const std::lock_guard lock(RunMutex(run));
+  const Held held = TRY(Find(run));
+  const Verdict verdict = Judge(self_, held.entry, current);
+  if (verdict == Verdict::kRelease) TRY(vault_.RemoveManifest(run));
+  if (verdict == Verdict::kTrim) {
+    std::vector<FileRef> files = TRY(ShareOf(current.entry));
+    const bool same = files == held.pins && EncodeEntry(held.entry) == EncodeEntry(current.entry);
+    // While part of the share is missing, it may not all be known.
+    if (!same && TRY(Lacking(files)).empty() && TRY(ShareOf(current.entry)) == files) {
+      TRY(Save(current.entry, std::move(files)));
+    }
+  }
+  return verdict;
+}
+
+Result<> Holdings::Abandon(RunId run) {
+  const std::lock_guard lock(RunMutex(run));
+  if (TRY(Find(run)).entry.stage != RunStage::kOpen) return {};
+  return vault_.RemoveManifest(run);
+}
+
+Result<> Holdings::Save(const RunEntry& entry, std::vector<FileRef> pins) {
+  const Manifest manifest{.id = entry.id, .share = Share{std::move(pins), EncodeEntry(entry)}};
+  if (const Result<> saved = vault_.SaveManifest(manifest); !saved) {
+    if (saved.error().kind == ErrorKind::kNotFound) return Fail(ErrorKind::kUnavailable, "{}", saved.error().message);
+    return Refusal(saved.error());
+  }
+  const std::lock_guard lock(mutex_);
+  for (const FileRef& file : manifest.share->files) expected_.erase(file.root);
+  return {};
+}
+
+Result<Holdings::Held> Holdings::Find(RunId run) {
+  Manifest manifest = TRY(vault_.LoadManifest(run));
+  if (!manifest.share) return Fail(ErrorKind::kBadInput, "the manifest is not a cluster's");
+  return Held{TRY(DecodeEntry(manifest.share->entry)), std::move(manifest.share->files)};
+}
+
+Result<std::vector<RunId>> Holdings::List() {
+  std::vector<RunId> runs;
+  for (const RunSummary& summary : TRY(vault_.ListManifests())) runs.push_back(summary.id);
+  return runs;
+}
+
+void Holdings::Expect(const std::vector<FileRef>& files, Time now) {
+  std::uint64_t bytes = 0;
+  for (const FileRef& file : files) bytes += file.size;
+  const std::chrono::seconds transfer(std::min<std::uint64_t>(bytes / kSlowestBytesPerSecond, 24h / 1s));
+  const std::lock_guard lock(mutex_);
+  for (const FileRef& file : files) {
+    expected_.try_emplace(file.root, now).first->second.until = now + kUploadTime + transfer;
+  }
+}
+
+Result<> Holdings::Collect(Time busy_since, Time now) {
+  {
+    const std::lock_guard lock(mutex_);
+    std::erase_if(expected_, [&](const auto& file) { return file.second.until < now; });
+    for (const auto& [root, expected] : expected_) busy_since = std::min(busy_since, expected.since);
+  }
+  return vault_.Collect(std::chrono::ceil<std::chrono::seconds>(now - busy_since) + kGrace);
+}
+
+std::unexpected<Error> Holdings::Refusal(const Error& error) const {
+  return Fail(ErrorKind::kAbort, "{} cannot save: {}", ToString(self_), error.message);
+}
+
+}  // namespace tine

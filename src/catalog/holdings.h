@@ -1,0 +1,71 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <map>
+#include <mutex>
+#include <set>
+#include <unordered_set>
+
+#include "catalog/upkeep.h"
+#include "vault/vault.h"
+
+namespace tine {
+
+// The shares of runs that this node keeps in its vault. Thread-safe; any call may wait for the disk. An error of kind
+// kAbort means that the disk refused.
+class Holdings {
+ public:
+  using Time = std::chrono::steady_clock::time_point;
+
+  Holdings(NodeId self, Vault& vault) : self_(self), vault_(vault) {}
+
+  // Those of `files` that cannot be proved to be here. The first time that this process is asked about a file, it reads
+  // all of it, since the disk may be an old or a damaged one.
+  Result<std::vector<FileRef>> Lacking(const std::vector<FileRef>& files);
+  // Reads all of the file again. What is damaged is forgotten.
+  bool Scrub(const FileRef& file);
+  Result<> Put(const std::vector<Bytes>& blobs);
+
+  // See KeepRun. Pins are only ever added, since an earlier Proposal may be counting on them.
+  Result<std::vector<FileRef>> Keep(const RunEntry& entry);
+  // Lets go of what Judge says to, and returns what it said.
+  Result<Verdict> Review(const StoredEntry& current);
+  // Lets go of a run whose submission never reached etcd.
+  Result<> Abandon(RunId run);
+
+  struct Held {
+    RunEntry entry;
+    std::vector<FileRef> pins;
+  };
+  Result<Held> Find(RunId run);
+  Result<std::vector<RunId>> List();
+
+  // Blobs that were put at or after `now` are spared until the files are pinned, or long overdue.
+  void Expect(const std::vector<FileRef>& files, Time now);
+  // Frees what is not pinned, but spares what was put after `busy_since` or in the last few seconds.
+  Result<> Collect(Time busy_since, Time now);
+
+ private:
+  struct Expected {
+    Time since;
+    Time until;
+  };
+
+  Result<bool> Proves(const FileRef& file);
+  // The files that `entry` gives this node. While it lacks the record, that is all that it knows of the results.
+  Result<std::vector<FileRef>> ShareOf(const RunEntry& entry);
+  Result<> Save(const RunEntry& entry, std::vector<FileRef> pins);
+  std::unexpected<Error> Refusal(const Error& error) const;
+  std::mutex& RunMutex(RunId run) { return run_mutexes_[std::to_underlying(run) % run_mutexes_.size()]; }
+
+  const NodeId self_;
+  Vault& vault_;
+  std::array<std::mutex, 16> run_mutexes_;  // Held from reading a manifest to replacing it.
+
+  std::mutex mutex_;
+  std::unordered_set<Hash> proven_;  // Roots of files.
+  std::map<Hash, Expected> expected_;
+};
+
+}  // namespace tine

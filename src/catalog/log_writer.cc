@@ -1,0 +1,77 @@
+#include "catalog/log_writer.h"
+
+namespace tine {
+namespace {
+
+constexpr std::size_t kWriteBytes = 4 << 20;
+
+}  // namespace
+
+LogWriter::LogWriter(RunId run, Epoch epoch, const std::vector<LogAppend>& adopted) : run_(run), epoch_(epoch) {
+  for (const LogAppend& append : adopted) {
+    if (!Append(append)) break;
+  }
+  adopted_ = frames_.size();
+}
+
+bool LogWriter::Append(const LogAppend& append) {
+  const std::size_t length = log_.Chain(append.task).size();
+  if (!log_.Append(append.task, append.head, append.entries)) return false;
+  if (log_.Chain(append.task).size() > length) {
+    frames_.push_back(FrameOf(append));
+    positions_[append.task] = frames_.size();
+  }
+  return true;
+}
+
+LogWriter::Position LogWriter::PositionOf(const TaskId& task) const {
+  const auto found = positions_.find(task);
+  return found == positions_.end() ? 0 : found->second;
+}
+
+Result<LogWriter::Step> LogWriter::Next(const ClusterView& view) {
+  if (frames_.empty()) return Idle();
+  const auto is_live = [&](const Member& replica) { return view.IsLive(replica); };
+  if (!generation_ || !std::ranges::all_of(generation_->place.replicas, is_live)) TRY(StartGeneration(view));
+  // An earlier lead may have called any of the adopted appends safe.
+  const Position owed = std::max({safe_, adopted_, Position{1}});
+  if (!generation_->named && generation_->written >= owed) return Name{generation_->place};
+  if (generation_->written == frames_.size()) return Idle();
+  return NextWrite();
+}
+
+void LogWriter::OnWritten(const Failures& failures) {
+  if (!failures.empty()) {
+    failures_.insert(failures.begin(), failures.end());
+    generation_.reset();
+    return;
+  }
+  generation_->written = generation_->writing;
+  if (generation_->named) safe_ = generation_->written;
+}
+
+void LogWriter::OnNamed() {
+  generation_->named = true;
+  safe_ = generation_->written;
+  failures_.clear();
+}
+
+Result<> LogWriter::StartGeneration(const ClusterView& view) {
+  generation_.reset();
+  std::vector<Member> replicas = Place(view, KeyOf(run_), {}, failures_);
+  if (replicas.size() < view.copies()) return std::unexpected(ExplainShortage(view, std::exchange(failures_, {})));
+  generation_ = Generation{.place = {{epoch_, ++generations_}, std::move(replicas)}};
+  return {};
+}
+
+LogWriter::Write LogWriter::NextWrite() {
+  Generation& generation = *generation_;
+  Write write{generation.place, generation.offset};
+  while (generation.writing < frames_.size() && write.bytes.size() < kWriteBytes) {
+    tine::Append(write.bytes, frames_[generation.writing++]);
+  }
+  generation.offset += write.bytes.size();
+  return write;
+}
+
+}  // namespace tine

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "catalog/log_stream.h"
+#include "catalog/run_entry.h"
+
+namespace tine {
+
+// The lead's side of the input log: puts appends in order, and gets them onto every replica, many at a time.
+//
+// Nothing is ever sent to a replica twice. After any doubt about one, the whole log is copied to a new generation, which
+// counts once etcd names it. So the generation that etcd names always has every safe append on each of its replicas.
+//
+// Call Next, do what it says, report back, and repeat. Appends may come at any time.
+class LogWriter {
+ public:
+  using Position = std::size_t;  // A count of appends.
+
+  struct Idle {};
+  // To be answered by OnWritten.
+  struct Write {
+    LogPlace place;
+    std::uint64_t offset = 0;
+    Bytes bytes;
+  };
+  // Make this the run's log in etcd, unless the epoch is over. OnNamed, if that is known to have been done.
+  struct Name {
+    LogPlace place;
+  };
+  using Step = std::variant<Idle, Write, Name>;
+
+  // `adopted` is what earlier leads left. None of it is safe until it has been copied.
+  LogWriter(RunId run, Epoch epoch, const std::vector<LogAppend>& adopted);
+
+  // InputLog::Append.
+  [[nodiscard]] bool Append(const LogAppend& append);
+  const InputLog& log() const { return log_; }
+  // What log() says of the task may be told to anyone once safe() has reached this.
+  Position PositionOf(const TaskId& task) const;
+  Position safe() const { return safe_; }
+
+  // An error is ExplainShortage's.
+  Result<Step> Next(const ClusterView& view);
+  void OnWritten(const Failures& failures);
+  void OnNamed();
+
+ private:
+  struct Generation {
+    LogPlace place;
+    bool named = false;
+    Position written = 0;
+    Position writing = 0;
+    std::uint64_t offset = 0;
+  };
+
+  Result<> StartGeneration(const ClusterView& view);
+  Write NextWrite();
+
+  const RunId run_;
+  const Epoch epoch_;
+  InputLog log_;
+  std::vector<Bytes> frames_;
+  std::map<TaskId, Position> positions_;
+  Position adopted_ = 0;
+  Position safe_ = 0;
+
+  std::optional<Generation> generation_;
+  std::uint32_t generations_ = 0;
+  Failures failures_;
+};
+
+}  // namespace tine

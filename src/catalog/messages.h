@@ -1,0 +1,208 @@
+// What nodes ask of each other, and clients of nodes. Each request names the type of its Reply.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "catalog/log_replica.h"
+#include "catalog/log_stream.h"
+#include "catalog/run_entry.h"
+#include "schedule/ticket.h"
+
+namespace tine {
+
+struct Done {
+  TINE_FIELDS()
+};
+
+// ---- To a node's vault. An error of kind kAbort means that its disk refused.
+
+// Which of these files does it lack? It frees nothing of them until they are pinned, or long overdue.
+struct OfferFiles {
+  using Reply = std::vector<FileRef>;
+  std::vector<FileRef> files;
+  TINE_FIELDS(files)
+};
+
+// Which of these blobs does it lack?
+struct OfferBlobs {
+  using Reply = std::vector<Hash>;
+  std::vector<Hash> hashes;
+  TINE_FIELDS(hashes)
+};
+
+struct PutBlobs {
+  using Reply = Done;
+  std::vector<Bytes> blobs;
+  TINE_FIELDS(blobs)
+};
+
+// Answered with those that it has.
+struct GetBlobs {
+  static constexpr std::size_t kMaxBlobs = 64;
+  using Reply = std::vector<Bytes>;
+  std::vector<Hash> hashes;
+  TINE_FIELDS(hashes)
+  bool Valid() const { return hashes.size() <= kMaxBlobs; }
+};
+
+// Prove, sync and pin its share of the run. Answered with the files that it lacks; if there are any, it has not.
+struct KeepRun {
+  using Reply = std::vector<FileRef>;
+  RunEntry entry;
+  TINE_FIELDS(entry)
+};
+
+// The entry that it keeps, if that is settled.
+struct RecallRun {
+  using Reply = RunEntry;
+  RunId run{};
+  TINE_FIELDS(run)
+};
+
+// A hint that it may have something of this run to let go of.
+struct ReviewRun {
+  using Reply = Done;
+  RunId run{};
+  TINE_FIELDS(run)
+};
+
+// ---- To a replica of an input log. See LogReplica.
+
+struct ExtendLog {
+  using Reply = Done;
+  LogName name;
+  std::uint64_t offset = 0;
+  Bytes bytes;
+  TINE_FIELDS(name, offset, bytes)
+};
+
+struct SealLog {
+  using Reply = SealedPage;
+  LogName name;
+  std::uint64_t offset = 0;
+  TINE_FIELDS(name, offset)
+};
+
+// ---- To a run's lead. Any other node answers kNotFound. Where a Reply is optional, nothing means "ask again".
+
+// News of a run that the node is to lead, or was.
+struct TellLead {
+  using Reply = Done;
+  StoredEntry stored;
+  TINE_FIELDS(stored)
+};
+
+struct ChainPage {
+  std::vector<LogEntry> entries;
+  bool last = true;
+  TINE_FIELDS(entries, last)
+};
+
+struct ReadChain {
+  using Reply = std::optional<ChainPage>;
+  RunId run{};
+  TaskId task;
+  std::uint64_t first = 0;
+  TINE_FIELDS(run, task, first)
+};
+
+struct AppendChain {
+  using Reply = std::optional<Done>;
+  RunId run{};
+  LogAppend append;
+  TINE_FIELDS(run, append)
+};
+
+// Read stdin or a live file from the client that attends the run.
+struct SampleWorld {
+  using Reply = std::optional<LogValue>;
+  RunId run{};
+  LogRequest request;
+  TINE_FIELDS(run, request)
+};
+
+// What a running run has to show. Its files are in the lead's vault.
+struct ShowRun {
+  using Reply = RunRecord;
+  RunId run{};
+  TINE_FIELDS(run)
+};
+
+struct RunNews {
+  std::optional<RunEntry> settled;
+  Progress progress;
+  Bytes stdout_text;  // From the offsets that were asked for.
+  Bytes stderr_text;
+  std::vector<LogRequest> questions;  // For the client that attends.
+  TINE_FIELDS(settled, progress, stdout_text, stderr_text, questions)
+};
+
+// Answered within a fraction of a second, and at once when the run is settled or has a new question.
+struct WatchRun {
+  using Reply = RunNews;
+  using Answer = std::pair<LogRequest, std::variant<LogValue, Error>>;
+
+  RunId run{};
+  std::uint64_t stdout_offset = 0;
+  std::uint64_t stderr_offset = 0;
+  std::optional<std::string> attendant;  // If the client attends: its user, which the relaying node vouches for.
+  std::vector<Answer> answers;
+  std::vector<LogRequest> pondering;  // Questions that it has been asked, and cannot answer yet.
+  TINE_FIELDS(run, stdout_offset, stderr_offset, attendant, answers, pondering)
+};
+
+using PeerRequest = std::variant<OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun, ExtendLog,
+                                 SealLog, TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun>;
+
+// ---- From a client, to any node.
+
+// Passes a request on. Answered with each node's encoded reply.
+struct Relay {
+  static constexpr std::size_t kMaxNodes = 16;
+  using Reply = std::vector<Bytes>;
+  std::vector<NodeId> nodes;
+  PeerRequest request;
+  TINE_FIELDS(nodes, request)
+  bool Valid() const { return nodes.size() <= kMaxNodes; }
+};
+
+// Where should this file go?
+struct PlaceFile {
+  using Reply = std::vector<Member>;
+  FileRef file;
+  Failures failures;
+  TINE_FIELDS(file, failures)
+};
+
+struct SubmitRun {
+  using Reply = RunEntry;
+  RunId run{};
+  RunSpec spec;
+  std::vector<Part> stored;  // Where the client has put its files.
+  TINE_FIELDS(run, spec, stored)
+};
+
+// From etcd or, failing that, from any node that keeps the run as settled.
+struct FindRun {
+  using Reply = RunEntry;
+  RunId run{};
+  TINE_FIELDS(run)
+};
+
+struct ListRuns {
+  using Reply = std::vector<RunSummary>;
+  TINE_FIELDS()
+};
+
+struct StopRun {
+  using Reply = Done;
+  RunId run{};
+  bool remove = false;
+  TINE_FIELDS(run, remove)
+};
+
+using UserRequest = std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun>;
+
+}  // namespace tine

@@ -1,0 +1,63 @@
+// Which nodes keep a copy of something, or lead it. Nodes that see the same cluster choose the same, without asking
+// anyone, and a node that comes or goes changes only the choices that it is part of.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/error.h"
+#include "base/ids.h"
+#include "etcd/membership.h"
+#include "store/file.h"
+
+namespace tine {
+
+inline constexpr std::size_t kCopies = 3;
+
+// One life of a node. What it proved about its disk says nothing about its next life.
+struct Member {
+  NodeId node{};
+  etcd::Incarnation incarnation{};
+  TINE_FIELDS(node, incarnation)
+  bool operator==(const Member&) const = default;
+};
+
+std::vector<NodeId> NodesOf(std::span<const Member> members);
+
+// The cluster as one node sees it, which may be out of date.
+struct ClusterView {
+  std::vector<std::uint32_t> hosts;  // By node id. Nodes with equal numbers fail together.
+  etcd::LiveNodes live;
+
+  std::size_t copies() const { return std::min(kCopies, hosts.size()); }
+  bool IsLive(const Member& member) const;
+  std::vector<NodeId> LiveNodes() const;
+  // The nodes of both lists, once each, in their order but for those that are not live, which come last.
+  std::vector<NodeId> LiveFirst(std::vector<NodeId> nodes, std::span<const NodeId> more = {}) const;
+};
+
+enum class PlacementKey : std::uint64_t {};
+inline PlacementKey KeyOf(RunId run) { return PlacementKey{std::to_underlying(run)}; }
+inline PlacementKey KeyOf(const FileRef& file) { return PlacementKey{std::hash<Hash>()(file.root)}; }
+
+// The nodes that did not take a copy, and why. kAbort means that the node answered, and its disk refused.
+using Failures = std::map<NodeId, Error>;
+
+// `nodes`, in the order in which they are preferred for `key`.
+std::vector<NodeId> Rank(PlacementKey key, std::vector<NodeId> nodes);
+
+// Up to copies() live nodes that have not failed: those of `current`, and then the best ranked, on different hosts where
+// there are enough.
+std::vector<Member> Place(const ClusterView& view, PlacementKey key, std::span<const Member> current = {},
+                          const Failures& failures = {});
+
+// The best ranked live node; `except` only if there is no other.
+std::optional<Member> PickOne(const ClusterView& view, PlacementKey key, std::optional<NodeId> except = {});
+
+// Why Place gave too few: kAbort if so many disks refused that no node's return would help, or else kUnavailable.
+Error ExplainShortage(const ClusterView& view, const Failures& failures);
+
+}  // namespace tine

@@ -1,0 +1,73 @@
+#include "catalog/run_entry.h"
+
+#include <set>
+
+namespace tine {
+namespace {
+
+constexpr std::uint8_t kFormatVersion = 1;
+
+template <class T>
+Result<T> DecodeVersioned(ByteView bytes, std::string_view what) {
+  if (bytes.empty() || bytes[0] != kFormatVersion) {
+    return Fail(ErrorKind::kBadInput, "{} has an unknown format; use the version of Tine that wrote it", what);
+  }
+  return Decode<T>(bytes.subspan(1), what);
+}
+
+}  // namespace
+
+Result<SavedResults> SavedResults::Load(BlobSource& source, const FileRef& file) {
+  return DecodeVersioned<SavedResults>(TRY(FileReader(source, file).ReadAll()), "a run's record");
+}
+
+Result<FileRef> SavedResults::Save(BlobSink& sink) const { return WriteFile(sink, Encode(kFormatVersion, *this)); }
+
+const Part* RunEntry::results() const {
+  const auto found = std::ranges::find_if(parts, &Part::is_results);
+  return found == parts.end() ? nullptr : &*found;
+}
+
+bool RunEntry::acknowledged() const {
+  return stage == RunStage::kSettled && IsAnswer(status) &&
+         std::ranges::all_of(parts, [](const Part& part) { return part.holders.size() >= kCopies; });
+}
+
+std::vector<NodeId> RunEntry::Holders() const {
+  std::vector<Part> sorted = parts;
+  std::ranges::sort(sorted, std::greater(),
+                    [](const Part& part) { return std::tie(part.is_results, part.file.size, part.file.root); });
+  std::vector<NodeId> nodes;
+  std::set<NodeId> seen;
+  for (const Part& part : sorted) {
+    for (const Member& holder : part.holders) {
+      if (seen.insert(holder.node).second) nodes.push_back(holder.node);
+    }
+  }
+  return nodes;
+}
+
+RunSummary RunEntry::Summary() const {
+  return {id, spec.name, spec.user, spec.submit_time, stage == RunStage::kRecorded ? RunStatus::kRunning : status,
+          acknowledged()};
+}
+
+void RunEntry::EndWithoutResults(RunStatus final_status, std::string why) {
+  stage = RunStage::kSettled;
+  status = final_status;
+  reason = std::move(why);
+  log.reset();
+}
+
+Bytes EncodeEntry(const RunEntry& entry) { return Encode(kFormatVersion, entry); }
+Result<RunEntry> DecodeEntry(ByteView bytes) { return DecodeVersioned<RunEntry>(bytes, "a run's entry"); }
+
+Result<std::vector<FileRef>> ListFiles(const Part& part, BlobSource& source) {
+  if (!part.is_results) return std::vector{part.file};
+  SavedResults results = TRY(SavedResults::Load(source, part.file));
+  std::vector<FileRef> files = Manifest{.record = std::move(results.record), .input_log = results.input_log}.Files();
+  files.push_back(part.file);
+  return files;
+}
+
+}  // namespace tine

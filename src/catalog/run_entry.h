@@ -1,0 +1,98 @@
+// What the cluster knows of a run: its value in etcd, of which each node that holds part of the run keeps a copy.
+// docs/formats/catalog.md describes how it is stored.
+#pragma once
+
+#include <compare>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "catalog/placement.h"
+#include "etcd/key_value_store.h"
+#include "run/manifest.h"
+
+namespace tine {
+
+// A run only ever moves down this list.
+enum class RunStage : std::uint8_t {
+  kOpen,      // Queued or running.
+  kRecorded,  // Its result is on its holders' disks and chosen for good, but they have not all been told so.
+  kSettled,   // They have. Only now may a client hear of the result.
+  kRemoved,   // A tombstone, so that a removed run is never mistaken for one that etcd has lost.
+  kLast = kRemoved,
+};
+
+// Files that are kept together: the program, an input or a given log; or else the run's results.
+struct Part {
+  FileRef file;
+  bool is_results = false;  // `file` holds an encoded SavedResults, and the part includes all that this names.
+  std::vector<Member> holders;
+  TINE_FIELDS(file, is_results, holders)
+  bool operator==(const Part&) const = default;
+};
+
+struct SavedResults {
+  RunRecord record;
+  FileRef input_log;  // Empty if the run was given its log.
+  TINE_FIELDS(record, input_log)
+
+  static Result<SavedResults> Load(BlobSource& source, const FileRef& file);
+  Result<FileRef> Save(BlobSink& sink) const;
+};
+
+// Names one copying of an input log to a set of replicas. Only one lead ever writes it.
+struct LogGeneration {
+  Epoch epoch{};
+  std::uint32_t number = 0;
+  TINE_FIELDS(epoch, number)
+  auto operator<=>(const LogGeneration&) const = default;
+};
+
+struct LogPlace {
+  LogGeneration generation;
+  std::vector<Member> replicas;
+  TINE_FIELDS(generation, replicas)
+};
+
+struct RunEntry {
+  RunId id{};
+  std::uint64_t version = 0;  // Rises with each write. Unlike etcd's revisions, it outlives the loss of etcd.
+  RunStage stage = RunStage::kOpen;
+  RunSpec spec;
+  std::vector<Part> parts;
+
+  Member lead;  // Who is to bring it to kSettled.
+  Epoch epoch{};
+  std::uint32_t handovers = 0;  // How many leads gave it up while alive.
+  bool cancelled = false;
+  std::chrono::milliseconds start_time{};  // Since 1970, of the first claim.
+  std::optional<LogPlace> log;             // While it is open, once it has made a logged call.
+
+  RunStatus status = RunStatus::kQueued;
+  std::string reason;  // For a run that ended without results.
+  TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, log, status, reason)
+
+  const Part* results() const;
+  bool acknowledged() const;
+  // Each once: those of the results, then those of larger files before those of smaller ones.
+  std::vector<NodeId> Holders() const;
+  RunSummary Summary() const;
+
+  // Ends an open run with nothing to show, which needs no disk but etcd's.
+  void EndWithoutResults(RunStatus final_status, std::string why);
+};
+
+// An entry as it was read from etcd or written there.
+struct StoredEntry {
+  RunEntry entry;
+  etcd::Revision revision = 0;  // 0: it is not in etcd.
+  TINE_FIELDS(entry, revision)
+};
+
+Bytes EncodeEntry(const RunEntry& entry);
+Result<RunEntry> DecodeEntry(ByteView bytes);
+
+// The files of a part. For the results, this reads `part.file`.
+Result<std::vector<FileRef>> ListFiles(const Part& part, BlobSource& source);
+
+}  // namespace tine

@@ -1,0 +1,134 @@
+#include "catalog/transfer.h"
+
+#include <set>
+
+namespace tine {
+namespace {
+
+constexpr std::size_t kHashesPerOffer = 1024;
+constexpr std::size_t kBlobsPerPut = 64;
+constexpr std::size_t kRecentBlobs = 4 * GetBlobs::kMaxBlobs;
+
+// One call of PushFiles. A node that fails is left out from then on.
+class Push {
+ public:
+  Push(Courier& courier, std::span<const NodeId> nodes, BlobSource& source)
+      : courier_(courier), source_(source), nodes_(nodes.begin(), nodes.end()) {}
+
+  Result<Failures> Run(const std::vector<FileRef>& files) {
+    std::vector<Hash> batch;
+    for (const FileRef& file : KeepThoseLacking(nodes_, OfferFiles{files}, [](FileRef f) { return std::pair(f.root, f.size); })) {
+      for (const Hash& hash : TRY(FileReader(source_, file).ListBlobs())) {
+        batch.push_back(hash);
+        if (batch.size() == kHashesPerOffer) TRY(Send(std::exchange(batch, {})));
+      }
+    }
+    TRY(Send(std::move(batch)));
+    return failures_;
+  }
+
+ private:
+  // Makes the offer, and drops from `nodes` those that want nothing. Returns all that the others lack, once each.
+  template <class Offer>
+  Offer::Reply KeepThoseLacking(std::vector<NodeId>& nodes, Offer offer, auto key) {
+    DropFailed(nodes);
+    auto replies = courier_.AskAll(nodes, std::move(offer));
+    NoteFailures(nodes, replies, failures_);
+    typename Offer::Reply lacking;
+    std::vector<NodeId> wanting;
+    std::set<decltype(key(lacking[0]))> seen;
+    for (std::size_t i = 0; i < nodes.size(); ++i) {
+      if (!replies[i] || replies[i]->empty()) continue;
+      wanting.push_back(nodes[i]);
+      for (const auto& item : *replies[i]) {
+        if (seen.insert(key(item)).second) lacking.push_back(item);
+      }
+    }
+    nodes = std::move(wanting);
+    return lacking;
+  }
+
+  Result<> Send(std::vector<Hash> hashes) {
+    std::vector<NodeId> nodes = nodes_;
+    std::vector<Ref> refs;
+    for (const Hash& hash : KeepThoseLacking(nodes, OfferBlobs{std::move(hashes)}, [](Hash h) { return h; })) {
+      refs.push_back({hash});
+    }
+    for (std::size_t first = 0; first < refs.size() && !nodes.empty(); first += kBlobsPerPut) {
+      const auto some = std::span(refs).subspan(first, std::min(kBlobsPerPut, refs.size() - first));
+      source_.Prefetch(some);
+      PutBlobs put;
+      for (const Ref& ref : some) put.blobs.push_back(ToBytes(TRY(source_.Get(ref)).bytes()));
+      NoteFailures(nodes, courier_.AskAll(nodes, std::move(put)), failures_);
+      DropFailed(nodes);
+    }
+    return {};
+  }
+
+  void DropFailed(std::vector<NodeId>& nodes) const {
+    std::erase_if(nodes, [&](NodeId node) { return failures_.contains(node); });
+  }
+
+  Courier& courier_;
+  BlobSource& source_;
+  std::vector<NodeId> nodes_;
+  Failures failures_;
+};
+
+}  // namespace
+
+Result<Failures> PushFiles(Courier& courier, std::span<const NodeId> nodes, const std::vector<FileRef>& files,
+                           BlobSource& source) {
+  return Push(courier, nodes, source).Run(files);
+}
+
+Result<Blob> RemoteBlobs::Get(const Ref& ref) {
+  if (local_ != nullptr) {
+    if (Result<Blob> here = local_->Get(ref)) return here;
+  }
+  const std::lock_guard lock(mutex_);
+  if (!recent_.contains(ref.hash)) TRY(Fetch(ref.hash));
+  return recent_.at(ref.hash);
+}
+
+void RemoteBlobs::Prefetch(std::span<const Ref> refs) {
+  const std::lock_guard lock(mutex_);
+  for (const Ref& ref : refs) wanted_.push_back(ref.hash);
+  while (wanted_.size() > GetBlobs::kMaxBlobs) wanted_.pop_front();
+}
+
+Result<> RemoteBlobs::Fetch(const Hash& hash) {
+  GetBlobs request{{hash}};
+  for (const Hash& other : std::exchange(wanted_, {})) {
+    if (other != hash && !recent_.contains(other) && request.hashes.size() < GetBlobs::kMaxBlobs) {
+      request.hashes.push_back(other);
+    }
+  }
+  Error error{ErrorKind::kNotFound, fmt::format("no node has the saved block {}", hash.Hex())};
+  for (auto node = nodes_.begin(); node != nodes_.end(); ++node) {
+    Result<std::vector<Bytes>> blobs = courier_.Ask(*node, request);
+    if (!blobs) {
+      error = {ErrorKind::kUnavailable, "cannot read a saved file: " + blobs.error().message};
+      continue;
+    }
+    blobs->resize(std::min(blobs->size(), request.hashes.size()));
+    for (Bytes& bytes : *blobs) Remember(std::move(bytes));
+    if (recent_.contains(hash)) {
+      std::rotate(nodes_.begin(), node, nodes_.end());
+      return {};
+    }
+  }
+  return std::unexpected(std::move(error));
+}
+
+void RemoteBlobs::Remember(Bytes bytes) {
+  const Hash hash = HashBytes(bytes);
+  if (!recent_.try_emplace(hash, std::move(bytes)).second) return;
+  recent_order_.push_back(hash);
+  if (recent_order_.size() > kRecentBlobs) {
+    recent_.erase(recent_order_.front());
+    recent_order_.pop_front();
+  }
+}
+
+}  // namespace tine

@@ -1,0 +1,36 @@
+// The rules by which runs are looked after: when one needs a new lead or more copies, and when a node may let go of it.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "catalog/run_entry.h"
+
+namespace tine {
+
+// The shards of the RunTable that `self` looks after. While views differ a shard may have two stewards or none, which
+// costs only time.
+std::vector<unsigned> StewardedShards(const ClusterView& view, NodeId self);
+
+// Whether a Proposal would give some part more proven copies. A holder that has restarted must prove its share again.
+// One that is merely down is replaced only once it is among the `lost`.
+bool NeedsRepair(const RunEntry& entry, const ClusterView& view, const std::set<NodeId>& lost);
+
+// Whether a holder should store `offered` in place of `held`. A fenced lead's late word never undoes a later one.
+bool Supersedes(const RunEntry& offered, const RunEntry& held);
+
+enum class Verdict : std::uint8_t {
+  kLeave,    // Keep all that is pinned.
+  kTrim,     // Keep the share that etcd's entry gives this node, and no more.
+  kRelease,  // Unpin it all.
+  kRestore,  // etcd has lost a settled run. Keep it, and put it back.
+};
+
+// What `self`, which keeps `held`, does on reading `current` from etcd. It gives up a file only if no Proposal that
+// counted on it can still be written, and if the copies that etcd names have been proved since.
+Verdict Judge(NodeId self, const RunEntry& held, const StoredEntry& current);
+
+// Whether no lead will ever look for this generation of the run's log.
+bool IsObsolete(const LogGeneration& generation, const StoredEntry& current);
+
+}  // namespace tine

@@ -1,0 +1,36 @@
+// `tine node`.
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/command_line.h"
+#include "cli/interruption.h"
+#include "node/wakeup.h"
+#include "node/node.h"
+
+namespace tine {
+namespace {
+
+Result<ExitCode> RunNode(const std::string& config_file) {
+  const NodeConfig config = TRY(NodeConfig::Load(config_file));
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(ToString(config.id)));
+  const Interruption interruption;
+  const std::unique_ptr<Node> node = TRY(Node::Start(config));
+  spdlog::info("listening on {}, with {} slots", config.listen.ToString(), config.slots);
+  while (Sleep(std::chrono::hours(24), interruption.token())) continue;
+  spdlog::info("stopping");
+  return ExitCode::kOk;
+}
+
+}  // namespace
+
+void AddNodeCommand(CommandLine& command_line) {
+  const auto config_file = std::make_shared<std::string>();
+  command_line
+      .Add(command_line.root(), "node", "Run one node of a cluster, until it is sent SIGTERM",
+           [config_file] { return RunNode(*config_file); })
+      .add_option("--config", *config_file, "A node.toml, as written by `tine cluster init`")
+      ->required()
+      ->type_name("FILE");
+}
+
+}  // namespace tine

@@ -1,0 +1,74 @@
+#include "client/cluster_link.h"
+
+#include <random>
+#include <thread>
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kConnectTime = 2s;
+constexpr auto kSweepTime = 8s;
+// Long enough for etcd to elect a leader, or for a whole cluster to restart.
+constexpr auto kPatience = 20s;
+constexpr auto kRetryPause = 200ms;
+// A node that hangs is noticed by its silence. This is for one that is proving a very large input.
+constexpr auto kLongestCall = 24h;
+
+}  // namespace
+
+ClusterLink::ClusterLink(ClientConfig config) : config_(std::move(config)) {
+  for (std::uint32_t id = 0; id < config_.cluster.nodes.size(); ++id) nodes_.push_back(NodeId{id});
+  std::ranges::shuffle(nodes_, std::minstd_rand(std::random_device()()));
+}
+
+void ClusterLink::Switch() {
+  if (!connection_) return;
+  connection_.reset();
+  std::ranges::rotate(nodes_, nodes_.begin() + 1);
+}
+
+std::vector<Bytes> ClusterLink::Exchange(std::span<const NodeId> nodes, PeerRequest request) {
+  Result<std::vector<Bytes>> replies = Call(Relay{{nodes.begin(), nodes.end()}, std::move(request)});
+  if (replies && replies->size() == nodes.size()) return *std::move(replies);
+  return {nodes.size(), EncodeError(replies ? Error{ErrorKind::kBadInput, "malformed reply"} : replies.error())};
+}
+
+Result<Bytes> ClusterLink::CallOnce(ByteView request) {
+  if (lost_) return std::unexpected(*lost_);
+  if (!connection_) TRY(Connect());
+  return connection_->Call(request, After(kLongestCall));
+}
+
+Result<> ClusterLink::Connect() {
+  const Deadline end = After(kSweepTime);
+  Error last;
+  for (std::size_t tried = 0; tried < nodes_.size() && !Passed(end) && !stop_.stop_requested(); ++tried) {
+    Result<ClientConnection> opened =
+        ClientConnection::Open(node(), config_.cluster.address(node()), config_.credentials, After(kConnectTime));
+    if (opened) {
+      connection_ = *std::move(opened);
+      ever_connected_ = true;
+      return {};
+    }
+    if (opened.error().kind != ErrorKind::kUnavailable) return std::unexpected(opened.error());
+    last = opened.error();
+    std::ranges::rotate(nodes_, nodes_.begin() + 1);
+  }
+  return Fail(ErrorKind::kUnavailable, "cannot reach the cluster ({}); start it with `tine cluster up`", last.message);
+}
+
+Result<> ClusterLink::MoveOn(const Error& error, std::optional<Deadline>& give_up) {
+  Switch();
+  if (stop_.stop_requested()) return Fail(ErrorKind::kCancelled, "interrupted");
+  if (lost_ || !ever_connected_ || (give_up && Passed(*give_up))) {
+    lost_ = error;
+    return std::unexpected(error);
+  }
+  if (give_up) std::this_thread::sleep_for(kRetryPause);
+  if (!give_up) give_up = After(kPatience);
+  return {};
+}
+
+}  // namespace tine

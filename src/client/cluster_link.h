@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <stop_token>
+
+#include "catalog/courier.h"
+#include "cluster/config.h"
+#include "net/client_connection.h"
+
+namespace tine {
+
+// A client's line to a cluster: a connection to any one node, and to another when that one dies, hangs or cannot help.
+// Every request may be made twice without harm. For one thread at a time.
+class ClusterLink : public Courier {
+ public:
+  explicit ClusterLink(ClientConfig config);
+
+  // kUnavailable once no node has been able to answer for a while; at once, if none was ever reached.
+  template <class Request>
+  Result<typename Request::Reply> Call(Request request) {
+    const Bytes bytes = EncodeRequest(UserRequest(std::move(request)));
+    std::optional<Deadline> give_up;
+    while (true) {
+      const Result<Bytes> encoded = CallOnce(bytes);
+      auto reply = encoded ? DecodeReply<typename Request::Reply>(*encoded) : std::unexpected(encoded.error());
+      if (reply || reply.error().kind != ErrorKind::kUnavailable) return reply;
+      TRY(MoveOn(reply.error(), give_up));
+    }
+  }
+
+  // Leaves this node for another, which may be able to reach what this one cannot.
+  void Switch();
+  // Calls give kCancelled, rather than try again, once this is requested.
+  void SetStop(std::stop_token stop) { stop_ = std::move(stop); }
+  // The node that the last call went to.
+  NodeId node() const { return nodes_.front(); }
+
+ private:
+  std::vector<Bytes> Exchange(std::span<const NodeId> nodes, PeerRequest request) override;
+  Result<Bytes> CallOnce(ByteView request);
+  Result<> Connect();
+  // An error if it is time to give up.
+  Result<> MoveOn(const Error& error, std::optional<Deadline>& give_up);
+
+  const ClientConfig config_;
+  std::vector<NodeId> nodes_;  // In the order in which they are tried.
+  std::optional<ClientConnection> connection_;
+  bool ever_connected_ = false;
+  std::optional<Error> lost_;  // Once it has given up, it does so at once.
+  std::stop_token stop_;
+};
+
+}  // namespace tine

@@ -1,0 +1,200 @@
+#include "client/cluster_service.h"
+
+#include <thread>
+
+#include "catalog/transfer.h"
+#include "client/attendant.h"
+#include "client/cluster_link.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr unsigned kMaxPlacings = 8;
+constexpr unsigned kReadTries = 4;
+constexpr auto kLongestPause = 500ms;
+constexpr auto kCancelPatience = 15s;
+
+// A run's files. If none of the nodes that had them answers, it asks where they are now.
+class RunBlobs : public BlobSource {
+ public:
+  RunBlobs(ClusterLink& link, const RunEntry& entry) : link_(link), run_(entry.id) { Locate(entry); }
+
+  Result<Blob> Get(const Ref& ref) override {
+    for (unsigned tries = 1;; ++tries) {
+      Result<Blob> blob = remote_->Get(ref);
+      if (blob || tries == kReadTries) return blob;
+      link_.Switch();
+      Locate(TRY(link_.Call(FindRun{run_})));
+    }
+  }
+  void Prefetch(std::span<const Ref> refs) override { remote_->Prefetch(refs); }
+
+ private:
+  void Locate(const RunEntry& entry) {
+    std::vector<NodeId> nodes = entry.Holders();
+    if (entry.stage < RunStage::kSettled) nodes.insert(nodes.begin(), entry.lead.node);
+    // The node that we are talking to is known to be alive.
+    if (const auto here = std::ranges::find(nodes, link_.node()); here != nodes.end()) {
+      std::rotate(nodes.begin(), here, here + 1);
+    }
+    remote_.emplace(link_, std::move(nodes));
+  }
+
+  ClusterLink& link_;
+  const RunId run_;
+  std::optional<RemoteBlobs> remote_;
+};
+
+// Passes what a lead says on to a Watcher, and the Watcher's answers back.
+class Following {
+ public:
+  Following(RunId run, const Watcher& watcher) : watcher_(watcher), request_{.run = run} {
+    if (!watcher.world) return;
+    attendant_.emplace(watcher.world);
+    request_.attendant.emplace();
+  }
+
+  const WatchRun& NextRequest() {
+    if (attendant_) attendant_->Report(request_);
+    return request_;
+  }
+
+  void Hear(const RunNews& news) {
+    Show(abi::Stream::kStdout, request_.stdout_offset, news.stdout_text);
+    Show(abi::Stream::kStderr, request_.stderr_offset, news.stderr_text);
+    const Progress& progress = news.progress;
+    if (watcher_.on_progress) watcher_.on_progress({progress.forked, progress.done, progress.running, progress.retried});
+    if (attendant_) attendant_->Ask(news.questions);
+  }
+
+ private:
+  void Show(abi::Stream stream, std::uint64_t& offset, ByteView text) const {
+    if (watcher_.on_text && !text.empty()) watcher_.on_text(stream, offset, text);
+    offset += text.size();
+  }
+
+  const Watcher& watcher_;
+  WatchRun request_;
+  std::optional<Attendant> attendant_;
+};
+
+class ClusterService : public RunService {
+ public:
+  explicit ClusterService(ClientConfig config) : link_(std::move(config)) {}
+
+  Result<> Store(const FileRef& file, BlobSource& source) override {
+    if (file.size == 0) return {};
+    Failures failures;
+    Error last{ErrorKind::kUnavailable, "no node is alive"};
+    for (unsigned placing = 0; placing < kMaxPlacings; ++placing) {
+      std::vector<Member> holders = TRY(link_.Call(PlaceFile{file, failures}));
+      Failures fresh = TRY(PushFiles(link_, NodesOf(holders), {file}, source));
+      if (fresh.empty() && !holders.empty()) {
+        stored_.push_back({.file = file, .holders = std::move(holders)});
+        return {};
+      }
+      if (!fresh.empty()) last = fresh.begin()->second;
+      failures.merge(fresh);
+      if (!holders.empty()) continue;
+      failures.clear();
+      link_.Switch();
+    }
+    return Fail(ErrorKind::kUnavailable, "cannot store a file in the cluster: {}", last.message);
+  }
+
+  Result<> Submit(RunId run, const RunSpec& spec) override {
+    latest_ = TRY(link_.Call(SubmitRun{run, spec, std::exchange(stored_, {})}));
+    return {};
+  }
+
+  Result<Manifest> Wait(RunId run, const Watcher& watcher) override {
+    link_.SetStop(watcher.stop);
+    const Result<> settled = AwaitSettled(run, watcher, Deadline::max());
+    link_.SetStop({});
+    TRY(settled);
+    return ManifestOfLatest();
+  }
+
+  Result<Manifest> Describe(RunId run) override {
+    latest_ = TRY(link_.Call(FindRun{run}));
+    return ManifestOfLatest();
+  }
+
+  Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) override {
+    if (latest_.id != manifest.id) latest_ = TRY(link_.Call(FindRun{manifest.id}));
+    return std::make_shared<RunBlobs>(link_, latest_);
+  }
+
+  Result<std::vector<RunSummary>> List() override { return link_.Call(ListRuns()); }
+
+  Result<> Cancel(RunId run) override {
+    TRY(link_.Call(StopRun{run}));
+    return AwaitSettled(run, {}, After(kCancelPatience));
+  }
+
+  Result<> Remove(RunId run) override {
+    // Looked for first, since a request that had to be repeated finds the run gone.
+    TRY(link_.Call(FindRun{run}));
+    const Result<Done> removed = link_.Call(StopRun{run, true});
+    if (!removed && removed.error().kind != ErrorKind::kNotFound) return std::unexpected(removed.error());
+    latest_ = {};
+    return {};
+  }
+
+ private:
+  // Leaves the run's entry in `latest_`. It is no error if `until` comes first.
+  Result<> AwaitSettled(RunId run, const Watcher& watcher, Deadline until) {
+    if (latest_.id != run) latest_ = TRY(link_.Call(FindRun{run}));
+    Following following(run, watcher);
+    std::chrono::milliseconds pause = 0ms;
+    while (latest_.stage != RunStage::kSettled && !Passed(until)) {
+      if (watcher.stop.stop_requested()) return Fail(ErrorKind::kCancelled, "interrupted");
+      Result<RunNews> news = link_.Ask(latest_.lead.node, following.NextRequest());
+      if (news) {
+        following.Hear(*news);
+        if (news->settled) latest_ = *std::move(news->settled);
+        pause = 0ms;
+        continue;
+      }
+      if (news.error().kind == ErrorKind::kUnavailable && pause > 0ms) link_.Switch();
+      std::this_thread::sleep_for(std::exchange(pause, std::min(2 * pause + 10ms, kLongestPause)));
+      latest_ = TRY(link_.Call(FindRun{run}));
+    }
+    return {};
+  }
+
+  Result<Manifest> ManifestOfLatest() {
+    const RunEntry& entry = latest_;
+    Manifest manifest{.id = entry.id, .epoch = entry.epoch, .spec = entry.spec, .acknowledged = entry.acknowledged()};
+    manifest.record.status = entry.Summary().status;
+    manifest.record.reason = entry.reason;
+    if (const Part* results = entry.results(); results != nullptr && entry.stage == RunStage::kSettled) {
+      RunBlobs blobs(link_, entry);
+      SavedResults saved = TRY(SavedResults::Load(blobs, results->file));
+      manifest.record = std::move(saved.record);
+      manifest.input_log = saved.input_log;
+      manifest.replicas = NodesOf(results->holders);
+      std::ranges::sort(manifest.replicas);
+    } else if (manifest.record.status == RunStatus::kRunning) {
+      // Between leads, there is nothing to show.
+      manifest.record = link_.Ask(entry.lead.node, ShowRun{entry.id}).value_or(manifest.record);
+    }
+    if (entry.spec.given_log) manifest.input_log = *entry.spec.given_log;
+    return manifest;
+  }
+
+  ClusterLink link_;
+  std::vector<Part> stored_;  // Since the last Submit.
+  RunEntry latest_;           // The last that we heard of, which saves asking again.
+};
+
+}  // namespace
+
+Result<std::unique_ptr<RunService>> ConnectToCluster(const std::filesystem::path& cluster_folder) {
+  return std::make_unique<ClusterService>(TRY(ClientConfig::Load(cluster_folder)));
+}
+
+}  // namespace tine

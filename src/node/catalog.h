@@ -1,0 +1,27 @@
+#pragma once
+
+#include <stop_token>
+
+#include "catalog/holdings.h"
+#include "catalog/run_table.h"
+#include "node/peers.h"
+
+namespace tine {
+
+// A node's way to the cluster's runs, which each of its roles is given.
+struct Catalog {
+  RunTable& table;
+  Peers& peers;
+  Vault& vault;
+  Holdings& holdings;
+
+  // Carries out a Proposal, and leaves its holders in `entry`. Files are copied from this node's vault or from the
+  // holders. kAbort if disks refuse, or if a file is lost on all of them. `failures` are nodes known not to be worth
+  // asking.
+  Result<> Secure(RunEntry& entry, const std::stop_token& stop, const Failures& failures = {}) const;
+
+  // Sends the entry to the node that it names as lead.
+  void TellLeadOf(const StoredEntry& stored) const;
+};
+
+}  // namespace tine

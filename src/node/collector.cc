@@ -1,0 +1,104 @@
+#include "node/collector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kCollectInterval = 3s;
+constexpr auto kLeastPause = 250ms;
+constexpr std::size_t kMaxHints = 1 << 16;
+// A full review comes this long after the last, and later for each run, which bounds each node's load on etcd.
+constexpr auto kFullReviewInterval = 15s;
+constexpr auto kFullReviewIntervalPerRun = 1s;
+// An open run that etcd has not had for this long was never submitted, or was lost with etcd before it had a result.
+constexpr auto kSubmitTime = 10min;
+
+}  // namespace
+
+Collector::Collector(const Catalog& catalog, SharedLogReplica& logs, const Leads& leads)
+    : catalog_(catalog), logs_(logs), leads_(leads), thread_(std::bind_front(&Collector::Run, this)) {}
+
+void Collector::Hint(RunId run) {
+  const std::lock_guard lock(mutex_);
+  if (hinted_.size() < kMaxHints) hinted_.insert(run);
+  wakeup_.Ring();
+}
+
+void Collector::ReviewAll() {
+  const std::lock_guard lock(mutex_);
+  next_full_review_ = {};
+  wakeup_.Ring();
+}
+
+void Collector::Run(const std::stop_token& stop) {
+  while (wakeup_.Sleep(kCollectInterval, stop) && Sleep(kLeastPause, stop)) {
+    const Result<> reviewed = ReviewDue();
+    if (!reviewed) spdlog::warn("cannot review the runs kept here: {}", reviewed.error().message);
+    const Deadline now = After(0s);
+    const Result<> collected = catalog_.holdings.Collect(leads_.BusySince(now), now);
+    if (!collected) spdlog::warn("cannot free space: {}", collected.error().message);
+  }
+}
+
+Result<> Collector::ReviewDue() {
+  std::unique_lock lock(mutex_);
+  std::set<RunId> runs = std::exchange(hinted_, {});
+  const Deadline due = next_full_review_;
+  lock.unlock();
+  if (runs.empty() && !Passed(due)) return {};
+
+  const std::vector<LogName> logs = logs_.With([](LogReplica& replica) { return replica.List(); });
+  if (Passed(due)) {
+    for (const RunId run : TRY(catalog_.holdings.List())) runs.insert(run);
+    for (const LogName& log : logs) runs.insert(log.run);
+  }
+  for (const StoredEntry& current : TRY(catalog_.table.Read(std::vector(runs.begin(), runs.end())))) {
+    const Result<> reviewed = Review(current, logs);
+    if (!reviewed && reviewed.error().kind != ErrorKind::kNotFound) {
+      spdlog::warn("run {}: cannot review it: {}", ToString(current.entry.id), reviewed.error().message);
+    }
+  }
+  lock.lock();
+  if (Passed(due) && next_full_review_ == due) {
+    next_full_review_ = After(kFullReviewInterval + runs.size() * kFullReviewIntervalPerRun);
+  }
+  return {};
+}
+
+Result<> Collector::Review(const StoredEntry& current, std::span<const LogName> logs) {
+  const RunId run = current.entry.id;
+  if (current.revision != 0) unknown_since_.erase(run);
+  const bool abandoned =
+      current.revision == 0 && Passed(unknown_since_.try_emplace(run, After(0s)).first->second + kSubmitTime);
+  for (const LogName& log : logs) {
+    if (log.run != run || !(abandoned || IsObsolete(log.generation, current))) continue;
+    logs_.With([&](LogReplica& replica) { replica.Remove(log); });
+  }
+  if (abandoned) {
+    unknown_since_.erase(run);
+    TRY(catalog_.holdings.Abandon(run));
+  }
+  return TRY(catalog_.holdings.Review(current)) == Verdict::kRestore ? Restore(current) : Result<>();
+}
+
+// As recorded, not settled: its holders must prove their shares before anyone relies on the entry to let go of one.
+Result<> Collector::Restore(const StoredEntry& current) {
+  const RunEntry held = TRY(catalog_.holdings.Find(current.entry.id)).entry;
+  const StoredEntry restored = TRY(catalog_.table.Update(current, [&](RunEntry& entry) -> Result<bool> {
+    if (entry.version != current.entry.version + 1) return false;
+    const std::uint64_t version = std::max(entry.version, held.version + 1);
+    entry = held;
+    entry.version = version;
+    entry.stage = RunStage::kRecorded;
+    return true;
+  }));
+  catalog_.TellLeadOf(restored);
+  return {};
+}
+
+}  // namespace tine

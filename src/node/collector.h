@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "node/wakeup.h"
+#include "node/catalog.h"
+#include "node/leads.h"
+#include "node/log_folder.h"
+
+namespace tine {
+
+// Holds what this node keeps up against etcd: lets go of what no run needs, frees its space, and gives etcd back the
+// runs that it has lost.
+class Collector {
+ public:
+  Collector(const Catalog& catalog, SharedLogReplica& logs, const Leads& leads);
+
+  // Looks at this run soon. Without a hint, each is looked at now and then.
+  void Hint(RunId run);
+  // The node has been away, and may have missed hints.
+  void ReviewAll();
+
+ private:
+  void Run(const std::stop_token& stop);
+  Result<> ReviewDue();
+  Result<> Review(const StoredEntry& current, std::span<const LogName> logs);
+  Result<> Restore(const StoredEntry& current);
+
+  const Catalog& catalog_;
+  SharedLogReplica& logs_;
+  const Leads& leads_;
+  std::map<RunId, Deadline> unknown_since_;  // Runs that etcd does not have.
+
+  std::mutex mutex_;
+  std::set<RunId> hinted_;
+  Deadline next_full_review_;
+
+  Wakeup wakeup_;
+  std::jthread thread_;
+};
+
+}  // namespace tine

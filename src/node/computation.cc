@@ -1,0 +1,36 @@
+#include "node/computation.h"
+
+#include "node/task_services.h"
+
+namespace tine {
+
+Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, Engine& engine, const RunEntry& entry,
+                                                        LeadLog::Hooks hooks, const std::stop_token& stop) {
+  // The log comes first: results that earlier epochs left may be used only with the entries that they rest on.
+  std::unique_ptr<LeadLog> log = TRY(LeadLog::Open(catalog, entry, std::move(hooks), stop));
+  std::unique_ptr<LedRun> run = TRY(engine.Lead(TicketFor(entry)));
+  return std::shared_ptr<Computation>(new Computation(catalog.vault, std::move(log), std::move(run)));
+}
+
+Result<RunRecord> Computation::Compute(const std::stop_token& stop, const TextVisitor& visit) {
+  const TaskResult root = TRY(run_->Compute(stop, [&](const Transcript& addition) {
+    const std::lock_guard lock(mutex_);
+    // After an error it stays as it was, rather than go on with a gap. The answer does not depend on it.
+    published_whole_ = published_whole_ && published_.Add(addition, visit);
+  }));
+  return RecordBuilder::ForAnswer(root, *run_, vault_);
+}
+
+Result<RunRecord> Computation::SoFar(RunStatus status, std::string reason) {
+  const std::unique_lock lock(mutex_, std::chrono::seconds(2));
+  if (!lock) return Fail(ErrorKind::kUnavailable, "the run's text is being fetched; try again");
+  return published_.SoFar(status, std::move(reason));
+}
+
+Result<FileRef> Computation::SaveResults(RunRecord record, std::chrono::nanoseconds wall_time) {
+  const Progress progress = run_->progress();
+  record.stats = {wall_time, progress.task_cpu, progress.forked, progress.attempts};
+  return SavedResults{std::move(record), TRY(log_->Save(vault_))}.Save(vault_);
+}
+
+}  // namespace tine

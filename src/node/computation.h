@@ -1,0 +1,42 @@
+#pragma once
+
+#include <mutex>
+
+#include "engine/engine.h"
+#include "node/lead_log.h"
+#include "run/record_builder.h"
+
+namespace tine {
+
+// One epoch's computing of a run, on its lead: the engine's run, the input log, and the transcript so far. What it
+// writes to the vault is not pinned. Thread-safe.
+class Computation {
+ public:
+  static Result<std::shared_ptr<Computation>> Start(const Catalog& catalog, Engine& engine, const RunEntry& entry,
+                                                    LeadLog::Hooks hooks, const std::stop_token& stop);
+
+  // Blocks until the root ends, showing its text to `visit` as it comes. The errors are LedRun::Compute's, or the
+  // vault's.
+  Result<RunRecord> Compute(const std::stop_token& stop, const TextVisitor& visit);
+  // What the root has published.
+  Result<RunRecord> SoFar(RunStatus status, std::string reason = {});
+  // Closes the log, and writes the file that stands for the run's results.
+  Result<FileRef> SaveResults(RunRecord record, std::chrono::nanoseconds wall_time);
+
+  LedRun& run() { return *run_; }
+  LeadLog& log() { return *log_; }
+
+ private:
+  Computation(Vault& vault, std::unique_ptr<LeadLog> log, std::unique_ptr<LedRun> run)
+      : vault_(vault), log_(std::move(log)), run_(std::move(run)), published_(*run_, vault) {}
+
+  Vault& vault_;
+  const std::unique_ptr<LeadLog> log_;
+  const std::unique_ptr<LedRun> run_;
+
+  std::timed_mutex mutex_;  // Publishing holds it while it fetches text, which may have to be made again.
+  RecordBuilder published_;
+  bool published_whole_ = true;
+};
+
+}  // namespace tine

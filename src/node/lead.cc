@@ -1,0 +1,261 @@
+#include "node/lead.h"
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/transfer.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+// How often a run is passed on because of trouble on its lead, such as a full disk, before it is aborted.
+constexpr std::uint32_t kMaxHandovers = 3;
+// A run with no answer is worth this many tries at saving what it has to show.
+constexpr unsigned kTriesWithoutAnswer = 3;
+
+std::chrono::milliseconds WallClock() {
+  return std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now().time_since_epoch());
+}
+
+// Calls `attempt` until it gives anything but kUnavailable, at most `tries` times.
+Result<> Persist(RunId run, const std::stop_token& stop, unsigned tries, const std::function<Result<>()>& attempt) {
+  for (std::chrono::milliseconds pause = 50ms;; pause = std::min<std::chrono::milliseconds>(2 * pause, 1s)) {
+    const Result<> done = attempt();
+    if (done || done.error().kind != ErrorKind::kUnavailable || --tries == 0) return done;
+    if (pause < 1s) spdlog::warn("run {} waits: {}", ToString(run), done.error().message);
+    if (!Sleep(pause, stop)) return Fail(ErrorKind::kCancelled, "stopped");
+  }
+}
+
+unsigned TriesFor(RunStatus status) { return IsAnswer(status) ? UINT_MAX : kTriesWithoutAnswer; }
+
+}  // namespace
+
+Lead::Lead(const Catalog& catalog, Engine& engine, StoredEntry assigned)
+    : catalog_(catalog),
+      engine_(engine),
+      run_(assigned.entry.id),
+      known_(std::move(assigned)),
+      epoch_(known_.entry.epoch),
+      audience_(known_.entry.spec, After(0s)) {}
+
+void Lead::Run() {
+  if (const Result<> done = Conduct(); !done) {
+    spdlog::info("run {}: no longer leading it: {}", ToString(run_), done.error().message);
+  }
+  Close();
+  std::shared_ptr<Computation> computation;
+  {
+    const std::lock_guard lock(mutex_);
+    computation.swap(computation_);
+  }
+  if (!computation) return;
+  if (known().entry.stage != RunStage::kOpen) computation->run().End();
+  computation->log().Close();
+}
+
+void Lead::Close() {
+  const std::lock_guard lock(mutex_);
+  if (known_.entry.stage == RunStage::kSettled) return audience_.Close(known_.entry);
+  audience_.Close(Fail(ErrorKind::kNotFound, "{} no longer leads the run", ToString(catalog_.peers.self())));
+}
+
+void Lead::Quit() {
+  life_.request_stop();
+  work_.request_stop();
+}
+
+Result<> Lead::Conduct() {
+  TRY(Claim());
+  if (known().entry.stage == RunStage::kOpen) {
+    // A read that waits for a lost blob ends only with the run. A later epoch wants the run's results left alone.
+    const std::stop_callback end_run(work_.get_token(), [&] {
+      if (const auto running = computation(); running && !superseded_) (*running)->run().End();
+    });
+    if (const Result<> answered = ComputeAnswer(); !answered) {
+      std::unique_lock lock(mutex_);
+      const Error why = abort_reason_.value_or(answered.error());
+      const bool may_hand_over = known_.entry.handovers < kMaxHandovers;
+      lock.unlock();
+      if (over() || why.kind == ErrorKind::kCancelled) return answered;
+      spdlog::warn("run {}: {}", ToString(run_), why.message);
+      TRY(why.kind == ErrorKind::kUnavailable && may_hand_over ? HandOver() : RecordAbort(why));
+    }
+  }
+  return Settle();
+}
+
+Result<> Lead::Claim() {
+  TRY(Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
+    entry.epoch = Epoch{std::to_underlying(entry.epoch) + 1};
+    if (std::exchange(entry.status, RunStatus::kRunning) == RunStatus::kQueued) entry.start_time = WallClock();
+    return {};
+  }));
+  const std::lock_guard lock(mutex_);
+  start_ = After(0s) - std::max(WallClock() - known_.entry.start_time, 0ms);
+  spdlog::info("run {}: leading it in epoch {}", ToString(run_), std::to_underlying(epoch_));
+  return {};
+}
+
+Result<> Lead::ComputeAnswer() {
+  const std::stop_token stop = work_.get_token();
+  if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
+  LeadLog::Hooks hooks{.abort = std::bind_front(&Lead::Abort, this)};
+  hooks.name = [this](const LogPlace& place) {
+    return Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
+      entry.log = place;
+      return {};
+    });
+  };
+  const auto computation = TRY(Computation::Start(catalog_, engine_, known().entry, std::move(hooks), stop));
+  {
+    const std::lock_guard lock(mutex_);
+    computation_ = computation;
+  }
+  const auto show = [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) -> Result<> {
+    const std::lock_guard lock(mutex_);
+    audience_.AddText(stream, text);
+    return {};
+  };
+  return Record(TRY(computation->Compute(stop, show)), stop);
+}
+
+Result<> Lead::Record(RunRecord record, const std::stop_token& stop) {
+  const RunStatus status = record.status;
+  Part results{TRY(TRY(computation())->SaveResults(std::move(record), After(0s) - start_)), true};
+  // Sent ahead, so that every holder syncs in the same round.
+  results.holders = Place(*catalog_.peers.view(), KeyOf(run_));
+  Errand errand(catalog_.peers, stop);
+  Failures failures =
+      TRY(PushFiles(errand, NodesOf(results.holders), TRY(ListFiles(results, catalog_.vault)), catalog_.vault));
+
+  return Persist(run_, stop, TriesFor(status), [&] {
+    return Write(RunStage::kOpen, [&](RunEntry& entry) {
+      entry.stage = RunStage::kRecorded;
+      entry.status = status;
+      entry.parts.push_back(results);
+      return catalog_.Secure(entry, stop, std::exchange(failures, {}));
+    });
+  });
+}
+
+Result<> Lead::RecordAbort(const Error& why) {
+  const RunStatus status = why.kind == ErrorKind::kBadInput ? RunStatus::kRefused : RunStatus::kAborted;
+  if (const auto running = computation()) {
+    (*running)->run().End();
+    const Result<RunRecord> record = (*running)->SoFar(status, why.message);
+    if (record && Record(*record, life_.get_token())) return {};
+  }
+  return Persist(run_, life_.get_token(), UINT_MAX, [&] {
+    return Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
+      entry.EndWithoutResults(status, why.message);
+      return {};
+    });
+  });
+}
+
+Result<> Lead::HandOver() {
+  TRY(Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
+    const PlacementKey key{std::to_underlying(run_) + ++entry.handovers};
+    entry.lead = PickOne(*catalog_.peers.view(), key, entry.lead.node).value_or(entry.lead);
+    return {};
+  }));
+  catalog_.TellLeadOf(known());
+  return Fail(ErrorKind::kCancelled, "handed over to {}", ToString(known().entry.lead.node));
+}
+
+Result<> Lead::Settle() {
+  const RunEntry recorded = known().entry;
+  unsigned tries = TriesFor(recorded.status);
+  TRY(Persist(run_, life_.get_token(), UINT_MAX, [&] {
+    return Write(RunStage::kRecorded, [&](RunEntry& entry) -> Result<> {
+      entry.stage = RunStage::kSettled;
+      entry.log.reset();
+      const Result<> secured = catalog_.Secure(entry, life_.get_token());
+      if (secured || --tries == 0) return {};
+      // The result has been chosen, so even a full disk can only delay it.
+      return Fail(ErrorKind::kUnavailable, "{}", secured.error().message);
+    });
+  }));
+  if (recorded.log) catalog_.peers.Tell(NodesOf(recorded.log->replicas), ReviewRun{run_});
+  spdlog::info("run {}: {}", ToString(run_), ToString(recorded.status));
+  return {};
+}
+
+Result<> Lead::Write(RunStage stage, const std::function<Result<>(RunEntry&)>& change) {
+  Learn(TRY(catalog_.table.Update(known(), [&](RunEntry& entry) -> Result<bool> {
+    if (entry.stage != stage) return false;
+    {
+      const std::lock_guard lock(mutex_);
+      // Before the claim, any epoch will do: the claim raises it.
+      if (entry.lead.node != catalog_.peers.self() || (start_ != Deadline::max() && entry.epoch != epoch_)) {
+        return Fail(ErrorKind::kCancelled, "{} has taken over", ToString(entry.lead.node));
+      }
+    }
+    TRY(change(entry));
+    const std::lock_guard lock(mutex_);
+    epoch_ = entry.epoch;
+    return true;
+  })));
+  return {};
+}
+
+void Lead::Learn(const StoredEntry& news) {
+  std::unique_lock lock(mutex_);
+  if (news.entry.version < known_.entry.version) return;
+  known_ = news;
+  const RunEntry& entry = news.entry;
+  const bool finished = entry.stage >= RunStage::kSettled;
+  if (!finished && (entry.lead.node != catalog_.peers.self() || entry.epoch > epoch_)) superseded_ = true;
+  lock.unlock();
+  if (finished || superseded_) return Quit();
+  if (entry.cancelled) Abort({ErrorKind::kAbort, "cancelled"});
+}
+
+void Lead::Abort(Error why) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!abort_reason_) abort_reason_ = std::move(why);
+  }
+  work_.request_stop();
+}
+
+void Lead::Tick(Deadline now) {
+  Progress progress;
+  if (const auto running = computation()) {
+    (*running)->log().Tick(now);
+    progress = (*running)->run().progress();
+  }
+  std::unique_lock lock(mutex_);
+  Result<> going = audience_.Tick(progress, now);
+  if (const auto& timeout = known_.entry.spec.timeout; timeout && now > start_ && (now - start_) / 1ms >= *timeout / 1ms) {
+    going = Fail(ErrorKind::kAbort, "its --timeout of {} s ran out", *timeout / 1.0s);
+  }
+  lock.unlock();
+  if (!going) Abort(going.error());
+}
+
+void Lead::Watch(WatchRun request, Respond<WatchRun> respond) {
+  const std::lock_guard lock(mutex_);
+  audience_.Watch(std::move(request), std::move(respond), After(0s));
+}
+
+void Lead::Sample(SampleWorld request, Respond<SampleWorld> respond) {
+  const std::lock_guard lock(mutex_);
+  audience_.Sample(std::move(request.request), std::move(respond), After(0s));
+}
+
+Result<std::shared_ptr<Computation>> Lead::computation() const {
+  const std::lock_guard lock(mutex_);
+  if (!computation_) return Fail(ErrorKind::kUnavailable, "the run is not being computed yet");
+  return computation_;
+}
+
+StoredEntry Lead::known() const {
+  const std::lock_guard lock(mutex_);
+  return known_;
+}
+
+}  // namespace tine

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <atomic>
+#include <mutex>
+#include <stop_token>
+
+#include "catalog/audience.h"
+#include "node/computation.h"
+
+namespace tine {
+
+// This node's turn at leading one run: claim an epoch, compute, record the results on their holders, and settle. Each of
+// those ends with a write to etcd that fails if the run has passed to another lead.
+//
+// Run blocks, and Show may. The rest is for the transport's threads.
+class Lead {
+ public:
+  Lead(const Catalog& catalog, Engine& engine, StoredEntry assigned);
+
+  // Call it once, unless the run is over while it is still queued; and then Close.
+  void Run();
+  void Close();
+  // The node is stopping, and has left the network.
+  void Quit();
+
+  void Learn(const StoredEntry& news);
+  // Whether there is nothing left for this lead to do.
+  bool over() const { return life_.stop_requested(); }
+  void Tick(Deadline now);
+
+  void Watch(WatchRun request, Respond<WatchRun> respond);
+  void Sample(SampleWorld request, Respond<SampleWorld> respond);
+  // kUnavailable until the run is being computed.
+  Result<std::shared_ptr<Computation>> computation() const;
+
+ private:
+  Result<> Conduct();
+  Result<> Claim();
+  Result<> ComputeAnswer();
+  Result<> Record(RunRecord record, const std::stop_token& stop);
+  Result<> RecordAbort(const Error& why);
+  Result<> HandOver();
+  Result<> Settle();
+
+  // Changes the entry if it is still this lead's (or else kCancelled), and still at `stage`.
+  Result<> Write(RunStage stage, const std::function<Result<>(RunEntry&)>& change);
+  // Stops the computing. The first reason counts.
+  void Abort(Error why);
+  StoredEntry known() const;
+
+  const Catalog& catalog_;
+  Engine& engine_;
+  const RunId run_;
+
+  std::stop_source life_;  // Stopped when the run is settled, removed or another's.
+  std::stop_source work_;  // Stopped then too, or to abort the run.
+  std::atomic<bool> superseded_ = false;
+
+  mutable std::mutex mutex_;
+  StoredEntry known_;
+  Epoch epoch_;
+  Deadline start_ = Deadline::max();  // When the first lead claimed the run, by this node's clock.
+  std::optional<Error> abort_reason_;
+  Audience audience_;
+  std::shared_ptr<Computation> computation_;
+};
+
+}  // namespace tine

@@ -1,0 +1,173 @@
+#include "node/lead_log.h"
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/transfer.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kPageBytes = 4 << 20;
+constexpr auto kHold = 2s;
+constexpr auto kRetryPause = 500ms;
+
+// A copy whose later pages cannot be read counts as no answer.
+Result<SealedCopy> ReadRest(Courier& courier, NodeId replica, const LogName& name, SealedPage page) {
+  if (!page.bytes) return SealedCopy();
+  SealedCopy copy{*page.bytes, page.unbroken};
+  while (page.bytes->size() == SealedPage::kBytes) {
+    page = TRY(courier.Ask(replica, SealLog{name, copy.stream->size()}));
+    if (!page.bytes) return SealedCopy();
+    Append(*copy.stream, *page.bytes);
+    copy.unbroken &= page.unbroken;
+  }
+  return copy;
+}
+
+Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& place, const std::stop_token& stop) {
+  const LogName name{run, place.generation};
+  const Deadline start = After(0s);
+  Errand errand(peers, stop);
+  // At first only the live ones are asked: the last lead is often a replica, and may take seconds to not answer.
+  std::vector<NodeId> replicas = NodesOf(place.replicas);
+  std::erase_if(replicas, [view = peers.view()](NodeId node) { return !view->live.contains(node); });
+  do {
+    std::vector<SealedCopy> copies;
+    auto pages = errand.AskAll(replicas, SealLog{name});
+    for (std::size_t i = 0; i < pages.size(); ++i) {
+      if (!pages[i]) continue;
+      if (auto copy = ReadRest(errand, replicas[i], name, *std::move(pages[i]))) copies.push_back(*std::move(copy));
+    }
+    auto adopted = AdoptLog(place.replicas.size(), copies, After(0s) - start);
+    if (adopted || adopted.error().kind != ErrorKind::kUnavailable) return adopted;
+    replicas = NodesOf(place.replicas);
+  } while (Sleep(kRetryPause, stop));
+  return Fail(ErrorKind::kCancelled, "stopped");
+}
+
+ChainPage PageOf(std::span<const LogEntry> chain, std::uint64_t first) {
+  ChainPage page;
+  for (std::size_t bytes = 0; first < chain.size() && bytes < kPageBytes; ++first) {
+    const LogEntry& entry = page.entries.emplace_back(chain[first]);
+    bytes += sizeof entry + (entry.value.bytes ? entry.value.bytes->size() : 0);
+  }
+  page.last = first >= chain.size();
+  return page;
+}
+
+}  // namespace
+
+LeadLog::LeadLog(Peers& peers, const RunEntry& entry, const std::vector<LogAppend>& adopted, Hooks hooks)
+    : peers_(peers), run_(entry.id), hooks_(std::move(hooks)), writer_(entry.id, entry.epoch, adopted) {}
+
+Result<std::unique_ptr<LeadLog>> LeadLog::Open(const Catalog& catalog, const RunEntry& entry, Hooks hooks,
+                                               const std::stop_token& stop) {
+  std::vector<LogAppend> adopted;
+  if (entry.log) adopted = TRY(Recover(catalog.peers, entry.id, *entry.log, stop));
+  std::unique_ptr<LeadLog> log(new LeadLog(catalog.peers, entry, adopted, std::move(hooks)));
+  if (entry.spec.given_log) {
+    Errand errand(catalog.peers, stop);
+    RemoteBlobs source(errand, catalog.peers.view()->LiveFirst(entry.Holders()), &catalog.vault);
+    log->given_ = TRY(InputLog::Load(source, *entry.spec.given_log));
+  }
+  if (!adopted.empty()) {
+    const std::lock_guard lock(log->mutex_);
+    log->KickLocked();
+  }
+  return log;
+}
+
+void LeadLog::Read(const ReadChain& request, Respond<ReadChain> respond) {
+  if (given_) return respond(PageOf(given_->Chain(request.task), request.first));
+  const std::lock_guard lock(mutex_);
+  // The page is made now, since appends that come while it waits may not be safe when it is sent.
+  ChainPage page = PageOf(writer_.log().Chain(request.task), request.first);
+  AwaitLocked(writer_.PositionOf(request.task), [page = std::move(page), respond = std::move(respond)](bool safe) {
+    respond(safe ? std::optional(page) : std::nullopt);
+  });
+}
+
+void LeadLog::Append(const AppendChain& request, Respond<AppendChain> respond) {
+  const std::lock_guard lock(mutex_);
+  if (closed_ || given_) return respond(Fail(ErrorKind::kUnavailable, "the run's input log is closed"));
+  if (!writer_.Append(request.append)) {
+    return respond(Fail(ErrorKind::kUnavailable, "another attempt at task {} logged its calls first",
+                        request.append.task.ToString()));
+  }
+  KickLocked();
+  AwaitLocked(writer_.PositionOf(request.append.task),
+              [respond = std::move(respond)](bool safe) { respond(safe ? std::optional(Done()) : std::nullopt); });
+}
+
+void LeadLog::Tick(Deadline now) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(waiters_, [&](const auto& waiter) {
+    if (now < waiter.second.until) return false;
+    waiter.second.wake(false);
+    return true;
+  });
+}
+
+void LeadLog::Close() {
+  {
+    const std::lock_guard lock(mutex_);
+    closed_ = true;
+  }
+  replicator_ = {};
+}
+
+Result<FileRef> LeadLog::Save(BlobSink& sink) {
+  Close();
+  return writer_.log().Save(sink);
+}
+
+void LeadLog::AwaitLocked(LogWriter::Position position, std::function<void(bool)> wake) {
+  if (position <= writer_.safe()) return wake(true);
+  waiters_.emplace(position, Waiter{After(kHold), std::move(wake)});
+}
+
+void LeadLog::KickLocked() {
+  if (!replicator_.joinable()) replicator_ = std::jthread(std::bind_front(&LeadLog::Replicate, this));
+  wakeup_.Ring();
+}
+
+void LeadLog::Replicate(const std::stop_token& stop) {
+  while (!stop.stop_requested()) {
+    std::unique_lock lock(mutex_);
+    while (!waiters_.empty() && waiters_.begin()->first <= writer_.safe()) {
+      waiters_.extract(waiters_.begin()).mapped().wake(true);
+    }
+    const Result<LogWriter::Step> step = writer_.Next(*peers_.view());
+    lock.unlock();
+    const Result<> done = step ? Perform(*step, stop) : std::unexpected(step.error());
+    if (done) continue;
+    if (done.error().kind == ErrorKind::kAbort) return hooks_.abort(done.error());
+    spdlog::debug("run {}: the input log waits: {}", ToString(run_), done.error().message);
+    Sleep(kRetryPause, stop);
+  }
+}
+
+Result<> LeadLog::Perform(const LogWriter::Step& step, const std::stop_token& stop) {
+  if (const auto* write = std::get_if<LogWriter::Write>(&step)) {
+    const std::vector<NodeId> nodes = NodesOf(write->place.replicas);
+    const auto replies =
+        Errand(peers_, stop).AskAll(nodes, ExtendLog{{run_, write->place.generation}, write->offset, write->bytes});
+    Failures failures;
+    NoteFailures(nodes, replies, failures);
+    const std::lock_guard lock(mutex_);
+    writer_.OnWritten(failures);
+  } else if (const auto* name = std::get_if<LogWriter::Name>(&step)) {
+    TRY(hooks_.name(name->place));
+    const std::lock_guard lock(mutex_);
+    writer_.OnNamed();
+  } else {
+    // It wakes now and then, to notice a replica that has died.
+    wakeup_.Sleep(kRetryPause, stop);
+  }
+  return {};
+}
+
+}  // namespace tine

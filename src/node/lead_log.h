@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "catalog/log_writer.h"
+#include "node/wakeup.h"
+#include "node/catalog.h"
+
+namespace tine {
+
+// The input log of a run that this node leads: drives a LogWriter, and answers the run's tasks on every node. A run that
+// makes no logged call costs no thread, no message and no write. Thread-safe; only Open, Close and Save block.
+class LeadLog {
+ public:
+  struct Hooks {
+    std::function<Result<>(const LogPlace&)> name;  // See LogWriter::Name.
+    std::function<void(const Error&)> abort;
+  };
+
+  // Seals and adopts what earlier leads left, or loads the log that the run was given.
+  static Result<std::unique_ptr<LeadLog>> Open(const Catalog& catalog, const RunEntry& entry, Hooks hooks,
+                                               const std::stop_token& stop);
+
+  void Read(const ReadChain& request, Respond<ReadChain> respond);
+  void Append(const AppendChain& request, Respond<AppendChain> respond);
+  // Tells those who have waited long to ask again.
+  void Tick(Deadline now);
+
+  // Takes no more appends, and calls no more hooks.
+  void Close();
+  // Closes it. The file is empty if the log was given.
+  Result<FileRef> Save(BlobSink& sink);
+
+ private:
+  struct Waiter {
+    Deadline until;
+    std::function<void(bool safe)> wake;
+  };
+
+  LeadLog(Peers& peers, const RunEntry& entry, const std::vector<LogAppend>& adopted, Hooks hooks);
+
+  void AwaitLocked(LogWriter::Position position, std::function<void(bool safe)> wake);
+  void KickLocked();
+  void Replicate(const std::stop_token& stop);
+  Result<> Perform(const LogWriter::Step& step, const std::stop_token& stop);
+
+  Peers& peers_;
+  const RunId run_;
+  const Hooks hooks_;
+  std::optional<InputLog> given_;
+
+  std::mutex mutex_;
+  LogWriter writer_;
+  std::multimap<LogWriter::Position, Waiter> waiters_;
+  bool closed_ = false;
+  Wakeup wakeup_;
+  std::jthread replicator_;
+};
+
+}  // namespace tine

@@ -1,0 +1,115 @@
+#include "node/leads.h"
+
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kTickInterval = 200ms;
+constexpr std::size_t kMaxWaitingPerUser = 2000;
+
+// Enough that the slots stay busy while some runs are starting or being saved.
+LeadQueue::Limits LimitsFor(unsigned slots) {
+  const std::size_t running = std::max(8U, 2 * slots);
+  return {.running = running, .reserve = 2 * running, .waiting_per_user = kMaxWaitingPerUser};
+}
+
+}  // namespace
+
+Leads::Leads(const Catalog& catalog, Engine& engine, unsigned slots)
+    : catalog_(catalog),
+      engine_(engine),
+      limits_(LimitsFor(slots)),
+      queue_(limits_),
+      refusals_(1, kMaxWaitingPerUser),
+      running_(limits_.running + limits_.reserve, limits_.running + limits_.reserve),
+      ticker_(std::bind_front(&Leads::Tick, this)) {}
+
+Leads::~Leads() {
+  ticker_ = {};
+  std::unique_lock lock(mutex_);
+  const std::map<RunId, Turn> turns = turns_;
+  lock.unlock();
+  for (const auto& [run, turn] : turns) turn.lead->Quit();
+  running_.Stop();
+}
+
+void Leads::Learn(const StoredEntry& news) {
+  const RunEntry& entry = news.entry;
+  std::unique_lock lock(mutex_);
+  if (const auto found = turns_.find(entry.id); found != turns_.end()) {
+    const std::shared_ptr<Lead> lead = found->second.lead;
+    lock.unlock();
+    return lead->Learn(news);
+  }
+  if (entry.lead.node != catalog_.peers.self() || entry.stage >= RunStage::kSettled) return;
+  if (!queue_.Add(entry.id, {entry.spec.user, entry.status != RunStatus::kQueued, entry.spec.submit_time})) {
+    return Refuse(news);
+  }
+  turns_[entry.id].lead = std::make_shared<Lead>(catalog_, engine_, news);
+  StartDueLocked();
+  if (turns_.size() == 1) wakeup_.Ring();
+}
+
+Result<std::shared_ptr<Lead>> Leads::Find(RunId run) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = turns_.find(run);
+  if (found != turns_.end()) return found->second.lead;
+  return Fail(ErrorKind::kNotFound, "{} does not lead run {}", ToString(catalog_.peers.self()), ToString(run));
+}
+
+Deadline Leads::BusySince(Deadline now) const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [run, turn] : turns_) now = std::min(now, turn.started.value_or(now));
+  return now;
+}
+
+// If this fails, the run's steward tells us of it again.
+void Leads::Refuse(const StoredEntry& stored) {
+  refusals_.Post([this, stored] {
+    std::ignore = catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
+      if (entry.status != RunStatus::kQueued) return false;
+      entry.EndWithoutResults(RunStatus::kRefused, fmt::format("{} has too many runs waiting; submit it again later",
+                                                               entry.spec.user));
+      return true;
+    });
+  });
+}
+
+void Leads::StartDueLocked() {
+  while (const std::optional<RunId> run = queue_.Next()) {
+    Turn& turn = turns_.at(*run);
+    turn.started = After(0s);
+    running_.Post([this, run = *run, lead = turn.lead] {
+      lead->Run();
+      const std::lock_guard lock(mutex_);
+      ForgetLocked(run);
+    });
+  }
+}
+
+void Leads::ForgetLocked(RunId run) {
+  turns_.erase(run);
+  queue_.Remove(run);
+  StartDueLocked();
+}
+
+void Leads::Tick(const std::stop_token& stop) {
+  std::vector<std::pair<RunId, std::shared_ptr<Lead>>> leads;
+  while (wakeup_.Sleep(std::exchange(leads, {}).empty() ? std::chrono::milliseconds(1h) : kTickInterval, stop)) {
+    {
+      const std::lock_guard lock(mutex_);
+      for (const auto& [run, turn] : turns_) leads.emplace_back(run, turn.lead);
+      for (const auto& [run, lead] : leads) {
+        if (!lead->over() || turns_.at(run).started) continue;
+        lead->Close();
+        ForgetLocked(run);
+      }
+    }
+    for (const auto& [run, lead] : leads) lead->Tick(After(0s));
+  }
+}
+
+}  // namespace tine

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <thread>
+
+#include "catalog/lead_queue.h"
+#include "node/lead.h"
+#include "node/worker_pool.h"
+
+namespace tine {
+
+// The runs that this node has been given to lead, queued or running. Thread-safe; nothing here blocks.
+class Leads {
+ public:
+  Leads(const Catalog& catalog, Engine& engine, unsigned slots);
+  ~Leads();
+
+  // See TellLead.
+  void Learn(const StoredEntry& news);
+  Result<std::shared_ptr<Lead>> Find(RunId run) const;
+  // When the oldest running lead began to put blobs in the vault; `now` if there is none.
+  Deadline BusySince(Deadline now) const;
+
+ private:
+  struct Turn {
+    std::shared_ptr<Lead> lead;
+    std::optional<Deadline> started;
+  };
+
+  void Refuse(const StoredEntry& stored);
+  void StartDueLocked();
+  void ForgetLocked(RunId run);
+  void Tick(const std::stop_token& stop);
+
+  const Catalog& catalog_;
+  Engine& engine_;
+  const LeadQueue::Limits limits_;
+
+  mutable std::mutex mutex_;
+  LeadQueue queue_;
+  std::map<RunId, Turn> turns_;
+
+  Wakeup wakeup_;
+  WorkerPool refusals_;
+  WorkerPool running_;
+  std::jthread ticker_;
+};
+
+}  // namespace tine

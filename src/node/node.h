@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+
+#include "base/error.h"
+#include "cluster/config.h"
+
+namespace tine {
+
+// One node of a cluster: it computes tasks, leads runs, keeps its share of saved runs, and answers clients.
+// Destroying it stops it, and other nodes take over what it led.
+class Node {
+ public:
+  // Does not wait for etcd, so that a node whose cluster is gone can still give out what it keeps.
+  static Result<std::unique_ptr<Node>> Start(const NodeConfig& config);
+  ~Node();
+
+ private:
+  struct Parts;
+  explicit Node(std::unique_ptr<Parts> parts);
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tine

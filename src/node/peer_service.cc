@@ -1,0 +1,129 @@
+#include "node/peer_service.h"
+
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMaxQueued = 4096;
+constexpr std::size_t kMaxQueuedUploads = 64;  // Each holds a few MiB.
+
+}  // namespace
+
+PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector)
+    : catalog_(catalog),
+      logs_(logs),
+      leads_(leads),
+      collector_(collector),
+      reads_(4, kMaxQueued),
+      writes_(8, kMaxQueued),
+      uploads_(4, kMaxQueuedUploads),
+      log_writes_(1, kMaxQueued) {}
+
+void PeerService::Handle(PeerRequest request, Rpc::Reply reply) {
+  Dispatch(std::move(request), std::move(reply),
+           [this](auto typed, auto respond) { this->Serve(std::move(typed), std::move(respond)); });
+}
+
+void PeerService::Serve(OfferFiles request, Respond<OfferFiles> respond) {
+  RespondFrom(writes_, std::move(respond), [this, files = std::move(request.files)] {
+    catalog_.holdings.Expect(files, After(0s));
+    return catalog_.holdings.Lacking(files);
+  });
+}
+
+void PeerService::Serve(OfferBlobs request, Respond<OfferBlobs> respond) {
+  RespondFrom(reads_, std::move(respond), [this, hashes = std::move(request.hashes)]() mutable {
+    std::erase_if(hashes, [&](const Hash& hash) { return catalog_.vault.Contains(hash).value_or(false); });
+    return std::move(hashes);
+  });
+}
+
+void PeerService::Serve(PutBlobs request, Respond<PutBlobs> respond) {
+  RespondFrom(uploads_, std::move(respond),
+              [this, blobs = std::move(request.blobs)] { return AsDone(catalog_.holdings.Put(blobs)); });
+}
+
+void PeerService::Serve(GetBlobs request, Respond<GetBlobs> respond) {
+  RespondFrom(reads_, std::move(respond), [this, hashes = std::move(request.hashes)]() -> Result<std::vector<Bytes>> {
+    std::vector<Bytes> blobs;
+    for (const Hash& hash : hashes) {
+      const Result<Blob> blob = catalog_.vault.Get({hash});
+      if (blob) blobs.push_back(ToBytes(blob->bytes()));
+      if (!blob && blob.error().kind == ErrorKind::kUnavailable) return std::unexpected(blob.error());
+    }
+    return blobs;
+  });
+}
+
+void PeerService::Serve(KeepRun request, Respond<KeepRun> respond) {
+  RespondFrom(writes_, std::move(respond),
+              [this, entry = std::move(request.entry)] { return catalog_.holdings.Keep(entry); });
+}
+
+void PeerService::Serve(RecallRun request, Respond<RecallRun> respond) {
+  RespondFrom(reads_, std::move(respond), [this, run = request.run]() -> Result<RunEntry> {
+    RunEntry entry = TRY(catalog_.holdings.Find(run)).entry;
+    if (entry.stage != RunStage::kSettled) return NoSuchRun(ToString(run));
+    return entry;
+  });
+}
+
+void PeerService::Serve(ReviewRun request, const Respond<ReviewRun>& respond) {
+  collector_.Hint(request.run);
+  respond(Done());
+}
+
+void PeerService::Serve(ExtendLog request, Respond<ExtendLog> respond) {
+  RespondFrom(log_writes_, std::move(respond), [this, request = std::move(request)] {
+    return AsDone(logs_.With([&](LogReplica& logs) { return logs.Extend(request.name, request.offset, request.bytes); }));
+  });
+}
+
+void PeerService::Serve(SealLog request, Respond<SealLog> respond) {
+  RespondFrom(log_writes_, std::move(respond), [this, request] {
+    return logs_.With([&](LogReplica& logs) { return logs.Seal(request.name, request.offset); });
+  });
+}
+
+void PeerService::Serve(const TellLead& request, const Respond<TellLead>& respond) {
+  leads_.Learn(request.stored);
+  respond(Done());
+}
+
+void PeerService::Serve(const ReadChain& request, Respond<ReadChain> respond) {
+  const auto computation = ComputationOf(request.run);
+  if (!computation) return respond(std::unexpected(computation.error()));
+  (*computation)->log().Read(request, std::move(respond));
+}
+
+void PeerService::Serve(const AppendChain& request, Respond<AppendChain> respond) {
+  const auto computation = ComputationOf(request.run);
+  if (!computation) return respond(std::unexpected(computation.error()));
+  (*computation)->log().Append(request, std::move(respond));
+}
+
+void PeerService::Serve(SampleWorld request, Respond<SampleWorld> respond) {
+  const auto lead = leads_.Find(request.run);
+  if (!lead) return respond(std::unexpected(lead.error()));
+  (*lead)->Sample(std::move(request), std::move(respond));
+}
+
+void PeerService::Serve(ShowRun request, Respond<ShowRun> respond) {
+  RespondFrom(writes_, std::move(respond),
+              [this, run = request.run]() -> Result<RunRecord> { return TRY(ComputationOf(run))->SoFar(RunStatus::kRunning); });
+}
+
+void PeerService::Serve(WatchRun request, Respond<WatchRun> respond) {
+  const auto lead = leads_.Find(request.run);
+  if (!lead) return respond(std::unexpected(lead.error()));
+  (*lead)->Watch(std::move(request), std::move(respond));
+}
+
+Result<std::shared_ptr<Computation>> PeerService::ComputationOf(RunId run) const {
+  return TRY(leads_.Find(run))->computation();
+}
+
+}  // namespace tine

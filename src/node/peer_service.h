@@ -1,0 +1,49 @@
+#pragma once
+
+#include "node/collector.h"
+#include "node/dispatch.h"
+#include "node/leads.h"
+#include "node/log_folder.h"
+
+namespace tine {
+
+// Answers the requests of other nodes. No worker here waits for another node, so two busy nodes cannot deadlock.
+class PeerService {
+ public:
+  PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector);
+
+  // A Peers::Handler.
+  void Handle(PeerRequest request, Rpc::Reply reply);
+
+ private:
+  void Serve(OfferFiles request, Respond<OfferFiles> respond);
+  void Serve(OfferBlobs request, Respond<OfferBlobs> respond);
+  void Serve(PutBlobs request, Respond<PutBlobs> respond);
+  void Serve(GetBlobs request, Respond<GetBlobs> respond);
+  void Serve(KeepRun request, Respond<KeepRun> respond);
+  void Serve(RecallRun request, Respond<RecallRun> respond);
+  void Serve(ReviewRun request, const Respond<ReviewRun>& respond);
+  void Serve(ExtendLog request, Respond<ExtendLog> respond);
+  void Serve(SealLog request, Respond<SealLog> respond);
+  void Serve(const TellLead& request, const Respond<TellLead>& respond);
+  void Serve(const ReadChain& request, Respond<ReadChain> respond);
+  void Serve(const AppendChain& request, Respond<AppendChain> respond);
+  void Serve(SampleWorld request, Respond<SampleWorld> respond);
+  void Serve(ShowRun request, Respond<ShowRun> respond);
+  void Serve(WatchRun request, Respond<WatchRun> respond);
+
+  Result<std::shared_ptr<Computation>> ComputationOf(RunId run) const;
+
+  const Catalog& catalog_;
+  SharedLogReplica& logs_;
+  Leads& leads_;
+  Collector& collector_;
+
+  // Apart, so that a read or a log's commit never waits behind a large file.
+  WorkerPool reads_;
+  WorkerPool writes_;
+  WorkerPool uploads_;
+  WorkerPool log_writes_;
+};
+
+}  // namespace tine

@@ -1,0 +1,107 @@
+#include "node/peers.h"
+
+#include <atomic>
+#include <condition_variable>
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+template <class... Requests>
+bool IsOneOf(const PeerRequest& request) {
+  return (std::holds_alternative<Requests>(request) || ...);
+}
+
+// The transport notices a dead or silent node sooner than the long limits here, which are for a disk that hangs. The
+// short ones are for requests that another node could answer as well, or that will be made again.
+std::chrono::seconds Patience(const PeerRequest& request) {
+  constexpr std::uint64_t kSlowestProofBytesPerSecond = 10 << 20;
+  if (IsOneOf<RecallRun, WatchRun, TellLead, ReviewRun>(request)) return 3s;
+  if (IsOneOf<GetBlobs, ShowRun>(request)) return 6s;
+  std::uint64_t bytes = 0;
+  if (const auto* offer = std::get_if<OfferFiles>(&request)) {
+    for (const FileRef& file : offer->files) bytes += file.size;
+  } else if (const auto* keep = std::get_if<KeepRun>(&request)) {
+    for (const Part& part : keep->entry.parts) bytes += part.file.size;
+  }
+  return 60s + std::chrono::seconds(std::min<std::uint64_t>(bytes / kSlowestProofBytesPerSecond, 24h / 1s));
+}
+
+}  // namespace
+
+Peers::Peers(Transport& transport, std::vector<std::uint32_t> hosts, Handler handler)
+    : self_(transport.self()),
+      handler_(std::move(handler)),
+      view_(std::make_shared<ClusterView>(ClusterView{std::move(hosts)})),
+      control_(transport, Channel::kCatalog, Decoding()),
+      bulk_(transport, Channel::kCatalogBulk, Decoding()) {}
+
+Rpc::Handler Peers::Decoding() {
+  return [this](NodeId /*from*/, const Bytes& bytes, Rpc::Reply reply) {
+    Result<PeerRequest> request = DecodeRequest<PeerRequest>(bytes);
+    if (!request) return reply(EncodeError(request.error()));
+    handler_(*std::move(request), std::move(reply));
+  };
+}
+
+std::shared_ptr<const ClusterView> Peers::view() const {
+  const std::lock_guard lock(mutex_);
+  return view_;
+}
+
+void Peers::SetLive(const etcd::LiveNodes& live) {
+  const std::lock_guard lock(mutex_);
+  ClusterView view{view_->hosts, live};
+  std::erase_if(view.live, [&](const auto& node) { return std::to_underlying(node.first) >= view.hosts.size(); });
+  view_ = std::make_shared<ClusterView>(std::move(view));
+}
+
+void Peers::Scatter(std::span<const NodeId> nodes, const PeerRequest& request, Gathered done) {
+  struct Gathering {
+    std::vector<Bytes> replies;
+    Gathered done;
+    std::atomic<std::size_t> missing;
+  };
+  const auto gathering = std::make_shared<Gathering>();
+  gathering->replies.resize(nodes.size());
+  gathering->done = std::move(done);
+  gathering->missing = nodes.size();
+
+  Rpc& rpc = IsOneOf<PutBlobs, GetBlobs, ExtendLog, SealLog, ReadChain, AppendChain>(request) ? bulk_ : control_;
+  const Bytes bytes = EncodeRequest(request);
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    rpc.Call(nodes[i], bytes, After(Patience(request)), [gathering, i](Result<Bytes> reply) {
+      gathering->replies[i] = reply ? *std::move(reply) : EncodeError(reply.error());
+      if (--gathering->missing == 0) gathering->done(std::move(gathering->replies));
+    });
+  }
+}
+
+void Peers::Tell(std::span<const NodeId> nodes, const PeerRequest& request) {
+  if (!nodes.empty()) Scatter(nodes, request, [](const std::vector<Bytes>& /*replies*/) {});
+}
+
+void Peers::Cancel() {
+  control_.Cancel();
+  bulk_.Cancel();
+}
+
+std::vector<Bytes> Errand::Exchange(std::span<const NodeId> nodes, PeerRequest request) {
+  struct Mailbox {
+    std::mutex mutex;
+    std::condition_variable_any filled;
+    std::vector<Bytes> replies;
+  };
+  const auto mailbox = std::make_shared<Mailbox>();
+  peers_.Scatter(nodes, request, [mailbox](std::vector<Bytes> replies) {
+    const std::lock_guard lock(mailbox->mutex);
+    mailbox->replies = std::move(replies);
+    mailbox->filled.notify_one();
+  });
+  std::unique_lock lock(mailbox->mutex);
+  if (mailbox->filled.wait(lock, stop_, [&] { return !mailbox->replies.empty(); })) return std::move(mailbox->replies);
+  return {nodes.size(), EncodeError({ErrorKind::kCancelled, "stopped"})};
+}
+
+}  // namespace tine

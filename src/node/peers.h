@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <stop_token>
+
+#include "catalog/courier.h"
+#include "net/rpc.h"
+
+namespace tine {
+
+// The other nodes, as the catalog sees them: which are alive, and how to ask them things. Thread-safe.
+class Peers {
+ public:
+  // Runs on a thread of the transport, and must not wait. The reply is encoded.
+  using Handler = std::function<void(PeerRequest request, Rpc::Reply reply)>;
+  using Gathered = std::function<void(std::vector<Bytes> replies)>;
+
+  // `hosts` is as in ClusterView.
+  Peers(Transport& transport, std::vector<std::uint32_t> hosts, Handler handler);
+
+  NodeId self() const { return self_; }
+  std::shared_ptr<const ClusterView> view() const;
+  void SetLive(const etcd::LiveNodes& live);
+
+  // Calls `done`, which must not wait, with what Courier::Exchange would return. `nodes` is not empty.
+  void Scatter(std::span<const NodeId> nodes, const PeerRequest& request, Gathered done);
+  // For a hint, whose reply does not matter.
+  void Tell(std::span<const NodeId> nodes, const PeerRequest& request);
+  // Fails every request, now and from now on.
+  void Cancel();
+
+ private:
+  Rpc::Handler Decoding();
+
+  const NodeId self_;
+  const Handler handler_;
+  mutable std::mutex mutex_;
+  std::shared_ptr<const ClusterView> view_;
+  Rpc control_;
+  Rpc bulk_;
+};
+
+// A node's Courier. Once `stop` is requested, every reply is kCancelled.
+class Errand : public Courier {
+ public:
+  explicit Errand(Peers& peers, std::stop_token stop = {}) : peers_(peers), stop_(std::move(stop)) {}
+
+ private:
+  std::vector<Bytes> Exchange(std::span<const NodeId> nodes, PeerRequest request) override;
+
+  Peers& peers_;
+  const std::stop_token stop_;
+};
+
+}  // namespace tine

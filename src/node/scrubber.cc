@@ -1,0 +1,70 @@
+#include "node/scrubber.h"
+
+#include <spdlog/spdlog.h>
+
+#include <unordered_map>
+
+#include "catalog/transfer.h"
+#include "node/wakeup.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto kPassInterval = 10s;
+constexpr int kRestPerWork = 100;
+// The record, then the files that it names, and then there is nothing lacking.
+constexpr int kMendingRounds = 4;
+
+// What one pass has found.
+struct Findings {
+  std::unordered_map<Hash, bool> whole;  // By the file's root.
+  bool any_damage = false;
+};
+
+Result<> Mend(const Catalog& catalog, const RunEntry& entry, const std::stop_token& stop) {
+  Errand errand(catalog.peers, stop);
+  RemoteBlobs source(errand, catalog.peers.view()->LiveFirst(entry.Holders()));
+  for (int round = 0; round < kMendingRounds; ++round) {
+    const std::vector<FileRef> lacking = TRY(catalog.holdings.Keep(entry));
+    if (lacking.empty()) return {};
+    catalog.holdings.Expect(lacking, After(0s));
+    for (const FileRef& file : lacking) TRY(catalog.vault.CopyFile(file, source));
+  }
+  return Fail(ErrorKind::kUnavailable, "the disk does not keep what is written to it");
+}
+
+Result<> ScrubRun(const Catalog& catalog, RunId run, Findings& findings, const std::stop_token& stop) {
+  const Result<Holdings::Held> held = catalog.holdings.Find(run);
+  if (!held && held.error().kind == ErrorKind::kNotFound) return {};
+  const auto is_damaged = [&](const FileRef& file) {
+    const auto [finding, is_new] = findings.whole.try_emplace(file.root);
+    if (is_new) finding->second = catalog.holdings.Scrub(file);
+    return !finding->second;
+  };
+  if (held && std::ranges::count_if(held->pins, is_damaged) == 0) return {};
+
+  findings.any_damage = true;
+  spdlog::warn("run {}: the copy here is damaged", ToString(run));
+  const Result<StoredEntry> current = catalog.table.Read(run);
+  return Mend(catalog, current && current->revision != 0 ? current->entry : TRY(held).entry, stop);
+}
+
+}  // namespace
+
+void Scrub(const Catalog& catalog, const std::stop_token& stop) {
+  while (Sleep(kPassInterval, stop)) {
+    Findings findings;
+    for (const RunId run : catalog.holdings.List().value_or(std::vector<RunId>())) {
+      const Deadline start = After(0s);
+      const Result<> scrubbed = ScrubRun(catalog, run, findings, stop);
+      if (!scrubbed) spdlog::error("run {}: cannot mend it: {}", ToString(run), scrubbed.error().message);
+      // Having found damage, it hurries to find the rest.
+      if (!Sleep(findings.any_damage ? 0s : (After(0s) - start) * kRestPerWork, stop)) return;
+    }
+  }
+}
+
+}  // namespace tine

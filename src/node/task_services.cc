@@ -1,0 +1,133 @@
+#include "node/task_services.h"
+
+#include "catalog/transfer.h"
+#include "node/wakeup.h"
+#include "run/task_log.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kMaxHoldersInTicket = 48;
+constexpr auto kRetryPause = 250ms;
+
+// RunTicket::context.
+struct TicketContext {
+  std::vector<NodeId> holders;  // Of the program and the inputs, when the run was claimed.
+  bool log_is_given = false;
+  TINE_FIELDS(holders, log_is_given)
+};
+
+// One attempt's log. The chain is kept by the lead, and the world is this host's clock and the lead's audience.
+class AttemptLog : public TaskLog, private LogStore, private World {
+ public:
+  AttemptLog(Peers& peers, const RunTicket& ticket, std::stop_token stop)
+      : errand_(peers, stop), run_(ticket.run), lead_(ticket.lead), stop_(std::move(stop)) {}
+
+  void Record(const TaskId& task) { log_ = RecordingLog(task, *this, *this); }
+  Result<> Replay(const TaskId& task) {
+    CHECK(given_.Append(task, Hash(), TRY(Read(task))));
+    log_ = ReplayingLog(task, given_);
+    return {};
+  }
+
+  Result<std::chrono::nanoseconds> Now() override { return log_->Now(); }
+  Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
+    return log_->ReadLive(name, offset, size);
+  }
+  Result<Bytes> ReadStdin(std::uint64_t size) override { return log_->ReadStdin(size); }
+  Result<> Commit() override { return log_->Commit(); }
+
+ private:
+  Result<std::vector<LogEntry>> Read(const TaskId& task) override {
+    std::vector<LogEntry> chain;
+    while (true) {
+      ChainPage page = TRY(AskLead(ReadChain{run_, task, chain.size()}));
+      std::ranges::move(page.entries, std::back_inserter(chain));
+      if (page.last) return chain;
+    }
+  }
+
+  Result<> Append(const TaskId& task, const Hash& head, std::span<const LogEntry> entries) override {
+    TRY(AskLead(AppendChain{run_, {task, head, {entries.begin(), entries.end()}}}));
+    return {};
+  }
+
+  Result<LogValue> Sample(const LogRequest& request) override {
+    if (request.kind != LogRequest::Kind::kNow) return AskLead(SampleWorld{run_, request});
+    return LogValue{.time = std::chrono::system_clock::now().time_since_epoch()};
+  }
+
+  void Close() override {}  // `stop_` ends every wait.
+
+  template <class Request>
+  Result<typename Request::Reply::value_type> AskLead(const Request& request) {
+    while (true) {
+      auto reply = errand_.Ask(lead_, request);
+      if (reply && *reply) return **std::move(reply);
+      if (reply) continue;
+      if (reply.error().kind == ErrorKind::kAbort) return std::unexpected(reply.error());
+      // The attempt will start again, and must not spin while the run has no lead.
+      if (!Sleep(kRetryPause, stop_)) return Fail(ErrorKind::kCancelled, "stopped");
+      return Fail(ErrorKind::kUnavailable, "{}", reply.error().message);
+    }
+  }
+
+  Errand errand_;
+  const RunId run_;
+  const NodeId lead_;
+  const std::stop_token stop_;
+  InputLog given_;
+  std::unique_ptr<TaskLog> log_;
+};
+
+}  // namespace
+
+RunTicket TicketFor(const RunEntry& entry) {
+  TicketContext context{entry.Holders(), entry.spec.given_log.has_value()};
+  context.holders.resize(std::min(context.holders.size(), kMaxHoldersInTicket));
+  return {.run = entry.id,
+          .epoch = entry.epoch,
+          .lead = entry.lead.node,
+          .user = entry.spec.user,
+          .job = entry.spec.job,
+          .context = Encode(context),
+          .resumed = entry.epoch > Epoch{1}};
+}
+
+Result<Blob> TaskServices::FindSaved(const RunTicket& /*ticket*/, const Hash& hash) {
+  return catalog_.vault.Get({hash});
+}
+
+Result<Blob> TaskServices::FetchSaved(const RunTicket& ticket, const Hash& hash, const std::stop_token& stop) {
+  Errand errand(catalog_.peers, stop);
+  const auto fetch = [&](std::vector<NodeId> holders) {
+    return RemoteBlobs(errand, catalog_.peers.view()->LiveFirst(std::move(holders))).Get({hash});
+  };
+  if (Result<Blob> blob = fetch(TRY(Decode<TicketContext>(ticket.context, "ticket")).holders)) return blob;
+  // Repair may have moved the file since.
+  while (Sleep(kRetryPause, stop)) {
+    const Result<StoredEntry> current = catalog_.table.Read(ticket.run);
+    if (!current) continue;
+    Result<Blob> blob = fetch(current->entry.Holders());
+    if (blob) return blob;
+    if (blob.error().kind == ErrorKind::kNotFound) {
+      return Fail(ErrorKind::kAbort, "every copy of the program or of an input is lost; run the job again");
+    }
+  }
+  return Fail(ErrorKind::kCancelled, "stopped");
+}
+
+Result<std::unique_ptr<TaskLog>> TaskServices::OpenLog(const RunTicket& ticket, const TaskId& task,
+                                                       std::stop_token stop) {
+  auto log = std::make_unique<AttemptLog>(catalog_.peers, ticket, std::move(stop));
+  if (TRY(Decode<TicketContext>(ticket.context, "ticket")).log_is_given) {
+    TRY(log->Replay(task));
+  } else {
+    log->Record(task);
+  }
+  return log;
+}
+
+}  // namespace tine

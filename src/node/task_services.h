@@ -1,0 +1,24 @@
+#pragma once
+
+#include "engine/engine.h"
+#include "node/catalog.h"
+
+namespace tine {
+
+// What a run's lead tells the engines of other nodes.
+RunTicket TicketFor(const RunEntry& entry);
+
+// Gives this node's engine the programs, inputs and input logs of the runs that it works on.
+class TaskServices : public RunServices {
+ public:
+  explicit TaskServices(const Catalog& catalog) : catalog_(catalog) {}
+
+  Result<Blob> FindSaved(const RunTicket& ticket, const Hash& hash) override;
+  Result<Blob> FetchSaved(const RunTicket& ticket, const Hash& hash, const std::stop_token& stop) override;
+  Result<std::unique_ptr<TaskLog>> OpenLog(const RunTicket& ticket, const TaskId& task, std::stop_token stop) override;
+
+ private:
+  const Catalog& catalog_;
+};
+
+}  // namespace tine

@@ -1,0 +1,163 @@
+#include "node/user_service.h"
+
+#include <numeric>
+
+#include "node/dispatch.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+constexpr std::size_t kThreads = 16;
+constexpr std::size_t kMaxQueued = 4096;
+// A run's results are on the best ranked nodes that were alive at the time.
+constexpr std::size_t kNodesToRecallFrom = 32;
+
+std::unexpected<Error> NotJoined() {
+  return Fail(ErrorKind::kUnavailable, "the node has not joined the cluster; see `tine cluster status`");
+}
+
+// A user may read, and add blobs that nothing pins. All that pins, seals or leads is between nodes.
+bool MayRelay(const PeerRequest& request) {
+  return std::holds_alternative<OfferFiles>(request) || std::holds_alternative<OfferBlobs>(request) ||
+         std::holds_alternative<PutBlobs>(request) || std::holds_alternative<GetBlobs>(request) ||
+         std::holds_alternative<ShowRun>(request) || std::holds_alternative<WatchRun>(request);
+}
+
+// One for each of the job's files. Where the client says it has put one is only where to look first.
+std::vector<Part> PartsOf(const SubmitRun& request, const ClusterView& view) {
+  std::vector<Part> parts;
+  for (const FileRef& file : Manifest{.spec = request.spec}.Files()) {
+    Part& part = parts.emplace_back(file);
+    const auto stored = std::ranges::find(request.stored, file, &Part::file);
+    if (stored != request.stored.end()) part.holders = Place(view, KeyOf(file), stored->holders);
+  }
+  return parts;
+}
+
+}  // namespace
+
+UserService::UserService(const Catalog& catalog) : catalog_(catalog), workers_(kThreads, kMaxQueued) {}
+
+void UserService::Handle(const ClientRequest& client) {
+  Result<UserRequest> any = DecodeRequest<UserRequest>(client.bytes);
+  if (!any) return client.reply(EncodeError(any.error()));
+  Dispatch(*std::move(any), client.reply, [&]<class Request>(Request request, Respond<Request> respond) {
+    if constexpr (std::is_same_v<Request, Relay>) {
+      PassOn(client.user, std::move(request), respond);
+    } else {
+      RespondFrom(workers_, std::move(respond),
+                  [this, user = client.user, connected = client.connected,
+                   request = std::move(request)]() mutable -> Result<typename Request::Reply> {
+                    if (!connected()) return Fail(ErrorKind::kCancelled, "the client has gone");
+                    return this->Serve(user, std::move(request));
+                  });
+    }
+  });
+}
+
+void UserService::PassOn(const std::string& user, Relay relay, const Respond<Relay>& respond) {
+  const std::size_t node_count = catalog_.peers.view()->hosts.size();
+  const auto exists = [&](NodeId node) { return std::to_underlying(node) < node_count; };
+  if (relay.nodes.empty() || !std::ranges::all_of(relay.nodes, exists) || !MayRelay(relay.request)) {
+    return respond(Fail(ErrorKind::kBadInput, "a user may not make that request"));
+  }
+  if (auto* watch = std::get_if<WatchRun>(&relay.request); watch != nullptr && watch->attendant) watch->attendant = user;
+  catalog_.peers.Scatter(relay.nodes, relay.request, respond);
+}
+
+Result<std::vector<Member>> UserService::Serve(const std::string& /*user*/, const PlaceFile& request) {
+  const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
+  if (view->live.empty()) return NotJoined();
+  std::vector<Member> holders = Place(*view, KeyOf(request.file), {}, request.failures);
+  if (holders.size() < view->copies()) {
+    Error shortage = ExplainShortage(*view, request.failures);
+    if (shortage.kind == ErrorKind::kAbort) return std::unexpected(std::move(shortage));
+  }
+  return holders;
+}
+
+Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) {
+  if (request.spec.job.program.size == 0) return Fail(ErrorKind::kBadInput, "the program is empty");
+  request.spec.user = user;
+  const StoredEntry stored = TRY(catalog_.table.Update({{.id = request.run}}, [&](RunEntry& entry) -> Result<bool> {
+    if (entry.version > 1) return false;  // This is a retry.
+    const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
+    if (view->live.empty()) return NotJoined();
+    entry.spec = request.spec;
+    entry.parts = PartsOf(request, *view);
+    entry.lead = *PickOne(*view, KeyOf(request.run));
+    TRY(catalog_.Secure(entry, {}));
+    return true;
+  }));
+  if (stored.entry.stage == RunStage::kRemoved) return NoSuchRun(ToString(request.run));
+  catalog_.TellLeadOf(stored);
+  return stored.entry;
+}
+
+Result<RunEntry> UserService::Serve(const std::string& /*user*/, FindRun request) {
+  Result<StoredEntry> stored = catalog_.table.Read(request.run);
+  if (!stored || stored->revision == 0) {
+    if (std::optional<RunEntry> recalled = Recall(request.run)) return *std::move(recalled);
+  }
+  if (TRY(stored).revision == 0 || stored->entry.stage == RunStage::kRemoved) return NoSuchRun(ToString(request.run));
+  return std::move(stored->entry);
+}
+
+std::optional<RunEntry> UserService::Recall(RunId run) {
+  std::vector<NodeId> nodes;
+  for (std::uint32_t id = 0; id < catalog_.peers.view()->hosts.size(); ++id) nodes.push_back(NodeId{id});
+  nodes = Rank(KeyOf(run), std::move(nodes));
+  nodes.resize(std::min(nodes.size(), kNodesToRecallFrom));
+
+  Errand errand(catalog_.peers);
+  auto replies = errand.AskAll(nodes, RecallRun{run});
+  std::optional<RunEntry> best;
+  std::vector<NodeId> unaware;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (replies[i] && (!best || Supersedes(*replies[i], *best))) best = *replies[i];
+    if (!replies[i] && replies[i].error().kind == ErrorKind::kNotFound) unaware.push_back(nodes[i]);
+  }
+  if (!best) return std::nullopt;
+  // The lead may have died while it was telling the holders. Those that can be reached hear before the client does.
+  std::erase_if(unaware, [holders = best->Holders()](NodeId node) { return std::ranges::count(holders, node) == 0; });
+  errand.AskAll(unaware, KeepRun{*best});
+  return best;
+}
+
+Result<std::vector<RunSummary>> UserService::Serve(const std::string& /*user*/, ListRuns /*request*/) {
+  std::array<unsigned, RunTable::kShards> shards{};
+  std::iota(shards.begin(), shards.end(), 0);
+  std::vector<RunSummary> runs;
+  for (const StoredEntry& stored : TRY(catalog_.table.List(shards, RunTable::Scope::kAll))) {
+    if (stored.entry.stage != RunStage::kRemoved) runs.push_back(stored.entry.Summary());
+  }
+  return runs;
+}
+
+Result<Done> UserService::Serve(const std::string& user, StopRun request) {
+  const StoredEntry before = TRY(catalog_.table.Read(request.run));
+  if (before.revision == 0) return NoSuchRun(ToString(request.run));
+  std::vector<NodeId> holders;
+  const StoredEntry after = TRY(catalog_.table.Update(before, [&](RunEntry& entry) -> Result<bool> {
+    if (entry.stage == RunStage::kRemoved) return NoSuchRun(ToString(entry.id));
+    if (entry.spec.user != user) {
+      return Fail(ErrorKind::kBadInput, "run {} is {}'s; only they can cancel or remove it", ToString(entry.id),
+                  entry.spec.user);
+    }
+    holders = entry.Holders();
+    if (request.remove) {
+      entry = {.id = entry.id, .version = entry.version, .stage = RunStage::kRemoved, .lead = entry.lead};
+      return true;
+    }
+    if (entry.stage != RunStage::kOpen) return false;
+    entry.cancelled = true;
+    if (entry.status == RunStatus::kQueued) entry.EndWithoutResults(RunStatus::kAborted, "cancelled");
+    return true;
+  }));
+  catalog_.TellLeadOf(after);
+  catalog_.peers.Tell(holders, ReviewRun{request.run});
+  return Done();
+}
+
+}  // namespace tine

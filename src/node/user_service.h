@@ -1,0 +1,32 @@
+#pragma once
+
+#include "net/tls_transport.h"
+#include "node/catalog.h"
+#include "node/worker_pool.h"
+
+namespace tine {
+
+// Answers clients. It remembers nothing of them, so a client may take any request to any node.
+class UserService {
+ public:
+  explicit UserService(const Catalog& catalog);
+
+  // For TlsTransport::ServeClients.
+  void Handle(const ClientRequest& client);
+
+ private:
+  void PassOn(const std::string& user, Relay relay, const Respond<Relay>& respond);
+
+  Result<std::vector<Member>> Serve(const std::string& user, const PlaceFile& request);
+  Result<RunEntry> Serve(const std::string& user, SubmitRun request);
+  Result<RunEntry> Serve(const std::string& user, FindRun request);
+  Result<std::vector<RunSummary>> Serve(const std::string& user, ListRuns request);
+  Result<Done> Serve(const std::string& user, StopRun request);
+
+  std::optional<RunEntry> Recall(RunId run);
+
+  const Catalog& catalog_;
+  WorkerPool workers_;
+};
+
+}  // namespace tine

@@ -1,0 +1,51 @@
+#include "node/worker_pool.h"
+
+#include <thread>
+#include <utility>
+
+namespace tine {
+namespace {
+
+constexpr std::chrono::seconds kIdleTime{10};
+
+}  // namespace
+
+bool WorkerPool::Post(std::function<void()> job) {
+  const std::lock_guard lock(mutex_);
+  if (stopped_ || queue_.size() >= max_queued_) return false;
+  queue_.push_back(std::move(job));
+  if (queue_.size() > idle_ && threads_ < max_threads_) {
+    ++threads_;
+    std::thread(&WorkerPool::Work, this).detach();
+  }
+  wake_.notify_one();
+  return true;
+}
+
+void WorkerPool::Stop() {
+  std::deque<std::function<void()>> dropped;  // Destroyed after the lock is released.
+  std::unique_lock lock(mutex_);
+  stopped_ = true;
+  dropped.swap(queue_);
+  wake_.notify_all();
+  ended_.wait(lock, [&] { return threads_ == 0; });
+}
+
+void WorkerPool::Work() {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    ++idle_;
+    wake_.wait_for(lock, kIdleTime, [&] { return stopped_ || !queue_.empty(); });
+    --idle_;
+    if (queue_.empty()) break;
+    std::function<void()> job = std::move(queue_.front());
+    queue_.pop_front();
+    lock.unlock();
+    std::exchange(job, nullptr)();
+    lock.lock();
+  }
+  --threads_;
+  ended_.notify_all();
+}
+
+}  // namespace tine
