@@ -105,8 +105,8 @@ Result<> AddUsers(const Flags& flags) {
 }
 
 Result<> Init(const Flags& flags) {
-  std::vector<Address> nodes;
-  for (const std::string& host : flags.hosts) nodes.push_back(TRY(Address::Parse(host, flags.port)));
+  std::vector<HostPort> nodes;
+  for (const std::string& host : flags.hosts) nodes.push_back(TRY(HostPort::Parse(host, flags.port)));
   for (const std::string& user : flags.users) TRY(Authority::CheckUserName(user));
   const ClusterFolder folder(flags.folder);
   TRY(folder.Create(TRY(PlanCluster(nodes)), {IfGiven(flags.slots), IfGiven(flags.memory_bytes)}, flags.data_dir));

@@ -20,7 +20,7 @@ constexpr std::size_t kLargeCluster = 200;
 constexpr std::chrono::seconds kLeaseInLargeCluster{10};
 
 // The first node of each host, then the second of each, and so on.
-std::vector<NodeId> SpreadOverHosts(const std::vector<Address>& nodes) {
+std::vector<NodeId> SpreadOverHosts(const std::vector<HostPort>& nodes) {
   std::map<std::string, std::size_t> seen;
   std::multimap<std::size_t, NodeId> by_rank;
   for (std::uint32_t i = 0; i < nodes.size(); ++i) by_rank.emplace(seen[nodes[i].host]++, NodeId{i});
@@ -29,7 +29,7 @@ std::vector<NodeId> SpreadOverHosts(const std::vector<Address>& nodes) {
   return order;
 }
 
-Result<Address> TakeFreePort(Address address, std::set<Address>& taken) {
+Result<HostPort> TakeFreePort(HostPort address, std::set<HostPort>& taken) {
   while (!taken.insert(address).second) {
     if (++address.port == 0)
       return Fail(ErrorKind::kBadInput, "no port is left for etcd on {}; use lower ones", address.host);
@@ -37,16 +37,16 @@ Result<Address> TakeFreePort(Address address, std::set<Address>& taken) {
   return address;
 }
 
-Address ListenAddress(const Address& address) {
+HostPort ListenAddress(const HostPort& address) {
   if (IsIpAddress(address.host)) return address;
   return {address.host == "localhost" ? "127.0.0.1" : "0.0.0.0", address.port};
 }
 
 }  // namespace
 
-Result<ClusterConfig> PlanCluster(std::vector<Address> nodes) {
-  std::set<Address> taken;
-  for (const Address& node : nodes) {
+Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes) {
+  std::set<HostPort> taken;
+  for (const HostPort& node : nodes) {
     if (taken.insert(node).second) continue;
     return Fail(ErrorKind::kBadInput, "{} is listed twice; give each node of a host a port of its own",
                 node.ToString());
@@ -56,8 +56,8 @@ Result<ClusterConfig> PlanCluster(std::vector<Address> nodes) {
   std::vector<NodeId> members = SpreadOverHosts(cluster.nodes);
   members.resize(members.size() >= 5 ? 5 : members.size() >= 3 ? 3 : 1);
   for (const NodeId node : members) {
-    Address client = TRY(TakeFreePort(cluster.address(node), taken));
-    Address peer = TRY(TakeFreePort(client, taken));
+    HostPort client = TRY(TakeFreePort(cluster.address(node), taken));
+    HostPort peer = TRY(TakeFreePort(client, taken));
     cluster.etcd.push_back({node, std::move(client), std::move(peer)});
   }
   return cluster;

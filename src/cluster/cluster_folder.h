@@ -18,7 +18,7 @@ namespace tine {
 // For nodes at these addresses: five members of etcd from five nodes up, three for three or four, and otherwise one.
 // They go on different hosts where there are enough, at the first ports above their nodes' that the cluster leaves
 // free.
-Result<ClusterConfig> PlanCluster(std::vector<Address> nodes);
+Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes);
 
 class ClusterFolder {
  public:

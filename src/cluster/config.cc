@@ -25,15 +25,15 @@ class DistinctAddresses {
  public:
   explicit DistinctAddresses(const TomlFile& file) : file_(file) {}
 
-  Result<Address> Read(const toml::node& value) {
-    Address address = TRY(file_.ToAddress(value));
+  Result<HostPort> Read(const toml::node& value) {
+    HostPort address = TRY(file_.ToAddress(value));
     if (!seen_.insert(address).second) return file_.Complain(value.source(), address.ToString() + " is used twice");
     return address;
   }
 
  private:
   const TomlFile& file_;
-  std::set<Address> seen_;
+  std::set<HostPort> seen_;
 };
 
 Result<const toml::array*> List(const TomlFile& file, std::string_view key) {
@@ -69,8 +69,8 @@ Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
     TRY(file.CheckKeys(*member, {"node", "client", "peer"}));
     const NodeId node = TRY(file.Node(*member, "node", config.nodes.size()));
     if (config.EtcdPosition(node)) return file.Complain(value.source(), "a node can run only one member of etcd");
-    Address client = TRY(addresses.Read(*TRY(file.Require(*member, "client"))));
-    Address peer = TRY(addresses.Read(*TRY(file.Require(*member, "peer"))));
+    HostPort client = TRY(addresses.Read(*TRY(file.Require(*member, "client"))));
+    HostPort peer = TRY(addresses.Read(*TRY(file.Require(*member, "peer"))));
     config.etcd.push_back({node, std::move(client), std::move(peer)});
   }
   return config;
@@ -120,7 +120,7 @@ NodeResources NodeResources::ShareOfHost(unsigned nodes) {
           std::max(memory_bytes / 2 / nodes, kMinDefaultMemoryBytes)};
 }
 
-Result<> WriteNodeFile(const fs::path& file, NodeId id, const Address& listen, const fs::path& data_dir,
+Result<> WriteNodeFile(const fs::path& file, NodeId id, const HostPort& listen, const fs::path& data_dir,
                        const NodeResources& resources) {
   return WriteWithResources(
       file, toml::table{{"id", ToString(id)}, {"listen", listen.ToString()}, {"data_dir", data_dir.string()}},

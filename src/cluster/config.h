@@ -21,7 +21,7 @@ inline constexpr const char* kCredentialsFolder = "credentials";
 
 // cluster.toml: the same for every node and client.
 struct ClusterConfig {
-  std::vector<Address> nodes;  // By id. Nodes with equal `host`s are taken to fail together.
+  std::vector<HostPort> nodes;  // By id. Nodes with equal `host`s are taken to fail together.
   std::vector<etcd::MemberAddress> etcd;
   std::chrono::seconds lease{5};  // How long a silent node counts as live.
 
@@ -30,13 +30,13 @@ struct ClusterConfig {
 
   // Which member of etcd the node runs, if any.
   std::optional<std::size_t> EtcdPosition(NodeId node) const;
-  const Address& address(NodeId node) const { return nodes[std::to_underlying(node)]; }
+  const HostPort& address(NodeId node) const { return nodes[std::to_underlying(node)]; }
 };
 
 // node.toml, as given to `tine node --config`. Paths in the file are relative to its folder; once loaded, absolute.
 struct NodeConfig {
   NodeId id{};
-  Address listen;
+  HostPort listen;
   std::filesystem::path data_dir;  // All that the node stores. Its etcd member has the subfolder "etcd".
   std::filesystem::path credentials;
   unsigned slots = 0;              // If the file does not say: one for each processor.
@@ -57,7 +57,7 @@ struct NodeResources {
   static NodeResources ShareOfHost(unsigned nodes);
 };
 
-Result<> WriteNodeFile(const std::filesystem::path& file, NodeId id, const Address& listen,
+Result<> WriteNodeFile(const std::filesystem::path& file, NodeId id, const HostPort& listen,
                        const std::filesystem::path& data_dir, const NodeResources& resources);
 // Changes what `resources` gives, and keeps the rest.
 Result<> UpdateNodeFile(const std::filesystem::path& file, const NodeResources& resources);

@@ -35,7 +35,7 @@ Result<Fd> Lock(const ClusterFolder& folder) {
 }
 
 Result<> CheckPortsAreFree(const ClusterConfig& cluster) {
-  for (const Address& address : cluster.nodes) TRY(ListenOn(address));
+  for (const HostPort& address : cluster.nodes) TRY(ListenOn(address));
   for (const etcd::MemberAddress& member : cluster.etcd) {
     TRY(ListenOn(member.client));
     TRY(ListenOn(member.peer));
@@ -51,7 +51,7 @@ Result<ClusterConfig> PlanOnLoopback(unsigned nodes) {
   for (int attempt = 1;; ++attempt) {
     const std::string host = fmt::format("127.{}.{}.{}", random(1, 254), random(0, 255), random(1, 254));
     const unsigned first_port = random(kLowestPort, kHighestPort - nodes);
-    std::vector<Address> addresses;
+    std::vector<HostPort> addresses;
     for (unsigned i = 0; i < nodes; ++i) addresses.push_back({host, static_cast<std::uint16_t>(first_port + i)});
     ClusterConfig cluster = TRY(PlanCluster(std::move(addresses)));
     const Result<> free = CheckPortsAreFree(cluster);

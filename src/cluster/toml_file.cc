@@ -60,9 +60,9 @@ Result<NodeId> TomlFile::Node(const toml::table& table, std::string_view key, st
   return Complain(table.get(key)->source(), fmt::format("'{}' must name a node, from n0 to n{}", key, nodes - 1));
 }
 
-Result<Address> TomlFile::ToAddress(const toml::node& value) const {
+Result<HostPort> TomlFile::ToAddress(const toml::node& value) const {
   if (!value.is_string()) return Complain(value.source(), "an address must be \"HOST:PORT\", in quotes");
-  Result<Address> address = Address::Parse(value.as_string()->get());
+  Result<HostPort> address = HostPort::Parse(value.as_string()->get());
   if (!address) return Complain(value.source(), address.error().message);
   return address;
 }

@@ -8,8 +8,8 @@ namespace tine::etcd {
 // Where one member of etcd listens, and the node that runs it.
 struct MemberAddress {
   NodeId node{};
-  Address client;
-  Address peer;
+  HostPort client;
+  HostPort peer;
 };
 
 }  // namespace tine::etcd

@@ -33,7 +33,7 @@ Result<std::string> FindProgram() {
 
 }  // namespace
 
-std::string Url(const Address& address) { return "https://" + address.ToString(); }
+std::string Url(const HostPort& address) { return "https://" + address.ToString(); }
 
 Result<ServerProcess> ServerProcess::Prepare(const MemberOptions& options) {
   ServerProcess server(options, TRY(FindProgram()));

@@ -28,7 +28,7 @@ struct Bootstrap {
   bool restore = false;        // Drop every other member from the log's configuration.
 };
 
-std::string Url(const Address& address);
+std::string Url(const HostPort& address);
 
 // The etcd program, as a child in our process group. It dies with the thread that starts it.
 class ServerProcess {

@@ -23,7 +23,7 @@ std::optional<std::uint16_t> ParsePort(std::string_view text) {
 
 }  // namespace
 
-Result<Address> Address::Parse(std::string_view text, std::optional<std::uint16_t> default_port) {
+Result<HostPort> HostPort::Parse(std::string_view text, std::optional<std::uint16_t> default_port) {
   std::string_view host = text;
   std::optional<std::uint16_t> port = default_port;
   if (const std::size_t colon = text.rfind(':'); colon != text.npos && !text.ends_with(']')) {
@@ -35,10 +35,10 @@ Result<Address> Address::Parse(std::string_view text, std::optional<std::uint16_
   if (!port || !IsHost(host, bracketed ? ":." : ".-_")) {
     return Fail(ErrorKind::kBadInput, "'{}' is not an address; write HOST:PORT", text);
   }
-  return Address{std::string(host), *port};
+  return HostPort{std::string(host), *port};
 }
 
-std::string Address::ToString() const {
+std::string HostPort::ToString() const {
   return host.contains(':') ? fmt::format("[{}]:{}", host, port) : fmt::format("{}:{}", host, port);
 }
 

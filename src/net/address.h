@@ -9,14 +9,14 @@
 
 namespace tine {
 
-struct Address {
+struct HostPort {
   std::string host;  // A name, or an IPv4 or IPv6 address.
   std::uint16_t port = 0;
 
   // "host:port" or "[v6]:port". The port may be left out if there is a default.
-  static Result<Address> Parse(std::string_view text, std::optional<std::uint16_t> default_port = {});
+  static Result<HostPort> Parse(std::string_view text, std::optional<std::uint16_t> default_port = {});
   std::string ToString() const;
-  auto operator<=>(const Address&) const = default;
+  auto operator<=>(const HostPort&) const = default;
 };
 
 bool IsIpAddress(const std::string& host);

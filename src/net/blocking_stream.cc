@@ -15,7 +15,7 @@ constexpr std::size_t kBatchBytes = 256 << 10;
 
 }  // namespace
 
-Result<std::unique_ptr<BlockingStream>> BlockingStream::Dial(NodeId node, const Address& address,
+Result<std::unique_ptr<BlockingStream>> BlockingStream::Dial(NodeId node, const HostPort& address,
                                                              const Credentials& credentials) {
   return std::make_unique<BlockingStream>(TRY(BeginConnect(address)), credentials, node);
 }

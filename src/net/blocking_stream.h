@@ -12,7 +12,7 @@ namespace tine {
 class BlockingStream {
  public:
   // Returns before the connection is made, so that Handshake can be interrupted.
-  static Result<std::unique_ptr<BlockingStream>> Dial(NodeId node, const Address& address,
+  static Result<std::unique_ptr<BlockingStream>> Dial(NodeId node, const HostPort& address,
                                                       const Credentials& credentials);
   BlockingStream(Fd socket, const Credentials& credentials, NodeId node) : tls_(std::move(socket), credentials, node) {}
 

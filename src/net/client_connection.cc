@@ -10,17 +10,17 @@ namespace {
 constexpr std::chrono::seconds kPatience{8};
 
 // Sends one frame, and returns the next that is not a mere sign of life.
-Result<Frame> Exchange(BlockingStream& stream, FrameKind kind, ByteView body) {
-  TRY(stream.Write(Frame::HeaderOf(kind, Channel{}, body.size())));
+Result<WireFrame> Exchange(BlockingStream& stream, FrameKind kind, ByteView body) {
+  TRY(stream.Write(WireFrame::HeaderOf(kind, Channel{}, body.size())));
   TRY(stream.Write(body));
   FrameReader reader;
   while (true) {
-    std::optional<Frame> frame = TRY(reader.Filled(TRY(stream.Read(reader.Space()))));
+    std::optional<WireFrame> frame = TRY(reader.Filled(TRY(stream.Read(reader.Space()))));
     if (frame && frame->kind != FrameKind::kAlive) return *std::move(frame);
   }
 }
 
-Result<std::unique_ptr<BlockingStream>> Connect(NodeId node, const Address& address, const Credentials& credentials,
+Result<std::unique_ptr<BlockingStream>> Connect(NodeId node, const HostPort& address, const Credentials& credentials,
                                                 Deadline deadline) {
   std::unique_ptr<BlockingStream> stream = TRY(BlockingStream::Dial(node, address, credentials));
   stream->Limit(deadline, kPatience);
@@ -32,7 +32,7 @@ Result<std::unique_ptr<BlockingStream>> Connect(NodeId node, const Address& addr
 
 Result<Bytes> Ask(BlockingStream& stream, std::string_view where, FrameKind kind, ByteView body, Deadline deadline) {
   stream.Limit(deadline, kPatience);
-  Result<Frame> reply = Exchange(stream, kind, body);
+  Result<WireFrame> reply = Exchange(stream, kind, body);
   if (reply && reply->kind == FrameKind::kReply) return std::move(reply->body);
   stream.Interrupt();  // Or a late reply would be taken for that of the next request.
   return Fail(ErrorKind::kUnavailable, "lost {}: {}", where, reply ? "it sent no reply" : reply.error().message);
@@ -45,7 +45,7 @@ ClientConnection::ClientConnection(ClientConnection&&) noexcept = default;
 ClientConnection& ClientConnection::operator=(ClientConnection&&) noexcept = default;
 ClientConnection::~ClientConnection() = default;
 
-Result<ClientConnection> ClientConnection::Open(NodeId node, const Address& address, const Credentials& credentials,
+Result<ClientConnection> ClientConnection::Open(NodeId node, const HostPort& address, const Credentials& credentials,
                                                 Deadline deadline) {
   ClientConnection connection;
   connection.where_ = fmt::format("node {} at {}", ToString(node), address.ToString());

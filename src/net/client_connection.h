@@ -19,7 +19,7 @@ class ClientConnection {
  public:
   // kBadInput if either side rejects the other's credential, which no other node of the cluster would accept either.
   // kUnavailable if the node cannot be reached.
-  static Result<ClientConnection> Open(NodeId node, const Address& address, const Credentials& credentials,
+  static Result<ClientConnection> Open(NodeId node, const HostPort& address, const Credentials& credentials,
                                        Deadline deadline);
   ClientConnection(ClientConnection&&) noexcept;
   ClientConnection& operator=(ClientConnection&&) noexcept;

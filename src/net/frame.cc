@@ -11,16 +11,16 @@ constexpr std::size_t kGrowthBytes = 128 << 10;
 
 }  // namespace
 
-Frame::Header Frame::HeaderOf(FrameKind kind, Channel channel, std::size_t body_bytes) {
+WireFrame::Header WireFrame::HeaderOf(FrameKind kind, Channel channel, std::size_t body_bytes) {
   Header header{std::to_underlying(kind), std::to_underlying(channel)};
   const auto size = static_cast<std::uint32_t>(body_bytes);
   std::memcpy(&header[2], &size, sizeof size);
   return header;
 }
 
-Frame Hello(Channel channel) { return {FrameKind::kHello, channel, ToBytes(AsBytes(kProtocol))}; }
+WireFrame Hello(Channel channel) { return {FrameKind::kHello, channel, ToBytes(AsBytes(kProtocol))}; }
 
-Result<> CheckHello(const Frame& frame) {
+Result<> CheckHello(const WireFrame& frame) {
   if (frame.kind == FrameKind::kHello && AsText(frame.body) == kProtocol) return {};
   return Fail(ErrorKind::kBadInput, "it speaks another version of Tine's protocol; run the same release on both");
 }
@@ -31,7 +31,7 @@ MutableByteView FrameReader::Space() {
   return MutableByteView(frame_.body).subspan(body_filled_);
 }
 
-Result<std::optional<Frame>> FrameReader::Filled(std::size_t size) {
+Result<std::optional<WireFrame>> FrameReader::Filled(std::size_t size) {
   if (header_filled_ < header_.size()) {
     header_filled_ += size;
     if (header_filled_ < header_.size()) return std::nullopt;

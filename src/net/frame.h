@@ -21,7 +21,7 @@ enum class FrameKind : std::uint8_t {
   kLast = kReply,
 };
 
-struct Frame {
+struct WireFrame {
   static constexpr std::size_t kHeaderBytes = 6;
   using Header = std::array<std::uint8_t, kHeaderBytes>;
 
@@ -33,9 +33,9 @@ struct Frame {
   Header header() const { return HeaderOf(kind, channel, body.size()); }
 };
 
-Frame Hello(Channel channel);
+WireFrame Hello(Channel channel);
 // kBadInput unless `frame` is a hello in our version of the protocol.
-Result<> CheckHello(const Frame& frame);
+Result<> CheckHello(const WireFrame& frame);
 
 // Cuts a stream of untrusted bytes into frames. It touches memory only as the bytes arrive.
 class FrameReader {
@@ -43,16 +43,16 @@ class FrameReader {
   // Where the next bytes go. Never empty, and never reaches into the next frame.
   MutableByteView Space();
   // Takes note that the first `size` bytes of Space() were filled.
-  Result<std::optional<Frame>> Filled(std::size_t size);
+  Result<std::optional<WireFrame>> Filled(std::size_t size);
 
   bool inside_frame() const { return header_filled_ != 0; }
 
  private:
   Result<> ParseHeader();
 
-  Frame::Header header_{};
+  WireFrame::Header header_{};
   std::size_t header_filled_ = 0;
-  Frame frame_;
+  WireFrame frame_;
   std::size_t body_bytes_ = 0;
   std::size_t body_filled_ = 0;
 };

@@ -43,14 +43,14 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
   Result<bool> Advance() {
     if (stage_ == Stage::kTls && TRY(stream_->Handshake())) {
       stage_ = Stage::kHello;
-      const Frame hello = Hello(channel_);
+      const WireFrame hello = Hello(channel_);
       TRY(stream_->Write(hello.header()));
       TRY(stream_->Write(hello.body));
     }
     while (stage_ == Stage::kHello) {
       const std::size_t size = TRY(stream_->Read(reader_.Space()));
       if (size == 0) break;
-      if (const std::optional<Frame> hello = TRY(reader_.Filled(size))) {
+      if (const std::optional<WireFrame> hello = TRY(reader_.Filled(size))) {
         TRY(CheckHello(*hello));
         if (!dialled_) channel_ = hello->channel;
         stage_ = Stage::kGreeted;

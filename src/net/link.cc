@@ -8,7 +8,7 @@ namespace {
 // How much a link reads or writes before the others on its loop get a turn.
 constexpr std::size_t kTurnBytes = 256 << 10;
 
-std::size_t QueuedSize(const Frame& frame) { return sizeof frame + frame.body.size(); }
+std::size_t QueuedSize(const WireFrame& frame) { return sizeof frame + frame.body.size(); }
 
 // All links beat at the same moments, so that an idle node wakes once for them all.
 Deadline NextBeat(std::chrono::milliseconds beat) {
@@ -33,7 +33,7 @@ void Link::Attach(std::unique_ptr<TlsStream> stream) {
   });
 }
 
-Link::Queued Link::Enqueue(Frame& frame) {
+Link::Queued Link::Enqueue(WireFrame& frame) {
   const std::lock_guard lock(mutex_);
   if (ending_) return Queued::kEnding;
   // An empty queue takes anything, so that a peer that has stalled cannot keep us from talking to the others.
@@ -64,7 +64,7 @@ void Link::Discard() {
   context_.queued_bytes -= std::exchange(queued_bytes_, 0);
 }
 
-void Link::PushLocked(Frame frame) {
+void Link::PushLocked(WireFrame frame) {
   queued_bytes_ += QueuedSize(frame);
   context_.queued_bytes += QueuedSize(frame);
   queue_.push_back(std::move(frame));
@@ -81,14 +81,14 @@ void Link::Read() {
     total += *size;
     awaits_answer_ = false;
     silent_beats_ = 0;
-    Result<std::optional<Frame>> frame = reader_.Filled(*size);
+    Result<std::optional<WireFrame>> frame = reader_.Filled(*size);
     if (!frame) return Close(std::unexpected(frame.error()));
     if (!*frame) continue;
     if (const Result<> received = Receive(**std::move(frame)); !received) return Close(received);
   }
 }
 
-Result<> Link::Receive(Frame frame) {
+Result<> Link::Receive(WireFrame frame) {
   if (frame.kind == FrameKind::kAlive) return {};
   const bool is_request = frame.kind == FrameKind::kRequest || frame.kind == FrameKind::kProbe;
   const bool expected = to_node() ? frame.kind == FrameKind::kMessage || frame.kind == FrameKind::kGoodbye
@@ -161,7 +161,7 @@ void Link::Beat() {
     if (++idle_beats_ > context_.options.idle_beats) SayGoodbye();
   }
   if (!stalled && (owes_answer_ || serving_ || reader_.inside_frame())) {
-    Frame alive{FrameKind::kAlive};
+    WireFrame alive{FrameKind::kAlive};
     Enqueue(alive);
   }
   stream_->Shrink();

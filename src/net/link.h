@@ -19,7 +19,7 @@ class Link;
 // What all the links of a node share. The handlers run on the link's loop.
 struct LinkContext {
   const TransportOptions& options;
-  std::function<void(Link&, Frame)> on_frame;                // A node's message, or a client's request or probe.
+  std::function<void(Link&, WireFrame)> on_frame;            // A node's message, or a client's request or probe.
   std::function<void(Link&, const Result<>& how)> on_close;  // With an error if frames may have been lost.
   std::atomic<std::size_t> queued_bytes = 0;
 };
@@ -41,7 +41,7 @@ class Link : public std::enable_shared_from_this<Link> {
 
   void Attach(std::unique_ptr<TlsStream> stream);
   // Moves from `frame` only if it is queued.
-  Queued Enqueue(Frame& frame);
+  Queued Enqueue(WireFrame& frame);
   // Takes no more frames, and ends once those that it has are sent.
   void SayGoodbye();
   void Abort(Error error);
@@ -50,10 +50,10 @@ class Link : public std::enable_shared_from_this<Link> {
 
  private:
   bool to_node() const { return std::holds_alternative<NodeId>(peer_); }
-  void PushLocked(Frame frame);
+  void PushLocked(WireFrame frame);
 
   void Read();
-  Result<> Receive(Frame frame);
+  Result<> Receive(WireFrame frame);
   void Write();
   Result<bool> SendBatch();
   void Beat();
@@ -66,7 +66,7 @@ class Link : public std::enable_shared_from_this<Link> {
   const bool bulk_;
 
   mutable std::mutex mutex_;
-  std::deque<Frame> queue_;
+  std::deque<WireFrame> queue_;
   std::size_t queued_bytes_ = 0;
   bool writing_ = true;  // Write is due to run, or will be when the link is attached.
   bool ending_ = false;
@@ -75,7 +75,7 @@ class Link : public std::enable_shared_from_this<Link> {
   std::optional<SocketWaiter> waiter_;
   Alarm alarm_;
   FrameReader reader_;
-  std::optional<Frame> outgoing_;  // Taken from the queue, and sealed up to `outgoing_sealed_`.
+  std::optional<WireFrame> outgoing_;  // Taken from the queue, and sealed up to `outgoing_sealed_`.
   std::size_t outgoing_sealed_ = 0;
   bool closed_ = false;
   bool said_goodbye_ = false;

@@ -21,7 +21,7 @@ constexpr int kGiveUpMilliseconds = 40'000;
 using Resolved = std::unique_ptr<addrinfo, decltype(&freeaddrinfo)>;
 
 // Takes IPv4 where a name has both kinds of address, as etcd does.
-Result<Resolved> Resolve(const Address& address) {
+Result<Resolved> Resolve(const HostPort& address) {
   int error = 0;
   for (const int family : {AF_INET, AF_INET6}) {
     const addrinfo hints{.ai_flags = AI_NUMERICSERV, .ai_family = family, .ai_socktype = SOCK_STREAM};
@@ -53,7 +53,7 @@ void TuneConnection(const Fd& socket) {
 
 }  // namespace
 
-Result<Fd> ListenOn(const Address& address) {
+Result<Fd> ListenOn(const HostPort& address) {
   const Resolved resolved = TRY(Resolve(address));
   Fd socket = TRY(SocketFor(*resolved));
   SetOption(socket, SOL_SOCKET, SO_REUSEADDR, 1);
@@ -73,7 +73,7 @@ Result<Fd> Accept(const Fd& listener) {
   return socket;
 }
 
-Result<Fd> BeginConnect(const Address& address) {
+Result<Fd> BeginConnect(const HostPort& address) {
   const Resolved resolved = TRY(Resolve(address));
   Fd socket = TRY(SocketFor(*resolved));
   TuneConnection(socket);

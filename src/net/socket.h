@@ -7,12 +7,12 @@
 namespace tine {
 
 // kBadInput if the port is in use or the address is not this host's.
-Result<Fd> ListenOn(const Address& address);
+Result<Fd> ListenOn(const HostPort& address);
 // No descriptor if nobody is waiting.
 Result<Fd> Accept(const Fd& listener);
 
 // Blocks only to look a name up. The socket becomes writable once connected; a refusal shows when it is first used.
-Result<Fd> BeginConnect(const Address& address);
+Result<Fd> BeginConnect(const HostPort& address);
 
 // The port that the kernel chose, for a listener on port 0.
 std::uint16_t LocalPort(const Fd& socket);

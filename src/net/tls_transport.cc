@@ -63,7 +63,7 @@ class LinkedTransport final : public TlsTransport {
         Deliver(to, channel, std::move(message));
       });
     }
-    Frame frame{FrameKind::kMessage, channel, std::move(message)};
+    WireFrame frame{FrameKind::kMessage, channel, std::move(message)};
     if (!IsKnown(to) || EnqueueLocked(to, frame) != Link::Queued::kYes) {
       control_loop_.Post([this, to] { HintLoss(to); });
     }
@@ -82,7 +82,7 @@ class LinkedTransport final : public TlsTransport {
     return bulk ? bulk_loops_[turn % bulk_loops_.size()] : control_loop_;
   }
 
-  Link::Queued EnqueueLocked(NodeId to, Frame& frame) {
+  Link::Queued EnqueueLocked(NodeId to, WireFrame& frame) {
     const RouteKey key(to, IsBulk(frame.channel));
     if (const auto route = routes_.find(key); route != routes_.end()) {
       route->second.last_use = ++uses_;
@@ -152,13 +152,13 @@ class LinkedTransport final : public TlsTransport {
     }
   }
 
-  void OnFrame(Link& link, Frame frame) {
+  void OnFrame(Link& link, WireFrame frame) {
     if (frame.kind == FrameKind::kMessage) {
       return Deliver(std::get<NodeId>(link.peer()), frame.channel, std::move(frame.body));
     }
     const std::weak_ptr<Link> client = link.weak_from_this();
     const auto reply = [client](Bytes body) {
-      Frame frame{.kind = FrameKind::kReply, .body = std::move(body)};
+      WireFrame frame{.kind = FrameKind::kReply, .body = std::move(body)};
       if (const auto link = client.lock(); link && link->Enqueue(frame) == Link::Queued::kFull) {
         link->Abort({ErrorKind::kUnavailable, "no room for the reply"});
       }

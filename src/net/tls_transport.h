@@ -23,9 +23,9 @@ struct ClientRequest {
 };
 
 struct TransportOptions {
-  Address listen;
-  std::vector<Address> nodes;  // By id.
-  unsigned bulk_threads = 2;   // One more serves the other channels, and another makes connections.
+  HostPort listen;
+  std::vector<HostPort> nodes;  // By id.
+  unsigned bulk_threads = 2;    // One more serves the other channels, and another makes connections.
 
   // Beyond this many, the connections to nodes that were used least recently are closed as soon as they are quiet.
   std::size_t max_node_connections = 1024;

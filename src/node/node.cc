@@ -18,7 +18,8 @@ constexpr const char* kSpillFolder = "spill";
 std::vector<std::uint32_t> NumberHosts(const ClusterConfig& cluster) {
   std::map<std::string, std::uint32_t> numbers;
   std::vector<std::uint32_t> hosts;
-  for (const Address& node : cluster.nodes) hosts.push_back(numbers.try_emplace(node.host, numbers.size()).first->second);
+  for (const HostPort& node : cluster.nodes)
+    hosts.push_back(numbers.try_emplace(node.host, numbers.size()).first->second);
   return hosts;
 }
 
