@@ -8,8 +8,8 @@
 
 namespace tine {
 
-// The clients that are watching a run, and the tasks that wait for one of them to read stdin or a live file. Neither side
-// has a session: each keeps asking, so either may move to another node or another lead. Not thread-safe.
+// The clients that are watching a run, and the tasks that wait for one of them to read stdin or a live file. Neither
+// side has a session: each keeps asking, so either may move to another node or another lead. Not thread-safe.
 class Audience {
  public:
   using Time = std::chrono::steady_clock::time_point;

@@ -28,9 +28,9 @@ struct SealedCopy {
   bool unbroken = false;        // Its process wrote all of it and has not stopped since, so its disk is no old one.
 };
 
-// Chooses the log that a new lead goes on from, given the answers of those of its `replica_count` replicas that could be
-// sealed. An append was safe only once every replica had it, so one sound copy is enough; the question is which copies
-// are sound. kUnavailable: ask again. kAbort: the log is lost.
+// Chooses the log that a new lead goes on from, given the answers of those of its `replica_count` replicas that could
+// be sealed. An append was safe only once every replica had it, so one sound copy is enough; the question is which
+// copies are sound. kUnavailable: ask again. kAbort: the log is lost.
 Result<std::vector<LogAppend>> AdoptLog(std::size_t replica_count, std::span<const SealedCopy> copies,
                                         std::chrono::nanoseconds waited);
 

@@ -11,8 +11,9 @@ namespace tine {
 
 // The lead's side of the input log: puts appends in order, and gets them onto every replica, many at a time.
 //
-// Nothing is ever sent to a replica twice. After any doubt about one, the whole log is copied to a new generation, which
-// counts once etcd names it. So the generation that etcd names always has every safe append on each of its replicas.
+// Nothing is ever sent to a replica twice. After any doubt about one, the whole log is copied to a new generation,
+// which counts once etcd names it. So the generation that etcd names always has every safe append on each of its
+// replicas.
 //
 // Call Next, do what it says, report back, and repeat. Appends may come at any time.
 class LogWriter {

@@ -30,7 +30,8 @@ std::vector<NodeId> ClusterView::LiveNodes() const {
 }
 
 std::vector<NodeId> ClusterView::LiveFirst(std::vector<NodeId> nodes, std::span<const NodeId> more) const {
-  std::ranges::copy_if(more, std::back_inserter(nodes), [&](NodeId node) { return std::ranges::count(nodes, node) == 0; });
+  std::ranges::copy_if(more, std::back_inserter(nodes),
+                       [&](NodeId node) { return std::ranges::count(nodes, node) == 0; });
   std::vector<NodeId> sorted;
   for (const bool alive : {true, false}) {
     std::ranges::copy_if(nodes, std::back_inserter(sorted), [&](NodeId node) { return live.contains(node) == alive; });

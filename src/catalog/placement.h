@@ -49,8 +49,8 @@ using Failures = std::map<NodeId, Error>;
 // `nodes`, in the order in which they are preferred for `key`.
 std::vector<NodeId> Rank(PlacementKey key, std::vector<NodeId> nodes);
 
-// Up to copies() live nodes that have not failed: those of `current`, and then the best ranked, on different hosts where
-// there are enough.
+// Up to copies() live nodes that have not failed: those of `current`, and then the best ranked, on different hosts
+// where there are enough.
 std::vector<Member> Place(const ClusterView& view, PlacementKey key, std::span<const Member> current = {},
                           const Failures& failures = {});
 

@@ -9,8 +9,8 @@
 namespace tine {
 
 // Makes an entry true before it is written to etcd: chooses holders for its parts, and sees that each has proved its
-// share, synced it, and pinned it with a copy of the entry. Submitting, recording, settling and repairing a run are each
-// one Proposal and then one compare-and-set.
+// share, synced it, and pinned it with a copy of the entry. Submitting, recording, settling and repairing a run are
+// each one Proposal and then one compare-and-set.
 //
 // Call Next, do what it says, report back for every node that it named, and repeat.
 class Proposal {

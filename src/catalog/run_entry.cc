@@ -48,7 +48,11 @@ std::vector<NodeId> RunEntry::Holders() const {
 }
 
 RunSummary RunEntry::Summary() const {
-  return {id, spec.name, spec.user, spec.submit_time, stage == RunStage::kRecorded ? RunStatus::kRunning : status,
+  return {id,
+          spec.name,
+          spec.user,
+          spec.submit_time,
+          stage == RunStage::kRecorded ? RunStatus::kRunning : status,
           acknowledged()};
 }
 

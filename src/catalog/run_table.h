@@ -29,7 +29,8 @@ class RunTable {
   Result<std::vector<StoredEntry>> List(std::span<const unsigned> shards, Scope scope);
 
   // Applies `change` to `known` and writes that, unless the entry is no longer as known; then it starts again from the
-  // current one. Returns the entry afterwards. kNotFound if it has vanished. After kUnavailable it may have been written.
+  // current one. Returns the entry afterwards. kNotFound if it has vanished. After kUnavailable it may have been
+  // written.
   Result<StoredEntry> Update(StoredEntry known, const Change& change);
 
  private:

@@ -17,7 +17,8 @@ class Push {
 
   Result<Failures> Run(const std::vector<FileRef>& files) {
     std::vector<Hash> batch;
-    for (const FileRef& file : KeepThoseLacking(nodes_, OfferFiles{files}, [](FileRef f) { return std::pair(f.root, f.size); })) {
+    for (const FileRef& file :
+         KeepThoseLacking(nodes_, OfferFiles{files}, [](FileRef f) { return std::pair(f.root, f.size); })) {
       for (const Hash& hash : TRY(FileReader(source_, file).ListBlobs())) {
         batch.push_back(hash);
         if (batch.size() == kHashesPerOffer) TRY(Send(std::exchange(batch, {})));

@@ -16,9 +16,12 @@ std::vector<unsigned> StewardedShards(const ClusterView& view, NodeId self) {
 bool NeedsRepair(const RunEntry& entry, const ClusterView& view, const std::set<NodeId>& lost) {
   if (entry.stage == RunStage::kRecorded || view.live.size() < view.copies()) return false;
   return std::ranges::any_of(entry.parts, [&](const Part& part) {
-    return part.holders.size() < view.copies() || std::ranges::any_of(part.holders, [&](const Member& holder) {
-             return view.live.contains(holder.node) ? !view.IsLive(holder) : lost.contains(holder.node);
-           });
+    return part.holders.size() < view.copies() ||
+           std::ranges::any_of(
+               part.holders,
+               [&](const Member& holder) {
+                 return view.live.contains(holder.node) ? !view.IsLive(holder) : lost.contains(holder.node);
+               });
   });
 }
 

@@ -4,8 +4,8 @@
 
 #include "cli/command_line.h"
 #include "cli/interruption.h"
-#include "node/wakeup.h"
 #include "node/node.h"
+#include "node/wakeup.h"
 
 namespace tine {
 namespace {

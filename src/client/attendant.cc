@@ -44,7 +44,8 @@ void Attendant::Report(WatchRun& request) {
 
 WatchRun::Answer Attendant::AnswerTo(const LogRequest& question) const {
   LogRequest bounded = question;
-  bounded.size = std::min<std::uint64_t>(question.size, kMaxAnswerBytes + (question.kind == LogRequest::Kind::kReadLive));
+  bounded.size =
+      std::min<std::uint64_t>(question.size, kMaxAnswerBytes + (question.kind == LogRequest::Kind::kReadLive));
   Result<LogValue> value = world_->Sample(bounded);
   if (value && value->bytes && value->bytes->size() > kMaxAnswerBytes) {
     value = Fail(ErrorKind::kAbort, "a read of the live file {} is over {} MiB; on a cluster, read it in pieces",

@@ -66,7 +66,8 @@ class Following {
     Show(abi::Stream::kStdout, request_.stdout_offset, news.stdout_text);
     Show(abi::Stream::kStderr, request_.stderr_offset, news.stderr_text);
     const Progress& progress = news.progress;
-    if (watcher_.on_progress) watcher_.on_progress({progress.forked, progress.done, progress.running, progress.retried});
+    if (watcher_.on_progress)
+      watcher_.on_progress({progress.forked, progress.done, progress.running, progress.retried});
     if (attendant_) attendant_->Ask(news.questions);
   }
 

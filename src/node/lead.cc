@@ -230,7 +230,8 @@ void Lead::Tick(Deadline now) {
   }
   std::unique_lock lock(mutex_);
   Result<> going = audience_.Tick(progress, now);
-  if (const auto& timeout = known_.entry.spec.timeout; timeout && now > start_ && (now - start_) / 1ms >= *timeout / 1ms) {
+  if (const auto& timeout = known_.entry.spec.timeout;
+      timeout && now > start_ && (now - start_) / 1ms >= *timeout / 1ms) {
     going = Fail(ErrorKind::kAbort, "its --timeout of {} s ran out", *timeout / 1.0s);
   }
   lock.unlock();

@@ -9,8 +9,8 @@
 
 namespace tine {
 
-// This node's turn at leading one run: claim an epoch, compute, record the results on their holders, and settle. Each of
-// those ends with a write to etcd that fails if the run has passed to another lead.
+// This node's turn at leading one run: claim an epoch, compute, record the results on their holders, and settle. Each
+// of those ends with a write to etcd that fails if the run has passed to another lead.
 //
 // Run blocks, and Show may. The rest is for the transport's threads.
 class Lead {

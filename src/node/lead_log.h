@@ -6,13 +6,13 @@
 #include <thread>
 
 #include "catalog/log_writer.h"
-#include "node/wakeup.h"
 #include "node/catalog.h"
+#include "node/wakeup.h"
 
 namespace tine {
 
-// The input log of a run that this node leads: drives a LogWriter, and answers the run's tasks on every node. A run that
-// makes no logged call costs no thread, no message and no write. Thread-safe; only Open, Close and Save block.
+// The input log of a run that this node leads: drives a LogWriter, and answers the run's tasks on every node. A run
+// that makes no logged call costs no thread, no message and no write. Thread-safe; only Open, Close and Save block.
 class LeadLog {
  public:
   struct Hooks {

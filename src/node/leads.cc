@@ -71,8 +71,8 @@ void Leads::Refuse(const StoredEntry& stored) {
   refusals_.Post([this, stored] {
     std::ignore = catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
       if (entry.status != RunStatus::kQueued) return false;
-      entry.EndWithoutResults(RunStatus::kRefused, fmt::format("{} has too many runs waiting; submit it again later",
-                                                               entry.spec.user));
+      entry.EndWithoutResults(RunStatus::kRefused,
+                              fmt::format("{} has too many runs waiting; submit it again later", entry.spec.user));
       return true;
     });
   });

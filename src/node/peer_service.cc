@@ -78,7 +78,8 @@ void PeerService::Serve(ReviewRun request, const Respond<ReviewRun>& respond) {
 
 void PeerService::Serve(ExtendLog request, Respond<ExtendLog> respond) {
   RespondFrom(log_writes_, std::move(respond), [this, request = std::move(request)] {
-    return AsDone(logs_.With([&](LogReplica& logs) { return logs.Extend(request.name, request.offset, request.bytes); }));
+    return AsDone(
+        logs_.With([&](LogReplica& logs) { return logs.Extend(request.name, request.offset, request.bytes); }));
   });
 }
 
@@ -112,8 +113,9 @@ void PeerService::Serve(SampleWorld request, Respond<SampleWorld> respond) {
 }
 
 void PeerService::Serve(ShowRun request, Respond<ShowRun> respond) {
-  RespondFrom(writes_, std::move(respond),
-              [this, run = request.run]() -> Result<RunRecord> { return TRY(ComputationOf(run))->SoFar(RunStatus::kRunning); });
+  RespondFrom(writes_, std::move(respond), [this, run = request.run]() -> Result<RunRecord> {
+    return TRY(ComputationOf(run))->SoFar(RunStatus::kRunning);
+  });
 }
 
 void PeerService::Serve(WatchRun request, Respond<WatchRun> respond) {

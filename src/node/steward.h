@@ -5,8 +5,8 @@
 #include <set>
 #include <thread>
 
-#include "node/wakeup.h"
 #include "node/catalog.h"
+#include "node/wakeup.h"
 #include "node/worker_pool.h"
 
 namespace tine {

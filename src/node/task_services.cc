@@ -1,5 +1,6 @@
 #include "node/task_services.h"
 
+#include "base/check.h"
 #include "catalog/transfer.h"
 #include "node/wakeup.h"
 #include "run/task_log.h"
@@ -90,10 +91,10 @@ RunTicket TicketFor(const RunEntry& entry) {
   return {.run = entry.id,
           .epoch = entry.epoch,
           .lead = entry.lead.node,
+          .resumed = entry.epoch > Epoch{1},
           .user = entry.spec.user,
           .job = entry.spec.job,
-          .context = Encode(context),
-          .resumed = entry.epoch > Epoch{1}};
+          .context = Encode(context)};
 }
 
 Result<Blob> TaskServices::FindSaved(const RunTicket& /*ticket*/, const Hash& hash) {

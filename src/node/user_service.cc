@@ -62,7 +62,8 @@ void UserService::PassOn(const std::string& user, Relay relay, const Respond<Rel
   if (relay.nodes.empty() || !std::ranges::all_of(relay.nodes, exists) || !MayRelay(relay.request)) {
     return respond(Fail(ErrorKind::kBadInput, "a user may not make that request"));
   }
-  if (auto* watch = std::get_if<WatchRun>(&relay.request); watch != nullptr && watch->attendant) watch->attendant = user;
+  if (auto* watch = std::get_if<WatchRun>(&relay.request); watch != nullptr && watch->attendant)
+    watch->attendant = user;
   catalog_.peers.Scatter(relay.nodes, relay.request, respond);
 }
 
