@@ -104,6 +104,18 @@ def test_a_conflict_exits_3_and_says_what_to_do(tine, program, scenario, message
     assert set(ran.result["conflict"]) == {"task", "other"} | place
 
 
+def test_a_program_built_for_other_rules_is_refused(anywhere, compile_program):
+    # The linker puts this in front of the runtime's own descriptor.
+    program = compile_program("""
+        [[gnu::section(".tine"), gnu::used]] const struct { char magic[8]; long rules; } descriptor = {
+            {'t', 'i', 'n', 'e', 'p', 'r', 'o', 'g'}, 9999};
+        int main() {}
+    """)
+    ran = anywhere.run(program)
+    assert (ran.code, ran.result["status"], ran.result["output_hash"]) == (4, "refused", None), ran
+    assert "9999" in ran.stderr
+
+
 def test_junit_has_one_case_for_each_child_of_the_root(tine, program, tmp_path):
     tine.run("--junit", tmp_path / "junit.xml", program, "--", "verdicts")
     cases = list(xml.parse(tmp_path / "junit.xml").iter("testcase"))
@@ -169,7 +181,7 @@ def test_a_cancelled_run_keeps_its_text_and_steps_and_has_no_hashes(anywhere, pr
 
 def test_ctrl_c_aborts_the_run(anywhere, program):
     running = start_hang(anywhere, program)
-    running.process.send_signal(signal.SIGINT)
+    os.killpg(running.pid, signal.SIGINT)
     assert running.wait().code == 4
     assert statuses(anywhere)[id_of(running)] == "aborted"
 
