@@ -1,0 +1,34 @@
+# Keeping the libraries' bookkeeping out of conflicts
+
+Two children that each print a number both change stdio's and iostreams' state, and the contract says that this never
+conflicts. We use Debian's libraries as they are. Their static data is easy: the linker gathers it, and it is left out of
+what a fork keeps. The problem is the state that they put on the heap or inside the program's objects. The cases below
+came from reading the libraries' headers and symbols, and nothing here was timed. Most have a program in
+`tests/programs/bookkeeping` or `tests/programs/files`.
+
+**The rule.** A child's writes to such state are dropped. So its frees must be too: a free is passed up only if the fork
+keeps the object's first byte.
+
+| State | What we do | Why not otherwise |
+|---|---|---|
+| A `FILE` and its buffers | Walk glibc's list at each fork, and leave them out | Allocating them in private memory would need a wrapper for each way to make one |
+| A `filebuf`, its buffer and its `fstream` | Register each as it is constructed, moved or opened (`--wrap`) | Our first plan, to watch open and close, misses a stream that is moved into a vector |
+| Bytes not yet flushed | Flush before each fork, join and end | Each child would write its parent's bytes again |
+| The emergency exception pool | Lift `heap_bytes` while an exception is allocated | The pool is on the root's heap, so two children that ran out would conflict in it |
+| The unwinder's sorted frames | Do not register frames, so that it uses the linker's table | Each task's first throw would sort them all into a block that it then kept |
+| A locale's number cache | Fill it when the locale is installed | It is filled on first use, inside the shared locale |
+| Exit handlers | A child neither adds nor runs any | Beyond 32 the list is on the heap |
+| `shared_ptr` counts | Tell libc that there are threads | It would count with plain stores; atomics are judged by net change |
+| Exceptions in flight | A child starts with none | Rethrowing writes to the parent's exception object |
+
+**`thread_local`.** Our first plan left all of it unmerged, since `errno` is there. But a `thread_local std::string` that a
+child grows would then have its buffer freed and its pointer left as it was. So the linker script puts the program's own
+between the libraries', and those are merged like globals.
+
+## Still weak
+
+- Library state that a parent put on the heap and a child then replaces: `setenv` or a change of time zone in both, or
+  `imbue` over a parent's own locale. The child's free is merged and the library's new pointer is not.
+- A file that a child opened cannot be used by its parent: descriptors are private.
+- In a class derived from `ofstream` with members of its own, only the `filebuf` is found, so `setw` on it in two children
+  conflicts.
