@@ -105,13 +105,13 @@ def test_a_conflict_exits_3_and_says_what_to_do(tine, program, scenario, message
 
 
 def test_a_program_built_for_other_rules_is_refused(anywhere, compile_program):
-    # The linker puts this in front of the runtime's own descriptor.
-    program = compile_program("""
+    source = """
         [[gnu::section(".tine"), gnu::used]] const struct { char magic[8]; long rules; } descriptor = {
             {'t', 'i', 'n', 'e', 'p', 'r', 'o', 'g'}, 9999};
         int main() {}
-    """)
-    ran = anywhere.run(program)
+    """
+    # The flag puts that in front of the runtime's own descriptor.
+    ran = anywhere.run(compile_program(source, "-Wl,--shuffle-sections=.tine=-1"))
     assert (ran.code, ran.result["status"], ran.result["output_hash"]) == (4, "refused", None), ran
     assert "9999" in ran.stderr
 

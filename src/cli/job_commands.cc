@@ -4,6 +4,7 @@
 #include "cli/interruption.h"
 #include "cli/job.h"
 #include "cli/open_service.h"
+#include "client/private_cluster.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -20,7 +21,7 @@ struct Flags {
   std::string run;
   Destinations destinations;
 
-  HostLimits limits() const { return {slots, memory_bytes == 0 ? std::nullopt : std::optional(memory_bytes)}; }
+  NodeResources limits() const { return {slots, memory_bytes == 0 ? std::nullopt : std::optional(memory_bytes)}; }
 };
 
 // Submits the job and stays with it. If we are interrupted, so is the run.
@@ -37,11 +38,23 @@ Result<Manifest> Attend(Job& job, RunService& service, Console& console) {
   return service.Wait(run, WatchOn(console));
 }
 
+// Leaves the run in TINE_HOME, and no node behind.
+Result<Manifest> AttendOnPrivateCluster(Job& job, const Flags& flags, Console& console) {
+  const std::unique_ptr<PrivateCluster> cluster =
+      TRY(PrivateCluster::Start(TRY(Home::DefaultFolder()), {flags.nodes, flags.slots, flags.limits().memory_bytes}));
+  Manifest manifest = TRY(Attend(job, cluster->service(), console));
+  TRY(cluster->Keep(manifest));
+  return manifest;
+}
+
 Result<ExitCode> Run(const Flags& flags) {
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.limits()));
   Job job = TRY(Job::Prepare(flags.job, *service));
   TRY(PrepareDestinations(flags.destinations));
   Console console;
+  if (flags.cluster.empty() && flags.nodes) {
+    return Deliver(*service, TRY(AttendOnPrivateCluster(job, flags, console)), flags.destinations, console);
+  }
   if (!flags.cluster.empty() && (flags.nodes || flags.slots || flags.memory_bytes != 0)) {
     console.Say("tine: --nodes, --slots and --memory have no effect on a cluster that is already up");
   }
@@ -101,7 +114,7 @@ void AddJobOptions(CLI::App& command, Flags& flags) {
       ->check(CheckTimeout);
   command.add_option("--slots", flags.slots, "How many tasks each node runs at once; by default every core is used")
       ->type_name("K")
-      ->check(CLI::Range(1, 4096).description(""));
+      ->check(CLI::Range(1U, kMaxSlots).description(""));
   AddMemoryOption(command, flags.memory_bytes);
   AddClusterOption(command, flags.cluster);
 }
@@ -129,7 +142,7 @@ void AddJobCommands(CommandLine& command_line) {
   AddJobOptions(run, *flags);
   run.add_option("--nodes", flags->nodes, "Run on a cluster of this many nodes, started on this host for this run")
       ->type_name("N")
-      ->check(CLI::Range(1, 1000).description(""));
+      ->check(CLI::Range(1U, kMaxLocalNodes).description(""));
   AddDestinationOptions(run, flags->destinations);
 
   AddJobOptions(add("submit", "Submit a job, print the run's id, and return", Submit), *flags);

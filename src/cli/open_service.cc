@@ -1,12 +1,13 @@
 #include "cli/open_service.h"
 
 #include "client/cluster_service.h"
+#include "client/home.h"
 #include "client/standalone_service.h"
 #include "run/run_id.h"
 
 namespace tine {
 
-Result<std::unique_ptr<RunService>> OpenService(const std::string& cluster_folder, const HostLimits& limits) {
+Result<std::unique_ptr<RunService>> OpenService(const std::string& cluster_folder, const NodeResources& limits) {
   if (!cluster_folder.empty()) return ConnectToCluster(cluster_folder);
   return OpenStandalone(TRY(Home::DefaultFolder()), limits);
 }

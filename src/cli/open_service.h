@@ -3,13 +3,13 @@
 #include <memory>
 #include <string>
 
-#include "client/hosted_run.h"
 #include "client/run_service.h"
+#include "cluster/config.h"
 
 namespace tine {
 
 // The cluster in `cluster_folder`; or if that is empty, TINE_HOME and this host.
-Result<std::unique_ptr<RunService>> OpenService(const std::string& cluster_folder, const HostLimits& limits = {});
+Result<std::unique_ptr<RunService>> OpenService(const std::string& cluster_folder, const NodeResources& limits = {});
 
 // `text` is a run's id, or the start of only one.
 Result<RunId> ResolveRun(RunService& service, const std::string& text);

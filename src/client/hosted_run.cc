@@ -1,11 +1,9 @@
 #include "client/hosted_run.h"
 
-#include <sched.h>
-#include <unistd.h>
-
 #include <future>
 
 #include "client/lone_node.h"
+#include "cluster/config.h"
 #include "program/program.h"
 #include "run/record_builder.h"
 
@@ -17,12 +15,10 @@ using Clock = std::chrono::steady_clock;
 
 constexpr auto kPollInterval = 20ms;
 
-Engine::Options EngineOptions(const Home& home, const HostLimits& limits) {
-  cpu_set_t cores;
-  const unsigned core_count =
-      sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : std::thread::hardware_concurrency();
-  return {.slots = limits.slots.value_or(core_count),
-          .memory_bytes = limits.memory_bytes.value_or(sysconf(_SC_PHYS_PAGES) / 2 * sysconf(_SC_PAGESIZE)),
+Engine::Options EngineOptions(const Home& home, const NodeResources& limits) {
+  const NodeResources host = NodeResources::ShareOfHost(1);
+  return {.slots = limits.slots.value_or(*host.slots),
+          .memory_bytes = limits.memory_bytes.value_or(*host.memory_bytes),
           .spill_folder = home.scratch_folder()};
 }
 
@@ -115,7 +111,7 @@ bool IsBuiltForOtherRules(Vault& vault, const FileRef& program) {
 }
 
 // An error means that the run's end has not been saved.
-Result<> ComputeAndSave(Home& home, Manifest& manifest, const HostLimits& limits, const HostFile& host_file,
+Result<> ComputeAndSave(Home& home, Manifest& manifest, const NodeResources& limits, const HostFile& host_file,
                         World& world, const std::stop_token& stop) {
   const Clock::time_point start = Clock::now();
   const RunSpec& spec = manifest.spec;
@@ -138,7 +134,7 @@ Result<> ComputeAndSave(Home& home, Manifest& manifest, const HostLimits& limits
 
 }  // namespace
 
-Result<> HostRun(Home& home, Manifest manifest, const HostLimits& limits, const HostFile& host_file, World& world,
+Result<> HostRun(Home& home, Manifest manifest, const NodeResources& limits, const HostFile& host_file, World& world,
                  const std::stop_token& stop) {
   const Result<> saved = ComputeAndSave(home, manifest, limits, host_file, world, stop);
   if (saved) return {};

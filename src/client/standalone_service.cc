@@ -5,6 +5,7 @@
 
 #include <future>
 
+#include "client/hosted_run.h"
 #include "client/local_world.h"
 #include "run/run_id.h"
 
@@ -29,7 +30,8 @@ void LeaveCaller(int kept) {
 
 class StandaloneService : public RunService {
  public:
-  StandaloneService(std::unique_ptr<Home> home, const HostLimits& limits) : home_(std::move(home)), limits_(limits) {}
+  StandaloneService(std::unique_ptr<Home> home, const NodeResources& limits)
+      : home_(std::move(home)), limits_(limits) {}
 
   Result<> Store(const FileRef& file, BlobSource& source) override {
     if (TRY(vault().HasFile(file))) return {};
@@ -163,13 +165,14 @@ class StandaloneService : public RunService {
   }
 
   std::unique_ptr<Home> home_;
-  const HostLimits limits_;
+  const NodeResources limits_;
   std::map<RunId, HostFile> to_host_;  // Attended runs that have not yet been waited for.
 };
 
 }  // namespace
 
-Result<std::unique_ptr<RunService>> OpenStandalone(const std::filesystem::path& home_folder, const HostLimits& limits) {
+Result<std::unique_ptr<RunService>> OpenStandalone(const std::filesystem::path& home_folder,
+                                                   const NodeResources& limits) {
   return std::make_unique<StandaloneService>(TRY(Home::Open(home_folder)), limits);
 }
 

@@ -3,8 +3,8 @@
 #include <filesystem>
 #include <memory>
 
-#include "client/hosted_run.h"
 #include "client/run_service.h"
+#include "cluster/config.h"
 
 namespace tine {
 
@@ -12,6 +12,7 @@ namespace tine {
 //
 // An attended run is computed in this process, during its first Wait. For any other, Submit forks a process that
 // outlives this one; so the caller must then have one thread, and nothing from OpenBlobs.
-Result<std::unique_ptr<RunService>> OpenStandalone(const std::filesystem::path& home_folder, const HostLimits& limits);
+Result<std::unique_ptr<RunService>> OpenStandalone(const std::filesystem::path& home_folder,
+                                                   const NodeResources& limits);
 
 }  // namespace tine

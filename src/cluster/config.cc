@@ -1,5 +1,6 @@
 #include "cluster/config.h"
 
+#include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -116,8 +117,10 @@ Result<NodeConfig> NodeConfig::Load(const fs::path& path) {
 
 NodeResources NodeResources::ShareOfHost(unsigned nodes) {
   const std::uint64_t memory_bytes = sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE);
-  return {(std::thread::hardware_concurrency() + nodes - 1) / nodes,
-          std::max(memory_bytes / 2 / nodes, kMinDefaultMemoryBytes)};
+  cpu_set_t allowed;
+  const unsigned cores =
+      sched_getaffinity(0, sizeof allowed, &allowed) == 0 ? CPU_COUNT(&allowed) : std::thread::hardware_concurrency();
+  return {(cores + nodes - 1) / nodes, std::max(memory_bytes / 2 / nodes, kMinDefaultMemoryBytes)};
 }
 
 Result<> WriteNodeFile(const fs::path& file, NodeId id, const HostPort& listen, const fs::path& data_dir,

@@ -1,0 +1,36 @@
+#include "client/private_cluster.h"
+
+#include "client/cluster_service.h"
+#include "run/run_id.h"
+
+namespace tine {
+
+PrivateCluster::PrivateCluster(std::unique_ptr<Home> home)
+    : home_(std::move(home)), folder_(home_->scratch_folder() / (ToString(NewRunId()) + ".cluster")) {}
+
+Result<std::unique_ptr<PrivateCluster>> PrivateCluster::Start(const std::filesystem::path& home_folder,
+                                                              LocalClusterOptions options) {
+  std::unique_ptr<PrivateCluster> cluster(new PrivateCluster(TRY(Home::Open(home_folder))));
+  cluster->home_->NoteGarbage();  // If we are killed, the cluster's folder stays behind.
+  options.die_with_caller = true;
+  TRY(StartLocalCluster(cluster->folder_, options));
+  cluster->service_ = TRY(ConnectToCluster(cluster->folder_));
+  return cluster;
+}
+
+PrivateCluster::~PrivateCluster() {
+  service_.reset();
+  std::ignore = StopLocalCluster(folder_);
+  std::error_code ignored;
+  std::filesystem::remove_all(folder_, ignored);
+}
+
+Result<> PrivateCluster::Keep(Manifest manifest) {
+  const std::shared_ptr<BlobSource> blobs = TRY(service_->OpenBlobs(manifest));
+  for (const FileRef& file : manifest.Files()) TRY(home_->vault().CopyFile(file, *blobs));
+  manifest.acknowledged = false;
+  manifest.replicas.clear();
+  return home_->vault().SaveManifest(manifest);
+}
+
+}  // namespace tine

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <memory>
+
+#include "client/home.h"
+#include "client/run_service.h"
+#include "cluster/local_cluster.h"
+
+namespace tine {
+
+// A local cluster for one `tine run --nodes N`, in TINE_HOME's scratch folder. Its nodes end when this is destroyed, or
+// with the thread that started it, however that ends.
+class PrivateCluster {
+ public:
+  static Result<std::unique_ptr<PrivateCluster>> Start(const std::filesystem::path& home_folder,
+                                                       LocalClusterOptions options);
+  ~PrivateCluster();
+
+  RunService& service() { return *service_; }
+  // Copies a finished run into TINE_HOME. The copy is not acknowledged, since the replicas go with the cluster.
+  Result<> Keep(Manifest manifest);
+
+ private:
+  explicit PrivateCluster(std::unique_ptr<Home> home);
+
+  std::unique_ptr<Home> home_;
+  std::filesystem::path folder_;
+  std::unique_ptr<RunService> service_;
+};
+
+}  // namespace tine
