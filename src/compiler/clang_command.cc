@@ -82,8 +82,9 @@ Arguments Requirements(const Toolchain& toolchain, bool marks) {
   return {"-isystem",
           toolchain.include_dir(),
           "-D__TINE__=1",
-          "-fno-finite-loops",         // An endless loop must stay, and tick.
-          "-fstack-clash-protection",  // A huge frame must overflow, not land in an ancestor's stack.
+          "-fno-finite-loops",            // An endless loop must stay, and tick.
+          "-fstack-clash-protection",     // A huge frame must overflow, not land in an ancestor's stack.
+          "-mstack-probe-size=67108864",  // The gap between stacks is wide, so ordinary frames need no probe.
           "-mrecip=none",
           "-fno-assume-unique-vtables",  // See pass/shared_definitions.h.
           "-fplugin=" + pass,            // Loads it early enough for its option to be known.

@@ -67,6 +67,8 @@ class Recording : public ChainLog {
  private:
   // Entries are committed early once there are this many bytes of them, which bounds the size of an append.
   static constexpr std::size_t kMaxFreshBytes = 512 << 10;
+  // A log is held in memory, so an endless one must end its job.
+  static constexpr std::size_t kMaxTotalBytes = 1 << 30;
 
   Result<std::span<const LogEntry>> Chain() override {
     if (!earlier_) {
@@ -81,7 +83,13 @@ class Recording : public ChainLog {
     // An earlier attempt may have run on a host whose clock is ahead of this one's.
     if (request.kind == LogRequest::Kind::kNow) value.time = std::max(value.time, latest_time_);
     fresh_.push_back({request, value});
-    fresh_bytes_ += sizeof(LogEntry) + request.name.size() + (value.bytes ? value.bytes->size() : 0);
+    const std::size_t entry_bytes = sizeof(LogEntry) + request.name.size() + (value.bytes ? value.bytes->size() : 0);
+    fresh_bytes_ += entry_bytes;
+    total_bytes_ += entry_bytes;
+    if (total_bytes_ > kMaxTotalBytes) {
+      return Fail(ErrorKind::kAbort, "task {} logged over {} GiB; read the clock less often, or use an --input",
+                  task_.ToString(), kMaxTotalBytes >> 30);
+    }
     if (fresh_bytes_ >= kMaxFreshBytes) TRY(Commit());
     return value;
   }
@@ -92,6 +100,7 @@ class Recording : public ChainLog {
   Hash head_;  // Of all that has been committed.
   std::vector<LogEntry> fresh_;
   std::size_t fresh_bytes_ = 0;
+  std::size_t total_bytes_ = 0;
 };
 
 class Replaying : public ChainLog {

@@ -6,6 +6,7 @@ namespace tine {
 namespace {
 
 constexpr std::uint64_t kMostReasonBytes = 64 << 10;
+constexpr std::uint64_t kMostReducedBytes = 4ULL << 30;  // A fork fills each block of them, and cannot be interrupted.
 
 Result<std::optional<Stop>> Next(Result<Stop> stop) { return TRY(std::move(stop)); }
 
@@ -170,10 +171,14 @@ Result<> Attempt::Fork(const abi::Fork& fork) {
       .thread_pointer = stage_.thread_pointer,
       .keep = TRY(guest_.ReadRanges(fork.keep)),
   };
+  std::uint64_t reduced_bytes = 0;
   for (const abi::Reducer& given : TRY(guest_.Read(fork.reducers))) {
     const Reducer reducer{given.place, given.op, given.element};
     if (!reducer.Valid() || !stage_.map.IsWritable(reducer.place, id_.depth())) {
       throw TaskFault{"a reducer's place is not writable memory"};
+    }
+    if ((reduced_bytes += reducer.place.size()) > kMostReducedBytes) {
+      throw TaskFault{fmt::format("a fork's reducers cover more than {} GiB", kMostReducedBytes >> 30)};
     }
     if (!reducer.place.empty()) spec.reducers.push_back(reducer);
   }

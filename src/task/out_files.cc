@@ -21,6 +21,16 @@ bool IsFileName(const std::string& name) {
          !path.contains("/../");
 }
 
+template <class File>
+const File* RivalIn(const std::map<std::string, File>& files, const std::string& name) {
+  const std::string folder = name + "/";
+  for (std::size_t end = folder.find('/'); end != folder.npos; end = folder.find('/', end + 1)) {
+    if (const auto found = files.find(name.substr(0, end)); found != files.end()) return &found->second;
+  }
+  const auto inside = files.lower_bound(folder);
+  return inside != files.end() && inside->first.starts_with(folder) ? &inside->second : nullptr;
+}
+
 }  // namespace
 
 Result<const OutFiles::Table*> OutFiles::Inherited() {
@@ -38,6 +48,11 @@ Result<const OutputFile*> OutFiles::FindOthers(const std::string& name) {
     if (const auto found = table->find(name); found != table->end()) return &found->second;
   }
   return nullptr;
+}
+
+Result<const OutputFile*> OutFiles::FindRival(const std::string& name) {
+  const OutputFile* joined = RivalIn(joined_, name);
+  return joined != nullptr ? joined : RivalIn(*TRY(Inherited()), name);
 }
 
 Result<std::optional<std::uint64_t>> OutFiles::Size(const std::string& name) {
@@ -72,7 +87,8 @@ Result<DraftFile*> OutFiles::Make(const std::string& name, std::uint64_t size) {
   if (!drafts_.contains(name)) {
     if (!IsFileName(name)) throw TaskFault{fmt::format("\"{:.100}\" cannot be the name of an output", name)};
     if (drafts_.size() == kMostFilesOfOneTask) throw TaskFault{"the task made too many files"};
-    const OutputFile* first = TRY(FindOthers(name));
+    if (RivalIn(drafts_, name) != nullptr) throw TaskFault{fmt::format("/out/{} mixes up a file and a folder", name)};
+    const OutputFile* first = TRY(FindRival(name));
     if (first != nullptr && !remade_) remade_ = Conflict{.task = blobs_.task(), .other = first->maker, .file = name};
   }
   DraftFile* draft = &drafts_.try_emplace(name, blobs_).first->second;
@@ -100,22 +116,24 @@ Result<FileRef> OutFiles::SaveTable() {
 Result<std::optional<Conflict>> OutFiles::Check(const TaskId& child, const TaskResult& result) {
   if (result.conflict) return result.conflict;
   for (const auto& [name, file] : result.files) {
-    if (const OutputFile* first = TRY(FindOthers(name)))
+    if (const OutputFile* first = TRY(FindRival(name)))
       return Conflict{.task = child, .other = first->maker, .file = name};
-    if (drafts_.contains(name)) return Conflict{.task = child, .other = blobs_.task(), .file = name};
+    if (RivalIn(drafts_, name) != nullptr) return Conflict{.task = child, .other = blobs_.task(), .file = name};
   }
   return std::nullopt;
 }
 
 void OutFiles::Join(const Table& files) {
   for (const auto& [name, file] : files) {
-    if (!drafts_.contains(name) && joined_.try_emplace(name, file).second) saved_table_.reset();
+    if (RivalIn(drafts_, name) != nullptr || RivalIn(joined_, name) != nullptr) continue;
+    joined_.emplace(name, file);
+    saved_table_.reset();
   }
 }
 
 Result<> OutFiles::Finish(TaskResult& result) && {
   for (auto& [name, draft] : drafts_) {
-    if (TRY(FindOthers(name)) == nullptr) result.files.try_emplace(name, blobs_.task(), TRY(draft.Seal()));
+    if (TRY(FindRival(name)) == nullptr) result.files.try_emplace(name, blobs_.task(), TRY(draft.Seal()));
   }
   result.files.merge(joined_);
   if (!result.conflict) result.conflict = std::move(remade_);

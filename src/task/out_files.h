@@ -40,6 +40,8 @@ class OutFiles {
  private:
   // A file that another task made.
   Result<const OutputFile*> FindOthers(const std::string& name);
+  // One that cannot exist beside `name`: it has that name, or one of the two is the other's folder.
+  Result<const OutputFile*> FindRival(const std::string& name);
   Result<const Table*> Inherited();
 
   const ForkSpec* fork_;

@@ -3,12 +3,15 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <memory>
 
 #include "guest/linux/identity.h"
 #include "guest/linux/system_call.h"
+#include "guest/task.h"
 
 namespace tine::guest {
 namespace {
@@ -26,9 +29,17 @@ struct Table {
 };
 constinit Lazy<Table> table;
 
+// A join can bring a stream that a child left open. Its number must not be that of another task's file.
+int FirstOwnDescriptor() {
+  return task.is_root() ? 0 : static_cast<int>(1 + task.identity % 500'000) * kMaxDescriptors;
+}
+
 long AddFrom(int descriptor, SharedFile file) {
-  while (table->files.contains(descriptor)) ++descriptor;
-  if (descriptor >= kMaxDescriptors) return -EMFILE;
+  if (table->files.size() >= kMaxDescriptors) return -EMFILE;
+  for (;; ++descriptor) {
+    if (descriptor > STDERR_FILENO) descriptor = std::max(descriptor, FirstOwnDescriptor());
+    if (!table->files.contains(descriptor)) break;
+  }
   table->files.emplace(descriptor, std::move(file));
   return descriptor;
 }
@@ -74,14 +85,14 @@ long Close(int descriptor) {
 long Duplicate(int descriptor) { return AddFrom(0, table->files[descriptor]); }
 
 long DuplicateTo(int descriptor, int copy) {
-  if (copy < 0 || copy >= kMaxDescriptors) return -EBADF;
+  if (copy < 0 || (copy >= kMaxDescriptors && FileOf(copy) == nullptr)) return -EBADF;
   table->files[copy] = table->files[descriptor];
   return copy;
 }
 
 long Control(int descriptor, int command, int argument) {
   if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) {
-    return argument < 0 ? -EINVAL : AddFrom(argument, table->files[descriptor]);
+    return argument < 0 || argument >= kMaxDescriptors ? -EINVAL : AddFrom(argument, table->files[descriptor]);
   }
   return command == F_GETFL ? FileOf(descriptor)->flags() : 0;
 }

@@ -8,7 +8,7 @@ namespace tine::guest {
 // Null if it is not open.
 OpenFile* FileOf(int descriptor);
 
-// Returns the lowest free descriptor, or -EMFILE.
+// Returns the lowest free descriptor of the standard three and this task's own, or -EMFILE.
 long AddDescriptor(OpenFile file);
 
 // Makes all that have `path` open refer to `file` instead.
