@@ -47,7 +47,8 @@ int main() {
 def test_no_process_is_left_behind(ending, flags, tine, compile_program):
     running = tine.start_run(*flags, "--slots", 2, compile_program(SPINS))
     at_least = 10 if flags else 4
-    wait_until(lambda: len(descendants(running.pid)) >= at_least, "tasks are running")
+    wait_until(lambda: len(descendants(running.pid)) >= at_least or running.process.poll(), "tasks are running")
+    assert running.process.poll() is None, running.wait()
     below = descendants(running.pid)
     # A terminal signals the whole foreground group; `kill` only the one process.
     (os.killpg if ending == "SIGINT" else os.kill)(running.pid, signal.Signals[ending])

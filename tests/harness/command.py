@@ -12,7 +12,7 @@ from pathlib import Path
 from harness.build import TINE
 from harness.processes import descendants, send_signal
 
-TIMEOUT_S = 300  # Only turns a hang into a failure.
+TIMEOUT_S = int(os.environ.get("TINE_TEST_TIMEOUT_S", 300))  # Only turns a hang into a failure.
 
 
 @dataclasses.dataclass(repr=False)

@@ -77,11 +77,11 @@ class Case:
 
     def _check_files(self, files):
         exact, patterns = _named(self.header["file"]), _named(self.header["file_like"])
-        assert files.keys() == exact.keys() | patterns.keys()
+        assert len(files) == len(exact) + len(patterns), list(files)
         for name, contents in exact.items():
             assert files[name] == _unescape(contents)
-        for name, pattern in patterns.items():
-            assert re.fullmatch(pattern.encode(), files[name]), name
+        for name, contents in patterns.items():
+            assert any(re.fullmatch(name, f) and re.fullmatch(contents.encode(), files[f]) for f in files), name
 
     def _check_conflict(self, outcome):
         report = outcome.result["conflict"]

@@ -44,7 +44,9 @@ void CallWithGarbage(const void* heap, std::uint64_t first_call) {
       for (auto& word : record) word = Awkward(heap);
     }
     const std::uint64_t arguments = Pick(16) ? reinterpret_cast<std::uint64_t>(records) : Awkward(heap);
-    printf("%lx ", gate(turn == 0 ? first_call : Pick(kCalls + 1), arguments));
+    const std::uint64_t call = turn == 0 ? first_call : Pick(kCalls + 1);
+    if (abi::Call{call} == abi::Call::kWriteText) records[0][2] %= 100000;  // Endless text rightly aborts a job.
+    printf("%lx ", gate(call, arguments));
   }
 }
 

@@ -10,18 +10,17 @@
 #include <cstdio>
 #include <string_view>
 
-FILE* file;
-
-void Make(const char* text) {
-  file = fopen("/out/report", "w");
+FILE* Make(const char* text) {
+  FILE* file = fopen("/out/report", "w");
   fputs(text, file);
   fflush(file);
+  return file;
 }
 
 int main(int, char** argv) {
   const std::string_view when = argv[1];
-  if (when != "after") Make("parent");
-  auto task = tine::fork([=] { when == "inherited" ? void(fputs("child", file)) : Make("child"); });
+  FILE* file = when == "after" ? nullptr : Make("parent");
+  auto task = tine::fork([=] { when == "inherited" ? void(fputs("child", file)) : void(Make("child")); });
   if (when == "after") Make("parent");
   task.join();
 }

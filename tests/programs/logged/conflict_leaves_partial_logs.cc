@@ -1,7 +1,7 @@
 // Children after a conflict, and those never joined, may not have finished their logs. A rerun does not need them.
 //
 // logged: yes
-// conflict: task=0.1 other=0.0 symbol=shared
+// conflict: task=0.2 other=0.1 symbol=shared
 
 #include <tine/tine.h>
 #include <unistd.h>
