@@ -4,7 +4,6 @@
 
 #include "client/lone_node.h"
 #include "cluster/config.h"
-#include "program/program.h"
 #include "run/record_builder.h"
 
 namespace tine {
@@ -104,12 +103,6 @@ class Supervisor {
   bool unsaved_ = false;
 };
 
-bool IsBuiltForOtherRules(Vault& vault, const FileRef& program) {
-  const Result<Bytes> file = FileReader(vault, program).ReadAll();
-  const Result<> verdict = file ? Program::Check(*file) : Result<>();
-  return !verdict && verdict.error().kind == ErrorKind::kAbort;
-}
-
 // An error means that the run's end has not been saved.
 Result<> ComputeAndSave(Home& home, Manifest& manifest, const NodeResources& limits, const HostFile& host_file,
                         World& world, const std::stop_token& stop) {
@@ -125,10 +118,7 @@ Result<> ComputeAndSave(Home& home, Manifest& manifest, const NodeResources& lim
   Supervisor supervisor(home, manifest, node, *run, start);
   Result<RunRecord> record = supervisor.Compute(host_file, world, stop);
   run->End();
-  if (!record) {
-    const bool refused = IsBuiltForOtherRules(home.vault(), spec.job.program);
-    record = supervisor.SoFar(refused ? RunStatus::kRefused : RunStatus::kAborted, record.error().message);
-  }
+  if (!record) record = supervisor.SoFar(StatusAfter(record.error()), record.error().message);
   return supervisor.Save(TRY(std::move(record)));
 }
 

@@ -49,7 +49,7 @@ class LedRun : public BlobSource {
   using Publish = std::function<void(const Transcript& addition)>;
 
   // Runs the root here, and blocks until it ends. Call it once. kCancelled if stopped, or fenced by a later epoch;
-  // kBadInput if the program is not one; kAbort, with the reason, if the job cannot be finished.
+  // kBadInput if the program is not one, or is for other rules; kAbort, with the reason, if the job cannot be finished.
   virtual Result<TaskResult> Compute(const std::stop_token& stop, const Publish& publish) = 0;
 
   // Slightly behind while the run is going.

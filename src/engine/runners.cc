@@ -58,7 +58,12 @@ Result<std::shared_ptr<const Program>> Runners::LoadProgram(const FileRef& file,
     return loaded->second;
   }
   lock.unlock();
-  auto program = TRY(Program::Load(TRY(FileReader(source, file).ReadAll())));
+  const auto checked = Program::Load(TRY(FileReader(source, file).ReadAll()));
+  // One that was built for other rules is refused, like any other that this node cannot take.
+  if (!checked && checked.error().kind == ErrorKind::kAbort) {
+    return Fail(ErrorKind::kBadInput, "{}", checked.error().message);
+  }
+  auto program = TRY(checked);
   lock.lock();
   programs_.emplace_front(file, program);
   if (programs_.size() > kMostPrograms) programs_.pop_back();

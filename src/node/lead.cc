@@ -142,7 +142,7 @@ Result<> Lead::Record(RunRecord record, const std::stop_token& stop) {
 }
 
 Result<> Lead::RecordAbort(const Error& why) {
-  const RunStatus status = why.kind == ErrorKind::kBadInput ? RunStatus::kRefused : RunStatus::kAborted;
+  const RunStatus status = StatusAfter(why);
   if (const auto running = computation()) {
     (*running)->run().End();
     const Result<RunRecord> record = (*running)->SoFar(status, why.message);

@@ -27,6 +27,10 @@ std::string_view ToString(RunStatus status);
 inline bool IsFinished(RunStatus status) { return status > RunStatus::kRunning; }
 // Ok, failed or conflict: what every run of the same job and input log would give.
 inline bool IsAnswer(RunStatus status) { return IsFinished(status) && status < RunStatus::kAborted; }
+// Of a run that this error has ended.
+inline RunStatus StatusAfter(const Error& error) {
+  return error.kind == ErrorKind::kBadInput ? RunStatus::kRefused : RunStatus::kAborted;
+}
 
 // These differ from run to run, and are in no hash.
 struct RunStats {
