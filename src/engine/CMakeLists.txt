@@ -1,3 +1,4 @@
 tine_library(engine
-  SOURCES answer.cc attempt.cc driver.cc leadership.cc led_run.cc runners.cc site_reader.cc thread_pool.cc transfers.cc
+  SOURCES answer.cc attempt.cc driver.cc lane.cc leadership.cc led_run.cc runners.cc site_reader.cc thread_pool.cc
+          transfers.cc
   LINKS tine_schedule tine_task)

@@ -17,7 +17,9 @@ Attempt::Attempt(Driver& driver, std::shared_ptr<Site> site, schedule::StartAtte
 
 Attempt::Outcome Attempt::Run() {
   Outcome outcome;
-  Result<schedule::Answer> answer = RunAndPack(outcome.cpu);
+  const auto start = std::chrono::steady_clock::now();
+  Result<schedule::Answer> answer = RunAndPack(outcome.cost.cpu);
+  outcome.cost.wall = std::chrono::steady_clock::now() - start;
   outcome.ending = answer ? schedule::Ending(*std::move(answer)) : std::move(answer).error();
   log_.reset();
   return outcome;

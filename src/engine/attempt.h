@@ -11,7 +11,7 @@ class Attempt final : public TaskHost, private TaskLog {
  public:
   struct Outcome {
     schedule::Ending ending;
-    schedule::Duration cpu{};
+    schedule::Cost cost;
   };
 
   Attempt(Driver& driver, std::shared_ptr<Site> site, schedule::StartAttempt start);

@@ -93,8 +93,7 @@ std::shared_ptr<Leadership> Driver::FindLeadership(RunId run, Epoch epoch) {
   return found == leaderships_.end() ? nullptr : found->second;
 }
 
-Driver::Turn::Turn(Driver& driver, std::shared_ptr<Attempt>* next)
-    : driver_(driver), next_(next), lock_(driver.mutex_) {
+Driver::Turn::Turn(Driver& driver, std::shared_ptr<Lane>* next) : driver_(driver), next_(next), lock_(driver.mutex_) {
   driver.scheduler_.Advance(std::chrono::steady_clock::now().time_since_epoch());
 }
 
@@ -106,7 +105,7 @@ Driver::Turn::~Turn() {
   for (const auto& action : deferred) action();
 }
 
-void Driver::ApplyEffects(std::shared_ptr<Attempt>* next) {
+void Driver::ApplyEffects(std::shared_ptr<Lane>* next) {
   scheduler_.TakeEffects(effects_);
   for (schedule::Effect& effect : effects_) {
     std::visit(
@@ -120,6 +119,7 @@ void Driver::ApplyEffects(std::shared_ptr<Attempt>* next) {
         effect);
   }
   effects_.clear();
+  newest_lane_ = nullptr;
   if (tick_period_ == Scheduler::kBusyTick) return;
   const auto period = scheduler_.TickPeriod();
   if (period && (!tick_period_ || *period < *tick_period_)) {
@@ -128,7 +128,7 @@ void Driver::ApplyEffects(std::shared_ptr<Attempt>* next) {
   }
 }
 
-void Driver::Apply(schedule::StartAttempt& start, std::shared_ptr<Attempt>* next) {
+void Driver::Apply(schedule::StartAttempt& start, std::shared_ptr<Lane>* next) {
   auto site = OpenSite(start.id.run);
   if (!site) {
     deferred_.emplace_back([this, id = start.id, error = site.error()] {
@@ -136,13 +136,17 @@ void Driver::Apply(schedule::StartAttempt& start, std::shared_ptr<Attempt>* next
     });
     return;
   }
+  const bool lined_up = start.lined_up;
   auto attempt = std::make_shared<Attempt>(*this, *std::move(site), std::move(start));
   attempts_.emplace(attempt->id().serial, attempt);
-  if (next != nullptr && !*next) {
-    *next = std::move(attempt);
+  if (lined_up && newest_lane_) {
+    if (young_lanes_.empty() || young_lanes_.back().lock() != newest_lane_) young_lanes_.push_back(newest_lane_);
+  } else if (newest_lane_ = std::make_shared<Lane>(); next != nullptr && !*next) {
+    *next = newest_lane_;
   } else {
-    deferred_.emplace_back([this, attempt] { task_threads_.Post([this, attempt] { RunAttempts(attempt); }); });
+    deferred_.emplace_back([this, lane = newest_lane_] { task_threads_.Post([this, lane] { RunLanes(lane); }); });
   }
+  newest_lane_->Add(std::move(attempt));
 }
 
 void Driver::Apply(schedule::Send& send) {
@@ -203,22 +207,36 @@ std::shared_ptr<Site> Driver::SiteOf(RunId run) const {
   return site == sites_.end() ? nullptr : site->second;
 }
 
-void Driver::RunAttempts(std::shared_ptr<Attempt> attempt) {
-  while (attempt) {
-    const std::shared_ptr<Attempt> current = std::exchange(attempt, nullptr);
-    Attempt::Outcome outcome = current->Run();
-    Tell(
-        [&](Scheduler& scheduler) {
-          attempts_.erase(current->id().serial);
-          scheduler.Finish(current->id(), std::move(outcome.ending), outcome.cpu);
-        },
-        &attempt);
+void Driver::Report(Lane::Contents& contents) {
+  for (auto& [attempt, outcome] : contents.finished) {
+    attempts_.erase(attempt->id().serial);
+    scheduler_.Finish(attempt->id(), std::move(outcome.ending), outcome.cost);
+  }
+  if (contents.running) scheduler_.Promote(contents.running->id());
+  for (const auto& attempt : contents.waiting) scheduler_.PutBack(attempt->id());
+}
+
+void Driver::BreakUpSlowLanes() {
+  for (const auto& weak : std::exchange(older_lanes_, std::exchange(young_lanes_, {}))) {
+    if (const auto lane = weak.lock()) {
+      Lane::Contents contents = lane->Take();
+      Report(contents);
+    }
+  }
+}
+
+void Driver::RunLanes(std::shared_ptr<Lane> lane) {
+  while (lane) {
+    lane->Run();
+    Lane::Contents contents = std::exchange(lane, nullptr)->Take();
+    Tell([&](Scheduler&) { Report(contents); }, &lane);
   }
 }
 
 void Driver::KeepTime(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     Tell([&](Scheduler& scheduler) {
+      BreakUpSlowLanes();
       scheduler.Tick();
       tick_period_ = scheduler.TickPeriod();
     });

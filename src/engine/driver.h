@@ -3,6 +3,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "engine/lane.h"
 #include "engine/leadership.h"
 #include "engine/runners.h"
 #include "engine/thread_pool.h"
@@ -10,8 +11,6 @@
 #include "schedule/scheduler.h"
 
 namespace tine::engine {
-
-class Attempt;
 
 // Gives the scheduler its events, one at a time, and carries out its effects. There is no scheduler thread: whichever
 // thread has an event takes the lock, so a task that ends goes on to the next with no hand-over.
@@ -24,9 +23,9 @@ class Driver final : public Engine {
   Result<std::unique_ptr<LedRun>> Lead(RunTicket ticket) override;
 
   // Calls `event(scheduler)` under the lock, and then does what follows from it. If that includes starting attempts and
-  // `next` is not null, the first is left there for the caller to run.
+  // `next` is not null, the first lane of them is left there for the caller to run.
   template <class Event>
-  auto Tell(Event event, std::shared_ptr<Attempt>* next = nullptr) {
+  auto Tell(Event event, std::shared_ptr<Lane>* next = nullptr) {
     Turn turn(*this, next);
     return event(scheduler_);
   }
@@ -46,18 +45,18 @@ class Driver final : public Engine {
   // Holds the lock for one event.
   class Turn {
    public:
-    Turn(Driver& driver, std::shared_ptr<Attempt>* next);
+    Turn(Driver& driver, std::shared_ptr<Lane>* next);
     ~Turn();
 
    private:
     Driver& driver_;
-    std::shared_ptr<Attempt>* next_;
+    std::shared_ptr<Lane>* next_;
     std::unique_lock<std::mutex> lock_;
   };
 
   // These run under the lock, and leave all that is slow in `deferred_`.
-  void ApplyEffects(std::shared_ptr<Attempt>* next);
-  void Apply(schedule::StartAttempt& start, std::shared_ptr<Attempt>* next);
+  void ApplyEffects(std::shared_ptr<Lane>* next);
+  void Apply(schedule::StartAttempt& start, std::shared_ptr<Lane>* next);
   void Apply(schedule::Send& send);
   void Apply(const schedule::StopAttempt& stop);
   void Apply(const schedule::WakeAttempt& wake);
@@ -68,8 +67,10 @@ class Driver final : public Engine {
   void Apply(const schedule::ForgetRun& forget);
   Result<std::shared_ptr<Site>> OpenSite(RunId run);
   std::shared_ptr<Site> SiteOf(RunId run) const;
+  void Report(Lane::Contents& contents);
+  void BreakUpSlowLanes();
 
-  void RunAttempts(std::shared_ptr<Attempt> attempt);
+  void RunLanes(std::shared_ptr<Lane> lane);
   void KeepTime(const std::stop_token& stop);
 
   RunServices& services_;
@@ -85,6 +86,10 @@ class Driver final : public Engine {
   std::map<RunId, std::shared_ptr<Site>> sites_;
   std::map<std::pair<RunId, Epoch>, std::shared_ptr<Leadership>> leaderships_;
   std::unordered_map<std::uint64_t, std::shared_ptr<Attempt>> attempts_;
+  std::shared_ptr<Lane> newest_lane_;
+  // Lanes of several attempts, made since the last tick and in the one before.
+  std::vector<std::weak_ptr<Lane>> young_lanes_;
+  std::vector<std::weak_ptr<Lane>> older_lanes_;
   std::optional<schedule::Duration> tick_period_;
   std::condition_variable_any tick_period_shortened_;
   bool closing_ = false;

@@ -6,6 +6,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLongestQueueing = 100ms;
+constexpr Duration kLineTime = 2ms;
+constexpr std::int64_t kLongestLine = 64;
 
 }  // namespace
 
@@ -26,17 +28,18 @@ Claim& Claims::Add(const TaskId& task, Claim claim) {
   return claims_.emplace(task, std::move(claim)).first->second;
 }
 
-void Claims::Start(const TaskId& task, bool extra) {
+Claim& Claims::Start(const TaskId& task, Seat seat) {
   Claim& claim = claims_.at(task);
   queued_.erase(KeyOf(task));
-  claim.since = link_.now();
   claim.serial = link_.node().next_serial++;
-  claim.extra = extra;
-  SetPhase(claim, Claim::Phase::kRunning);
+  claim.extra = seat == Seat::kExtra;
+  SetPhase(claim, seat == Seat::kLinedUp ? Claim::Phase::kLinedUp : Claim::Phase::kRunning);
   ++link_.progress().attempts;
   link_.Emit(StartAttempt{{link_.run(), task, claim.serial},
                           {claim.family->spec, claim.assignment.index, claim.assignment.grants},
-                          link_.ticket()});
+                          link_.ticket(),
+                          seat == Seat::kLinedUp});
+  return claim;
 }
 
 void Claims::SetPhase(Claim& claim, Claim::Phase phase) {
@@ -61,7 +64,17 @@ std::vector<TaskId> Claims::Stale() const {
   return stale;
 }
 
+void Claims::ObserveTime(const Lineage::Family& family, Duration took) {
+  recent_time_ = std::exchange(timed_, &family) == &family ? recent_time_ + (took - recent_time_) / 4 : took;
+}
+
+std::uint64_t Claims::LineLength(const Lineage::Family& family) const {
+  return timed_ == &family && recent_time_ > 0s ? std::clamp<std::int64_t>(kLineTime / recent_time_, 1, kLongestLine)
+                                                : 1;
+}
+
 void Claims::Count(const Claim& claim, int change) {
+  if (claim.phase == Claim::Phase::kLinedUp) lined_up_ += change;
   if (claim.phase == Claim::Phase::kFetching) fetching_ += change;
   if (claim.phase != Claim::Phase::kRunning) return;
   link_.progress().running += change;

@@ -11,6 +11,7 @@ namespace tine::schedule {
 struct Claim {
   enum class Phase : std::uint8_t {
     kQueued,
+    kLinedUp,  // See StartAttempt.
     kRunning,  // The only phase that holds a slot.
     kAwaiting,
     kFetching,
@@ -22,11 +23,17 @@ struct Claim {
   bool remake = false;
 
   Phase phase = Phase::kQueued;
-  Time since{};              // When it was queued, and then when it started.
+  Time since{};              // When it was queued.
   std::uint64_t serial = 0;  // Of its attempt.
   bool extra = false;        // It runs beside the node's slots rather than in one.
   Join join;                 // While kAwaiting.
   std::uint32_t forked = 0;  // How many children it has had.
+};
+
+enum class Seat : std::uint8_t {
+  kSlot,
+  kExtra,    // Beside the node's slots.
+  kLinedUp,  // In the slot of the attempt that was started last.
 };
 
 // The worker's side of a run: the tasks queued and started on this node, and the slots that they hold.
@@ -40,7 +47,7 @@ class Claims {
   const std::map<TaskId, Claim>& all() const { return claims_; }
 
   Claim& Add(const TaskId& task, Claim claim);
-  void Start(const TaskId& task, bool extra);
+  Claim& Start(const TaskId& task, Seat seat);
   // A blocked attempt takes its slot back at once, even if the node is full: it then starts nothing until it is not.
   void SetPhase(Claim& claim, Claim::Phase phase);
   // Stopping its attempt is up to the caller.
@@ -55,7 +62,12 @@ class Claims {
   void MarkCritical(const TaskId& task) { critical_.insert(task); }
   const std::set<TaskId>& critical() const { return critical_; }
 
-  std::size_t started() const { return claims_.size() - queued_.size(); }
+  void ObserveTime(const Lineage::Family& family, Duration took);
+  // How many children of the fork are worth running in a row with no word to the scheduler in between.
+  std::uint64_t LineLength(const Lineage::Family& family) const;
+
+  std::size_t queued() const { return queued_.size(); }
+  std::size_t started() const { return claims_.size() - queued_.size() - lined_up_; }
   std::size_t fetching() const { return fetching_; }
   bool extra_running() const { return extra_running_ > 0; }
 
@@ -68,6 +80,9 @@ class Claims {
   std::map<TaskId, Claim> claims_;
   std::set<QueueKey> queued_;
   std::set<TaskId> critical_;
+  const Lineage::Family* timed_ = nullptr;
+  Duration recent_time_{};
+  std::uint32_t lined_up_ = 0;
   std::uint32_t fetching_ = 0;
   std::uint32_t extra_running_ = 0;
 };

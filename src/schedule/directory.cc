@@ -37,7 +37,9 @@ Hint Directory::AnswerForOwn(const Want& want) {
   if (claim == nullptr) return HintFor(want, Kind::kDenied);
   // Only a first attempt can have told anybody of its blobs, so this one made the blob, and the cache has lost it.
   const bool first = !claim->assignment.again && !link_.ticket()->resumed;
-  if (first && claim->forked > 0) tasks_.Restart(want.via, "a blob that it had made was damaged on disk");
+  if (first && claim->forked > 0) {
+    tasks_.FailAttempt(want.via, {ErrorKind::kUnavailable, "a blob that it had made was damaged on disk"});
+  }
   return HintFor(want, Kind::kWait);
 }
 

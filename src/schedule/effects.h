@@ -20,6 +20,15 @@ struct StartAttempt {
   AttemptId id;
   TaskSpec spec;
   std::shared_ptr<const RunTicket> ticket;
+  // It is expected to be tiny, so it shares a slot with the attempt in the effect before: run it after that one, and
+  // report them together. If they take longer than a tick, report what has finished, and Promote or PutBack the rest.
+  bool lined_up = false;
+};
+
+// What an attempt took.
+struct Cost {
+  Duration wall{};
+  Duration cpu{};
 };
 
 // The scheduler has already forgotten the attempt, and given its slot away.

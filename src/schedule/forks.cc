@@ -130,8 +130,14 @@ std::uint64_t Forks::Backlog() const {
 }
 
 Forks::Lent Forks::LendDeepest() {
-  Fork& fork = open_.at(backlog_.lower_bound({*DeepestPending(), {}})->second);
-  return {fork.family, {Lend(fork, icl::first(fork.pending), link_.self())}};
+  return LendFirst(open_.at(backlog_.lower_bound({*DeepestPending(), {}})->second), 1, link_.self());
+}
+
+Forks::Lent Forks::LendSiblings(const Lineage::Family& family, std::uint64_t most) {
+  const auto fork = open_.find(family.id);
+  if (fork == open_.end() || fork->second.held) return {&family};
+  const std::uint64_t share = icl::length(fork->second.pending) / (2 * link_.options().slots);
+  return LendFirst(fork->second, std::min(most, share), link_.self());
 }
 
 Forks::Lent Forks::LendHere(const TaskId& task) {
@@ -145,12 +151,7 @@ std::optional<Forks::Lent> Forks::LendShallowest(NodeId to, std::uint32_t slots,
   Fork& fork = open_.at(shallowest->second);
   // Leases shrink as the fork nears its end, so that all nodes finish together.
   const std::uint64_t share = std::max<std::uint64_t>(slots, icl::length(fork.pending) / (2 * (rivals + 1)));
-  const std::uint64_t count = std::min<std::uint64_t>(slots * fork.pace.TasksPerLease(), share);
-  Lent lent{fork.family};
-  while (lent.children.size() < count && !fork.pending.empty()) {
-    lent.children.push_back(Lend(fork, icl::first(fork.pending), to));
-  }
-  return lent;
+  return LendFirst(fork, std::min(slots * fork.pace.TasksPerLease(), share), to);
 }
 
 std::optional<Forks::Lent> Forks::LendBackup(NodeId to) {
@@ -261,6 +262,14 @@ void Forks::UpdateBacklog(const Fork& fork) {
   } else {
     backlog_.insert(key);
   }
+}
+
+Forks::Lent Forks::LendFirst(Fork& fork, std::uint64_t most, NodeId to) {
+  Lent lent{fork.family};
+  while (lent.children.size() < most && !fork.pending.empty()) {
+    lent.children.push_back(Lend(fork, icl::first(fork.pending), to));
+  }
+  return lent;
 }
 
 Assignment Forks::Lend(Fork& fork, std::uint32_t index, NodeId to) {

@@ -54,6 +54,8 @@ class Forks {
   // To this node, which goes deep first so that few parents are blocked at a time. There must be such a child.
   Lent LendDeepest();
   Lent LendHere(const TaskId& task);
+  // Up to `most` of its first pending children, leaving enough for the node's other slots.
+  Lent LendSiblings(const Lineage::Family& family, std::uint64_t most);
   // To another, which gets big subtrees, and enough to outlast a round trip. `rivals` others want some too.
   std::optional<Lent> LendShallowest(NodeId to, std::uint32_t slots, std::size_t rivals);
   // When nothing is pending: a second attempt at a child that is running on a slow node.
@@ -98,6 +100,7 @@ class Forks {
   const Fork* Find(const TaskId& task) const;
   Fork* Find(const TaskId& task) { return const_cast<Fork*>(std::as_const(*this).Find(task)); }
   void UpdateBacklog(const Fork& fork);
+  Lent LendFirst(Fork& fork, std::uint64_t most, NodeId to);
   Assignment Lend(Fork& fork, std::uint32_t index, NodeId to);
   void Requeue(const TaskId& task);
   void MakeReady(Fork& fork, std::uint32_t index, Ending ending);

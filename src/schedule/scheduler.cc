@@ -153,11 +153,19 @@ void Scheduler::SetFetching(const AttemptId& id, bool fetching) {
   if (Run* run = Find(id.run)) run->tasks().SetFetching(id, fetching);
 }
 
-void Scheduler::Finish(const AttemptId& id, Ending ending, Duration cpu) {
+void Scheduler::Finish(const AttemptId& id, Ending ending, const Cost& cost) {
   Run* run = Find(id.run);
   if (run == nullptr) return;
-  run->link().progress().task_cpu += cpu;
-  run->tasks().Finish(id, std::move(ending));
+  run->link().progress().task_cpu += cost.cpu;
+  run->tasks().Finish(id, std::move(ending), cost.wall);
+}
+
+void Scheduler::Promote(const AttemptId& id) {
+  if (Run* run = Find(id.run)) run->tasks().Promote(id);
+}
+
+void Scheduler::PutBack(const AttemptId& id) {
+  if (Run* run = Find(id.run)) run->tasks().PutBack(id);
 }
 
 void Scheduler::Fetch(RunId run, const Ref& ref) {

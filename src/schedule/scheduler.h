@@ -50,7 +50,10 @@ class Scheduler {
   void Abandon(const AttemptId& id, std::uint32_t first_child);
   // An attempt holds no slot while it waits for a slow fetch.
   void SetFetching(const AttemptId& id, bool fetching);
-  void Finish(const AttemptId& id, Ending ending, Duration cpu);
+  void Finish(const AttemptId& id, Ending ending, const Cost& cost);
+  // For attempts that were lined up: one has begun, and needs a slot of its own; one has not, and will not.
+  void Promote(const AttemptId& id);
+  void PutBack(const AttemptId& id);
 
   // For blobs that the run's cache lacks. Fetch ends in FetchEnded if it is repeated every second until then.
   void Fetch(RunId run, const Ref& ref);

@@ -16,21 +16,21 @@ void Tasks::StartRoot() {
   crew_.Enlist();
   if (link_.ticket()->resumed) recalls_.Begin(TaskId::Root(), link_.peers().live());
   // A remake of the root under an earlier lead of this node's would not publish.
-  if (claims_.Find(TaskId::Root()) != nullptr) Drop(TaskId::Root(), /*stop=*/true);
+  if (claims_.Find(TaskId::Root()) != nullptr) Stop(TaskId::Root());
   if (const Lineage::Family* family = lineage_.Learn(nullptr)) forks_.Open(*family, /*held=*/false);
 }
 
 void Tasks::StopRoot() { CloseForks(TaskId(), 0, 0); }
 
 void Tasks::StopAll() {
-  while (!claims_.all().empty()) Drop(TaskId(claims_.all().begin()->first), /*stop=*/true);
+  while (!claims_.all().empty()) Stop(TaskId(claims_.all().begin()->first));
 }
 
 void Tasks::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec) {
   Claim* claim = claims_.Find(id);
   if (claim == nullptr) return;
   const Lineage::Family* family = lineage_.Learn(spec);
-  if (family == nullptr) return Conclude(id.task, *link_.abort(), /*stop=*/true);
+  if (family == nullptr) return FailAttempt(id.task, *link_.abort());
   if (claim->forked == 0) {
     fetches_.Learn({id.task, link_.self()});
     if (claim->assignment.again) recalls_.Begin(id.task, crew_.members());
@@ -62,8 +62,19 @@ void Tasks::SetFetching(const AttemptId& id, bool fetching) {
   if (Claim* claim = claims_.Find(id)) claims_.SetPhase(*claim, fetching ? Phase::kFetching : Phase::kRunning);
 }
 
-void Tasks::Finish(const AttemptId& id, Ending ending) {
-  if (claims_.Find(id) != nullptr) Conclude(id.task, std::move(ending), /*stop=*/false);
+void Tasks::Finish(const AttemptId& id, Ending ending, Duration took) {
+  if (claims_.Find(id) != nullptr) Conclude(id.task, std::move(ending), took);
+}
+
+void Tasks::Promote(const AttemptId& id) {
+  Claim* claim = claims_.Find(id);
+  if (claim != nullptr && claim->phase == Phase::kLinedUp) claims_.SetPhase(*claim, Phase::kRunning);
+}
+
+void Tasks::PutBack(const AttemptId& id) {
+  if (claims_.Find(id) == nullptr) return;
+  --link_.progress().attempts;
+  Return(id.task);
 }
 
 void Tasks::On(NodeId from, const Lease& lease) {
@@ -84,7 +95,7 @@ void Tasks::On(NodeId from, const Receipt& receipt) {
     return claim != nullptr && claim->owner == from;
   };
   for (const TaskId& task : receipt.unwanted) {
-    if (owed(task)) Drop(task, /*stop=*/true);
+    if (owed(task)) Stop(task);
   }
   for (const TaskId& task : receipt.critical) {
     if (owed(task)) claims_.MarkCritical(task);
@@ -149,16 +160,18 @@ bool Tasks::CanUseSlot() const {
 bool Tasks::UseSlot(std::uint32_t idle_slots) {
   const TaskId* queued = claims_.NextQueued();
   const std::optional<std::size_t> pending = forks_.DeepestPending();
+  const Lineage::Family* started = nullptr;
   if (const std::optional<TaskId> critical = CriticalUnstarted()) {
-    StartHere(*critical, /*extra=*/false);
+    started = StartHere(*critical, Seat::kSlot);
   } else if (queued != nullptr && (!pending || queued->depth() >= *pending)) {
-    StartHere(TaskId(*queued), /*extra=*/false);
+    started = StartHere(TaskId(*queued), Seat::kSlot);
   } else if (pending) {
-    StartLent(forks_.LendDeepest(), /*extra=*/false);
+    started = StartLent(forks_.LendDeepest(), Seat::kSlot);
   } else {
     offers_.PullOrWait(idle_slots);
     return false;
   }
+  if (started != nullptr && !Throttled()) LineUpSiblings(*started);
   return true;
 }
 
@@ -174,8 +187,9 @@ void Tasks::Remake(const Lineage::Done& done, NodeId node) {
   }
 }
 
-void Tasks::Restart(const TaskId& task, std::string reason) {
-  Conclude(task, Error{ErrorKind::kUnavailable, std::move(reason)}, /*stop=*/true);
+void Tasks::FailAttempt(const TaskId& task, Error error) {
+  link_.Emit(StopAttempt{claims_.Find(task)->serial});
+  Conclude(task, std::move(error), {});
 }
 
 void Tasks::Tick() {
@@ -184,16 +198,13 @@ void Tasks::Tick() {
   for (const auto& [task, claim] : claims_.all()) {
     if (claim.phase == Phase::kAwaiting) WakeIfReady(task, /*in_bulk=*/false);
   }
-  for (const TaskId& task : claims_.Stale()) {
-    reports_.Add(claims_.Find(task)->owner, Returned{task});
-    Drop(task, /*stop=*/true);
-  }
+  for (const TaskId& task : claims_.Stale()) Return(task);
   for (const NodeId owner : reports_.Tick()) {
     std::vector<TaskId> orphans;
     for (const auto& [task, claim] : claims_.all()) {
       if (claim.owner == owner) orphans.push_back(task);
     }
-    for (const TaskId& task : orphans) Drop(task, /*stop=*/true);
+    for (const TaskId& task : orphans) Stop(task);
   }
   offers_.Tick();
   recruiter_.Tick(forks_.ready_bytes() <= link_.options().result_bytes ? forks_.Backlog() : 0);
@@ -231,20 +242,40 @@ bool Tasks::Throttled() const {
          forks_.ready_bytes() > options.result_bytes;
 }
 
-void Tasks::StartHere(const TaskId& task, bool extra) {
+const Lineage::Family* Tasks::StartHere(const TaskId& task, Seat seat) {
   if (claims_.started() >= kMostCriticalAttempts + kAttemptsPerSlot * link_.options().slots) {
     link_.Abort(fmt::format("task {} would be one too many waiting on node {}: fork less deeply", task.ToString(),
                             ToString(link_.self())));
   }
-  if (forks_.IsPending(task)) return StartLent(forks_.LendHere(task), extra);
-  claims_.Start(task, extra);
+  if (forks_.IsPending(task)) return StartLent(forks_.LendHere(task), seat);
+  return claims_.Start(task, seat).family;
 }
 
-void Tasks::StartLent(const Forks::Lent& lent, bool extra) {
-  const Assignment& child = lent.children.front();
-  if (Undertake(*lent.family, child, link_.self(), /*remake=*/false)) {
-    claims_.Start(lent.family->ChildId(child.index), extra);
+const Lineage::Family* Tasks::StartLent(const Forks::Lent& lent, Seat seat) {
+  const Lineage::Family* started = nullptr;
+  for (const Assignment& child : lent.children) {
+    if (!Undertake(*lent.family, child, link_.self(), /*remake=*/false)) continue;
+    started = claims_.Start(lent.family->ChildId(child.index), seat).family;
   }
+  return started;
+}
+
+void Tasks::LineUpSiblings(const Lineage::Family& family) {
+  const std::uint64_t most = claims_.LineLength(family) - 1;
+  if (most == 0) return;
+  if (claims_.queued() == 0) StartLent(forks_.LendSiblings(family, most), Seat::kLinedUp);
+  for (std::uint64_t left = std::min(most, claims_.queued() / link_.options().slots); left > 0; --left) {
+    const TaskId task = *claims_.NextQueued();
+    if (claims_.Find(task)->family != &family) break;
+    claims_.Start(task, Seat::kLinedUp);
+  }
+}
+
+void Tasks::Return(const TaskId& task) {
+  const NodeId owner = claims_.Find(task)->owner;
+  Stop(task);
+  forks_.OnReturned(task, link_.self());
+  if (owner != link_.self()) reports_.Add(owner, Returned{task});
 }
 
 bool Tasks::Undertake(const Lineage::Family& family, const Assignment& child, NodeId owner, bool remake) {
@@ -265,15 +296,12 @@ bool Tasks::Undertake(const Lineage::Family& family, const Assignment& child, No
   return true;
 }
 
-void Tasks::Conclude(const TaskId& task, Ending ending, bool stop) {
+void Tasks::Conclude(const TaskId& task, Ending ending, Duration took) {
   const Claim claim = *claims_.Find(task);
-  Finished finished{task,
-                    claim.family->id.first_child,
-                    claim.family->fingerprint,
-                    claim.assignment.grants,
-                    std::move(ending),
-                    std::max(link_.now() - claim.since, Duration(1))};
-  Drop(task, stop);
+  Finished finished{
+      task, claim.family->id.first_child, claim.family->fingerprint, claim.assignment.grants, std::move(ending), took};
+  claims_.ObserveTime(*claim.family, took);
+  Drop(task);
   Accept(link_.self(), finished);
   if (claim.remake) fetches_.RetryWaiting();
   if (claim.owner == link_.self()) return;
@@ -290,7 +318,7 @@ void Tasks::Accept(NodeId from, const Finished& finished) {
   }
   if (!forks_.OnFinished(finished, from)) return;
   if (const Claim* rival = claims_.Find(task); rival != nullptr && rival->owner == link_.self() && !rival->remake) {
-    Drop(task, /*stop=*/true);
+    Stop(task);
   }
   if (!task.is_root()) return WakeIfReady(task.Parent(), /*in_bulk=*/true);
   const Ending ending = link_.abort() ? *link_.abort() : forks_.Take(TaskId(), {0, 0, 1}).front();
@@ -305,10 +333,13 @@ void Tasks::WakeIfReady(const TaskId& parent, bool in_bulk) {
   link_.Emit(WakeAttempt{claim.serial});
 }
 
-void Tasks::Drop(const TaskId& task, bool stop) {
-  const Claim& claim = *claims_.Find(task);
-  if (stop && claim.phase != Phase::kQueued) link_.Emit(StopAttempt{claim.serial});
-  const bool forked = claim.forked > 0;
+void Tasks::Stop(const TaskId& task) {
+  if (const Claim& claim = *claims_.Find(task); claim.phase != Phase::kQueued) link_.Emit(StopAttempt{claim.serial});
+  Drop(task);
+}
+
+void Tasks::Drop(const TaskId& task) {
+  const bool forked = claims_.Find(task)->forked > 0;
   claims_.Remove(task);
   if (forked) CloseForks(task, 0, UINT32_MAX);
 }
@@ -316,7 +347,7 @@ void Tasks::Drop(const TaskId& task, bool stop) {
 void Tasks::CloseForks(const TaskId& parent, std::uint32_t first, std::uint32_t last) {
   for (const TaskId& child : forks_.Close(parent, first, last)) {
     const Claim* claim = claims_.Find(child);
-    if (claim != nullptr && claim->owner == link_.self()) Drop(child, /*stop=*/true);
+    if (claim != nullptr && claim->owner == link_.self()) Stop(child);
   }
 }
 

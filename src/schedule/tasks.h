@@ -29,7 +29,9 @@ class Tasks {
   void Grant(const AttemptId& id, std::uint32_t first_child, std::uint32_t index, Range grant);
   void Abandon(const AttemptId& id, std::uint32_t first_child);
   void SetFetching(const AttemptId& id, bool fetching);
-  void Finish(const AttemptId& id, Ending ending);
+  void Finish(const AttemptId& id, Ending ending, Duration took);
+  void Promote(const AttemptId& id);
+  void PutBack(const AttemptId& id);
 
   // From owners.
   void On(NodeId from, const Invite&) { offers_.OnInvite(from); }
@@ -46,12 +48,12 @@ class Tasks {
   bool UseSlot(std::uint32_t idle_slots);
   // For when endless tasks hold every slot. A run has at most one extra attempt running.
   bool CanStartExtra() const { return !claims_.extra_running() && CriticalUnstarted(); }
-  void StartExtra() { StartHere(*CriticalUnstarted(), /*extra=*/true); }
+  void StartExtra() { StartHere(*CriticalUnstarted(), Seat::kExtra); }
 
   // Has a finished task run again on `node`, for the sake of its blobs.
   void Remake(const Lineage::Done& done, NodeId node);
-  // Fails the task's attempt, so that it runs again.
-  void Restart(const TaskId& task, std::string reason);
+  // Stops the task's attempt, as if it had ended with that error.
+  void FailAttempt(const TaskId& task, Error error);
 
   void Tick();
   bool working() const { return !claims_.all().empty() || !forks_.empty() || !reports_.empty(); }
@@ -67,14 +69,18 @@ class Tasks {
   std::optional<TaskId> CriticalUnstarted() const;
   bool Throttled() const;
 
-  void StartHere(const TaskId& task, bool extra);
-  void StartLent(const Forks::Lent& lent, bool extra);
+  // These two return the fork of what they started, or null if it was under way already.
+  const Lineage::Family* StartHere(const TaskId& task, Seat seat);
+  const Lineage::Family* StartLent(const Forks::Lent& lent, Seat seat);
+  void LineUpSiblings(const Lineage::Family& family);
+  void Return(const TaskId& task);
   // Returns whether there is now a claim to run.
   bool Undertake(const Lineage::Family& family, const Assignment& child, NodeId owner, bool remake);
-  void Conclude(const TaskId& task, Ending ending, bool stop);
+  void Conclude(const TaskId& task, Ending ending, Duration took);
   void Accept(NodeId from, const Finished& finished);
   void WakeIfReady(const TaskId& parent, bool in_bulk);
-  void Drop(const TaskId& task, bool stop);
+  void Stop(const TaskId& task);
+  void Drop(const TaskId& task);
   void CloseForks(const TaskId& parent, std::uint32_t first, std::uint32_t last);
 
   Link& link_;

@@ -75,8 +75,12 @@ void SimulatedNode::Apply(const Send& send) {
 
 void SimulatedNode::Apply(const StartAttempt& start) {
   Job& job = simulation_.job(start.id.run);
+  if (start.lined_up && simulation_.Below(4) == 0) {
+    return Later(1ms, [this, id = start.id] { Tell([&](Scheduler& scheduler) { scheduler.PutBack(id); }); });
+  }
+  if (start.lined_up) Later(1ms, [this, id = start.id] { Tell([&](Scheduler& scheduler) { scheduler.Promote(id); }); });
   ++job.starts[start.id.task];
-  attempts_.emplace(start.id.serial, Attempt{start.id, ModelTask(job.program, start.spec)});
+  attempts_.emplace(start.id.serial, Attempt{start.id, ModelTask(job.program, start.spec), simulation_.now()});
   ContinueAfter({}, start.id.serial);
 }
 
@@ -146,8 +150,9 @@ void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Abandon& abandon) {
 void SimulatedNode::Serve(Attempt& attempt, const Ending& ending) {
   const AttemptId id = attempt.id;
   if (std::holds_alternative<Answer>(ending)) simulation_.job(id.run).finished_on[id.task] = id_;
+  const Cost cost{.wall = simulation_.now() - attempt.started};
   attempts_.erase(id.serial);
-  Tell([&](Scheduler& scheduler) { scheduler.Finish(id, ending, {}); });
+  Tell([&](Scheduler& scheduler) { scheduler.Finish(id, ending, cost); });
 }
 
 }  // namespace tine::schedule::testing

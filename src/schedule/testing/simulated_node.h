@@ -26,6 +26,7 @@ class SimulatedNode {
   struct Attempt {
     AttemptId id;
     ModelTask task;
+    Time started;
   };
 
   void Later(Duration delay, std::function<void()> action);
