@@ -1,6 +1,7 @@
 #include "compiler/pass/marks.h"
 
 #include <llvm/ADT/DenseMap.h>
+#include <llvm/ADT/MapVector.h>
 #include <llvm/Analysis/CaptureTracking.h>
 #include <llvm/Analysis/ValueTracking.h>
 #include <llvm/IR/IRBuilder.h>
@@ -22,6 +23,8 @@ using llvm::Value;
 constexpr unsigned kGsAddressSpace = 256;
 constexpr std::uint64_t kWidestStoreBytes = 32;
 constexpr std::uint64_t kMostInlineMarkBytes = 8 * kWidestStoreBytes;
+constexpr std::size_t kMostOwedBases = 4;  // Each keeps a register busy.
+constexpr unsigned kMostUsesToExplore = 10000;
 
 // With one thread, the scope of an atomic operation means nothing. So it is free to say "exempt".
 constexpr llvm::SyncScope::ID kExemptScope = llvm::SyncScope::SingleThread;
@@ -37,13 +40,14 @@ class Marker {
     return IsHiddenLocal(target) ? nullptr : target;
   }
 
-  void MarkAfter(llvm::Instruction& instruction, Value* target) {
+  // A plain store's mark is put off until Flush. Others are made at once.
+  void Mark(llvm::Instruction& instruction, Value* target) {
     builder_.SetInsertPoint(instruction.getNextNode());
     builder_.SetCurrentDebugLocation(instruction.getDebugLoc());
     if (auto* store = dyn_cast<llvm::StoreInst>(&instruction)) {
-      MarkBytes(target, SizeOf(store->getValueOperand()->getType()));
+      PutOff(target, SizeOf(store->getValueOperand()->getType()));
     } else if (auto* exchange = dyn_cast<llvm::AtomicRMWInst>(&instruction)) {
-      MarkBytes(target, SizeOf(exchange->getType()));
+      PutOff(target, SizeOf(exchange->getType()));
     } else if (auto* compare = dyn_cast<llvm::AtomicCmpXchgInst>(&instruction)) {
       MarkBytesIf(builder_.CreateExtractValue(compare, 1), target, SizeOf(compare->getNewValOperand()->getType()));
     } else if (auto* fill = dyn_cast<llvm::MemIntrinsic>(&instruction)) {
@@ -51,6 +55,26 @@ class Marker {
     } else {
       MarkLanes(llvm::cast<llvm::IntrinsicInst>(instruction), target);
     }
+  }
+
+  // Whether the marks that were put off must be made before an instruction, because it might look at them or leave.
+  bool MustFlushBefore(const llvm::Instruction& instruction) const {
+    return instruction.isTerminator() || owed_.size() >= kMostOwedBases ||
+           (llvm::isa<llvm::CallBase>(instruction) && !llvm::isa<llvm::IntrinsicInst>(instruction));
+  }
+
+  // Neighbours share one mark. And processors are slow at stores that alternate between two cache lines.
+  void FlushBefore(llvm::Instruction& instruction) {
+    builder_.SetInsertPoint(&instruction);
+    for (auto& [base, spans] : owed_) {
+      llvm::sort(spans);
+      for (auto span = spans.begin(); span != spans.end();) {
+        auto [begin, end] = *span;
+        for (; span != spans.end() && span->first <= end; ++span) end = std::max(end, span->second);
+        MarkBytes(base, begin, end - begin);
+      }
+    }
+    owed_.clear();
   }
 
  private:
@@ -106,14 +130,20 @@ class Marker {
                                    builder_.getPtrTy(kGsAddressSpace));
   }
 
-  void MarkBytes(Value* address, std::uint64_t size) {
+  void PutOff(Value* address, std::uint64_t size) {
     if (size == 0) return;
-    Value* marks = InGs(address);
+    std::int64_t offset = 0;
+    Value* base = llvm::GetPointerBaseWithConstantOffset(address, offset, layout_);
+    owed_[base].emplace_back(offset, offset + size);
+  }
+
+  void MarkBytes(Value* base, std::int64_t offset, std::uint64_t size) {
+    Value* marks = InGs(base);
     const std::uint64_t width = std::min(std::bit_floor(size), kWidestStoreBytes);
     llvm::Type* type = width <= 8 ? static_cast<llvm::Type*>(builder_.getIntNTy(8 * width))
                                   : llvm::FixedVectorType::get(builder_.getInt64Ty(), width / 8);
     for (std::uint64_t done = 0; done < size; done += width) {
-      Value* place = builder_.CreateConstGEP1_64(builder_.getInt8Ty(), marks, std::min(done, size - width));
+      Value* place = builder_.CreateConstGEP1_64(builder_.getInt8Ty(), marks, offset + std::min(done, size - width));
       // Volatile, because the code generator sees one address here, and might merge the mark with the store.
       builder_.CreateAlignedStore(llvm::Constant::getAllOnesValue(type), place, llvm::Align(1), /*isVolatile=*/true);
     }
@@ -122,7 +152,7 @@ class Marker {
   void MarkBytesIf(Value* condition, Value* address, std::uint64_t size) {
     llvm::Instruction* next = &*builder_.GetInsertPoint();
     builder_.SetInsertPoint(llvm::SplitBlockAndInsertIfThen(condition, next, /*Unreachable=*/false));
-    MarkBytes(address, size);
+    MarkBytes(address, 0, size);
     builder_.SetInsertPoint(next);
   }
 
@@ -137,7 +167,7 @@ class Marker {
   void MarkRange(Value* address, Value* size) {
     const auto* known = dyn_cast<llvm::ConstantInt>(size);
     if (known != nullptr && known->getZExtValue() <= kMostInlineMarkBytes) {
-      MarkBytes(address, known->getZExtValue());
+      PutOff(address, known->getZExtValue());
     } else {
       builder_.CreateMemSet(WithoutSegment(address), builder_.getInt8(0xFF), size, llvm::Align(1));
     }
@@ -156,11 +186,11 @@ class Marker {
     builder_.Insert(mark);
   }
 
-  static constexpr unsigned kMostUsesToExplore = 10000;
-
   const llvm::DataLayout& layout_;
   llvm::IRBuilder<> builder_;
   llvm::DenseMap<const llvm::AllocaInst*, bool> hidden_;
+  // The marks that were put off: for each base address, spans of offsets from it.
+  llvm::MapVector<Value*, llvm::SmallVector<std::pair<std::int64_t, std::int64_t>>> owed_;
 };
 
 }  // namespace
@@ -168,11 +198,14 @@ class Marker {
 void AddMarks(llvm::Function& function) {
   Marker marker(function);
   // Decide on all of them first: to the analysis, a mark itself lets an address escape.
-  llvm::SmallVector<std::pair<llvm::Instruction*, Value*>> stores;
+  llvm::SmallVector<std::pair<llvm::Instruction*, Value*>> targets;
   for (llvm::Instruction& instruction : llvm::instructions(function)) {
-    if (Value* target = marker.VisibleTarget(instruction)) stores.emplace_back(&instruction, target);
+    targets.emplace_back(&instruction, marker.VisibleTarget(instruction));
   }
-  for (const auto& [store, target] : stores) marker.MarkAfter(*store, target);
+  for (const auto& [instruction, target] : targets) {
+    if (marker.MustFlushBefore(*instruction)) marker.FlushBefore(*instruction);
+    if (target != nullptr) marker.Mark(*instruction, target);
+  }
 }
 
 void ExemptReferenceCounts(llvm::Function& function) {

@@ -1,5 +1,5 @@
 // Marks record which bytes a task stored, even where the value did not change: after a store to A, the code stores as
-// many 0xFF bytes to %gs:A, which is A + abi::kMarksOffset.
+// many 0xFF bytes to %gs:A, which is A + abi::kMarksOffset. It does so before the next call or branch, not at once.
 #pragma once
 
 #include <llvm/IR/Function.h>

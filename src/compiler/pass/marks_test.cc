@@ -24,6 +24,20 @@ TEST(Marks, CoverExactlyAStoreEvenOfTheSameValue) {
   EXPECT_EQ(MarksOf(wide, [&] { wide = 1; }), "XXXXXXXXXX......");
 }
 
+TEST(Marks, OfNeighboursJoinUpButLeaveTheGaps) {
+  char bytes[12] = {};
+  EXPECT_EQ(MarksOf(bytes,
+                    [&] {
+                      volatile char* middle = Opaque(bytes + 4);
+                      middle[1] = 1;
+                      middle[-1] = 1;
+                      middle[0] = 1;
+                      middle[3] = 1;
+                      middle[-4] = 1;
+                    }),
+            "X..XXX.X....");
+}
+
 TEST(Marks, LeaveTheStoredValuesAlone) {
   int numbers[4] = {};
   int* place = Opaque(numbers);
