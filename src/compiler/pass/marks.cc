@@ -1,18 +1,17 @@
 #include "compiler/pass/marks.h"
 
-#include <llvm/ADT/DenseMap.h>
 #include <llvm/ADT/MapVector.h>
-#include <llvm/Analysis/CaptureTracking.h>
 #include <llvm/Analysis/ValueTracking.h>
 #include <llvm/IR/IRBuilder.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/IntrinsicInst.h>
-#include <llvm/IR/IntrinsicsX86.h>
+#include <llvm/IR/Module.h>
 #include <llvm/Transforms/Utils/BasicBlockUtils.h>
 
 #include <bit>
 
 #include "abi/layout.h"
+#include "compiler/pass/visible_stores.h"
 
 namespace tine {
 namespace {
@@ -23,22 +22,13 @@ using llvm::Value;
 constexpr unsigned kGsAddressSpace = 256;
 constexpr std::uint64_t kWidestStoreBytes = 32;
 constexpr std::uint64_t kMostInlineMarkBytes = 8 * kWidestStoreBytes;
+constexpr std::uint64_t kCacheLineBytes = 64;
+constexpr std::uint64_t kPrefetchAheadBytes = 1024;
 constexpr std::size_t kMostOwedBases = 4;  // Each keeps a register busy.
-constexpr unsigned kMostUsesToExplore = 10000;
-
-// With one thread, the scope of an atomic operation means nothing. So it is free to say "exempt".
-constexpr llvm::SyncScope::ID kExemptScope = llvm::SyncScope::SingleThread;
 
 class Marker {
  public:
   explicit Marker(llvm::Function& function) : layout_(function.getDataLayout()), builder_(function.getContext()) {}
-
-  // The address that an instruction stores to, if it needs a mark.
-  Value* VisibleTarget(llvm::Instruction& instruction) {
-    Value* target = TargetOf(instruction);
-    if (target == nullptr || target->getType()->getPointerAddressSpace() != 0) return nullptr;
-    return IsHiddenLocal(target) ? nullptr : target;
-  }
 
   // A plain store's mark is put off until Flush. Others are made at once.
   void Mark(llvm::Instruction& instruction, Value* target) {
@@ -51,7 +41,7 @@ class Marker {
     } else if (auto* compare = dyn_cast<llvm::AtomicCmpXchgInst>(&instruction)) {
       MarkBytesIf(builder_.CreateExtractValue(compare, 1), target, SizeOf(compare->getNewValOperand()->getType()));
     } else if (auto* fill = dyn_cast<llvm::MemIntrinsic>(&instruction)) {
-      MarkRange(target, fill->getLength());
+      MarkFill(*fill);
     } else {
       MarkLanes(llvm::cast<llvm::IntrinsicInst>(instruction), target);
     }
@@ -66,58 +56,20 @@ class Marker {
   // Neighbours share one mark. And processors are slow at stores that alternate between two cache lines.
   void FlushBefore(llvm::Instruction& instruction) {
     builder_.SetInsertPoint(&instruction);
+    const bool is_tight_loop = llvm::is_contained(llvm::successors(instruction.getParent()), instruction.getParent());
     for (auto& [base, spans] : owed_) {
       llvm::sort(spans);
       for (auto span = spans.begin(); span != spans.end();) {
         auto [begin, end] = *span;
         for (; span != spans.end() && span->first <= end; ++span) end = std::max(end, span->second);
         MarkBytes(base, begin, end - begin);
+        if (is_tight_loop) PrefetchMarksAfter(base, begin, end - begin);
       }
     }
     owed_.clear();
   }
 
  private:
-  static Value* TargetOf(llvm::Instruction& instruction) {
-    if (auto* store = dyn_cast<llvm::StoreInst>(&instruction)) return store->getPointerOperand();
-    if (auto* fill = dyn_cast<llvm::MemIntrinsic>(&instruction)) return fill->getRawDest();
-    if (auto* change = dyn_cast<llvm::AtomicRMWInst>(&instruction)) {
-      return change->getOperation() == llvm::AtomicRMWInst::Xchg ? change->getPointerOperand() : nullptr;
-    }
-    if (auto* compare = dyn_cast<llvm::AtomicCmpXchgInst>(&instruction)) {
-      return compare->getSyncScopeID() == kExemptScope ? nullptr : compare->getPointerOperand();
-    }
-    auto* intrinsic = dyn_cast<llvm::IntrinsicInst>(&instruction);
-    switch (intrinsic == nullptr ? llvm::Intrinsic::not_intrinsic : intrinsic->getIntrinsicID()) {
-      case llvm::Intrinsic::masked_store:
-      case llvm::Intrinsic::masked_scatter:
-      case llvm::Intrinsic::masked_compressstore:
-        return intrinsic->getArgOperand(1);
-      case llvm::Intrinsic::x86_avx_maskstore_ps:
-      case llvm::Intrinsic::x86_avx_maskstore_ps_256:
-      case llvm::Intrinsic::x86_avx_maskstore_pd:
-      case llvm::Intrinsic::x86_avx_maskstore_pd_256:
-      case llvm::Intrinsic::x86_avx2_maskstore_d:
-      case llvm::Intrinsic::x86_avx2_maskstore_d_256:
-      case llvm::Intrinsic::x86_avx2_maskstore_q:
-      case llvm::Intrinsic::x86_avx2_maskstore_q_256:
-        return intrinsic->getArgOperand(0);
-      case llvm::Intrinsic::x86_sse2_maskmov_dqu:
-        return intrinsic->getArgOperand(2);
-      default:
-        return nullptr;
-    }
-  }
-
-  // Whether it points into a local whose address never leaves the function's hands, so that no child can name it.
-  bool IsHiddenLocal(const Value* address) {
-    const auto* local = dyn_cast<llvm::AllocaInst>(llvm::getUnderlyingObject(address));
-    if (local == nullptr) return false;
-    const auto [entry, is_new] = hidden_.try_emplace(local);
-    if (is_new) entry->second = !llvm::PointerMayBeCaptured(local, true, true, kMostUsesToExplore);
-    return entry->second;
-  }
-
   std::uint64_t SizeOf(llvm::Type* type) const { return layout_.getTypeStoreSize(type); }
 
   // The same address in the %gs segment, computed the same way, so that the mark can share the store's registers.
@@ -149,6 +101,17 @@ class Marker {
     }
   }
 
+  // A loop that marks a whole cache line in each turn is probably sweeping an array. The processor prefetches for
+  // loads, but marks are never loaded.
+  void PrefetchMarksAfter(Value* base, std::int64_t offset, std::uint64_t size) {
+    for (std::uint64_t done = 0; done + kCacheLineBytes <= size; done += kCacheLineBytes) {
+      Value* ahead = builder_.CreateConstGEP1_64(builder_.getInt8Ty(), InGs(base), offset + done + kPrefetchAheadBytes);
+      // For reading, into the nearest cache, data: prefetcht0.
+      builder_.CreateIntrinsic(llvm::Intrinsic::prefetch, {ahead->getType()},
+                               {ahead, builder_.getInt32(0), builder_.getInt32(3), builder_.getInt32(1)});
+    }
+  }
+
   void MarkBytesIf(Value* condition, Value* address, std::uint64_t size) {
     llvm::Instruction* next = &*builder_.GetInsertPoint();
     builder_.SetInsertPoint(llvm::SplitBlockAndInsertIfThen(condition, next, /*Unreachable=*/false));
@@ -156,7 +119,7 @@ class Marker {
     builder_.SetInsertPoint(next);
   }
 
-  // The marks as ordinary memory, for instructions and functions that cannot take a segment. Also for vectors.
+  // The marks as ordinary memory, for instructions that cannot take a segment. `address` may be a vector of addresses.
   Value* WithoutSegment(Value* address) {
     llvm::Type* number = layout_.getIntPtrType(address->getType());
     Value* offset = llvm::ConstantInt::get(number, abi::kMarksOffset);
@@ -164,13 +127,21 @@ class Marker {
                                    address->getType());
   }
 
-  void MarkRange(Value* address, Value* size) {
-    const auto* known = dyn_cast<llvm::ConstantInt>(size);
-    if (known != nullptr && known->getZExtValue() <= kMostInlineMarkBytes) {
-      PutOff(address, known->getZExtValue());
-    } else {
-      builder_.CreateMemSet(WithoutSegment(address), builder_.getInt8(0xFF), size, llvm::Align(1));
+  // A fill that may be long becomes a call of the C function, which RedirectLibraryCalls then sends to its wrapper.
+  void MarkFill(llvm::MemIntrinsic& fill) {
+    const auto* size = dyn_cast<llvm::ConstantInt>(fill.getLength());
+    if (size != nullptr && size->getZExtValue() <= kMostInlineMarkBytes) {
+      PutOff(fill.getRawDest(), size->getZExtValue());
+      return;
     }
+    const bool is_set = llvm::isa<llvm::MemSetInst>(fill);
+    const char* name = is_set ? "memset" : llvm::isa<llvm::MemMoveInst>(fill) ? "memmove" : "memcpy";
+    Value* from = is_set ? builder_.CreateZExt(fill.getArgOperand(1), builder_.getInt32Ty()) : fill.getArgOperand(1);
+    llvm::Type* pointer = builder_.getPtrTy();
+    builder_.CreateCall(
+        fill.getModule()->getOrInsertFunction(name, pointer, pointer, from->getType(), builder_.getInt64Ty()),
+        {fill.getRawDest(), from, builder_.CreateZExt(fill.getLength(), builder_.getInt64Ty())});
+    fill.eraseFromParent();
   }
 
   // Repeats a masked store with the same mask, all ones for its values, and the marks for its target.
@@ -188,7 +159,6 @@ class Marker {
 
   const llvm::DataLayout& layout_;
   llvm::IRBuilder<> builder_;
-  llvm::DenseMap<const llvm::AllocaInst*, bool> hidden_;
   // The marks that were put off: for each base address, spans of offsets from it.
   llvm::MapVector<Value*, llvm::SmallVector<std::pair<std::int64_t, std::int64_t>>> owed_;
 };
@@ -197,21 +167,15 @@ class Marker {
 
 void AddMarks(llvm::Function& function) {
   Marker marker(function);
+  VisibleStores stores;
   // Decide on all of them first: to the analysis, a mark itself lets an address escape.
   llvm::SmallVector<std::pair<llvm::Instruction*, Value*>> targets;
   for (llvm::Instruction& instruction : llvm::instructions(function)) {
-    targets.emplace_back(&instruction, marker.VisibleTarget(instruction));
+    targets.emplace_back(&instruction, stores.TargetOf(instruction));
   }
   for (const auto& [instruction, target] : targets) {
     if (marker.MustFlushBefore(*instruction)) marker.FlushBefore(*instruction);
     if (target != nullptr) marker.Mark(*instruction, target);
-  }
-}
-
-void ExemptReferenceCounts(llvm::Function& function) {
-  if (!function.getName().starts_with("_ZNSt16_Sp_counted_base")) return;
-  for (llvm::Instruction& instruction : llvm::instructions(function)) {
-    if (auto* compare = dyn_cast<llvm::AtomicCmpXchgInst>(&instruction)) compare->setSyncScopeID(kExemptScope);
   }
 }
 

@@ -6,11 +6,7 @@
 
 namespace tine {
 
-// Marks every store that another task could see. Atomic arithmetic is not a store; an exchange that succeeds is.
+// Marks each of its VisibleStores.
 void AddMarks(llvm::Function& function);
-
-// weak_ptr::lock raises a count by compare-and-exchange. That is arithmetic, and must not be marked.
-// Call this before inlining: it knows the function by name, and leaves a sign that survives optimisation.
-void ExemptReferenceCounts(llvm::Function& function);
 
 }  // namespace tine

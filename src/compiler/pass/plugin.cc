@@ -9,6 +9,7 @@
 #include "compiler/pass/marks.h"
 #include "compiler/pass/shared_definitions.h"
 #include "compiler/pass/ticks.h"
+#include "compiler/pass/visible_stores.h"
 
 namespace tine {
 namespace {

@@ -1,6 +1,7 @@
 #include "compiler/pass/test_bed.h"
 
 #include <asm/prctl.h>
+#include <malloc.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <ucontext.h>
@@ -43,6 +44,7 @@ int __wrap___libc_start_main(Main main, int argc, char** argv) {
            MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, -1, 0) == MAP_FAILED) {
     std::abort();
   }
+  mallopt(M_MMAP_MAX, 0);
   syscall(SYS_arch_prctl, ARCH_SET_GS, tine::abi::kMarksOffset);
   start = {main, argc, argv};
   ucontext_t context;

@@ -3,6 +3,7 @@
 #include <strings.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "guest/marked/mark.h"
@@ -20,6 +21,18 @@ Char* MarkThrough(Char* begin, Char* end) {
   return end;
 }
 
+// A sandbox maps only so much at a time. Marking a long fill after all of it would bring each block in twice.
+void* FillInPieces(void* to, size_t size, auto fill) {
+  constexpr size_t kPieceBytes = 4 * abi::kBlockBytes;
+  for (size_t offset = 0; offset < size; offset += kPieceBytes) {
+    char* piece = static_cast<char*>(to) + offset;
+    const size_t count = std::min(kPieceBytes, size - offset);
+    fill(piece, offset, count);
+    Mark(piece, count);
+  }
+  return to;
+}
+
 size_t Checked(size_t size, size_t capacity) {
   if (size > capacity) __chk_fail();
   return size;
@@ -32,9 +45,21 @@ char* strtok_rest = nullptr;
 
 extern "C" {
 
-void* MARKED(memcpy)(void* to, const void* from, size_t size) { return Mark(memcpy(to, from, size), size); }
-void* MARKED(memmove)(void* to, const void* from, size_t size) { return Mark(memmove(to, from, size), size); }
-void* MARKED(memset)(void* to, int byte, size_t size) { return Mark(memset(to, byte, size), size); }
+void* MARKED(memcpy)(void* to, const void* from, size_t size) {
+  return FillInPieces(to, size, [=](char* piece, size_t offset, size_t count) {
+    memcpy(piece, static_cast<const char*>(from) + offset, count);
+  });
+}
+void* MARKED(memmove)(void* to, const void* from, size_t size) {
+  const auto distance = reinterpret_cast<abi::Address>(to) - reinterpret_cast<abi::Address>(from);
+  if (distance < size) return Mark(memmove(to, from, size), size);  // It must go backwards.
+  return FillInPieces(to, size, [=](char* piece, size_t offset, size_t count) {
+    memmove(piece, static_cast<const char*>(from) + offset, count);
+  });
+}
+void* MARKED(memset)(void* to, int byte, size_t size) {
+  return FillInPieces(to, size, [=](char* piece, size_t /*offset*/, size_t count) { memset(piece, byte, count); });
+}
 void* MARKED(mempcpy)(void* to, const void* from, size_t size) {
   return static_cast<char*>(MARKED(memcpy)(to, from, size)) + size;
 }

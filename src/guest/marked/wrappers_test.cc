@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <cstring>
 #include <cwchar>
+#include <numeric>
 
 #include "compiler/pass/test_bed.h"
 
@@ -20,6 +21,15 @@ TEST(Wrappers, MarkWhatStringFunctionsFill) {
   EXPECT_EQ(MarksOf(text, [&] { memccpy(text, "ab,cd", ',', 5); }), "XXX.....");
   wchar_t wide[3];
   EXPECT_EQ(MarksOf(wide, [&] { wcscpy(wide, L"a"); }), "XXXXXXXX....");
+}
+
+TEST(Wrappers, MoveLongOverlappingRangesEitherWay) {
+  static int numbers[200'001];
+  const std::string marked(sizeof numbers - 4, 'X');
+  std::iota(std::begin(numbers), std::end(numbers), 0);
+  EXPECT_TRUE(MarksOf(numbers, [&] { memmove(numbers + 1, numbers, marked.size()); }) == "...." + marked);
+  EXPECT_TRUE(MarksOf(numbers, [&] { memmove(numbers, numbers + 1, marked.size()); }) == marked + "....");
+  for (int i = 0; i < 200'000; ++i) ASSERT_EQ(numbers[i], i);
 }
 
 TEST(Wrappers, AreReachedThroughPointersToo) {
