@@ -9,12 +9,14 @@ constexpr Duration kWorkingPulse = 500ms;
 constexpr Duration kIdlePulse = 3s;
 constexpr Duration kShortestPulse = 20ms;
 constexpr Duration kLeaderlessLife = 120s;
+constexpr Duration kLongestRollCall = 50ms;
 
 }  // namespace
 
 void Crew::OnNewEpoch() {
   members_ = {link_.lead()};
   progress_.clear();
+  closing_.reset();
   heard_ = link_.now();
   if (enlisted_) SendPulse();
 }
@@ -31,6 +33,8 @@ void Crew::OnPulse(NodeId from, const Pulse& pulse) {
   heard_ = link_.now();
   const auto first = static_cast<std::uint32_t>(std::min<std::size_t>(pulse.crew_known, members_.size()));
   link_.Tell(from, Roster{first, {members_.begin() + first, members_.end()}});
+  if (closing_) closing_->unheard.erase(from);
+  EndIfAllHeard();
 }
 
 void Crew::OnProgress(NodeId from, const Progress& progress) {
@@ -52,12 +56,24 @@ Progress Crew::Total() const {
   return total;
 }
 
+void Crew::OnRootEnded(Ending ending) {
+  closing_ = {std::move(ending), {}, link_.now() + kLongestRollCall};
+  if (std::ranges::any_of(progress_, [](const auto& entry) { return entry.second.forked > 0; })) {
+    for (const auto& [node, share] : progress_) {
+      link_.Tell(node, RollCall{});
+      if (!link_.peers().IsSuspect(node)) closing_->unheard.insert(node);
+    }
+  }
+  EndIfAllHeard();
+}
+
 void Crew::OnRoster(const Roster& roster) {
   heard_ = link_.now();
   if (roster.first == members_.size()) members_.insert(members_.end(), roster.crew.begin(), roster.crew.end());
 }
 
 void Crew::Tick(bool working) {
+  EndIfAllHeard();
   if (!enlisted_) return;
   if (working) told_idle_ = false;
   const bool news = (link_.abort() && !told_abort_) || (!working && !told_idle_);
@@ -69,6 +85,12 @@ void Crew::Tick(bool working) {
 }
 
 bool Crew::Leaderless() const { return link_.now() - heard_ > kLeaderlessLife; }
+
+void Crew::EndIfAllHeard() {
+  if (!closing_ || (!closing_->unheard.empty() && link_.now() < closing_->deadline)) return;
+  link_.Emit(RootEnded{link_.run(), link_.ticket()->epoch, link_.abort() ? *link_.abort() : closing_->ending});
+  closing_.reset();
+}
 
 void Crew::SendPulse() {
   pulsed_ = link_.now();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "schedule/link.h"
 
@@ -23,20 +24,32 @@ class Crew {
   void OnPulse(NodeId from, const Pulse& pulse);
   void OnProgress(NodeId from, const Progress& progress);
   Progress Total() const;
+  // Emits RootEnded. If other nodes have owned forks, their last counts and disputes have not come with the results, so
+  // it first gives the crew a moment to answer a roll call.
+  void OnRootEnded(Ending ending);
 
   // On the others.
   void OnRoster(const Roster& roster);
-  void Tick(bool working);
+  void SendPulse();
   // No lead has answered for so long that the run must be over.
   bool Leaderless() const;
 
+  void Tick(bool working);
+
  private:
-  void SendPulse();
+  struct Closing {
+    Ending ending;
+    std::set<NodeId> unheard;
+    Time deadline{};
+  };
+
+  void EndIfAllHeard();
 
   Link& link_;
   bool enlisted_ = false;
   std::vector<NodeId> members_;
   std::map<NodeId, Progress> progress_;
+  std::optional<Closing> closing_;
   Time pulsed_{};
   Time heard_{};
   bool told_abort_ = false;

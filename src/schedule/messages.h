@@ -136,6 +136,11 @@ struct Roster {
   TINE_FIELDS(first, crew)
 };
 
+// Asks for a Pulse at once.
+struct RollCall {
+  TINE_FIELDS()
+};
+
 // The reply to anything from an earlier epoch.
 struct NewEpoch {
   RunTicket ticket;
@@ -179,8 +184,8 @@ struct Hint {
 };
 
 struct Message {
-  using Body =
-      std::variant<Invite, Pull, NoWork, Lease, Report, Receipt, Recall, Pulse, Roster, NewEpoch, End, Want, Hint>;
+  using Body = std::variant<Invite, Pull, NoWork, Lease, Report, Receipt, Recall, Pulse, Roster, RollCall, NewEpoch,
+                            End, Want, Hint>;
   RunId run{};
   Epoch epoch{};
   Body body;

@@ -39,6 +39,7 @@ class Run {
   void On(NodeId from, const Report& report);
   void On(NodeId from, const Pulse& pulse);
   void On(NodeId, const Roster& roster) { crew_.OnRoster(roster); }
+  void On(NodeId, const RollCall&) { crew_.SendPulse(); }
   void On(NodeId from, const Want& want) { directory_.OnWant(from, want); }
   void On(NodeId, const Hint& hint) { fetches_.OnHint(hint); }
 

@@ -321,8 +321,7 @@ void Tasks::Accept(NodeId from, const Finished& finished) {
     Stop(task);
   }
   if (!task.is_root()) return WakeIfReady(task.Parent(), /*in_bulk=*/true);
-  const Ending ending = link_.abort() ? *link_.abort() : forks_.Take(TaskId(), {0, 0, 1}).front();
-  link_.Emit(RootEnded{link_.run(), link_.ticket()->epoch, ending});
+  crew_.OnRootEnded(forks_.Take(TaskId(), {0, 0, 1}).front());
   StopRoot();
 }
 
