@@ -49,7 +49,9 @@ Result<> ScrubRun(const Catalog& catalog, RunId run, Findings& findings, const s
   findings.any_damage = true;
   spdlog::warn("run {}: the copy here is damaged", ToString(run));
   const Result<StoredEntry> current = catalog.table.Read(run);
-  return Mend(catalog, current && current->revision != 0 ? current->entry : TRY(held).entry, stop);
+  TRY(Mend(catalog, current && current->revision != 0 ? current->entry : TRY(held).entry, stop));
+  spdlog::info("run {}: mended", ToString(run));
+  return {};
 }
 
 }  // namespace
