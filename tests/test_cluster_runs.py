@@ -72,7 +72,7 @@ def destroy(cluster, name):
 
 def lead_of(cluster, run):
     """The node that claimed the latest epoch, by the nodes' logs."""
-    text = "".join(log.read_text() for log in cluster.dir.rglob("node.log"))
+    text = "".join(log.read_text() for log in cluster.dir.glob("nodes/*/log"))
     claims = re.findall(rf"\[(n\d+)\] \[info\] run {run}: leading it in epoch (\d+)", text)
     return max(claims, key=lambda claim: int(claim[1]))[0]
 
@@ -171,7 +171,7 @@ def test_a_result_waits_for_its_third_copy(start_cluster, compile_program, data)
     cluster = start_cluster(3, "--slots", 1)
     kill(cluster, "n2")
     run = cluster.submit("--input", f"data={data}", compile_program(COPY))
-    wait_until(lambda: any("waits: fewer than 3" in log.read_text() for log in cluster.dir.rglob("node.log")), "it waits")
+    wait_until(lambda: any("waits: fewer than 3" in log.read_text() for log in cluster.dir.glob("nodes/*/log")), "it waits")
     assert [(entry["status"], entry["acknowledged"]) for entry in json.loads(cluster.check("ls", "--json"))] == [
         ("running", False)
     ]
@@ -208,7 +208,7 @@ def test_a_damaged_copy_is_mended(start_cluster, compile_program, data):
     for pack in damaged:
         with open(pack, "r+b") as file:
             file.write(bytes(pack.stat().st_size))
-    wait_until(lambda: any("mended" in log.read_text() for log in cluster.dir.rglob("node.log")), "n0 is mended")
+    wait_until(lambda: any("mended" in log.read_text() for log in cluster.dir.glob("nodes/*/log")), "n0 is mended")
     destroy(cluster, "n1")
     destroy(cluster, "n2")
     assert cluster.wait(before.result["run"]).answer == before.answer

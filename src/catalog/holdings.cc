@@ -6,7 +6,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxProvenFiles = 1 << 16;
-constexpr auto kGrace = 5s;
 // A file is overdue after this long, and a second more for each so many bytes.
 constexpr auto kUploadTime = 10min;
 constexpr std::uint64_t kSlowestBytesPerSecond = 1 << 20;
@@ -92,15 +91,13 @@ Result<Verdict> Holdings::Review(const StoredEntry& current) {
   const Held held = TRY(Find(run));
   const Verdict verdict = Judge(self_, held.entry, current);
   if (verdict == Verdict::kRelease) TRY(vault_.RemoveManifest(run));
-  if (verdict == Verdict::kTrim) {
-    std::vector<FileRef> files = TRY(ShareOf(current.entry));
-    const bool same = files == held.pins && EncodeEntry(held.entry) == EncodeEntry(current.entry);
-    // While part of the share is missing, it may not all be known.
-    if (!same && TRY(Lacking(files)).empty() && TRY(ShareOf(current.entry)) == files) {
-      TRY(Save(current.entry, std::move(files)));
-    }
-  }
-  return verdict;
+  if (verdict != Verdict::kTrim) return verdict;
+  const std::vector<FileRef> files = TRY(ShareOf(current.entry));
+  if (files == held.pins && EncodeEntry(held.entry) == EncodeEntry(current.entry)) return Verdict::kLeave;
+  // While part of the share is missing, it may not all be known.
+  if (!TRY(Lacking(files)).empty() || TRY(ShareOf(current.entry)) != files) return Verdict::kLeave;
+  TRY(Save(current.entry, files));
+  return files == held.pins ? Verdict::kLeave : Verdict::kTrim;
 }
 
 Result<> Holdings::Abandon(RunId run) {
@@ -138,17 +135,20 @@ void Holdings::Expect(const std::vector<FileRef>& files, Time now) {
   const std::chrono::seconds transfer(std::min<std::uint64_t>(bytes / kSlowestBytesPerSecond, 24h / 1s));
   const std::lock_guard lock(mutex_);
   for (const FileRef& file : files) {
-    expected_.try_emplace(file.root, now).first->second.until = now + kUploadTime + transfer;
+    expected_.try_emplace(file.root, file, now).first->second.until = now + kUploadTime + transfer;
   }
 }
 
 Result<> Holdings::Collect(Time busy_since, Time now) {
-  {
-    const std::lock_guard lock(mutex_);
-    std::erase_if(expected_, [&](const auto& file) { return file.second.until < now; });
-    for (const auto& [root, expected] : expected_) busy_since = std::min(busy_since, expected.since);
+  std::unique_lock lock(mutex_);
+  std::erase_if(expected_, [&](const auto& file) { return file.second.until < now; });
+  const std::map<Hash, Expected> all = expected_;
+  lock.unlock();
+  for (const auto& [root, expected] : all) {
+    busy_since = std::min(busy_since, expected.since);
+    std::ignore = vault_.HasFile(expected.file);  // Which counts as using it.
   }
-  return vault_.Collect(std::chrono::ceil<std::chrono::seconds>(now - busy_since) + kGrace);
+  return vault_.Collect(kGrace, std::chrono::ceil<std::chrono::seconds>(now - busy_since) + kGrace);
 }
 
 std::unexpected<Error> Holdings::Refusal(const Error& error) const {

@@ -17,6 +17,7 @@ namespace tine {
 class Holdings {
  public:
   using Time = std::chrono::steady_clock::time_point;
+  static constexpr std::chrono::seconds kGrace{3};
 
   Holdings(NodeId self, Vault& vault) : self_(self), vault_(vault) {}
 
@@ -29,7 +30,7 @@ class Holdings {
 
   // See KeepRun. Pins are only ever added, since an earlier Proposal may be counting on them.
   Result<std::vector<FileRef>> Keep(const RunEntry& entry);
-  // Lets go of what Judge says to, and returns what it said.
+  // Lets go of what Judge says to, and returns what it said; but kLeave for a kTrim that found nothing to unpin.
   Result<Verdict> Review(const StoredEntry& current);
   // Lets go of a run whose submission never reached etcd.
   Result<> Abandon(RunId run);
@@ -43,11 +44,12 @@ class Holdings {
 
   // Blobs that were put at or after `now` are spared until the files are pinned, or long overdue.
   void Expect(const std::vector<FileRef>& files, Time now);
-  // Frees what is not pinned, but spares what was put after `busy_since` or in the last few seconds.
+  // Frees what is not pinned, but spares what was put after `busy_since`, and what was used in the last kGrace.
   Result<> Collect(Time busy_since, Time now);
 
  private:
   struct Expected {
+    FileRef file;
     Time since;
     Time until;
   };

@@ -9,7 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kCollectInterval = 3s;
+constexpr auto kRoundInterval = 2s;
+constexpr auto kSweepInterval = 30s;
 constexpr auto kLeastPause = 250ms;
 constexpr std::size_t kMaxHints = 1 << 16;
 // A full review comes this long after the last, and later for each run, which bounds each node's load on etcd.
@@ -36,13 +37,21 @@ void Collector::ReviewAll() {
 }
 
 void Collector::Run(const std::stop_token& stop) {
-  while (wakeup_.Sleep(kCollectInterval, stop) && Sleep(kLeastPause, stop)) {
+  while (wakeup_.Sleep(kRoundInterval, stop) && Sleep(kLeastPause, stop)) {
     const Result<> reviewed = ReviewDue();
     if (!reviewed) spdlog::warn("cannot review the runs kept here: {}", reviewed.error().message);
-    const Deadline now = After(0s);
-    const Result<> collected = catalog_.holdings.Collect(leads_.BusySince(now), now);
-    if (!collected) spdlog::warn("cannot free space: {}", collected.error().message);
+    if (const Result<> freed = CollectIfDue(); !freed) spdlog::warn("cannot free space: {}", freed.error().message);
   }
+}
+
+// Soon after something was unpinned; and now and then for what was never pinned.
+Result<> Collector::CollectIfDue() {
+  const Deadline now = After(0s);
+  const bool owed = last_collected_ < last_unpinned_ + Holdings::kGrace + 1s;
+  if (now < last_collected_ + (owed ? 1s : kSweepInterval)) return {};
+  TRY(catalog_.holdings.Collect(leads_.BusySince(now), now));
+  last_collected_ = now;
+  return {};
 }
 
 Result<> Collector::ReviewDue() {
@@ -83,7 +92,9 @@ Result<> Collector::Review(const StoredEntry& current, std::span<const LogName> 
     unknown_since_.erase(run);
     TRY(catalog_.holdings.Abandon(run));
   }
-  return TRY(catalog_.holdings.Review(current)) == Verdict::kRestore ? Restore(current) : Result<>();
+  const Verdict verdict = TRY(catalog_.holdings.Review(current));
+  if (verdict == Verdict::kTrim || verdict == Verdict::kRelease) last_unpinned_ = After(0s);
+  return verdict == Verdict::kRestore ? Restore(current) : Result<>();
 }
 
 // As recorded, not settled: its holders must prove their shares before anyone relies on the entry to let go of one.

@@ -26,13 +26,18 @@ class Collector {
  private:
   void Run(const std::stop_token& stop);
   Result<> ReviewDue();
+  Result<> CollectIfDue();
   Result<> Review(const StoredEntry& current, std::span<const LogName> logs);
   Result<> Restore(const StoredEntry& current);
 
   const Catalog& catalog_;
   SharedLogReplica& logs_;
   const Leads& leads_;
+
+  // These belong to `thread_`.
   std::map<RunId, Deadline> unknown_since_;  // Runs that etcd does not have.
+  Deadline last_unpinned_;
+  Deadline last_collected_;
 
   std::mutex mutex_;
   std::set<RunId> hinted_;

@@ -68,13 +68,13 @@ void Lead::Quit() {
 }
 
 Result<> Lead::Conduct() {
-  TRY(Claim());
-  if (known().entry.stage == RunStage::kOpen) {
+  const RunEntry claimed = TRY(Claim());
+  if (claimed.stage == RunStage::kOpen) {
     // A read that waits for a lost blob ends only with the run. A later epoch wants the run's results left alone.
     const std::stop_callback end_run(work_.get_token(), [&] {
       if (const auto running = computation(); running && !superseded_) (*running)->run().End();
     });
-    if (const Result<> answered = ComputeAnswer(); !answered) {
+    if (const Result<> answered = ComputeAnswer(claimed); !answered) {
       std::unique_lock lock(mutex_);
       const Error why = abort_reason_.value_or(answered.error());
       const bool may_hand_over = known_.entry.handovers < kMaxHandovers;
@@ -87,19 +87,20 @@ Result<> Lead::Conduct() {
   return Settle();
 }
 
-Result<> Lead::Claim() {
+Result<RunEntry> Lead::Claim() {
   TRY(Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
     entry.epoch = Epoch{std::to_underlying(entry.epoch) + 1};
     if (std::exchange(entry.status, RunStatus::kRunning) == RunStatus::kQueued) entry.start_time = WallClock();
     return {};
   }));
   const std::lock_guard lock(mutex_);
+  if (known_.entry.epoch != epoch_) return Fail(ErrorKind::kCancelled, "a later epoch has begun");
   start_ = After(0s) - std::max(WallClock() - known_.entry.start_time, 0ms);
   spdlog::info("run {}: leading it in epoch {}", ToString(run_), std::to_underlying(epoch_));
-  return {};
+  return known_.entry;
 }
 
-Result<> Lead::ComputeAnswer() {
+Result<> Lead::ComputeAnswer(const RunEntry& claimed) {
   const std::stop_token stop = work_.get_token();
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
   LeadLog::Hooks hooks{.abort = std::bind_front(&Lead::Abort, this)};
@@ -109,7 +110,7 @@ Result<> Lead::ComputeAnswer() {
       return {};
     });
   };
-  const auto computation = TRY(Computation::Start(catalog_, engine_, known().entry, std::move(hooks), stop));
+  const auto computation = TRY(Computation::Start(catalog_, engine_, claimed, std::move(hooks), stop));
   {
     const std::lock_guard lock(mutex_);
     computation_ = computation;

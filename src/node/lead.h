@@ -20,7 +20,7 @@ class Lead {
   // Call it once, unless the run is over while it is still queued; and then Close.
   void Run();
   void Close();
-  // The node is stopping, and has left the network.
+  // For when the node has left the network to stop, or etcd has lost the run.
   void Quit();
 
   void Learn(const StoredEntry& news);
@@ -35,8 +35,8 @@ class Lead {
 
  private:
   Result<> Conduct();
-  Result<> Claim();
-  Result<> ComputeAnswer();
+  Result<RunEntry> Claim();
+  Result<> ComputeAnswer(const RunEntry& claimed);
   Result<> Record(RunRecord record, const std::stop_token& stop);
   Result<> RecordAbort(const Error& why);
   Result<> HandOver();

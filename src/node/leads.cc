@@ -8,6 +8,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kTickInterval = 200ms;
+// A run's steward sends news of it much more often than this, unless it is no longer ours.
+constexpr auto kSilence = 6s;
 constexpr std::size_t kMaxWaitingPerUser = 2000;
 
 // Enough that the slots stay busy while some runs are starting or being saved.
@@ -23,12 +25,13 @@ Leads::Leads(const Catalog& catalog, Engine& engine, unsigned slots)
       engine_(engine),
       limits_(LimitsFor(slots)),
       queue_(limits_),
-      refusals_(1, kMaxWaitingPerUser),
+      chores_(1, kMaxWaitingPerUser),
       running_(limits_.running + limits_.reserve, limits_.running + limits_.reserve),
       ticker_(std::bind_front(&Leads::Tick, this)) {}
 
 Leads::~Leads() {
   ticker_ = {};
+  chores_.Stop();
   std::unique_lock lock(mutex_);
   const std::map<RunId, Turn> turns = turns_;
   lock.unlock();
@@ -40,6 +43,7 @@ void Leads::Learn(const StoredEntry& news) {
   const RunEntry& entry = news.entry;
   std::unique_lock lock(mutex_);
   if (const auto found = turns_.find(entry.id); found != turns_.end()) {
+    found->second.last_news = After(0s);
     const std::shared_ptr<Lead> lead = found->second.lead;
     lock.unlock();
     return lead->Learn(news);
@@ -48,7 +52,7 @@ void Leads::Learn(const StoredEntry& news) {
   if (!queue_.Add(entry.id, {entry.spec.user, entry.status != RunStatus::kQueued, entry.spec.submit_time})) {
     return Refuse(news);
   }
-  turns_[entry.id].lead = std::make_shared<Lead>(catalog_, engine_, news);
+  turns_[entry.id] = {.lead = std::make_shared<Lead>(catalog_, engine_, news), .last_news = After(0s)};
   StartDueLocked();
   if (turns_.size() == 1) wakeup_.Ring();
 }
@@ -68,13 +72,23 @@ Deadline Leads::BusySince(Deadline now) const {
 
 // If this fails, the run's steward tells us of it again.
 void Leads::Refuse(const StoredEntry& stored) {
-  refusals_.Post([this, stored] {
+  chores_.Post([this, stored] {
     std::ignore = catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
       if (entry.status != RunStatus::kQueued) return false;
       entry.EndWithoutResults(RunStatus::kRefused,
                               fmt::format("{} has too many runs waiting; submit it again later", entry.spec.user));
       return true;
     });
+  });
+}
+
+void Leads::Inquire(std::vector<RunId> runs) {
+  chores_.Post([this, runs = std::move(runs)] {
+    for (const StoredEntry& current : catalog_.table.Read(runs).value_or(std::vector<StoredEntry>())) {
+      const Result<std::shared_ptr<Lead>> lead = Find(current.entry.id);
+      if (lead && current.revision == 0) (*lead)->Quit();
+      if (lead && current.revision != 0) (*lead)->Learn(current);
+    }
   });
 }
 
@@ -101,7 +115,14 @@ void Leads::Tick(const std::stop_token& stop) {
   while (wakeup_.Sleep(std::exchange(leads, {}).empty() ? std::chrono::milliseconds(1h) : kTickInterval, stop)) {
     {
       const std::lock_guard lock(mutex_);
-      for (const auto& [run, turn] : turns_) leads.emplace_back(run, turn.lead);
+      std::vector<RunId> silent;
+      for (auto& [run, turn] : turns_) {
+        leads.emplace_back(run, turn.lead);
+        if (!Passed(turn.last_news + kSilence)) continue;
+        turn.last_news = After(0s);
+        silent.push_back(run);
+      }
+      if (!silent.empty()) Inquire(std::move(silent));
       for (const auto& [run, lead] : leads) {
         if (!lead->over() || turns_.at(run).started) continue;
         lead->Close();

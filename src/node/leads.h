@@ -27,9 +27,11 @@ class Leads {
   struct Turn {
     std::shared_ptr<Lead> lead;
     std::optional<Deadline> started;
+    Deadline last_news;
   };
 
   void Refuse(const StoredEntry& stored);
+  void Inquire(std::vector<RunId> runs);
   void StartDueLocked();
   void ForgetLocked(RunId run);
   void Tick(const std::stop_token& stop);
@@ -43,7 +45,7 @@ class Leads {
   std::map<RunId, Turn> turns_;
 
   Wakeup wakeup_;
-  WorkerPool refusals_;
+  WorkerPool chores_;
   WorkerPool running_;
   std::jthread ticker_;
 };

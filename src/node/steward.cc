@@ -17,6 +17,7 @@ constexpr auto kAbsenceGrace = 3s;
 // Runs that were being settled when a node went show up a little later.
 constexpr auto kVigilance = kAbsenceGrace + 10s;
 
+constexpr auto kPauseAfterFailedRepair = 10s;
 constexpr std::size_t kRepairThreads = 4;
 constexpr std::size_t kMaxQueuedRepairs = 1024;
 
@@ -36,6 +37,10 @@ void Steward::Run(const std::stop_token& stop) {
     TrackAbsences(*view, now);
     shards = StewardedShards(*view, catalog_.peers.self());
     if (shards.empty()) continue;
+    {
+      const std::lock_guard lock(mutex_);
+      std::erase_if(repair_not_before_, [&](const auto& repair) { return repair.second <= now; });
+    }
     Result<> tended = TendUnsettled(shards, *view);
     if (tended && now >= next_full_round_) tended = TendSettled(shards, *view);
     if (!tended) spdlog::warn("cannot look after runs: {}", tended.error().message);
@@ -65,7 +70,7 @@ Result<> Steward::TendUnsettled(std::span<const unsigned> shards, const ClusterV
       continue;
     }
     catalog_.TellLeadOf(stored);
-    Repair(stored, view);
+    StartRepair(stored, view);
   }
   return {};
 }
@@ -89,30 +94,37 @@ Result<> Steward::Reassign(const StoredEntry& stored, const ClusterView& view) {
 Result<> Steward::TendSettled(std::span<const unsigned> shards, const ClusterView& view) {
   bool sound = true;
   for (const StoredEntry& stored : TRY(catalog_.table.List(shards, RunTable::Scope::kAll))) {
-    if (stored.entry.stage == RunStage::kSettled && Repair(stored, view)) sound = false;
+    if (stored.entry.stage == RunStage::kSettled && StartRepair(stored, view)) sound = false;
   }
   next_full_round_ = After(sound && Passed(vigilant_until_) ? kFullRoundInterval : kRoundInterval);
   return {};
 }
 
-bool Steward::Repair(const StoredEntry& stored, const ClusterView& view) {
+bool Steward::StartRepair(const StoredEntry& stored, const ClusterView& view) {
   if (!NeedsRepair(stored.entry, view, lost_)) return false;
   const RunId run = stored.entry.id;
   const std::lock_guard lock(mutex_);
-  if (repairing_.contains(run)) return true;
+  if (repair_not_before_.contains(run)) return true;
   const bool posted = repairs_.Post([this, stored, run, lost = lost_] {
-    const Result<StoredEntry> repaired = catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
-      if (!NeedsRepair(entry, *catalog_.peers.view(), lost)) return false;
-      TRY(catalog_.Secure(entry, stop_repairs_.get_token()));
-      return true;
-    });
-    if (repaired) catalog_.peers.Tell(stored.entry.Holders(), ReviewRun{run});
+    const Result<> repaired = Repair(stored, lost);
     if (!repaired) spdlog::warn("run {}: cannot repair it: {}", ToString(run), repaired.error().message);
     const std::lock_guard done(mutex_);
-    repairing_.erase(run);
+    repair_not_before_[run] = After(repaired ? 0s : kPauseAfterFailedRepair);
   });
-  if (posted) repairing_.insert(run);
+  if (posted) repair_not_before_[run] = Deadline::max();
   return true;
+}
+
+Result<> Steward::Repair(const StoredEntry& stored, const std::set<NodeId>& lost) {
+  TRY(catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
+    if (!NeedsRepair(entry, *catalog_.peers.view(), lost)) return false;
+    const std::vector<Part> before = entry.parts;
+    TRY(catalog_.Secure(entry, stop_repairs_.get_token()));
+    if (entry.parts == before) return Fail(ErrorKind::kUnavailable, "no other node can take a copy");
+    return true;
+  }));
+  catalog_.peers.Tell(stored.entry.Holders(), ReviewRun{stored.entry.id});
+  return {};
 }
 
 }  // namespace tine

@@ -27,7 +27,8 @@ class Steward {
   Result<> Reassign(const StoredEntry& stored, const ClusterView& view);
   Result<> TendSettled(std::span<const unsigned> shards, const ClusterView& view);
   // False if it needs none.
-  bool Repair(const StoredEntry& stored, const ClusterView& view);
+  bool StartRepair(const StoredEntry& stored, const ClusterView& view);
+  Result<> Repair(const StoredEntry& stored, const std::set<NodeId>& lost);
 
   const Catalog& catalog_;
 
@@ -39,7 +40,7 @@ class Steward {
   Deadline next_full_round_;
 
   std::mutex mutex_;
-  std::set<RunId> repairing_;
+  std::map<RunId, Deadline> repair_not_before_;  // The end of time, while one is under way.
 
   Wakeup wakeup_;
   std::stop_source stop_repairs_;

@@ -18,7 +18,7 @@ Result<bool> IsIndexed(Database& database, const Hash& hash) {
 
 Result<Hash> BlobTable::Put(ByteView bytes) {
   const Hash hash = HashBytes(bytes);
-  if (TRY(Contains(hash))) return hash;
+  if (TRY(Reuse(hash))) return hash;
   Blob blob(ToBytes(bytes));
   std::unique_lock lock(mutex_);
   gathering_.emplace(hash, std::move(blob));
@@ -27,6 +27,14 @@ Result<Hash> BlobTable::Put(ByteView bytes) {
   lock.unlock();
   TRY(Flush());
   return hash;
+}
+
+Result<bool> BlobTable::Reuse(const Hash& hash) {
+  const std::shared_lock not_collecting(collect_mutex_);
+  if (!TRY(Contains(hash))) return false;
+  const std::lock_guard lock(mutex_);
+  reused_ms_[hash] = MillisecondsSince1970();
+  return true;
 }
 
 Result<Blob> BlobTable::Get(const Hash& hash) {
@@ -107,13 +115,17 @@ Result<> BlobTable::Forget(const Hash& hash, PackSlot slot) {
 Result<> BlobTable::Collect(std::uint64_t cutoff_ms) {
   std::vector<std::tuple<std::uint64_t, std::uint64_t>> freed;
   // Synced before any space is given back, or a power cut could bring back rows that name holes.
+  std::unique_lock collecting(collect_mutex_);
   TRY(index_.WriteToFreeSpace(kSynced, [&](Database& database) -> Result<> {
+    for (const auto& [hash, ms] : reused_ms_) TRY(database.Run("REPLACE INTO suspects VALUES(?, ?)", hash, ms));
     freed = TRY(database.Rows<std::uint64_t, std::uint64_t>(
         "DELETE FROM blobs WHERE hash IN (SELECT hash FROM suspects WHERE put_ms <= ?) "
         "AND NOT EXISTS (SELECT 1 FROM contents WHERE contents.hash = blobs.hash) RETURNING pack, position",
         cutoff_ms));
     return database.Run("DELETE FROM suspects WHERE put_ms <= ?", cutoff_ms);
   }));
+  reused_ms_.clear();
+  collecting.unlock();
 
   std::vector<std::uint64_t> unnamed;
   TRY(index_.Write(kUnsynced, [&](Database& database) -> Result<> {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <mutex>
+#include <shared_mutex>
 #include <unordered_map>
 
 #include "store/blob.h"
@@ -27,6 +28,8 @@ class BlobTable {
  private:
   using Group = std::unordered_map<Hash, Blob>;
 
+  // Whether the blob is here already. If so, it counts as just put.
+  Result<bool> Reuse(const Hash& hash);
   std::optional<Blob> FindUnwritten(const Hash& hash);
   Result<> WriteGroup(Database& database, const Group& group);
   Result<> Forget(const Hash& hash, PackSlot slot);
@@ -39,6 +42,9 @@ class BlobTable {
   Group gathering_;
   std::size_t gathered_bytes_ = 0;
   Group writing_;
+
+  std::shared_mutex collect_mutex_;
+  std::unordered_map<Hash, std::uint64_t> reused_ms_;  // Since the last Collect. To add, hold both mutexes.
 };
 
 }  // namespace tine

@@ -183,12 +183,12 @@ Result<> Vault::RemoveManifest(RunId run) {
   });
 }
 
-Result<> Vault::Collect(std::chrono::seconds grace) {
+Result<> Vault::Collect(std::chrono::seconds grace, std::chrono::seconds put_grace) {
   const std::uint64_t cutoff_ms = MillisecondsSince1970(grace);
   TRY(state_->index->WriteToFreeSpace(kUnsynced, [&](Database& database) {
     return database.Run("DELETE FROM files WHERE used_ms <= ? AND id NOT IN (SELECT file FROM pins)", cutoff_ms);
   }));
-  TRY(state_->blobs.Collect(cutoff_ms));
+  TRY(state_->blobs.Collect(MillisecondsSince1970(std::max(grace, put_grace))));
   state_->index->Reserve();
   return {};
 }

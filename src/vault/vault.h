@@ -43,7 +43,8 @@ class Vault : public BlobSource, public BlobSink {
 
   // Frees what no manifest pins, except blobs put and files asked for in the last `grace`, whose manifest may be on its
   // way. Too short a grace can make a SaveManifest fail, but can never harm a saved run.
-  Result<> Collect(std::chrono::seconds grace);
+  // Blobs that were put are spared for `put_grace`, if that is longer.
+  Result<> Collect(std::chrono::seconds grace, std::chrono::seconds put_grace = {});
 
  private:
   struct State;

@@ -1,0 +1,48 @@
+// Clusters and runs for the catalog's tests.
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "catalog/run_entry.h"
+
+namespace tine {
+
+// All are alive in their first life, each on a host of its own.
+inline ClusterView ViewOf(std::uint32_t node_count) {
+  ClusterView view;
+  for (std::uint32_t id = 0; id < node_count; ++id) {
+    view.hosts.push_back(id);
+    view.live[NodeId{id}] = etcd::Incarnation{1};
+  }
+  return view;
+}
+
+inline void Restart(ClusterView& view, NodeId node) {
+  view.live[node] = etcd::Incarnation{std::to_underlying(view.live[node]) + 1};
+}
+
+inline FileRef FileNamed(std::string_view name) { return {name.size(), HashBytes(AsBytes(name))}; }
+
+// A run with an answer, whose program and results have no holders yet.
+inline RunEntry AnsweredRun(RunStage stage) {
+  return {.id = RunId{7},
+          .version = 3,
+          .stage = stage,
+          .parts = {{FileNamed("program")}, {FileNamed("results"), true}},
+          .status = RunStatus::kOk};
+}
+
+// The choices of a simulation. A seed gives the same ones with any standard library.
+class Dice {
+ public:
+  explicit Dice(std::uint64_t seed) : bits_(seed) {}
+  std::size_t Below(std::size_t bound) { return bits_() % bound; }
+  bool OneIn(std::size_t times) { return Below(times) == 0; }
+
+ private:
+  std::mt19937_64 bits_;
+};
+
+}  // namespace tine

@@ -1,0 +1,84 @@
+#include "catalog/proposal.h"
+
+#include "catalog/example_cluster.h"
+
+namespace tine {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::Not;
+using testing::UnorderedElementsAreArray;
+
+const Error kSilent{ErrorKind::kUnavailable, "no answer"};
+const Error kDiskFull{ErrorKind::kAbort, "disk full"};
+
+std::vector<NodeId> Asked(Proposal& proposal, const ClusterView& view) {
+  return std::get<Proposal::AskToKeep>(proposal.Next(view).value()).nodes;
+}
+
+// Every node keeps what it is asked to, but for those that fail.
+Result<RunEntry> CarryOut(RunEntry entry, const ClusterView& view, const Failures& failing = {}) {
+  Proposal proposal(std::move(entry));
+  while (true) {
+    const Proposal::Step step = TRY(proposal.Next(view));
+    if (std::holds_alternative<Proposal::Secured>(step)) return proposal.entry();
+    for (const NodeId node : std::get<Proposal::AskToKeep>(step).nodes) {
+      failing.contains(node) ? proposal.OnFailure(node, failing.at(node)) : proposal.OnAnswer(node, {});
+    }
+  }
+}
+
+TEST(Proposal, ACopyCountsOnlyOnceItIsKept) {
+  const ClusterView view = ViewOf(3);
+  Proposal proposal(AnsweredRun(RunStage::kRecorded));
+  for (const NodeId node : Asked(proposal, view)) {
+    proposal.OnAnswer(node, node == NodeId{2} ? std::vector{FileNamed("results")} : std::vector<FileRef>());
+  }
+  EXPECT_THAT(std::get<Proposal::Copy>(*proposal.Next(view)).nodes, ElementsAre(NodeId{2}));
+  EXPECT_THAT(Asked(proposal, view), ElementsAre(NodeId{2}));
+  proposal.OnAnswer(NodeId{2}, {});
+  EXPECT_TRUE(std::holds_alternative<Proposal::Secured>(*proposal.Next(view)));
+}
+
+TEST(Proposal, AHolderThatRestartsOnTheWayProvesItsShareAgain) {
+  ClusterView view = ViewOf(3);
+  Proposal proposal(AnsweredRun(RunStage::kSettled));
+  for (const NodeId node : Asked(proposal, view)) proposal.OnAnswer(node, {});
+  Restart(view, NodeId{1});
+  EXPECT_THAT(Asked(proposal, view), Contains(NodeId{1}));
+}
+
+TEST(Proposal, EveryHolderHearsOfOneThatIsReplaced) {
+  const ClusterView view = ViewOf(5);
+  Proposal proposal(AnsweredRun(RunStage::kSettled));
+  const std::vector<NodeId> first = Asked(proposal, view);
+  for (const NodeId node : first) node == first[0] ? proposal.OnFailure(node, kSilent) : proposal.OnAnswer(node, {});
+  const std::vector<NodeId> second = Asked(proposal, view);
+  EXPECT_THAT(second, Not(Contains(first[0])));
+  EXPECT_THAT(second, UnorderedElementsAreArray(proposal.entry().Holders()));
+}
+
+TEST(Proposal, AnAnswerWaitsForAThirdNode) {
+  EXPECT_EQ(CarryOut(AnsweredRun(RunStage::kRecorded), ViewOf(3), {{NodeId{0}, kSilent}}).error().kind,
+            ErrorKind::kUnavailable);
+}
+
+TEST(Proposal, AFullDiskIsAnErrorOnlyIfNoOtherNodeWillDo) {
+  const Failures full = {{NodeId{0}, kDiskFull}};
+  EXPECT_EQ(CarryOut(AnsweredRun(RunStage::kRecorded), ViewOf(3), full).error().message, kDiskFull.message);
+  EXPECT_TRUE(CarryOut(AnsweredRun(RunStage::kSettled), ViewOf(4), full)->acknowledged());
+}
+
+TEST(Proposal, AJobIsTakenWhileANodeIsDown) {
+  RunEntry job = AnsweredRun(RunStage::kOpen);
+  job.status = RunStatus::kQueued;
+  EXPECT_EQ(CarryOut(job, ViewOf(3), {{NodeId{0}, kSilent}})->Holders().size(), 2);
+}
+
+TEST(Proposal, TwoNodesNeverAcknowledge) {
+  EXPECT_FALSE(CarryOut(AnsweredRun(RunStage::kSettled), ViewOf(2))->acknowledged());
+}
+
+}  // namespace
+}  // namespace tine

@@ -1,0 +1,51 @@
+#include "catalog/run_table.h"
+
+#include "catalog/example_cluster.h"
+#include "etcd/memory_store.h"
+
+namespace tine {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr RunId kRun{9};
+constexpr std::array<unsigned, 1> kItsShard = {1};
+
+RunTable::Change MoveTo(RunStage stage) {
+  return [stage](RunEntry& entry) { return entry.stage = stage, true; };
+}
+
+TEST(RunTable, AStaleWriterIsShownTheCurrentEntry) {
+  etcd::MemoryStore store;
+  RunTable table(store);
+  const StoredEntry stale = *table.Update({{.id = kRun}}, MoveTo(RunStage::kOpen));
+  ASSERT_TRUE(table.Update(stale, [](RunEntry& entry) { return entry.epoch = Epoch{2}, true; }));
+
+  std::vector<Epoch> seen;
+  const Result<StoredEntry> after = table.Update(stale, [&](RunEntry& entry) {
+    seen.push_back(entry.epoch);
+    entry.stage = RunStage::kRecorded;
+    return entry.epoch == stale.entry.epoch;
+  });
+  EXPECT_THAT(seen, ElementsAre(Epoch{0}, Epoch{2}));
+  EXPECT_EQ(after->entry.stage, RunStage::kOpen);
+  EXPECT_EQ(table.Read(kRun)->entry.version, 2);
+}
+
+TEST(RunTable, ListsARunAsUnsettledUntilItIsSettled) {
+  etcd::MemoryStore store;
+  RunTable table(store);
+  ASSERT_TRUE(table.Update({{.id = kRun}}, MoveTo(RunStage::kRecorded)));
+  const std::vector<StoredEntry> unsettled = *table.List(kItsShard, RunTable::Scope::kUnsettled);
+  ASSERT_THAT(unsettled, SizeIs(1));
+  EXPECT_EQ(unsettled[0].revision, table.Read(kRun)->revision);
+
+  ASSERT_TRUE(table.Update(unsettled[0], MoveTo(RunStage::kSettled)));
+  EXPECT_THAT(*table.List(kItsShard, RunTable::Scope::kUnsettled), IsEmpty());
+  EXPECT_THAT(*table.List(kItsShard, RunTable::Scope::kAll), SizeIs(1));
+}
+
+}  // namespace
+}  // namespace tine

@@ -1,0 +1,79 @@
+#include "catalog/upkeep.h"
+
+#include "catalog/example_cluster.h"
+#include "catalog/run_table.h"
+
+namespace tine {
+namespace {
+
+using enum RunStage;
+using enum Verdict;
+
+constexpr NodeId kHolder{0};
+constexpr NodeId kOther{4};
+
+// Nodes 0, 1 and 2 hold all of it.
+RunEntry HeldRun(RunStage stage, std::uint64_t version) {
+  RunEntry entry = AnsweredRun(stage);
+  entry.version = version;
+  if (stage == kOpen) entry.status = RunStatus::kRunning;
+  for (Part& part : entry.parts) part.holders = Place(ViewOf(3), PlacementKey());
+  return entry;
+}
+
+StoredEntry InEtcd(RunStage stage, std::uint64_t version) { return {HeldRun(stage, version), 100}; }
+
+TEST(Upkeep, EachShardHasOneSteward) {
+  const ClusterView view = ViewOf(50);
+  std::size_t shards = 0;
+  for (const NodeId node : view.LiveNodes()) shards += StewardedShards(view, node).size();
+  EXPECT_EQ(shards, RunTable::kShards);
+}
+
+TEST(Upkeep, AHolderIsReplacedWhenLostAndProvedAgainWhenRestarted) {
+  const RunEntry entry = HeldRun(kSettled, 4);
+  ClusterView view = ViewOf(5);
+  EXPECT_FALSE(NeedsRepair(entry, view, {}));
+  Restart(view, kHolder);
+  EXPECT_TRUE(NeedsRepair(entry, view, {}));
+  view.live.erase(kHolder);
+  EXPECT_FALSE(NeedsRepair(entry, view, {}));
+  EXPECT_TRUE(NeedsRepair(entry, view, {kHolder}));
+}
+
+TEST(Upkeep, AFencedLeadsLateWordDoesNotUnsettleARun) {
+  EXPECT_FALSE(Supersedes(HeldRun(kRecorded, 9), HeldRun(kSettled, 4)));
+  EXPECT_TRUE(Supersedes(HeldRun(kSettled, 4), HeldRun(kRecorded, 9)));
+}
+
+TEST(Upkeep, ACopyMadeForARepairStaysUntilThatRepairIsDecided) {
+  const RunEntry proposed = HeldRun(kSettled, 5);
+  EXPECT_EQ(Judge(kOther, proposed, InEtcd(kSettled, 4)), kLeave);
+  EXPECT_EQ(Judge(kOther, proposed, InEtcd(kSettled, 5)), kRelease);
+  EXPECT_EQ(Judge(kHolder, proposed, InEtcd(kSettled, 5)), kTrim);
+}
+
+TEST(Upkeep, NothingIsLetGoBeforeTheRunIsSettled) {
+  EXPECT_EQ(Judge(kOther, HeldRun(kRecorded, 3), InEtcd(kOpen, 9)), kLeave);
+  EXPECT_EQ(Judge(kOther, HeldRun(kRecorded, 3), InEtcd(kRecorded, 9)), kLeave);
+}
+
+TEST(Upkeep, OnlyATombstoneMeansThatARunWasRemoved) {
+  const RunEntry held = HeldRun(kSettled, 4);
+  EXPECT_EQ(Judge(kHolder, held, InEtcd(kRemoved, 5)), kRelease);
+  EXPECT_EQ(Judge(kHolder, held, StoredEntry()), kRestore);
+  EXPECT_EQ(Judge(kHolder, held, InEtcd(kOpen, 2)), kRestore);
+  EXPECT_EQ(Judge(kHolder, HeldRun(kRecorded, 3), StoredEntry()), kLeave);
+}
+
+TEST(Upkeep, ALogIsKeptUntilEtcdNamesALaterOne) {
+  StoredEntry current = InEtcd(kOpen, 2);
+  EXPECT_FALSE(IsObsolete({Epoch{1}, 2}, current));
+  current.entry.log = LogPlace{.generation = {Epoch{1}, 2}};
+  EXPECT_TRUE(IsObsolete({Epoch{1}, 1}, current));
+  EXPECT_FALSE(IsObsolete({Epoch{1}, 2}, current));
+  EXPECT_FALSE(IsObsolete({Epoch{2}, 1}, current));
+}
+
+}  // namespace
+}  // namespace tine
