@@ -1,6 +1,10 @@
 """The rules that compare runs which should differ: what digests and hashes cover, seeds, and input logs."""
 
+import signal
+
 import pytest
+
+from harness.processes import descendants, send_signal, wait_until
 
 # One random draw, which only the place that the argument names ever holds.
 DRAWS_INTO = """
@@ -110,3 +114,25 @@ def test_a_time_limit_is_never_a_tasks_failure(tine, compile_program):
         int main() { tine::fork_each(1, [](size_t) { while (forever) {} }).join_all(); }""")
     outcome = tine.run("--timeout", 1, program)
     assert (outcome.code, outcome.result["status"], outcome.result["failure"]) == (4, "aborted", None), outcome
+
+
+def test_a_killed_sandbox_costs_only_a_retry(tine, compile_program, tmp_path):
+    program = compile_program("""
+        #include <tine/tine.h>
+        #include <cstdio>
+        int main() {
+          printf("%lu\\n", tine::io::now().time_since_epoch().count());
+          fflush(stdout);
+          tine::fork([] { while (tine::io::read("gate", 0, 1).empty()) {} }).join();
+        }""")
+    (tmp_path / "gate").touch()
+    running = tine.start_run("--live", f"gate={tmp_path}/gate", program)
+    wait_until(lambda: running.text_so_far() and len(descendants(running.pid)) >= 2, "the child is running")
+    printed = running.text_so_far()
+    for sandbox in descendants(running.pid):
+        send_signal(sandbox, signal.SIGKILL)
+    (tmp_path / "gate").write_text("open")
+    outcome = running.wait()
+    assert (outcome.code, outcome.stdout) == (0, printed), outcome
+    assert outcome.result["stats"]["attempts"] > outcome.result["stats"]["tasks"]
+    assert tine.run("--input-log", outcome.result["run"], program).answer == outcome.answer

@@ -4,7 +4,6 @@
 
 #include <cstdint>
 #include <cstdlib>
-#include <cstring>
 
 #include "probe.h"
 
@@ -18,7 +17,10 @@ int main() {
     asm volatile("rep stosb" : "+D"(to), "+c"(count) : "a"(0) : "memory");
   });
   Probe("rep movsb", [] {
-    memcpy(malloc(1 << 26), &end - 100003, *static_cast<volatile size_t*>(new size_t(1 << 26))), Show(source);
+    void* to = malloc(1 << 26);
+    const char* from = &end - 100003;
+    size_t count = 1 << 26;
+    asm volatile("rep movsb" : "+D"(to), "+S"(from), "+c"(count) : : "memory");
   });
   Probe("straddling load", [] {
     for (char* at = &end;; at += 7) *reinterpret_cast<volatile uint64_t*>(at);
