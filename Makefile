@@ -5,7 +5,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 JOBS ?= $(shell nproc)
 SOURCES = $(shell git ls-files '*.cc' '*.h')
 
-.PHONY: all packages examples plain-examples bench-overhead test unit-test system-test format lint clean
+.PHONY: all packages examples demo plain-examples bench-overhead test unit-test system-test format lint clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -35,6 +35,9 @@ plain-examples: | packages
 plain-example-%:
 	@mkdir -p $(BUILD)/plain
 	@$(MAKE) -C examples/$* OUT=$(abspath $(BUILD))/plain CXX="$(PLAIN_CXX)" MODEL_FLAGS= CXXFLAGS=-I$(CURDIR)/bench/plain
+
+demo: examples
+	TINE_BUILD=$(BUILD) scripts/demo
 
 bench-overhead: examples plain-examples
 	/usr/bin/python3 bench/overhead.py --build $(BUILD) --plain-cxx "$(PLAIN_CXX)"

@@ -3,9 +3,19 @@
 import contextlib
 import json
 import os
+import re
+import shutil
 import signal
+from pathlib import Path
 
 from harness.command import Tine
+from harness.processes import descendants, is_running, wait_until
+
+
+def latest_lead(logs, run):
+    """The node that claimed the run's latest epoch, by the text of the nodes' logs. None if none has yet."""
+    claims = re.findall(rf"\[(n\d+)\] \[info\] run {run}: leading it in epoch (\d+)", logs)
+    return max(claims, key=lambda claim: int(claim[1]))[0] if claims else None
 
 
 class Cluster(Tine):
@@ -36,6 +46,27 @@ class Cluster(Tine):
     def nodes(self):
         """The entries of `cluster status`. `os.killpg(node["pid"], ...)` signals all that a node runs."""
         return json.loads(self.check("cluster", "status", "--cluster", self.dir, "--json"))["nodes"]
+
+    def node(self, node_id):
+        return next(entry for entry in self.nodes() if entry["id"] == node_id)
+
+    def node_logs(self):
+        return "".join(log.read_text() for log in self.dir.glob("nodes/*/*log"))
+
+    def lead_of(self, run):
+        return wait_until(lambda: latest_lead(self.node_logs(), run), f"a node leads {run}")
+
+    def kill(self, node_id):
+        """Kills all that the node runs, and returns its data folder."""
+        node = self.node(node_id)
+        processes = [node["pid"], *descendants(node["pid"])]
+        os.killpg(node["pid"], signal.SIGKILL)
+        wait_until(lambda: not any(map(is_running, processes)), f"{node_id} has ended")
+        return Path(node["data_dir"])
+
+    def destroy(self, node_id):
+        """Kills the node, and takes away its disk."""
+        shutil.rmtree(self.kill(node_id))
 
     def _kill_leftovers(self):
         """A node and its etcd name this cluster's private folder on their command lines, even if `up` broke down."""

@@ -3,6 +3,7 @@
 import dataclasses
 import json
 import os
+import re
 import shlex
 import signal
 import subprocess
@@ -53,6 +54,11 @@ class Running:
 
     def text_so_far(self, stream="stdout"):
         return (self._folder / stream).read_bytes().decode(errors="surrogateescape")
+
+    def run_id(self):
+        """Of the run that this `tine run` submitted. None until the cluster has accepted it."""
+        announced = re.search(r"^tine: run ([0-9a-f]+)$", self.text_so_far("stderr"), re.MULTILINE)
+        return announced and announced[1]
 
     def kill(self):
         if self.process.poll() is None:

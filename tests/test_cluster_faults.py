@@ -1,0 +1,174 @@
+"""A job that is in flight when a node fails gives the answer that it gives on one node."""
+
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from harness import examples
+from harness.build import REPO, compile_program
+from harness.command import Tine
+from harness.processes import descendants, wait_until
+
+NODES = 5
+
+
+class GatedJob:
+    """A run of faults/gated_rounds.cc, which goes no further than its gate allows."""
+
+    def __init__(self, tine, open_to):
+        folder = tine.new_folder()
+        self._gate = folder / "gate"
+        self._gate.write_text(str(open_to))
+        (folder / "salt").write_bytes(bytes(range(256)))
+        self._program = compile_program(REPO / "tests/faults/gated_rounds.cc")
+        self._tine = tine
+        self.running = tine.start_run(
+            "--seed", 1, "--live", f"gate={self._gate}", "--live", f"salt={folder / 'salt'}", self._program
+        )
+        self.run = wait_until(self.running.run_id, "the run is accepted")
+
+    def open_to(self, round_number):
+        with open(self._gate, "r+") as gate:
+            gate.write(str(round_number))
+
+    def rerun(self):
+        return self._tine.run("--input-log", self.run, self._program)
+
+
+def sandbox_ticks(pid):
+    """The processor time of all the sandboxes that a node has had, ended ones included."""
+
+    def times(process):
+        try:
+            name, _, rest = Path(f"/proc/{process}/stat").read_text().rpartition(")")
+        except OSError:
+            return 0, 0
+        fields = rest.split()
+        return 0 if name.endswith("(etcd") else int(fields[11]), int(fields[13])
+
+    return times(pid)[1] + sum(sum(times(child)) for child in descendants(pid))
+
+
+def wait_until_all_are_working(cluster):
+    before = {node["pid"]: sandbox_ticks(node["pid"]) for node in cluster.nodes()}
+    wait_until(lambda: all(sandbox_ticks(pid) > ticks + 2 for pid, ticks in before.items()), "every node has a task")
+
+
+def hold_in_second_round(cluster):
+    """Returns a job of which every node has first-round data, and a second-round task in flight."""
+    job = GatedJob(cluster, open_to=0)
+    wait_until_all_are_working(cluster)
+    job.open_to(1)
+    wait_until(lambda: "round 2" in job.running.text_so_far(), "the first round is over")
+    wait_until_all_are_working(cluster)
+    return job
+
+
+def others(cluster, node_id):
+    return [node for node in cluster.nodes() if node["id"] != node_id]
+
+
+@pytest.fixture(scope="module")
+def one_node_answer(tmp_path_factory):
+    with Tine(tmp_path_factory.mktemp("one-node")) as tine:
+        outcome = GatedJob(tine, open_to=3).running.wait()
+    assert "merged 64 of 64" in outcome.stdout, outcome
+    return outcome.answer
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    return start_cluster(NODES, "--slots", 1)
+
+
+def finish(job, one_node_answer):
+    job.open_to(3)
+    outcome = job.running.wait()
+    assert outcome.answer == one_node_answer and outcome.result["acknowledged"], outcome
+    return outcome
+
+
+def kill(cluster, node_id):
+    cluster.kill(node_id)
+
+
+def pause(cluster, node_id):
+    os.killpg(cluster.node(node_id)["pid"], signal.SIGSTOP)
+
+
+def restart_empty(cluster, node_id):
+    cluster.destroy(node_id)
+    cluster.restart(node_id)
+
+
+@pytest.mark.parametrize("fault", [kill, pause, restart_empty])
+def test_a_lost_workers_tasks_and_data_are_made_again(cluster, one_node_answer, fault):
+    job = hold_in_second_round(cluster)
+    fault(cluster, others(cluster, cluster.lead_of(job.run))[0]["id"])
+    finish(job, one_node_answer)
+
+
+@pytest.mark.parametrize("fault", [kill, pause, restart_empty])
+def test_a_lost_lead_is_replaced_and_the_input_log_is_whole(cluster, one_node_answer, fault):
+    job = hold_in_second_round(cluster)
+    fault(cluster, cluster.lead_of(job.run))
+    finish(job, one_node_answer)
+    assert job.rerun().answer == one_node_answer
+
+
+def test_a_new_lead_does_not_redo_what_the_survivors_had_finished(cluster, one_node_answer):
+    def ticks(nodes):
+        return sum(sandbox_ticks(node["pid"]) for node in nodes)
+
+    job = GatedJob(cluster, open_to=0)
+    wait_until_all_are_working(cluster)
+    lead = cluster.lead_of(job.run)
+    survivors = others(cluster, lead)
+    at_start = ticks(survivors)
+    job.open_to(2)
+    wait_until(lambda: "all but done" in job.running.text_so_far(), "both rounds are over")
+    at_kill = ticks(survivors)
+    cluster.kill(lead)
+    finish(job, one_node_answer)
+    # Starting afresh, they would do their own share again, and the lead's too.
+    assert ticks(survivors) - at_kill < 0.8 * (at_kill - at_start)
+
+
+def test_the_lead_and_a_worker_are_destroyed_at_once(cluster, one_node_answer):
+    job = hold_in_second_round(cluster)
+    lead = cluster.lead_of(job.run)
+    for node_id in (lead, others(cluster, lead)[0]["id"]):
+        cluster.destroy(node_id)
+    finish(job, one_node_answer)
+
+
+def test_a_lead_that_wakes_after_it_was_replaced_changes_nothing(cluster, one_node_answer):
+    job = hold_in_second_round(cluster)
+    first = cluster.node(cluster.lead_of(job.run))
+    os.killpg(first["pid"], signal.SIGSTOP)
+    wait_until(lambda: cluster.lead_of(job.run) != first["id"], "another node leads")
+    os.killpg(first["pid"], signal.SIGCONT)
+    finish(job, one_node_answer)
+    assert cluster.wait(job.run).answer == one_node_answer
+
+
+def test_a_job_in_flight_resumes_after_down_and_up(cluster, one_node_answer):
+    job = hold_in_second_round(cluster)
+    cluster.down()
+    cluster.up(NODES)
+    finish(job, one_node_answer)
+
+
+def test_the_regression_outlasts_its_client_and_its_lead(cluster, tine):
+    arguments = ["--seed", 1, examples.EXAMPLES / "regression", "--", "--tests", 600, "--length", 20, "--rounds", 4]
+    client = cluster.start_run(*arguments)
+    wait_until(lambda: "booted" in client.text_so_far(), "the job has started")
+    run = client.run_id()
+    lead = cluster.node(cluster.lead_of(run))
+    os.killpg(lead["pid"], signal.SIGKILL)
+    client.kill()
+    assert "round 4" not in client.text_so_far()
+    outcome = cluster.wait(run)
+    assert outcome.answer == tine.run(*arguments).answer and outcome.result["acknowledged"], outcome
