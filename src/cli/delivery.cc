@@ -49,6 +49,16 @@ Result<> WriteOutput(const fs::path& folder, const std::string& name, const File
   });
 }
 
+Result<> WriteOutputs(const fs::path& folder, const RunRecord& record, BlobSource& blobs) {
+  std::vector<FileRef> files;
+  for (const auto& [name, file] : record.files) files.push_back(file);
+  for (std::size_t next = 0; const auto& [name, file] : record.files) {
+    PrefetchFiles(blobs, files, next++);
+    TRY(WriteOutput(folder, name, file, blobs));
+  }
+  return {};
+}
+
 ExitCode ExitCodeFor(RunStatus status) {
   switch (status) {
     case RunStatus::kOk:
@@ -87,10 +97,7 @@ Result<ExitCode> Deliver(RunService& service, const Manifest& manifest, const De
   console.Say(DescribeOutcome(manifest));
   if (!destinations.result_file.empty()) TRY(WriteUserFile(destinations.result_file, ResultJson(manifest)));
   if (!destinations.junit_file.empty()) TRY(WriteUserFile(destinations.junit_file, TRY(JunitReport(manifest, *blobs))));
-  if (!destinations.out_folder.empty()) {
-    for (const auto& [name, file] : manifest.record.files)
-      TRY(WriteOutput(destinations.out_folder, name, file, *blobs));
-  }
+  if (!destinations.out_folder.empty()) TRY(WriteOutputs(destinations.out_folder, manifest.record, *blobs));
   TRY(console.status());
   return ExitCodeFor(manifest.record.status);
 }

@@ -2,10 +2,14 @@
 
 #include <semaphore.h>
 
+#include <condition_variable>
 #include <csignal>
+#include <cstdio>
 
 namespace tine {
 namespace {
+
+using namespace std::chrono_literals;
 
 // Posting it is one of the few things that a signal handler may do.
 sem_t interrupted;
@@ -17,6 +21,12 @@ void Handle(void (*handler)(int)) {
   }
 }
 
+void Pause(std::chrono::milliseconds time, const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop, time, [] { return false; });
+}
+
 }  // namespace
 
 Interruption::Interruption() {
@@ -26,10 +36,10 @@ Interruption::Interruption() {
     while (sem_wait(&interrupted) != 0) continue;
     stop_.request_stop();
     // `timeout` sends its signal twice, to the process and to the group. That is not a second request.
-    for (int i = 0; i < 50 && !leaving.stop_requested(); ++i) {
-      std::this_thread::sleep_for(std::chrono::milliseconds(5));
-    }
+    Pause(250ms, leaving);
     Handle(SIG_DFL);
+    Pause(2s, leaving);
+    if (!leaving.stop_requested()) std::fputs("\ntine: still stopping the run; interrupt again to leave now\n", stderr);
   });
 }
 

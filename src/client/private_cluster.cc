@@ -27,7 +27,11 @@ PrivateCluster::~PrivateCluster() {
 
 Result<> PrivateCluster::Keep(Manifest manifest) {
   const std::shared_ptr<BlobSource> blobs = TRY(service_->OpenBlobs(manifest));
-  for (const FileRef& file : manifest.Files()) TRY(home_->vault().CopyFile(file, *blobs));
+  const std::vector<FileRef> files = manifest.Files();
+  for (std::size_t i = 0; i < files.size(); ++i) {
+    PrefetchFiles(*blobs, files, i);
+    TRY(home_->vault().CopyFile(files[i], *blobs));
+  }
   manifest.acknowledged = false;
   manifest.replicas.clear();
   return home_->vault().SaveManifest(manifest);

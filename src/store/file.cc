@@ -123,4 +123,13 @@ Result<std::vector<Hash>> FileReader::ListBlobs() const {
   return hashes;
 }
 
+void PrefetchFiles(BlobSource& source, std::span<const FileRef> files, std::size_t next) {
+  if (next % kReadAheadChunks != 0) return;
+  std::vector<Ref> roots;
+  for (const FileRef& file : files.subspan(next, std::min(kReadAheadChunks, files.size() - next))) {
+    if (file.size > 0) roots.push_back({file.root});
+  }
+  source.Prefetch(roots);
+}
+
 }  // namespace tine

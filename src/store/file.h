@@ -58,4 +58,7 @@ class FileReader {
   TaskId origin_;
 };
 
+// Call it before reading each of `files` in turn, so that many small ones do not cost a round trip each.
+void PrefetchFiles(BlobSource& source, std::span<const FileRef> files, std::size_t next);
+
 }  // namespace tine
