@@ -234,6 +234,15 @@ def test_a_disk_that_takes_no_more_gives_an_error_and_loses_nothing(tine, progra
     assert tine.wait(saved.result["run"]).answer == saved.answer
 
 
+def test_a_damaged_copy_of_the_program_aborts_one_run_and_is_then_replaced(tine, program):
+    first = tine.run(program, "--", "children")
+    with open(next((tine.home / "vault/packs").iterdir()), "r+b") as pack:
+        pack.write(b"damage")
+    ran = tine.run(program, "--", "children")
+    assert ran.code == 4 and "run it again" in ran.stderr, ran
+    assert tine.run(program, "--", "children").answer == first.answer
+
+
 def test_only_a_terminal_gets_a_progress_line(tine, program):
     ours, theirs = pty.openpty()
     with subprocess.Popen([TINE, "run", program, "--", "hang"], stdout=theirs, stderr=theirs, env=tine.env) as process:

@@ -19,6 +19,7 @@ add_executable(tine
 target_link_libraries(tine PRIVATE
   pugixml::pugixml
   tine_client
+  tine_program
   tine_cluster
   tine_node
 )

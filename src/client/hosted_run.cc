@@ -118,8 +118,11 @@ Result<> ComputeAndSave(Home& home, Manifest& manifest, const NodeResources& lim
   Supervisor supervisor(home, manifest, node, *run, start);
   Result<RunRecord> record = supervisor.Compute(host_file, world, stop);
   run->End();
-  if (!record) record = supervisor.SoFar(StatusAfter(record.error()), record.error().message);
-  return supervisor.Save(TRY(std::move(record)));
+  if (record) return supervisor.Save(*std::move(record));
+  // What ended the run, such as a full disk, may also keep it from being saved. It is still the thing to report.
+  const Result<RunRecord> reached = supervisor.SoFar(StatusAfter(record.error()), record.error().message);
+  if (reached && supervisor.Save(*reached)) return {};
+  return std::unexpected(record.error());
 }
 
 }  // namespace
@@ -133,7 +136,8 @@ Result<> HostRun(Home& home, Manifest manifest, const NodeResources& limits, con
   manifest = TRY(home.vault().LoadManifest(manifest.id));
   manifest.record.status = RunStatus::kAborted;
   manifest.record.reason = saved.error().message;
-  return home.vault().SaveManifest(manifest);
+  if (home.vault().SaveManifest(manifest)) return {};
+  return Fail(ErrorKind::kAbort, "the run was aborted: {}", saved.error().message);
 }
 
 }  // namespace tine
