@@ -19,9 +19,9 @@ Number Next(Number& state) {
 }
 
 // Vector stores, over and over, to an array of `size_bytes`.
-Number Sweep(std::size_t size_bytes) {
+Number Sweep(std::size_t size_bytes, Number passes) {
   std::vector<std::uint32_t> numbers(size_bytes / 4, 1);
-  for (Number pass = 0; pass < (32ULL << 30) / size_bytes; ++pass) {
+  for (Number pass = 0; pass < passes; ++pass) {
     for (std::uint32_t& number : numbers) number += pass;
   }
   return std::accumulate(numbers.begin(), numbers.end(), Number{0});
@@ -69,8 +69,8 @@ Number Collatz() {
 }  // namespace
 
 int main(int, char** argv) {
-  const std::map<std::string, Number (*)()> kernels = {{"sweep-16KiB", [] { return Sweep(16 << 10); }},
-                                                       {"sweep-16MiB", [] { return Sweep(16 << 20); }},
+  const std::map<std::string, Number (*)()> kernels = {{"sweep-16KiB", [] { return Sweep(16 << 10, 6'000'000); }},
+                                                       {"sweep-16MiB", [] { return Sweep(16 << 20, 1'000); }},
                                                        {"histogram", Histogram},
                                                        {"sort", Sort},
                                                        {"tree", Tree},

@@ -11,7 +11,7 @@ $(OUT)/regression: regression.cc $(wildcard *.h) ../flags.h $(MODEL)/libmodel.a
 	  $< $(MODEL)/libmodel.a -pthread -latomic -o $@
 
 # Verilator's own makefile builds the model and its runtime, unmodified.
-$(MODEL)/libmodel.a: cpu.v divider.v
+$(MODEL)/libmodel.a: cpu.v multiplier.v divider.v
 	verilator --cc -O3 -Wall --Mdir $(MODEL) $^
 	$(MAKE) -C $(MODEL) -f Vcpu.mk CXX="$(CXX)" OPT="-O2 -g" OPT_FAST="$(MODEL_FLAGS)" OPT_GLOBAL= \
 	  Vcpu__ALL.o verilated.o verilated_threads.o

@@ -1,4 +1,4 @@
-// A 32-bit CPU with four stages (fetch, decode, execute, write back), a bypass and a bit-serial divider.
+// A 32-bit CPU with four stages (fetch, decode, execute, write), a bypass, a Booth multiplier and a serial divider.
 // reference.h defines what its instructions do.
 module cpu (
     input clk,
@@ -45,6 +45,9 @@ module cpu (
   wire [11:0] address = a[11:0] + imm[11:0];
   wire less = $signed(a) < $signed(b);
 
+  wire [31:0] product;
+  multiplier multiplier (.a, .b, .product);
+
   wire divides = x_valid && op == DIV;
   wire divided;
   wire [31:0] quotient;
@@ -65,7 +68,7 @@ module cpu (
       SHL: result = a << b[4:0];
       SHR: result = a >> b[4:0];
       SLT, BLT: result = {31'b0, less};
-      MUL: result = a * b;
+      MUL: result = product;
       DIV: result = quotient;
       ADDI: result = a + imm;
       LUI: result = imm << 16;
