@@ -24,7 +24,7 @@ PR_SET_CHILD_SUBREAPER = 36
 TARGET_RATIO = 1.05
 TARGET_MEDIAN_TEST_S = 0.050
 # The first is the one with the target. The second shows the cost of a task, by making tests short.
-REGRESSIONS = {"long tests": "--tests 100 --length 120", "short tests": "--tests 500 --length 12"}
+REGRESSIONS = {"long tests": "--tests 100 --length 240", "short tests": "--tests 500 --length 12"}
 KERNELS = ["sweep-16KiB", "sweep-16MiB", "histogram", "sort", "tree", "collatz"]
 
 
@@ -87,7 +87,8 @@ def measure_regressions(build, repeats):
     results = []
     for name, flags in REGRESSIONS.items():
         arguments = [*flags.split(), "--seed", "1"]
-        commands = [[build / "plain/regression", *arguments], under_tine(build, build / "examples/regression", *arguments)]
+        commands = [[build / "plain/regression", *arguments]]
+        commands.append(under_tine(build, build / "examples/regression", *arguments))
         plain, tine = compare(commands, repeats)
         median_test_s = statistics.median(seconds for one in plain for seconds in one.children_cpu_s)
         sliced = ratios(*compare(commands, repeats, at_once=True))
@@ -95,7 +96,7 @@ def measure_regressions(build, repeats):
         print(f"| {name} | {median_test_s * 1000:.1f} | {' | '.join(columns)} |", flush=True)
         results.append(statistics.median(sliced) <= TARGET_RATIO and median_test_s <= TARGET_MEDIAN_TEST_S)
     verdict = "met" if results[0] else "MISSED"
-    print(f"\nAt most {TARGET_RATIO} times, with a median test of at most {TARGET_MEDIAN_TEST_S * 1000:.0f} ms: {verdict}\n")
+    print(f"\nAt most {TARGET_RATIO} times, with a median test within {TARGET_MEDIAN_TEST_S} s: {verdict}\n")
 
 
 def measure_kernels(build, plain_cxx, repeats):

@@ -15,4 +15,6 @@ void SpinUnmarked() {
   }
 }
 
+void SpinAcrossFiles() { SpinBack(); }
+
 }  // namespace tine

@@ -12,5 +12,7 @@ struct InlineSetter {
 
 void SetUnmarked(char& place);  // Through SetInline and InlineSetter.
 void SpinUnmarked();            // Never returns.
+void SpinAcrossFiles();         // Calls SpinBack, which the test defines.
+void SpinBack();
 
 }  // namespace tine

@@ -7,6 +7,7 @@
 #include <llvm/Analysis/LoopInfo.h>
 #include <llvm/Analysis/ScalarEvolution.h>
 #include <llvm/Analysis/ScalarEvolutionExpressions.h>
+#include <llvm/Analysis/TargetLibraryInfo.h>
 #include <llvm/IR/Dominators.h>
 #include <llvm/IR/IRBuilder.h>
 #include <llvm/IR/InstIterator.h>
@@ -80,8 +81,18 @@ bool IsLastAction(const llvm::Instruction& instruction) {
   return true;
 }
 
-// `cycle` holds the functions that this one calls and is called by, directly or not, and itself.
-void PlanCalls(llvm::Function& function, const llvm::SmallPtrSetImpl<llvm::Function*>& cycle, Places& places) {
+// A function, and those in its file that it calls and is called by, directly or not.
+using Cycle = llvm::SmallPtrSet<llvm::Function*, 4>;
+
+// Whether a chain of jumps from this call might come back to it with no other tick on the way.
+bool MayLeadBack(const llvm::CallInst& call, const Cycle& cycle, const llvm::TargetLibraryInfo& library) {
+  llvm::Function* callee = call.getCalledFunction();
+  if (callee == nullptr || callee->isInterposable()) return true;
+  llvm::LibFunc known{};
+  return callee->isDeclaration() ? !library.getLibFunc(*callee, known) : cycle.contains(callee);
+}
+
+void PlanCalls(llvm::Function& function, const Cycle& cycle, const llvm::TargetLibraryInfo& library, Places& places) {
   for (llvm::Instruction& instruction : llvm::instructions(function)) {
     auto* call = dyn_cast<llvm::CallInst>(&instruction);
     if (call == nullptr || call->isInlineAsm()) continue;
@@ -89,13 +100,11 @@ void PlanCalls(llvm::Function& function, const llvm::SmallPtrSetImpl<llvm::Funct
       places.insert(call->getNextNode());
     }
     if (!call->isTailCall() || llvm::isa<llvm::IntrinsicInst>(call)) continue;
-    llvm::Function* callee = call->getCalledFunction();
-    const bool is_known = callee != nullptr && !callee->isDeclaration() && !callee->isInterposable();
-    if (is_known && !cycle.contains(callee)) continue;
-    if (call->isMustTailCall() || ((is_known || callee == nullptr) && IsLastAction(*call))) {
+    if (!MayLeadBack(*call, cycle, library)) continue;
+    if (call->isMustTailCall() || IsLastAction(*call)) {
       places.insert(call);
     } else {
-      call->setTailCallKind(llvm::CallInst::TCK_None);
+      call->setTailCallKind(llvm::CallInst::TCK_None);  // So that the code generator cannot think otherwise.
     }
   }
 }
@@ -186,14 +195,14 @@ TickPlan PlanTicks(llvm::Module& module, llvm::FunctionAnalysisManager& analyses
   TickPlan plan;
   llvm::CallGraph calls(module);
   for (auto group = llvm::scc_begin(&calls); !group.isAtEnd(); ++group) {
-    llvm::SmallPtrSet<llvm::Function*, 4> cycle;
+    Cycle cycle;
     for (const llvm::CallGraphNode* node : *group) cycle.insert(node->getFunction());
     for (const llvm::CallGraphNode* node : *group) {
       llvm::Function* function = node->getFunction();
       if (function == nullptr || function->isDeclaration()) continue;
       Places places;
       PlanLoops(*function, analyses, places);
-      PlanCalls(*function, cycle, places);
+      PlanCalls(*function, cycle, analyses.getResult<llvm::TargetLibraryAnalysis>(*function), places);
       if (!places.empty()) plan[function].assign(places.begin(), places.end());
     }
   }

@@ -12,7 +12,7 @@ namespace tine {
 using TickPlan = llvm::MapVector<llvm::Function*, llvm::SmallVector<llvm::Instruction*>>;
 
 // Plans a tick for each turn of a loop that is not provably finite, each return from setjmp, and each tail call that
-// may be part of a cycle. Tail calls to other files become ordinary calls instead.
+// may be part of a cycle.
 TickPlan PlanTicks(llvm::Module& module, llvm::FunctionAnalysisManager& analyses);
 
 void AddTicks(llvm::Module& module, const TickPlan& plan);

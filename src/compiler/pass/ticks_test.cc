@@ -90,9 +90,15 @@ TEST(Ticks, SpareALoopThatMustEnd) {
 }
 void Pong() { Ping(); }
 
-TEST(Ticks, EndRecursionThatTheOptimiserMadeJumps) { EXPECT_EQ(TicksOf(Ping), kOutOfTicks); }
+TEST(Ticks, EndRecursionThatTheOptimiserMadeJumps) {
+  EXPECT_EQ(TicksOf(Ping), kOutOfTicks);
+  EXPECT_EQ(TicksOf(SpinAcrossFiles), kOutOfTicks);
+}
 
 #endif
 
 }  // namespace
+
+void SpinBack() { SpinAcrossFiles(); }
+
 }  // namespace tine
