@@ -5,7 +5,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 JOBS ?= $(shell nproc)
 SOURCES = $(shell git ls-files '*.cc' '*.h')
 
-.PHONY: all packages examples demo plain-examples bench-overhead test unit-test system-test format lint clean
+.PHONY: all packages examples demo plain-examples bench-overhead night test unit-test system-test format lint clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -45,6 +45,11 @@ bench-overhead: examples plain-examples
 # make bench-merge-storm ARGS="--scale 0.1"; also bench-straggler, bench-hot-snapshot and bench-empty-tasks.
 bench-%: all
 	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/scale/$(subst -,_,$*).py $(ARGS)
+
+# make night ARGS="--scale 0.25 --faults"
+night: examples plain-examples
+	$(PLAIN_CXX) -O2 -DSERIAL bench/night/traces.cc -o $(BUILD)/plain/traces
+	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/night/night.py $(ARGS)
 
 test: unit-test system-test
 

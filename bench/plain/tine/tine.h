@@ -1,8 +1,9 @@
-// As much of Tine's API as the examples use, on Unix fork(), one child at a time. Building a program with plain clang
+// As much of Tine's API as the examples use, on Unix fork(). Building a program with plain clang
 // and this header gives the yardstick for benchmarks, and a second opinion on its answers.
 //
 // Inputs and outputs are files in the current folder. If $TINE_PLAIN_TIMES names a file, it gets a line for each child:
 // its name, its CPU seconds, and "ok", "failed" or "hung". Nothing finds conflicts, and only(...) is always needed.
+// Children run one at a time, or $TINE_PLAIN_JOBS at a time.
 #pragma once
 
 #include <sys/mman.h>
@@ -12,6 +13,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <cstdint>
 #include <cstdio>
@@ -21,6 +23,7 @@
 #include <fstream>
 #include <functional>
 #include <iterator>
+#include <map>
 #include <random>
 #include <span>
 #include <stdexcept>
@@ -70,13 +73,15 @@ class SharedCopy {
     for (std::size_t begin = 0; begin < place_.size(); begin += kStrideBytes) {
       const std::size_t end = std::min(begin + kStrideBytes, place_.size());
       if (std::memcmp(&place_[begin], &before_[begin], end - begin) == 0) continue;
-      for (std::size_t i = begin; i < end; ++i) shared_[i] = place_[i] == before_[i] ? shared_[i] : place_[i];
+      for (std::size_t i = begin; i < end; ++i) {
+        if (place_[i] != before_[i]) std::atomic_ref(shared_[i]).store(place_[i], std::memory_order_relaxed);
+      }
     }
   }
 
   void Add(Reducer numbers) {
     auto* totals = reinterpret_cast<std::uint64_t*>(shared_);
-    for (std::uint64_t number : numbers) *totals++ += number;
+    for (std::uint64_t number : numbers) std::atomic_ref(*totals++).fetch_add(number, std::memory_order_relaxed);
   }
 
  private:
@@ -96,18 +101,28 @@ class Group {
     for (Reducer numbers : options_.reduce) sums_.emplace_back(std::as_writable_bytes(numbers));
     const char* times_path = std::getenv("TINE_PLAIN_TIMES");
     std::ofstream times(times_path == nullptr ? "/dev/null" : times_path, std::ios::app);
+    const char* jobs = std::getenv("TINE_PLAIN_JOBS");
+    const std::size_t most_running = jobs == nullptr ? 1 : std::stoul(jobs);
+    std::map<pid_t, std::size_t> running;
     std::vector<TaskFailed> failures;
     std::fflush(stdout);
-    for (std::size_t index = 0; index < size_; ++index) {
-      if (::fork() == 0) BeChild(index);
+    for (std::size_t next = 0; next < size_ || !running.empty();) {
+      if (next < size_ && running.size() < most_running) {
+        const pid_t pid = ::fork();
+        if (pid == 0) BeChild(next);
+        running[pid] = next++;
+        continue;
+      }
       int status = 0;
       rusage usage{};
-      wait3(&status, 0, &usage);
-      const std::string task = "0." + std::to_string(children_++);
+      const std::size_t index = running.extract(wait3(&status, 0, &usage)).mapped();
+      const std::string task = "0." + std::to_string(children_ + index);
       const char* end = status == 0 ? "ok" : WIFSIGNALED(status) && WTERMSIG(status) == SIGVTALRM ? "hung" : "failed";
       times << task << ' ' << Seconds(usage.ru_utime) + Seconds(usage.ru_stime) << ' ' << end << '\n';
       if (status != 0) failures.emplace_back(end, task, index);
     }
+    std::ranges::sort(failures, {}, &TaskFailed::index);
+    children_ += size_;
     kept_.clear();
     sums_.clear();
     return failures;

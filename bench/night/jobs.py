@@ -1,0 +1,86 @@
+"""The jobs of one night, and what a plain build of the same code makes of each.
+
+At scale 1 there are 900, of about 10,000 core-seconds: 9 of 60,000 tasks (40% of the work), 91 of about 2,000 (40%) and
+800 of about 50 (20%). By work, 80% are regressions, 10% fault campaigns and 10% data-heavy jobs that merge 20 GB.
+The sizes are constants, so that every version is timed on the same night; only the seeds are fresh.
+"""
+
+import dataclasses
+import os
+import random
+import re
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+from harness.build import BUILD, REPO
+
+USERS = [f"user{number}" for number in range(20)]
+ISCAS = REPO.parent / "shared/data/iscas/s38417.bench"
+NETLIST = ISCAS if ISCAS.exists() else REPO / "examples/fault_campaign/accumulator.bench"
+
+
+@dataclasses.dataclass
+class Job:
+    program: str
+    arguments: list
+    work_s: float  # Roughly. Only used to spread the plain runs over the cores.
+    user: str = ""
+
+    @property
+    def inputs(self):
+        return {"netlist": NETLIST} if self.program == "fault_campaign" else {}
+
+
+def _regression(tasks, length, shape):
+    planted = shape.choices([[], ["--plant-bug"], ["--plant-hang"]], [94, 4, 2])[0] if tasks < 60000 else []
+    return Job("regression", ["--tests", tasks // 2, "--length", length, *planted], tasks * length * 147e-6)
+
+
+def night(scale):
+    shape = random.Random(900)
+
+    def count(full):
+        return range(max(1, round(full * scale)))
+
+    def about(size):
+        return round(size * shape.uniform(0.5, 1.5))
+
+    jobs = [_regression(60000, 50, shape) for _ in count(9)]
+    jobs += [_regression(about(2000), 560, shape) for _ in count(12)]
+    jobs += [Job("traces", ["--tasks", about(1600), "--bytes", 625_000, "--turns", 5_000_000], 50) for _ in count(20)]
+    jobs += [Job("fault_campaign", ["--patterns", 32768, "--rounds", 24, "--faults-per-task", 28], 17) for _ in count(59)]
+    jobs += [_regression(about(50), 340, shape) for _ in count(800)]
+    shape.shuffle(jobs)
+    for job in jobs:
+        job.user = shape.choices(USERS, [1 / rank**1.5 for rank in range(1, len(USERS) + 1)])[0]
+        job.arguments = [str(word) for word in (*job.arguments, "--seed", random.getrandbits(63))]
+    return jobs
+
+
+def answer(succeeded, text, out_folder):
+    """What both builds must agree on. The plain build cannot say why a test failed, only which did."""
+    files = {file.name: file.read_bytes() for file in Path(out_folder).iterdir()}
+    return succeeded, re.sub(r"(?m)^(FAIL \S+:).*$", r"\1", text), files
+
+
+def run_plain(job):
+    """Returns the job's answer, and its useful work: the CPU seconds of all but the tests that hung.
+
+    Only user time counts, since the plain build's system time is nearly all its own forking.
+    """
+    with tempfile.TemporaryDirectory() as folder, tempfile.NamedTemporaryFile("r") as times:
+        for name, path in job.inputs.items():
+            shutil.copy(path, Path(folder, name))
+        command = [BUILD / "plain" / job.program, *job.arguments]
+        environment = {"TINE_PLAIN_TIMES": times.name, "TINE_PLAIN_JOBS": str(1 + int(job.work_s // 40))}
+        process = subprocess.Popen(command, cwd=folder, env=environment, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+        text = process.stdout.read()
+        _, status, usage = os.wait4(process.pid, 0)
+        process.returncode = status
+        for name in job.inputs:
+            Path(folder, name).unlink()
+        children = [line.split() for line in times]
+        hung_s = sum(float(seconds) for _, seconds, end in children if end == "hung")
+        return answer(status == 0, text, folder), usage.ru_utime - hung_s
