@@ -95,13 +95,16 @@ void Process::Kill() const { syscall(SYS_pidfd_send_signal, handle_.get(), SIGKI
 
 bool Process::AwaitEnd(std::chrono::milliseconds timeout) const {
   pollfd wanted{.fd = handle_.get(), .events = POLLIN};
-  int ready = 0;
-  do {
-    ready = poll(&wanted, 1, static_cast<int>(timeout.count()));
-  } while (ready < 0 && errno == EINTR);
+  const int ready = TEMP_FAILURE_RETRY(poll(&wanted, 1, static_cast<int>(timeout.count())));
   siginfo_t ignored;
   if (ready > 0) waitid(P_PIDFD, handle_.get(), &ignored, WEXITED | WNOHANG);
   return ready > 0;
+}
+
+bool Process::AwaitSuccess() const {
+  siginfo_t end{};
+  const int waited = TEMP_FAILURE_RETRY(waitid(P_PIDFD, handle_.get(), &end, WEXITED));
+  return waited == 0 && end.si_code == CLD_EXITED && end.si_status == 0;
 }
 
 }  // namespace tine

@@ -31,6 +31,8 @@ class Process {
   void Kill() const;
   // Whether it has ended within `timeout`, every thread of it. Reaps it if it is our child.
   bool AwaitEnd(std::chrono::milliseconds timeout) const;
+  // For our child, which has not been reaped: waits, and returns whether it exited with 0.
+  bool AwaitSuccess() const;
   bool ended() const { return AwaitEnd({}); }
 
  private:

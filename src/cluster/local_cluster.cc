@@ -43,14 +43,12 @@ Result<> CheckPortsAreFree(const ClusterConfig& cluster) {
   return {};
 }
 
-// Each cluster gets one of the sixteen million loopback addresses, at random. So two clusters do not compete for ports,
-// whether they start at the same moment or one is down for a while. Only a program that listens on every address can.
+// With an address of its own, a cluster loses no port to another, even if both start at once or it is down for a while.
 Result<ClusterConfig> PlanOnLoopback(unsigned nodes) {
   std::random_device entropy;
-  const auto random = [&](unsigned low, unsigned high) { return std::uniform_int_distribution(low, high)(entropy); };
   for (int attempt = 1;; ++attempt) {
-    const std::string host = fmt::format("127.{}.{}.{}", random(1, 254), random(0, 255), random(1, 254));
-    const unsigned first_port = random(kLowestPort, kHighestPort - nodes);
+    const std::string host = RandomLoopbackHost();
+    const unsigned first_port = std::uniform_int_distribution(kLowestPort, kHighestPort - nodes)(entropy);
     std::vector<HostPort> addresses;
     for (unsigned i = 0; i < nodes; ++i) addresses.push_back({host, static_cast<std::uint16_t>(first_port + i)});
     ClusterConfig cluster = TRY(PlanCluster(std::move(addresses)));

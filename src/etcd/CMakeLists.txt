@@ -4,3 +4,4 @@ tine_library(etcd
   SOURCES charter.cc client.cc gateway.cc gateway_connection.cc gateway_json.cc member.cc membership.cc memory_store.cc
           prefix_watch.cc roster.cc seat.cc server_process.cc
   LINKS tine_net nlohmann_json::nlohmann_json)
+tine_test(etcd SOURCES charter_test.cc client_test.cc key_value_store_test.cc member_test.cc membership_test.cc)

@@ -8,13 +8,17 @@ namespace {
 using Phase = Charter::Phase;
 
 bool IsEmpty(const Charter& charter) { return charter.phase == Phase::kEmpty; }
-bool IsRestoring(const Charter& charter) { return charter.phase == Phase::kRestoring; }
 bool IsHeard(const Charter& /*charter*/) { return true; }
 
 }  // namespace
 
 Charter Charter::Empty(std::size_t members, std::uint64_t nonce) {
   return {.nonce = nonce, .stamps = std::vector<Stamp>(members)};
+}
+
+void Charter::LearnStamps(const Charter& other) {
+  if (other.lineage.founders != lineage.founders) return;
+  std::ranges::transform(stamps, other.stamps, stamps.begin(), std::ranges::max);
 }
 
 std::size_t Council::Count(const auto& test) const {
@@ -26,7 +30,7 @@ Council::Step Council::NextStep() const {
   if (!IsEmpty(own())) return IsOutdated() ? Step::kForget : Most(IsHeard) ? Step::kRun : Step::kWait;
   // One member alone draws up the list of founders, so that there is only one list.
   if (Invitation() || (self_ == 0 && Count(IsEmpty) == charters_.size())) return Step::kFound;
-  return Elder() && Count(IsRestoring) == 0 ? Step::kRejoin : Step::kWait;
+  return Elder() ? Step::kRejoin : Step::kWait;
 }
 
 Charter Council::Founding() const {
@@ -49,20 +53,19 @@ Charter Council::Rejoined() const {
   return charter;
 }
 
-Charter Council::Stamped() const {
+Charter Council::Informed() const {
   Charter charter = WithKnownStamps(own());
-  charter.stamps[self_] = {own().stamps[self_].rejoinings, own().stamps[self_].beats + 1};
+  charter.stamps[self_] = own().stamps[self_];
   return charter;
 }
 
 std::optional<Charter> Council::Restoring() const {
-  if (own().phase != Phase::kMember || Count(IsHeard) < charters_.size() || !Most(IsEmpty)) return std::nullopt;
+  if (!own().has_log() || Count(IsHeard) < charters_.size() || !Most(IsEmpty)) return std::nullopt;
   const auto best = std::ranges::max_element(charters_, {}, [](const auto& charter) {
     return std::tuple(charter->has_log(), charter->lineage.restorations, charter->revision);
   });
   if (&**best != &own()) return std::nullopt;
   Charter charter = own();
-  charter.phase = Phase::kRestoring;
   ++charter.lineage.restorations;
   return charter;
 }
@@ -103,8 +106,7 @@ const Charter* Council::Elder() const {
 
 Charter Council::WithKnownStamps(Charter charter) const {
   for (const auto& other : charters_) {
-    if (!other || other->lineage.founders != charter.lineage.founders) continue;
-    std::ranges::transform(charter.stamps, other->stamps, charter.stamps.begin(), std::ranges::max);
+    if (other) charter.LearnStamps(*other);
   }
   return charter;
 }

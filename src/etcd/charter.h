@@ -31,11 +31,10 @@ struct Lineage {
 
 struct Charter {
   enum class Phase : std::uint8_t {
-    kEmpty,      // It has no log that it may use.
-    kFounding,   // It is a founder, and has not yet made its log.
-    kMember,     // It has a log.
-    kRestoring,  // Its log is the best that is left, and is to become that of a cluster of one.
-    kLast = kRestoring,
+    kEmpty,     // It has no log that it may use.
+    kFounding,  // It is a founder, and has not yet made its log.
+    kMember,    // It has a log.
+    kLast = kMember,
   };
 
   Phase phase = Phase::kEmpty;
@@ -47,7 +46,9 @@ struct Charter {
   bool operator==(const Charter&) const = default;
 
   static Charter Empty(std::size_t members, std::uint64_t nonce);
-  bool has_log() const { return phase >= Phase::kMember; }
+  // Keeps the later of each two stamps, if they can be compared.
+  void LearnStamps(const Charter& other);
+  bool has_log() const { return phase == Phase::kMember; }
 };
 
 // The charters of the members that have been heard from lately, by position, with one's own.
@@ -68,8 +69,8 @@ class Council {
 
   Charter Founding() const;
   Charter Rejoined() const;
-  // Ours one beat later, with what the others know.
-  Charter Stamped() const;
+  // Ours, with the latest stamps that we have heard of for the others.
+  Charter Informed() const;
   // If most members have lost their logs, no quorum is left to let them back in. Then, for the member with the best
   // log: its charter for starting over from that.
   std::optional<Charter> Restoring() const;

@@ -18,7 +18,8 @@ constexpr milliseconds kBeat{1000};
 constexpr milliseconds kQuickBeat{25};  // Until it votes. It slows down if that takes long.
 constexpr milliseconds kStaleAfter{10'000};
 constexpr milliseconds kRestartInterval{500};
-// Long enough for the empty members to rejoin, if there is a quorum to let them.
+// Long enough for the empty members to rejoin, if there is a quorum to let them. It grows each time, so that an etcd
+// which is merely slow to start is not restored for ever.
 constexpr milliseconds kWaitBeforeRestoring{5000};
 constexpr unsigned kFailuresBeforeRejoining = 3;
 
@@ -123,7 +124,7 @@ Result<> Member::Step() {
       TRY(Adopt(now.Founding()));
       return KeepRunning();
     case Council::Step::kRejoin:
-      return Rejoin(now);
+      return Rejoin();
     case Council::Step::kWait:
       return server_.started() ? KeepRunning() : Result<>();
     case Council::Step::kRun:
@@ -141,10 +142,12 @@ Result<> Member::Forget(std::string_view why) {
   return {};
 }
 
-Result<> Member::Rejoin(const Council& council) {
+Result<> Member::Rejoin() {
   TRY(server_.SetLogAside());
   std::vector<MemberAddress> members = TRY(seat_->Vacate());
-  TRY(Adopt(council.Rejoined()));
+  const Council now = council();  // That may have taken seconds.
+  if (now.NextStep() != Council::Step::kRejoin) return {};
+  TRY(Adopt(now.Rejoined()));
   spdlog::info("rejoining etcd as a learner");
   return server_.Start({std::move(members)});
 }
@@ -161,7 +164,8 @@ Result<> Member::KeepRunning() {
   if (failures_ >= kFailuresBeforeRejoining && seat_->OthersHaveQuorum()) return Forget("etcd cannot run with it");
   if (!Passed(next_start_)) return {};
   next_start_ = After(kRestartInterval);
-  Bootstrap bootstrap{.members = options_.members, .restore = charter_.phase == Phase::kRestoring};
+  TRY(Restamp(charter_.phase));
+  Bootstrap bootstrap{options_.members};
   if (charter_.phase == Phase::kFounding) bootstrap.founding_token = HashValues("founders", charter_.lineage).Hex();
   return server_.Start(bootstrap);
 }
@@ -192,7 +196,8 @@ Result<> Member::Attend() {
 
 Result<> Member::Restamp(Phase phase) {
   next_stamp_ = After(kBeat);
-  Charter charter = council().Stamped();
+  Charter charter = council().Informed();
+  ++charter.stamps[options_.self].beats;
   charter.phase = phase;
   charter.revision = revision_;
   return Adopt(charter);
@@ -201,12 +206,14 @@ Result<> Member::Restamp(Phase phase) {
 Result<> Member::ConsiderRestoring() {
   const std::optional<Charter> restoring = council().Restoring();
   if (!restoring) restore_at_.reset();
-  if (restoring && !restore_at_) restore_at_ = After(kWaitBeforeRestoring);
+  if (restoring && !restore_at_) restore_at_ = After(kWaitBeforeRestoring * restoring->lineage.restorations);
   if (!restore_at_ || !Passed(*restore_at_)) return {};
   restore_at_.reset();
   server_.Kill();
+  TRY(server_.PrepareRestoredLog(HashValues("restored", restoring->lineage).Hex()));
   spdlog::warn("most members of etcd have lost their logs; starting over from ours, which may lack the last writes");
-  return Adopt(*restoring);
+  TRY(Adopt(*restoring));
+  return server_.UseRestoredLog();
 }
 
 Result<> Member::Adopt(const Charter& charter) {
@@ -223,12 +230,16 @@ void Member::OnMessage(NodeId from, const Bytes& message) {
   const auto sender = std::ranges::find(options_.members, from, &MemberAddress::node);
   const Result<Announcement> announcement = Decode<Announcement>(message, "charter");
   if (sender == options_.members.end() || !announcement) return;
-  const Charter& charter = announcement->sealed.charter;
+  Charter charter = announcement->sealed.charter;
   if (charter.stamps.size() != options_.members.size()) return;
 
   const std::lock_guard lock(mutex_);
-  heard_[sender - options_.members.begin()] = {charter, After(kStaleAfter)};
-  if (announcement->asks) transport_.Send(from, Channel::kEtcd, Encode(Announcement{{.charter = charter_}}));
+  std::optional<Heard>& heard = heard_[sender - options_.members.begin()];
+  if (heard) charter.LearnStamps(heard->charter);  // If its disk is old, we may be the only witness.
+  heard = {std::move(charter), After(kStaleAfter)};
+  if (announcement->asks) {
+    transport_.Send(from, Channel::kEtcd, Encode(Announcement{{.charter = CouncilLocked().Informed()}}));
+  }
   news_.notify_one();
 }
 

@@ -41,7 +41,7 @@ class Member {
   void Run(std::stop_token stop);
   Result<> Step();
   Result<> Forget(std::string_view why);
-  Result<> Rejoin(const Council& council);
+  Result<> Rejoin();
   Result<> KeepRunning();
   Result<> Attend();
   Result<> Restamp(Charter::Phase phase);

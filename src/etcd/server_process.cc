@@ -1,5 +1,6 @@
 #include "etcd/server_process.h"
 
+#include <fcntl.h>
 #include <fmt/ranges.h>
 #include <unistd.h>
 
@@ -22,21 +23,24 @@ constexpr std::uintmax_t kMaxOutputBytes = 4 << 20;
 // The etcd of a node that was just killed may hold the ports a moment longer.
 constexpr milliseconds kWaitForPorts{1000};
 
-Result<std::string> FindProgram() {
+Result<std::string> FindProgram(std::string_view name, std::string_view package) {
   const char* path = getenv("PATH");
   std::istringstream folders(fmt::format("{}:/usr/bin", path ? path : ""));
   for (std::string folder; std::getline(folders, folder, ':');) {
-    if (const std::string program = folder + "/etcd"; access(program.c_str(), X_OK) == 0) return program;
+    if (const std::string program = fmt::format("{}/{}", folder, name); access(program.c_str(), X_OK) == 0)
+      return program;
   }
-  return Fail(ErrorKind::kBadInput, "there is no etcd on PATH; install it with `apt install etcd-server`");
+  return Fail(ErrorKind::kBadInput, "there is no {} on PATH; install it with `apt install {}`", name, package);
 }
+
+std::string NamedPeer(const MemberAddress& member) { return ToString(member.node) + "=" + Url(member.peer); }
 
 }  // namespace
 
 std::string Url(const HostPort& address) { return "https://" + address.ToString(); }
 
 Result<ServerProcess> ServerProcess::Prepare(const MemberOptions& options) {
-  ServerProcess server(options, TRY(FindProgram()));
+  ServerProcess server(options, TRY(FindProgram("etcd", "etcd-server")));
   for (const Deadline deadline = After(kWaitForPorts); !server.CheckPorts() && !Passed(deadline);) {
     std::this_thread::sleep_for(kWaitForPorts / 20);
   }
@@ -64,7 +68,7 @@ bool ServerProcess::Reap() {
 void ServerProcess::Kill() {
   if (!process_) return;
   process_->Kill();
-  process_->AwaitEnd(milliseconds(-1));
+  process_->AwaitSuccess();
   process_.reset();
 }
 
@@ -73,9 +77,37 @@ bool ServerProcess::HasLog() const { return access((data_folder() / "member/wal"
 Result<> ServerProcess::SetLogAside() const {
   std::error_code error;
   if (!fs::exists(data_folder(), error)) return {};
-  fs::remove_all(options_.folder / "discarded", error);
-  fs::rename(data_folder(), options_.folder / "discarded", error);
+  fs::remove_all(discarded_folder(), error);
+  fs::rename(data_folder(), discarded_folder(), error);
   if (error) return Fail(ErrorKind::kUnavailable, "cannot clear {}: {}", options_.folder.string(), error.message());
+  return SyncFolder(options_.folder);
+}
+
+// Not etcd's --force-new-cluster, which can cut entries from the log that the database has applied. Members that join
+// later then replay the log, and end up with other contents than ours.
+Result<> ServerProcess::PrepareRestoredLog(const std::string& founding_token) const {
+  std::error_code ignored;
+  fs::remove_all(restored_folder(), ignored);
+  const MemberAddress& own = options_.own();
+  const Process restore = TRY(Process::Start(
+      {.arguments = {TRY(FindProgram("etcdctl", "etcd-client")), "snapshot", "restore",
+                     data_folder() / "member/snap/db", "--skip-hash-check", "--data-dir", restored_folder(), "--name",
+                     ToString(own.node), "--initial-advertise-peer-urls", Url(own.peer), "--initial-cluster",
+                     NamedPeer(own), "--initial-cluster-token", founding_token},
+       .environment = std::vector<std::string>(),
+       .log = output_file(),
+       .die_with_thread = true}));
+  if (restore.AwaitSuccess()) return SyncFolder(restored_folder() / "member/snap");
+  return Fail(ErrorKind::kUnavailable, "cannot restore etcd; see {}", output_file().string());
+}
+
+Result<> ServerProcess::UseRestoredLog() const {
+  if (renameat2(AT_FDCWD, restored_folder().c_str(), AT_FDCWD, data_folder().c_str(), RENAME_EXCHANGE) != 0) {
+    return FailWithErrno("cannot replace " + data_folder().string());
+  }
+  std::error_code ignored;
+  fs::remove_all(discarded_folder(), ignored);
+  fs::rename(restored_folder(), discarded_folder(), ignored);
   return SyncFolder(options_.folder);
 }
 
@@ -104,11 +136,10 @@ std::vector<std::string> ServerProcess::Arguments(const Bootstrap& bootstrap) co
   flag("initial-advertise-peer-urls", Url(own.peer));
 
   std::vector<std::string> peers;
-  for (const MemberAddress& member : bootstrap.members) peers.push_back(ToString(member.node) + "=" + Url(member.peer));
+  for (const MemberAddress& member : bootstrap.members) peers.push_back(NamedPeer(member));
   flag("initial-cluster", fmt::format("{}", fmt::join(peers, ",")));
   flag("initial-cluster-state", bootstrap.founding_token.empty() ? "existing" : "new");
   flag("initial-cluster-token", bootstrap.founding_token);
-  flag("force-new-cluster", bootstrap.restore);
   flag("strict-reconfig-check", false);  // It would let no learner in while any other member is down.
 
   const fs::path& credentials = options_.credentials.folder();

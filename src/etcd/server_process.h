@@ -21,11 +21,10 @@ struct MemberOptions {
   const MemberAddress& own() const { return members[self]; }
 };
 
-// What etcd is told about its cluster. It heeds all but `restore` only if it has no log yet.
+// What etcd is told about its cluster. It heeds this only if it has no log yet.
 struct Bootstrap {
   std::vector<MemberAddress> members;
   std::string founding_token;  // Empty: they are running, and expect us.
-  bool restore = false;        // Drop every other member from the log's configuration.
 };
 
 std::string Url(const HostPort& address);
@@ -46,6 +45,11 @@ class ServerProcess {
   // Moves the log and the database aside, in place of those that were moved last time.
   Result<> SetLogAside() const;
 
+  // Makes the log of a new cluster, with us as its one member and our database as its contents.
+  Result<> PrepareRestoredLog(const std::string& founding_token) const;
+  // Swaps that for the present log, in one step.
+  Result<> UseRestoredLog() const;
+
   std::filesystem::path output_file() const { return options_.folder / "output"; }
   void TrimOutput() const;
 
@@ -54,6 +58,8 @@ class ServerProcess {
       : options_(std::move(options)), program_(std::move(program)) {}
 
   std::filesystem::path data_folder() const { return options_.folder / "data"; }
+  std::filesystem::path restored_folder() const { return options_.folder / "restored"; }
+  std::filesystem::path discarded_folder() const { return options_.folder / "discarded"; }
   Result<> CheckPorts() const;
   std::vector<std::string> Arguments(const Bootstrap& bootstrap) const;
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cctype>
 #include <charconv>
+#include <random>
 
 namespace tine {
 namespace {
@@ -45,6 +46,12 @@ std::string HostPort::ToString() const {
 bool IsIpAddress(const std::string& host) {
   in6_addr parsed;
   return inet_pton(AF_INET, host.c_str(), &parsed) == 1 || inet_pton(AF_INET6, host.c_str(), &parsed) == 1;
+}
+
+std::string RandomLoopbackHost() {
+  std::random_device entropy;
+  std::uniform_int_distribution byte(1, 254);
+  return fmt::format("127.{}.{}.{}", byte(entropy), byte(entropy), byte(entropy));
 }
 
 }  // namespace tine

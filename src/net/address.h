@@ -21,4 +21,8 @@ struct HostPort {
 
 bool IsIpAddress(const std::string& host);
 
+// One of the sixteen million addresses in 127.0.0.0/8. Whoever listens there competes for ports only with programs that
+// listen on every address.
+std::string RandomLoopbackHost();
+
 }  // namespace tine

@@ -9,8 +9,6 @@
 #include <cstring>
 #include <memory>
 
-#include "base/check.h"
-
 namespace tine {
 namespace {
 
@@ -81,13 +79,6 @@ Result<Fd> BeginConnect(const HostPort& address) {
     return Fail(ErrorKind::kUnavailable, "{}", std::strerror(errno));
   }
   return socket;
-}
-
-std::uint16_t LocalPort(const Fd& socket) {
-  sockaddr_in6 address{};  // Both families keep the port in the same place.
-  socklen_t size = sizeof address;
-  CHECK(getsockname(socket.get(), reinterpret_cast<sockaddr*>(&address), &size) == 0);
-  return ntohs(address.sin6_port);
 }
 
 }  // namespace tine

@@ -14,7 +14,4 @@ Result<Fd> Accept(const Fd& listener);
 // Blocks only to look a name up. The socket becomes writable once connected; a refusal shows when it is first used.
 Result<Fd> BeginConnect(const HostPort& address);
 
-// The port that the kernel chose, for a listener on port 0.
-std::uint16_t LocalPort(const Fd& socket);
-
 }  // namespace tine

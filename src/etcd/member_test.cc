@@ -1,0 +1,101 @@
+#include "etcd/member.h"
+
+#include <fstream>
+
+#include "base/small_file.h"
+#include "etcd/test_etcd.h"
+
+namespace tine::etcd {
+namespace {
+
+namespace fs = std::filesystem;
+
+class MemberTest : public testing::Test {
+ protected:
+  explicit MemberTest(std::uint32_t members = 3) : etcd_(members) {
+    etcd_.StartAll();
+    PutSurely(client_, "k", "kept");
+  }
+
+  void Wipe(std::uint32_t member) {
+    etcd_.Stop(member);
+    fs::remove_all(etcd_.folder(member));
+  }
+  bool GaveUpItsLog(std::uint32_t member) const { return fs::exists(etcd_.folder(member) / "discarded"); }
+
+  TestEtcd etcd_;
+  Client client_ = etcd_.NewClient();
+};
+
+class FiveMemberTest : public MemberTest {
+ protected:
+  FiveMemberTest() : MemberTest(5) {}
+};
+
+TEST_F(MemberTest, ResumesFromItsDiskAfterAllHaveStopped) {
+  for (const std::uint32_t member : {0, 1, 2}) etcd_.Stop(member);
+  etcd_.Start(1);
+  etcd_.Start(2);
+  EXPECT_TRUE(Mirror(client_, "k").Becomes({{"k", "kept"}}));
+  etcd_.StartAll();
+  for (const std::uint32_t member : {0, 1, 2}) EXPECT_FALSE(GaveUpItsLog(member));
+}
+
+TEST_F(FiveMemberTest, TwoEmptyMembersRejoinAndThenCountTowardsTheQuorum) {
+  Wipe(0);
+  Wipe(1);
+  etcd_.StartAll();
+  etcd_.Stop(2);
+  etcd_.Stop(3);
+  PutSurely(client_, "k2", "new");
+  EXPECT_TRUE(Mirror(client_, "k").Becomes({{"k", "kept"}, {"k2", "new"}}));
+}
+
+// Were member 0 to vote, it and member 2 would be a quorum that has never heard of the write.
+TEST_F(MemberTest, AnEmptyMemberMakesNoQuorumWithOneThatLags) {
+  etcd_.Stop(2);
+  PutSurely(client_, "k", "on 0 and 1 alone");
+  Wipe(0);
+  etcd_.Stop(1);
+  etcd_.Start(0);
+  etcd_.Start(2);
+  EXPECT_FALSE(client_.Read("k"));
+  etcd_.StartAll();
+  EXPECT_TRUE(Mirror(client_, "k").Becomes({{"k", "on 0 and 1 alone"}}));
+}
+
+TEST_F(MemberTest, AnOldDiskIsGivenUp) {
+  const fs::path copy = etcd_.folder(0).native() + ".old";
+  etcd_.Stop(0);
+  fs::copy(etcd_.folder(0), copy, fs::copy_options::recursive);
+  etcd_.StartAll();
+  PutSurely(client_, "k", "later");
+  Wipe(0);
+  fs::rename(copy, etcd_.folder(0));
+  fs::remove(etcd_.folder(0) / "output");
+  etcd_.StartAll();
+  EXPECT_TRUE(GaveUpItsLog(0));
+  EXPECT_FALSE(Must(ReadSmallFile(etcd_.folder(0) / "output")).contains("panic")) << "etcd ran with the old log";
+  EXPECT_TRUE(Mirror(client_, "k").Becomes({{"k", "later"}}));
+}
+
+TEST_F(MemberTest, ACorruptDatabaseIsGivenUp) {
+  etcd_.Stop(0);
+  std::ofstream(etcd_.folder(0) / "data/member/snap/db") << std::string(100'000, 'x');
+  etcd_.StartAll();
+  EXPECT_TRUE(GaveUpItsLog(0));
+  EXPECT_TRUE(Mirror(client_, "k").Becomes({{"k", "kept"}}));
+}
+
+TEST_F(MemberTest, StartsOverFromTheSurvivorWhenMostDisksAreLost) {
+  ASSERT_TRUE(
+      Eventually([&] { return Client({etcd_.addresses()[2]}, etcd_.ClientCredentials()).Read("k").has_value(); }));
+  Wipe(0);
+  Wipe(1);
+  etcd_.StartAll();
+  etcd_.Stop(2);
+  EXPECT_TRUE(Mirror(client_, "k").Becomes({{"k", "kept"}}));
+}
+
+}  // namespace
+}  // namespace tine::etcd

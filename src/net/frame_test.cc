@@ -1,0 +1,46 @@
+#include "net/frame.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+namespace tine {
+namespace {
+
+Result<std::vector<WireFrame>> ReadAll(ByteView stream, std::size_t step) {
+  FrameReader reader;
+  std::vector<WireFrame> frames;
+  while (!stream.empty()) {
+    const MutableByteView space = reader.Space();
+    const std::size_t size = std::min({space.size(), stream.size(), step});
+    std::ranges::copy(stream.first(size), space.begin());
+    stream = stream.subspan(size);
+    if (std::optional<WireFrame> frame = TRY(reader.Filled(size))) frames.push_back(*std::move(frame));
+  }
+  return frames;
+}
+
+TEST(FrameReader, FindsTheSameFramesHoweverTheBytesArrive) {
+  const std::vector<WireFrame> sent = {{FrameKind::kMessage, Channel::kBlobs, Bytes(300'000, 7)},
+                                   {FrameKind::kAlive},
+                                   {FrameKind::kReply, Channel{}, {1}}};
+  Bytes stream;
+  for (const WireFrame& frame : sent) Append(stream, frame.header()), Append(stream, frame.body);
+  for (const std::size_t step : {1, 5, 6, 7, 4096, 1 << 20}) {
+    const std::vector<WireFrame> received = *ReadAll(stream, step);
+    ASSERT_EQ(received.size(), sent.size());
+    for (std::size_t i = 0; i < sent.size(); ++i) {
+      EXPECT_EQ(received[i].header(), sent[i].header());
+      EXPECT_EQ(received[i].body, sent[i].body);
+    }
+  }
+}
+
+TEST(FrameReader, RejectsAnImpossibleHeader) {
+  EXPECT_FALSE(ReadAll(WireFrame::HeaderOf(FrameKind{99}, Channel{}, 0), 6));
+  EXPECT_FALSE(ReadAll(WireFrame::HeaderOf(FrameKind::kMessage, Channel{99}, 0), 6));
+  EXPECT_FALSE(ReadAll(WireFrame::HeaderOf(FrameKind::kMessage, Channel{}, kMaxMessageBytes + 1), 6));
+}
+
+}  // namespace
+}  // namespace tine
