@@ -10,8 +10,8 @@
 #include "base/error.h"
 #include "base/ids.h"
 #include "etcd/member_address.h"
-#include "net/address.h"
 #include "net/credentials.h"
+#include "net/host_port.h"
 
 namespace tine {
 

@@ -9,7 +9,7 @@
 
 #include "base/error.h"
 #include "base/ids.h"
-#include "net/address.h"
+#include "net/host_port.h"
 
 namespace tine {
 

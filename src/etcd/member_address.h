@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/ids.h"
-#include "net/address.h"
+#include "net/host_port.h"
 
 namespace tine::etcd {
 

@@ -3,7 +3,7 @@ find_package(OpenSSL 3 REQUIRED)
 find_package(spdlog REQUIRED)
 
 tine_library(net
-  SOURCES address.cc authority.cc blocking_stream.cc client_connection.cc credentials.cc frame.cc handshake.cc link.cc
+  SOURCES authority.cc blocking_stream.cc client_connection.cc credentials.cc frame.cc handshake.cc host_port.cc link.cc
           listener.cc memory_network.cc openssl.cc rpc.cc socket.cc tls_stream.cc tls_transport.cc
   LINKS tine_base Boost::headers OpenSSL::SSL spdlog::spdlog)
-tine_test(net SOURCES address_test.cc client_connection_test.cc frame_test.cc rpc_test.cc tls_transport_test.cc)
+tine_test(net SOURCES client_connection_test.cc frame_test.cc host_port_test.cc rpc_test.cc tls_transport_test.cc)

@@ -10,7 +10,7 @@
 #include "base/bytes.h"
 #include "base/check.h"
 #include "base/small_file.h"
-#include "net/address.h"
+#include "net/host_port.h"
 #include "net/openssl.h"
 
 namespace tine {

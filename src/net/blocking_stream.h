@@ -2,8 +2,8 @@
 
 #include <memory>
 
-#include "net/address.h"
 #include "net/deadline.h"
+#include "net/host_port.h"
 #include "net/tls_stream.h"
 
 namespace tine {

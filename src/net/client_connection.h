@@ -5,9 +5,9 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
-#include "net/address.h"
 #include "net/credentials.h"
 #include "net/deadline.h"
+#include "net/host_port.h"
 #include "net/node_status.h"
 
 namespace tine {

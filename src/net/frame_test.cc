@@ -22,8 +22,8 @@ Result<std::vector<WireFrame>> ReadAll(ByteView stream, std::size_t step) {
 
 TEST(FrameReader, FindsTheSameFramesHoweverTheBytesArrive) {
   const std::vector<WireFrame> sent = {{FrameKind::kMessage, Channel::kBlobs, Bytes(300'000, 7)},
-                                   {FrameKind::kAlive},
-                                   {FrameKind::kReply, Channel{}, {1}}};
+                                       {FrameKind::kAlive},
+                                       {FrameKind::kReply, Channel{}, {1}}};
   Bytes stream;
   for (const WireFrame& frame : sent) Append(stream, frame.header()), Append(stream, frame.body);
   for (const std::size_t step : {1, 5, 6, 7, 4096, 1 << 20}) {

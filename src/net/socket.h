@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/fd.h"
-#include "net/address.h"
+#include "net/host_port.h"
 
 namespace tine {
 

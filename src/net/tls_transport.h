@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/error.h"
-#include "net/address.h"
 #include "net/credentials.h"
+#include "net/host_port.h"
 #include "net/node_status.h"
 #include "net/transport.h"
 

@@ -1,4 +1,4 @@
-#include "net/address.h"
+#include "net/host_port.h"
 
 #include <arpa/inet.h>
 
