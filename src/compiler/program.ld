@@ -42,6 +42,19 @@ SECTIONS {
 
   . = ALIGN(64K);
   __tine_private_begin = .;
+  /* The program's own thread_local variables lie together between the libraries', because only they are merged.
+     They come first because libc misplaces them all unless .tdata is aligned for those in .tbss too. */
+  .tdata : {
+    */libc.a:*(.tdata .tdata.*)
+    __tine_thread_locals_begin = ABSOLUTE(.);
+    *(.tdata .tdata.*)
+  } :private :tls
+  .tbss : {
+    *(EXCLUDE_FILE(*/libc.a:* */libstdc++.a:*) .tbss)
+    *(EXCLUDE_FILE(*/libc.a:* */libstdc++.a:*) .tbss.*)
+    __tine_thread_locals_end = ABSOLUTE(.);
+    *(.tbss .tbss.*)
+  } :private :tls
   .private.data : {
     */libc.a:*(.data.rel.ro .data.rel.ro.*)
     */libc.a:*(.data .data.*)
@@ -57,19 +70,7 @@ SECTIONS {
   } :private
   .got : { *(.got) }
   .got.plt : { *(.got.plt) }
-  /* The program's own thread_local variables lie together between the libraries', because only they are merged. */
-  .tdata : {
-    */libc.a:*(.tdata .tdata.*)
-    __tine_thread_locals_begin = ABSOLUTE(.);
-    *(.tdata .tdata.*)
-  } :private :tls
-  .tbss : {
-    *(EXCLUDE_FILE(*/libc.a:* */libstdc++.a:*) .tbss)
-    *(EXCLUDE_FILE(*/libc.a:* */libstdc++.a:*) .tbss.*)
-    __tine_thread_locals_end = ABSOLUTE(.);
-    *(.tbss .tbss.*)
-  } :private :tls
-  __libc_freeres_ptrs : { *(__libc_freeres_ptrs) } :private
+  __libc_freeres_ptrs : { *(__libc_freeres_ptrs) }
   .private.bss : {
     */libc.a:*(.bss .bss.* COMMON)
     */libm-*.a:*(.bss .bss.* COMMON)

@@ -1,0 +1,97 @@
+"""tine-c++ fits where clang++ does: in other build systems, and with the flags that people pass."""
+
+import subprocess
+
+import pytest
+
+from harness.build import COMPILER
+
+# Two children store the value that is already there. Only marks can tell.
+SAME_VALUE_RACE = """
+#include <tine/tine.h>
+int shared;
+void Store(int* place);
+int main() { tine::parallel_for(2, [](std::size_t) { Store(&shared); }); }
+"""
+STORE = "void Store(int* place) { *place = 0; }\n"
+
+
+def sh(folder, *command):
+    done = subprocess.run(command, cwd=folder, capture_output=True, text=True, timeout=600)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done
+
+
+@pytest.fixture
+def sources(tmp_path):
+    (tmp_path / "main.cc").write_text(SAME_VALUE_RACE)
+    (tmp_path / "store.cc").write_text(STORE)
+    return tmp_path
+
+
+@pytest.mark.parametrize("flags", ["-O3 -flto -march=native", "-Os -fPIC -pie -s", "-O2 -mcmodel=medium -g3"])
+def test_no_flag_loses_the_marks(tine, sources, flags):
+    sh(sources, COMPILER, *flags.split(), "main.cc", "store.cc", "-o", "prog")
+    assert tine.run(sources / "prog").result["status"] == "conflict"
+
+
+def test_each_stage_runs_by_itself_without_a_warning(tine, sources):
+    (sources / "arguments").write_text("-fno-tine-marks -c store.s")
+    for stage in ["-M main.cc", "-E main.cc -o main.ii", "-c main.ii", "-S store.cc", "@arguments", "main.o store.o"]:
+        assert sh(sources, COMPILER, "-Werror", *stage.split()).stderr == ""
+    assert tine.run(sources / "a.out").result["status"] == "conflict"
+
+
+def test_compiles_c(tine, tmp_path):
+    (tmp_path / "prog.c").write_text('#include <stdio.h>\nint main(void) { int new = 7; printf("%d", new); }\n')
+    sh(tmp_path, COMPILER, "-x", "c", "prog.c", "-o", "prog")
+    assert tine.run(tmp_path / "prog").stdout == "7"
+
+
+@pytest.mark.parametrize("alignment", [16, 64, 4096])
+def test_an_aligned_thread_local_displaces_no_other(tine, compile_program, alignment):
+    program = compile_program(f"""
+        #include <cstdio>
+        thread_local int first = 7;
+        alignas({alignment}) thread_local char second[3];
+        int main() {{ std::printf("%d %zu %g", first, reinterpret_cast<size_t>(second) % {alignment}, 1.5 + *second); }}
+    """, "-O0")
+    assert tine.run(program).stdout == "7 0 1.5"
+
+
+def test_the_same_command_makes_the_same_file(sources):
+    for name in ("first", "second"):
+        sh(sources, COMPILER, "-O2", "-g", "main.cc", "store.cc", "-o", name)
+    assert (sources / "first").read_bytes() == (sources / "second").read_bytes()
+
+
+def test_fast_math_uses_no_estimates(tmp_path):
+    (tmp_path / "scale.cc").write_text(
+        "void Scale(float* x) { for (int i = 0; i < 64; ++i) x[i] = x[i + 64] / __builtin_sqrtf(x[i]) / x[i + 128]; }"
+    )
+    assembly = sh(tmp_path, COMPILER, "-O3", "-ffast-math", "-S", "scale.cc", "-o", "-").stdout
+    assert "vsqrtps" in assembly and "vrsqrt" not in assembly and "vrcp" not in assembly
+
+
+def test_cmake_can_use_it(tine, sources):
+    (sources / "CMakeLists.txt").write_text(
+        "cmake_minimum_required(VERSION 3.25)\nproject(p CXX)\nfind_package(Threads REQUIRED)\n"
+        "add_library(store store.cc)\nadd_executable(prog main.cc)\n"
+        "target_link_libraries(prog store Threads::Threads)\n"
+    )
+    sh(sources, "cmake", "-B", "build", "-G", "Ninja", f"-DCMAKE_CXX_COMPILER={COMPILER}")
+    sh(sources, "cmake", "--build", "build")
+    assert tine.run(sources / "build/prog").result["status"] == "conflict"
+
+
+def test_verilator_can_use_it_for_a_whole_timed_testbench(tine, tmp_path):
+    (tmp_path / "top.v").write_text(
+        "module top; reg [3:0] count = 0; always #1 count <= count + 1;\n"
+        'initial begin $dumpfile("/out/top.vcd"); $dumpvars; wait (count == 9); $display("at %0t", $time); $finish;\n'
+        "end endmodule\n"
+    )
+    make_flags = f"CXX={COMPILER} LINK={COMPILER}"
+    sh(tmp_path, "verilator", "--binary", "--trace", "-j", "2", "-MAKEFLAGS", make_flags, "top.v")
+    outcome = tine.run(tmp_path / "obj_dir/Vtop")
+    assert outcome.code == 0 and outcome.stdout.startswith("at 9\n"), outcome
+    assert b"b1000 " in outcome.files["top.vcd"]
