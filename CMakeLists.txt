@@ -5,8 +5,8 @@ include(cmake/Targets.cmake)
 enable_testing()
 
 # Lowest layer first. A folder includes only from those listed before it.
-foreach(folder base abi store workspace program sandbox task run vault net schedule engine etcd cluster catalog node
-               client compiler guest cli)
+foreach(folder base abi store workspace program sandbox task run vault net schedule engine trail etcd cluster catalog node
+               client replay compiler guest cli)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
     add_subdirectory(src/${folder})
   endif()

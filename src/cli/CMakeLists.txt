@@ -22,5 +22,6 @@ target_link_libraries(tine PRIVATE
   tine_program
   tine_cluster
   tine_node
+  tine_replay
 )
 set_target_properties(tine PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)

@@ -5,6 +5,7 @@
 #include "client/lone_node.h"
 #include "cluster/config.h"
 #include "run/record_builder.h"
+#include "trail/keeper.h"
 
 namespace tine {
 namespace {
@@ -29,15 +30,18 @@ class Supervisor {
 
   // Blocks until the root has ended or been stopped. An error is the reason why the run was aborted.
   Result<RunRecord> Compute(const HostFile& host_file, World& world, const std::stop_token& stop) {
+    TrailKeeper keeper(run_, home_.vault(), manifest_.spec.trail_bytes);
     std::stop_source root_stop;
     std::future<Result<TaskResult>> root = std::async(std::launch::async, [&] {
-      return run_.Compute(root_stop.get_token(), [&](const Transcript& addition) { Publish(addition); });
+      return run_.Compute(
+          root_stop.get_token(), [&](const Transcript& addition) { Publish(addition); }, keeper.witness());
     });
     Result<> going;
     while (going && root.wait_for(kPollInterval) != std::future_status::ready) going = Poll(host_file, stop);
     root_stop.request_stop();
     world.Close();
     const Result<TaskResult> result = root.get();
+    manifest_.trail = keeper.Finish();
     if (result) return RecordBuilder::ForAnswer(*result, run_, home_.vault());
     return std::unexpected(going ? result.error() : going.error());
   }

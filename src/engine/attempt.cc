@@ -32,6 +32,7 @@ Result<schedule::Answer> Attempt::RunAndPack(schedule::Duration& cpu) {
   const schedule::Duration counted = std::exchange(pooled.cpu_counted, pooled.runner->cpu_time());
   cpu = std::max(pooled.cpu_counted - counted, {});
   if (!result) return std::unexpected(result.error());
+  ReleaseEvents();
   pooled.last_fork = start_.spec.fork;
   driver_.runners().Put(std::move(pooled));
   return PackResult(*result, id().task, *site_->cache);
@@ -48,6 +49,7 @@ void Attempt::Reader::OnSlowEnded() {
 
 Result<> Attempt::Fork(std::shared_ptr<const ForkSpec> fork) {
   driver_.Tell([&](Scheduler& scheduler) { scheduler.Fork(id(), fork); });
+  ReleaseEvents();
   return {};
 }
 
@@ -81,7 +83,17 @@ void Attempt::Abandon(std::uint32_t first_child) {
 void Attempt::Publish(const Transcript& addition) {
   if (const auto leadership = driver_.FindLeadership(id().run, start_.ticket->epoch)) {
     leadership->Publish(addition, published_);
+    leadership->Witness(std::exchange(events_, {}), published_);
   }
+}
+
+Result<> Attempt::Witness(TaskEvent event) {
+  if (id().task.is_root()) events_.push_back(std::move(event));
+  return {};
+}
+
+void Attempt::ReleaseEvents() {
+  if (!events_.empty()) Publish({});
 }
 
 Result<TaskLog*> Attempt::OpenLog() {

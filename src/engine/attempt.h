@@ -50,6 +50,9 @@ class Attempt final : public TaskHost, private TaskLog {
   Result<> Grant(std::uint32_t first_child, std::uint32_t index, Range grant) override;
   void Abandon(std::uint32_t first_child) override;
   void Publish(const Transcript& addition) override;
+  Result<> Witness(TaskEvent event) override;
+  // Hands the root's events to its lead. The log must have been committed, or another attempt might differ.
+  void ReleaseEvents();
 
   // The real log is opened at the first logged call.
   TaskLog& log() override { return *this; }
@@ -70,6 +73,7 @@ class Attempt final : public TaskHost, private TaskLog {
   std::shared_ptr<const RunTicket> log_ticket_;
   std::unique_ptr<TaskLog> log_;
   Leadership::Position published_;
+  std::vector<TaskEvent> events_;
 };
 
 }  // namespace tine::engine

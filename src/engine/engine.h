@@ -47,10 +47,15 @@ class LedRun : public BlobSource {
   // Called on the root's thread with each addition to the root's transcript, once even if the root is retried. It may
   // read blobs through this LedRun.
   using Publish = std::function<void(const Transcript& addition)>;
+  // The same for the root's events, once they are final. It must not block.
+  using Witness = std::function<void(std::vector<TaskEvent> events)>;
 
   // Runs the root here, and blocks until it ends. Call it once. kCancelled if stopped, or fenced by a later epoch;
   // kBadInput if the program is not one, or is for other rules; kAbort, with the reason, if the job cannot be finished.
-  virtual Result<TaskResult> Compute(const std::stop_token& stop, const Publish& publish) = 0;
+  virtual Result<TaskResult> Compute(const std::stop_token& stop, const Publish& publish, const Witness& witness) = 0;
+
+  // Reads as this does, but gives up when `stop` is requested. It must not outlive this.
+  virtual std::unique_ptr<BlobSource> OpenReader(std::stop_token stop) = 0;
 
   // Slightly behind while the run is going.
   virtual Progress progress() const = 0;

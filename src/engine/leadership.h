@@ -9,10 +9,11 @@ namespace tine::engine {
 // What a run's root and the scheduler have to tell the LedRun that waits for them. Thread-safe.
 class Leadership {
  public:
-  // How much of the root's transcript there has been.
+  // How much of the root's transcript and events there has been.
   struct Position {
     std::size_t text = 0;
     std::size_t steps = 0;
+    std::size_t events = 0;
   };
 
   void OnRootEnded(const schedule::Ending& ending);
@@ -24,9 +25,10 @@ class Leadership {
   std::stop_token lost() const { return lost_.get_token(); }
 
   // With null, waits for a call that is in progress.
-  void SetPublisher(const LedRun::Publish* publish);
+  void SetPublisher(const LedRun::Publish* publish, const LedRun::Witness* witness);
   // Passes on whatever an earlier attempt at the root has not, and advances this attempt's `position`.
   void Publish(const Transcript& addition, Position& position);
+  void Witness(std::vector<TaskEvent> events, Position& position);
 
  private:
   Mailbox<schedule::Ending> ending_;
@@ -35,6 +37,7 @@ class Leadership {
 
   std::mutex publish_mutex_;
   const LedRun::Publish* publish_ = nullptr;
+  const LedRun::Witness* witness_ = nullptr;
   Position published_;
 };
 

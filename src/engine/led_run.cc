@@ -14,8 +14,8 @@ constexpr schedule::Duration kLongestWaitAfterAbort = std::chrono::seconds(3);
 
 class LeadReader final : public SiteReader {
  public:
-  LeadReader(Driver& driver, std::shared_ptr<Site> site, Leadership& leadership)
-      : SiteReader(driver, std::move(site), leadership.lost()), leadership_(leadership) {}
+  LeadReader(Driver& driver, std::shared_ptr<Site> site, Leadership& leadership, std::stop_token stop)
+      : SiteReader(driver, std::move(site), std::move(stop)), leadership_(leadership) {}
 
  private:
   Result<> OnSlow(schedule::Duration waited) override {
@@ -33,15 +33,16 @@ class Led final : public LedRun {
       : driver_(driver),
         run_(site->run),
         epoch_(epoch),
+        site_(std::move(site)),
         leadership_(std::move(leadership)),
-        reader_(driver, std::move(site), *leadership_) {}
+        reader_(driver, site_, *leadership_, leadership_->lost()) {}
 
   ~Led() override {
     driver_.Tell([&](Scheduler& scheduler) { scheduler.Resign(run_, epoch_); });
   }
 
-  Result<TaskResult> Compute(const std::stop_token& stop, const Publish& publish) override {
-    leadership_->SetPublisher(&publish);
+  Result<TaskResult> Compute(const std::stop_token& stop, const Publish& publish, const Witness& witness) override {
+    leadership_->SetPublisher(&publish, &witness);
     driver_.Tell([&](Scheduler& scheduler) { scheduler.StartRoot(run_, epoch_); });
     std::optional<schedule::Ending> ending = leadership_->ending().Wait(stop);
     if (!ending) {
@@ -49,8 +50,12 @@ class Led final : public LedRun {
       leadership_->OnRootEnded(Error{ErrorKind::kAbort, "the run was stopped before its data could be fetched"});
       ending = Error{ErrorKind::kCancelled, "the run was stopped"};
     }
-    leadership_->SetPublisher(nullptr);
+    leadership_->SetPublisher(nullptr, nullptr);
     return UnpackResult(*ending, TaskId::Root(), *this);
+  }
+
+  std::unique_ptr<BlobSource> OpenReader(std::stop_token stop) override {
+    return std::make_unique<LeadReader>(driver_, site_, *leadership_, std::move(stop));
   }
 
   Progress progress() const override {
@@ -75,6 +80,7 @@ class Led final : public LedRun {
   Driver& driver_;
   RunId run_;
   Epoch epoch_;
+  std::shared_ptr<Site> site_;
   std::shared_ptr<Leadership> leadership_;
   LeadReader reader_;
   mutable Progress progress_;  // Under the driver's lock.

@@ -9,16 +9,20 @@ Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, 
   // The log comes first: results that earlier epochs left may be used only with the entries that they rest on.
   std::unique_ptr<LeadLog> log = TRY(LeadLog::Open(catalog, entry, std::move(hooks), stop));
   std::unique_ptr<LedRun> run = TRY(engine.Lead(TicketFor(entry)));
-  return std::shared_ptr<Computation>(new Computation(catalog.vault, std::move(log), std::move(run)));
+  return std::shared_ptr<Computation>(
+      new Computation(catalog.vault, std::move(log), std::move(run), entry.spec.trail_bytes));
 }
 
 Result<RunRecord> Computation::Compute(const std::stop_token& stop, const TextVisitor& visit) {
-  const TaskResult root = TRY(run_->Compute(stop, [&](const Transcript& addition) {
+  const auto publish = [&](const Transcript& addition) {
     const std::lock_guard lock(mutex_);
     // After an error it stays as it was, rather than go on with a gap. The answer does not depend on it.
     published_whole_ = published_whole_ && published_.Add(addition, visit);
-  }));
-  return RecordBuilder::ForAnswer(root, *run_, vault_);
+  };
+  TrailKeeper keeper(*run_, vault_, trail_bytes_);
+  const Result<TaskResult> root = run_->Compute(stop, publish, keeper.witness());
+  trail_ = keeper.Finish();
+  return RecordBuilder::ForAnswer(TRY(root), *run_, vault_);
 }
 
 Result<RunRecord> Computation::SoFar(RunStatus status, std::string reason) {

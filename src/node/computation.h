@@ -5,6 +5,7 @@
 #include "engine/engine.h"
 #include "node/lead_log.h"
 #include "run/record_builder.h"
+#include "trail/keeper.h"
 
 namespace tine {
 
@@ -23,20 +24,29 @@ class Computation {
   // Closes the log, and writes the file that stands for the run's results.
   Result<FileRef> SaveResults(RunRecord record, std::chrono::nanoseconds wall_time);
 
+  // Once Compute has returned.
+  const Trail& trail() const { return trail_; }
   LedRun& run() { return *run_; }
   LeadLog& log() { return *log_; }
 
  private:
-  Computation(Vault& vault, std::unique_ptr<LeadLog> log, std::unique_ptr<LedRun> run)
-      : vault_(vault), log_(std::move(log)), run_(std::move(run)), published_(*run_, vault) {}
+  Computation(Vault& vault, std::unique_ptr<LeadLog> log, std::unique_ptr<LedRun> run,
+              std::optional<std::uint64_t> trail_bytes)
+      : vault_(vault),
+        trail_bytes_(trail_bytes),
+        log_(std::move(log)),
+        run_(std::move(run)),
+        published_(*run_, vault) {}
 
   Vault& vault_;
+  const std::optional<std::uint64_t> trail_bytes_;
   const std::unique_ptr<LeadLog> log_;
   const std::unique_ptr<LedRun> run_;
 
   std::timed_mutex mutex_;  // Publishing holds it while it fetches text, which may have to be made again.
   RecordBuilder published_;
   bool published_whole_ = true;
+  Trail trail_;
 };
 
 }  // namespace tine

@@ -26,6 +26,19 @@ struct Share {
   TINE_FIELDS(files, entry)
 };
 
+// What a run keeps so that one task or step can be reached without running all the rest. It is only a cache: there is
+// one copy, and any part of it may be missing. docs/formats/trail.md describes it.
+struct Trail {
+  FileRef journal;  // The root's events.
+  FileRef index;
+  FileRef blobs;
+  TINE_FIELDS(journal, index, blobs)
+
+  // Those that are not empty.
+  std::vector<FileRef> Files() const;
+  std::uint64_t size_bytes() const { return journal.size + index.size + blobs.size; }
+};
+
 // A run that describes itself: with the files that it names, this is all that `wait` or a replay needs.
 struct Manifest {
   RunId id{};
@@ -33,10 +46,11 @@ struct Manifest {
   RunSpec spec;
   RunRecord record;
   FileRef input_log;  // Written by InputLog::Save, or `spec.given_log`. An empty file is an empty log.
+  Trail trail;
   bool acknowledged = false;
   std::vector<NodeId> replicas;
   std::optional<Share> share;  // In a node's vault, this stands in place of all the above but `id`.
-  TINE_FIELDS(id, epoch, spec, record, input_log, acknowledged, replicas, share)
+  TINE_FIELDS(id, epoch, spec, record, input_log, trail, acknowledged, replicas, share)
 
   // Every file that it names, other than empty ones, once each.
   std::vector<FileRef> Files() const;

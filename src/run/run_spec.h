@@ -24,7 +24,10 @@ struct RunSpec {
   bool attended = false;
   std::vector<std::string> live_names;
 
-  TINE_FIELDS(job, given_log, name, user, submit_time, timeout, attended, live_names)
+  std::optional<std::uint64_t>
+      trail_bytes;  // The most that its Trail may take. By default, its processor time decides.
+
+  TINE_FIELDS(job, given_log, name, user, submit_time, timeout, attended, live_names, trail_bytes)
 
   // What must be stored before the run can start: the program, the inputs and the given log.
   std::vector<FileRef> Files() const;

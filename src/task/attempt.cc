@@ -19,7 +19,7 @@ Attempt::Attempt(Stage& stage, const TaskSpec& task, const Ref& snapshot, TaskHo
       snapshot_(snapshot),
       host_(host),
       guest_(stage.pager, stage.map),
-      memory_(task, snapshot, stage.trees, stage.blobs, stage.pager),
+      memory_(task, snapshot, stage.trees, stage.blobs, stage.pager, host),
       files_(task.fork.get(), stage.blobs),
       transcriber_(stage.blobs, host),
       children_(memory_, files_, transcriber_, stage.map, host) {}
@@ -198,9 +198,10 @@ Result<std::uint64_t> Attempt::Join(const abi::Join& join) {
 Result<> Attempt::GrowHeap(Address arguments) {
   const auto request = TRY(guest_.Read<abi::GrowHeap>(arguments));
   if (!task_.fork) throw TaskFault{"the root has no parent to ask for heap"};
-  if (grants_used_ < task_.heap_grants.size()) {
-    return guest_.Write(arguments + offsetof(abi::GrowHeap, grant), BytesOf(task_.heap_grants[grants_used_++]));
-  }
+  const std::optional<Range> grant = grants_used_ < task_.heap_grants.size()
+                                         ? task_.heap_grants[grants_used_++]
+                                         : TRY(host_.AwaitGrant(request.size_bytes));
+  if (grant) return guest_.Write(arguments + offsetof(abi::GrowHeap, grant), BytesOf(*grant));
   result_ = {.outcome = Outcome::kNeedsHeap, .wanted_heap_bytes = request.size_bytes};
   ended_ = true;
   return {};

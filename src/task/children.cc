@@ -29,6 +29,7 @@ Result<> Children::Fork(ForkSpec fork) {
   open_[spec->first_child] = {spec, memory_.history().OpenFork(own), PlacesOf(spec->reducers)};
   memory_.Resume();
   TRY(host_.log().Commit());
+  TRY(host_.Witness(event::Forked{spec}));
   return host_.Fork(spec);
 }
 
@@ -41,6 +42,7 @@ Result<Children::Joined> Children::Join(const abi::Join& join) {
   }
   if (std::exchange(fork.next_needs_heap, false)) {
     TRY(host_.log().Commit());
+    TRY(host_.Witness(event::Granted{spec.first_child + fork.next, join.grant}));
     TRY(host_.Grant(spec.first_child, fork.next, join.grant));
   }
 
@@ -49,7 +51,7 @@ Result<Children::Joined> Children::Join(const abi::Join& join) {
   const auto end = static_cast<std::uint32_t>(fork.next + join.count);
   while (fork.next < end && !joining.stopped()) {
     for (const auto& result : TRY(host_.Await(spec.first_child, fork.next, end))) {
-      if (!joining.stopped()) TRY(JoinOne(joining, *result));
+      if (!joining.stopped()) TRY(JoinOne(joining, result));
     }
     TRY(transcriber_.Publish());
   }
@@ -61,12 +63,13 @@ Result<Children::Joined> Children::Join(const abi::Join& join) {
   return std::move(joining.joined);
 }
 
-Result<> Children::JoinOne(Joining& joining, const TaskResult& result) {
+Result<> Children::JoinOne(Joining& joining, const std::shared_ptr<const TaskResult>& shared) {
+  const TaskResult& result = *shared;
   OpenFork& fork = joining.fork;
   if (result.outcome == Outcome::kNeedsHeap) {
     fork.next_needs_heap = true;
     Report(joining.joined.reports, fork.next, abi::JoinReport::kNeedsHeap, BytesOf(result.wanted_heap_bytes));
-    return {};
+    return host_.Witness(event::AskedForHeap{fork.spec->first_child + fork.next, result.wanted_heap_bytes});
   }
 
   const TaskId child = fork.spec->ChildId(fork.next);
@@ -88,7 +91,7 @@ Result<> Children::JoinOne(Joining& joining, const TaskResult& result) {
   transcriber_.AddChildSteps(result.transcript,
                              {child, memory_.digest(), failed ? std::optional(result.reason) : std::nullopt});
   ++fork.next;
-  return {};
+  return host_.Witness(event::Joined{child.number(), shared, conflict.has_value(), memory_.digest()});
 }
 
 Result<std::optional<Conflict>> Children::FindConflict(const Joining& joining, const TaskId& child,

@@ -46,7 +46,7 @@ class Children {
 
   OpenFork& Find(std::uint64_t first_child);
   void Close(OpenFork& fork);
-  Result<> JoinOne(Joining& joining, const TaskResult& result);
+  Result<> JoinOne(Joining& joining, const std::shared_ptr<const TaskResult>& shared);
   Result<std::optional<Conflict>> FindConflict(const Joining& joining, const TaskId& child, const TaskResult& result);
   Result<> Merge(Joining& joining, const TaskId& child, const TaskResult& result);
 

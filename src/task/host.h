@@ -8,8 +8,7 @@
 #include <vector>
 
 #include "store/cache.h"
-#include "task/result.h"
-#include "task/spec.h"
+#include "task/event.h"
 
 namespace tine {
 
@@ -48,6 +47,13 @@ class TaskHost : public BlobSource {
   // The block that a recipe describes, merged by the owner of its address shard or, failing that, here. Called only
   // when several of the recipe's edits are on other nodes.
   virtual Result<Frame> Merge(BlockIndex block, const Ref& recipe) = 0;
+
+  // The task has used up its grants. With one more, it goes on just as if it had been run again with that in its spec;
+  // with nothing, it ends as kNeedsHeap.
+  virtual Result<std::optional<Range>> AwaitGrant(std::uint64_t /*wanted_bytes*/) { return std::nullopt; }
+
+  // Told of each event as it happens, which may be before the logged values that it rests on are committed.
+  virtual Result<> Witness(TaskEvent /*event*/) { return {}; }
 
   virtual TaskLog& log() = 0;
 

@@ -4,8 +4,9 @@
 
 namespace tine {
 
-TaskMemory::TaskMemory(const TaskSpec& task, const Ref& snapshot, SnapshotTrees& trees, TaskBlobs& blobs, Pager& pager)
-    : pager_(pager), workspace_(trees, blobs, snapshot), history_(workspace_) {
+TaskMemory::TaskMemory(const TaskSpec& task, const Ref& snapshot, SnapshotTrees& trees, TaskBlobs& blobs, Pager& pager,
+                       TaskHost& host)
+    : pager_(pager), host_(host), workspace_(trees, blobs, snapshot), history_(workspace_) {
   if (task.fork) {
     RangeSet reduced = PlacesOf(task.fork->reducers);
     writes_.emplace(workspace_, snapshot, task.fork->keep.Without(reduced), reduced);
@@ -28,6 +29,7 @@ Result<> TaskMemory::Absorb(std::vector<OwnWrite> writes) {
     // All of a block, as the task itself left it, needs no recipe.
     if (Edit::CarriesWholeBlock(write.edit.mask.count())) write.edit.mask = Mask::Full();
     FoldIntoDigest("write", write.edit);
+    TRY(host_.Witness(event::Wrote{write.edit}));
     TRY(workspace_.Apply(std::move(write.edit)));
   }
   return {};
@@ -43,11 +45,11 @@ Result<> TaskMemory::Merge(const TaskId& child, const Edit& edit) {
 Result<> TaskMemory::MergeReduction(const TaskId& child, const RangeSet& places, std::vector<Edit> totals) {
   history_.Reduced(child, places);
   if (writes_) writes_->Reduced(places);
-  for (Edit& edit : totals) {
+  for (const Edit& edit : totals) {
     TRY(pager_.Show(edit));
-    TRY(workspace_.Apply(std::move(edit)));
+    TRY(workspace_.Apply(edit));
   }
-  return {};
+  return host_.Witness(event::Reduced{std::move(totals)});
 }
 
 Result<> TaskMemory::Discard(Range range) {
@@ -57,7 +59,7 @@ Result<> TaskMemory::Discard(Range range) {
     history_.Wrote(block, {}, Mask::Full());
     if (writes_) TRY(writes_->Zeroed(block));
   }
-  return {};
+  return host_.Witness(event::Discarded{range});
 }
 
 Result<Delta> TaskMemory::Finish(const RangeSet& dropped) {

@@ -14,7 +14,8 @@ namespace tine {
 // will get). The digest covers them all.
 class TaskMemory {
  public:
-  TaskMemory(const TaskSpec& task, const Ref& snapshot, SnapshotTrees& trees, TaskBlobs& blobs, Pager& pager);
+  TaskMemory(const TaskSpec& task, const Ref& snapshot, SnapshotTrees& trees, TaskBlobs& blobs, Pager& pager,
+             TaskHost& host);
   Result<> Begin(const Ref& snapshot);
 
   // Takes in what the task's own code has written. Forks and joins come between this and Resume.
@@ -41,6 +42,7 @@ class TaskMemory {
   Result<> Absorb(std::vector<OwnWrite> writes);
 
   Pager& pager_;
+  TaskHost& host_;
   Workspace workspace_;
   History history_;
   std::optional<WriteSet> writes_;  // The root has none.

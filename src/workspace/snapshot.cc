@@ -49,6 +49,17 @@ Result<> SnapshotTrees::ListUnder(const Ref& ref, int level, BlockIndex first, R
   return {};
 }
 
+Result<> SnapshotTrees::Walk(BlobSource& source, const Ref& snapshot, const Visitor& visit) {
+  return WalkUnder(source, {snapshot}, kTopLevel, visit);
+}
+
+Result<> SnapshotTrees::WalkUnder(BlobSource& source, const Leaf& leaf, int level, const Visitor& visit) {
+  if (leaf.is_zero() || !TRY(visit(leaf, level >= 0)) || level < 0) return {};
+  const Node node = TRY(Decode<Node>(TRY(source.Get(leaf.ref)).bytes(), "snapshot"));
+  for (const auto& [branch, below] : node) TRY(WalkUnder(source, below, level - 1, visit));
+  return {};
+}
+
 Result<Ref> SnapshotTrees::Update(const Ref& snapshot, const std::map<BlockIndex, Leaf>& changes) {
   if (changes.empty()) return snapshot;
   return UpdateUnder(snapshot, kTopLevel, changes.begin(), changes.end());

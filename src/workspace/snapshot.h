@@ -2,6 +2,7 @@
 // hash is the snapshot in which all is zero. Two snapshots share every subtree in which they do not differ.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <unordered_map>
@@ -31,6 +32,11 @@ class SnapshotTrees {
   // A new snapshot, at a cost that depends only on the changes.
   Result<Ref> Update(const Ref& snapshot, const std::map<BlockIndex, Leaf>& changes);
 
+  // Calls `visit` for each node of a snapshot and each leaf, parents first. It leaves out what is below a node for
+  // which that returns false.
+  using Visitor = std::function<Result<bool>(const Leaf& leaf, bool is_node)>;
+  static Result<> Walk(BlobSource& source, const Ref& snapshot, const Visitor& visit);
+
  private:
   using Node = std::map<std::uint8_t, Leaf>;  // Above the lowest level, a Leaf's Ref is a node.
   using Change = std::map<BlockIndex, Leaf>::const_iterator;
@@ -38,6 +44,7 @@ class SnapshotTrees {
   Result<std::shared_ptr<const Node>> Load(const Ref& ref);
   void Remember(const Hash& hash, std::shared_ptr<const Node> node);
   Result<> ListUnder(const Ref& ref, int level, BlockIndex first, Range range, std::vector<BlockIndex>& blocks);
+  static Result<> WalkUnder(BlobSource& source, const Leaf& leaf, int level, const Visitor& visit);
   Result<Ref> UpdateUnder(const Ref& ref, int level, Change first, Change last);
 
   TaskBlobs& blobs_;

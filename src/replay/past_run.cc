@@ -1,0 +1,84 @@
+#include "replay/past_run.h"
+
+#include "cluster/config.h"
+#include "task/task_memory.h"
+
+namespace tine {
+namespace {
+
+constexpr std::uint64_t kWindowBytes = 32 << 20;  // Runners borrow more from the cache.
+
+std::filesystem::path SpillFolder() {
+  std::error_code error;
+  const std::filesystem::path folder = std::filesystem::temp_directory_path(error);
+  return error ? "/tmp" : folder;
+}
+
+}  // namespace
+
+struct PastRun::State {
+  State(SavedRun& run, std::stop_token stop) : saved(run), caller{std::move(stop)}, trail(run, run.manifest().trail) {}
+  PastHost::Past past() { return {saved, log, trail, *run_cache, *executions}; }
+
+  SavedRun& saved;
+  const Executions::Caller caller;
+  TrailReader trail;
+  InputLog log;
+  Cache cache{*NodeResources::ShareOfHost(1).memory_bytes, SpillFolder()};
+  std::unique_ptr<RunCache> run_cache;
+  std::optional<RunContext> context;
+  Ref first_snapshot;
+  std::optional<Executions> executions;
+  std::optional<PastBlobs> blobs;
+};
+
+Result<std::unique_ptr<PastRun>> PastRun::Open(SavedRun& saved, std::stop_token stop) {
+  const Manifest& manifest = saved.manifest();
+  auto state = std::make_unique<State>(saved, std::move(stop));
+  state->log = TRY(saved.Explained(manifest.input_log, InputLog::Load(saved, manifest.input_log)));
+  state->run_cache = TRY(state->cache.OpenRun());
+  auto program = TRY(Program::Load(TRY(saved.Read(manifest.spec.job.program))));
+  const RunContext& context =
+      state->context.emplace(manifest.spec.job, std::move(program), *state->run_cache, kWindowBytes);
+  state->executions.emplace(saved, context, state->trail.ReadJournal(),
+                            [&s = *state](const TaskId& task, const Executions::Caller& caller) {
+                              return std::make_unique<PastHost>(s.past(), task, caller);
+                            });
+  state->blobs.emplace(saved, state->trail, *state->run_cache, *state->executions, state->caller);
+
+  PastHost host(state->past(), TaskId::Root(), state->caller);
+  AttemptBlobs root_blobs(*state->run_cache);
+  root_blobs.Begin(TaskId::Root(), host);
+  SnapshotTrees trees(root_blobs);
+  state->first_snapshot = TRY(InitialSnapshot(*context.program, trees, root_blobs));
+  return std::unique_ptr<PastRun>(new PastRun(std::move(state)));
+}
+
+PastRun::PastRun(std::unique_ptr<State> state) : state_(std::move(state)) {}
+PastRun::~PastRun() { state_->executions->Stop(); }
+
+SavedRun& PastRun::saved() const { return state_->saved; }
+const RunContext& PastRun::context() const { return *state_->context; }
+const Ref& PastRun::first_snapshot() const { return state_->first_snapshot; }
+BlobSource& PastRun::blobs() const { return *state_->blobs; }
+
+Result<TaskSpec> PastRun::Reach(const TaskId& task) { return state_->executions->SpecOf(task, state_->caller); }
+
+std::unique_ptr<TaskHost> PastRun::HostFor(const TaskId& task, std::stop_token stop, PastHost::OnEvent on_event) {
+  return std::make_unique<PastHost>(state_->past(), task, Executions::Caller{std::move(stop)}, std::move(on_event));
+}
+
+Result<std::vector<TaskEvent>> PastRun::EventsThroughJoinOf(const TaskId& child) {
+  return state_->executions->JournalThroughJoinOf(child, state_->caller);
+}
+
+Result<> PastRun::Verify(const TaskId& task, StepNumber last) {
+  Executions& executions = *state_->executions;
+  for (const Step& step : std::span(saved().steps()).first(last)) {
+    if (step.task == task) TRY(executions.Execute(task, state_->caller));
+    if (task.Contains(step.task)) TRY(executions.AwaitJoinOf(step.task, state_->caller));
+  }
+  return {};
+}
+
+}  // namespace tine

@@ -1,0 +1,48 @@
+// Reaches any task or step of a saved run, in this process.
+//
+//   auto past = TRY(PastRun::Open(saved));
+//   const TaskSpec spec = TRY(past->Reach(task));
+//   auto runner = TRY(Runner::Create(past->context()));
+//   TRY(runner->Run(spec, *past->HostFor(task, stop), stop));
+//
+// What the run's trail has is read from there. The rest is made again by executing the tasks that made it, on this
+// host's cores, and no more of them than is needed. If one of them differs from the record, the error is kAbort.
+#pragma once
+
+#include "replay/past_host.h"
+
+namespace tine {
+
+// Thread-safe. It must outlive every Runner, host and Blob that comes of it.
+class PastRun {
+ public:
+  // `saved` must outlive it. Calls that are executing tasks fail with kCancelled once `stop` is requested.
+  static Result<std::unique_ptr<PastRun>> Open(SavedRun& saved, std::stop_token stop = {});
+  ~PastRun();
+
+  SavedRun& saved() const;
+  // The job, the program, and the cache.
+  const RunContext& context() const;
+  // The memory that the root starts with.
+  const Ref& first_snapshot() const;
+  BlobSource& blobs() const;
+
+  // kNotFound if there is no such task. It need never have been joined. Its host supplies its grants of heap.
+  Result<TaskSpec> Reach(const TaskId& task);
+  // For one attempt at a task, with a Runner of the caller's own: its blobs, its logged values and its children's
+  // results. `on_event` is called on the Runner's thread, while the task is inside a gate call, and may block it. Step
+  // K has just been joined when it is given an event::Joined for the child saved().StepAt(K)->task.
+  std::unique_ptr<TaskHost> HostFor(const TaskId& task, std::stop_token stop, PastHost::OnEvent on_event = {});
+
+  // The events of the task that joined `child`, as Journal::ThroughJoinOf gives them.
+  Result<std::vector<TaskEvent>> EventsThroughJoinOf(const TaskId& child);
+  // Executes a task and all that it joined, up to a step, and compares each of those steps with the record.
+  Result<> Verify(const TaskId& task, StepNumber last);
+
+ private:
+  struct State;
+  explicit PastRun(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tine

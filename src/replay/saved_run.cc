@@ -1,0 +1,88 @@
+#include "replay/saved_run.h"
+
+#include "run/run_id.h"
+
+namespace tine {
+
+Result<std::unique_ptr<SavedRun>> SavedRun::Open(RunService& service, RunId run) {
+  Manifest manifest = TRY(service.Describe(run));
+  if (!IsFinished(manifest.record.status)) {
+    return Fail(ErrorKind::kBadInput, "run {0} is still going; `tine wait {0}` or `tine cancel {0}` first",
+                ToString(run));
+  }
+  std::shared_ptr<BlobSource> files = TRY(service.OpenBlobs(manifest));
+  std::unique_ptr<SavedRun> saved(new SavedRun(std::move(manifest), std::move(files)));
+  const RunRecord& record = saved->manifest_.record;
+  saved->steps_ = TRY(saved->Explained(record.steps, ReadSteps(record, *saved)));
+  for (StepNumber number = 1; const Step& step : saved->steps_) {
+    if (step.task.empty() || step.task.is_root() || !saved->step_of_.emplace(step.task, number).second) {
+      return Fail(ErrorKind::kBadInput, "run {} is damaged: step {} joins a task that cannot be joined then",
+                  ToString(run), number);
+    }
+    saved->joins_of_[step.task.Parent()].push_back(step.task);
+    ++number;
+  }
+  return saved;
+}
+
+Result<Step> SavedRun::StepAt(StepNumber number) const {
+  if (number >= 1 && number <= steps_.size()) return steps_[number - 1];
+  return Fail(ErrorKind::kBadInput, "run {} has no step {}: it has {}, numbered from 1", ToString(manifest_.id), number,
+              steps_.size());
+}
+
+std::optional<StepNumber> SavedRun::StepOf(const TaskId& task) const {
+  const auto found = step_of_.find(task);
+  return found == step_of_.end() ? std::nullopt : std::optional(found->second);
+}
+
+std::span<const TaskId> SavedRun::JoinsOf(const TaskId& task) const {
+  const auto found = joins_of_.find(task);
+  return found == joins_of_.end() ? std::span<const TaskId>() : found->second;
+}
+
+Result<Blob> SavedRun::Get(const Ref& ref) {
+  const std::lock_guard lock(mutex_);
+  return files_->Get(ref);
+}
+
+void SavedRun::Prefetch(std::span<const Ref> refs) {
+  const std::lock_guard lock(mutex_);
+  files_->Prefetch(refs);
+}
+
+Result<Bytes> SavedRun::Read(const FileRef& file) { return Explained(file, FileReader(*this, file).ReadAll()); }
+
+Error SavedRun::Explain(const FileRef& file, Error error) {
+  if (error.kind != ErrorKind::kNotFound && error.kind != ErrorKind::kBadInput) return error;
+  std::uint64_t block = 0;
+  const Result<> whole = FileReader(*this, file).ForEachChunk([&](ByteView /*chunk*/) -> Result<> {
+    ++block;
+    return {};
+  });
+  const std::string name = NameOfFile(manifest_, file);
+  const std::string what = whole ? fmt::format("{}: {}", name, error.message)
+                                 : fmt::format("block {} of {} is lost, or does not match its hash", block, name);
+  return {ErrorKind::kBadInput,
+          fmt::format("run {} is damaged: {}; import it again from a sound copy", ToString(manifest_.id), what)};
+}
+
+std::string NameOfFile(const Manifest& manifest, const FileRef& file) {
+  if (file == manifest.spec.job.program) return "the program";
+  if (file == manifest.input_log) return "the input log";
+  if (file == manifest.record.steps) return "the list of steps";
+  for (const auto& [name, input] : manifest.spec.job.inputs) {
+    if (file == input) return fmt::format("input {:?}", name);
+  }
+  for (const auto& [name, output] : manifest.record.files) {
+    if (file == output) return fmt::format("output {:?}", name);
+  }
+  return std::ranges::count(manifest.trail.Files(), file) > 0 ? "the trail" : "the text";
+}
+
+Result<TaskId> ParseTask(std::string_view text) {
+  if (const std::optional<TaskId> task = TaskId::Parse(text)) return *task;
+  return Fail(ErrorKind::kBadInput, "'{}' is not a task's name, such as 0.17", text);
+}
+
+}  // namespace tine

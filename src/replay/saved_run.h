@@ -1,0 +1,60 @@
+#pragma once
+
+#include <fmt/format.h>
+
+#include <mutex>
+#include <unordered_map>
+
+#include "client/run_service.h"
+
+namespace tine {
+
+using StepNumber = std::uint64_t;  // From 1.
+
+// A run's record and files. Nothing here executes anything. Thread-safe.
+class SavedRun : public BlobSource {
+ public:
+  // `service` must outlive it, and must not be used while another thread reads from it.
+  static Result<std::unique_ptr<SavedRun>> Open(RunService& service, RunId run);
+
+  const Manifest& manifest() const { return manifest_; }
+  const std::vector<Step>& steps() const { return steps_; }
+
+  // kBadInput, with the steps that there are, if there is no such step.
+  Result<Step> StepAt(StepNumber number) const;
+  // The step that joined a task. Its own joins come just before that.
+  std::optional<StepNumber> StepOf(const TaskId& task) const;
+  // The children that a task joined, in the order in which it did.
+  std::span<const TaskId> JoinsOf(const TaskId& task) const;
+
+  // The blobs of the manifest's files.
+  Result<Blob> Get(const Ref& ref) override;
+  void Prefetch(std::span<const Ref> refs) override;
+  // An error names the file, and the first block of it that is damaged.
+  Result<Bytes> Read(const FileRef& file);
+  // Puts an error that came of reading the file in those terms.
+  Error Explain(const FileRef& file, Error error);
+  template <class T>
+  Result<T> Explained(const FileRef& file, Result<T> result) {
+    return result ? std::move(result) : std::unexpected(Explain(file, result.error()));
+  }
+
+ private:
+  SavedRun(Manifest manifest, std::shared_ptr<BlobSource> files)
+      : manifest_(std::move(manifest)), files_(std::move(files)) {}
+
+  const Manifest manifest_;
+  std::mutex mutex_;
+  const std::shared_ptr<BlobSource> files_;
+  std::vector<Step> steps_;
+  std::unordered_map<TaskId, StepNumber> step_of_;
+  std::unordered_map<TaskId, std::vector<TaskId>> joins_of_;
+};
+
+// "the input log", "input 'netlist'".
+std::string NameOfFile(const Manifest& manifest, const FileRef& file);
+
+// kBadInput unless it is a task's name.
+Result<TaskId> ParseTask(std::string_view text);
+
+}  // namespace tine

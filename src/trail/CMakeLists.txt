@@ -1,0 +1,1 @@
+tine_library(trail SOURCES format.cc keeper.cc reader.cc selection.cc LINKS tine_run)

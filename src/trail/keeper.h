@@ -1,0 +1,51 @@
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "engine/engine.h"
+#include "trail/selection.h"
+
+namespace tine {
+
+// Writes a run's trail while the run goes on, on a thread of its own, so that the root never waits for it.
+//
+//   TrailKeeper keeper(run, vault, spec.trail_bytes);
+//   run.Compute(stop, publish, keeper.witness());
+//   manifest.trail = keeper.Finish();
+class TrailKeeper {
+ public:
+  // `run` and `sink` must outlive it.
+  TrailKeeper(LedRun& run, BlobSink& sink, std::optional<std::uint64_t> budget_bytes);
+  ~TrailKeeper() { stop_.request_stop(); }
+
+  LedRun::Witness witness();
+  // Call it once, after Compute. Blobs that are still on their way get a fiftieth of the run's time, or all they need
+  // if a budget was given. If the sink failed, the trail is empty.
+  Trail Finish();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  void Work();
+  // Whether there may be more to do at once.
+  Result<bool> Advance();
+
+  LedRun& run_;
+  const std::optional<std::uint64_t> budget_bytes_;
+  const Clock::time_point start_ = Clock::now();
+  std::stop_source stop_;
+  const std::unique_ptr<BlobSource> reader_;
+  TrailSelection selection_;  // The thread's, until it is joined.
+
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  std::vector<TaskEvent> events_;
+  bool finishing_ = false;
+  std::optional<Result<>> outcome_;  // Of the thread.
+
+  std::jthread thread_;
+};
+
+}  // namespace tine

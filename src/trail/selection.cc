@@ -1,0 +1,120 @@
+#include "trail/selection.h"
+
+#include "workspace/recipe.h"
+#include "workspace/snapshot.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A run of less is quicker to run again than its trail would be to sync.
+constexpr auto kLeastTaskCpu = 8s;
+constexpr std::uint64_t kBytesPerCpuMillisecond = 4 << 10;
+constexpr std::uint64_t kMostWaitingEventBytes = 256 << 20;
+constexpr std::size_t kBlobsAtOnce = 64;
+
+}  // namespace
+
+std::uint64_t DefaultTrailBytes(std::chrono::nanoseconds task_cpu) {
+  if (task_cpu < kLeastTaskCpu) return 0;
+  return std::min(kMostDefaultTrailBytes, task_cpu / 1ms * kBytesPerCpuMillisecond);
+}
+
+void TrailSelection::Add(std::span<const TaskEvent> events) {
+  if (journal_ended_ || events.empty()) return;
+  Encoder encoder;
+  Batch own;  // What the root itself made or read, which is all on this node.
+  for (const TaskEvent& event : events) {
+    encoder.Put(event);
+    if (const auto* wrote = std::get_if<event::Wrote>(&event)) List(own, {&wrote->edit, 1});
+    if (const auto* reduced = std::get_if<event::Reduced>(&event)) List(own, reduced->totals);
+    if (const auto* joined = std::get_if<event::Joined>(&event)) List(own, joined->result->contributions);
+    if (const auto* forked = std::get_if<event::Forked>(&event)) snapshots_.push_back(forked->fork->snapshot);
+  }
+  Offer(std::move(own));
+  event_bytes_ += events_.emplace_back(std::move(encoder).Take()).size();
+  journal_ended_ = event_bytes_ > kMostWaitingEventBytes;
+}
+
+Result<> TrailSelection::KeepEvents(std::uint64_t budget_bytes) {
+  // One more for the version.
+  for (; !events_.empty() && writer_.size_bytes() + events_.front().size() < budget_bytes; events_.pop_front()) {
+    TRY(writer_.AddEvents(events_.front()));
+    event_bytes_ -= events_.front().size();
+  }
+  return {};
+}
+
+Result<bool> TrailSelection::KeepSomeBlobs(std::uint64_t budget_bytes) {
+  if (!Fits(0, budget_bytes)) return false;
+  if (taken_.refs.empty()) {
+    const auto batch = std::ranges::find_if(waiting_, [&](const Batch& b) { return Fits(b.size_bytes, budget_bytes); });
+    if (batch == waiting_.end()) {
+      if (snapshots_.empty()) return false;
+      std::ignore = ListSnapshot(snapshots_.front());  // What cannot be read is made again when it is wanted.
+      snapshots_.pop_front();
+      return true;
+    }
+    taken_ = std::move(*batch);
+    waiting_.erase(batch);
+    std::ranges::reverse(taken_.refs);
+  }
+
+  const std::size_t count = std::min(kBlobsAtOnce, taken_.refs.size());
+  source_.Prefetch(std::span(taken_.refs).last(count));
+  for (std::size_t i = 0; i < count; ++i, taken_.refs.pop_back()) {
+    const Result<Blob> blob = source_.Get(taken_.refs.back());
+    if (!blob || !Fits(blob->bytes().size() + TrailWriter::kBytesPerBlob, budget_bytes)) {
+      taken_ = {};
+      break;
+    }
+    TRY(writer_.AddBlob(taken_.refs.back().hash, blob->bytes()));
+  }
+  return true;
+}
+
+bool TrailSelection::Fits(std::uint64_t size_bytes, std::uint64_t budget_bytes) const {
+  return writer_.size_bytes() + event_bytes_ + size_bytes < budget_bytes;
+}
+
+bool TrailSelection::List(Batch& batch, const Ref& ref, std::uint64_t size_bytes) {
+  // This bounds the memory that listing takes.
+  if (listed_bytes_ / 2 > most_bytes_ || ref.hash.empty() || !listed_.insert(ref.hash).second) return false;
+  batch.refs.push_back(ref);
+  batch.size_bytes += size_bytes + TrailWriter::kBytesPerBlob;
+  listed_bytes_ += size_bytes + TrailWriter::kBytesPerBlob;
+  return true;
+}
+
+void TrailSelection::List(Batch& batch, std::span<const Edit> edits) {
+  for (const Edit& edit : edits) {
+    if (edit.bytes.ref() == nullptr) continue;
+    const std::uint32_t count = edit.mask.count();
+    List(batch, *edit.bytes.ref(), Edit::CarriesWholeBlock(count) ? kBlockBytes : count);
+  }
+}
+
+Result<> TrailSelection::ListSnapshot(const Ref& snapshot) {
+  Batch description;  // Nodes and recipes are small, and spare running the root even if the contents are not kept.
+  Batch contents;
+  TRY(SnapshotTrees::Walk(source_, snapshot, [&](const Leaf& leaf, bool is_node) -> Result<bool> {
+    if (!is_node && !leaf.is_recipe) return List(contents, leaf.ref, kBlockBytes);
+    if (listed_.contains(leaf.ref.hash)) return false;
+    if (!List(description, leaf.ref, TRY(source_.Get(leaf.ref)).bytes().size())) return false;
+    if (is_node) return true;
+    const Recipe recipe = TRY(ReadRecipe(source_, leaf.ref));
+    List(contents, recipe.base, kBlockBytes);
+    List(contents, recipe.edits);
+    return true;
+  }));
+  Offer(std::move(description));
+  Offer(std::move(contents));
+  return {};
+}
+
+void TrailSelection::Offer(Batch batch) {
+  if (!batch.refs.empty() && batch.size_bytes < most_bytes_) waiting_.push_back(std::move(batch));
+}
+
+}  // namespace tine

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <unordered_set>
+
+#include "trail/format.h"
+
+namespace tine {
+
+// How large the trail of a run that has used this much processor time may be, unless its spec says.
+std::uint64_t DefaultTrailBytes(std::chrono::nanoseconds task_cpu);
+inline constexpr std::uint64_t kMostDefaultTrailBytes = 8ULL << 30;
+
+// Chooses what goes into a trail, as its budget grows. The journal comes first. Blobs are taken in batches, each whole
+// or not at all, so that a run that makes data faster than it earns budget moves none of it. One thread at a time.
+class TrailSelection {
+ public:
+  // The budget will never pass `most_bytes`.
+  TrailSelection(BlobSource& source, BlobSink& sink, std::uint64_t most_bytes)
+      : source_(source), writer_(sink), most_bytes_(most_bytes) {}
+
+  // Reads and writes nothing.
+  void Add(std::span<const TaskEvent> events);
+  // Writes as much of the journal as fits.
+  Result<> KeepEvents(std::uint64_t budget_bytes);
+  // Does a few MiB of work towards keeping blobs. False if there is none that fits. Only the sink's errors are
+  // returned.
+  Result<bool> KeepSomeBlobs(std::uint64_t budget_bytes);
+  Result<Trail> Finish() && { return std::move(writer_).Finish(); }
+
+ private:
+  struct Batch {
+    std::vector<Ref> refs;
+    std::uint64_t size_bytes = 0;
+  };
+
+  // False if the blob has been listed before.
+  bool List(Batch& batch, const Ref& ref, std::uint64_t size_bytes);
+  void List(Batch& batch, std::span<const Edit> edits);
+  Result<> ListSnapshot(const Ref& snapshot);
+  void Offer(Batch batch);
+  bool Fits(std::uint64_t size_bytes, std::uint64_t budget_bytes) const;
+
+  BlobSource& source_;
+  TrailWriter writer_;
+  const std::uint64_t most_bytes_;
+
+  std::deque<Bytes> events_;  // Encoded, and waiting for budget.
+  std::uint64_t event_bytes_ = 0;
+  bool journal_ended_ = false;
+
+  std::deque<Ref> snapshots_;  // Not yet listed.
+  std::unordered_set<Hash> listed_;
+  std::uint64_t listed_bytes_ = 0;
+  std::list<Batch> waiting_;
+  Batch taken_;  // What is left of the batch that is being written.
+};
+
+}  // namespace tine
