@@ -1,4 +1,4 @@
-"""No program, however hostile, crashes its node or touches the host. In these tests `tine run` itself is the node."""
+"""No program, however hostile, crashes its node or touches the host. Standalone, `tine run` itself is the node."""
 
 import socket
 import subprocess
@@ -9,7 +9,7 @@ import pytest
 
 from harness.build import REPO
 from harness.command import TIMEOUT_S
-from harness.processes import descendants, peak_memory_bytes
+from harness.processes import descendants, is_running, peak_memory_bytes
 
 EXIT_CODES = {"ok": 0, "failed": 1, "conflict": 3, "aborted": 4}
 
@@ -56,15 +56,19 @@ def test_a_wrecked_monitor_costs_only_its_job(tine, hostile):
         assert_node_survived(tine.run("--seed", seed, "--timeout", 2, hostile("wreck_the_monitor")))
 
 
-RESOURCES = """depth tasks group impossible_group forks text unjoined_text text_at_once reason file_at_once sparse_file
-files reducer memory log live_read""".split()
+# Those that go on for a long time are cut short. The others must end by themselves.
+ENDLESS = "tasks group forks text unjoined_text reason memory log".split()
+BOUNDED = "depth impossible_group text_at_once file_at_once sparse_file files reducer live_read".split()
 
 
-@pytest.mark.parametrize("resource", RESOURCES)
-def test_a_greedy_program_is_held_within_bounds(resource, tine, hostile, tmp_path):
-    flags = ["--slots", 2, "--memory", "64M", "--timeout", 3, "--live", "endless=/dev/zero"]
-    # Without --out and with no stdout: what the user asks to be given is not the node's to limit.
-    running = tine.start("run", *flags, hostile("exhaust"), "--", resource, keep_stdout=False)
+def greedy_job(hostile, resource):
+    limit = ["--timeout", 3] if resource in ENDLESS else []
+    return [*limit, "--live", "endless=/dev/zero", hostile("exhaust"), "--", resource]
+
+
+@pytest.mark.parametrize("resource", ENDLESS + BOUNDED)
+def test_a_greedy_program_is_held_within_bounds(resource, tine, hostile):
+    running = tine.start("run", "--slots", 2, "--memory", "64M", *greedy_job(hostile, resource), keep_stdout=False)
     deadline = time.monotonic() + TIMEOUT_S
     while running.process.poll() is None:
         assert peak_memory_bytes(running.pid) < 1 << 30
@@ -73,3 +77,16 @@ def test_a_greedy_program_is_held_within_bounds(resource, tine, hostile, tmp_pat
         time.sleep(0.02)
     outcome = running.wait()
     assert outcome.code in EXIT_CODES.values(), outcome
+
+
+def test_a_cluster_outlives_them_all(start_cluster, hostile, compile_program, tmp_path):
+    cluster = start_cluster(3, "--slots", 1, "--memory", "64M")
+    pids = [node["pid"] for node in cluster.nodes()]
+    (tmp_path / "data").write_text("abc")
+    jobs = [greedy_job(hostile, resource) for resource in ENDLESS + BOUNDED]
+    jobs += [["--seed", seed, "--input", f"data={tmp_path}/data", hostile("garbage_at_the_gate")] for seed in range(2)]
+    jobs += [["--seed", seed, "--timeout", 2, hostile("wreck_the_monitor")] for seed in range(6)]
+    for job in jobs:
+        outcome = cluster("run", *job, keep_stdout=False)
+        assert outcome.code in EXIT_CODES.values() and all(map(is_running, pids)), outcome
+    assert cluster.run(compile_program("int main() {}")).result["acknowledged"]

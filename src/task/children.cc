@@ -5,6 +5,9 @@
 namespace tine {
 namespace {
 
+// Every ancestor holds a copy of every step.
+constexpr std::size_t kMostStepReasonBytes = 2048;
+
 void Report(Bytes& reports, std::uint32_t index, abi::JoinReport::Kind kind, ByteView body) {
   Append(reports, BytesOf(abi::JoinReport{index, kind, body.size()}));
   Append(reports, body);
@@ -88,8 +91,9 @@ Result<> Children::JoinOne(Joining& joining, const std::shared_ptr<const TaskRes
   memory_.FoldIntoDigest("join", child, conflict.has_value(), result.outcome, result.reason, result.message,
                          result.edits, result.contributions);
   const bool failed = result.outcome == Outcome::kFailed;
-  transcriber_.AddChildSteps(result.transcript,
-                             {child, memory_.digest(), failed ? std::optional(result.reason) : std::nullopt});
+  transcriber_.AddChildSteps(
+      result.transcript,
+      {child, memory_.digest(), failed ? std::optional(result.reason.substr(0, kMostStepReasonBytes)) : std::nullopt});
   ++fork.next;
   return host_.Witness(event::Joined{child.number(), shared, conflict.has_value(), memory_.digest()});
 }

@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::uint64_t kMostFileBytes = 256ULL << 30;
 constexpr std::size_t kMostNameBytes = 1024;
-constexpr std::size_t kMostFilesOfOneTask = 1 << 20;
+constexpr std::size_t kMostFilesOfOneTask = 1 << 18;
 // Up to this many files of a task can each keep their last chunks in memory.
 constexpr std::size_t kMostBufferedFiles = 64;
 

@@ -26,7 +26,7 @@ struct Conflict {
 struct Step {
   TaskId task;
   Hash digest;
-  std::optional<std::string> failure;  // The reason, if that child failed.
+  std::optional<std::string> failure;  // The start of the reason, if that child failed.
   TINE_FIELDS(task, digest, failure)
 };
 
