@@ -16,6 +16,12 @@ struct Done {
   TINE_FIELDS()
 };
 
+// Answered without waiting for anything. See SilenceDetector.
+struct Ping {
+  using Reply = Done;
+  TINE_FIELDS()
+};
+
 // ---- To a node's vault. An error of kind kAbort means that its disk refused.
 
 // Which of these files does it lack? It frees nothing of them until they are pinned, or long overdue.
@@ -153,8 +159,8 @@ struct WatchRun {
   TINE_FIELDS(run, stdout_offset, stderr_offset, attendant, answers, pondering)
 };
 
-using PeerRequest = std::variant<OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun, ExtendLog,
-                                 SealLog, TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun>;
+using PeerRequest = std::variant<Ping, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun,
+                                 ExtendLog, SealLog, TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun>;
 
 // ---- From a client, to any node.
 

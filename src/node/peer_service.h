@@ -16,6 +16,7 @@ class PeerService {
   void Handle(PeerRequest request, Rpc::Reply reply);
 
  private:
+  static void Serve(Ping /*request*/, const Respond<Ping>& respond) { respond(Done()); }
   void Serve(OfferFiles request, Respond<OfferFiles> respond);
   void Serve(OfferBlobs request, Respond<OfferBlobs> respond);
   void Serve(PutBlobs request, Respond<PutBlobs> respond);

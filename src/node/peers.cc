@@ -8,6 +8,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr std::chrono::milliseconds kSilenceTick = 100ms;
+
 template <class... Requests>
 bool IsOneOf(const PeerRequest& request) {
   return (std::holds_alternative<Requests>(request) || ...);
@@ -18,7 +20,7 @@ bool IsOneOf(const PeerRequest& request) {
 std::chrono::seconds Patience(const PeerRequest& request) {
   constexpr std::uint64_t kSlowestProofBytesPerSecond = 10 << 20;
   if (IsOneOf<RecallRun, WatchRun, TellLead, ReviewRun>(request)) return 3s;
-  if (IsOneOf<GetBlobs, ShowRun>(request)) return 6s;
+  if (IsOneOf<GetBlobs, ShowRun>(request)) return 15s;
   std::uint64_t bytes = 0;
   if (const auto* offer = std::get_if<OfferFiles>(&request)) {
     for (const FileRef& file : offer->files) bytes += file.size;
@@ -35,7 +37,8 @@ Peers::Peers(Transport& transport, std::vector<std::uint32_t> hosts, Handler han
       handler_(std::move(handler)),
       view_(std::make_shared<ClusterView>(ClusterView{std::move(hosts)})),
       control_(transport, Channel::kCatalog, Decoding()),
-      bulk_(transport, Channel::kCatalogBulk, Decoding()) {}
+      bulk_(transport, Channel::kCatalogBulk, Decoding()),
+      watcher_(std::bind_front(&Peers::WatchForSilence, this)) {}
 
 Rpc::Handler Peers::Decoding() {
   return [this](NodeId /*from*/, const Bytes& bytes, Rpc::Reply reply) {
@@ -69,12 +72,48 @@ void Peers::Scatter(std::span<const NodeId> nodes, const PeerRequest& request, G
   gathering->missing = nodes.size();
 
   Rpc& rpc = IsOneOf<PutBlobs, GetBlobs, ExtendLog, SealLog, ReadChain, AppendChain>(request) ? bulk_ : control_;
+  // For these, another node would do.
+  const bool replaceable =
+      IsOneOf<OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ExtendLog, SealLog, TellLead>(request);
   const Bytes bytes = EncodeRequest(request);
   for (std::size_t i = 0; i < nodes.size(); ++i) {
-    rpc.Call(nodes[i], bytes, After(Patience(request)), [gathering, i](Result<Bytes> reply) {
+    Rpc::Callback gather = [gathering, i](Result<Bytes> reply) {
       gathering->replies[i] = reply ? *std::move(reply) : EncodeError(reply.error());
       if (--gathering->missing == 0) gathering->done(std::move(gathering->replies));
-    });
+    };
+    rpc.Call(nodes[i], bytes, After(Patience(request)), replaceable ? UnlessSilent(nodes[i], gather) : gather);
+  }
+}
+
+Rpc::Callback Peers::UnlessSilent(NodeId node, Rpc::Callback done) {
+  const std::lock_guard lock(mutex_);
+  if (!std::exchange(watching_, true)) wakeup_.Ring();
+  const SilenceDetector::Request request = silence_.OnSent(node, After(0s));
+  watched_.try_emplace(request, node, std::move(done));
+  return [this, request](Result<Bytes> reply) {
+    std::unique_lock ending(mutex_);
+    silence_.OnReplied(request);
+    const auto call = watched_.extract(request);
+    ending.unlock();
+    if (call) call.mapped().second(std::move(reply));
+  };
+}
+
+void Peers::WatchForSilence(const std::stop_token& stop) {
+  for (bool watching = false; wakeup_.Sleep(watching ? kSilenceTick : 1h, stop);) {
+    std::unique_lock lock(mutex_);
+    const SilenceDetector::Due due = silence_.Tick(After(0s));
+    std::vector<std::pair<NodeId, Rpc::Callback>> given_up;
+    for (const auto request : due.given_up) given_up.push_back(std::move(watched_.extract(request).mapped()));
+    watching = watching_ = !silence_.idle();
+    lock.unlock();
+    for (const auto& [node, done] : given_up) done(Fail(ErrorKind::kUnavailable, "{} does not answer", ToString(node)));
+    for (const NodeId node : due.pings) {
+      control_.Call(node, EncodeRequest(PeerRequest(Ping())), After(Patience(Ping())), [this, node](const auto& reply) {
+        const std::lock_guard ending(mutex_);
+        silence_.OnPingEnded(node, reply.has_value(), After(0s));
+      });
+    }
   }
 }
 

@@ -3,10 +3,12 @@
 #include <functional>
 #include <memory>
 #include <mutex>
-#include <stop_token>
+#include <thread>
 
 #include "catalog/courier.h"
+#include "catalog/silence.h"
 #include "net/rpc.h"
+#include "node/wakeup.h"
 
 namespace tine {
 
@@ -33,13 +35,22 @@ class Peers {
 
  private:
   Rpc::Handler Decoding();
+  // Gives a callback that passes on to `done` the reply or, if that comes first, the news that `node` is silent.
+  Rpc::Callback UnlessSilent(NodeId node, Rpc::Callback done);
+  void WatchForSilence(const std::stop_token& stop);
 
   const NodeId self_;
   const Handler handler_;
   mutable std::mutex mutex_;
   std::shared_ptr<const ClusterView> view_;
+  SilenceDetector silence_;
+  std::map<SilenceDetector::Request, std::pair<NodeId, Rpc::Callback>> watched_;
+  bool watching_ = false;
+  Wakeup wakeup_;
+
   Rpc control_;
   Rpc bulk_;
+  std::jthread watcher_;
 };
 
 // A node's Courier. Once `stop` is requested, every reply is kCancelled.

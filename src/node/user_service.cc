@@ -92,8 +92,19 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
     return true;
   }));
   if (stored.entry.stage == RunStage::kRemoved) return NoSuchRun(ToString(request.run));
-  catalog_.TellLeadOf(stored);
-  return stored.entry;
+  return Assign(stored).entry;
+}
+
+// The run's steward would see to all this too, but only when the lead's lease had run out.
+StoredEntry UserService::Assign(const StoredEntry& stored) {
+  const Member first = stored.entry.lead;
+  if (Errand(catalog_.peers).Ask(first.node, TellLead{stored})) return stored;
+  const Result<StoredEntry> moved = catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
+    entry.lead = PickOne(*catalog_.peers.view(), KeyOf(entry.id), first.node).value_or(first);
+    return entry.status == RunStatus::kQueued;
+  });
+  if (moved) catalog_.TellLeadOf(*moved);
+  return moved.value_or(stored);
 }
 
 Result<RunEntry> UserService::Serve(const std::string& /*user*/, FindRun request) {

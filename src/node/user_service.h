@@ -23,6 +23,7 @@ class UserService {
   Result<std::vector<RunSummary>> Serve(const std::string& user, ListRuns request);
   Result<Done> Serve(const std::string& user, StopRun request);
 
+  StoredEntry Assign(const StoredEntry& stored);
   std::optional<RunEntry> Recall(RunId run);
 
   const Catalog& catalog_;

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace tine {
+
+// Tells a node that is paused or cut off from one whose disk is slow, in about a second, where its lease would take
+// five. A request that is late is followed by a ping, and is given up if the ping is late too. Being wrong costs only a
+// copy on another node, or a retry. Not thread-safe.
+class SilenceDetector {
+ public:
+  using Time = std::chrono::steady_clock::time_point;
+  enum class Request : std::uint64_t {};
+
+  struct Due {
+    std::vector<NodeId> pings;  // Each is to end with OnPingEnded.
+    std::vector<Request> given_up;
+  };
+
+  Request OnSent(NodeId node, Time now);
+  // It may have been given up.
+  void OnReplied(Request request) { pending_.erase(request); }
+  void OnPingEnded(NodeId node, bool answered, Time now);
+  // Call it several times a second, unless idle().
+  Due Tick(Time now);
+  bool idle() const { return pending_.empty(); }
+
+ private:
+  struct Pending {
+    NodeId node;
+    Time sent;
+  };
+  struct Pulse {
+    std::optional<Time> pinged;
+    Time::duration round_trip{};  // The last. A node that is always this slow is given longer.
+  };
+
+  std::uint64_t requests_ = 0;
+  std::map<Request, Pending> pending_;
+  std::map<NodeId, Pulse> pulses_;
+};
+
+}  // namespace tine

@@ -1,0 +1,39 @@
+#include "catalog/silence.h"
+
+#include <gmock/gmock.h>
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr NodeId kNode{3};
+constexpr SilenceDetector::Time kStart;
+
+TEST(SilenceDetector, WaitsForANodeThatAnswersPings) {
+  SilenceDetector detector;
+  detector.OnSent(kNode, kStart);
+  for (auto now = kStart + 1s; now < kStart + 60s; now += 1s) {
+    const SilenceDetector::Due due = detector.Tick(now);
+    ASSERT_THAT(due.pings, ElementsAre(kNode));
+    ASSERT_THAT(due.given_up, IsEmpty());
+    detector.OnPingEnded(kNode, /*answered=*/true, now + 1ms);
+  }
+}
+
+TEST(SilenceDetector, GivesUpOnASlowLinkOnlyOnce) {
+  SilenceDetector detector;
+  const SilenceDetector::Request first = detector.OnSent(kNode, kStart);
+  detector.Tick(kStart + 1s);
+  EXPECT_THAT(detector.Tick(kStart + 2s).given_up, ElementsAre(first));
+  detector.OnPingEnded(kNode, /*answered=*/true, kStart + 3s);
+
+  detector.OnSent(kNode, kStart + 3s);
+  detector.Tick(kStart + 4s);
+  EXPECT_THAT(detector.Tick(kStart + 6s).given_up, IsEmpty());
+}
+
+}  // namespace
+}  // namespace tine
