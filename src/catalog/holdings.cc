@@ -151,7 +151,10 @@ Result<> Holdings::Collect(Time busy_since, Time now) {
   return vault_.Collect(kGrace, std::chrono::ceil<std::chrono::seconds>(now - busy_since) + kGrace);
 }
 
-std::unexpected<Error> Holdings::Refusal(const Error& error) const {
+std::unexpected<Error> Holdings::Refusal(const Error& error) {
+  // What has been half uploaded will never be whole, and may be what fills the disk.
+  const std::lock_guard lock(mutex_);
+  expected_.clear();
   return Fail(ErrorKind::kAbort, "{} cannot save: {}", ToString(self_), error.message);
 }
 

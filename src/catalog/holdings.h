@@ -58,7 +58,7 @@ class Holdings {
   // The files that `entry` gives this node. While it lacks the record, that is all that it knows of the results.
   Result<std::vector<FileRef>> ShareOf(const RunEntry& entry);
   Result<> Save(const RunEntry& entry, std::vector<FileRef> pins);
-  std::unexpected<Error> Refusal(const Error& error) const;
+  std::unexpected<Error> Refusal(const Error& error);
   std::mutex& RunMutex(RunId run) { return run_mutexes_[std::to_underlying(run) % run_mutexes_.size()]; }
 
   const NodeId self_;

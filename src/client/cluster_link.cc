@@ -10,17 +10,28 @@ using namespace std::chrono_literals;
 
 constexpr auto kConnectTime = 2s;
 constexpr auto kSweepTime = 8s;
-// Long enough for etcd to elect a leader, or for a whole cluster to restart.
-constexpr auto kPatience = 20s;
+// Long enough for etcd to elect a leader; and for a client that has a run to lose, for a whole cluster to restart.
+constexpr auto kPatience = 6s;
+constexpr auto kPatienceInWait = 25s;
 constexpr auto kRetryPause = 200ms;
 // A node that hangs is noticed by its silence. This is for one that is proving a very large input.
 constexpr auto kLongestCall = 24h;
 
 }  // namespace
 
-ClusterLink::ClusterLink(ClientConfig config) : config_(std::move(config)) {
+ClusterLink::ClusterLink(ClientConfig config) : config_(std::move(config)), patience_(kPatience) {
   for (std::uint32_t id = 0; id < config_.cluster.nodes.size(); ++id) nodes_.push_back(NodeId{id});
   std::ranges::shuffle(nodes_, std::minstd_rand(std::random_device()()));
+}
+
+void ClusterLink::BeginWait(std::stop_token stop) {
+  patience_ = kPatienceInWait;
+  stop_ = std::move(stop);
+}
+
+void ClusterLink::EndWait() {
+  patience_ = kPatience;
+  stop_ = {};
 }
 
 void ClusterLink::Switch() {
@@ -67,7 +78,7 @@ Result<> ClusterLink::MoveOn(const Error& error, std::optional<Deadline>& give_u
     return std::unexpected(error);
   }
   if (give_up) std::this_thread::sleep_for(kRetryPause);
-  if (!give_up) give_up = After(kPatience);
+  if (!give_up) give_up = After(patience_);
   return {};
 }
 

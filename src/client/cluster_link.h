@@ -30,8 +30,9 @@ class ClusterLink : public Courier {
 
   // Leaves this node for another, which may be able to reach what this one cannot.
   void Switch();
-  // Calls give kCancelled, rather than try again, once this is requested.
-  void SetStop(std::stop_token stop) { stop_ = std::move(stop); }
+  // Between these two, calls are tried for longer, but give kCancelled rather than try again once `stop` is requested.
+  void BeginWait(std::stop_token stop);
+  void EndWait();
   // The node that the last call went to.
   NodeId node() const { return nodes_.front(); }
 
@@ -47,6 +48,7 @@ class ClusterLink : public Courier {
   std::optional<ClientConnection> connection_;
   bool ever_connected_ = false;
   std::optional<Error> lost_;  // Once it has given up, it does so at once.
+  std::chrono::seconds patience_;
   std::stop_token stop_;
 };
 

@@ -112,11 +112,12 @@ class ClusterService : public RunService {
   }
 
   Result<Manifest> Wait(RunId run, const Watcher& watcher) override {
-    link_.SetStop(watcher.stop);
-    const Result<> settled = AwaitSettled(run, watcher, Deadline::max());
-    link_.SetStop({});
-    TRY(settled);
-    return ManifestOfLatest();
+    TRY(Recollect(run));
+    link_.BeginWait(watcher.stop);
+    const Result<> settled = AwaitSettled(watcher, Deadline::max());
+    Result<Manifest> manifest = settled ? ManifestOfLatest() : std::unexpected(settled.error());
+    link_.EndWait();
+    return manifest;
   }
 
   Result<Manifest> Describe(RunId run) override {
@@ -125,7 +126,7 @@ class ClusterService : public RunService {
   }
 
   Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) override {
-    if (latest_.id != manifest.id) latest_ = TRY(link_.Call(FindRun{manifest.id}));
+    TRY(Recollect(manifest.id));
     return std::make_shared<RunBlobs>(link_, latest_);
   }
 
@@ -133,7 +134,8 @@ class ClusterService : public RunService {
 
   Result<> Cancel(RunId run) override {
     TRY(link_.Call(StopRun{run}));
-    return AwaitSettled(run, {}, After(kCancelPatience));
+    TRY(Recollect(run));
+    return AwaitSettled({}, After(kCancelPatience));
   }
 
   Result<> Remove(RunId run) override {
@@ -146,9 +148,15 @@ class ClusterService : public RunService {
   }
 
  private:
-  // Leaves the run's entry in `latest_`. It is no error if `until` comes first.
-  Result<> AwaitSettled(RunId run, const Watcher& watcher, Deadline until) {
-    if (latest_.id != run) latest_ = TRY(link_.Call(FindRun{run}));
+  // Makes `latest_` an entry of this run, though perhaps an old one.
+  Result<> Recollect(RunId run) {
+    if (latest_.version == 0 || latest_.id != run) latest_ = TRY(link_.Call(FindRun{run}));
+    return {};
+  }
+
+  // Follows `latest_`. It is no error if `until` comes first.
+  Result<> AwaitSettled(const Watcher& watcher, Deadline until) {
+    const RunId run = latest_.id;
     Following following(run, watcher);
     std::chrono::milliseconds pause = 0ms;
     while (latest_.stage != RunStage::kSettled && !Passed(until)) {
