@@ -35,7 +35,7 @@ class Job:
 
 def _regression(tasks, length, shape):
     planted = shape.choices([[], ["--plant-bug"], ["--plant-hang"]], [94, 4, 2])[0] if tasks < 60000 else []
-    return Job("regression", ["--tests", tasks // 2, "--length", length, *planted], tasks * length * 147e-6)
+    return Job("regression", ["--tests", tasks // 2, "--length", length, *planted], tasks * length * 240e-6)
 
 
 def night(scale):
@@ -47,11 +47,11 @@ def night(scale):
     def about(size):
         return round(size * shape.uniform(0.5, 1.5))
 
-    jobs = [_regression(60000, 50, shape) for _ in count(9)]
-    jobs += [_regression(about(2000), 560, shape) for _ in count(12)]
+    jobs = [_regression(60000, 31, shape) for _ in count(9)]
+    jobs += [_regression(about(2000), 345, shape) for _ in count(12)]
     jobs += [Job("traces", ["--tasks", about(1600), "--bytes", 625_000, "--turns", 5_000_000], 50) for _ in count(20)]
     jobs += [Job("fault_campaign", ["--patterns", 32768, "--rounds", 24, "--faults-per-task", 28], 17) for _ in count(59)]
-    jobs += [_regression(about(50), 340, shape) for _ in count(800)]
+    jobs += [_regression(about(50), 208, shape) for _ in count(800)]
     shape.shuffle(jobs)
     for job in jobs:
         job.user = shape.choices(USERS, [1 / rank**1.5 for rank in range(1, len(USERS) + 1)])[0]

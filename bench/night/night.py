@@ -49,11 +49,23 @@ def run_job(cluster, job, program, start):
         return Finished(after_s, result, jobs.answer(result["status"] == "ok", done.stdout, out))
 
 
+def group_of(node_id):
+    """The nodes share an address, so each runs under a group id of its own, by which the firewall knows its sockets."""
+    return 60000 + int(node_id[1:])
+
+
+def restart(cluster, node_id):
+    cluster.check("cluster", "restart", "--cluster", cluster.dir, "--node", node_id, group=group_of(node_id))
+
+
 @contextlib.contextmanager
 def cut_off(node):
-    host, port = node["address"].rsplit(":", 1)
     rules = f"""table ip night {{
-        chain output {{ type filter hook output priority 0; ip daddr {host} drop; ip saddr {host} drop; }}
+        chain output {{
+            type filter hook output priority 0
+            meta skgid {group_of(node["id"])} drop
+            tcp dport {node["address"].rpartition(":")[2]} drop
+        }}
     }}"""
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
     yield
@@ -62,10 +74,9 @@ def cut_off(node):
 
 def inject_faults(cluster, done):
     """Every 20 s, a random node is killed, paused or cut off for 10 s."""
-    nodes = cluster.nodes()
     while not done.wait(FAULT_PERIOD_S - FAULT_LENGTH_S):
-        node, fault = random.choice(nodes), random.choice(["killed", "paused", "cut off"])
-        print(f"{node['id']} is {fault}", flush=True)
+        node, fault = random.choice(cluster.nodes()), random.choice(["killed", "paused", "cut off"])
+        print(f"{node['id']} is {fault}", end="; ", flush=True)
         if fault == "cut off":
             with cut_off(node):
                 done.wait(FAULT_LENGTH_S)
@@ -75,8 +86,7 @@ def inject_faults(cluster, done):
         if fault == "paused":
             os.killpg(node["pid"], signal.SIGCONT)
         else:
-            cluster.restart(node["id"])
-            nodes = cluster.nodes()
+            restart(cluster, node["id"])
 
 
 def run_night(night, options):
@@ -85,6 +95,8 @@ def run_night(night, options):
     with tempfile.TemporaryDirectory(prefix="tine-night-") as folder, Cluster(Path(folder)) as cluster:
         cluster.up(options.nodes, "--slots", options.slots)
         cluster.check("cluster", "add-user", "--cluster", cluster.dir, "--user", ",".join(jobs.USERS))
+        for node in cluster.nodes() if options.faults else []:
+            restart(cluster, node["id"])
         done = threading.Event()
         with concurrent.futures.ThreadPoolExecutor(len(night) + 1) as pool:
             faults = pool.submit(inject_faults, cluster, done) if options.faults else None
@@ -115,7 +127,7 @@ def enter_own_network():
     """Starts this script again in a network namespace, so that cutting off a node touches nothing else on the host."""
     if "TINE_NIGHT_INSIDE" not in os.environ:
         os.environ["TINE_NIGHT_INSIDE"] = "1"
-        os.execvp("unshare", ["unshare", "--net", *(["--map-root-user"] if os.geteuid() else []), sys.executable, *sys.argv])
+        os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv])
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
@@ -124,7 +136,7 @@ def main():
     parser.add_argument("--scale", type=float, default=1, help="of the number of jobs; 1 suits 32 cores and 128 GiB")
     parser.add_argument("--nodes", type=int, default=16)
     parser.add_argument("--slots", type=int, default=2)
-    parser.add_argument("--faults", action="store_true")
+    parser.add_argument("--faults", action="store_true", help="needs root")
     options = parser.parse_args()
     if options.faults:
         enter_own_network()
