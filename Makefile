@@ -5,7 +5,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 JOBS ?= $(shell nproc)
 SOURCES = $(shell git ls-files '*.cc' '*.h')
 
-.PHONY: all packages examples demo plain-examples bench-overhead night test unit-test system-test format lint clean
+.PHONY: all packages examples demo promises plain-examples bench-overhead night test unit-test system-test format lint clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -38,6 +38,10 @@ plain-example-%:
 
 demo: examples
 	TINE_BUILD=$(BUILD) scripts/demo
+
+# make promises ARGS="--seed 2 --faults 50"; see docs/promises.md.
+promises: examples
+	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 -m promises $(ARGS)
 
 bench-overhead: examples plain-examples
 	/usr/bin/python3 bench/overhead.py --build $(BUILD) --plain-cxx "$(PLAIN_CXX)"

@@ -119,21 +119,23 @@ def test_a_lost_lead_is_replaced_and_the_input_log_is_whole(cluster, one_node_an
 
 
 def test_a_new_lead_does_not_redo_what_the_survivors_had_finished(cluster, one_node_answer):
-    def ticks(nodes):
-        return sum(sandbox_ticks(node["pid"]) for node in nodes)
-
     job = GatedJob(cluster, open_to=0)
     wait_until_all_are_working(cluster)
-    lead = cluster.lead_of(job.run)
-    survivors = others(cluster, lead)
-    at_start = ticks(survivors)
+    lead = cluster.node(cluster.lead_of(job.run))
+    survivors = others(cluster, lead["id"])
+
+    def ticks():
+        return sandbox_ticks(lead["pid"]), sum(sandbox_ticks(node["pid"]) for node in survivors)
+
+    at_start = ticks()
     job.open_to(2)
     wait_until(lambda: "all but done" in job.running.text_so_far(), "both rounds are over")
-    at_kill = ticks(survivors)
-    cluster.kill(lead)
+    at_kill = ticks()
+    cluster.kill(lead["id"])
     finish(job, one_node_answer)
-    # Starting afresh, they would do their own share again, and the lead's too.
-    assert ticks(survivors) - at_kill < 0.8 * (at_kill - at_start)
+    # The lead's share of the work died with it. Starting afresh, the survivors would do all of their own again too.
+    lost, kept = at_kill[0] - at_start[0], at_kill[1] - at_start[1]
+    assert ticks()[1] - at_kill[1] < lost + kept / 2
 
 
 def test_the_lead_and_a_worker_are_destroyed_at_once(cluster, one_node_answer):

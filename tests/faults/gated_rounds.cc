@@ -33,7 +33,7 @@ void FillRow(int round, std::size_t row) {
   std::mt19937_64 random(tine::io::random() + std::to_integer<int>(tine::io::read("salt", row, 1).at(0)));
   const Table& before = tables[round - 1];
   for (std::size_t i = 0; i < before[row].size(); ++i) {
-    random.discard(500);  // The work, which a node that takes over should not repeat.
+    random.discard(1000);  // The work, which a node that takes over should not repeat.
     tables[round][row][i] = random() + before[(row + 1) % kRows][i] + before[(row + kChildrenEach) % kRows][i];
   }
   ++merged;

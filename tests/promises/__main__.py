@@ -1,0 +1,93 @@
+"""Records what clients see while faults fall on a cluster, and checks the record against each promise."""
+
+import argparse
+import concurrent.futures
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+from promises import check, jobs, network, record
+from promises.clients import Clients
+from promises.faults import FAULTS
+from promises.hosts import Hosts
+from promises.nemesis import Nemesis
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(prog="promises", description=__doc__)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--faults", type=int, default=300)
+    parser.add_argument("--jobs", type=int, default=1000, help="at least; clients go on until the last fault is over")
+    parser.add_argument("--nodes", type=int, default=9)
+    parser.add_argument("--slots", type=int, default=1, help="for each node")
+    parser.add_argument("--clients", type=int, default=6)
+    parser.add_argument("--only", type=lambda text: text.split(","), help=", ".join(fault.name for fault in FAULTS))
+    parser.add_argument("--folder", type=Path, help="a new one, for the record and the nodes' logs")
+    parser.add_argument("--check", type=Path, metavar="RECORD", help="only check a record that was made earlier")
+    return parser.parse_args()
+
+
+def make_record(options, path, isolated):
+    faults = [f for f in FAULTS if (isolated or not f.needs_namespaces) and f.name in (options.only or [f.name])]
+    if not isolated:
+        print("no partitions or full disks: they need user namespaces, iproute2 and nftables", file=sys.stderr)
+    net = network.Router() if isolated else network.Loopback()
+    hosts = Hosts(path.parent / "cluster", net, options.nodes, options.slots)
+    for host in hosts[::3] if isolated else []:
+        host.mount_small_disk()
+    jobs.workload()
+
+    recorder = record.Recorder(path)
+    clients = Clients(path.parent / "clients", hosts.folder, recorder, options.seed)
+    nemesis = Nemesis(hosts, clients, net, recorder)
+    stop = threading.Event()
+    with hosts, concurrent.futures.ThreadPoolExecutor(options.clients + 1) as pool:
+        nemesis.wait_until_ready(hosts, "its first start")
+        users = [pool.submit(clients.use, stop) for _ in range(options.clients)]
+        users.append(pool.submit(clients.stir_live_file, stop))
+        try:
+            nemesis.inflict(faults, options.faults, options.seed)
+            while len(clients.jobs) < options.jobs and not any(user.done() for user in users):
+                time.sleep(0.1)
+        finally:
+            stop.set()
+        for user in users:
+            user.result()
+        print(f"auditing {len(clients.jobs)} jobs", file=sys.stderr)
+        clients.list_runs()
+        list(pool.map(clients.audit, clients.jobs))
+        nemesis.restart_the_dead()
+    return hosts
+
+
+def report(path):
+    """Returns whether every promise held."""
+    history = check.History(record.load(path))
+    breaches = check.breaches(history)
+    print(*check.summary(history), sep="\n")
+    for promise in check.PROMISES:
+        lines = breaches.get(promise.__name__, [])
+        print(f"{f'BROKEN {len(lines)} times' if lines else 'held'}: {promise.__name__.replace('_', ' ')}")
+        for line in lines[:10]:
+            print(f"    {line}")
+    print(f"the record is {path}")
+    return not breaches
+
+
+def main():
+    options = parse_arguments()
+    if options.check:
+        return report(options.check)
+    isolated = network.isolate()
+    folder = (options.folder or Path(tempfile.mkdtemp(prefix="tine-promises-"))).resolve()
+    folder.mkdir(parents=True, exist_ok=True)
+    hosts = make_record(options, folder / "record.jsonl", isolated)
+    held = report(folder / "record.jsonl")
+    for host in hosts if held else []:
+        host.discard_disks()
+    return held
+
+
+sys.exit(0 if main() else 1)

@@ -1,0 +1,182 @@
+"""What users do, all through the `tine` command, and all recorded."""
+
+import contextlib
+import hashlib
+import shutil
+import subprocess
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+from harness.command import Tine
+from promises.jobs import Job
+
+HANG_S = 240
+
+
+def _digest(data):
+    return hashlib.sha256(data).hexdigest()
+
+
+def _has_answer(command):
+    return bool(command["result"] and command["result"].get("output_hash"))
+
+
+class Clients:
+    def __init__(self, folder, cluster_folder, recorder, seed):
+        self._folder = folder
+        self._cluster_folder = cluster_folder
+        self._recorder = recorder
+        self._seed = seed
+        self._lock = threading.Lock()
+        self.jobs = []
+        self._runs = {}  # By job number, those that have been accepted.
+        self._acknowledged = []  # Job numbers.
+        self._computed = set()  # Job numbers, as are the next.
+        self._repeated = set()
+        self._readings = {}  # By job number, what each logged job saw.
+        self._attended = set()
+        self._live = folder / "live"
+        folder.mkdir()
+        self._live.write_bytes(b"0")
+
+    def use(self, stop):
+        """Takes one job after another to its end, and looks at or removes earlier ones, until `stop` is set."""
+        while not stop.is_set():
+            with self._lock:
+                job = Job(self._seed, len(self.jobs))
+                self.jobs.append(job)
+            if self._submit_and_wait(job):
+                self._compute_on_one_node(job)
+                # The rest are left for the audit, by when their input logs have been through many faults.
+                if job.random.random() < 0.75:
+                    self._rerun(job)
+            else:
+                time.sleep(1)
+            if self._acknowledged:
+                chance, earlier = job.random.random(), self.jobs[job.random.choice(self._acknowledged)]
+                if chance < 0.05:
+                    self._remove(earlier)
+                elif chance < 0.5:
+                    self._fetch(earlier, "fetch")
+
+    def stir_live_file(self, stop):
+        with open(self._live, "r+b", buffering=0) as file:
+            while not stop.wait(0.005):
+                file.seek(0)
+                file.write(bytes([time.monotonic_ns() // 1000 % 256]))
+
+    def attended(self):
+        """The Running of each `tine run` that is going on."""
+        return list(self._attended)
+
+    def last_acknowledged(self):
+        """The latest result that a client was given as acknowledged, if any."""
+        commands = (event for event in reversed(self._recorder.events) if event.get("purpose") in ("run", "wait"))
+        return next((c["result"] for c in commands if c["result"] and c["result"]["acknowledged"]), None)
+
+    def audit(self, job):
+        """Once the faults are over: fetches the run again, and does whatever has not been done for it yet."""
+        if job.number in self._runs:
+            has_answer = _has_answer(self._fetch(job, "audit"))
+            self._compute_on_one_node(job)
+            if has_answer:
+                self._rerun(job)
+
+    def list_runs(self):
+        self._command(None, "list", "ls", "--json")
+
+    def _submit_and_wait(self, job):
+        with self._scratch() as folder:
+            arguments = ["--name", f"job-{job.number}", "--seed", job.seed, *job.arguments(folder)]
+            if job.kind == "logged":
+                last = self._command(job, "run", "run", "--live", f"live={self._live}", *arguments)
+            elif job.random.random() < 0.5:
+                last = self._command(job, "run", "run", *arguments)
+            else:
+                last = self._command(job, "submit", "submit", *arguments)
+                if last["run"]:
+                    last = self._command(job, "wait", "wait", last["run"], run=last["run"])
+        if last["run"]:
+            self._runs[job.number] = last["run"]
+        if last["result"] and last["result"]["acknowledged"]:
+            self._acknowledged.append(job.number)
+        return _has_answer(last)
+
+    def _fetch(self, job, purpose):
+        return self._command(job, purpose, "wait", self._runs[job.number], run=self._runs[job.number])
+
+    def _remove(self, job):
+        self._command(job, "remove", "rm", self._runs[job.number], run=self._runs[job.number])
+
+    def _steps(self, job, purpose, run):
+        return self._command(job, purpose, "steps", run, "--json", run=run)["code"] == 0
+
+    def _compute_on_one_node(self, job):
+        if job.number in self._computed or (job.kind == "logged" and job.number not in self._readings):
+            return
+        self._computed.add(job.number)
+        with self._scratch() as folder:
+            arguments = job.arguments(folder)
+            if job.kind == "logged":
+                (folder / "readings").write_bytes(self._readings[job.number])
+                arguments = ["--input", f"readings={folder / 'readings'}", *job.arguments(folder, "given")]
+            self._command(job, "one node", "run", "--slots", 1, "--seed", job.seed, *arguments, alone=True)
+
+    def _rerun(self, job):
+        """From the run's input log, listing the steps of both runs."""
+        if job.number in self._repeated:
+            return
+        run = self._runs[job.number]
+        with self._scratch() as folder:
+            rerun = self._command(job, "rerun", "run", "--input-log", run, *job.arguments(folder))
+        if _has_answer(rerun) and self._steps(job, "steps", run) and self._steps(job, "rerun steps", rerun["run"]):
+            self._repeated.add(job.number)
+
+    @contextlib.contextmanager
+    def _scratch(self):
+        folder = Path(tempfile.mkdtemp(dir=self._folder))
+        yield folder
+        shutil.rmtree(folder)
+
+    def _command(self, job, purpose, verb, *arguments, run=None, alone=False):
+        start = self._recorder.now()
+        with self._scratch() as folder, Tine(folder) as tine:
+            env = {} if alone else {"TINE_CLUSTER": str(self._cluster_folder)}
+            running = tine.start(verb, *arguments, collect=verb in ("run", "wait"), env=env, stdin=str(start))
+            hung = self._attend(running, purpose)
+            outcome = running.wait()
+            if verb == "submit" and outcome.code == 0:
+                run = outcome.stdout.strip()
+            run = run or running.run_id()
+        if "readings" in outcome.files:
+            self._readings.setdefault(job.number, outcome.files["readings"])
+        return self._recorder.add(
+            "command",
+            start=start,
+            purpose=purpose,
+            job=job and job.number,
+            kind=job and job.kind,
+            run=run,
+            arguments=[verb, *arguments],
+            hung=hung,
+            code=outcome.code,
+            stdout=_digest(outcome.stdout.encode()) if verb == "steps" else outcome.stdout,
+            stderr=outcome.stderr[-1000:],
+            result=outcome.result,
+            files={name: _digest(data) for name, data in outcome.files.items()},
+        )
+
+    def _attend(self, running, purpose):
+        """Waits for the command to end. Returns whether it had to be killed."""
+        if purpose in ("run", "rerun"):
+            self._attended.add(running)
+        try:
+            running.process.wait(HANG_S)
+            return False
+        except subprocess.TimeoutExpired:
+            running.kill()
+            return True
+        finally:
+            self._attended.discard(running)

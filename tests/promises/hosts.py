@@ -1,0 +1,145 @@
+"""The cluster under test, set up as on real hosts: `tine cluster init`, then `tine node` on each."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from harness.build import TINE
+from harness.cluster import latest_lead
+from harness.processes import descendants, is_running, wait_until
+
+SMALL_DISK = "size=8g"
+
+
+class Host:
+    """One node's processes and disk. Only the fault that has claimed a host may change it."""
+
+    def __init__(self, name, address, prefix, folder):
+        self.name = name
+        self.address = address
+        self.disk = folder / "data"
+        self.log = folder / "log"
+        self.has_small_disk = False
+        self._old_disk = folder / "old-data"
+        self._command = [*prefix, TINE, "node", "--config", folder / "node.toml"]
+        self._process = None
+        self.disk.mkdir(exist_ok=True)
+
+    def start(self):
+        with open(self.log, "a") as log:
+            self._process = subprocess.Popen(
+                self._command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
+            )
+
+    def exit_code(self):
+        return self._process.poll()
+
+    def signal(self, number):
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self._process.pid, number)
+
+    def kill(self):
+        below = descendants(self._process.pid)
+        self.signal(signal.SIGKILL)
+        self._process.wait()
+        wait_until(lambda: not any(map(is_running, below)), f"{self.name} has ended")
+
+    def mount_small_disk(self):
+        subprocess.run(["mount", "-t", "tmpfs", "-o", SMALL_DISK, "disk", self.disk], check=True)
+        self.has_small_disk = True
+
+    @contextlib.contextmanager
+    def disk_full(self):
+        """Shrinks the small disk to what it holds."""
+        remount = ["mount", "-o"]
+        while subprocess.run(
+            [*remount, f"remount,size={shutil.disk_usage(self.disk).used}", self.disk], capture_output=True
+        ).returncode:
+            continue  # It grew in between.
+        yield
+        subprocess.run([*remount, f"remount,{SMALL_DISK}", self.disk], check=True)
+
+    def wipe(self):
+        for entry in self.disk.iterdir():
+            shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+
+    def discard_disks(self):
+        self.wipe()
+        shutil.rmtree(self._old_disk, ignore_errors=True)
+
+    def has_old_disk(self):
+        return self._old_disk.exists()
+
+    def copy_disk(self):
+        self.signal(signal.SIGSTOP)
+        time.sleep(0.1)  # For system calls that had begun.
+        _copy(self.disk, self._old_disk)
+        self.signal(signal.SIGCONT)
+
+    def restore_old_disk(self):
+        self.wipe()
+        _copy(self._old_disk, self.disk)
+        shutil.rmtree(self._old_disk)
+
+    def flip_bit(self, random):
+        """In a byte that holds something, of any file, each folder being as likely as another. Returns where."""
+        folders = {}
+        for file in sorted(self.disk.rglob("*")):
+            if file.is_file():
+                folders.setdefault(file.parent, []).append(file)
+        file = random.choice(random.choice(list(folders.values())))
+        data = file.read_bytes().rstrip(b"\0")
+        places = (at for at in (random.randrange(len(data)) for _ in range(1000 if data else 0)) if data[at])
+        if (at := next(places, None)) is None:
+            return self.flip_bit(random)
+        with open(file, "r+b") as opened:
+            opened.seek(at)
+            opened.write(bytes([data[at] ^ 1 << random.randrange(8)]))
+        return f"{file.relative_to(self.disk)}+{at}"
+
+
+def _copy(source, target):
+    subprocess.run(["cp", "-aT", "--sparse=always", source, target], check=True)
+
+
+class Hosts(list):
+    """Leaving a `with` block kills the nodes."""
+
+    def __init__(self, folder, network, count, slots):
+        self.folder = Path(folder)
+        places = [network.attach(index) for index in range(count)]
+        addresses = ",".join(address for address, _ in places)
+        self._cluster("init", "--hosts", addresses, "--slots", str(slots), "--memory", "512M")
+        super().__init__(Host(f"n{i}", *place, self.folder / f"nodes/n{i}") for i, place in enumerate(places))
+
+    def __enter__(self):
+        for host in self:
+            host.start()
+        return self
+
+    def __exit__(self, *_):
+        for host in self:
+            host.kill()
+
+    def status(self):
+        """The entries of `tine cluster status`, by name."""
+        return {node["id"]: node for node in json.loads(self._cluster("status", "--json"))["nodes"]}
+
+    def lead_of(self, run):
+        name = latest_lead("".join(_tail(host.log) for host in self), run)
+        return next((host for host in self if host.name == name), None)
+
+    def _cluster(self, verb, *flags):
+        command = [TINE, "cluster", verb, "--cluster", self.folder, *flags]
+        return subprocess.run(command, check=True, capture_output=True, timeout=120).stdout
+
+
+def _tail(log):
+    with open(log, "rb") as file:
+        file.seek(max(0, log.stat().st_size - 20_000))
+        return file.read().decode(errors="replace")

@@ -1,0 +1,33 @@
+"""The mix of jobs. The checker's seed and a job's number decide all about that job."""
+
+import random
+
+from harness.build import REPO, compile_program
+from harness.examples import EXAMPLES
+
+KINDS = ["sums", "nested", "failures", "conflict", "data", "data", "logged", "logged", "regression"]
+SHARED_INPUTS = 4  # Half of the jobs with an input use one of these, and the rest have their own.
+
+
+class Job:
+    def __init__(self, seed, number):
+        self.number = number
+        self.random = random.Random(f"job {seed} {number}")
+        self.kind = self.random.choice(KINDS)
+        self.seed = self.random.getrandbits(48)
+        self._input = self.random.choice([self.seed, self.random.randrange(SHARED_INPUTS)])
+
+    def arguments(self, folder, kind=None):
+        """Those of `tine run` that make the job what it is. Its input, if it has one, is written into `folder`."""
+        if self.kind == "regression":
+            flags = ["--tests", 40, "--length", 10, "--seed", self.seed, "--plant-bug"]
+            return [EXAMPLES / "regression", "--", *flags]
+        inputs = []
+        if self.kind == "data":
+            (folder / "data").write_bytes(random.Random(self._input).randbytes(1 << 20))
+            inputs = ["--input", f"data={folder / 'data'}"]
+        return [*inputs, workload(), "--", kind or self.kind]
+
+
+def workload():
+    return compile_program(REPO / "tests/promises/workload.cc")

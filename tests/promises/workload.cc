@@ -1,0 +1,166 @@
+// The jobs of the promise checker: workload KIND. The run's seed decides each job's sizes and values.
+//
+// Every piece of work adds 1 to a sum, and the job's last line says how many were merged and how many should have been.
+
+#include <tine/tine.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <cstring>
+#include <iostream>
+#include <map>
+#include <numeric>
+#include <random>
+#include <string>
+#include <vector>
+
+using Words = std::vector<std::uint64_t>;
+
+std::uint64_t merged;
+double inexact_sum;  // Differs if the joins come in another order.
+
+tine::ForkOptions Counted() { return {.reduce = {tine::sum(merged), tine::sum(inexact_sum)}}; }
+
+std::size_t Between(std::size_t least, std::size_t most) { return least + tine::io::random() % (most - least + 1); }
+
+// Takes a few milliseconds, and now and then ten times that.
+std::uint64_t Work(std::uint64_t seed) {
+  std::mt19937_64 random(seed);
+  random.discard(random() % 16 == 0 ? 50'000'000 : 5'000'000);
+  ++merged;
+  inexact_sum += 1.0 / double(1 + random() % 1000);
+  return random();
+}
+
+void Save(std::string_view name, const Words& words) { tine::output(name, std::as_bytes(std::span(words))); }
+
+// Each kind returns how many pieces of work it should have merged.
+
+std::size_t Sums() {
+  const std::size_t rounds = Between(1, 4);
+  Words cells(Between(8, 40), tine::io::random());
+  for (std::size_t round = 0; round < rounds; ++round) {
+    tine::parallel_for(
+        cells.size(), [&](std::size_t i) { cells[i] += Work(cells[(i + 1) % cells.size()] + i); }, Counted());
+    std::printf("round %zu: %lu\n", round, merged);
+  }
+  Save("cells", cells);
+  return rounds * cells.size();
+}
+
+std::string Tree(std::size_t depth, std::size_t width) {
+  std::string text = std::to_string(Work(tine::io::random()) % 1000);
+  if (depth == 0) return text;
+  std::vector<tine::Task<std::string>> children;
+  for (std::size_t i = 0; i < width; ++i) {
+    children.push_back(tine::fork([=] { return Tree(depth - 1, width); }, Counted()));
+  }
+  const auto never_joined = tine::fork([] { Work(0); }, Counted());
+  for (; !children.empty(); children.pop_back()) text += "(" + children.back().join() + ")";
+  std::printf("%s: %s\n", tine::task_id().c_str(), text.c_str());
+  return text;
+}
+
+std::size_t Nested() {
+  const std::size_t width = Between(2, 3);
+  Tree(3, width);
+  return 1 + width * (1 + width * (1 + width));
+}
+
+std::size_t Failures() {
+  Words cells(Between(20, 60));
+  const auto work_and_maybe_fail = [&](std::size_t i) {
+    cells[i] = Work(tine::io::random());
+    std::printf("child %zu\n", i);
+    if (cells[i] % 13 == 0) throw std::runtime_error(std::to_string(cells[i]));
+    if (cells[i] % 13 == 1) std::abort();
+    if (cells[i] % 13 == 2) *reinterpret_cast<volatile int*>(i) = 0;
+    for (volatile bool hang = cells[i] % 13 == 3; hang;) continue;
+  };
+  tine::ForkOptions options = Counted();
+  options.max_ticks = 60'000'000;
+  const std::vector<tine::TaskFailed> failures = tine::fork_each(cells.size(), work_and_maybe_fail, options).join_all();
+  for (const tine::TaskFailed& failure : failures) std::printf("%s: %s\n", failure.task.c_str(), failure.what());
+  Save("cells", cells);
+  if (Between(0, 2) == 0) throw std::runtime_error("the root fails too");
+  return cells.size() - failures.size();
+}
+
+// Which of the many clashes is reported depends on the order of the joins.
+std::size_t Conflict() {
+  const std::size_t before = Sums();
+  Words cells(60);
+  const auto store_anywhere = [&](std::size_t) {
+    const std::uint64_t value = Work(tine::io::random());
+    cells[value % cells.size()] = value;
+  };
+  tine::parallel_for(8, [&](std::size_t) { tine::parallel_for(8, store_anywhere, Counted()); }, Counted());
+  return before + 64;
+}
+
+// Each round's rows are allocated by its children and read by the next round's, and its columns interleave.
+std::size_t Data() {
+  const std::span<const std::byte> input = tine::input("data");
+  const std::size_t rounds = Between(2, 4), children = Between(6, 16), row_words = Between(10'000, 100'000);
+  std::vector<Words> rows(children, Words(1));
+  Words columns(children * 4096);
+  for (std::size_t round = 0; round < rounds; ++round) {
+    const auto next_row = [&](std::size_t i) {
+      const Words& other = rows[(i + round + 1) % children];
+      std::uint64_t seed = std::accumulate(other.begin(), other.end(), tine::io::random());
+      for (std::size_t at = i; at < input.size(); at += 4096) seed = 31 * seed + std::to_integer<int>(input[at]);
+      std::mt19937_64 random(Work(seed));
+      rows[i] = Words(row_words);
+      std::ranges::generate(rows[i], std::ref(random));
+      for (std::size_t at = i; at < columns.size(); at += children) columns[at] += random();
+    };
+    tine::parallel_for(children, next_row, Counted());
+  }
+  Save("row", rows.back());
+  Save("columns", columns);
+  return rounds * children;
+}
+
+// What each child read from the clock, a changing live file and stdin shapes bulk data, which must be made again alike
+// if it is lost. All that was read is saved as /out/readings. With `given`, it is taken from that input instead.
+std::size_t Logged(bool given) {
+  const std::size_t rounds = 3, children = Between(6, 20);
+  Words readings(1 + rounds * children);
+  const auto note = [&](std::size_t index, auto read) {
+    given ? void(std::memcpy(&readings[index], &tine::input("readings")[8 * index], 8))
+          : void(readings[index] = read());
+    return readings[index];
+  };
+  const auto from_stdin = [] { return std::hash<std::string>()({std::istreambuf_iterator<char>(std::cin), {}}); };
+  const auto from_the_world = [] {
+    const std::vector<std::byte> live = tine::io::read("live", 0, 1);
+    return 256 * std::uint64_t(tine::io::now().time_since_epoch().count()) + std::to_integer<int>(live.at(0));
+  };
+  std::vector<Words> rows(children, Words(1, note(0, from_stdin)));
+  for (std::size_t round = 0; round < rounds; ++round) {
+    const auto next_row = [&](std::size_t i) {
+      const Words& other = rows[(i + 1) % children];
+      const std::uint64_t reading = note(1 + round * children + i, from_the_world);
+      std::mt19937_64 random(Work(std::accumulate(other.begin(), other.end(), reading)));
+      rows[i] = Words(20'000);
+      std::ranges::generate(rows[i], std::ref(random));
+      std::printf("%s read %lu\n", tine::task_id().c_str(), reading);
+    };
+    tine::parallel_for(children, next_row, Counted());
+  }
+  Save("readings", readings);
+  Save("row", rows.front());
+  return rounds * children;
+}
+
+int main(int, char** argv) {
+  const std::map<std::string, std::size_t (*)()> kinds = {{"sums", Sums},
+                                                          {"nested", Nested},
+                                                          {"failures", Failures},
+                                                          {"conflict", Conflict},
+                                                          {"data", Data},
+                                                          {"logged", [] { return Logged(false); }},
+                                                          {"given", [] { return Logged(true); }}};
+  const std::size_t expected = kinds.at(argv[1])();
+  std::printf("merged %lu of %zu, %a\n", merged, expected, inexact_sum);
+}
