@@ -18,7 +18,8 @@ void Peers::SetLive(std::vector<NodeId> live) {
   std::erase(live, self_);
   std::ranges::sort(live);
   for (const NodeId node : live_) {
-    if (!std::ranges::binary_search(live, node)) Suspect(node);
+    // One that is still talking to this node has only lost touch with etcd.
+    if (!std::ranges::binary_search(live, node) && !HeardSince(node, now_ - kLeastPatience)) Suspect(node);
   }
   live_ = std::move(live);
 }
