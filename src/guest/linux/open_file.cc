@@ -42,6 +42,7 @@ std::uint64_t Fetch(const File& file, std::uint64_t offset, std::span<char> byte
     case FileKind::kRandom:
       return FillRandomly(bytes);
     case FileKind::kStdin: {
+      SendText();  // A prompt must be seen before its answer is waited for.
       const std::uint64_t size_bytes = CallNode(Call::kReadStdin, bytes.size());
       TakeAnswer(bytes.data(), size_bytes);
       return size_bytes;
