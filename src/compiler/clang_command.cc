@@ -72,7 +72,8 @@ bool NamesC(const Arguments& given) {
 // These come before the user's arguments, which may override them.
 Arguments Defaults(const Arguments& given) {
   // Without fused multiply-adds, arithmetic gives what a plain build for x86-64 gives.
-  Arguments defaults = {"-march=x86-64-v3", "-ffp-contract=off", "-gline-tables-only", "-fno-pic"};
+  // A run can be debugged only as it was built. Unless it is standalone, debug information lacks even std::string.
+  Arguments defaults = {"-march=x86-64-v3", "-ffp-contract=off", "-g", "-fstandalone-debug", "-fno-pic"};
   if (!NamesC(given)) defaults.emplace_back("-std=gnu++20");
   return defaults;
 }

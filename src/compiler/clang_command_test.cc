@@ -29,7 +29,7 @@ std::string Last(std::string_view prefix, const Arguments& given) {
 TEST(ClangCommand, TheUserOverridesDefaults) {
   EXPECT_EQ(Last("-std=", {"a.cc"}), "-std=gnu++20");
   EXPECT_EQ(Last("-std=", {"-std=c++23", "a.cc"}), "-std=c++23");
-  EXPECT_EQ(Last("-g", {"a.cc"}), "-gline-tables-only");
+  EXPECT_EQ(Last("-g", {"a.cc"}), "-g");
   EXPECT_EQ(Last("-g", {"-g0", "a.cc"}), "-g0");
 }
 

@@ -18,7 +18,7 @@ Usage: tine c++ [CLANG++ ARGUMENTS]      (or CXX=tine-c++)
   -fno-tine-marks   Judge this code's writes by net change only. Faster; meant for generated simulator models.
   -ftine-marks      Record every store, even of the value already there. The default.
 
-Defaults: -std=gnu++20 -march=x86-64-v3 -ffp-contract=off -gline-tables-only
+Defaults: -std=gnu++20 -march=x86-64-v3 -ffp-contract=off -g -fstandalone-debug
 The program is always static. -flto, -mrecip and any -march beyond x86-64-v3 are ignored.
 For the other arguments, see clang++ --help.
 )";

@@ -31,6 +31,7 @@ class Program {
   // The same verdict, without the cost of the scan.
   static Result<> Check(ByteView file);
 
+  const ElfFile& elf() const { return elf_; }
   const abi::Descriptor& descriptor() const { return descriptor_; }
   std::span<const Segment> segments() const { return segments_; }  // In address order.
   // A read-only file for sandboxes to share. It holds the whole range of each segment that is not writable.

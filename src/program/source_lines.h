@@ -5,10 +5,7 @@
 #include <string>
 
 #include "abi/layout.h"
-#include "program/elf_file.h"
-
-struct Dwarf;
-struct Elf;
+#include "program/dwarf_file.h"
 
 namespace tine {
 
@@ -17,18 +14,14 @@ namespace tine {
 class SourceLines {
  public:
   explicit SourceLines(const ElfFile& elf) : file_(elf) {}
-  ~SourceLines();
 
   // "prog.cc:12".
   std::optional<std::string> Find(abi::Address address) const;
 
  private:
-  void Open() const;
-
   const ElfFile& file_;
-  mutable std::mutex mutex_;  // libdw fills caches as it is asked.
-  mutable Elf* elf_ = nullptr;
-  mutable Dwarf* dwarf_ = nullptr;
+  mutable std::mutex mutex_;
+  mutable std::optional<DwarfFile> dwarf_;
 };
 
 }  // namespace tine

@@ -25,6 +25,8 @@ std::size_t CountBackReferences(std::string_view mangled) {
   return count;
 }
 
+}  // namespace
+
 std::string Demangle(std::string_view name) {
   name = name.substr(0, name.find('.', 1));  // The compiler adds suffixes such as ".cold" and ".marked".
   if (!name.starts_with("_Z") || CountBackReferences(name) > kMaxBackReferences) return Printable(name);
@@ -33,8 +35,6 @@ std::string Demangle(std::string_view name) {
       __cxxabiv1::__cxa_demangle(mangled.c_str(), nullptr, nullptr, nullptr), &std::free);
   return Printable(plain ? plain.get() : name);
 }
-
-}  // namespace
 
 SymbolTable::SymbolTable(const ElfFile& elf) : symbols_(elf.symbols) {
   std::erase_if(symbols_, [](const ElfFile::Symbol& symbol) { return symbol.size == 0; });

@@ -26,6 +26,9 @@ class SymbolTable {
   std::vector<ElfFile::Symbol> symbols_;  // In address order, one for each address.
 };
 
+// A symbol's name as the source spells it. It is Printable.
+std::string Demangle(std::string_view name);
+
 // Text from a program file, made fit for a one-line message: ASCII, and not too long.
 std::string Printable(std::string_view text);
 

@@ -1,0 +1,6 @@
+tine_library(dwarf SOURCES entries.cc place.cc sequence.cc type.cc value_text.cc LINKS tine_program)
+
+# The test looks at its own variables, so it is built as a program would be.
+tine_test(dwarf SOURCES place_test.cc)
+target_compile_options(dwarf_test PRIVATE -O0 -g -fstandalone-debug -fno-pic)
+target_link_options(dwarf_test PRIVATE -no-pie)

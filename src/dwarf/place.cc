@@ -1,0 +1,198 @@
+#include "dwarf/place.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "dwarf/entries.h"
+#include "dwarf/sequence.h"
+#include "program/symbols.h"
+
+namespace tine {
+namespace {
+
+using enum ErrorKind;
+
+constexpr std::string_view kAbiTag = "[abi:cxx11]";  // Part of the name of a variable whose type has a std::string.
+
+bool Take(std::string_view& text, std::string_view prefix) {
+  if (!text.starts_with(prefix)) return false;
+  text.remove_prefix(prefix.size());
+  return true;
+}
+
+Result<std::uint64_t> TakeNumber(std::string_view& text) {
+  const int base = Take(text, "0x") ? 16 : 10;
+  std::uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number, base);
+  if (error != std::errc()) return Fail(kBadInput, "expected a number at '{}'", text);
+  text = {end, text.end()};
+  return number;
+}
+
+// Up to the first selector that is not inside the brackets of a name such as "Pool<3>::Get(int)::cache".
+std::string TakeName(std::string_view& text) {
+  std::string name;
+  for (int depth = 0; !text.empty();) {
+    if (Take(text, kAbiTag)) continue;
+    if (Take(text, "::")) {
+      name += "::";
+      continue;
+    }
+    const char next = text.front();
+    if (depth == 0 && std::string_view(".[+-:").contains(next)) break;
+    depth += (next == '<' || next == '(') - (next == '>' || next == ')');
+    name += next;
+    text.remove_prefix(1);
+  }
+  return name;
+}
+
+std::string NameOf(const ElfFile::Symbol& symbol) {
+  std::string name = Demangle(symbol.name);
+  for (std::size_t tag; (tag = name.find(kAbiTag)) != std::string::npos;) name.erase(tag, kAbiTag.size());
+  return name;
+}
+
+std::optional<abi::Address> AddressOf(Dwarf_Die variable) {
+  Dwarf_Attribute location, indexed;
+  Dwarf_Op* operations = nullptr;
+  std::size_t count = 0;
+  if (dwarf_getlocation(dwarf_attr(&variable, DW_AT_location, &location), &operations, &count) != 0 || count != 1) {
+    return std::nullopt;
+  }
+  if (operations->atom == DW_OP_addr) return operations->number;
+  Dwarf_Addr address = 0;
+  const bool found = operations->atom == DW_OP_addrx && dwarf_getlocation_attr(&location, operations, &indexed) == 0 &&
+                     dwarf_formaddr(&indexed, &address) == 0;
+  return found ? std::optional(address) : std::nullopt;
+}
+
+std::optional<Type> TypeOfVariableAt(const DwarfFile& file, abi::Address address) {
+  for (std::vector<Dwarf_Die> entries = UnitsOf(file); !entries.empty();) {
+    Dwarf_Die entry = entries.back();
+    entries.pop_back();
+    const int tag = dwarf_tag(&entry);
+    if (tag == DW_TAG_variable && AddressOf(entry) == address) return Type::Of(entry);
+    if (tag == DW_TAG_compile_unit || tag == DW_TAG_namespace || tag == DW_TAG_subprogram ||
+        tag == DW_TAG_lexical_block) {
+      std::ranges::copy(ChildrenOf(entry), std::back_inserter(entries));
+    }
+  }
+  return std::nullopt;
+}
+
+Place PlaceOf(const Type& type, abi::Address address) { return {{address, address + type.size_bytes()}, type}; }
+
+Result<Type> TypeOf(const Place& place) {
+  if (!place.type) return Fail(kBadInput, "its type is not known; build the program with -g, or give +OFFSET:LENGTH");
+  return *place.type;
+}
+
+Result<Place> Element(const Place& place, std::uint64_t index, const ReadMemory& memory) {
+  const Type type = TRY(TypeOf(place));
+  if (type.kind() == Type::Kind::kPointer && type.Inner()) {
+    return PlaceOf(*type.Inner(), TRY(ReadWord(place.range.begin, memory)) + index * type.Inner()->size_bytes());
+  }
+  const std::optional<Sequence> elements = TRY(ElementsOf(type, place.range.begin, memory));
+  if (!elements) return Fail(kBadInput, "it is not an array, a vector or a pointer");
+  if (index >= elements->count) return Fail(kBadInput, "there are only {} elements", elements->count);
+  return PlaceOf(elements->element, elements->AddressOf(index));
+}
+
+Result<Place> Member(const Place& place, std::string_view name) {
+  const std::vector<Type::Member> members = TRY(TypeOf(place)).Members();
+  const auto member = std::ranges::find(members, name, &Type::Member::name);
+  if (member == members.end()) return Fail(kBadInput, "there is no member '{}'", name);
+  if (member->bits != 0) return Fail(kBadInput, "'{}' is a bit-field; name the object that holds it", name);
+  return PlaceOf(member->type, place.range.begin + member->offset_bytes);
+}
+
+// The element or member of a place that holds an address.
+std::optional<Place> PartAt(const Place& place, abi::Address address) {
+  if (!place.type) return std::nullopt;
+  if (place.type->kind() == Type::Kind::kArray) {
+    const std::optional<Type> element = place.type->Inner();
+    if (!element || element->size_bytes() == 0) return std::nullopt;
+    return PlaceOf(*element, address - (address - place.range.begin) % element->size_bytes());
+  }
+  for (const Type::Member& member : place.type->Members()) {
+    const Place part = PlaceOf(member.type, place.range.begin + member.offset_bytes);
+    if (member.bits == 0 && part.range.Contains(address)) return part;
+  }
+  return std::nullopt;
+}
+
+// The innermost part that starts there, as in a conflict's "table+24". Failing that, the rest of what it is in.
+Result<Place> Offset(Place place, std::uint64_t offset) {
+  if (offset >= place.range.size()) return Fail(kBadInput, "it has only {} bytes", place.range.size());
+  const abi::Address address = place.range.begin + offset;
+  for (int depth = 0; depth < Type::kMaxDepth; ++depth) place = PartAt(place, address).value_or(place);
+  return place.range.begin == address ? place : Place{{address, place.range.end}};
+}
+
+// Applies the selectors in `text`.
+Result<Place> Select(Place place, std::string_view text, const ReadMemory& memory) {
+  while (!text.empty()) {
+    if (Take(text, "[")) {
+      place = TRY(Element(place, TRY(TakeNumber(text)), memory));
+      if (!Take(text, "]")) return Fail(kBadInput, "expected ']' at '{}'", text);
+    } else if (Take(text, "->")) {
+      place = TRY(Member(TRY(Element(place, 0, memory)), TakeName(text)));
+    } else if (Take(text, ".")) {
+      place = TRY(Member(place, TakeName(text)));
+    } else if (Take(text, "+")) {
+      place = TRY(Offset(place, TRY(TakeNumber(text))));
+    } else if (Take(text, ":")) {
+      place = {{place.range.begin, place.range.begin + TRY(TakeNumber(text))}};
+    } else {
+      return Fail(kBadInput, "cannot make sense of '{}'", text);
+    }
+  }
+  if (place.range.empty()) return Fail(kBadInput, "it has no bytes; after an address, give :LENGTH");
+  if (place.range.end > abi::kMarksOffset) return Fail(kBadInput, "no task has memory there");
+  return place;
+}
+
+}  // namespace
+
+Result<Place> Places::FindVariable(std::string_view name) const {
+  // The program's own variables hide the libraries', and a whole name hides one that only ends the same way.
+  const auto rank = [&](const ElfFile::Symbol& symbol) {
+    const std::string whole = NameOf(symbol);
+    const bool exact = whole == name || symbol.name == name;
+    if (!exact && !whole.ends_with(fmt::format("::{}", name))) return 0;
+    return (symbol.address >= elf_.loads.back().header.p_vaddr ? 3 : 1) + (exact ? 1 : 0);
+  };
+  std::vector<ElfFile::Symbol> best;
+  int best_rank = 1;
+  for (const ElfFile::Symbol& symbol : elf_.symbols) {
+    const int its_rank = symbol.function ? 0 : rank(symbol);
+    if (its_rank < best_rank) continue;
+    if (std::exchange(best_rank, its_rank) != its_rank) best.clear();
+    if (best.empty() || best.front().address != symbol.address) best.push_back(symbol);
+  }
+  if (best.empty()) {
+    return Fail(kBadInput, "the program has no global or static variable '{}'; for a local, use `tine debug`", name);
+  }
+  if (best.size() > 1) {
+    return Fail(kBadInput, "it could be {} ({:#x}:{}) or {} ({:#x}:{})", NameOf(best[0]), best[0].address, best[0].size,
+                NameOf(best[1]), best[1].address, best[1].size);
+  }
+  return Place{{best[0].address, best[0].address + best[0].size}, TypeOfVariableAt(dwarf_, best[0].address)};
+}
+
+Result<Place> Places::Find(std::string_view text, const ReadMemory& memory) const {
+  const auto find = [&](std::string_view rest) -> Result<Place> {
+    if (!rest.starts_with("0x")) {
+      const Place variable = TRY(FindVariable(TakeName(rest)));
+      return Select(variable, rest, memory);
+    }
+    const abi::Address address = TRY(TakeNumber(rest));
+    return Select({{address, address}}, rest, memory);
+  };
+  Result<Place> place = find(text);
+  if (!place) return Fail(place.error().kind, "{}: {}", text, place.error().message);
+  return place;
+}
+
+}  // namespace tine

@@ -1,0 +1,106 @@
+#include "dwarf/place.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <array>
+
+#include "base/fd.h"
+#include "dwarf/value_text.h"
+
+namespace design {
+
+enum class State : std::int8_t { kIdle = -1, kBusy = 3 };
+struct Port {
+  std::uint16_t width = 8;
+};
+struct Unit : Port {
+  std::string name = "adder";
+  State state = State::kIdle;
+  int low : 3 = -2;
+  unsigned high : 9 = 300;
+  union {
+    float gain = 0.5;
+  };
+};
+
+Unit unit;
+Unit* current = &unit;
+std::string title = "a\nb";
+int grid[2][3] = {{1, 2, 3}, {4, 5, -6}};
+std::vector<std::array<bool, 2>> flags = {{true, false}, {false, true}};
+char label[8] = "cpu";
+std::uint8_t huge[1 << 20];
+int twin;
+
+int Count() {
+  static double calls = 2.5;
+  return ++calls;
+}
+
+}  // namespace design
+
+namespace other {
+int twin;
+}
+
+namespace tine {
+namespace {
+
+using testing::EndsWith;
+using testing::HasSubstr;
+
+// The value at a place in this very process, or the error.
+std::string Peek(std::string_view text) {
+  static const Bytes file = [] {
+    Bytes bytes(std::filesystem::file_size("/proc/self/exe"));
+    Fd::Open("/proc/self/exe", O_RDONLY).value().ReadAt(0, bytes).value();
+    return bytes;
+  }();
+  static const ElfFile elf = ElfFile::Parse(file).value();
+  static const Places places(elf);
+  const ReadMemory memory = [](abi::Address address, MutableByteView bytes) -> Result<> {
+    std::copy_n(reinterpret_cast<const std::uint8_t*>(address), bytes.size(), bytes.begin());
+    return {};
+  };
+  const Result<Place> place = places.Find(text, memory);
+  return place ? FormatValue(*place, memory).value() : place.error().message;
+}
+
+TEST(Places, ShowValuesByTheirTypes) {
+  EXPECT_EQ(Peek("design::unit"), R"({width = 8, name = "adder", state = kIdle, low = -2, high = 300, gain = 0.5})");
+  EXPECT_EQ(Peek("grid"), "{{1, 2, 3}, {4, 5, -6}}");
+  EXPECT_EQ(Peek("flags"), "{{true, false}, {false, true}}");
+  EXPECT_EQ(Peek("title"), R"("a\nb")");
+  EXPECT_EQ(Peek("label"), R"("cpu")");
+  EXPECT_EQ(Peek("design::Count()::calls"), "2.5");
+  EXPECT_THAT(Peek("huge"), EndsWith("0, ...}"));
+}
+
+TEST(Places, SelectElementsMembersAndOffsets) {
+  EXPECT_EQ(Peek("grid[1]"), "{4, 5, -6}");
+  EXPECT_EQ(Peek("grid+20"), "-6");
+  EXPECT_EQ(Peek("flags[1][1]"), "true");
+  EXPECT_EQ(Peek("current->name[0]"), "97 'a'");
+  EXPECT_EQ(Peek("unit.width"), "8");
+}
+
+TEST(Places, WithoutATypeAreBytes) {
+  EXPECT_THAT(Peek("grid+21"), EndsWith(": ff ff ff"));
+  EXPECT_THAT(Peek("grid+4:5"), EndsWith(": 02 00 00 00 03"));
+  EXPECT_THAT(Peek(fmt::format("{}:2", fmt::ptr(design::label))), EndsWith(": 63 70"));
+}
+
+TEST(Places, SayWhatIsWrongWithThem) {
+  EXPECT_THAT(Peek("nowhere"), HasSubstr("no global or static variable"));
+  EXPECT_THAT(Peek("twin"), HasSubstr("it could be"));
+  EXPECT_THAT(Peek("flags[2]"), HasSubstr("only 2 elements"));
+  EXPECT_THAT(Peek("grid+24"), HasSubstr("only 24 bytes"));
+  EXPECT_THAT(Peek("unit.depth"), HasSubstr("no member"));
+  EXPECT_THAT(Peek("0x1000"), HasSubstr(":LENGTH"));
+  EXPECT_THAT(Peek("0xffffffffffffffff:2"), HasSubstr("no bytes"));
+}
+
+}  // namespace
+}  // namespace tine

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "dwarf/place.h"
+
+namespace tine {
+
+// Elements that lie one after another.
+struct Sequence {
+  Type element;  // Its size is not zero.
+  abi::Address begin;
+  std::uint64_t count;
+
+  abi::Address AddressOf(std::uint64_t index) const { return begin + index * element.size_bytes(); }
+};
+
+// The elements of an array, or of libstdc++'s array, vector or string. Nothing for any other type.
+Result<std::optional<Sequence>> ElementsOf(const Type& type, abi::Address address, const ReadMemory& memory);
+
+Result<std::uint64_t> ReadWord(abi::Address address, const ReadMemory& memory);
+
+}  // namespace tine

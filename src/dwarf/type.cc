@@ -1,0 +1,132 @@
+#include "dwarf/type.h"
+
+#include "dwarf/entries.h"
+#include "program/symbols.h"
+
+namespace tine {
+namespace {
+
+constexpr int kMaxBases = 256;
+
+std::string_view NameOf(Dwarf_Die entry) {
+  const char* name = dwarf_diename(&entry);
+  return name == nullptr ? "" : name;
+}
+
+Type::Kind KindOfEncoding(std::uint64_t encoding, std::string_view name) {
+  switch (encoding) {
+    case DW_ATE_boolean:
+      return Type::Kind::kBool;
+    case DW_ATE_signed_char:  // Only plain char is text: int8_t is a number.
+    case DW_ATE_signed:
+      return name == "char" ? Type::Kind::kChar : Type::Kind::kSigned;
+    case DW_ATE_unsigned_char:
+    case DW_ATE_unsigned:
+    case DW_ATE_UTF:
+      return Type::Kind::kUnsigned;
+    case DW_ATE_float:
+      return Type::Kind::kFloat;
+    default:
+      return Type::Kind::kOther;
+  }
+}
+
+// Counted from the least significant bit of the record's first byte.
+std::optional<std::uint64_t> BitOffsetOf(Dwarf_Die member) {
+  if (const auto bits = NumberOf(member, DW_AT_data_bit_offset)) return bits;
+  const std::optional<std::uint64_t> bytes = NumberOf(member, DW_AT_data_member_location);
+  // A union's members need not say. A static member has no offset, and that of a virtual base is not a constant.
+  if (!bytes && (dwarf_hasattr(&member, DW_AT_data_member_location) || dwarf_hasattr(&member, DW_AT_declaration))) {
+    return std::nullopt;
+  }
+  const std::optional<std::uint64_t> from_top = NumberOf(member, DW_AT_bit_offset);
+  if (!from_top) return bytes.value_or(0) * 8;
+  return (bytes.value_or(0) + dwarf_bytesize(&member)) * 8 - *from_top - dwarf_bitsize(&member);
+}
+
+}  // namespace
+
+std::optional<Type> Type::Of(Dwarf_Die entry) {
+  std::optional<Dwarf_Die> type = ReferenceOf(entry, DW_AT_type);
+  if (!type || dwarf_peel_type(&*type, &*type) != 0) return std::nullopt;
+  return Type(*type, 0);
+}
+
+Type::Kind Type::kind() const {
+  switch (dwarf_tag(&entry_)) {
+    case DW_TAG_base_type:
+      return KindOfEncoding(NumberOf(entry_, DW_AT_encoding).value_or(0), name());
+    case DW_TAG_enumeration_type:
+      return Kind::kEnum;
+    case DW_TAG_pointer_type:
+    case DW_TAG_reference_type:
+    case DW_TAG_rvalue_reference_type:
+      return Kind::kPointer;
+    case DW_TAG_array_type:
+      return Kind::kArray;
+    case DW_TAG_structure_type:
+    case DW_TAG_class_type:
+    case DW_TAG_union_type:
+      return Kind::kRecord;
+    default:
+      return Kind::kOther;
+  }
+}
+
+std::string_view Type::name() const { return NameOf(entry_); }
+
+std::vector<std::uint64_t> Type::Extents() const {
+  std::vector<std::uint64_t> extents;
+  for (const Dwarf_Die& range : ChildrenOf(entry_)) {
+    extents.push_back(NumberOf(range, DW_AT_count).value_or(NumberOf(range, DW_AT_upper_bound).value_or(-1) + 1));
+  }
+  return extents;
+}
+
+std::uint64_t Type::size_bytes() const {
+  Dwarf_Word size = 0;
+  if (dwarf_aggregate_size(&entry_, &size) != 0) return 0;
+  if (dimension_ == 0) return size;
+  const std::vector<std::uint64_t> extents = Extents();
+  for (std::size_t i = 0; i < dimension_; ++i) size = extents[i] == 0 ? 0 : size / extents[i];
+  return size;
+}
+
+std::optional<Type> Type::Inner() const {
+  if (kind() == Kind::kArray && dimension_ + 1 < Extents().size()) return Type(entry_, dimension_ + 1);
+  return Of(entry_);
+}
+
+std::vector<Type::Member> Type::Members() const {
+  std::vector<Member> members;
+  int records_left = kMaxBases;
+  AddMembers(0, records_left, members);
+  return members;
+}
+
+void Type::AddMembers(std::uint64_t offset_bytes, int& records_left, std::vector<Member>& members) const {
+  if (--records_left < 0) return;
+  for (Dwarf_Die child : ChildrenOf(entry_)) {
+    if (dwarf_tag(&child) != DW_TAG_member && dwarf_tag(&child) != DW_TAG_inheritance) continue;
+    const std::optional<Type> type = Of(child);
+    const std::optional<std::uint64_t> bit = BitOffsetOf(child);
+    if (!type || !bit) continue;
+    if (NameOf(child).empty()) {
+      type->AddMembers(offset_bytes + *bit / 8, records_left, members);
+    } else {
+      members.push_back({NameOf(child), *type, offset_bytes + *bit / 8, static_cast<unsigned>(*bit % 8),
+                         static_cast<unsigned>(NumberOf(child, DW_AT_bit_size).value_or(0))});
+    }
+  }
+}
+
+std::optional<std::string> Type::EnumeratorFor(std::uint64_t value, unsigned bits) const {
+  const std::uint64_t mask = bits >= 64 ? ~0ULL : (1ULL << bits) - 1;
+  for (const Dwarf_Die& enumerator : ChildrenOf(entry_)) {
+    const std::optional<std::uint64_t> its = NumberOf(enumerator, DW_AT_const_value);
+    if (its && ((*its ^ value) & mask) == 0) return Printable(NameOf(enumerator));
+  }
+  return std::nullopt;
+}
+
+}  // namespace tine
