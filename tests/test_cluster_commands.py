@@ -33,12 +33,6 @@ def etcd_of(node):
     return [pid for pid in descendants(node["pid"]) if Path(f"/proc/{pid}/comm").read_text() == "etcd\n"]
 
 
-def kill(node):
-    processes = processes_of(node)
-    os.killpg(node["pid"], signal.SIGKILL)
-    wait_until(lambda: not any(map(is_running, processes)), "the node has ended")
-
-
 def assert_one_line_error(outcome, *words):
     assert outcome.code == 2 and outcome.stderr.count("\n") == 1, outcome
     assert all(word in outcome.stderr for word in words), outcome
@@ -71,9 +65,8 @@ def test_restart_brings_back_a_running_a_paused_a_killed_and_a_wiped_node(start_
     cluster = start_cluster(6, "--slots", 1)
     running, paused, _, _, wiped, killed = before = cluster.nodes()
     os.killpg(paused["pid"], signal.SIGSTOP)
-    kill(killed)
-    kill(wiped)
-    shutil.rmtree(wiped["data_dir"])
+    cluster.kill(killed["id"])
+    cluster.destroy(wiped["id"])
     assert states(cluster) == ["up", "unresponsive", "up", "up", "down", "down"]
 
     for node in (paused, killed, wiped, running):

@@ -3,7 +3,6 @@
 import json
 import os
 import random
-import re
 import shutil
 import signal
 from pathlib import Path
@@ -54,29 +53,6 @@ int main() {
 """
 
 
-def node(cluster, name):
-    return next(entry for entry in cluster.nodes() if entry["id"] == name)
-
-
-def kill(cluster, name):
-    entry = node(cluster, name)
-    os.killpg(entry["pid"], signal.SIGKILL)
-    wait_until(lambda: not is_running(entry["pid"]), f"{name} has died")
-    return Path(entry["data_dir"])
-
-
-def destroy(cluster, name):
-    folder = kill(cluster, name)
-    wait_until(lambda: shutil.rmtree(folder, ignore_errors=True) or not folder.exists(), f"{folder} is gone")
-
-
-def lead_of(cluster, run):
-    """The node that claimed the latest epoch, by the nodes' logs."""
-    text = "".join(log.read_text() for log in cluster.dir.glob("nodes/*/log"))
-    claims = re.findall(rf"\[(n\d+)\] \[info\] run {run}: leading it in epoch (\d+)", text)
-    return max(claims, key=lambda claim: int(claim[1]))[0]
-
-
 def packs(cluster):
     return list(cluster.dir.rglob("vault/packs/*"))
 
@@ -106,7 +82,7 @@ def gate(tmp_path):
 def start_gated(cluster, program, gate):
     running = cluster.start_run("--live", f"gate={gate}", program, stdin="word\n")
     wait_until(lambda: "started" in running.text_so_far(), "the job has started")
-    return running, re.search(r"run (\w{12})", running.text_so_far("stderr"))[1]
+    return running, running.run_id()
 
 
 def open_gate(gate):
@@ -130,9 +106,9 @@ def test_two_nodes_answer_but_never_acknowledge(start_cluster, compile_program, 
 def test_a_new_lead_goes_on_from_the_input_log(start_cluster, compile_program, gate, fault):
     cluster, program = start_cluster(5, "--slots", 1), compile_program(GATED)
     running, run = start_gated(cluster, program, gate)
-    first = node(cluster, lead_of(cluster, run))
+    first = cluster.node(cluster.lead_of(run))
     os.killpg(first["pid"], fault)
-    wait_until(lambda: lead_of(cluster, run) != first["id"], "another node leads")
+    wait_until(lambda: cluster.lead_of(run) != first["id"], "another node leads")
     if fault == signal.SIGSTOP:
         os.killpg(first["pid"], signal.SIGCONT)
     open_gate(gate)
@@ -169,9 +145,9 @@ def test_cancel_and_timeout_keep_the_transcript(start_cluster, compile_program):
 
 def test_a_result_waits_for_its_third_copy(start_cluster, compile_program, data):
     cluster = start_cluster(3, "--slots", 1)
-    kill(cluster, "n2")
+    cluster.kill("n2")
     run = cluster.submit("--input", f"data={data}", compile_program(COPY))
-    wait_until(lambda: any("waits: fewer than 3" in log.read_text() for log in cluster.dir.glob("nodes/*/log")), "it waits")
+    wait_until(lambda: "waits: fewer than 3" in cluster.node_logs(), "it waits")
     assert [(entry["status"], entry["acknowledged"]) for entry in json.loads(cluster.check("ls", "--json"))] == [
         ("running", False)
     ]
@@ -184,7 +160,7 @@ def test_one_surviving_replica_returns_the_run(start_cluster, compile_program, d
     cluster = start_cluster(nodes, "--slots", 1)
     before = cluster.run("--input", f"data={data}", compile_program(COPY))
     for name in before.result["replicas"][:2]:
-        destroy(cluster, name)
+        cluster.destroy(name)
     after = cluster.wait(before.result["run"])
     assert after.answer == before.answer and after.result["acknowledged"]
     assert len(cluster.steps(before.result["run"])) == 3
@@ -195,7 +171,7 @@ def test_repair_outruns_the_loss_of_every_first_replica(start_cluster, compile_p
     before = cluster.run("--input", f"data={data}", compile_program(COPY))
     run = before.result["run"]
     for name in before.result["replicas"]:
-        destroy(cluster, name)
+        cluster.destroy(name)
         wait_until(lambda: name not in cluster.wait(run).result["replicas"], f"{name} is replaced")
         cluster.restart(name)
     assert cluster.wait(run).answer == before.answer
@@ -204,13 +180,13 @@ def test_repair_outruns_the_loss_of_every_first_replica(start_cluster, compile_p
 def test_a_damaged_copy_is_mended(start_cluster, compile_program, data):
     cluster = start_cluster(3, "--slots", 1)
     before = cluster.run("--input", f"data={data}", compile_program(COPY))
-    damaged = list((Path(node(cluster, "n0")["data_dir"]) / "vault/packs").iterdir())
+    damaged = list((Path(cluster.node("n0")["data_dir"]) / "vault/packs").iterdir())
     for pack in damaged:
         with open(pack, "r+b") as file:
             file.write(bytes(pack.stat().st_size))
-    wait_until(lambda: any("mended" in log.read_text() for log in cluster.dir.glob("nodes/*/log")), "n0 is mended")
-    destroy(cluster, "n1")
-    destroy(cluster, "n2")
+    wait_until(lambda: "mended" in cluster.node_logs(), "n0 is mended")
+    cluster.destroy("n1")
+    cluster.destroy("n2")
     assert cluster.wait(before.result["run"]).answer == before.answer
 
 
@@ -241,7 +217,7 @@ def test_saved_runs_outlast_the_loss_of_etcd(start_cluster, compile_program, dat
 def test_a_node_leaves_cleanly_on_sigterm(start_cluster, compile_program, gate):
     cluster, program = start_cluster(5, "--slots", 1), compile_program(GATED)
     running, run = start_gated(cluster, program, gate)
-    lead = node(cluster, lead_of(cluster, run))
+    lead = cluster.node(cluster.lead_of(run))
     os.kill(lead["pid"], signal.SIGTERM)
     wait_until(lambda: not is_running(lead["pid"]), "the lead has ended")
     open_gate(gate)

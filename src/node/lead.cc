@@ -29,6 +29,11 @@ Result<> Persist(RunId run, const std::stop_token& stop, unsigned tries, const s
   }
 }
 
+// A vault whose disk is full or damaged drops blobs, so the error may be only that one of them is missing.
+bool IsTroubleOnThisNode(const Error& error) {
+  return error.kind == ErrorKind::kUnavailable || error.kind == ErrorKind::kNotFound;
+}
+
 unsigned TriesFor(RunStatus status) { return IsAnswer(status) ? UINT_MAX : kTriesWithoutAnswer; }
 
 }  // namespace
@@ -81,7 +86,7 @@ Result<> Lead::Conduct() {
       lock.unlock();
       if (over() || why.kind == ErrorKind::kCancelled) return answered;
       spdlog::warn("run {}: {}", ToString(run_), why.message);
-      TRY(why.kind == ErrorKind::kUnavailable && may_hand_over ? HandOver() : RecordAbort(why));
+      TRY(IsTroubleOnThisNode(why) && may_hand_over ? HandOver() : RecordAbort(why));
     }
   }
   return Settle();

@@ -51,7 +51,7 @@ class Cluster(Tine):
         return next(entry for entry in self.nodes() if entry["id"] == node_id)
 
     def node_logs(self):
-        return "".join(log.read_text() for log in self.dir.glob("nodes/*/*log"))
+        return "".join(log.read_text() for log in self.dir.glob("nodes/*/log"))
 
     def lead_of(self, run):
         return wait_until(lambda: latest_lead(self.node_logs(), run), f"a node leads {run}")

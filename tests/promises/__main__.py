@@ -22,7 +22,7 @@ def parse_arguments():
     parser.add_argument("--jobs", type=int, default=1000, help="at least; clients go on until the last fault is over")
     parser.add_argument("--nodes", type=int, default=9)
     parser.add_argument("--slots", type=int, default=1, help="for each node")
-    parser.add_argument("--clients", type=int, default=6)
+    parser.add_argument("--clients", type=int, default=10)
     parser.add_argument("--only", type=lambda text: text.split(","), help=", ".join(fault.name for fault in FAULTS))
     parser.add_argument("--folder", type=Path, help="a new one, for the record and the nodes' logs")
     parser.add_argument("--check", type=Path, metavar="RECORD", help="only check a record that was made earlier")
