@@ -1,4 +1,5 @@
+find_package(spdlog REQUIRED)
 tine_library(engine
   SOURCES answer.cc attempt.cc driver.cc lane.cc leadership.cc led_run.cc runners.cc site_reader.cc thread_pool.cc
           transfers.cc
-  LINKS tine_schedule tine_task)
+  LINKS tine_schedule tine_task tine_run spdlog::spdlog)

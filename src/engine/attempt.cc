@@ -1,7 +1,10 @@
 #include "engine/attempt.h"
 
+#include <spdlog/spdlog.h>
+
 #include "engine/answer.h"
 #include "engine/driver.h"
+#include "run/run_id.h"
 
 namespace tine::engine {
 namespace {
@@ -20,6 +23,11 @@ Attempt::Outcome Attempt::Run() {
   const auto start = std::chrono::steady_clock::now();
   Result<schedule::Answer> answer = RunAndPack(outcome.cost.cpu);
   outcome.cost.wall = std::chrono::steady_clock::now() - start;
+  // A node that is alone shares its output with the job.
+  if (!answer && !stop_.stop_requested() && !driver_.alone()) {
+    spdlog::info("run {}: an attempt at task {} ended: {}", ToString(id().run), id().task.ToString(),
+                 answer.error().message);
+  }
   outcome.ending = answer ? schedule::Ending(*std::move(answer)) : std::move(answer).error();
   log_.reset();
   return outcome;
@@ -39,12 +47,12 @@ Result<schedule::Answer> Attempt::RunAndPack(schedule::Duration& cpu) {
 }
 
 Result<> Attempt::Reader::OnSlow(schedule::Duration /*waited*/) {
-  attempt_.driver_.Tell([&](Scheduler& scheduler) { scheduler.SetFetching(attempt_.id(), true); });
+  attempt_.SetFetching(true);
   return {};
 }
 
-void Attempt::Reader::OnSlowEnded() {
-  attempt_.driver_.Tell([&](Scheduler& scheduler) { scheduler.SetFetching(attempt_.id(), false); });
+void Attempt::SetFetching(bool fetching) {
+  driver_.Tell([&](Scheduler& scheduler) { scheduler.SetFetching(id(), fetching); });
 }
 
 Result<> Attempt::Fork(std::shared_ptr<const ForkSpec> fork) {
@@ -94,6 +102,22 @@ Result<> Attempt::Witness(TaskEvent event) {
 
 void Attempt::ReleaseEvents() {
   if (!events_.empty()) Publish({});
+}
+
+Result<std::optional<Bytes>> Attempt::ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) {
+  TaskLog* log = TRY(OpenLog());
+  SetFetching(true);
+  auto bytes = log->ReadLive(name, offset, size);
+  SetFetching(false);
+  return bytes;
+}
+
+Result<Bytes> Attempt::ReadStdin(std::uint64_t size) {
+  TaskLog* log = TRY(OpenLog());
+  SetFetching(true);
+  auto bytes = log->ReadStdin(size);
+  SetFetching(false);
+  return bytes;
 }
 
 Result<TaskLog*> Attempt::OpenLog() {

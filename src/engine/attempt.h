@@ -33,12 +33,13 @@ class Attempt final : public TaskHost, private TaskLog {
 
    private:
     Result<> OnSlow(schedule::Duration waited) override;
-    void OnSlowEnded() override;
+    void OnSlowEnded() override { attempt_.SetFetching(false); }
 
     Attempt& attempt_;
   };
 
   Result<schedule::Answer> RunAndPack(schedule::Duration& cpu);
+  void SetFetching(bool fetching);
 
   Result<Blob> Get(const Ref& ref) override { return reader_.Get(ref); }
   void Prefetch(std::span<const Ref> refs) override { reader_.Prefetch(refs); }
@@ -58,10 +59,9 @@ class Attempt final : public TaskHost, private TaskLog {
   TaskLog& log() override { return *this; }
   Result<TaskLog*> OpenLog();
   Result<std::chrono::nanoseconds> Now() override { return TRY(OpenLog())->Now(); }
-  Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
-    return TRY(OpenLog())->ReadLive(name, offset, size);
-  }
-  Result<Bytes> ReadStdin(std::uint64_t size) override { return TRY(OpenLog())->ReadStdin(size); }
+  // These wait for a client, so the slot is given up meanwhile.
+  Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override;
+  Result<Bytes> ReadStdin(std::uint64_t size) override;
   Result<> Commit() override { return log_ ? log_->Commit() : Result<>(); }
 
   Driver& driver_;

@@ -66,7 +66,7 @@ Driver::~Driver() {
 }
 
 void Driver::SetPeers(std::vector<NodeId> live) {
-  if (transport_ != nullptr) Tell([&](Scheduler& scheduler) { scheduler.SetPeers(std::move(live)); });
+  if (!alone()) Tell([&](Scheduler& scheduler) { scheduler.SetPeers(std::move(live)); });
 }
 
 Result<std::unique_ptr<LedRun>> Driver::Lead(RunTicket ticket) {
@@ -139,14 +139,20 @@ void Driver::Apply(schedule::StartAttempt& start, std::shared_ptr<Lane>* next) {
   const bool lined_up = start.lined_up;
   auto attempt = std::make_shared<Attempt>(*this, *std::move(site), std::move(start));
   attempts_.emplace(attempt->id().serial, attempt);
-  if (lined_up && newest_lane_) {
-    if (young_lanes_.empty() || young_lanes_.back().lock() != newest_lane_) young_lanes_.push_back(newest_lane_);
-  } else if (newest_lane_ = std::make_shared<Lane>(); next != nullptr && !*next) {
+  if (!lined_up || !newest_lane_) BeginLane(next);
+  if (lined_up && (young_lanes_.empty() || young_lanes_.back().lock() != newest_lane_)) {
+    young_lanes_.push_back(newest_lane_);
+  }
+  newest_lane_->Add(std::move(attempt));
+}
+
+void Driver::BeginLane(std::shared_ptr<Lane>* next) {
+  newest_lane_ = std::make_shared<Lane>();
+  if (next != nullptr && !*next) {
     *next = newest_lane_;
   } else {
     deferred_.emplace_back([this, lane = newest_lane_] { task_threads_.Post([this, lane] { RunLanes(lane); }); });
   }
-  newest_lane_->Add(std::move(attempt));
 }
 
 void Driver::Apply(schedule::Send& send) {
@@ -155,8 +161,8 @@ void Driver::Apply(schedule::Send& send) {
 }
 
 void Driver::Apply(const schedule::StopAttempt& stop) {
-  if (auto entry = attempts_.extract(stop.serial))
-    deferred_.emplace_back([attempt = entry.mapped()] { attempt->Stop(); });
+  const auto entry = attempts_.extract(stop.serial);
+  if (entry) deferred_.emplace_back([attempt = entry.mapped()] { attempt->Stop(); });
 }
 
 void Driver::Apply(const schedule::WakeAttempt& wake) {
@@ -164,12 +170,15 @@ void Driver::Apply(const schedule::WakeAttempt& wake) {
 }
 
 void Driver::Apply(const schedule::SendBlob& send) {
-  deferred_.emplace_back([this, send, site = SiteOf(send.run)] { transfers_.SendBlob(site, send.to, send.hash); });
+  const auto site = SiteOf(send.run);
+  if (site) deferred_.emplace_back([this, send, site] { transfers_.SendBlob(site, send.to, send.hash); });
 }
 
 void Driver::Apply(const schedule::LoadSaved& load) {
-  if (auto site = SiteOf(load.ticket->run))
-    deferred_.emplace_back([this, load, site] { transfers_.LoadSaved(site, load); });
+  deferred_.emplace_back([this, load, site = OpenSite(load.ticket->run)] {
+    if (site) return transfers_.LoadSaved(*site, load);
+    Tell([&](Scheduler& scheduler) { scheduler.OnSavedMissing(load.ticket->run, load.hash, site.error()); });
+  });
 }
 
 void Driver::Apply(const schedule::FetchEnded& ended) {

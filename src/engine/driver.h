@@ -35,6 +35,7 @@ class Driver final : public Engine {
   // Null unless this node leads the run in that epoch.
   std::shared_ptr<Leadership> FindLeadership(RunId run, Epoch epoch);
 
+  bool alone() const { return transport_ == nullptr; }
   RunServices& services() const { return services_; }
   Runners& runners() { return runners_; }
   Transfers& transfers() { return transfers_; }
@@ -65,6 +66,7 @@ class Driver final : public Engine {
   void Apply(const schedule::FetchEnded& ended);
   void Apply(const schedule::RootEnded& ended);
   void Apply(const schedule::ForgetRun& forget);
+  void BeginLane(std::shared_ptr<Lane>* next);
   Result<std::shared_ptr<Site>> OpenSite(RunId run);
   std::shared_ptr<Site> SiteOf(RunId run) const;
   void Report(Lane::Contents& contents);

@@ -71,7 +71,7 @@ TEST(Cluster, SpreadsAHotBlobAsATree) {
   std::map<Hash, int> total;
   for (std::uint32_t node = 0; node < 64; ++node) {
     for (const auto& [hash, copies] : cluster.traffic(NodeId{node}).copies_sent) {
-      EXPECT_LE(copies, 3);
+      EXPECT_LE(copies, 2);
       total[hash] += copies;
     }
   }

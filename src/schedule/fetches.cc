@@ -10,7 +10,7 @@ constexpr std::size_t kMostGuesses = 4096;
 constexpr Duration kInterest = 5s;
 constexpr Duration kShortestRest = 10ms;
 constexpr Duration kLongestRest = 200ms;
-constexpr int kMostPeersTried = 12;
+constexpr int kMostPeersTried = 16;
 
 }  // namespace
 

@@ -3,7 +3,7 @@
 namespace tine::schedule {
 namespace {
 
-constexpr std::size_t kFanOut = 3;
+constexpr std::size_t kFanOut = 2;
 
 }  // namespace
 

@@ -7,8 +7,8 @@
 
 namespace tine::schedule {
 
-// Passes on the blobs that a node has or is about to have. It sends each to a few nodes, and refers later askers to
-// those, which do the same: so a hot blob spreads as a tree, and no node's link carries more than a few copies.
+// Passes on the blobs that a node has or is about to have. It sends each to two nodes, and refers later askers to
+// those, which do the same: so a hot blob spreads as a tree, and no node's link carries more than two copies.
 class Spread {
  public:
   explicit Spread(Link& link) : link_(link) {}
