@@ -80,6 +80,7 @@ void PrintTable(const ClusterConfig& cluster, const std::vector<NodeReport>& rep
     print_row(ToString(report.id), waiting ? "up, not ready" : Name(report.state),
               report.pid ? std::to_string(*report.pid) : "-", cluster.address(report.id).ToString(),
               cluster.EtcdPosition(report.id) ? "yes" : "", report.status.bytes_sent, report.status.bytes_received);
+    if (!report.status.trouble.empty()) std::cout << fmt::format("      {}\n", report.status.trouble);
   }
 }
 

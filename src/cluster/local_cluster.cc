@@ -144,6 +144,9 @@ class Launcher {
       if (report.state == NodeReport::State::kDown) {
         return Fail(ErrorKind::kBadInput, "node {} did not start: {}", name, LastWords(folder_, report.id));
       }
+      if (!report.status.trouble.empty()) {
+        return Fail(ErrorKind::kUnavailable, "node {}: {}", name, report.status.trouble);
+      }
       if (report.rejected()) return std::unexpected(*report.problem);
       if (report.state == NodeReport::State::kPaused && std::ranges::count(started_, report.id) == 0) {
         return Fail(ErrorKind::kUnavailable, "node {0} is paused; resume it, or use `tine cluster restart --node {0}`",

@@ -57,7 +57,7 @@ void NodeNetwork::Stop() {
 
 NodeStatus NodeNetwork::Status() const {
   const std::optional<etcd::Registration> registration = membership_->registration();
-  NodeStatus status;
+  NodeStatus status{.trouble = member_ ? member_->trouble() : ""};
   for (const auto& [node, incarnation] : membership_->live()) {
     status.newest_incarnation = std::max(status.newest_incarnation, std::to_underlying(incarnation));
     if (node == transport_->self() && registration && incarnation == registration->incarnation) {

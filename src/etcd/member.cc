@@ -17,11 +17,14 @@ using Phase = Charter::Phase;
 constexpr milliseconds kBeat{1000};
 constexpr milliseconds kQuickBeat{25};  // Until it votes. It slows down if that takes long.
 constexpr milliseconds kStaleAfter{10'000};
-constexpr milliseconds kRestartInterval{500};
+constexpr milliseconds kRestartPause{300};
+constexpr milliseconds kRestartPauseInTrouble{5000};
+constexpr std::chrono::minutes kAuditInterval{5};
 // Long enough for the empty members to rejoin, if there is a quorum to let them. It grows each time, so that an etcd
 // which is merely slow to start is not restored for ever.
 constexpr milliseconds kWaitBeforeRestoring{5000};
 constexpr unsigned kFailuresBeforeRejoining = 3;
+constexpr unsigned kFailuresBeforeTrouble = 5;
 
 constexpr const char* kCharterFile = "charter";
 constexpr std::uint8_t kVersion = 1;
@@ -46,14 +49,15 @@ Charter NewEmptyCharter(const MemberOptions& options) {
   return Charter::Empty(options.members.size(), std::uniform_int_distribution<std::uint64_t>()(entropy));
 }
 
-Result<Charter> LoadCharter(const MemberOptions& options) {
+Result<Charter> LoadCharter(const MemberOptions& options, bool has_log) {
   const Result<std::string> file = ReadSmallFile(options.folder / kCharterFile);
   if (!file && file.error().kind != ErrorKind::kNotFound) return std::unexpected(file.error());
   const Result<Sealed> sealed = Decode<Sealed>(AsBytes(file.value_or("")), "charter");
   // An empty member draws a new nonce at each start: this disk may be a copy from before it became a founder.
   if (!sealed || sealed->charter.phase == Phase::kEmpty) return NewEmptyCharter(options);
-  // A log that was cut short while being made lists no voters, and a lone founder has nobody to learn them from.
-  if (sealed->charter.phase == Phase::kFounding && options.members.size() == 1) return NewEmptyCharter(options);
+  // So does a founder that got no further. A lone one does not trust a log that it may not have finished making.
+  if (sealed->charter.phase == Phase::kFounding && (!has_log || options.members.size() == 1))
+    return NewEmptyCharter(options);
   if (sealed->charter.stamps.size() != options.members.size()) {
     return Fail(ErrorKind::kBadInput, "{} is of an etcd with {} members, but cluster.toml lists {}; undo the change",
                 options.folder.string(), sealed->charter.stamps.size(), options.members.size());
@@ -66,7 +70,6 @@ Result<Charter> LoadCharter(const MemberOptions& options) {
 Member::Member(MemberOptions options, Transport& transport, ServerProcess server)
     : options_(std::move(options)),
       transport_(transport),
-      seat_(std::make_unique<Seat>(options_)),
       server_(std::move(server)),
       heard_(options_.members.size()) {}
 
@@ -74,7 +77,7 @@ Member::~Member() { Stop(); }
 
 Result<std::unique_ptr<Member>> Member::Open(MemberOptions options, Transport& transport) {
   std::unique_ptr<Member> member(new Member(options, transport, TRY(ServerProcess::Prepare(options))));
-  member->charter_ = TRY(LoadCharter(options));
+  member->charter_ = TRY(LoadCharter(options, member->server_.HasLog()));
   member->revision_ = member->charter_.revision;
   transport.Listen(Channel::kEtcd, std::bind_front(&Member::OnMessage, member.get()));
   return member;
@@ -84,13 +87,15 @@ void Member::Start() {
   thread_ = std::jthread([this](std::stop_token stop) { Run(std::move(stop)); });
 }
 
-void Member::Stop() {
-  thread_.request_stop();
-  seat_->Cancel();
-  thread_ = {};
+void Member::Stop() { thread_ = {}; }
+
+std::string Member::trouble() const {
+  const std::lock_guard lock(mutex_);
+  return trouble_;
 }
 
 void Member::Run(std::stop_token stop) {
+  seat_ = std::make_unique<Seat>(options_, stop);
   std::string last_problem;
   Deadline last_voted = std::chrono::steady_clock::now();
   while (!stop.stop_requested()) {
@@ -137,12 +142,13 @@ Result<> Member::Forget(std::string_view why) {
   voting_ = false;
   TRY(Adopt(NewEmptyCharter(options_)));
   spdlog::warn("giving up this node's log of etcd, because {}", why);
-  failures_ = 0;
+  failures_with_log_ = 0;
   revision_ = 0;
   return {};
 }
 
 Result<> Member::Rejoin() {
+  if (!Passed(next_start_)) return {};
   TRY(server_.SetLogAside());
   std::vector<MemberAddress> members = TRY(seat_->Vacate());
   const Council now = council();  // That may have taken seconds.
@@ -153,21 +159,27 @@ Result<> Member::Rejoin() {
 }
 
 Result<> Member::KeepRunning() {
-  if (server_.Reap()) {
-    voting_ = false;
-    ++failures_;
-    spdlog::warn("etcd has ended; see {}", server_.output_file().string());
-  }
+  if (server_.Reap()) NoteFailure();
   if (server_.started()) return Attend();
   if (charter_.has_log() && !server_.HasLog()) return Forget("it is gone");
-  // So it goes when the log is corrupt, or the others have removed this member.
-  if (failures_ >= kFailuresBeforeRejoining && seat_->OthersHaveQuorum()) return Forget("etcd cannot run with it");
   if (!Passed(next_start_)) return {};
-  next_start_ = After(kRestartInterval);
-  TRY(Restamp(charter_.phase));
+  // So it goes when the log is corrupt, or the others have removed this member.
+  if (charter_.has_log() && failures_with_log_ >= kFailuresBeforeRejoining && seat_->OthersHaveQuorum()) {
+    return Forget("etcd cannot run with it");
+  }
+  std::ignore = Restamp(charter_.phase);  // On a full disk, etcd may still have room in its log.
   Bootstrap bootstrap{options_.members};
   if (charter_.phase == Phase::kFounding) bootstrap.founding_token = HashValues("founders", charter_.lineage).Hex();
   return server_.Start(bootstrap);
+}
+
+void Member::NoteFailure() {
+  voting_ = false;
+  ++failures_with_log_;
+  const std::string complaint = server_.LastComplaint();
+  spdlog::warn("etcd has ended: {}", complaint);
+  if (++failures_ >= kFailuresBeforeTrouble) SetTrouble("etcd cannot run: " + complaint);
+  next_start_ = After(failures_ >= kFailuresBeforeTrouble ? kRestartPauseInTrouble : kRestartPause);
 }
 
 // While etcd is running.
@@ -182,16 +194,23 @@ Result<> Member::Attend() {
   if (changed) spdlog::info("etcd's member {}", applied ? "votes" : "is not part of a quorum");
   if (applied) {
     revision_ = *applied;
-    failures_ = 0;
+    failures_ = failures_with_log_ = 0;
     restore_at_.reset();
+    SetTrouble("");
   }
   const Result<> stamped =
       changed || Passed(next_stamp_) ? Restamp(applied ? Phase::kMember : charter_.phase) : Result<>();
   voting_ = applied.has_value();
+  if (applied && Passed(next_audit_)) return Audit();
   if (applied || !stamped) return stamped;
   // Only a member that has rejoined can be a learner.
   if (charter_.stamps[options_.self].rejoinings > 0) std::ignore = seat_->AskForPromotion();
   return ConsiderRestoring();
+}
+
+Result<> Member::Audit() {
+  next_audit_ = After(kAuditInterval);
+  return seat_->IsCorrupt(revision_) ? Forget("its contents differ from those of the other members") : Result<>();
 }
 
 Result<> Member::Restamp(Phase phase) {
@@ -217,13 +236,20 @@ Result<> Member::ConsiderRestoring() {
 }
 
 Result<> Member::Adopt(const Charter& charter) {
-  TRY(WriteSyncedFile(options_.folder / kCharterFile, AsText(Encode(Sealed{.charter = charter}))));
+  const Result<> saved = WriteSyncedFile(options_.folder / kCharterFile, AsText(Encode(Sealed{.charter = charter})));
+  if (!saved && !charter_.has_log()) SetTrouble(saved.error().message);
+  if (!saved) return saved;
   {
     const std::lock_guard lock(mutex_);
     charter_ = charter;
   }
   Announce(/*ask=*/false);
   return {};
+}
+
+void Member::SetTrouble(std::string trouble) {
+  const std::lock_guard lock(mutex_);
+  trouble_ = std::move(trouble);
 }
 
 void Member::OnMessage(NodeId from, const Bytes& message) {

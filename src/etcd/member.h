@@ -29,6 +29,8 @@ class Member {
 
   // Whether it was part of a quorum when last checked, which is every second.
   bool voting() const { return voting_; }
+  // What keeps it from running, if that is a fault of this node which will not pass by itself; else empty.
+  std::string trouble() const;
 
  private:
   struct Heard {
@@ -43,11 +45,14 @@ class Member {
   Result<> Forget(std::string_view why);
   Result<> Rejoin();
   Result<> KeepRunning();
+  void NoteFailure();
   Result<> Attend();
+  Result<> Audit();
   Result<> Restamp(Charter::Phase phase);
   Result<> ConsiderRestoring();
 
   Result<> Adopt(const Charter& charter);
+  void SetTrouble(std::string trouble);
   void OnMessage(NodeId from, const Bytes& message);
   void Announce(bool ask);
   Council CouncilLocked() const;
@@ -55,21 +60,24 @@ class Member {
 
   const MemberOptions options_;
   Transport& transport_;
-  std::unique_ptr<Seat> seat_;
   std::atomic<bool> voting_ = false;
 
   // The thread's own.
   ServerProcess server_;
+  std::unique_ptr<Seat> seat_;
   Deadline next_start_;
   Deadline next_stamp_;
+  Deadline next_audit_;
   std::optional<Deadline> restore_at_;
-  unsigned failures_ = 0;  // How often etcd has ended since it last voted.
+  unsigned failures_ = 0;           // How often etcd has ended since it last voted.
+  unsigned failures_with_log_ = 0;  // Of those, with its present log.
   Revision revision_ = 0;
 
   mutable std::mutex mutex_;
   std::condition_variable_any news_;
   Charter charter_;  // As on the disk. Only the thread changes it.
   std::vector<std::optional<Heard>> heard_;
+  std::string trouble_;
   std::jthread thread_;
 };
 

@@ -87,6 +87,23 @@ TEST_F(MemberTest, ACorruptDatabaseIsGivenUp) {
   EXPECT_TRUE(Mirror(client_, "k").Becomes({{"k", "kept"}}));
 }
 
+TEST_F(MemberTest, ADatabaseWithAFlippedBitIsGivenUp) {
+  const fs::path database = etcd_.folder(0) / "data/member/snap/db";
+  // A batch's pages reach the file before it commits. Those of a later batch show that it has.
+  for (const char* marker : {"first batch", "second batch"}) {
+    PutSurely(client_, "marker", marker);
+    ASSERT_TRUE(Eventually([&] { return Must(ReadSmallFile(database)).contains(marker); }));
+  }
+  etcd_.Stop(0);
+  std::string bytes = Must(ReadSmallFile(database));
+  while (bytes.contains("kept")) bytes[bytes.find("kept")] ^= 1;
+  Must(WriteSmallFile(database, bytes));
+  etcd_.Start(0);
+  EXPECT_TRUE(Eventually([&] { return GaveUpItsLog(0) && etcd_.voting(0); }));
+  EXPECT_FALSE(GaveUpItsLog(1) || GaveUpItsLog(2));
+  EXPECT_TRUE(Mirror(client_, "k").Becomes({{"k", "kept"}}));
+}
+
 TEST_F(MemberTest, StartsOverFromTheSurvivorWhenMostDisksAreLost) {
   ASSERT_TRUE(
       Eventually([&] { return Client({etcd_.addresses()[2]}, etcd_.ClientCredentials()).Read("k").has_value(); }));

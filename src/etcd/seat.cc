@@ -1,6 +1,7 @@
 #include "etcd/seat.h"
 
 #include <algorithm>
+#include <map>
 
 #include "etcd/gateway_json.h"
 
@@ -16,38 +17,49 @@ std::vector<MemberAddress> Others(const MemberOptions& options) {
   return others;
 }
 
-// Reads are linearizable, so one that succeeds was confirmed by a quorum. A learner refuses them.
-Result<Revision> ReadThroughQuorum(Gateway& gateway, Gateway::Repeat repeat) {
-  return RevisionOf(TRY(gateway.Call("kv/txn", ToJson({.then = {Get{"quorum"}}}), repeat)));
-}
-
 }  // namespace
 
-Seat::Seat(const MemberOptions& options)
-    : members_(options.members),
+Seat::Seat(const MemberOptions& options, std::stop_token stop)
+    : options_(options),
+      stop_(std::move(stop)),
       peer_url_(Url(options.own().peer)),
       own_({options.own()}, 0, options.credentials),
       others_(Others(options), 0, options.credentials) {}
 
 Result<Revision> Seat::CheckVoting() { return ReadThroughQuorum(own_, Gateway::Repeat::kNever); }
 
-bool Seat::OthersHaveQuorum() { return ReadThroughQuorum(others_, Gateway::Repeat::kAlways).has_value(); }
+bool Seat::OthersHaveQuorum() {
+  return options_.members.size() > 1 && ReadThroughQuorum(others_, Gateway::Repeat::kAlways).has_value();
+}
+
+bool Seat::IsCorrupt(Revision revision) {
+  if (options_.members.size() == 1) return false;
+  const Result<Hash> ours = HashContents(options_.own(), revision);
+  if (!ours) return false;
+  std::map<Hash, std::size_t> votes;
+  for (const MemberAddress& member : Others(options_)) {
+    const Result<Hash> theirs = HashContents(member, revision);
+    if (theirs == *ours) break;
+    if (theirs && 2 * ++votes[*theirs] > options_.members.size()) return true;
+  }
+  return false;
+}
 
 Result<std::vector<MemberAddress>> Seat::Vacate() {
   TRY(ReadThroughQuorum(others_, Gateway::Repeat::kAlways));  // So that the list is current.
   bool blocked = false;
   for (const Listed& member : TRY(List())) {
     if (member.peer_url == peer_url_ || IsStuckLearner(member)) {
-      TRY(others_.Call("cluster/member/remove", {{"ID", member.id}}, Gateway::Repeat::kAlways));
+      TRY(AskOthers("cluster/member/remove", {{"ID", member.id}}, Gateway::Repeat::kAlways));
     } else {
       blocked |= member.learner;
     }
   }
   if (blocked) return Fail(ErrorKind::kUnavailable, "another member is rejoining first");
   const std::vector<Listed> listed =
-      ToListed(TRY(others_.Call("cluster/member/add", {{"peerURLs", Json::array({peer_url_})}, {"isLearner", true}},
-                                Gateway::Repeat::kIfNoEffect)));
-  std::vector<MemberAddress> members = members_;
+      ToListed(TRY(AskOthers("cluster/member/add", {{"peerURLs", Json::array({peer_url_})}, {"isLearner", true}},
+                             Gateway::Repeat::kIfNoEffect)));
+  std::vector<MemberAddress> members = options_.members;
   std::erase_if(members, [&](const MemberAddress& member) {
     return std::ranges::count(listed, Url(member.peer), &Listed::peer_url) == 0;
   });
@@ -57,14 +69,26 @@ Result<std::vector<MemberAddress>> Seat::Vacate() {
 Result<> Seat::AskForPromotion() {
   for (const Listed& member : TRY(List())) {
     if (member.peer_url != peer_url_ || !member.learner) continue;
-    TRY(others_.Call("cluster/member/promote", {{"ID", member.id}}, Gateway::Repeat::kNever));
+    TRY(AskOthers("cluster/member/promote", {{"ID", member.id}}, Gateway::Repeat::kNever));
   }
   return {};
 }
 
-void Seat::Cancel() {
-  own_.Cancel();
-  others_.Cancel();
+Result<Json> Seat::AskOthers(std::string_view method, const Json& request, Gateway::Repeat repeat) {
+  return others_.Call(method, request, repeat, stop_);
+}
+
+// Reads are linearizable, so one that succeeds was confirmed by a quorum. A learner refuses them.
+Result<Revision> Seat::ReadThroughQuorum(Gateway& gateway, Gateway::Repeat repeat) {
+  return RevisionOf(TRY(gateway.Call("kv/txn", ToJson({.then = {Get{"quorum"}}}), repeat, stop_)));
+}
+
+Result<Hash> Seat::HashContents(const MemberAddress& member, Revision revision) {
+  Json request = KeyRange("", /*prefix=*/true);
+  request["revision"] = revision;
+  Gateway gateway({member}, 0, options_.credentials);
+  return HashBytes(
+      AsBytes(Field(TRY(gateway.Call("kv/range", request, Gateway::Repeat::kNever, stop_)), "kvs").dump()));
 }
 
 std::vector<Seat::Listed> Seat::ToListed(const Json& response) {
@@ -78,7 +102,7 @@ std::vector<Seat::Listed> Seat::ToListed(const Json& response) {
 }
 
 Result<std::vector<Seat::Listed>> Seat::List() {
-  return ToListed(TRY(others_.Call("cluster/member/list", Json::object(), Gateway::Repeat::kNever)));
+  return ToListed(TRY(AskOthers("cluster/member/list", Json::object(), Gateway::Repeat::kNever)));
 }
 
 bool Seat::IsStuckLearner(const Listed& member) {

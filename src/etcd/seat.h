@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/hash.h"
 #include "etcd/gateway.h"
 #include "etcd/key_value_store.h"
 #include "etcd/server_process.h"
@@ -13,19 +14,21 @@ namespace tine::etcd {
 // Our member's place in etcd's configuration, and the requests that change it. Each blocks for some seconds at most.
 class Seat {
  public:
-  explicit Seat(const MemberOptions& options);
+  // Once `stop` is requested, they fail at once.
+  Seat(const MemberOptions& options, std::stop_token stop);
 
   // The revision that our member has applied. Fails unless it votes and is part of a quorum.
   Result<Revision> CheckVoting();
   // Whether there is a quorum without our member, which must not be running.
   bool OthersHaveQuorum();
 
+  // Whether most members agree on other contents at `revision` than ours has. etcd's database has no checksums.
+  bool IsCorrupt(Revision revision);
+
   // Has the others remove our old self and add a learner. Returns the members that it must be told of.
   Result<std::vector<MemberAddress>> Vacate();
   // Asks for a vote if our member is a learner. The leader grants it once the learner has caught up.
   Result<> AskForPromotion();
-
-  void Cancel();
 
  private:
   struct Listed {
@@ -34,11 +37,15 @@ class Seat {
     bool learner = false;
   };
 
+  Result<nlohmann::json> AskOthers(std::string_view method, const nlohmann::json& request, Gateway::Repeat repeat);
+  Result<Revision> ReadThroughQuorum(Gateway& gateway, Gateway::Repeat repeat);
+  Result<Hash> HashContents(const MemberAddress& member, Revision revision);
   static std::vector<Listed> ToListed(const nlohmann::json& response);
   Result<std::vector<Listed>> List();
   bool IsStuckLearner(const Listed& member);
 
-  const std::vector<MemberAddress> members_;
+  const MemberOptions options_;
+  const std::stop_token stop_;
   const std::string peer_url_;
   Gateway own_;
   Gateway others_;  // For a member that is alone, itself.

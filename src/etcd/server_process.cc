@@ -4,11 +4,12 @@
 #include <fmt/ranges.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <sstream>
 #include <thread>
 
 #include "base/small_file.h"
-#include "etcd/key_value_store.h"
+#include "etcd/gateway_json.h"
 #include "etcd/prefix_watch.h"
 #include "net/deadline.h"
 #include "net/socket.h"
@@ -109,6 +110,17 @@ Result<> ServerProcess::UseRestoredLog() const {
   fs::remove_all(discarded_folder(), ignored);
   fs::rename(restored_folder(), discarded_folder(), ignored);
   return SyncFolder(options_.folder);
+}
+
+std::string ServerProcess::LastComplaint() const {
+  std::string complaint;
+  std::ifstream output(output_file());
+  for (std::string line; std::getline(output, line);) {
+    if (!line.contains(R"("level":"fatal")") && !line.contains(R"("level":"panic")")) continue;
+    const Json entry = Json::parse(line, nullptr, /*allow_exceptions=*/false);
+    complaint = fmt::format("{} ({}); ", TextField(entry, "msg"), TextField(entry, "error"));
+  }
+  return complaint + "see " + output_file().string();
 }
 
 void ServerProcess::TrimOutput() const {

@@ -50,13 +50,15 @@ class ServerProcess {
   // Swaps that for the present log, in one step.
   Result<> UseRestoredLog() const;
 
-  std::filesystem::path output_file() const { return options_.folder / "output"; }
+  // The last fatal error that etcd reported, and where to read more.
+  std::string LastComplaint() const;
   void TrimOutput() const;
 
  private:
   ServerProcess(MemberOptions options, std::string program)
       : options_(std::move(options)), program_(std::move(program)) {}
 
+  std::filesystem::path output_file() const { return options_.folder / "output"; }
   std::filesystem::path data_folder() const { return options_.folder / "data"; }
   std::filesystem::path restored_folder() const { return options_.folder / "restored"; }
   std::filesystem::path discarded_folder() const { return options_.folder / "discarded"; }

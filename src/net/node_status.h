@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
 #include "base/fields.h"
 
@@ -12,7 +13,8 @@ struct NodeStatus {
   std::int64_t newest_incarnation = 0;  // Of the live nodes it knows. Ready nodes that agree on it know each other.
   std::uint64_t bytes_sent = 0;         // On its own port and to other nodes', as encrypted, since its process started.
   std::uint64_t bytes_received = 0;
-  TINE_FIELDS(ready, newest_incarnation, bytes_sent, bytes_received)
+  std::string trouble;  // Why it will not become ready until someone helps; or empty.
+  TINE_FIELDS(ready, newest_incarnation, bytes_sent, bytes_received, trouble)
 };
 
 }  // namespace tine
