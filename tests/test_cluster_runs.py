@@ -190,6 +190,18 @@ def test_a_damaged_copy_is_mended(start_cluster, compile_program, data):
     assert cluster.wait(before.result["run"]).answer == before.answer
 
 
+def test_a_node_whose_index_is_broken_is_filled_again(start_cluster, compile_program, data):
+    cluster = start_cluster(3, "--slots", 1)
+    before = cluster.run("--input", f"data={data}", compile_program(COPY))
+    for file in cluster.kill("n0").glob("vault/index.db*"):
+        file.write_bytes(random.Random(2).randbytes(file.stat().st_size))
+    cluster.restart("n0")
+    wait_until(lambda: "repaired" in cluster.node_logs(), "n0 is filled again")
+    cluster.destroy("n1")
+    cluster.destroy("n2")
+    assert cluster.wait(before.result["run"]).answer == before.answer
+
+
 def test_an_input_is_stored_once_and_freed_with_its_last_run(start_cluster, compile_program, data):
     cluster, program = start_cluster(5, "--slots", 1), compile_program(COPY)
     outcomes = [cluster.run("--input", f"data={data}", program) for _ in range(5)]

@@ -1,5 +1,7 @@
 #include "node/node.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/small_file.h"
 #include "cluster/node_network.h"
 #include "node/peer_service.h"
@@ -21,6 +23,16 @@ std::vector<std::uint32_t> NumberHosts(const ClusterConfig& cluster) {
   for (const HostPort& node : cluster.nodes)
     hosts.push_back(numbers.try_emplace(node.host, numbers.size()).first->second);
   return hosts;
+}
+
+// A vault that cannot be mended is set aside, not deleted. The node then comes back empty, and repair fills it.
+Result<std::unique_ptr<Vault>> OpenVault(const std::filesystem::path& folder) {
+  if (Vault::IsDamaged(folder)) {
+    const std::string aside = fmt::format("{}.damaged-{}", folder.native(), std::time(nullptr));
+    if (std::rename(folder.c_str(), aside.c_str()) != 0) return FailWithErrno(aside);
+    spdlog::error("the vault is damaged, and is now {}; check the disk, then delete that folder", aside);
+  }
+  return Vault::Open(folder);
 }
 
 }  // namespace
@@ -70,7 +82,7 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config) {
   // The port comes first: it keeps a second process of the same node away from the folder.
   std::unique_ptr<NodeNetwork> network = TRY(NodeNetwork::Open(config));
   for (const char* folder : {kLogFolder, kSpillFolder}) TRY(MakeSyncedFolder(config.data_dir / folder));
-  std::unique_ptr<Vault> vault = TRY(Vault::Open(config.data_dir / kVaultFolder));
+  std::unique_ptr<Vault> vault = TRY(OpenVault(config.data_dir / kVaultFolder));
 
   auto parts = std::make_unique<Parts>(config, std::move(network), std::move(vault));
   parts->network->transport().ServeClients(std::bind_front(&UserService::Handle, &parts->user_service));

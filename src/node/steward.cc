@@ -107,6 +107,7 @@ bool Steward::StartRepair(const StoredEntry& stored, const ClusterView& view) {
   if (repair_not_before_.contains(run)) return true;
   const bool posted = repairs_.Post([this, stored, run, lost = lost_] {
     const Result<> repaired = Repair(stored, lost);
+    if (repaired) spdlog::info("run {}: repaired", ToString(run));
     if (!repaired) spdlog::warn("run {}: cannot repair it: {}", ToString(run), repaired.error().message);
     const std::lock_guard done(mutex_);
     repair_not_before_[run] = After(repaired ? 0s : kPauseAfterFailedRepair);

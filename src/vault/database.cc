@@ -65,7 +65,9 @@ std::unexpected<Error> Database::LastError() const {
     return Fail(ErrorKind::kUnavailable, "{}: the disk is full; free some space, or remove runs with `tine rm`",
                 file_.parent_path().native());
   }
-  return Fail(ErrorKind::kUnavailable, "{}: {}", file_.native(), sqlite3_errmsg(connection_.get()));
+  const bool damaged = code == SQLITE_CORRUPT || code == SQLITE_NOTADB;
+  return Fail(damaged ? ErrorKind::kBadInput : ErrorKind::kUnavailable, "{}: {}", file_.native(),
+              sqlite3_errmsg(connection_.get()));
 }
 
 void Database::Bind(sqlite3_stmt* statement, int position, std::uint64_t number) {

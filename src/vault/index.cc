@@ -54,6 +54,13 @@ Result<std::unique_ptr<VaultIndex>> VaultIndex::Open(const std::filesystem::path
   return index;
 }
 
+bool VaultIndex::IsDamaged(const std::filesystem::path& folder) {
+  const Result<bool> sound = [&]() -> Result<bool> {
+    return TRY(Database::Open(folder / "index.db")).Any("SELECT 1 FROM pragma_quick_check WHERE quick_check = 'ok'");
+  }();
+  return sound ? !*sound : sound.error().kind == ErrorKind::kBadInput;
+}
+
 Result<> VaultIndex::WriteToFreeSpace(Database::Durability durability, const std::function<Result<>(Database&)>& body) {
   const Result<> written = Write(durability, body);
   return written || unlink(reserve_.c_str()) != 0 ? written : Write(durability, body);

@@ -13,6 +13,7 @@ class VaultIndex {
  public:
   // Makes the tables if they are not there.
   static Result<std::unique_ptr<VaultIndex>> Open(const std::filesystem::path& folder);
+  static bool IsDamaged(const std::filesystem::path& folder);
 
   // Each returns what `body(database)` does.
   auto Read(const auto& body) {

@@ -104,6 +104,8 @@ Result<std::unique_ptr<Vault>> Vault::Open(const std::filesystem::path& folder) 
   return std::unique_ptr<Vault>(new Vault(std::move(state)));
 }
 
+bool Vault::IsDamaged(const std::filesystem::path& folder) { return VaultIndex::IsDamaged(folder); }
+
 Result<Hash> Vault::Put(ByteView bytes) { return state_->blobs.Put(bytes); }
 Result<Blob> Vault::Get(const Ref& ref) { return state_->blobs.Get(ref.hash); }
 Result<bool> Vault::Contains(const Hash& hash) { return state_->blobs.Contains(hash); }

@@ -18,6 +18,8 @@ class Vault : public BlobSource, public BlobSink {
  public:
   // Makes the folder if need be.
   static Result<std::unique_ptr<Vault>> Open(const std::filesystem::path& folder);
+  // Whether the structure of the folder's index is broken, which no Put can mend. Reads all of the index.
+  static bool IsDamaged(const std::filesystem::path& folder);
   ~Vault() override;
 
   // This Vault can read the blob at once. It is durable only when a saved manifest pins it.

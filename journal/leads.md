@@ -1,0 +1,42 @@
+# Who leads a run, and who notices when it dies
+
+**The problem.** 900 jobs arrive at once on up to 1,000 nodes. Each needs one lead, soon, and another when that one dies,
+with no master and without making etcd the bottleneck.
+
+**Options.** The figures are arithmetic, not measurements.
+
+| How | Load on etcd |
+|---|---|
+| Every node watches the queue and races to claim | 900 jobs × 4 writes × 1,000 watchers = 3.6 million events, and most claims fail. |
+| Every node polls for its own runs | 500 reads a second when idle, at one each 2 s. |
+| **The submitting node names the lead; eight stewards poll** | At most 4 reads a second, whatever the size. |
+
+The lead is the live node that ranks first for the run's id, and is told directly. Runs fall into eight shards, and the
+node that ranks first for a shard is its steward: it reads the shard's unsettled runs every 2 s and whenever membership
+changes, reminds their leads, and replaces those that are gone. Nothing rests on there being one steward, or on any of
+these messages arriving. A lead that has heard nothing of a run for 6 s asks etcd, which is how it learns of a removal
+that it missed.
+
+Being named is not leading. A node claims an epoch when the run's turn comes in its own queue, so each epoch is one
+execution, and a node that was merely cut off keeps its runs if nobody has replaced it. The queue lets the user with the
+fewest running go first, and has a reserve, so that a user with none running need not wait behind another's night.
+
+A running lead is replaced only when its lease runs out (5 s). Acting on a refused connection would be quicker and as
+safe, but each wrong guess would run a root again. A lead that does not answer at submission is replaced at once, since
+nothing is lost. A lead whose own disk is full hands the run on, three times at most.
+
+**Clients have no session.** A waiting client keeps asking the lead for news, through any node. The same exchange carries
+the run's questions about stdin and `--live` files, and the answers, so those survive a change of either node with no
+code of their own. If a task needs a client that has not asked for 20 s, the run is aborted.
+
+**Measured** on a 32-core VM at a load of 30 to 45.
+
+- 900 empty jobs from 64 clients on 16 nodes of 2 slots: all submitted in 2.8 s, and all fetched, acknowledged, by 4.8 s.
+- An idle node without an etcd member: 15 MB resident, of which 2.2 MB is its own.
+- Six clients ran jobs, half with logged calls, for 100 s each on 3, 5 and 8 nodes, while one or two nodes at a time were
+  killed, paused, emptied or rolled back (35 faults). All 1,222 jobs were acknowledged, could be fetched afterwards, and
+  matched a rerun from their log or another run of the same job. The slowest took 24 s.
+
+**Known limits.** Leads are spread by hash, not by load, and a queued run does not move to an idle node. Fairness between
+users is within each node's queue. There are no priorities. A lead that can reach etcd but no other node keeps its runs
+until the partition ends.
