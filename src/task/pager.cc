@@ -118,10 +118,12 @@ Result<> Pager::FaultToRead(BlockIndex block) {
 Result<> Pager::FaultToWrite(BlockIndex block) {
   const std::uint32_t count = RunBelow(block, /*writable_only=*/true) / 2 + 1;
   const bool scanning = count > 1;
-  WritableBlock* writable = writable_.Add(block, scanning);
+  // A task that goes through its memory once is better off with a small window, which stays in the processor's caches.
+  const bool may_borrow = !scanning || evicted_.contains(block);
+  WritableBlock* writable = writable_.Add(block, scanning, may_borrow);
   if (writable == nullptr) {
     TRY(EvictWritable());
-    writable = writable_.Add(block, scanning);
+    writable = writable_.Add(block, scanning, may_borrow);
     CHECK(writable != nullptr);
   }
   TRY(Load(block, *writable));
@@ -129,7 +131,7 @@ Result<> Pager::FaultToWrite(BlockIndex block) {
   for (BlockIndex next = block + 1; next < block + count && map_.KindOf(next, depth_) == Kind::kWorkspace; ++next) {
     const std::optional<Leaf> source = TRY(SourceOf(next));
     if (writable_.Find(next) != nullptr || !source || !TRY(IsAtHand(*source))) break;
-    writable = writable_.Add(next, scanning);
+    writable = writable_.Add(next, scanning, /*may_borrow=*/false);
     if (writable == nullptr) break;
     TRY(Load(next, *writable));
   }
@@ -214,7 +216,7 @@ Result<std::vector<OwnWrite>> Pager::Seal() {
     WritableBlock& writable = *writable_.Find(block);
     if (writable.TakeChanges(changes_)) {
       TRY(SetAside(block, writable));
-      writable.Accept(changes_);
+      writable.IsStreamed(changes_) ? writable_.Remove(block) : writable.Accept(changes_);
     } else if (writable.is_idle()) {
       writable_.Remove(block);
     }
@@ -255,7 +257,7 @@ Result<> Pager::Finish(WriteSet* writes) {
     WritableBlock& writable = *writable_.Find(block);
     if (writable.TakeChanges(changes_)) {
       if (writes != nullptr) TRY(writes->FinishBlock(block, changes_, writable.contents()));
-      writable.Undo(changes_);
+      writable.IsStreamed(changes_) ? writable_.Remove(block) : writable.Undo(changes_);
     } else if (writable.is_idle()) {
       writable_.Remove(block);
     }

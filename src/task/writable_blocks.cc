@@ -36,7 +36,7 @@ void WritableBlock::Mark(const Mask& mask) {
 
 bool WritableBlock::TakeChanges(BlockChanges& changes) {
   changes.stored = Bitmap::OfNonZero(marks_.data());
-  changes.changed = Differences();
+  changes.changed = changes.stored.full() ? Bitmap() : Differences();
   if (!changes.stored.empty()) {
     changes.stored.CopyLines(ZeroBlock().data(), marks_.data());
     changes.changed -= changes.stored;
@@ -46,6 +46,10 @@ bool WritableBlock::TakeChanges(BlockChanges& changes) {
   }
   Used();
   return true;
+}
+
+bool WritableBlock::IsStreamed(const BlockChanges& changes) const {
+  return !is_hot() && Edit::CarriesWholeBlock(changes.stored.count() + changes.changed.count());
 }
 
 void WritableBlock::Accept(const BlockChanges& changes) {
@@ -84,10 +88,10 @@ WritableBlock* WritableBlocks::Find(BlockIndex block) {
   return found == entries_.end() ? nullptr : &found->second;
 }
 
-WritableBlock* WritableBlocks::Add(BlockIndex block, bool populate) {
+WritableBlock* WritableBlocks::Add(BlockIndex block, bool populate, bool may_borrow) {
   const std::uint32_t slot = free_slots_.empty() ? slots_ever_used_ : *free_slots_.begin();
   if (slot >= own_slots_) {
-    if (slot == kMostBlocks || !cache_.Borrow(kSlotBytes)) return nullptr;
+    if (!may_borrow || slot == kMostBlocks || !cache_.Borrow(kSlotBytes)) return nullptr;
     ++borrowed_slots_;
   }
   if (free_slots_.erase(slot) == 0) ++slots_ever_used_;

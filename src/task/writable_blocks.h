@@ -29,7 +29,9 @@ class WritableBlock {
   Bitmap Differences() const { return Bitmap::OfDifferences(contents_.data(), baseline().data()); }
   // What has happened since the baseline. Returns false if nothing has. Clears the marks.
   bool TakeChanges(BlockChanges& changes);
-  // After TakeChanges, one of these: moves the baseline up to the contents, or the contents back to the baseline.
+  // After TakeChanges: it has been filled once, and so will hardly be written again.
+  bool IsStreamed(const BlockChanges& changes) const;
+  // After TakeChanges, unless it is removed, one of these: moves the baseline up to the contents, or the contents back to the baseline.
   void Accept(const BlockChanges& changes);
   void Undo(const BlockChanges& changes);
   // Changes contents and baseline alike.
@@ -71,7 +73,7 @@ class WritableBlocks {
   WritableBlock* Find(BlockIndex block);
 
   // Maps a block, with no marks and whatever contents. Null if there is no room.
-  WritableBlock* Add(BlockIndex block, bool populate);
+  WritableBlock* Add(BlockIndex block, bool populate, bool may_borrow);
   // Those to remove when there is no room.
   std::vector<BlockIndex> PickVictims();
   // Its marks must be clear.

@@ -7,20 +7,20 @@ namespace {
 
 // Flattening costs a new block, and may pull data to the joining task's node; a long recipe costs every reader.
 constexpr std::size_t kMostRecipeBytes = 256 << 10;
-constexpr std::size_t kMostSnapshotRecipeBytes = 8 << 10;  // Leaving out masks, which are large only for bulk data.
+constexpr std::size_t kMostEdits = 128;
+constexpr std::ptrdiff_t kMostOwnEdits = 4;
 static_assert(2 * kMostRecipeBytes <= kMaxBlobBytes);
 
-std::size_t SizeWithoutMask(const Edit& edit) {
+std::size_t SizeOf(const Edit& edit) {
   constexpr std::size_t kOverheadBytes = 48;
   const Ref* ref = edit.bytes.ref();
-  return kOverheadBytes + (ref != nullptr ? 4 * ref->origin.depth() : std::get<Bytes>(edit.bytes.value).size());
+  return kOverheadBytes + edit.mask.code_bytes() +
+         (ref != nullptr ? 4 * ref->origin.depth() : std::get<Bytes>(edit.bytes.value).size());
 }
 
-std::size_t SizeOf(const Edit& edit) { return SizeWithoutMask(edit) + edit.mask.code_bytes(); }
-
-std::size_t Total(const Recipe& recipe, std::size_t (*size_of)(const Edit&)) {
+std::size_t SizeOf(const Recipe& recipe) {
   std::size_t total = 0;
-  for (const Edit& edit : recipe.edits) total += size_of(edit);
+  for (const Edit& edit : recipe.edits) total += SizeOf(edit);
   return total;
 }
 
@@ -51,16 +51,15 @@ Result<> Workspace::Apply(Edit edit) {
   auto found = edited_.find(block);
   if (found == edited_.end()) {
     Recipe recipe = edit.mask.full() ? Recipe() : TRY(RecipeOf(block));
-    const std::size_t size_bytes = Total(recipe, SizeOf);
+    const std::size_t size_bytes = SizeOf(recipe);
     found = edited_.emplace(block, Edited{std::move(recipe), size_bytes}).first;
   }
   auto& [recipe, size_bytes] = found->second;
   size_bytes += SizeOf(edit);
   recipe.Add(std::move(edit));
   if (size_bytes > kMostRecipeBytes) {
-    recipe.Prune();
-    if (Total(recipe, SizeOf) > kMostRecipeBytes / 2) TRY(Flatten(block, recipe));
-    size_bytes = Total(recipe, SizeOf);
+    TRY(Shorten(block, recipe));
+    size_bytes = SizeOf(recipe);
   }
   return {};
 }
@@ -79,8 +78,7 @@ Result<Ref> Workspace::TakeSnapshot() {
   std::map<BlockIndex, Leaf> changes;
   for (auto& [block, edited] : edited_) {
     Recipe& recipe = edited.recipe;
-    if (!recipe.edits.empty()) recipe.Prune();
-    if (Total(recipe, SizeWithoutMask) > kMostSnapshotRecipeBytes) TRY(Flatten(block, recipe));
+    TRY(Shorten(block, recipe));
     Leaf leaf = recipe.edits.empty() ? Leaf{recipe.base} : Leaf{TRY(blobs_.Make(Encode(recipe))), /*is_recipe=*/true};
     changes.emplace_hint(changes.end(), block, std::move(leaf));
   }
@@ -89,7 +87,27 @@ Result<Ref> Workspace::TakeSnapshot() {
   return snapshot_;
 }
 
-Result<> Workspace::Flatten(BlockIndex block, Recipe& recipe) {
+Result<> Workspace::Shorten(BlockIndex block, Recipe& recipe) {
+  // The last edits whose bytes are at hand become one.
+  std::vector<Edit>& edits = recipe.edits;
+  const auto first = std::find_if(edits.rbegin(), edits.rend(), [](const Edit& edit) { return edit.bytes.ref(); }).base();
+  if (edits.end() - first > 1) {
+    Block contents{};
+    Bitmap covered;
+    for (auto edit = first; edit != edits.end(); ++edit) {
+      TRY(edit->ApplyTo(contents, blobs_));
+      edit->mask.AddTo(covered);
+    }
+    edits.erase(first, edits.end());
+    recipe.Add(TRY(Edit::Of(block, Mask(covered), contents, blobs_)));
+  }
+  if (!edits.empty()) recipe.Prune();
+
+  const auto is_own = [&](const Edit& edit) { return edit.bytes.ref() && edit.bytes.ref()->origin == blobs_.task(); };
+  if (std::ranges::count_if(edits, is_own) <= kMostOwnEdits && edits.size() <= kMostEdits &&
+      SizeOf(recipe) <= kMostRecipeBytes / 2) {
+    return {};
+  }
   Block contents;
   TRY(recipe.Materialize(blobs_, contents));
   recipe.Add(TRY(Edit::Of(block, Mask::Full(), contents, blobs_)));

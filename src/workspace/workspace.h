@@ -37,8 +37,8 @@ class Workspace {
     std::size_t size_bytes = 0;  // Roughly, of its edits when encoded.
   };
 
-  // Replaces a recipe by the block that it describes.
-  Result<> Flatten(BlockIndex block, Recipe& recipe);
+  // Keeps a recipe short: by combining and dropping edits, and in the end by flattening it into the block itself.
+  Result<> Shorten(BlockIndex block, Recipe& recipe);
 
   SnapshotTrees& trees_;
   TaskBlobs& blobs_;
