@@ -37,9 +37,8 @@ bytes again, so there is no table of patches.
   result. Measured on a program with 1.26 MB of code: loading takes 9 to 15 ms with eight threads and 27 to 29 ms on one
   core, of which the checksum and the other checks are 2 ms.
 
-Not caught: code that branches on a flag, or reads an x87 condition bit, that the manuals leave undefined. Compilers do
-not emit that, and finding it in hand-written assembly would take an analysis of data flow. The same goes for the
-partial results of `fprem`, which libraries only loop on.
+At first we let code read flags that the manuals leave undefined, since compilers never do. The first run on a second
+make of processor showed that it matters: see [two-processors.md](two-processors.md).
 
 ## Faults that differ between hosts
 

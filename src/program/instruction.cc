@@ -9,10 +9,9 @@ namespace {
 
 using Kind = Instruction::Kind;
 
-ZydisDecoder MakeDecoder(bool minimal) {
+ZydisDecoder MakeDecoder() {
   ZydisDecoder decoder;
   ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
-  ZydisDecoderEnableMode(&decoder, ZYDIS_DECODER_MODE_MINIMAL, minimal);
   // These extensions reuse no-ops, and in a sandbox no-ops they remain. The unwinder's `rdssp` relies on that.
   for (const auto mode : {ZYDIS_DECODER_MODE_CET, ZYDIS_DECODER_MODE_MPX, ZYDIS_DECODER_MODE_CLDEMOTE}) {
     ZydisDecoderEnableMode(&decoder, mode, false);
@@ -107,19 +106,56 @@ Kind Classify(const ZydisDecodedInstruction& decoded) {
   return kind;
 }
 
+// Leaves out the auxiliary carry, which only `lahf` and `pushf` can read.
+constexpr std::uint16_t kTestableFlags =
+    ZYDIS_CPUFLAG_CF | ZYDIS_CPUFLAG_PF | ZYDIS_CPUFLAG_ZF | ZYDIS_CPUFLAG_SF | ZYDIS_CPUFLAG_OF;
+
+void DescribeFlags(const ZydisDecodedInstruction& decoded, Instruction& instruction) {
+  if (decoded.cpu_flags == nullptr || decoded.meta.category == ZYDIS_CATEGORY_SYSCALL) return;
+  const ZydisAccessedFlags& flags = *decoded.cpu_flags;
+  instruction.flags_read = flags.tested & kTestableFlags;
+  instruction.flags_undefined = flags.undefined & kTestableFlags;
+  instruction.flags_replaced = (flags.modified | flags.set_0 | flags.set_1 | flags.undefined) & kTestableFlags;
+
+  // With a count of zero, which a register may hold, these leave every flag as it was.
+  if (decoded.meta.category == ZYDIS_CATEGORY_STRINGOP && decoded.raw.prefix_count > 0) instruction.flags_replaced = 0;
+  if (decoded.meta.category != ZYDIS_CATEGORY_SHIFT && decoded.meta.category != ZYDIS_CATEGORY_ROTATE) return;
+  const bool by_one = decoded.opcode_map == ZYDIS_OPCODE_MAP_DEFAULT && (decoded.opcode & 0xfe) == 0xd0;
+  if (by_one) return;
+  const std::uint64_t count = decoded.raw.imm[0].value.u & (decoded.operand_width == 64 ? 63 : 31);
+  const bool known = decoded.raw.imm[0].size > 0;
+  if (count == 0) instruction.flags_replaced = 0;
+  if (decoded.operand_width < 32 && (!known || count >= decoded.operand_width))
+    instruction.flags_undefined |= ZYDIS_CPUFLAG_CF;
+}
+
+void DescribeFlow(const ZydisDecodedInstruction& decoded, Instruction& instruction) {
+  const bool traps = decoded.mnemonic == ZYDIS_MNEMONIC_UD1 || decoded.mnemonic == ZYDIS_MNEMONIC_UD2 ||
+                     decoded.mnemonic == ZYDIS_MNEMONIC_INT3 || instruction.kind > Kind::kStoreX87Environment;
+  if (instruction.kind != Kind::kBranch) {
+    instruction.falls_through = !traps;
+    return;
+  }
+  instruction.falls_through = decoded.meta.category == ZYDIS_CATEGORY_COND_BR;
+  if (decoded.raw.imm[0].is_relative != 0) instruction.branch_distance = decoded.raw.imm[0].value.s;
+}
+
 }  // namespace
 
 Instruction Instruction::Decode(ByteView code) {
-  static const ZydisDecoder decoder = MakeDecoder(/*minimal=*/true);
+  static const ZydisDecoder decoder = MakeDecoder();
   ZydisDecodedInstruction decoded;
   if (ZYAN_FAILED(ZydisDecoderDecodeInstruction(&decoder, nullptr, code.data(), code.size(), &decoded))) return {};
-  return {Classify(decoded), decoded.length, static_cast<std::uint16_t>(decoded.mnemonic)};
+  Instruction instruction{Classify(decoded), decoded.length, static_cast<std::uint16_t>(decoded.mnemonic)};
+  DescribeFlags(decoded, instruction);
+  DescribeFlow(decoded, instruction);
+  return instruction;
 }
 
 std::string_view Instruction::name() const { return ZydisMnemonicGetString(static_cast<ZydisMnemonic>(mnemonic)); }
 
 abi::Address OperandAddress(ByteView code, const AddressRegisters& registers) {
-  const ZydisDecoder decoder = MakeDecoder(/*minimal=*/false);
+  const ZydisDecoder decoder = MakeDecoder();
   ZydisDecodedInstruction decoded;
   ZydisDecodedOperand operands[ZYDIS_MAX_OPERAND_COUNT];
   CHECK(ZYAN_SUCCESS(ZydisDecoderDecodeFull(&decoder, code.data(), code.size(), &decoded, operands)));

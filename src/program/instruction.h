@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 #include "abi/layout.h"
@@ -26,6 +27,7 @@ struct Instruction {
     kApproximation,
     kTranscendental,
     kProcessorState,  // It reads or changes something of the host's, or has a result that is not defined.
+    kUndefinedFlags,  // Only the scan can tell: later code reads a flag that this leaves undefined.
     kBeyondV3,
     kIllegal,
   };
@@ -39,6 +41,15 @@ struct Instruction {
   Kind kind = Kind::kIllegal;
   std::uint8_t length = 1;
   std::uint16_t mnemonic = 0;  // Zydis's number.
+
+  // Bits of the flags register that code can test.
+  std::uint16_t flags_read = 0;
+  std::uint16_t flags_replaced = 0;   // Always, with a value that is defined or not.
+  std::uint16_t flags_undefined = 0;  // At least sometimes.
+
+  // Where the processor can go next, as far as the code says.
+  bool falls_through = false;
+  std::optional<std::int64_t> branch_distance;  // From its end.
 };
 
 // What an instruction can form an address from.

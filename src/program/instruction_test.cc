@@ -85,8 +85,28 @@ TEST(Scan, PatchesWholeInstructionsAndFallsBackIntoStepAtEachStart) {
     Append(code, function);
     Append(expected, patched);
   }
-  PatchCode(code, starts);
+  PatchCode(Bytes(code), code, starts);
   EXPECT_TRUE(code == expected);
+}
+
+bool FirstInstructionTraps(std::string_view original) {
+  Bytes code = ToBytes(AsBytes(original));
+  PatchCode(AsBytes(original), code, {});
+  return code[0] == kTrapByte;
+}
+
+TEST(Scan, TrapsAnInstructionWhoseUndefinedFlagIsRead) {
+  const std::string imul = "\x0f\xaf\xc1", shl_cl = "\xd3\xe0", test = "\x85\xc0", ret = "\xc3";
+  const std::string setz = "\x0f\x94\xc0", seto = "\x0f\x90\xc0", jump_over_one = "\xeb\x01", spin = "\xeb\xfe";
+  EXPECT_TRUE(FirstInstructionTraps(imul + setz));
+  EXPECT_TRUE(FirstInstructionTraps(imul + jump_over_one + ret + setz));
+  EXPECT_TRUE(FirstInstructionTraps(imul + shl_cl + setz));
+  EXPECT_TRUE(FirstInstructionTraps(shl_cl + seto));
+
+  EXPECT_FALSE(FirstInstructionTraps(imul + seto));
+  EXPECT_FALSE(FirstInstructionTraps(imul + test + setz));
+  EXPECT_FALSE(FirstInstructionTraps(imul + ret + setz));
+  EXPECT_FALSE(FirstInstructionTraps(imul + spin));
 }
 
 }  // namespace

@@ -126,13 +126,23 @@ Result<> Program::BuildImage() {
     const std::uint64_t lead_bytes = header.p_vaddr - segment.range.begin;
     TRY(writable.WriteAt(segment.image_offset + lead_bytes, original));
     const MutableByteView bytes = image_bytes_.bytes().subspan(segment.image_offset, lead_bytes + original.size());
-    if (segment.access == Access::kExecute) PatchCode(bytes.subspan(lead_bytes), KnownStarts(elf_, header.p_vaddr));
+    if (segment.access == Access::kExecute)
+      PatchCode(original, bytes.subspan(lead_bytes), KnownStarts(elf_, header.p_vaddr));
     segment.bytes = bytes;
   }
   return {};
 }
 
 bool Program::IsCode(abi::Address address) const { return HaveCodeAt(segments_, address); }
+
+Instruction Program::InstructionAt(abi::Address address) const {
+  Instruction instruction = Instruction::Decode(OriginalAt(address));
+  if (!instruction.runs_natively()) return instruction;
+  const auto segment = std::ranges::find_if(segments_, [&](const Segment& s) { return s.range.Contains(address); });
+  if (segment->bytes[address - segment->range.begin] == kTrapByte)
+    instruction.kind = Instruction::Kind::kUndefinedFlags;
+  return instruction;
+}
 
 std::string Program::DescribeCode(abi::Address address) const {
   if (abi::kMonitor.Contains(address)) return "in Tine's runtime";

@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/fd.h"
 #include "program/elf_file.h"
+#include "program/instruction.h"
 #include "program/source_lines.h"
 #include "program/symbols.h"
 
@@ -38,6 +39,8 @@ class Program {
   const Fd& image() const { return image_; }
 
   bool IsCode(abi::Address address) const;
+  // The instruction that the file has at an address of its code, as the scan judged it.
+  Instruction InstructionAt(abi::Address address) const;
   // The bytes from an address on, as they were before the scan.
   ByteView OriginalAt(abi::Address address) const { return elf_.LoadedAt(address); }
 

@@ -25,6 +25,8 @@ std::string_view Remedy(Kind kind) {
       return "its result differs between processors; divide or call sqrt, and build without -ffast-math";
     case Kind::kTranscendental:
       return "its result differs between processors; call the <cmath> function, and build without -ffast-math";
+    case Kind::kUndefinedFlags:
+      return "later code reads a flag that it leaves undefined; compare or test the result instead";
     case Kind::kBeyondV3:
       return "not every processor has it; build with -march=x86-64-v3";
     default:
@@ -69,7 +71,7 @@ Result<Stop> DiagnoseAccess(const Program& program, const Fault& fault) {
 std::optional<Instruction> TrappedInstruction(const Program& program, const Fault& fault) {
   const abi::Address at = fault.registers[REG_RIP];
   if (fault.signal != SIGSEGV || fault.registers[REG_TRAPNO] != kGeneralProtection || !program.IsCode(at)) return {};
-  const Instruction instruction = Instruction::Decode(program.OriginalAt(at));
+  const Instruction instruction = program.InstructionAt(at);
   return instruction.runs_natively() ? std::nullopt : std::optional(instruction);
 }
 

@@ -31,7 +31,8 @@ class WritableBlock {
   bool TakeChanges(BlockChanges& changes);
   // After TakeChanges: it has been filled once, and so will hardly be written again.
   bool IsStreamed(const BlockChanges& changes) const;
-  // After TakeChanges, unless it is removed, one of these: moves the baseline up to the contents, or the contents back to the baseline.
+  // After TakeChanges, unless it is removed, one of these: moves the baseline up to the contents, or the contents back
+  // to the baseline.
   void Accept(const BlockChanges& changes);
   void Undo(const BlockChanges& changes);
   // Changes contents and baseline alike.

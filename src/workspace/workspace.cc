@@ -90,7 +90,8 @@ Result<Ref> Workspace::TakeSnapshot() {
 Result<> Workspace::Shorten(BlockIndex block, Recipe& recipe) {
   // The last edits whose bytes are at hand become one.
   std::vector<Edit>& edits = recipe.edits;
-  const auto first = std::find_if(edits.rbegin(), edits.rend(), [](const Edit& edit) { return edit.bytes.ref(); }).base();
+  const auto first =
+      std::find_if(edits.rbegin(), edits.rend(), [](const Edit& edit) { return edit.bytes.ref(); }).base();
   if (edits.end() - first > 1) {
     Block contents{};
     Bitmap covered;
