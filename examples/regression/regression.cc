@@ -13,8 +13,8 @@
 
 // A few tests are far longer than the rest, up to this many times the shortest.
 constexpr std::uint64_t kLongest = 50;
-// A bound on the ticks that one random program takes on a CPU that works, when built with -O2.
-constexpr std::uint64_t kTicksPerProgram = 10'000;
+// A bound on the ticks for one random program. On a CPU that works, a build with -O2 takes about 4,000.
+constexpr std::uint64_t kTicksPerProgram = 6'000;
 
 struct Verdict {
   std::uint64_t programs;

@@ -1,0 +1,33 @@
+# Marks
+
+A join must know which bytes a task stored, even if it stored the value already there. DESIGN.md's answer is a second
+store, of 0xFF bytes, at the same address in `%gs`; its figure is 1.48 times the time on a Verilated core. We kept that,
+as the last pass of the optimiser, so that marks hinder no optimisation and describe the stores of the built program.
+
+**What is a store.** The contract counts an atomic exchange, but not atomic arithmetic, and says that a `shared_ptr`
+count never conflicts. A successful compare-and-exchange is an exchange, except that `weak_ptr::lock` raises its count
+with one. So that one function is exempted by name, before inlining. Locals whose address never escapes get no marks.
+
+**The C library.** Calls and addresses of the functions in `abi/marked_functions.h` are renamed to wrappers. `--wrap`
+would have caught the libraries' own calls too, and those must be judged by net change. A long `memset` or `memcpy` is
+filled and marked 256 KiB at a time, so that a range larger than the sandbox's window is not brought in twice. Known gaps,
+where only net change is seen: bytes after a NUL that `fgets` read, `printf`'s `%n`, the wide `scanf` functions, and stores
+in inline assembly.
+
+**Making it cheaper.** Measured outside a sandbox, on a loop that adds to each element of an array, as a ratio to plain
+code (best of 7, taking turns, on a busy machine):
+
+| Marks | 16 KiB array | 16 MiB array |
+|---|---|---|
+| After each store | 2.49 | 3.30 |
+| Put off to the next call or branch, neighbours joined | 2.03 | 2.78 |
+| And prefetched, where a loop marks whole cache lines | 2.02 | 1.94 |
+
+Twice the stores in twice the time is the floor for this design. The right-hand column was the surprise: at times the
+first two rows were near 5, presumably as neighbours took the shared cache. Marks are never loaded, so the processor does
+not prefetch them. Joining marks made no measurable difference to the regression.
+
+Not done: marking a loop's whole range after the loop. It could beat the floor, but like a long `memset` it would bring
+blocks in twice, unless the loop were cut into strips. Nor two bodies per function to do away with `-fno-tine-marks`.
+
+See [overhead.md](overhead.md) for the cost under `tine run`.
