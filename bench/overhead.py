@@ -2,7 +2,7 @@
 
 A run's cost is the CPU time, user and system, of every process that it starts. The builds take turns on one processor.
 On a shared machine that processor's speed can change by half from one run to the next, so the regressions also run
-both at once, time-sliced on it. Then the same noise meets both, and that is the ratio that is held to the target.
+both at once, time-sliced on it. Then the same noise meets both, but Tine pays for its timers for twice as long.
 It exits with 1 if any answers differ. A missed target is only reported, since it may be the machine's doing.
 """
 
@@ -94,9 +94,12 @@ def measure_regressions(build, repeats):
         sliced = ratios(*compare(commands, repeats, at_once=True))
         columns = [summary([one.cpu_s for one in plain]), summary(ratios(plain, tine)), summary(sliced)]
         print(f"| {name} | {median_test_s * 1000:.1f} | {' | '.join(columns)} |", flush=True)
-        results.append(statistics.median(sliced) <= TARGET_RATIO and median_test_s <= TARGET_MEDIAN_TEST_S)
-    verdict = "met" if results[0] else "MISSED"
-    print(f"\nAt most {TARGET_RATIO} times, with a median test within {TARGET_MEDIAN_TEST_S} s: {verdict}\n")
+        is_short_enough = median_test_s <= TARGET_MEDIAN_TEST_S
+        met = [is_short_enough and statistics.median(way) <= TARGET_RATIO for way in (ratios(plain, tine), sliced)]
+        results.append(["met" if it else "MISSED" for it in met])
+    in_turn, at_once = results[0]
+    print(f"\nAt most {TARGET_RATIO} times, median test within {TARGET_MEDIAN_TEST_S} s:", end=" ")
+    print(f"{in_turn} in turn, {at_once} at once\n")
 
 
 def measure_kernels(build, plain_cxx, repeats):

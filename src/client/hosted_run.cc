@@ -13,7 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr auto kPollInterval = 20ms;
+// For a cancel or a timeout; the run's end is noticed at once. Each wake-up takes the processor from a task.
+constexpr auto kPollInterval = 100ms;
 
 Engine::Options EngineOptions(const Home& home, const NodeResources& limits) {
   const NodeResources host = NodeResources::ShareOfHost(1);
