@@ -55,7 +55,7 @@ class Supervisor {
 
   Result<> Save(RunRecord record) {
     const Progress progress = run_.progress();
-    record.stats = {Clock::now() - start_, progress.task_cpu, progress.forked, progress.attempts};
+    record.SetStats(Clock::now() - start_, progress.task_cpu, progress.attempts);
     manifest_.record = std::move(record);
     // After the record was made, so that the log has all that its steps rest on.
     if (!manifest_.spec.given_log) manifest_.input_log = TRY(node_.SaveLog());

@@ -83,7 +83,7 @@ void Transfers::On(NodeId from, const std::shared_ptr<Site>& site, const BlobCar
   // With no room for it here, the attempts that wait for it had better fail, and be tried elsewhere.
   if (!hash) return site->blobs.Announce(HashBytes(blob.bytes), std::unexpected(hash.error()));
   driver_.Tell([&](Scheduler& scheduler) {
-    scheduler.OnHeard(from);
+    scheduler.OnCargo(from);
     scheduler.OnBlobStored(site->run, *hash);
   });
 }

@@ -33,7 +33,7 @@ Result<RunRecord> Computation::SoFar(RunStatus status, std::string reason) {
 
 Result<FileRef> Computation::SaveResults(RunRecord record, std::chrono::nanoseconds wall_time) {
   const Progress progress = run_->progress();
-  record.stats = {wall_time, progress.task_cpu, progress.forked, progress.attempts};
+  record.SetStats(wall_time, progress.task_cpu, progress.attempts);
   return SavedResults{std::move(record), TRY(log_->Save(vault_))}.Save(vault_);
 }
 

@@ -70,6 +70,11 @@ struct RunRecord {
   TINE_FIELDS(status, exit_code, reason, conflict, stdout_text, stderr_text, text_spans, steps, step_count, files,
               output_hash, steps_hash, stats)
 
+  // The tasks are the root and those that were joined. A node that was lost takes its own counts with it.
+  void SetStats(std::chrono::nanoseconds wall_time, std::chrono::nanoseconds task_cpu_time, std::uint64_t attempts) {
+    stats = {wall_time, task_cpu_time, step_count + 1, std::max(attempts, step_count + 1)};
+  }
+
   // Every file named above.
   std::vector<FileRef> Files() const;
 };

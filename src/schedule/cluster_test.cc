@@ -127,6 +127,24 @@ TEST(Cluster, RemakesLostBlobsFromTheirLineage) {
   for (const TaskId& task : Repeated(job)) EXPECT_EQ(before.finished_on.at(task), NodeId{2});
 }
 
+TEST(Cluster, DoesNotAskAgainForBlobsThatAreQueuedOnASlowLink) {
+  Simulation cluster(1, 2, 1);
+  cluster.SetTimePerBlobSent(NodeId{1}, 50ms);
+  const Job& job =
+      cluster.Submit(ByDepth({{{Op::kFork, 400}, {Op::kJoin}}, {{Op::kCompute, 30}, {Op::kWrite}}}), kLead);
+  ExpectRightAnswer(cluster, job);
+  EXPECT_GT(cluster.traffic(NodeId{1}).copies_sent.size(), 100);
+  for (const auto& [hash, copies] : cluster.traffic(NodeId{1}).copies_sent) EXPECT_EQ(copies, 1);
+}
+
+TEST(Cluster, RemakesBlobsThatALiveHolderNeverDelivers) {
+  Simulation cluster(1, 2, 1);
+  cluster.SetTimePerBlobSent(NodeId{1}, kForever);
+  const Job& job = cluster.Submit(ByDepth({{{Op::kFork, 20}, {Op::kJoin}}, {{Op::kCompute, 30}, {Op::kWrite}}}), kLead);
+  ExpectRightAnswer(cluster, job);
+  EXPECT_LT(job.ended_at, 10s);
+}
+
 TEST(Cluster, JoinedChildrenRunThoughEndlessOnesHoldEverySlot) {
   Simulation cluster(1, 3, 2);
   const ModelProgram program = [](const TaskId& task) -> Script {

@@ -11,6 +11,8 @@ constexpr Duration kInterest = 5s;
 constexpr Duration kShortestRest = 10ms;
 constexpr Duration kLongestRest = 200ms;
 constexpr int kMostPeersTried = 16;
+constexpr int kMostTimeouts = 3;
+constexpr Duration kLongestQueueing = 10s;
 
 }  // namespace
 
@@ -62,12 +64,7 @@ void Fetches::Tick() {
       if (fetch.want.as_peer) fetch.want.insist = true;
       Ask(fetch);
     } else if (fetch.stage == Fetch::Stage::kAsking) {
-      const bool late = link_.now() >= fetch.deadline;
-      if (late) link_.peers().SuspectIfSilent(fetch.asked.node);
-      // The lead is asked even when it is a suspect, since there is nobody above it.
-      if (late || (link_.peers().IsSuspect(fetch.asked.node) && (fetch.want.as_peer || !fetch.want.via.empty()))) {
-        OnFailure(fetch, /*denied=*/false);
-      }
+      CheckPromptness(fetch);
     }
   }
   BeginGuesses();
@@ -96,14 +93,15 @@ void Fetches::Ask(Fetch& fetch) {
   for (; !want.via.empty(); want.via = want.via.Parent()) {
     const auto known = known_.find(want.via);
     if (known == known_.end()) continue;
-    if (!known->second.denied && !link_.peers().IsSuspect(known->second.location.node)) {
+    if (known->second.trouble == Trouble::kNone && !link_.peers().IsSuspect(known->second.location.node)) {
       fetch.asked = known->second.location;
       break;
     }
   }
   if (want.via != want.ref.origin) {
     const auto next = known_.find(want.ref.origin.AncestorAt(want.via.empty() ? 0 : want.via.depth() + 1));
-    if (next != known_.end()) std::tie(want.failed, want.denied) = std::tie(next->second.location, next->second.denied);
+    if (next != known_.end()) want.failed = next->second.location;
+    want.denied = want.failed && next->second.trouble == Trouble::kDenied;
   }
   SendWant(fetch);
 }
@@ -111,7 +109,7 @@ void Fetches::Ask(Fetch& fetch) {
 void Fetches::AskPeer(Fetch& fetch, NodeId peer) {
   fetch.want = {.ref = fetch.want.ref, .as_peer = true};
   fetch.asked = {.node = peer};
-  if (++fetch.peers_tried > kMostPeersTried || link_.peers().IsSuspect(peer)) return OnFailure(fetch, false);
+  if (++fetch.peers_tried > kMostPeersTried || link_.peers().IsSuspect(peer)) return OnFailure(fetch, Trouble::kNone);
   SendWant(fetch);
 }
 
@@ -145,11 +143,22 @@ void Fetches::Follow(Fetch& fetch, const Hint& hint) {
       if (fetch.want.failed) known_.erase(fetch.want.failed->task);
       return Rest(fetch);
     case Hint::Kind::kDenied:
-      return OnFailure(fetch, /*denied=*/true);
+      return OnFailure(fetch, Trouble::kDenied);
   }
 }
 
-void Fetches::OnFailure(Fetch& fetch, bool denied) {
+void Fetches::CheckPromptness(Fetch& fetch) {
+  Peers& peers = link_.peers();
+  const NodeId node = fetch.asked.node;
+  // The lead is asked even when it is a suspect, since there is nobody above it.
+  if (peers.IsSuspect(node) && (fetch.want.as_peer || !fetch.want.via.empty())) return OnFailure(fetch, Trouble::kNone);
+  // Asking again for what is merely queued would only lengthen the queue.
+  if (link_.now() < fetch.deadline + (peers.IsDelivering(node) ? kLongestQueueing : 0s)) return;
+  peers.SuspectIfSilent(node);
+  OnFailure(fetch, ++fetch.timeouts % kMostTimeouts == 0 ? Trouble::kStuck : Trouble::kNone);
+}
+
+void Fetches::OnFailure(Fetch& fetch, Trouble trouble) {
   if (fetch.want.as_peer) {
     fetch.want.insist = true;
   } else if (fetch.want.ref.origin.empty()) {
@@ -157,7 +166,7 @@ void Fetches::OnFailure(Fetch& fetch, bool denied) {
   } else if (fetch.want.via.empty()) {
     return Rest(fetch);
   } else if (const auto known = known_.find(fetch.want.via); known != known_.end()) {
-    if (denied && known->second.location == fetch.asked) known->second.denied = true;
+    if (known->second.location == fetch.asked) known->second.trouble = std::max(known->second.trouble, trouble);
   }
   Ask(fetch);
 }

@@ -43,10 +43,12 @@ class Fetches {
     Time wanted_until{};
     Duration rest{};
     int peers_tried = 0;
+    int timeouts = 0;
   };
+  enum class Trouble : std::uint8_t { kNone, kStuck, kDenied };  // kStuck: it talks, but the blob never comes.
   struct Known {
     Location location;
-    bool denied = false;
+    Trouble trouble = Trouble::kNone;
   };
   // Two tasks can make the same bytes, and remaking one may need the other's: so the origin is part of the key.
   using Key = std::pair<Hash, TaskId>;
@@ -58,7 +60,8 @@ class Fetches {
   void SendWant(Fetch& fetch);
   void LoadFromOutside(Fetch& fetch, bool own_disk_only);
   void Follow(Fetch& fetch, const Hint& hint);
-  void OnFailure(Fetch& fetch, bool denied);
+  void CheckPromptness(Fetch& fetch);
+  void OnFailure(Fetch& fetch, Trouble trouble);
   void Rest(Fetch& fetch);
   void EndAll(const Hash& hash, std::optional<Error> error);
 

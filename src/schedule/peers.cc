@@ -30,7 +30,17 @@ void Peers::OnHeard(NodeId node) {
     raised_patience_ = std::min(patience() * 5 / 4, kMostPatience);
     raised_at_ = now_;
   }
-  peer = {.heard = now_};
+  peer = {.heard = now_, .delivered = peer.delivered};
+}
+
+void Peers::OnCargo(NodeId node) {
+  OnHeard(node);
+  peers_[node].delivered = now_;
+}
+
+bool Peers::IsDelivering(NodeId node) const {
+  const auto peer = peers_.find(node);
+  return peer != peers_.end() && peer->second.delivered >= now_ - patience();
 }
 
 void Peers::Suspect(NodeId node) {

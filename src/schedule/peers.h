@@ -18,6 +18,9 @@ class Peers {
   const std::vector<NodeId>& live() const { return live_; }
 
   void OnHeard(NodeId node);
+  // It has sent a blob. Blobs travel apart from messages, and can queue for long on a busy link.
+  void OnCargo(NodeId node);
+  bool IsDelivering(NodeId node) const;
   // Makes it a suspect for a few seconds, or until it is heard from.
   void Suspect(NodeId node);
   bool IsSuspect(NodeId node) const;
@@ -32,6 +35,7 @@ class Peers {
  private:
   struct Peer {
     Time heard = Time::min();
+    Time delivered = Time::min();
     Time suspect_until = Time::min();
     bool silent = false;
   };

@@ -30,7 +30,7 @@ class Scheduler {
 
   void SetPeers(std::vector<NodeId> live) { node_.peers.SetLive(std::move(live)); }
   void OnMessage(NodeId from, const Message& message);
-  void OnHeard(NodeId peer) { node_.peers.OnHeard(peer); }  // By some other means than a Message.
+  void OnCargo(NodeId from) { node_.peers.OnCargo(from); }
   void OnLoss(NodeId peer) { node_.peers.Suspect(peer); }
 
   // Leading. Once Lead has succeeded, RootEnded follows at least once; the first is the one that counts.

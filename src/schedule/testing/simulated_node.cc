@@ -87,7 +87,12 @@ void SimulatedNode::Apply(const StartAttempt& start) {
 void SimulatedNode::Apply(const SendBlob& send) {
   ++simulation_.traffic(id_).copies_sent[send.hash];
   const Bytes& blob = blobs_.at(send.run).at(send.hash);
-  simulation_.Transmit(id_, send.to, [run = send.run, blob](SimulatedNode& node) { node.Store(run, blob); });
+  Later(simulation_.QueueBlob(id_), [this, send, blob] {
+    simulation_.Transmit(id_, send.to, [from = id_, run = send.run, blob](SimulatedNode& node) {
+      node.Tell([&](Scheduler& scheduler) { scheduler.OnCargo(from); });
+      node.Store(run, blob);
+    });
+  });
 }
 
 void SimulatedNode::Apply(const LoadSaved& load) {

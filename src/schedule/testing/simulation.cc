@@ -99,6 +99,12 @@ void Simulation::Transmit(NodeId from, NodeId to, const std::function<void(Simul
   }
 }
 
+Duration Simulation::QueueBlob(NodeId from) {
+  Host& sender = host(from);
+  sender.link_busy_until = std::max(sender.link_busy_until, now_) + sender.time_per_blob;
+  return sender.link_busy_until - now_;
+}
+
 void Simulation::OnRootEnded(SimulatedNode& lead, const RootEnded& ended) {
   const Answer* answer = std::get_if<Answer>(&ended.ending);
   ReadOutputs(lead, ended, answer ? Decode<ModelState>(*answer->bytes, "result")->blobs : std::vector<Ref>());

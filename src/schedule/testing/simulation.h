@@ -48,6 +48,7 @@ class Simulation {
   void Crash(NodeId node, Duration down_for);
   void Pause(NodeId node, Duration time);
   void CutOneWay(NodeId from, NodeId to, Duration time);
+  void SetTimePerBlobSent(NodeId node, Duration time) { host(node).time_per_blob = time; }
   void Slow(NodeId node, int factor) { host(node).slowness = factor; }
 
   Time now() const { return now_; }
@@ -63,6 +64,8 @@ class Simulation {
     std::uint64_t incarnation = 0;
     Time paused_until{};
     int slowness = 1;
+    Duration time_per_blob{};
+    Time link_busy_until{};
     Traffic traffic;
   };
 
@@ -72,6 +75,8 @@ class Simulation {
   void Transmit(NodeId from, NodeId to, const std::function<void(SimulatedNode&)>& deliver);
   void OnRootEnded(SimulatedNode& lead, const RootEnded& ended);
   void ReadOutputs(SimulatedNode& lead, const RootEnded& ended, std::vector<Ref> unread);
+  // How long until the blob has left.
+  Duration QueueBlob(NodeId from);
   bool SandboxFails() { return Chance(weather_.sandbox_failure); }
   int slowness(NodeId node) { return host(node).slowness; }
   Job& job(RunId run) { return jobs_.at(run); }
