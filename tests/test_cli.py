@@ -165,6 +165,13 @@ def test_a_timeout_aborts_a_run_that_waits_for_stdin(anywhere, program):
         assert process.wait(120) == 4
 
 
+def test_a_line_that_the_root_flushes_is_seen_though_it_then_hangs(anywhere, compile_program):
+    hangs = compile_program('#include <cstdio>\nint main() { std::puts("seen"); std::fflush(stdout); for (;;); }')
+    run = anywhere.submit(hangs)
+    wait_until(lambda: anywhere.check("logs", run) == "seen\n", "logs shows the line")
+    anywhere.check("cancel", run)
+
+
 def test_a_cancelled_run_keeps_its_text_and_steps_and_has_no_hashes(anywhere, program):
     run = anywhere.submit(program, "--", "hang")
     wait_until(lambda: "about to hang" in anywhere.check("logs", run), "logs shows a running job's text")

@@ -4,13 +4,19 @@
 #include <array>
 
 #include "guest/gate.h"
+#include "guest/task.h"
 
 namespace tine::guest {
 namespace {
 
+// Someone may be watching the root's text, and it is all that a run which is aborted has to show. But a root that
+// flushes millions of lines is only making a file.
+constexpr std::size_t kMostLinesSentAtOnce = 100'000;
+
 constinit struct {
   abi::Stream stream = abi::Stream::kStdout;
   std::size_t size = 0;
+  std::size_t lines_sent_at_once = 0;
   std::array<char, 4096> bytes{};
 } pending;
 
@@ -26,6 +32,7 @@ void WriteText(abi::Stream stream, std::string_view text) {
   std::ranges::copy(text, pending.bytes.begin() + pending.size);
   pending.stream = stream;
   pending.size += text.size();
+  if (task.is_root() && text.find('\n') != text.npos && pending.lines_sent_at_once++ < kMostLinesSentAtOnce) SendText();
 }
 
 void SendText() {
