@@ -156,6 +156,21 @@ TEST(Cluster, JoinedChildrenRunThoughEndlessOnesHoldEverySlot) {
   EXPECT_TRUE(cluster.RunUntil([&] { return cluster.AllForgotten(); }, 1s));
 }
 
+TEST(Cluster, TheDescendantsOfAnUnjoinedChildCannotAbortTheJob) {
+  // They run on for a moment after their ancestor has ended, and ask for blobs that nobody will ever make again.
+  for (std::uint32_t seed = 0; seed < 40; ++seed) {
+    Simulation cluster(seed, 30, 1);
+    const Job& job = cluster.Submit(ByDepth({{{Op::kFork, 1}, {Op::kJoin}, {Op::kCompute, 20'000}},
+                                             {{Op::kFork, 2}, {Op::kCompute, 100 + 5 * seed}},
+                                             {{Op::kWrite}, {Op::kFork, 3}, {Op::kJoin}},
+                                             {{Op::kFork, 3}, {Op::kJoin}},
+                                             {{Op::kCompute, 200}, {Op::kRead}}}),
+                                    kLead);
+    ExpectRightAnswer(cluster, job);
+    EXPECT_EQ(job.starts.at(TaskId::Root().Child(0)), 1) << seed;
+  }
+}
+
 TEST(Cluster, ADeepTreeBlocksFewParentsAtATime) {
   Simulation cluster(1, 1, 4);
   std::vector<Script> scripts(12, {{Op::kFork, 2}, {Op::kJoin}});

@@ -58,7 +58,11 @@ Hint Directory::AnswerForChild(NodeId from, const Want& want) {
   }
   if (!done || !(done->family->spec || child.is_root())) {
     const bool on_its_way = want.via.empty() || tasks_.FindClaim(want.via) != nullptr;
-    return HintFor(want, on_its_way ? Kind::kWait : Kind::kDenied);
+    // If the parent ended here without this child, only the child's doomed descendants can want the blob. A denial
+    // would have the parent run again, in vain.
+    const std::optional<Lineage::Done> parent = on_its_way ? std::nullopt : tasks_.lineage().FindDone(want.via);
+    const bool never_joined = parent && parent->record->holder == link_.self();
+    return HintFor(want, on_its_way || never_joined ? Kind::kWait : Kind::kDenied);
   }
   if (want.denied && ++denials_[child] > kMostDenials) {
     link_.Abort(fmt::format("running task {} again does not bring back its data", child.ToString()));
