@@ -40,9 +40,11 @@ struct Launch {
     syscall(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
     if (getppid() != launch.parent) return 1;
   }
-  syscall(SYS_dup2, launch.input, STDIN_FILENO);
-  syscall(SYS_dup2, launch.log, STDOUT_FILENO);
-  syscall(SYS_dup2, launch.log, STDERR_FILENO);
+  if (launch.log >= 0) {
+    syscall(SYS_dup2, launch.input, STDIN_FILENO);
+    syscall(SYS_dup2, launch.log, STDOUT_FILENO);
+    syscall(SYS_dup2, launch.log, STDERR_FILENO);
+  }
   close_range(STDERR_FILENO + 1, ~0U, 0);
   execve(launch.arguments[0], launch.arguments, launch.environment);
   launch.error = errno;
@@ -61,7 +63,7 @@ std::vector<char*> Pointers(std::vector<std::string>& strings) {
 // Not posix_spawn, which cannot tie the process's life to ours; nor fork, which would copy a busy node's page tables.
 Result<Process> Process::Start(const Command& command) {
   const Fd input = TRY(Fd::Open("/dev/null", O_RDONLY));
-  const Fd log = TRY(Fd::Open(command.log, O_WRONLY | O_CREAT | O_APPEND));
+  const Fd log = command.log.empty() ? Fd() : TRY(Fd::Open(command.log, O_WRONLY | O_CREAT | O_APPEND));
   std::vector<std::string> arguments = command.arguments;
   std::vector<std::string> environment = command.environment.value_or(std::vector<std::string>());
   const std::vector<char*> argv = Pointers(arguments);

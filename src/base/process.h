@@ -15,9 +15,9 @@ namespace tine {
 struct Command {
   std::vector<std::string> arguments;                   // The first is the program's path.
   std::optional<std::vector<std::string>> environment;  // By default, ours.
-  std::filesystem::path log;                            // Its stdout and stderr are appended here.
-  bool own_session = false;                             // And so its own process group, with no terminal.
-  bool die_with_thread = false;                         // It is killed when the thread that started it ends.
+  std::filesystem::path log;     // Takes its stdout and stderr. If empty, it shares all three of ours.
+  bool own_session = false;      // And so its own process group, with no terminal.
+  bool die_with_thread = false;  // It is killed when the thread that started it ends.
 };
 
 // A handle on a process, which never comes to mean another, as a process id can. Destroying it leaves the process be.

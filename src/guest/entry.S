@@ -19,6 +19,15 @@
         OUTERMOST __tine_start_root, __tine_run_root
         OUTERMOST __tine_start_child, __tine_run_child
 
+// void(void* closure, size_t index, void (*run)(void*, size_t)). `tine debug` finds a child's own code from here.
+        .globl __tine_call_closure
+        .type __tine_call_closure, @function
+__tine_call_closure:
+        .cfi_startproc
+        jmp *%rdx
+        .cfi_endproc
+        .size __tine_call_closure, . - __tine_call_closure
+
 // Like the kernel, this changes only %rax, %rcx and %r11, and leaves the red zone alone. It saves the vector registers
 // one by one, because what xsave writes differs between processors.
         .globl __tine_on_syscall

@@ -19,6 +19,7 @@ extern "C" {
 void __tine_start_root();
 void __tine_start_child();
 void __tine_on_syscall();
+void __tine_call_closure(void* closure, std::size_t index, void (*run)(void*, std::size_t));
 
 // The Itanium C++ ABI's record of the exceptions in flight.
 struct ExceptionGlobals {
@@ -83,7 +84,7 @@ extern "C" {
   if (ExceptionGlobals* exceptions = CurrentExceptions(); exceptions->caught != nullptr || exceptions->uncaught != 0) {
     *exceptions = {};
   }
-  origin.body.run(origin.body.closure, index);
+  __tine_call_closure(origin.body.closure, index, origin.body.run);
   FinishChild({});
 }
 

@@ -68,6 +68,13 @@ struct Registers {
   void Set(int name, std::uint64_t value) { values[name] = static_cast<greg_t>(value); }
 };
 
+inline constexpr std::uint64_t kTrapFlag = 1 << 8;  // In REG_EFL.
+
+// The start of an XSAVE area: the x87, SSE and AVX registers.
+struct VectorState {
+  std::uint8_t bytes[832];
+};
+
 inline constexpr std::uint32_t kMaxChanges = 1000;
 
 struct Control {
@@ -78,6 +85,11 @@ struct Control {
   Registers registers;  // Of the latest fault.
   abi::Address on_syscall;
   Change changes[kMaxChanges];
+
+  // For a Tracer.
+  bool traced;  // From the start.
+  bool step_on_return;
+  VectorState vector_state;  // Goes with `registers`.
 };
 
 // The end of the address space on a host with four levels of page tables, less the page that Linux keeps back.

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <csignal>
 
 #include "base/check.h"
 #include "sandbox/emulation.h"
@@ -36,7 +37,7 @@ bool Extends(const Change& next, const Change& last) {
 }  // namespace
 
 Result<std::unique_ptr<Sandbox>> Sandbox::Start(std::shared_ptr<const Program> program, const Fd& arena,
-                                                std::uint64_t scratch_bytes) {
+                                                std::uint64_t scratch_bytes, bool traced) {
   std::unique_ptr<Sandbox> sandbox(new Sandbox);
   sandbox->program_ = program;
   sandbox->scratch_file_ = TRY(Fd::InMemory("tine-scratch", scratch_bytes));
@@ -46,7 +47,10 @@ Result<std::unique_ptr<Sandbox>> Sandbox::Start(std::shared_ptr<const Program> p
 
   sandbox->control().on_syscall = program->descriptor().on_syscall;
   sandbox->Post({.action = Order::Action::kWait}, ImageChanges(*program));
-  sandbox->process_ = TRY(MonitorProcess::Spawn({arena, sandbox->scratch_file_, program->image(), control}));
+  if (traced) sandbox->tracer_ = TRY(Tracer::Create(*program, sandbox->control()));
+  const Fd& image = traced ? sandbox->tracer_->image() : program->image();
+  sandbox->process_ = TRY(MonitorProcess::Spawn({arena, sandbox->scratch_file_, image, control}));
+  if (traced) sandbox->tracer_->set_pid(sandbox->pid());
   TRY(sandbox->process_->Wait(sandbox->control().report_bell));
   return sandbox;
 }
@@ -116,6 +120,7 @@ Result<Stop> Sandbox::Run(Order order) {
   for (;;) {
     const Report report = TRY(Exchange(order));
     if (report.event == Report::Event::kGateCall) return GateCall{report.call, report.address};
+    if (tracer_ && (report.signal == SIGTRAP || report.signal == SIGINT)) return Crash{"trap", report.signal};
     Fault fault = {report.signal, report.address, control().registers};
     std::atomic_signal_fence(std::memory_order_seq_cst);  // The compiler must not read the shared page again instead.
     const std::optional<Order> resumption = Emulate(*program_, thread_pointer_, fault);

@@ -11,6 +11,7 @@
 #include "sandbox/control.h"
 #include "sandbox/process.h"
 #include "sandbox/stop.h"
+#include "sandbox/tracer.h"
 
 namespace tine {
 
@@ -20,7 +21,10 @@ class Sandbox {
   // The program's read-only and executable segments are mapped for good; nothing else of the task's is.
   // The sandbox can map `arena` (read-only), and a scratch file of its own.
   static Result<std::unique_ptr<Sandbox>> Start(std::shared_ptr<const Program> program, const Fd& arena,
-                                                std::uint64_t scratch_bytes);
+                                                std::uint64_t scratch_bytes, bool traced = false);
+
+  // Only if it was started as traced.
+  Tracer& tracer() const { return *tracer_; }
 
   // The scratch file, which a hostile program can change at any moment.
   MutableByteView scratch() const { return scratch_.bytes(); }
@@ -39,7 +43,7 @@ class Sandbox {
   // stop, and leaves nothing of earlier runs in any register.
   Result<Stop> Enter(abi::Address function, abi::Address stack_top, std::uint64_t first, std::uint64_t second);
   Result<Stop> Return(std::uint64_t value);  // After a GateCall.
-  Result<Stop> Continue();                   // After a PageFault.
+  Result<Stop> Continue();                   // After a PageFault, or a Tracer's trap.
 
   // These are thread-safe.
   void Kill() { process_->Kill(); }
@@ -61,6 +65,7 @@ class Sandbox {
   Mapping control_;
   std::vector<monitor::Change> changes_;
   abi::Address thread_pointer_ = 0;
+  std::unique_ptr<Tracer> tracer_;
   std::unique_ptr<MonitorProcess> process_;
 };
 

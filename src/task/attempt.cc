@@ -29,10 +29,11 @@ Result<TaskResult> Attempt::Run() && {
   const abi::Descriptor& program = stage_.context.program->descriptor();
   const Address stack_top = abi::StackAt(id_.depth()).end;
   SetThreadPointer(task_.fork ? task_.fork->thread_pointer : 0);
+  if (inspector_ != nullptr) inspector_->Begin({*stage_.sandbox, guest_, children_});
   std::optional<Stop> stop =
       TRY(task_.fork ? stage_.sandbox->Enter(program.start_child, stack_top, task_.fork->argument, task_.index)
                      : stage_.sandbox->Enter(program.start_root, stack_top, 0, 0));
-  while (stop) stop = TRY(std::visit([&](const auto& why) { return this->Handle(why); }, *stop));
+  while (stop) stop = TRY(Dispatch(*stop));
 
   if (result_.outcome != Outcome::kNeedsHeap) {
     TRY(std::move(files_).Finish(result_));
@@ -42,9 +43,16 @@ Result<TaskResult> Attempt::Run() && {
   return std::move(result_);
 }
 
+Result<std::optional<Stop>> Attempt::Dispatch(const Stop& stop) {
+  if (inspector_ != nullptr) {
+    if (std::optional<Stop> next = TRY(inspector_->Intercept(stop))) return next;
+  }
+  return std::visit([&](const auto& why) { return this->Handle(why); }, stop);
+}
+
 Result<std::optional<Stop>> Attempt::Handle(const PageFault& fault) {
   if (TRY(stage_.pager.Fault(fault.address, fault.write))) return Next(stage_.sandbox->Continue());
-  return Handle(Crash{stage_.map.DescribeBadAccess(fault.address, fault.instruction, id_.depth()), SIGSEGV});
+  return Dispatch(Crash{stage_.map.DescribeBadAccess(fault.address, fault.instruction, id_.depth()), SIGSEGV});
 }
 
 Result<std::optional<Stop>> Attempt::Handle(const Crash& crash) {
@@ -61,7 +69,7 @@ Result<std::optional<Stop>> Attempt::Handle(const GateCall& call) {
   try {
     value = TRY(Serve(static_cast<abi::Call>(call.call), call.arguments));
   } catch (const TaskFault& fault) {
-    return Handle(Crash{fault.reason, SIGSYS});
+    return Dispatch(Crash{fault.reason, SIGSYS});
   }
   if (ended_) return std::nullopt;
   return Next(stage_.sandbox->Return(value));
@@ -187,7 +195,7 @@ Result<> Attempt::Fork(const abi::Fork& fork) {
 }
 
 Result<std::uint64_t> Attempt::Join(const abi::Join& join) {
-  Children::Joined joined = TRY(children_.Join(join));
+  Children::Joined joined = TRY(inspector_ != nullptr ? inspector_->Join(join) : children_.Join(join));
   if (joined.conflict) {
     result_ = {.outcome = Outcome::kConflict, .conflict = std::move(joined.conflict)};
     ended_ = true;

@@ -5,6 +5,7 @@
 #include "sandbox/sandbox.h"
 #include "task/children.h"
 #include "task/guest_memory.h"
+#include "task/inspector.h"
 #include "task/runner.h"
 
 namespace tine {
@@ -36,6 +37,7 @@ class Attempt {
 
  private:
   // Each lets the task go on to its next stop, unless it has ended.
+  Result<std::optional<Stop>> Dispatch(const Stop& stop);
   Result<std::optional<Stop>> Handle(const PageFault& fault);
   Result<std::optional<Stop>> Handle(const Crash& crash);
   Result<std::optional<Stop>> Handle(const GateCall& call);
@@ -62,6 +64,7 @@ class Attempt {
   const TaskId id_;
   const Ref snapshot_;
   TaskHost& host_;
+  Inspector* const inspector_ = stage_.context.inspector;
 
   GuestMemory guest_;
   TaskMemory memory_;

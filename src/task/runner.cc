@@ -10,7 +10,8 @@ struct Runner::State : Stage {
 
 Result<std::unique_ptr<Runner>> Runner::Create(const RunContext& context) {
   AddressMap map = TRY(AddressMap::Create(*context.program, context.job));
-  auto sandbox = TRY(Sandbox::Start(context.program, context.cache.arena(), WritableBlocks::kScratchBytes));
+  auto sandbox = TRY(Sandbox::Start(context.program, context.cache.arena(), WritableBlocks::kScratchBytes,
+                                    /*traced=*/context.inspector != nullptr));
   return std::unique_ptr<Runner>(new Runner(std::make_unique<State>(context, std::move(map), std::move(sandbox))));
 }
 

@@ -10,6 +10,8 @@
 
 namespace tine {
 
+class Inspector;
+
 // What a node has set up for a run. It must outlive the run's Runners.
 struct RunContext {
   JobSpec job;
@@ -17,6 +19,7 @@ struct RunContext {
   RunCache& cache;
   // How much memory each Runner may keep mapped or unsealed. It never changes an answer.
   std::uint64_t window_bytes = 256 << 20;
+  Inspector* inspector = nullptr;  // If a debugger is looking.
 };
 
 // Runs one run's tasks, one at a time, in one sandbox process. Reuse it: a sibling of the last task starts in

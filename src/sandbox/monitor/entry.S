@@ -17,14 +17,14 @@ Gate:
   lea stack_top(%rip), %rsp
   cld
   call OnGateCall
-  push $CLEAN_FLAGS
+  push return_flags(%rip)
   popfq
   zero ecx, edx, esi, edi, r8d, r9d, r10d, r11d
   mov program_stack(%rip), %rsp
   ret
 
   .text
-  .globl _start, EnterProgram, RawSyscall, ReturnFromSignal, StoreX87Environment, x87_store
+  .globl _start, EnterProgram, RawSyscall, ReturnFromSignal, StoreX87Environment, x87_store, return_flags
 _start:
   lea stack_top(%rip), %rsp
   call Start
@@ -70,6 +70,10 @@ clean_state:
   .skip 24
   .long 0x1f80
   .skip 4096 - 28
+
+  .data
+return_flags:
+  .quad CLEAN_FLAGS
 
   .bss
   .balign 16

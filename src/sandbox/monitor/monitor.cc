@@ -26,6 +26,10 @@ void CopyRegisters(gregset_t& to, const gregset_t& from) {
   for (int i = 0; i < NGREG; ++i) to[i] = from[i];
 }
 
+void CopyVectorState(void* to, const void* from) {
+  if (control.traced) __builtin_memcpy_inline(to, from, sizeof(VectorState));
+}
+
 }  // namespace
 
 void MakeChanges() {
@@ -55,12 +59,18 @@ std::uint64_t OnGateCall(std::uint64_t call, abi::Address arguments) {
   control.report.call = call;
   control.report.address = arguments;
   ReportAndWait(Report::Event::kGateCall);
+  return_flags = (return_flags & ~kTrapFlag) | (control.step_on_return ? kTrapFlag : 0);
   return control.order.values[0];
 }
 
 void OnSignal(int signal, siginfo_t* info, void* context) {
-  if (info->si_code <= 0) Quit(Exit::kSignalled);  // Sent by a process, so it is not the program's doing.
-  gregset_t& registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
+  mcontext_t& machine = static_cast<ucontext_t*>(context)->uc_mcontext;
+  gregset_t& registers = machine.gregs;
+  if (signal == SIGINT) {
+    if (abi::kMonitor.Contains(registers[REG_RIP])) return;
+  } else if (info->si_code <= 0) {
+    Quit(Exit::kSignalled);  // Sent by a process, so it is not the program's doing.
+  }
 
   if (signal == SIGSYS) {
     const auto after_call = reinterpret_cast<greg_t>(info->si_call_addr);
@@ -77,7 +87,9 @@ void OnSignal(int signal, siginfo_t* info, void* context) {
   control.report.signal = signal;
   control.report.address = reinterpret_cast<abi::Address>(info->si_addr);
   CopyRegisters(control.registers.values, registers);
+  CopyVectorState(&control.vector_state, machine.fpregs);
   ReportAndWait(Report::Event::kFault);
+  CopyVectorState(machine.fpregs, &control.vector_state);
   CopyRegisters(registers, control.registers.values);
   if (control.order.action == Order::Action::kStoreX87Environment) {
     x87_store = {control.order.target, static_cast<abi::Address>(registers[REG_RIP])};

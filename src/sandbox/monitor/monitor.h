@@ -27,6 +27,7 @@ extern struct {
   abi::Address destination;
   abi::Address next_instruction;
 } x87_store;
+extern std::uint64_t return_flags;  // What the gate leaves in the flags register.
 
 // Called from entry.S.
 [[noreturn]] void Start();

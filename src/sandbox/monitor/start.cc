@@ -52,9 +52,10 @@ void UnmapAllButMonitor() {
   Must(Syscall(SYS_munmap, end, kAddressLimit - end));
 }
 
-void SetAction(int signal, long handler) {
+void SetAction(int signal, long handler, unsigned long flags = 0) {
   // No signal is ever blocked, so that a handler can be abandoned without returning from it.
-  const SignalAction action = {handler, SA_SIGINFO | SA_ONSTACK | SA_NODEFER | kHasRestorer, &ReturnFromSignal, 0};
+  const SignalAction action = {handler, flags | SA_SIGINFO | SA_ONSTACK | SA_NODEFER | kHasRestorer, &ReturnFromSignal,
+                               0};
   Must(Syscall(SYS_rt_sigaction, signal, &action, 0, sizeof action.mask));
 }
 
@@ -66,6 +67,7 @@ void TakeSignals() {
   }
   // A terminal sends these to the whole process group. What they mean is for the node to decide.
   for (int signal : {SIGINT, SIGQUIT, SIGHUP}) SetAction(signal, reinterpret_cast<long>(SIG_IGN));
+  if (control.traced) SetAction(SIGINT, reinterpret_cast<long>(&OnSignal), SA_RESTART);
   const std::uint64_t none = 0;
   Must(Syscall(SYS_rt_sigprocmask, SIG_SETMASK, &none, 0, sizeof none));
 }
@@ -76,11 +78,11 @@ void Start() {
   DieWithNode();
   VolunteerForOomKiller();
   Must(Syscall(SYS_prctl, PR_SET_NAME, "tine-sandbox"));
-  Must(Syscall(SYS_prctl, PR_SET_DUMPABLE, 0));
+  Must(Syscall(SYS_mmap, &control, sizeof control, PROT_READ | PROT_WRITE, MAP_FIXED | MAP_SHARED, kControlFile, 0));
+  if (!control.traced) Must(Syscall(SYS_prctl, PR_SET_DUMPABLE, 0));  // It would keep ptrace out.
   Must(Syscall(SYS_arch_prctl, ARCH_SET_GS, abi::kMarksOffset));
   TakeSignals();
 
-  Must(Syscall(SYS_mmap, &control, sizeof control, PROT_READ | PROT_WRITE, MAP_FIXED | MAP_SHARED, kControlFile, 0));
   UnmapAllButMonitor();
   MakeChanges();  // The program's code and constants.
   Must(Syscall(SYS_close_range, 0, kOrdersPipe - 1));
