@@ -69,6 +69,7 @@ class Claims {
   std::size_t queued() const { return queued_.size(); }
   std::size_t started() const { return claims_.size() - queued_.size() - lined_up_; }
   std::size_t fetching() const { return fetching_; }
+  bool lined_up() const { return lined_up_ > 0; }
   bool extra_running() const { return extra_running_ > 0; }
 
  private:

@@ -43,6 +43,14 @@ Hint Directory::AnswerForOwn(const Want& want) {
   return HintFor(want, Kind::kWait);
 }
 
+// If the task is running here, news of its children is on its way. If it ran here to its end, then a child with no
+// result was never joined: whoever wants that child's blobs is about to be stopped, and no remake would help.
+bool Directory::Oversees(const TaskId& task) const {
+  if (task.empty() || tasks_.FindClaim(task) != nullptr) return true;
+  const std::optional<Lineage::Done> done = tasks_.lineage().FindDone(task);
+  return done && done->record->holder == link_.self();
+}
+
 Hint Directory::AnswerForChild(NodeId from, const Want& want) {
   const TaskId child = want.ref.origin.AncestorAt(want.via.empty() ? 0 : want.via.depth() + 1);
   const auto unless_failed = [&](const Location& location) {
@@ -57,12 +65,7 @@ Hint Directory::AnswerForChild(NodeId from, const Want& want) {
     if (want.failed != location) return HintFor(want, Kind::kLocated, location);
   }
   if (!done || !(done->family->spec || child.is_root())) {
-    const bool on_its_way = want.via.empty() || tasks_.FindClaim(want.via) != nullptr;
-    // If the parent ended here without this child, only the child's doomed descendants can want the blob. A denial
-    // would have the parent run again, in vain.
-    const std::optional<Lineage::Done> parent = on_its_way ? std::nullopt : tasks_.lineage().FindDone(want.via);
-    const bool never_joined = parent && parent->record->holder == link_.self();
-    return HintFor(want, on_its_way || never_joined ? Kind::kWait : Kind::kDenied);
+    return HintFor(want, Oversees(want.via) ? Kind::kWait : Kind::kDenied);
   }
   if (want.denied && ++denials_[child] > kMostDenials) {
     link_.Abort(fmt::format("running task {} again does not bring back its data", child.ToString()));

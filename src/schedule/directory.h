@@ -17,6 +17,7 @@ class Directory {
 
  private:
   Hint AnswerForOwn(const Want& want);
+  bool Oversees(const TaskId& task) const;
   Hint AnswerForChild(NodeId from, const Want& want);
 
   Link& link_;

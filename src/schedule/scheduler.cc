@@ -9,6 +9,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration kLoneTick = 50ms;  // With no peers to answer to, wake-ups would only take time from the tasks.
 constexpr Duration kIdleTick = 200ms;
 // A longer gap between events means that this node was paused, and must not be held against its peers.
 constexpr Duration kLongestStep = 2 * kIdleTick;
@@ -63,8 +64,13 @@ void Scheduler::Tick() {
 
 std::optional<Duration> Scheduler::TickPeriod() const {
   if (runs_.empty()) return std::nullopt;
-  if (node_.busy_slots > 0) return kBusyTick;
-  return std::ranges::any_of(runs_, [](const auto& entry) { return entry.second->run.busy(); }) ? kBusyTick : kIdleTick;
+  Duration period = kIdleTick;
+  for (const auto& [id, entry] : runs_) {
+    if (!entry->run.busy()) continue;
+    if (!node_.peers.live().empty() || entry->run.tasks().lined_up()) return kBusyTick;
+    period = kLoneTick;
+  }
+  return period;
 }
 
 void Scheduler::TakeEffects(std::vector<Effect>& effects) {

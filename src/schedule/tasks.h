@@ -57,6 +57,7 @@ class Tasks {
 
   void Tick();
   bool working() const { return !claims_.all().empty() || !forks_.empty() || !reports_.empty(); }
+  bool lined_up() const { return claims_.lined_up(); }
   bool invited() const { return !offers_.empty(); }
 
   const Lineage& lineage() const { return lineage_; }

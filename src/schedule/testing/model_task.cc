@@ -32,9 +32,13 @@ Answer RunSerially(const ModelProgram& program, const TaskSpec& spec, BlobMap& b
 
 ModelProgram RandomProgram(std::uint64_t seed) {
   return [seed](const TaskId& task) -> Script {
-    if (!task.is_root() && task.number() < kFirstJoined) return {{Op::kRead}, {Op::kSpin}};
     std::mt19937_64 random(std::to_underlying(FingerprintOf(Encode(seed, task))));
     const auto below = [&](std::uint32_t bound) { return static_cast<std::uint32_t>(random() % bound); };
+    if (!task.is_root() && task.number() < kFirstJoined) {
+      Script endless{{Op::kCompute, below(300)}, {Op::kRead}, {Op::kRead}, {Op::kWrite}, {Op::kSpin}};
+      if (task.depth() < 5 && below(2) == 0) endless.insert(endless.end() - 1, {{Op::kFork, 2}, {Op::kJoin}});
+      return endless;
+    }
     const bool forks = task.is_root() || (task.depth() < 3 && below(5) == 0);
     Script script{{Op::kReadSaved, below(kSavedBlobs)}, {Op::kRead}, {Op::kWrite}};
     if (forks) script.push_back({Op::kFork, kFirstJoined});
