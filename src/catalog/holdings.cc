@@ -67,11 +67,20 @@ Result<std::vector<FileRef>> Holdings::ShareOf(const RunEntry& entry) {
   return files;
 }
 
+std::vector<FileRef> Holdings::WithTrail(std::vector<FileRef> files, const RunEntry& entry) {
+  if (!entry.trail || entry.trail->node != self_) return files;
+  std::ranges::copy_if(entry.trail->files.Files(), std::back_inserter(files),
+                       [&](const FileRef& file) { return vault_.HasFile(file).value_or(false); });
+  SortAndDeduplicate(files);
+  return files;
+}
+
 Result<std::vector<FileRef>> Holdings::Keep(const RunEntry& entry) {
   std::vector<FileRef> files = TRY(ShareOf(entry));
   if (std::vector<FileRef> lacking = TRY(Lacking(files)); !lacking.empty()) return lacking;
   // The record may have arrived between the two steps above, and it names more files.
   if (TRY(ShareOf(entry)) != files) return Keep(entry);
+  files = WithTrail(std::move(files), entry);
 
   const std::lock_guard lock(RunMutex(entry.id));
   const Result<Held> held = Find(entry.id);
@@ -93,11 +102,12 @@ Result<Verdict> Holdings::Review(const StoredEntry& current) {
   if (verdict == Verdict::kRelease) TRY(vault_.RemoveManifest(run));
   if (verdict != Verdict::kTrim) return verdict;
   const std::vector<FileRef> files = TRY(ShareOf(current.entry));
-  if (files == held.pins && EncodeEntry(held.entry) == EncodeEntry(current.entry)) return Verdict::kLeave;
+  const std::vector<FileRef> pins = WithTrail(files, current.entry);
+  if (pins == held.pins && EncodeEntry(held.entry) == EncodeEntry(current.entry)) return Verdict::kLeave;
   // While part of the share is missing, it may not all be known.
   if (!TRY(Lacking(files)).empty() || TRY(ShareOf(current.entry)) != files) return Verdict::kLeave;
-  TRY(Save(current.entry, files));
-  return files == held.pins ? Verdict::kLeave : Verdict::kTrim;
+  TRY(Save(current.entry, pins));
+  return pins == held.pins ? Verdict::kLeave : Verdict::kTrim;
 }
 
 Result<> Holdings::Abandon(RunId run) {

@@ -57,6 +57,8 @@ class Holdings {
   Result<bool> Proves(const FileRef& file);
   // The files that `entry` gives this node. While it lacks the record, that is all that it knows of the results.
   Result<std::vector<FileRef>> ShareOf(const RunEntry& entry);
+  // Adds whatever this node still has of the run's trail.
+  std::vector<FileRef> WithTrail(std::vector<FileRef> files, const RunEntry& entry);
   Result<> Save(const RunEntry& entry, std::vector<FileRef> pins);
   std::unexpected<Error> Refusal(const Error& error);
   std::mutex& RunMutex(RunId run) { return run_mutexes_[std::to_underlying(run) % run_mutexes_.size()]; }

@@ -184,10 +184,18 @@ struct PlaceFile {
 
 struct SubmitRun {
   using Reply = RunEntry;
+  struct Ending {
+    RunStatus status;
+    Part results;
+    TINE_FIELDS(status, results)
+    bool Valid() const { return IsFinished(status) && results.is_results; }
+  };
+
   RunId run{};
   RunSpec spec;
-  std::vector<Part> stored;  // Where the client has put its files.
-  TINE_FIELDS(run, spec, stored)
+  std::vector<Part> stored;        // Where the client has put its files.
+  std::optional<Ending> imported;  // The run has been made elsewhere, and is only to be kept.
+  TINE_FIELDS(run, spec, stored, imported)
 };
 
 // From etcd or, failing that, from any node that keeps the run as settled.

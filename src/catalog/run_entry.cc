@@ -47,6 +47,12 @@ std::vector<NodeId> RunEntry::Holders() const {
   return nodes;
 }
 
+std::vector<NodeId> RunEntry::Keepers() const {
+  std::vector<NodeId> nodes = Holders();
+  if (trail && std::ranges::count(nodes, trail->node) == 0) nodes.push_back(trail->node);
+  return nodes;
+}
+
 RunSummary RunEntry::Summary() const {
   return {id,
           spec.name,

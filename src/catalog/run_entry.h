@@ -54,6 +54,13 @@ struct LogPlace {
   TINE_FIELDS(generation, replicas)
 };
 
+// A trail stays on the lead that wrote it. It is never copied, repaired or waited for.
+struct TrailPlace {
+  Trail files;
+  NodeId node{};
+  TINE_FIELDS(files, node)
+};
+
 struct RunEntry {
   RunId id{};
   std::uint64_t version = 0;  // Rises with each write. Unlike etcd's revisions, it outlives the loss of etcd.
@@ -70,12 +77,16 @@ struct RunEntry {
 
   RunStatus status = RunStatus::kQueued;
   std::string reason;  // For a run that ended without results.
-  TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, log, status, reason)
+  std::optional<TrailPlace> trail;
+  TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, log, status, reason,
+              trail)
 
   const Part* results() const;
   bool acknowledged() const;
   // Each once: those of the results, then those of larger files before those of smaller ones.
   std::vector<NodeId> Holders() const;
+  // Those, and then the node that has the trail.
+  std::vector<NodeId> Keepers() const;
   RunSummary Summary() const;
 
   // Ends an open run with nothing to show, which needs no disk but etcd's.

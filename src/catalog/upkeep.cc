@@ -39,7 +39,7 @@ Verdict Judge(NodeId self, const RunEntry& held, const StoredEntry& current) {
   if (held.stage == RunStage::kSettled && forgotten) return Verdict::kRestore;
   // `held` was proposed as that version. Until etcd has reached it, the proposal may yet succeed.
   if (entry.stage != RunStage::kSettled || entry.version < held.version) return Verdict::kLeave;
-  return std::ranges::count(entry.Holders(), self) > 0 ? Verdict::kTrim : Verdict::kRelease;
+  return std::ranges::count(entry.Keepers(), self) > 0 ? Verdict::kTrim : Verdict::kRelease;
 }
 
 bool IsObsolete(const LogGeneration& generation, const StoredEntry& current) {

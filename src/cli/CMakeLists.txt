@@ -5,22 +5,28 @@ add_executable(tine
   command_line.cc
   console.cc
   delivery.cc
+  export_commands.cc
+  inspect_commands.cc
   interruption.cc
   job.cc
   job_commands.cc
   json.cc
   junit.cc
   main.cc
+  memory_text.cc
   node_command.cc
   open_service.cc
   outcome_text.cc
+  replay_command.cc
   saved_run_commands.cc
+  stepper.cc
 )
 target_link_libraries(tine PRIVATE
   pugixml::pugixml
   tine_client
   tine_program
   tine_cluster
+  tine_dwarf
   tine_node
   tine_replay
 )

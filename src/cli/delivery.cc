@@ -20,16 +20,7 @@ Result<> MakeFolder(const fs::path& folder) {
   return {};
 }
 
-// Never seeks or renames, so `path` may be a pipe or /dev/stdout.
-Result<> WriteUserFile(const fs::path& path, const std::function<Result<>(std::ostream&)>& fill) {
-  std::ofstream file(path, std::ios::binary);
-  if (file) TRY(fill(file));
-  if (file) file.close();
-  if (!file) return FailWithErrno("cannot write " + path.native());
-  return {};
-}
-
-Result<> WriteUserFile(const fs::path& path, const std::string& text) {
+Result<> WriteUserText(const fs::path& path, const std::string& text) {
   return WriteUserFile(path, [&](std::ostream& file) -> Result<> {
     file << text;
     return {};
@@ -95,16 +86,19 @@ Result<ExitCode> Deliver(RunService& service, const Manifest& manifest, const De
   const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
   TRY(console.PrintRestOfJobText(manifest.record, *blobs));
   console.Say(DescribeOutcome(manifest));
-  if (!destinations.result_file.empty()) TRY(WriteUserFile(destinations.result_file, ResultJson(manifest)));
-  if (!destinations.junit_file.empty()) TRY(WriteUserFile(destinations.junit_file, TRY(JunitReport(manifest, *blobs))));
+  if (!destinations.result_file.empty()) TRY(WriteUserText(destinations.result_file, ResultJson(manifest)));
+  if (!destinations.junit_file.empty()) TRY(WriteUserText(destinations.junit_file, TRY(JunitReport(manifest, *blobs))));
   if (!destinations.out_folder.empty()) TRY(WriteOutputs(destinations.out_folder, manifest.record, *blobs));
   TRY(console.status());
   return ExitCodeFor(manifest.record.status);
 }
 
-bool IsPlainRelativeName(std::string_view name) {
-  const std::string parts = fmt::format("/{}/", name);
-  return !parts.contains('\0') && !parts.contains("//") && !parts.contains("/./") && !parts.contains("/../");
+Result<> WriteUserFile(const fs::path& path, const std::function<Result<>(std::ostream&)>& fill) {
+  std::ofstream file(path, std::ios::binary);
+  if (file) TRY(fill(file));
+  if (file) file.close();
+  if (!file) return FailWithErrno("cannot write " + path.native());
+  return {};
 }
 
 }  // namespace tine

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <ostream>
 
 #include "cli/console.h"
 #include "cli/exit_code.h"
@@ -26,7 +27,7 @@ Watcher WatchOn(Console& console);
 Result<ExitCode> Deliver(RunService& service, const Manifest& manifest, const Destinations& destinations,
                          Console& console);
 
-// True if `name`, put after a folder's path, stays inside that folder.
-bool IsPlainRelativeName(std::string_view name);
+// Never seeks or renames, so `path` may be a pipe or /dev/stdout.
+Result<> WriteUserFile(const std::filesystem::path& path, const std::function<Result<>(std::ostream&)>& fill);
 
 }  // namespace tine

@@ -5,7 +5,6 @@
 
 #include <random>
 
-#include "cli/delivery.h"
 #include "cli/open_service.h"
 #include "client/local_file.h"
 #include "client/local_world.h"
@@ -70,6 +69,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   RunSpec& spec = job.spec_;
   spec.name = flags.name.empty() ? flags.program.filename().string() : flags.name;
   spec.user = UserName();
+  spec.trail_bytes = flags.trail_bytes;
   spec.job.arguments = flags.arguments;
   spec.job.seed = flags.seed ? *flags.seed : FreshSeed();
   if (flags.timeout_seconds) {

@@ -20,6 +20,7 @@ struct JobFlags {
   std::optional<std::string> input_log;  // A run.
   std::string name;
   std::optional<double> timeout_seconds;
+  std::optional<std::uint64_t> trail_bytes;
 };
 
 // A job whose flags and files have been checked.

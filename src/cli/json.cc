@@ -55,7 +55,8 @@ std::string ResultJson(const Manifest& manifest) {
        {{"wall_seconds", record.stats.wall_time / Seconds(1)},
         {"task_cpu_seconds", record.stats.task_cpu_time / Seconds(1)},
         {"tasks", record.stats.tasks},
-        {"attempts", record.stats.attempts}}}};
+        {"attempts", record.stats.attempts},
+        {"trail_bytes", manifest.trail.size_bytes()}}}};
   return Dump(result, 2);
 }
 
@@ -76,6 +77,10 @@ std::string StepJson(std::uint64_t number, const Step& step) {
   Json json = {{"step", number}, {"task", step.task.ToString()}, {"digest", step.digest.Hex()}};
   if (step.failure) json["failure"] = *step.failure;
   return Dump(json);
+}
+
+std::string BlameJson(const Blame& blame) {
+  return Dump({{"step", blame.step}, {"task", blame.task.ToString()}, {"effect", ToString(blame.effect)}});
 }
 
 std::string AsValidUtf8(const std::string& text) { return Json::parse(Dump(text)); }

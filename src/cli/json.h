@@ -4,6 +4,7 @@
 #include <span>
 #include <string>
 
+#include "replay/blame.h"
 #include "run/manifest.h"
 
 namespace tine {
@@ -14,6 +15,7 @@ std::string ResultJson(const Manifest& manifest);
 std::string RunsJson(std::span<const RunSummary> runs);
 // For `steps --json`: one line.
 std::string StepJson(std::uint64_t number, const Step& step);
+std::string BlameJson(const Blame& blame);
 
 // The text, with the same replacement made.
 std::string AsValidUtf8(const std::string& text);

@@ -50,6 +50,9 @@ ExitCode Main(int argc, char** argv) {
   command_line.root().add_subcommand("c++", "Build a program; it takes clang++'s arguments");
   AddJobCommands(command_line);
   AddSavedRunCommands(command_line);
+  AddReplayCommand(command_line);
+  AddInspectCommands(command_line);
+  AddExportCommands(command_line);
   AddClusterCommands(command_line);
   AddNodeCommand(command_line);
   return command_line.Run(argc, argv);

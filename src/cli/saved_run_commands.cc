@@ -5,6 +5,7 @@
 #include "cli/console.h"
 #include "cli/json.h"
 #include "cli/open_service.h"
+#include "replay/saved_run.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -50,16 +51,15 @@ Result<bool> WasJoined(const TaskId& task, const RunRecord& record, BlobSource& 
 }
 
 Result<> Logs(RunService& service, const Flags& flags, Console& console) {
-  const std::optional<TaskId> wanted = TaskId::Parse(flags.task);
-  if (!wanted) return Fail(ErrorKind::kBadInput, "'{}' is not a task's name, such as 0.17", flags.task);
+  const TaskId wanted = TRY(ParseTask(flags.task));
   const Manifest manifest = TRY(service.Describe(TRY(ResolveRun(service, flags.run))));
   const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
-  if (IsFinished(manifest.record.status) && !TRY(WasJoined(*wanted, manifest.record, *blobs))) {
+  if (IsFinished(manifest.record.status) && !TRY(WasJoined(wanted, manifest.record, *blobs))) {
     return Fail(ErrorKind::kNotFound, "run {0} joined no task {1}; `tine steps {0}` lists those it did",
                 ToString(manifest.id), flags.task);
   }
   return ReadText(manifest.record, *blobs, [&](const TaskId& task, abi::Stream stream, ByteView text) {
-    if (wanted->Contains(task)) console.Print(stream, AsText(text));
+    if (wanted.Contains(task)) console.Print(stream, AsText(text));
     return console.status();
   });
 }

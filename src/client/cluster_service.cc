@@ -6,6 +6,7 @@
 #include "client/attendant.h"
 #include "client/cluster_link.h"
 #include "run/run_id.h"
+#include "store/memory_blobs.h"
 
 namespace tine {
 namespace {
@@ -34,7 +35,7 @@ class RunBlobs : public BlobSource {
 
  private:
   void Locate(const RunEntry& entry) {
-    std::vector<NodeId> nodes = entry.Holders();
+    std::vector<NodeId> nodes = entry.Keepers();
     if (entry.stage < RunStage::kSettled) nodes.insert(nodes.begin(), entry.lead.node);
     // The node that we are talking to is known to be alive.
     if (const auto here = std::ranges::find(nodes, link_.node()); here != nodes.end()) {
@@ -46,6 +47,19 @@ class RunBlobs : public BlobSource {
   ClusterLink& link_;
   const RunId run_;
   std::optional<RemoteBlobs> remote_;
+};
+
+// New blobs, in front of those of a source.
+class Overlay : public MemoryBlobs {
+ public:
+  explicit Overlay(BlobSource& below) : below_(below) {}
+  Result<Blob> Get(const Ref& ref) override {
+    const Result<Blob> blob = MemoryBlobs::Get(ref);
+    return blob ? blob : below_.Get(ref);
+  }
+
+ private:
+  BlobSource& below_;
 };
 
 // Passes what a lead says on to a Watcher, and the Watcher's answers back.
@@ -88,26 +102,24 @@ class ClusterService : public RunService {
 
   Result<> Store(const FileRef& file, BlobSource& source) override {
     if (file.size == 0) return {};
-    Failures failures;
-    Error last{ErrorKind::kUnavailable, "no node is alive"};
-    for (unsigned placing = 0; placing < kMaxPlacings; ++placing) {
-      std::vector<Member> holders = TRY(link_.Call(PlaceFile{file, failures}));
-      Failures fresh = TRY(PushFiles(link_, NodesOf(holders), {file}, source));
-      if (fresh.empty() && !holders.empty()) {
-        stored_.push_back({.file = file, .holders = std::move(holders)});
-        return {};
-      }
-      if (!fresh.empty()) last = fresh.begin()->second;
-      failures.merge(fresh);
-      if (!holders.empty()) continue;
-      failures.clear();
-      link_.Switch();
-    }
-    return Fail(ErrorKind::kUnavailable, "cannot store a file in the cluster: {}", last.message);
+    stored_.push_back({.file = file, .holders = TRY(StoreTogether({file}, source))});
+    return {};
   }
 
   Result<> Submit(RunId run, const RunSpec& spec) override {
     latest_ = TRY(link_.Call(SubmitRun{run, spec, std::exchange(stored_, {})}));
+    return {};
+  }
+
+  Result<> Import(const Manifest& manifest, BlobSource& source) override {
+    for (const FileRef& file : manifest.spec.Files()) TRY(Store(file, source));
+    Overlay blobs(source);
+    const SavedResults saved{manifest.record, manifest.spec.given_log ? FileRef() : manifest.input_log};
+    Part results{TRY(saved.Save(blobs)), /*is_results=*/true};
+    results.holders = TRY(StoreTogether(TRY(ListFiles(results, blobs)), blobs));
+    latest_ = TRY(link_.Call(SubmitRun{manifest.id, manifest.spec, std::exchange(stored_, {}),
+                                       SubmitRun::Ending{manifest.record.status, std::move(results)}}));
+    TRY(Wait(manifest.id, {}));
     return {};
   }
 
@@ -148,6 +160,23 @@ class ClusterService : public RunService {
   }
 
  private:
+  // Puts files on the nodes that the last of them belongs on.
+  Result<std::vector<Member>> StoreTogether(const std::vector<FileRef>& files, BlobSource& source) {
+    Failures failures;
+    Error last{ErrorKind::kUnavailable, "no node is alive"};
+    for (unsigned placing = 0; placing < kMaxPlacings; ++placing) {
+      std::vector<Member> holders = TRY(link_.Call(PlaceFile{files.back(), failures}));
+      Failures fresh = TRY(PushFiles(link_, NodesOf(holders), files, source));
+      if (fresh.empty() && !holders.empty()) return holders;
+      if (!fresh.empty()) last = fresh.begin()->second;
+      failures.merge(fresh);
+      if (!holders.empty()) continue;
+      failures.clear();
+      link_.Switch();
+    }
+    return Fail(ErrorKind::kUnavailable, "cannot store a file in the cluster: {}", last.message);
+  }
+
   // Makes `latest_` an entry of this run, though perhaps an old one.
   Result<> Recollect(RunId run) {
     if (latest_.version == 0 || latest_.id != run) latest_ = TRY(link_.Call(FindRun{run}));
@@ -185,6 +214,7 @@ class ClusterService : public RunService {
       SavedResults saved = TRY(SavedResults::Load(blobs, results->file));
       manifest.record = std::move(saved.record);
       manifest.input_log = saved.input_log;
+      if (entry.trail) manifest.trail = entry.trail->files;
       manifest.replicas = NodesOf(results->holders);
       std::ranges::sort(manifest.replicas);
     } else if (manifest.record.status == RunStatus::kRunning) {

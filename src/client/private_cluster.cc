@@ -27,6 +27,9 @@ PrivateCluster::~PrivateCluster() {
 
 Result<> PrivateCluster::Keep(Manifest manifest) {
   const std::shared_ptr<BlobSource> blobs = TRY(service_->OpenBlobs(manifest));
+  for (const FileRef& file : manifest.trail.Files()) {
+    if (!home_->vault().CopyFile(file, *blobs)) manifest.trail = {};
+  }
   const std::vector<FileRef> files = manifest.Files();
   for (std::size_t i = 0; i < files.size(); ++i) {
     PrefetchFiles(*blobs, files, i);

@@ -20,7 +20,7 @@ struct RunProgress {
 
 // A client that is waiting for a run. Its functions are called on the thread that waits.
 struct Watcher {
-  std::function<void(const RunProgress&)> on_progress;  // A few times a second.
+  std::function<void(const RunProgress&)> on_progress;  // A few times a second. It may ask the service about the run.
   // Text that the root has published, at `offset` in its stream. It may repeat, and it may stop short: the client
   // takes the rest from the record.
   std::function<void(abi::Stream stream, std::uint64_t offset, ByteView text)> on_text;
@@ -39,6 +39,10 @@ class RunService {
   virtual Result<> Store(const FileRef& file, BlobSource& source) = 0;
   // `spec.Files()` have been stored. Submitting the same id again changes nothing.
   virtual Result<> Submit(RunId run, const RunSpec& spec) = 0;
+
+  // Adds a finished run that was made elsewhere, whose files `source` has. The service must have no other run of that
+  // id. NoSuchRun() if it can never take the id, having removed such a run.
+  virtual Result<> Import(const Manifest& manifest, BlobSource& source) = 0;
 
   // Returns when the run has finished and, if the service can acknowledge it, that has been done.
   // kCancelled soon after `watcher.stop` is requested.

@@ -52,6 +52,11 @@ class StandaloneService : public RunService {
     return {};
   }
 
+  Result<> Import(const Manifest& manifest, BlobSource& source) override {
+    for (const FileRef& file : manifest.Files()) TRY(Store(file, source));
+    return vault().SaveManifest(manifest);
+  }
+
   Result<Manifest> Wait(RunId run, const Watcher& watcher) override {
     std::future<Result<>> hosting;
     if (auto ours = to_host_.extract(run)) {

@@ -137,14 +137,20 @@ Result<> Lead::Record(RunRecord record, const std::stop_token& stop) {
   Failures failures =
       TRY(PushFiles(errand, NodesOf(results.holders), TRY(ListFiles(results, catalog_.vault)), catalog_.vault));
 
-  return Persist(run_, stop, TriesFor(status), [&] {
+  const Trail trail = TRY(computation())->trail();
+  TRY(Persist(run_, stop, TriesFor(status), [&] {
     return Write(RunStage::kOpen, [&](RunEntry& entry) {
       entry.stage = RunStage::kRecorded;
       entry.status = status;
       entry.parts.push_back(results);
+      if (trail.size_bytes() > 0) entry.trail = {trail, catalog_.peers.self()};
       return catalog_.Secure(entry, stop, std::exchange(failures, {}));
     });
-  });
+  }));
+  // A holder has pinned its trail along with its share.
+  if (const RunEntry entry = known().entry; entry.Keepers() != entry.Holders())
+    std::ignore = catalog_.holdings.Keep(entry);
+  return {};
 }
 
 Result<> Lead::RecordAbort(const Error& why) {

@@ -87,6 +87,11 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
     if (view->live.empty()) return NotJoined();
     entry.spec = request.spec;
     entry.parts = PartsOf(request, *view);
+    if (const auto& imported = request.imported) {
+      entry.stage = RunStage::kRecorded;
+      entry.status = imported->status;
+      entry.parts.emplace_back(imported->results).holders = Place(*view, KeyOf(request.run), imported->results.holders);
+    }
     entry.lead = *PickOne(*view, KeyOf(request.run));
     TRY(catalog_.Secure(entry, {}));
     return true;
@@ -157,7 +162,7 @@ Result<Done> UserService::Serve(const std::string& user, StopRun request) {
       return Fail(ErrorKind::kBadInput, "run {} is {}'s; only they can cancel or remove it", ToString(entry.id),
                   entry.spec.user);
     }
-    holders = entry.Holders();
+    holders = entry.Keepers();
     if (request.remove) {
       entry = {.id = entry.id, .version = entry.version, .stage = RunStage::kRemoved, .lead = entry.lead};
       return true;

@@ -1,3 +1,7 @@
 tine_library(replay
-  SOURCES executions.cc journal.cc past_blobs.cc past_host.cc past_run.cc saved_run.cc
+  SOURCES blame.cc changes.cc executions.cc export_file.cc journal.cc past_blobs.cc past_host.cc past_memory.cc
+          past_run.cc rerun.cc saved_run.cc
   LINKS tine_client tine_trail)
+
+add_executable(forge testing/forge.cc)
+target_link_libraries(forge PRIVATE tine_vault)

@@ -72,6 +72,8 @@ Result<std::vector<TaskEvent>> PastRun::EventsThroughJoinOf(const TaskId& child)
   return state_->executions->JournalThroughJoinOf(child, state_->caller);
 }
 
+void PastRun::ExecuteSoon(const TaskId& task) { state_->executions->Wish(task); }
+
 Result<> PastRun::Verify(const TaskId& task, StepNumber last) {
   Executions& executions = *state_->executions;
   for (const Step& step : std::span(saved().steps()).first(last)) {

@@ -36,6 +36,8 @@ class PastRun {
 
   // The events of the task that joined `child`, as Journal::ThroughJoinOf gives them.
   Result<std::vector<TaskEvent>> EventsThroughJoinOf(const TaskId& child);
+  // A hint that all of a reached task's events will be wanted.
+  void ExecuteSoon(const TaskId& task);
   // Executes a task and all that it joined, up to a step, and compares each of those steps with the record.
   Result<> Verify(const TaskId& task, StepNumber last);
 

@@ -4,14 +4,15 @@
 
 namespace tine {
 
-Result<std::unique_ptr<SavedRun>> SavedRun::Open(RunService& service, RunId run) {
+Result<std::unique_ptr<SavedRun>> SavedRun::Open(RunService& service, RunId run, const SavedRun* neighbour) {
   Manifest manifest = TRY(service.Describe(run));
   if (!IsFinished(manifest.record.status)) {
     return Fail(ErrorKind::kBadInput, "run {0} is still going; `tine wait {0}` or `tine cancel {0}` first",
                 ToString(run));
   }
   std::shared_ptr<BlobSource> files = TRY(service.OpenBlobs(manifest));
-  std::unique_ptr<SavedRun> saved(new SavedRun(std::move(manifest), std::move(files)));
+  auto mutex = neighbour != nullptr ? neighbour->mutex_ : std::make_shared<std::mutex>();
+  std::unique_ptr<SavedRun> saved(new SavedRun(std::move(manifest), std::move(mutex), std::move(files)));
   const RunRecord& record = saved->manifest_.record;
   saved->steps_ = TRY(saved->Explained(record.steps, ReadSteps(record, *saved)));
   for (StepNumber number = 1; const Step& step : saved->steps_) {
@@ -42,12 +43,12 @@ std::span<const TaskId> SavedRun::JoinsOf(const TaskId& task) const {
 }
 
 Result<Blob> SavedRun::Get(const Ref& ref) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(*mutex_);
   return files_->Get(ref);
 }
 
 void SavedRun::Prefetch(std::span<const Ref> refs) {
-  const std::lock_guard lock(mutex_);
+  const std::lock_guard lock(*mutex_);
   files_->Prefetch(refs);
 }
 

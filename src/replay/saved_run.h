@@ -14,8 +14,9 @@ using StepNumber = std::uint64_t;  // From 1.
 // A run's record and files. Nothing here executes anything. Thread-safe.
 class SavedRun : public BlobSource {
  public:
-  // `service` must outlive it, and must not be used while another thread reads from it.
-  static Result<std::unique_ptr<SavedRun>> Open(RunService& service, RunId run);
+  // `service` must outlive it, and must not be used while another thread reads from it. A second run of the same
+  // service names the first as its `neighbour`, so that they take turns.
+  static Result<std::unique_ptr<SavedRun>> Open(RunService& service, RunId run, const SavedRun* neighbour = nullptr);
 
   const Manifest& manifest() const { return manifest_; }
   const std::vector<Step>& steps() const { return steps_; }
@@ -40,11 +41,11 @@ class SavedRun : public BlobSource {
   }
 
  private:
-  SavedRun(Manifest manifest, std::shared_ptr<BlobSource> files)
-      : manifest_(std::move(manifest)), files_(std::move(files)) {}
+  SavedRun(Manifest manifest, std::shared_ptr<std::mutex> mutex, std::shared_ptr<BlobSource> files)
+      : manifest_(std::move(manifest)), mutex_(std::move(mutex)), files_(std::move(files)) {}
 
   const Manifest manifest_;
-  std::mutex mutex_;
+  const std::shared_ptr<std::mutex> mutex_;
   const std::shared_ptr<BlobSource> files_;
   std::vector<Step> steps_;
   std::unordered_map<TaskId, StepNumber> step_of_;

@@ -33,4 +33,7 @@ struct RunSpec {
   std::vector<FileRef> Files() const;
 };
 
+// True if `name`, put after a folder's path, stays inside that folder.
+bool IsPlainRelativeName(std::string_view name);
+
 }  // namespace tine

@@ -6,7 +6,7 @@
 
 namespace tine {
 
-// Blobs in a plain map, for tests. Not thread-safe.
+// Blobs in a plain map. Not thread-safe.
 class MemoryBlobs : public BlobSource, public BlobSink {
  public:
   Result<Hash> Put(ByteView bytes) override {

@@ -1,0 +1,66 @@
+// `tine export` and `import`.
+#include "cli/command_line.h"
+#include "cli/delivery.h"
+#include "cli/open_service.h"
+#include "replay/export_file.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+struct Flags {
+  std::string cluster;
+  std::string run;
+  std::filesystem::path file;
+  bool no_trail = false;
+};
+
+Result<ExitCode> Export(const Flags& flags) {
+  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
+  const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(*service, TRY(ResolveRun(*service, flags.run))));
+  TRY(WriteUserFile(flags.file, std::bind_front(WriteExport, std::ref(*saved), !flags.no_trail)));
+  return ExitCode::kOk;
+}
+
+// The run keeps its id, unless that is or was another's here.
+Result<RunId> AddRun(RunService& service, ExportFile& file) {
+  Manifest manifest = file.manifest();
+  const Result<Manifest> present = service.Describe(manifest.id);
+  if (!present && present.error().kind == ErrorKind::kUnavailable) return std::unexpected(present.error());
+  const auto essence = [](const Manifest& run) { return Encode(run.spec.job, run.record, run.input_log); };
+  if (present && essence(*present) != essence(manifest)) manifest.id = NewRunId();
+  Result<> added = service.Import(manifest, file);
+  if (!added && added.error().kind == ErrorKind::kNotFound) {
+    manifest.id = NewRunId();
+    added = service.Import(manifest, file);
+  }
+  TRY(added);
+  return manifest.id;
+}
+
+Result<ExitCode> Import(const Flags& flags) {
+  ExportFile file = TRY(ExportFile::Open(flags.file));
+  const RunId run = TRY(AddRun(*TRY(OpenService(flags.cluster)), file));
+  Console console;
+  console.Print(abi::Stream::kStdout, ToString(run) + "\n");
+  TRY(console.status());
+  return ExitCode::kOk;
+}
+
+}  // namespace
+
+void AddExportCommands(CommandLine& command_line) {
+  const auto flags = std::make_shared<Flags>();
+  CLI::App& write = command_line.Add(command_line.root(), "export", "Write one file that holds all of a run",
+                                     [flags] { return Export(*flags); });
+  AddRunArgument(write, flags->run);
+  write.add_flag("--no-trail", flags->no_trail, "Leave out what only makes peek, blame and debug quicker");
+  CLI::App& read = command_line.Add(command_line.root(), "import", "Add an exported run, and print its id",
+                                    [flags] { return Import(*flags); });
+  for (CLI::App* command : {&write, &read}) {
+    command->add_option("FILE", flags->file, "The exported run")->required()->type_name("");
+    AddClusterOption(*command, flags->cluster);
+  }
+}
+
+}  // namespace tine

@@ -1,0 +1,146 @@
+// `tine peek`, `blame` and `diff`.
+#include "cli/command_line.h"
+#include "cli/console.h"
+#include "cli/json.h"
+#include "cli/memory_text.h"
+#include "cli/open_service.h"
+#include "replay/blame.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+using enum abi::Stream;
+
+constexpr std::size_t kMostChanges = 24;
+constexpr std::uint64_t kRawBytesAtOnce = 16 << 20;
+
+struct Flags {
+  std::string cluster;
+  std::string run;
+  std::string other_run;
+  StepNumber step = 0;
+  std::string place;
+  std::string task = "0";
+  bool raw = false;
+  bool json = false;
+};
+
+Result<ExitCode> Peek(RunService& /*service*/, SavedRun& saved, const Flags& flags, Console& console) {
+  const std::unique_ptr<PastRun> past = TRY(PastRun::Open(saved));
+  const Places places(past->context().program->elf());
+  const std::unique_ptr<PastMemory> memory = TRY(PastMemory::At(*past, flags.step));
+  if (!flags.raw) {
+    console.Print(kStdout, TRY(DescribePlace(places, *memory, flags.place)));
+    return ExitCode::kOk;
+  }
+  const Range place = TRY(places.Find(flags.place, ReaderOf(*memory))).range;
+  for (Address at = place.begin; at < place.end; at += kRawBytesAtOnce) {
+    console.Print(kStdout, AsText(TRY(memory->Read({at, std::min(place.end, at + kRawBytesAtOnce)}))));
+  }
+  return ExitCode::kOk;
+}
+
+// Pointers are followed as they are after the task's last join.
+Result<Range> FindPlaceIn(PastRun& past, const TaskId& task, std::string_view text) {
+  const auto read = [&](Address address, MutableByteView bytes) -> Result<> {
+    const std::span<const TaskId> joins = past.saved().JoinsOf(task);
+    if (joins.empty()) return Fail(ErrorKind::kBadInput, "task {} has no steps", task.ToString());
+    return ReaderOf(*TRY(PastMemory::At(past, *past.saved().StepOf(joins.back()))))(address, bytes);
+  };
+  const Range place = TRY(Places(past.context().program->elf()).Find(text, read)).range;
+  if (!place.Valid()) return Fail(ErrorKind::kBadInput, "{} is outside a task's memory", text);
+  return place;
+}
+
+Result<ExitCode> PrintBlame(RunService& /*service*/, SavedRun& saved, const Flags& flags, Console& console) {
+  const TaskId task = TRY(ParseTask(flags.task));
+  if (!task.is_root() && !saved.StepOf(task)) {
+    return Fail(ErrorKind::kNotFound, "run {} joined no task {}", ToString(saved.manifest().id), flags.task);
+  }
+  const std::unique_ptr<PastRun> past = TRY(PastRun::Open(saved));
+  const std::vector<Blame> found = TRY(FindBlame(*past, task, TRY(FindPlaceIn(*past, task, flags.place))));
+  std::string text;
+  for (const Blame& blame : found) {
+    text += flags.json ? BlameJson(blame)
+                       : fmt::format("{:>7}  {:12}  {}\n", blame.step, blame.task.ToString(), ToString(blame.effect));
+  }
+  console.Print(kStdout, text);
+  if (found.empty())
+    console.Say(fmt::format("tine: no step wrote {}; task {} itself may have", flags.place, flags.task));
+  return ExitCode::kOk;
+}
+
+std::string DescribeSide(const SavedRun& saved, StepNumber number) {
+  const std::string run = ToString(saved.manifest().id);
+  const Result<Step> step = saved.StepAt(number);
+  if (!step) return fmt::format("  {}: has ended, {}\n", run, ToString(saved.manifest().record.status));
+  return fmt::format("  {}: joins task {}, digest {:.16}{}\n", run, step->task.ToString(), step->digest.Hex(),
+                     step->failure ? ", failed: " + Printable(*step->failure) : "");
+}
+
+Result<ExitCode> Diff(RunService& service, SavedRun& first, const Flags& flags, Console& console) {
+  const std::unique_ptr<SavedRun> second =
+      TRY(SavedRun::Open(service, TRY(ResolveRun(service, flags.other_run)), &first));
+  const std::optional<StepNumber> number = FirstDifference(first.steps(), second->steps());
+  if (!number) {
+    const bool same = first.manifest().record.output_hash == second->manifest().record.output_hash;
+    console.Print(kStdout,
+                  fmt::format("every step is the same{}\n", same ? "" : ", but the status, text or files differ"));
+    return same ? ExitCode::kOk : ExitCode::kFailed;
+  }
+  console.Print(kStdout, fmt::format("the runs first differ at step {}\n{}{}", *number, DescribeSide(first, *number),
+                                     DescribeSide(*second, *number)));
+  const Result<Step> one = first.StepAt(*number);
+  const Result<Step> other = second->StepAt(*number);
+  if (!one || !other || one->task.Parent() != other->task.Parent()) return ExitCode::kFailed;
+  const Changes changes =
+      TRY(ChangesBetweenRuns(*TRY(PastRun::Open(first)), *TRY(PastRun::Open(*second)), *number, kMostChanges));
+  console.Print(kStdout,
+                fmt::format("the memory of task {} after it{}\n{}", one->task.Parent().ToString(),
+                            changes.first.empty() ? " is the same; the child returned or failed otherwise" : ":",
+                            DescribeChanges(changes, "|")));
+  return ExitCode::kFailed;
+}
+
+void AddPlaceArgument(CLI::App& command, std::string& place) {
+  command.add_option("PLACE", place, "A variable, such as table or cpu.regs[3]; or 0xADDRESS:LENGTH")
+      ->required()
+      ->type_name("");
+}
+
+}  // namespace
+
+void AddInspectCommands(CommandLine& command_line) {
+  const auto flags = std::make_shared<Flags>();
+  const auto add = [&](const std::string& name, const std::string& description, auto action) -> CLI::App& {
+    CLI::App& command = command_line.Add(command_line.root(), name, description, [flags, action]() -> Result<ExitCode> {
+      const std::unique_ptr<RunService> service = TRY(OpenService(flags->cluster));
+      const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(*service, TRY(ResolveRun(*service, flags->run))));
+      Console console;
+      const ExitCode code = TRY(action(*service, *saved, *flags, console));
+      TRY(console.status());
+      return code;
+    });
+    AddRunArgument(command, flags->run);
+    AddClusterOption(command, flags->cluster);
+    return command;
+  };
+
+  CLI::App& peek = add("peek", "Show the joining task's memory after a step", Peek);
+  AddPlaceArgument(peek, flags->place);
+  peek.add_option("--step", flags->step, "As `tine steps` numbers them")->required()->type_name("K");
+  peek.add_flag("--raw", flags->raw, "Write just the bytes");
+
+  CLI::App& blame = add("blame", "List the steps that wrote a place, down to the innermost task", PrintBlame);
+  AddPlaceArgument(blame, flags->place);
+  blame.add_option("--task", flags->task, "Only the steps inside that task")->type_name("ID");
+  blame.add_flag("--json", flags->json, "One JSON object a line");
+
+  add("diff", "Find the first step at which two runs differ, and the bytes", Diff)
+      .add_option("OTHER", flags->other_run, "Another run")
+      ->required()
+      ->type_name("");
+}
+
+}  // namespace tine

@@ -1,0 +1,100 @@
+// `tine replay`.
+#include <unistd.h>
+
+#include "cli/command_line.h"
+#include "cli/interruption.h"
+#include "cli/open_service.h"
+#include "cli/stepper.h"
+#include "client/private_cluster.h"
+#include "replay/rerun.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+struct Flags {
+  std::string cluster;
+  std::string run;
+  std::string task = "0";
+  std::optional<StepNumber> to_step;
+  std::optional<unsigned> nodes;
+  std::optional<unsigned> slots;
+  std::uint64_t memory_bytes = 0;
+  bool interactive = isatty(STDIN_FILENO) != 0 && isatty(STDOUT_FILENO) != 0;
+
+  NodeResources limits() const { return {slots, memory_bytes == 0 ? std::nullopt : std::optional(memory_bytes)}; }
+};
+
+// The numbers of the steps that are to be compared: those inside the task, and its own join.
+Result<std::vector<StepNumber>> ChooseSteps(const SavedRun& saved, const TaskId& task, std::optional<StepNumber> last) {
+  if (last) TRY(saved.StepAt(*last));
+  std::vector<StepNumber> numbers;
+  for (StepNumber number = 1; number <= last.value_or(saved.steps().size()); ++number) {
+    if (task.Contains(saved.steps()[number - 1].task)) numbers.push_back(number);
+  }
+  if (!numbers.empty() || task.is_root()) return numbers;
+  return Fail(ErrorKind::kBadInput, "run {0} has no step of task {1}{2}; `tine steps {0}` lists those it has",
+              ToString(saved.manifest().id), task.ToString(), last ? fmt::format(" up to step {}", *last) : "");
+}
+
+Result<std::optional<Mismatch>> ReplayAll(SavedRun& saved, RunService& keeper, const Flags& flags, Console& console) {
+  std::unique_ptr<PrivateCluster> cluster;
+  if (flags.nodes) {
+    cluster =
+        TRY(PrivateCluster::Start(TRY(Home::DefaultFolder()), {flags.nodes, flags.slots, flags.limits().memory_bytes}));
+  }
+  const Interruption interruption;
+  return Rerun(saved, cluster ? cluster->service() : keeper, flags.to_step,
+               {.on_progress = std::bind_front(&Console::ShowProgress, &console), .stop = interruption.token()});
+}
+
+Result<std::optional<Mismatch>> ReplayTask(SavedRun& saved, const TaskId& task, StepNumber last) {
+  const Result<> verified = TRY(PastRun::Open(saved))->Verify(task, last);
+  if (!verified && verified.error().kind == ErrorKind::kAbort) return Mismatch{.description = verified.error().message};
+  TRY(verified);
+  return std::nullopt;
+}
+
+Result<ExitCode> Replay(const Flags& flags) {
+  const TaskId task = TRY(ParseTask(flags.task));
+  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.limits()));
+  const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(*service, TRY(ResolveRun(*service, flags.run))));
+  const std::vector<StepNumber> steps = TRY(ChooseSteps(*saved, task, flags.to_step));
+  Console console;
+  const std::optional<Mismatch> mismatch =
+      TRY(task.is_root() ? ReplayAll(*saved, *service, flags, console) : ReplayTask(*saved, task, steps.back()));
+
+  const std::string matching = steps.size() == 1 ? "1 step matches" : fmt::format("all {} steps match", steps.size());
+  console.Say(fmt::format("tine: replay of {}: {}", ToString(saved->manifest().id),
+                          mismatch ? mismatch->description : matching + " the record"));
+  if (mismatch) return ExitCode::kFailed;
+  if (flags.interactive && !steps.empty()) {
+    StepThrough(*TRY(PastRun::Open(*saved)), flags.to_step ? steps.back() : steps.front(), console);
+  }
+  return ExitCode::kOk;
+}
+
+}  // namespace
+
+void AddReplayCommand(CommandLine& command_line) {
+  const auto flags = std::make_shared<Flags>();
+  CLI::App& replay =
+      command_line.Add(command_line.root(), "replay", "Execute a run again, and compare every step with the record",
+                       [flags] { return Replay(*flags); });
+  AddRunArgument(replay, flags->run);
+  replay.add_option("--task", flags->task, "Only that task and what it joined, on this host")->type_name("ID");
+  replay.add_option("--to-step", flags->to_step, "Stop after this step")->type_name("K");
+  replay.add_flag("--interactive,!--batch", flags->interactive,
+                  "Then go through the steps, forward and back; by default, on a terminal");
+  replay
+      .add_option("--nodes", flags->nodes, "Execute it on a cluster of this many nodes, started on this host for that")
+      ->type_name("N")
+      ->check(CLI::Range(1U, kMaxLocalNodes).description(""));
+  replay.add_option("--slots", flags->slots, "How many tasks each node on this host runs at once")
+      ->type_name("K")
+      ->check(CLI::Range(1U, kMaxSlots).description(""));
+  AddMemoryOption(replay, flags->memory_bytes);
+  AddClusterOption(replay, flags->cluster);
+}
+
+}  // namespace tine

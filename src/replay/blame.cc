@@ -1,0 +1,55 @@
+#include "replay/blame.h"
+
+#include "replay/past_memory.h"
+
+namespace tine {
+namespace {
+
+std::optional<Blame::Effect> EffectOn(Range place, const event::Joined& joined) {
+  const bool stored = Touches(joined.result->edits, place);
+  if (!stored && !Touches(joined.result->contributions, place)) return std::nullopt;
+  if (joined.conflicted) return Blame::Effect::kConflicted;
+  return stored ? Blame::Effect::kMerged : Blame::Effect::kReduced;
+}
+
+// Whether the child's result would have any write to the place that it made.
+bool ResultShows(Range place, const ForkSpec& fork, const TaskResult& result) {
+  const RangeSet dropped = RangeSet{{place}}.Without(fork.keep).Without(PlacesOf(fork.reducers));
+  return result.outcome == Outcome::kOk && dropped.ranges.empty();
+}
+
+Result<> AddBlame(PastRun& past, const TaskId& task, Range place, std::vector<Blame>& found) {
+  const SavedRun& saved = past.saved();
+  if (saved.JoinsOf(task).empty()) return {};
+  std::vector<TaskId> suspects;
+  for (const TaskEvent& event : TRY(past.EventsThroughJoinOf(saved.JoinsOf(task).back()))) {
+    const auto* joined = std::get_if<event::Joined>(&event);
+    if (joined == nullptr) continue;
+    const TaskId child = task.Child(joined->child);
+    const std::optional<StepNumber> step = saved.StepOf(child);
+    if (!step) return Fail(ErrorKind::kAbort, "the record lacks the join of task {}", child.ToString());
+    const std::optional<Blame::Effect> effect = EffectOn(place, *joined);
+    if (effect) found.emplace_back(*step, child, *effect);
+    if (saved.JoinsOf(child).empty()) continue;
+    if (effect || !ResultShows(place, *TRY(past.Reach(child)).fork, *joined->result)) suspects.push_back(child);
+  }
+  for (const TaskId& child : suspects) past.ExecuteSoon(child);
+  for (const TaskId& child : suspects) TRY(AddBlame(past, child, place, found));
+  return {};
+}
+
+}  // namespace
+
+std::string_view ToString(Blame::Effect effect) {
+  constexpr std::array kNames = {"merged", "reduced", "conflicted"};
+  return kNames.at(std::to_underlying(effect));
+}
+
+Result<std::vector<Blame>> FindBlame(PastRun& past, const TaskId& task, Range place) {
+  std::vector<Blame> found;
+  TRY(AddBlame(past, task, place, found));
+  std::ranges::sort(found, {}, &Blame::step);
+  return found;
+}
+
+}  // namespace tine

@@ -1,0 +1,202 @@
+#include "replay/past_memory.h"
+
+namespace tine {
+namespace {
+
+constexpr std::uint64_t kLargestElementBytes = 8;
+
+Bitmap BitmapOf(Range range, BlockIndex block) {
+  const auto [begin, end] = range.OffsetsIn(block);
+  Bitmap bitmap;
+  bitmap.Set(begin, end);
+  return bitmap;
+}
+
+const Edit* FindEdit(std::span<const Edit> edits, BlockIndex block) {
+  const auto edit = std::ranges::lower_bound(edits, block, {}, &Edit::block);
+  return edit != edits.end() && edit->block == block ? &*edit : nullptr;
+}
+
+// Adds to `visible`, last first, those of `edits` that show in `unknown`, and takes their bytes out of that.
+void TakeVisible(auto&& edits, Bitmap& unknown, std::vector<Edit>& visible, auto as_edit) {
+  for (auto at = edits.rbegin(); at != edits.rend(); ++at) {
+    const Edit& edit = as_edit(*at);
+    if (!edit.mask.Overlaps(unknown)) continue;
+    unknown -= edit.mask.ToBitmap();
+    visible.push_back(edit);
+  }
+}
+
+}  // namespace
+
+bool Touches(std::span<const Edit> edits, Range range) {
+  for (auto edit = std::ranges::lower_bound(edits, range.first_block(), {}, &Edit::block);
+       edit != edits.end() && edit->block < range.end_block(); ++edit) {
+    if (edit->mask.Overlaps(BitmapOf(range, edit->block))) return true;
+  }
+  return false;
+}
+
+Result<std::unique_ptr<PastMemory>> PastMemory::At(PastRun& past, StepNumber step, When when) {
+  const TaskId child = TRY(past.saved().StepAt(step)).task;
+  const TaskSpec joining = TRY(past.Reach(child.Parent()));
+  std::unique_ptr<PastMemory> memory(new PastMemory(
+      past, TRY(AddressMap::Create(*past.context().program, past.context().job)), child.Parent(),
+      joining.fork ? joining.fork->snapshot : past.first_snapshot(), TRY(past.EventsThroughJoinOf(child))));
+  for (const TaskEvent& event : memory->events_) {
+    if (const auto* joined = std::get_if<event::Joined>(&event); joined != nullptr && joined->child == child.number()) {
+      memory->join_ = joined;
+      if (when == When::kBeforeJoin) break;
+    }
+    std::visit([&](const auto& typed) { memory->Apply(typed); }, event);
+  }
+  return memory;
+}
+
+PastMemory::PastMemory(PastRun& past, AddressMap map, TaskId task, Ref snapshot, std::vector<TaskEvent> events)
+    : map_(std::move(map)),
+      task_(std::move(task)),
+      snapshot_(std::move(snapshot)),
+      events_(std::move(events)),
+      host_(past.HostFor(task_, {})),
+      blobs_(past.context().cache) {
+  blobs_.Begin(task_, *host_);
+}
+
+void PastMemory::Apply(const event::Discarded& discarded) {
+  edits_.erase(edits_.lower_bound(discarded.range.first_block()), edits_.lower_bound(discarded.range.end_block()));
+  discarded_.push_back(discarded.range);
+}
+
+void PastMemory::Apply(const event::Joined& joined) {
+  if (!joined.merged()) return;
+  for (const Edit& edit : joined.result->edits) edits_[edit.block].push_back(&edit);
+  reducers_ = std::prev(forks_.upper_bound(joined.child))->second->reducers;
+  if (!reducers_.empty()) unreduced_.push_back(joined.result.get());
+}
+
+void PastMemory::Apply(const event::Reduced& reduced) {
+  for (const Edit& edit : reduced.totals) edits_[edit.block].push_back(&edit);
+  unreduced_.clear();
+}
+
+std::vector<Range> PastMemory::RangesOfJoin() const {
+  std::vector<Range> ranges;
+  for (const std::vector<Edit>* edits : {&join_->result->edits, &join_->result->contributions}) {
+    for (const Edit& edit : *edits) {
+      ranges.emplace_back(StartOf(edit.block) + edit.mask.begin(), StartOf(edit.block) + edit.mask.end());
+    }
+  }
+  return ranges;
+}
+
+Result<Bytes> PastMemory::Read(Range range) {
+  if (!range.Valid()) return Fail(ErrorKind::kBadInput, "{:#x} is outside a task's memory", range.begin);
+  Bytes bytes;
+  Block contents;
+  for (BlockIndex block = range.first_block(); block < range.end_block(); ++block) {
+    TRY(ReadBlock(block, range, contents));
+    const auto [begin, end] = range.OffsetsIn(block);
+    Append(bytes, ByteView(contents).subspan(begin, end - begin));
+  }
+  return bytes;
+}
+
+Result<> PastMemory::ReadBlock(BlockIndex block, Range range, Block& out) {
+  const Address start = StartOf(block);
+  const auto show = [&](ByteView bytes) -> Result<> {
+    out.fill(0);
+    std::ranges::copy(bytes.first(std::min(bytes.size(), out.size())), out.begin());
+    return {};
+  };
+  switch (map_.KindOf(block, task_.depth())) {
+    case AddressMap::Kind::kNothing:
+      return Fail(ErrorKind::kBadInput, "task {} has no memory at {:#x}", task_.ToString(),
+                  std::max(start, range.begin));
+    case AddressMap::Kind::kConstant: {
+      const Segment& segment = *map_.SegmentAt(start);
+      return show(segment.bytes.subspan(std::min(start - segment.range.begin, segment.bytes.size())));
+    }
+    case AddressMap::Kind::kInput: {
+      const AddressMap::Input& input = *map_.InputAt(block);
+      return show(TRY(FileReader(blobs_, input.file).Chunk((start - input.bytes.begin) / kBlockBytes)).bytes());
+    }
+    case AddressMap::Kind::kWorkspace:
+      break;
+  }
+  // A reduction takes whole elements.
+  const Range wide(range.begin / kLargestElementBytes * kLargestElementBytes,
+                   (range.end + kLargestElementBytes - 1) / kLargestElementBytes * kLargestElementBytes);
+  const bool reducing = !unreduced_.empty() && PlacesOf(reducers_).Touches(block);
+  TRY(ReadWorkspace(block, reducing ? wide : range, out));
+  return reducing ? Reduce(block, wide, out) : Result<>();
+}
+
+Result<Leaf> PastMemory::LeafOf(BlockIndex block) {
+  const auto has_block = [&](const Range& range) { return range.Contains(StartOf(block)); };
+  return std::ranges::any_of(discarded_, has_block) ? Leaf() : trees_.Find(snapshot_, block);
+}
+
+Result<> PastMemory::ReadWorkspace(BlockIndex block, Range range, Block& out) {
+  Bitmap unknown = BitmapOf(range, block);
+  Recipe recipe;
+  if (const auto edited = edits_.find(block); edited != edits_.end()) {
+    TakeVisible(edited->second, unknown, recipe.edits, [](const Edit* edit) -> const Edit& { return *edit; });
+  }
+  if (!unknown.empty()) {
+    const Leaf leaf = TRY(LeafOf(block));
+    const Recipe start = leaf.is_recipe ? TRY(ReadRecipe(blobs_, leaf.ref)) : Recipe{leaf.ref};
+    TakeVisible(start.edits, unknown, recipe.edits, std::identity());
+    if (!unknown.empty()) recipe.base = start.base;
+  }
+  std::ranges::reverse(recipe.edits);
+  return recipe.Materialize(blobs_, out);
+}
+
+Result<> PastMemory::Reduce(BlockIndex block, Range range, Block& out) {
+  const Bitmap wanted = BitmapOf(range, block);
+  std::vector<const Edit*> contributions;  // Null where a child left the identity, which still turns -0.0 into 0.0.
+  std::vector<Ref> refs;
+  for (const TaskResult* result : unreduced_) {
+    const Edit* edit = FindEdit(result->contributions, block);
+    contributions.push_back(edit != nullptr && edit->mask.Overlaps(wanted) ? edit : nullptr);
+    if (contributions.back() != nullptr && edit->bytes.ref() != nullptr) refs.push_back(*edit->bytes.ref());
+  }
+  blobs_.Prefetch(refs);
+
+  Block child;
+  for (const Reducer& reducer : reducers_) {
+    const Range part = reducer.place.Intersect(range).Intersect(RangeOf(block));
+    if (part.empty()) continue;
+    const auto elements = [&](Block& in) { return MutableByteView(in).subspan(part.begin % kBlockBytes, part.size()); };
+    for (const Edit* contribution : contributions) {
+      reducer.FillWithIdentity(elements(child));
+      if (contribution != nullptr) TRY(contribution->ApplyTo(child, blobs_));
+      reducer.Combine(elements(out), elements(child));
+    }
+  }
+  return {};
+}
+
+Result<std::map<BlockIndex, Hash>> PastMemory::Fingerprints() {
+  std::map<BlockIndex, Hash> prints;
+  for (const BlockIndex block : TRY(trees_.List(snapshot_, {0, abi::kMarksOffset}))) {
+    prints[block] = TRY(LeafOf(block)).ref.hash;
+  }
+  const auto add = [&](const Edit& edit) { prints[edit.block] = HashValues("edited", prints[edit.block], edit); };
+  for (const auto& [block, edits] : edits_) {
+    for (const Edit* edit : edits) add(*edit);
+  }
+  for (const TaskResult* result : unreduced_) std::ranges::for_each(result->contributions, add);
+  return prints;
+}
+
+std::string PastMemory::NameOf(Address address) const {
+  if (const AddressMap::Input* input = map_.InputAt(BlockOf(address))) {
+    return fmt::format("/in/{}+{}", Printable(input->name), address - input->bytes.begin);
+  }
+  const Symbol symbol = map_.SymbolAt(address, task_);
+  return symbol.offset == 0 ? symbol.name : fmt::format("{}+{}", symbol.name, symbol.offset);
+}
+
+}  // namespace tine

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+
+#include "replay/past_run.h"
+#include "task/address_map.h"
+#include "task/attempt_blobs.h"
+#include "workspace/recipe.h"
+#include "workspace/snapshot.h"
+
+namespace tine {
+
+// The memory of the joining task at one step, put together from its fork snapshot and its events. A read fetches, or
+// has made again, only the edits that show in the bytes asked for.
+class PastMemory {
+ public:
+  enum class When : std::uint8_t { kBeforeJoin, kAfterJoin };
+  static Result<std::unique_ptr<PastMemory>> At(PastRun& past, StepNumber step, When when = When::kAfterJoin);
+
+  const TaskId& task() const { return task_; }
+  // The step's own event, whether or not this memory shows it.
+  const event::Joined& join() const { return *join_; }
+  // What that child wrote or contributed to, a range for each block.
+  std::vector<Range> RangesOfJoin() const;
+
+  // kBadInput if the task could not have read all of it.
+  Result<Bytes> Read(Range range);
+  bool CanRead(BlockIndex block) const { return map_.KindOf(block, task_.depth()) != AddressMap::Kind::kNothing; }
+  // The writable blocks that may not be zero, each with a hash. Equal hashes mean equal contents; it reads none of
+  // them.
+  Result<std::map<BlockIndex, Hash>> Fingerprints();
+  // "table+24", "heap", "stack of task 0.3".
+  std::string NameOf(Address address) const;
+
+ private:
+  PastMemory(PastRun& past, AddressMap map, TaskId task, Ref snapshot, std::vector<TaskEvent> events);
+
+  void Apply(const event::Wrote& wrote) { edits_[wrote.edit.block].push_back(&wrote.edit); }
+  void Apply(const event::Discarded& discarded);
+  void Apply(const event::Forked& forked) { forks_.emplace(forked.fork->first_child, forked.fork.get()); }
+  void Apply(const event::Joined& joined);
+  void Apply(const event::Reduced& reduced);
+  void Apply(const auto& /*about the heap*/) {}
+
+  Result<Leaf> LeafOf(BlockIndex block);
+  // Each gets right at least the part of `range` that is in the block.
+  Result<> ReadBlock(BlockIndex block, Range range, Block& out);
+  Result<> ReadWorkspace(BlockIndex block, Range range, Block& out);
+  Result<> Reduce(BlockIndex block, Range range, Block& out);
+
+  const AddressMap map_;
+  const TaskId task_;
+  const Ref snapshot_;
+  const std::vector<TaskEvent> events_;
+  const std::unique_ptr<TaskHost> host_;
+  AttemptBlobs blobs_;
+  SnapshotTrees trees_{blobs_};
+
+  // These point into `events_`.
+  const event::Joined* join_ = nullptr;
+  std::map<BlockIndex, std::vector<const Edit*>> edits_;
+  std::vector<Range> discarded_;
+  std::map<std::uint32_t, const ForkSpec*> forks_;  // By first child.
+  std::span<const Reducer> reducers_;
+  std::vector<const TaskResult*> unreduced_;  // Joined, by a call that has yet to apply `reducers_`.
+};
+
+// Whether one of `edits`, which are in block order, has a byte of `range`.
+bool Touches(std::span<const Edit> edits, Range range);
+
+}  // namespace tine

@@ -1,0 +1,137 @@
+#include "replay/rerun.h"
+
+#include "client/local_world.h"
+#include "replay/changes.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+// A larger file is not read through this process unless the rerun is aborted. Nodes check the blocks that they use.
+constexpr std::uint64_t kMostBytesCheckedFirst = 256 << 20;
+
+Result<> CheckFiles(SavedRun& saved, bool large) {
+  Manifest essentials = saved.manifest();
+  essentials.trail = {};
+  for (const FileRef& file : essentials.Files()) {
+    if ((file.size > kMostBytesCheckedFirst) != large) continue;
+    TRY(saved.Explained(file, FileReader(saved, file).ForEachChunk([](ByteView) { return Result<>(); })));
+  }
+  return {};
+}
+
+Result<RunId> Submit(SavedRun& saved, RunService& service) {
+  const Manifest& manifest = saved.manifest();
+  const RunSpec spec{
+      .job = manifest.spec.job,
+      .given_log = manifest.input_log,
+      .name = "replay of " + ToString(manifest.id),
+      .user = manifest.spec.user,
+      .submit_time = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now().time_since_epoch()),
+      .attended = true,
+      .trail_bytes = 0};
+  for (const FileRef& file : spec.Files()) TRY(saved.Explained(file, service.Store(file, saved)));
+  const RunId run = NewRunId();
+  TRY(service.Submit(run, spec));
+  return run;
+}
+
+// Follows a rerun, until it ends or has shown enough.
+class Follower {
+ public:
+  Follower(const SavedRun& saved, RunService& service, RunId run, std::optional<StepNumber> last_step)
+      : record_(saved.manifest().record),
+        service_(service),
+        run_(run),
+        to_the_end_(!last_step && IsAnswer(record_.status)),
+        expected_(std::span(saved.steps()).first(last_step.value_or(saved.steps().size()))) {}
+
+  Result<> Follow(const Watcher& watcher) {
+    std::stop_source enough;
+    const std::stop_callback interrupt(watcher.stop, [&] { enough.request_stop(); });
+    const auto look = [&](const RunProgress& progress) {
+      if (watcher.on_progress) watcher.on_progress(progress);
+      if (Clock::now() < next_look_ || decided_) return;
+      next_look_ = Clock::now() + std::max<Clock::duration>(100ms, (Clock::now() - start_) / 10);
+      if (const Result<Manifest> now = service_.Describe(run_); now && Judge(*now) && decided_) enough.request_stop();
+    };
+    const Result<Manifest> end =
+        service_.Wait(run_, {.on_progress = look, .world = TRY(OpenLocalWorld({})), .stop = enough.get_token()});
+    if (decided_) return {};
+    if (watcher.stop.stop_requested()) return Fail(ErrorKind::kCancelled, "interrupted");
+    return Judge(TRY(end));
+  }
+
+  const std::optional<Mismatch>& mismatch() const { return mismatch_; }
+  bool was_aborted() const { return was_aborted_; }
+
+ private:
+  Result<> Judge(const Manifest& rerun) {
+    const RunRecord& record = rerun.record;
+    std::vector<Step> steps = TRY(ReadSteps(record, *TRY(service_.OpenBlobs(rerun))));
+    if (!to_the_end_ && steps.size() > expected_.size()) steps.resize(expected_.size());
+    const std::optional<StepNumber> number = FirstDifference(expected_, steps);
+    const bool ended = IsFinished(record.status);
+    if (!ended && (number ? *number > steps.size() : to_the_end_)) return {};
+
+    decided_ = true;
+    was_aborted_ = ended && !IsAnswer(record.status);
+    const std::string ending = fmt::format("the replay ended {}{}{}", ToString(record.status),
+                                           record.reason.empty() ? "" : ": ", record.reason);
+    if (number) {
+      mismatch_ = Mismatch{Describe(*number, steps, ending)};
+    } else if (to_the_end_ && (record.output_hash != record_.output_hash || record.steps_hash != record_.steps_hash)) {
+      mismatch_ =
+          Mismatch{fmt::format("every step matches, but the outcome of task 0 differs from the record: {}", ending)};
+    }
+    return {};
+  }
+
+  std::string Describe(StepNumber number, std::span<const Step> steps, std::string_view ending) const {
+    if (number > expected_.size()) {
+      return fmt::format("{} is not in the record", DescribeStep(number, steps[number - 1].task));
+    }
+    const Step& recorded = expected_[number - 1];
+    const std::string step = DescribeStep(number, recorded.task);
+    if (number > steps.size()) return fmt::format("{} was not reached: {}", step, ending);
+    const Step& found = steps[number - 1];
+    if (found.task != recorded.task) {
+      return fmt::format("{} differs from the record: the replay joined task {}", step, found.task.ToString());
+    }
+    if (found.digest == recorded.digest) return fmt::format("{} differs from the record in how the task failed", step);
+    return fmt::format("{} differs from the record: its digest is {:.16}, and was {:.16}", step, found.digest.Hex(),
+                       recorded.digest.Hex());
+  }
+
+  const RunRecord& record_;
+  RunService& service_;
+  const RunId run_;
+  const bool to_the_end_;
+  const std::span<const Step> expected_;
+  const Clock::time_point start_ = Clock::now();
+  Clock::time_point next_look_ = start_;
+
+  bool decided_ = false;
+  bool was_aborted_ = false;
+  std::optional<Mismatch> mismatch_;
+};
+
+}  // namespace
+
+Result<std::optional<Mismatch>> Rerun(SavedRun& saved, RunService& service, std::optional<StepNumber> last_step,
+                                      const Watcher& watcher) {
+  TRY(CheckFiles(saved, /*large=*/false));
+  const RunId run = TRY(Submit(saved, service));
+  Follower follower(saved, service, run, last_step);
+  const Result<> followed = follower.Follow(watcher);
+  const Result<> removed = service.Remove(run);
+  TRY(followed);
+  TRY(removed);
+  if (follower.mismatch() && follower.was_aborted()) TRY(CheckFiles(saved, /*large=*/true));
+  return follower.mismatch();
+}
+
+}  // namespace tine

@@ -1,0 +1,127 @@
+"""`tine peek`, `blame` and `diff`. Each gives the same answer from a whole trail, from part of one, and from none."""
+
+import json
+import random
+import re
+
+import pytest
+
+from harness import story
+from harness.build import REPO
+from model.batch import INTERPRETER
+from model.generator import Generator, choose_window
+from model.machine import Conflict, Task, Unspecified
+from model.script import WINDOWS, encode
+
+TRAILS = ["0", "6K", "64M"]
+
+
+@pytest.fixture(params=TRAILS)
+def recorded(request, tine):
+    return story.record(tine, "--trail", request.param)
+
+
+def blame(tine, run, place, *flags):
+    lines = tine.check("blame", run, place, "--json", *flags).splitlines()
+    return [tuple(json.loads(line).values()) for line in lines]
+
+
+def memories_of_model(script):
+    """The joining task's memory after each step."""
+    memories = []
+
+    class Watched(Task):
+        def _join_next(self, forked):
+            try:
+                return super()._join_next(forked)
+            finally:
+                memories.append(bytes(self.memory))
+
+    try:
+        Watched.first("0", script, []).run(script.body)
+    except Conflict as conflict:
+        if None in conflict.others.values():
+            return []
+    except Unspecified:
+        return []
+    return memories
+
+
+@pytest.mark.parametrize("seed", range(18))
+def test_peek_at_every_step_equals_the_model(tine, compile_program, seed):
+    chance = random.Random(seed)
+    window, memories = choose_window(chance), []
+    while len(memories) < 6:
+        script = Generator(chance, window).script()
+        memories = memories_of_model(script)
+    (tine.folder / "script").write_bytes(encode([script]))
+    outcome = tine.run("--trail", TRAILS[seed % 3], "--input", f"scripts={tine.folder / 'script'}", compile_program(INTERPRETER))
+    assert outcome.result["steps"] == len(memories), outcome
+    addresses = re.search(r"memory at (.*)", outcome.stderr)[1].split()[:WINDOWS]
+    for step, memory in enumerate(memories, 1):
+        found = b"".join(story.peek(tine, outcome.result["run"], step, f"{at}:{window}") for at in addresses)
+        assert found == memory[: WINDOWS * window], f"step {step}"
+
+
+def test_peek_shows_values_by_their_types(tine, recorded):
+    def peek(step, place):
+        return tine.check("peek", recorded.result["run"], "--step", step, place)
+
+    assert "{0, 1, 4, 9, 0, 0, 0, 0}" in peek(4, "squares")
+    assert "{100, 101, 0}" in peek(10, "nested")
+    assert "{100, 7, 102}" in peek(21, "nested") and "{100, 101, 102}" in peek(22, "nested")
+    assert [int(peek(step, "total")) for step in range(12, 21)] == [1000, 1001, 1003, 1006, 1006, 1011, 1017, 1024, 1032]
+    assert story.peek(tine, recorded.result["run"], 20, "sums[6]") == recorded.files["sums"][48:56]
+
+
+def test_a_bad_place_or_step_is_bad_usage(tine):
+    run = story.record(tine).result["run"]
+    for step, place in [(0, "total"), (23, "total"), (1, "nothing"), (1, "0x10:4"), (1, "0xffffffffffff0000:8")]:
+        outcome = tine("peek", run, "--step", step, place)
+        assert outcome.code == 2 and not outcome.stdout, outcome
+
+
+def test_blame_goes_down_to_the_innermost_task(tine, recorded):
+    run, local = recorded.result["run"], int(re.search(r"local at (\w+)", recorded.stderr)[1], 16)
+    assert blame(tine, run, "squares[0]") == [(1, "0.0", "merged")]  # It stored the zero that was there.
+    assert blame(tine, run, "sums[5]") == [(18, "0.14", "merged")]
+    assert blame(tine, run, "sums[3]") == []
+    assert blame(tine, run, "nested[1]") == [(10, "0.8.1", "merged"), (12, "0.8", "merged"), (21, "0.17.0", "merged")]
+    assert blame(tine, run, "nested[1]", "--task", "0.17") == [(21, "0.17.0", "merged")]
+    assert blame(tine, run, f"{local + 8:#x}:4") == [(11, "0.8.2", "merged")]
+    assert blame(tine, run, "total") == [(step, f"0.{step - 4}", "reduced") for step in range(13, 21) if step != 16]
+
+
+def test_blame_names_both_writers_of_a_conflict(tine, compile_program):
+    result = tine.run(compile_program(REPO / "tests/programs/conflict/different_bytes_of_one_int.cc")).result
+    conflict = result["conflict"]
+    found = blame(tine, result["run"], f"{conflict['address']}:1")
+    assert [entry[1:] for entry in found] == [(conflict["other"], "merged"), (conflict["task"], "conflicted")]
+
+
+@pytest.mark.parametrize("trail", ["0", "64M"])
+def test_diff_finds_where_two_runs_part(tine, compile_program, trail):
+    code = """#include <tine/tine.h>
+    unsigned char marks[6], own;
+    int main() {
+      const auto read = [](int at) { return static_cast<unsigned char>(tine::io::read("live", at, 1)[0]); };
+      tine::parallel_for(6, [&](size_t i) { marks[i] = read(i); });
+      own = read(6);
+      tine::fork([] {}).join();
+    }"""
+
+    def record(live):
+        (tine.folder / "live").write_text(live)
+        flags = ["--seed", 1, "--trail", trail, "--live", f"live={tine.folder / 'live'}"]
+        return tine.run(*flags, compile_program(code)).result["run"]
+
+    run = record("abcdefg")
+    assert tine.check("diff", run, record("abcdefg")) == "every step is the same\n"
+    in_child, in_root = tine("diff", run, record("abcDeFg")), tine("diff", run, record("abcdefG"))
+    assert in_child.code == 1 and re.search(r"at step 4\n.*task 0\.3.*marks\+3 \S+  64 \| 44\n", in_child.stdout, re.S), in_child
+    assert in_root.code == 1 and re.search(r"at step 7\n.* own \S+  67 \| 47\n", in_root.stdout, re.S), in_root
+
+
+def test_a_trail_keeps_to_its_budget(tine):
+    sizes = [story.record(tine, *flags).result["stats"]["trail_bytes"] for flags in [(), ("--trail", 0), ("--trail", "100K")]]
+    assert sizes[:2] == [0, 0] and 0 < sizes[2] <= 100 << 10

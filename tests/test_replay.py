@@ -1,0 +1,193 @@
+"""`tine replay`, `export` and `import`, with no cluster: sound runs replay, and tampering is found and named."""
+
+import json
+import os
+import pty
+import random
+import select
+import subprocess
+
+import pytest
+
+from harness import story
+from harness.build import BUILD, REPO, TINE
+from harness.command import TIMEOUT_S, Tine
+from harness.processes import wait_until
+
+TRAILS = pytest.mark.parametrize("trail", ["0", "64M"])
+
+
+@pytest.fixture
+def run(tine):
+    return story.record(tine, "--trail", "64M").result["run"]
+
+
+@pytest.fixture
+def laptop(tmp_path):
+    with Tine(tmp_path / "laptop") as command:
+        yield command
+
+
+def forge(tine, run, *what):
+    subprocess.run([BUILD / "src/replay/forge", tine.home / "vault", run, *map(str, what)], check=True)
+
+
+def assert_fails(outcome, code, message):
+    assert outcome.code == code and message in outcome.stderr, outcome
+
+
+@TRAILS
+def test_a_run_replays_whole_and_in_part(tine, trail):
+    run = story.record(tine, "--trail", trail).result["run"]
+    story.assert_replays(tine, run)
+    story.assert_replays(tine, run, "--slots", 1, "--to-step", 10, steps=10)
+    story.assert_replays(tine, run, "--task", "0.8", steps=4)
+    story.assert_replays(tine, run, "--task", "0.8", "--to-step", 10, steps=2)
+    for task in ["0.3", "0.8.1", "0.12", "0.16"]:
+        assert_fails(tine("replay", run, "--task", task), 0, "1 step matches")
+    assert [listed["run"] for listed in json.loads(tine.check("ls", "--json"))] == [run]
+    assert_fails(tine("replay", run, "--task", "0.99"), 2, "no step of task 0.99")
+    assert_fails(tine("replay", run, "--to-step", 23), 2, "no step 23")
+
+
+@TRAILS
+@pytest.mark.parametrize(
+    "program, task",
+    [
+        ("heap/child_outgrows_its_share", "0.1500"),
+        ("conflict/cousins_conflict_where_their_parents_meet", "0.1"),
+        ("join/endless_children_starve_nobody", None),
+        ("files/are_seen_along_forks_and_joins", None),
+    ],
+)
+def test_awkward_runs_replay(tine, compile_program, program, task, trail):
+    run = tine.run("--trail", trail, compile_program(REPO / f"tests/programs/{program}.cc")).result["run"]
+    tine.check("replay", run)
+    tine.check("replay", run, "--task", task or tine.steps(run)[-1]["task"])
+
+
+def test_an_aborted_run_replays_as_far_as_it_came(tine, compile_program):
+    code = """#include <tine/tine.h>
+    int done[5];
+    int main() { tine::parallel_for(5, [](size_t i) { for (volatile bool hang = i == 3; hang;) {} done[i] = 1; }); }"""
+    run = tine.submit(compile_program(code))
+    wait_until(lambda: len(tine.steps(run)) == 3, "the third child is joined")
+    assert_fails(tine("replay", run), 2, "still going")
+    tine.check("cancel", run)
+    story.assert_replays(tine, run, steps=3)
+    assert story.peek(tine, run, 3, "done")[::4] == bytes([1, 1, 1, 0, 0])
+
+
+@pytest.mark.parametrize(
+    "what, step, task",
+    [
+        (("step", 10), 10, "0.8.1"),
+        (("step", 15), 15, "0.11"),
+        (("log", "0.4"), 5, "0.4"),
+        (("input", 6 * 65536), 7, "0.6"),
+    ],
+)
+def test_a_forgery_is_found_at_its_step(tine, run, what, step, task):
+    forge(tine, run, *what)
+    message = f"step {step} (the join of task {task}) differs"
+    assert_fails(tine("replay", run), 1, message)
+    assert_fails(tine("replay", run, "--task", task), 1, message)
+    story.assert_replays(tine, run, "--to-step", step - 1, steps=step - 1)
+
+
+def flip_in_vault(tine, needle):
+    """Flips a bit wherever the vault has these bytes."""
+    flipped = 0
+    for path in filter(os.path.isfile, (tine.home / "vault").rglob("*")):
+        contents = path.read_bytes()
+        flipped += contents.count(needle)
+        path.write_bytes(contents.replace(needle, bytes([needle[0] ^ 1]) + needle[1:]))
+    assert flipped > 0
+
+
+def test_a_flipped_bit_on_the_disk_is_named(tine):
+    run = story.record(tine).result["run"]
+    digest = bytes.fromhex(tine.steps(run)[7]["digest"])
+    flip_in_vault(tine, story.INPUT[3 * 65536 + 9 :][:32])
+    assert_fails(tine("replay", run), 2, 'block 3 of input "data"')
+    assert_fails(tine("replay", run, "--task", "0.3"), 2, 'block 3 of input "data"')
+    flip_in_vault(tine, b"\x01\x04live\x02\x01")  # The request of task 0.2.
+    assert_fails(tine("replay", run, "--task", "0.0"), 2, "of the input log")
+    flip_in_vault(tine, digest)
+    assert_fails(tine("replay", run), 2, "of the list of steps")
+
+
+def test_a_damaged_trail_costs_only_time(tine, laptop, run):
+    row = story.peek(tine, run, 22, "rows[2]")
+    flip_in_vault(tine, row[20000:20064])
+    flip_in_vault(tine, b"the fourth fails\0\0")  # In the journal, and not in the list of steps.
+    assert story.peek(tine, run, 22, "rows[2]") == row
+    tine.check("replay", run, "--task", "0.10")
+    tine.check("export", run, tine.folder / "run.tine")
+    story.assert_replays(laptop, laptop.check("import", tine.folder / "run.tine").strip())
+
+
+def test_an_export_replays_elsewhere(tine, laptop):
+    recorded = story.record(tine, "--trail", "64M")
+    run, file, lean = recorded.result["run"], tine.folder / "run.tine", tine.folder / "lean.tine"
+    tine.check("export", run, file)
+    tine.check("export", run, lean, "--no-trail")
+    assert file.stat().st_size - lean.stat().st_size >= recorded.result["stats"]["trail_bytes"] > 0
+    assert laptop.check("import", lean) == laptop.check("import", file) == f"{run}\n"
+    assert laptop.wait(run).answer == recorded.answer
+    story.assert_replays(laptop, run)
+    assert story.peek(laptop, run, 22, "rows") == story.peek(tine, run, 22, "rows")
+
+
+def test_an_import_never_replaces_another_run(tine, laptop, run):
+    tine.check("export", run, tine.folder / "sound.tine")
+    forge(tine, run, "step", 1)
+    tine.check("export", run, tine.folder / "forged.tine")
+    laptop.check("import", tine.folder / "sound.tine")
+    assert laptop.check("import", tine.folder / "forged.tine").strip() != run
+    story.assert_replays(laptop, run)
+
+
+def test_a_cut_or_hostile_export_is_refused_and_writes_nothing(tine, laptop, run):
+    file = tine.folder / "run.tine"
+    tine.check("export", run, file)
+    sound, chance = file.read_bytes(), random.Random(4)
+    forge(tine, run, "output", "../../escaped")
+    tine.check("export", run, file)
+    cases = [(file.read_bytes(), "unsafe name"), (sound + b"x", "too many"), (b"\x7fELF" * 99, "not an exported run")]
+    cases += [(sound[:size], "cut short") for size in [0, 5, 55, 56, 200, len(sound) // 2, len(sound) - 1]]
+    cases.append((sound[:16] + b"\xff" * 8 + sound[24:], "does not match its hash"))
+    for at in [*range(0, 400, 9), *(chance.randrange(len(sound)) for _ in range(10))]:
+        cases.append((sound[:at] + bytes([sound[at] ^ 1 << at % 8]) + sound[at + 1 :], "cannot import"))
+    for contents, message in cases:
+        file.write_bytes(contents)
+        assert_fails(laptop("import", file, cwd=laptop.folder), 2, message)
+    assert_fails(laptop("import", tine.folder), 2, "not a regular file")
+    assert not laptop.home.exists() and not list(tine.folder.parent.rglob("escaped"))
+
+
+def test_a_terminal_goes_forward_and_back(tine, run):
+    ours, theirs = pty.openpty()
+    with subprocess.Popen([TINE, "replay", run], env=tine.env, stdin=theirs, stdout=theirs, stderr=theirs) as replay:
+
+        def after(command, prompt):
+            os.write(ours, command.encode())
+            screen = b""
+            while not screen.endswith(f"({prompt} of {story.STEPS}) ".encode()):
+                assert select.select([ours], [], [], TIMEOUT_S)[0], screen
+                screen += os.read(ours, 65536)
+            return screen.decode()
+
+        try:
+            assert "step 1: task 0 joins 0.0" in after("", 1)
+            assert "squares+4 (" in after("\n", 2)
+            assert "task 0.8 joins 0.8.2" in (screen := after("11\n", 11)) and "00 -> 66" in screen
+            assert "00 -> 65" in after("b\n", 10)
+            assert "{100, 101, 0}" in after("p nested\n", 10)
+            assert "the fourth fails" in after("16\n", 16)
+            assert "no step 99" in after("99\n", 16)
+        finally:
+            os.write(ours, b"q\n")
+            assert replay.wait(TIMEOUT_S) == 0
+            os.close(ours)
+            os.close(theirs)
