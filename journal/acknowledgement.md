@@ -35,11 +35,14 @@ under 0.1 s, 6 took 1.1 s and 2 took 2.0 s.
 | What | Figure |
 |---|---|
 | `tine run` of an empty program on 8 nodes, whole command, 40 times | median 52 ms, from 43 to 143 |
-| A new input of 1 GiB, until acknowledged; the same again | 17 s; 0.6 s |
+| A job whose input of 1 GiB is already stored, hashing it included | 0.6 s |
 | `wait`, `logs` or `steps` from the one survivor of three nodes, 9 times | 3.6 to 3.7 s |
 | 900 saved runs on 16 nodes, one node killed | none still listed it 20 s later |
 
-The survivor first waits for etcd to say that it has no leader. Uploads are not pipelined.
+The survivor first waits for etcd to say that it has no leader.
+
+Uploads first sent 4 MiB and waited: submitting a new input of 1 GiB took 19 and 27 s, at a load of 80, when `dd` wrote three
+synced copies in 5.7 s. With four puts under way at once it took 7.4 and 9.7 s, against 5.8.
 
 **Checked** by `src/catalog/acknowledgement_test.cc`: 3,000 seeds of stale proposers, stale reviews and emptied disks. The
 holders' disks are a model there. Four planted bugs were each caught, at seed 0 or 1: settling with two copies, letting go

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <span>
 
 #include "catalog/messages.h"
@@ -44,6 +45,9 @@ using Respond = std::function<void(Result<typename Request::Reply>)>;
 class Courier {
  public:
   virtual ~Courier() = default;
+
+  // Another like this one, for another thread.
+  virtual std::unique_ptr<Courier> Clone() const = 0;
 
   // The replies, in the order of `nodes`.
   template <class Request>

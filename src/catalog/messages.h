@@ -38,8 +38,9 @@ struct OfferBlobs {
   TINE_FIELDS(hashes)
 };
 
+// Answered with false if it is too busy to take them now.
 struct PutBlobs {
-  using Reply = Done;
+  using Reply = bool;
   std::vector<Bytes> blobs;
   TINE_FIELDS(blobs)
 };

@@ -1,13 +1,36 @@
 #include "catalog/transfer.h"
 
+#include <future>
 #include <set>
+#include <thread>
 
 namespace tine {
 namespace {
 
 constexpr std::size_t kHashesPerOffer = 1024;
 constexpr std::size_t kBlobsPerPut = 64;
+// How many puts are on their way at once, so that reading, sending and syncing overlap.
+constexpr std::size_t kLanes = 4;
+constexpr std::chrono::milliseconds kFirstBusyPause{100};
+constexpr std::chrono::milliseconds kLastBusyPause{15'000};
 constexpr std::size_t kRecentBlobs = 4 * GetBlobs::kMaxBlobs;
+
+Failures Deliver(Courier& courier, std::vector<NodeId> nodes, const PutBlobs& put) {
+  Failures failures;
+  for (auto pause = kFirstBusyPause;; pause *= 2) {
+    const std::vector<Result<bool>> taken = courier.AskAll(nodes, put);
+    NoteFailures(nodes, taken, failures);
+    std::vector<NodeId> busy;
+    for (std::size_t i = 0; i < nodes.size(); ++i) {
+      if (taken[i].value_or(true)) continue;
+      if (pause <= kLastBusyPause) busy.push_back(nodes[i]);
+      if (pause > kLastBusyPause) failures[nodes[i]] = {ErrorKind::kUnavailable, ToString(nodes[i]) + " is overloaded"};
+    }
+    if (busy.empty()) return failures;
+    nodes = std::move(busy);
+    std::this_thread::sleep_for(pause);
+  }
+}
 
 // One call of PushFiles. A node that fails is left out from then on.
 class Push {
@@ -25,10 +48,16 @@ class Push {
       }
     }
     TRY(Send(std::move(batch)));
+    for (Lane& lane : lanes_) Await(lane);
     return failures_;
   }
 
  private:
+  struct Lane {
+    std::unique_ptr<Courier> courier;
+    std::future<Failures> put;
+  };
+
   // Makes the offer, and drops from `nodes` those that want nothing. Returns all that the others lack, once each.
   template <class Offer>
   Offer::Reply KeepThoseLacking(std::vector<NodeId>& nodes, Offer offer, auto key) {
@@ -60,10 +89,23 @@ class Push {
       source_.Prefetch(some);
       PutBlobs put;
       for (const Ref& ref : some) put.blobs.push_back(ToBytes(TRY(source_.Get(ref)).bytes()));
-      NoteFailures(nodes, courier_.AskAll(nodes, std::move(put)), failures_);
+      Start(nodes, std::move(put));
       DropFailed(nodes);
     }
     return {};
+  }
+
+  void Start(std::vector<NodeId> nodes, PutBlobs put) {
+    // Most pushes are one put, which needs no thread and no second connection.
+    if (puts_++ == 0) return failures_.merge(Deliver(courier_, std::move(nodes), put));
+    Lane& lane = lanes_[puts_ % kLanes];
+    Await(lane);
+    if (!lane.courier) lane.courier = courier_.Clone();
+    lane.put = std::async(std::launch::async, Deliver, std::ref(*lane.courier), std::move(nodes), std::move(put));
+  }
+
+  void Await(Lane& lane) {
+    if (lane.put.valid()) failures_.merge(lane.put.get());
   }
 
   void DropFailed(std::vector<NodeId>& nodes) const {
@@ -74,6 +116,8 @@ class Push {
   BlobSource& source_;
   std::vector<NodeId> nodes_;
   Failures failures_;
+  std::size_t puts_ = 0;
+  std::array<Lane, kLanes> lanes_;
 };
 
 }  // namespace

@@ -24,6 +24,8 @@ ClusterLink::ClusterLink(ClientConfig config) : config_(std::move(config)), pati
   std::ranges::shuffle(nodes_, std::minstd_rand(std::random_device()()));
 }
 
+std::unique_ptr<Courier> ClusterLink::Clone() const { return std::make_unique<ClusterLink>(config_); }
+
 void ClusterLink::BeginWait(std::stop_token stop) {
   patience_ = kPatienceInWait;
   stop_ = std::move(stop);

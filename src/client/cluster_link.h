@@ -28,6 +28,8 @@ class ClusterLink : public Courier {
     }
   }
 
+  std::unique_ptr<Courier> Clone() const override;
+
   // Leaves this node for another, which may be able to reach what this one cannot.
   void Switch();
   // Between these two, calls are tried for longer, but give kCancelled rather than try again once `stop` is requested.

@@ -197,7 +197,7 @@ class ClusterService : public RunService {
         pause = 0ms;
         continue;
       }
-      if (news.error().kind == ErrorKind::kUnavailable && pause > 0ms) link_.Switch();
+      if (news.error().kind == ErrorKind::kUnavailable) link_.Switch();
       std::this_thread::sleep_for(std::exchange(pause, std::min(2 * pause + 10ms, kLongestPause)));
       latest_ = TRY(link_.Call(FindRun{run}));
     }

@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxQueued = 4096;
-constexpr std::size_t kMaxQueuedUploads = 64;  // Each holds a few MiB.
+constexpr std::size_t kMaxQueuedUploads = 16;  // Each holds a few MiB.
 
 }  // namespace
 
@@ -41,9 +41,12 @@ void PeerService::Serve(OfferBlobs request, Respond<OfferBlobs> respond) {
   });
 }
 
-void PeerService::Serve(PutBlobs request, Respond<PutBlobs> respond) {
-  RespondFrom(uploads_, std::move(respond),
-              [this, blobs = std::move(request.blobs)] { return AsDone(catalog_.holdings.Put(blobs)); });
+void PeerService::Serve(PutBlobs request, const Respond<PutBlobs>& respond) {
+  const bool posted = uploads_.Post([this, respond, blobs = std::move(request.blobs)] {
+    const Result<> put = catalog_.holdings.Put(blobs);
+    respond(put ? Result<bool>(true) : std::unexpected(put.error()));
+  });
+  if (!posted) respond(false);
 }
 
 void PeerService::Serve(GetBlobs request, Respond<GetBlobs> respond) {

@@ -19,7 +19,7 @@ class PeerService {
   static void Serve(Ping /*request*/, const Respond<Ping>& respond) { respond(Done()); }
   void Serve(OfferFiles request, Respond<OfferFiles> respond);
   void Serve(OfferBlobs request, Respond<OfferBlobs> respond);
-  void Serve(PutBlobs request, Respond<PutBlobs> respond);
+  void Serve(PutBlobs request, const Respond<PutBlobs>& respond);
   void Serve(GetBlobs request, Respond<GetBlobs> respond);
   void Serve(KeepRun request, Respond<KeepRun> respond);
   void Serve(RecallRun request, Respond<RecallRun> respond);

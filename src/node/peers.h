@@ -57,6 +57,7 @@ class Peers {
 class Errand : public Courier {
  public:
   explicit Errand(Peers& peers, std::stop_token stop = {}) : peers_(peers), stop_(std::move(stop)) {}
+  std::unique_ptr<Courier> Clone() const override { return std::make_unique<Errand>(peers_, stop_); }
 
  private:
   std::vector<Bytes> Exchange(std::span<const NodeId> nodes, PeerRequest request) override;
