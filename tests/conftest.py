@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import shutil
 
 import pytest
 
@@ -10,6 +11,15 @@ pytest.register_assert_rewrite("harness", "model")
 from harness import build
 from harness.cluster import Cluster
 from harness.command import Tine
+
+
+@pytest.fixture(autouse=True)
+def remove_folder_unless_failed(request, tmp_path):
+    """A cluster's folder holds most of a gigabyte, and pytest would keep those of three whole runs."""
+    failures = request.session.testsfailed
+    yield
+    if request.session.testsfailed == failures:
+        shutil.rmtree(tmp_path, ignore_errors=True)
 
 
 @pytest.fixture(scope="session")
