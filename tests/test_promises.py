@@ -40,6 +40,10 @@ def lose_a_run(events):
     first(events, "audit").update(code=2, result=None, stdout="", files={})
 
 
+def lose_an_input(events):
+    first(events, "audit export")["code"] = 4
+
+
 def change_a_saved_file(events):
     first(events, "audit", kind="data")["files"]["row"] = "0" * 64
 
@@ -50,6 +54,10 @@ def change_a_step(events):
 
 def fail_a_rerun(events):
     first(events, "rerun").update(code=4, result=None)
+
+
+def fail_a_replay(events):
+    first(events, "rerun steps").update(purpose="replay", code=1)
 
 
 def show_false_text_and_abort(events):
@@ -79,8 +87,8 @@ DOCTORINGS = {
     check.same_answer_as_on_one_node: [change_a_hash, leave_out_the_one_node_runs],
     check.merged_exactly_once: [merge_a_child_twice],
     check.answers_are_acknowledged_on_three_nodes: [acknowledge_at_two_copies],
-    check.acknowledged_runs_are_kept: [lose_a_run, change_a_saved_file],
-    check.a_rerun_gives_every_step_again: [change_a_step, fail_a_rerun],
+    check.acknowledged_runs_are_kept: [lose_a_run, lose_an_input, change_a_saved_file],
+    check.a_replay_or_rerun_gives_every_step_again: [change_a_step, fail_a_rerun, fail_a_replay],
     check.an_unanswered_job_says_nothing_false: [show_false_text_and_abort],
     check.jobs_finish_while_at_most_two_nodes_are_down: [abort_everything],
     check.an_accepted_job_is_one_run_until_it_is_removed: [make_two_runs_of_one_submit],

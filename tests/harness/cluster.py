@@ -19,7 +19,7 @@ def latest_lead(logs, run):
 
 
 class Cluster(Tine):
-    """A Tine whose commands all go to one local cluster. Leaving a `with` block stops its nodes, come what may."""
+    """A Tine whose commands all go to one local cluster. Leaving a `with` block ends its nodes and their data."""
 
     def __init__(self, folder):
         super().__init__(folder)
@@ -32,6 +32,9 @@ class Cluster(Tine):
             self("cluster", "down", "--cluster", self.dir, timeout_s=60)
         finally:
             self._kill_leftovers()
+            # pytest keeps its folders, and each member of etcd sets aside over 100 MB. The logs stay.
+            for data_dir in self.dir.glob("nodes/*/data"):
+                shutil.rmtree(data_dir, ignore_errors=True)
 
     def up(self, nodes, *flags):
         self.check("cluster", "up", "--cluster", self.dir, "--nodes", nodes, *flags)

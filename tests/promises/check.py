@@ -19,8 +19,8 @@ def answer(command):
     return {field: result.get(field) for field in FIELDS} | {key: command[key] for key in ("code", "stdout", "files")}
 
 
-def _differences(one, other, ignoring=()):
-    return [key for key in one if one[key] != other[key] and key not in ignoring]
+def _differences(one, other):
+    return [key for key in one if one[key] != other[key]]
 
 
 def _describe(command):
@@ -71,11 +71,9 @@ def same_answer_as_on_one_node(history):
         references = [command for command in job.having("one node") if answer(command)]
         if job.answered and not references:
             yield f"{job} has no one-node answer to be compared with"
-        # A logged job's reference is given the values as an input, so its memory is not the same.
-        ignoring = ["steps_hash"] * (job.kind == "logged")
         for reference in references:
             for command in job.answered:
-                if fields := _differences(answer(command), answer(reference), ignoring):
+                if fields := _differences(answer(command), answer(reference)):
                     yield f"{job} differs in {fields}: {_describe(command)}"
 
 
@@ -99,6 +97,9 @@ def acknowledged_runs_are_kept(history):
     for job in filter(lambda job: job.acknowledged, history.jobs):
         if not job.having("audit"):
             yield f"{job} was not fetched at the end"
+        for export in job.having("audit export"):
+            if export["code"] != 0:
+                yield f"{job} lacks something that a replay needs: {_describe(export)}"
         for command in job.having("fetch", "audit"):
             if command is job.acknowledged or command["start"] < job.acknowledged["end"]:
                 continue
@@ -110,7 +111,7 @@ def acknowledged_runs_are_kept(history):
                     yield f"{job} could not be fetched: {_describe(command)}"
 
 
-def a_rerun_gives_every_step_again(history):
+def a_replay_or_rerun_gives_every_step_again(history):
     for job in filter(lambda job: job.answered, history.jobs):
         reruns = job.having("rerun")
         for rerun in reruns:
@@ -121,8 +122,11 @@ def a_rerun_gives_every_step_again(history):
         listings = [command for command in job.having("steps", "rerun steps") if command["code"] == 0]
         if len({command["stdout"] for command in listings}) > 1:
             yield f"{job} and its rerun have different steps"
-        if len({command["purpose"] for command in listings}) < 2 and not job.having("remove"):
-            yield f"{job} has no rerun whose steps could be compared"
+        for replay in job.having("replay"):
+            if replay["code"] != 0:
+                yield f"{job} does not replay: {_describe(replay)}"
+        if len({command["purpose"] for command in listings}) < 2 and not job.having("replay", "remove"):
+            yield f"{job} was neither replayed nor rerun"
 
 
 def an_unanswered_job_says_nothing_false(history):
@@ -178,7 +182,7 @@ PROMISES = [
     merged_exactly_once,
     answers_are_acknowledged_on_three_nodes,
     acknowledged_runs_are_kept,
-    a_rerun_gives_every_step_again,
+    a_replay_or_rerun_gives_every_step_again,
     an_unanswered_job_says_nothing_false,
     jobs_finish_while_at_most_two_nodes_are_down,
     an_accepted_job_is_one_run_until_it_is_removed,
@@ -205,5 +209,8 @@ def summary(history):
         f"median {statistics.median(seconds):.1f}, 99th percentile {seconds[len(seconds) * 99 // 100]:.1f}, "
         f"most {seconds[-1]:.1f}"
     )
-    for job in [job for job in history.jobs if not job.answered][:20]:
-        yield f"no answer for {job}: {_describe(job.having('run', 'submit', 'wait')[-1])}"
+    for job in [job for job in history.accepted if not job.answered][:20]:
+        yield f"no answer for {job}: {_describe(job.having('run', 'wait')[-1])}"
+    refused = [job for job in history.jobs if not job.run and history.was_mild(job.start, job.end)]
+    yield f"{len(refused)} jobs were not accepted with at most two nodes down"
+    yield from (f"not accepted: {job}: {_describe(job.commands[0])}" for job in refused[:20])

@@ -32,10 +32,9 @@ class Clients:
         self._lock = threading.Lock()
         self.jobs = []
         self._runs = {}  # By job number, those that have been accepted.
-        self._acknowledged = []  # Job numbers.
+        self._answered = []  # Job numbers.
         self._computed = set()  # Job numbers, as are the next.
         self._repeated = set()
-        self._readings = {}  # By job number, what each logged job saw.
         self._attended = set()
         self._live = folder / "live"
         folder.mkdir()
@@ -49,13 +48,14 @@ class Clients:
                 self.jobs.append(job)
             if self._submit_and_wait(job):
                 self._compute_on_one_node(job)
-                # The rest are left for the audit, by when their input logs have been through many faults.
+                # The rest are replayed by the audit, by when their input logs have been through many faults.
                 if job.random.random() < 0.75:
                     self._rerun(job)
+                self._answered.append(job.number)
             else:
                 time.sleep(1)
-            if self._acknowledged:
-                chance, earlier = job.random.random(), self.jobs[job.random.choice(self._acknowledged)]
+            if self._answered:
+                chance, earlier = job.random.random(), self.jobs[job.random.choice(self._answered)]
                 if chance < 0.05:
                     self._remove(earlier)
                 elif chance < 0.5:
@@ -77,12 +77,16 @@ class Clients:
         return next((c["result"] for c in commands if c["result"] and c["result"]["acknowledged"]), None)
 
     def audit(self, job):
-        """Once the faults are over: fetches the run again, and does whatever has not been done for it yet."""
-        if job.number in self._runs:
-            has_answer = _has_answer(self._fetch(job, "audit"))
-            self._compute_on_one_node(job)
-            if has_answer:
-                self._rerun(job)
+        """Once the faults are over: fetches the run, and all that a replay needs. Replays it, unless it was rerun."""
+        if job.number not in self._runs:
+            return
+        run = self._runs[job.number]
+        if _has_answer(self._fetch(job, "audit")):
+            with self._scratch() as folder:
+                self._command(job, "audit export", "export", run, folder / "exported", run=run)
+            if job.number not in self._repeated:
+                self._command(job, "replay", "replay", run, run=run)
+        self._compute_on_one_node(job)
 
     def list_runs(self):
         self._command(None, "list", "ls", "--json")
@@ -100,8 +104,6 @@ class Clients:
                     last = self._command(job, "wait", "wait", last["run"], run=last["run"])
         if last["run"]:
             self._runs[job.number] = last["run"]
-        if last["result"] and last["result"]["acknowledged"]:
-            self._acknowledged.append(job.number)
         return _has_answer(last)
 
     def _fetch(self, job, purpose):
@@ -114,15 +116,19 @@ class Clients:
         return self._command(job, purpose, "steps", run, "--json", run=run)["code"] == 0
 
     def _compute_on_one_node(self, job):
-        if job.number in self._computed or (job.kind == "logged" and job.number not in self._readings):
+        """Outside the cluster. Only a job with logged calls is given anything of the cluster's: its input log."""
+        if job.number in self._computed:
             return
-        self._computed.add(job.number)
-        with self._scratch() as folder:
-            arguments = job.arguments(folder)
+        run = self._runs[job.number]
+        with self._scratch() as home:
+            given = ["--seed", job.seed]
             if job.kind == "logged":
-                (folder / "readings").write_bytes(self._readings[job.number])
-                arguments = ["--input", f"readings={folder / 'readings'}", *job.arguments(folder, "given")]
-            self._command(job, "one node", "run", "--slots", 1, "--seed", job.seed, *arguments, alone=True)
+                if self._command(job, "export", "export", run, home / "exported", run=run)["code"] != 0:
+                    return
+                self._command(job, "import", "import", home / "exported", home=home)
+                given = ["--input-log", run]
+            self._command(job, "one node", "run", "--slots", 1, *given, *job.arguments(home), home=home)
+        self._computed.add(job.number)
 
     def _rerun(self, job):
         """From the run's input log, listing the steps of both runs."""
@@ -140,18 +146,17 @@ class Clients:
         yield folder
         shutil.rmtree(folder)
 
-    def _command(self, job, purpose, verb, *arguments, run=None, alone=False):
+    def _command(self, job, purpose, verb, *arguments, run=None, home=None):
+        """Goes to the cluster, unless it is given a standalone `home`."""
         start = self._recorder.now()
         with self._scratch() as folder, Tine(folder) as tine:
-            env = {} if alone else {"TINE_CLUSTER": str(self._cluster_folder)}
+            env = {"TINE_HOME": str(home / "home")} if home else {"TINE_CLUSTER": str(self._cluster_folder)}
             running = tine.start(verb, *arguments, collect=verb in ("run", "wait"), env=env, stdin=str(start))
             hung = self._attend(running, purpose)
             outcome = running.wait()
             if verb == "submit" and outcome.code == 0:
                 run = outcome.stdout.strip()
             run = run or running.run_id()
-        if "readings" in outcome.files:
-            self._readings.setdefault(job.number, outcome.files["readings"])
         return self._recorder.add(
             "command",
             start=start,

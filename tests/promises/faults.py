@@ -134,6 +134,19 @@ def flip_bits(scene):
     _crash(scene, [scene.claim()], lambda host: scene.notes.extend(host.flip_bit(scene.random) for _ in range(4)))
 
 
+def rot_disk(scene):
+    """So many flipped bits that every kind of file is hit where it matters."""
+    _crash(scene, [scene.claim()], lambda host: [host.flip_bit(scene.random) for _ in range(200)])
+
+
+def jump_clock(scene):
+    """The clock stays wrong until it jumps again."""
+    offset_s = scene.random.choice([0, -60, 60, -86400, 86400])
+    scene.notes.append(f"{offset_s:+}")
+    scene.claim_lead().set_clock(offset_s)
+    time.sleep(2)
+
+
 def full_disk(scene):
     candidates = [host for host in scene.hosts if host.has_small_disk]
     with scene.claim(*scene.random.sample(candidates, len(candidates))).disk_full():
@@ -203,6 +216,8 @@ FAULTS = [
     Fault(copy_disk, 2),
     Fault(old_disk, 3, disks=1),
     Fault(flip_bits, 3, disks=1),
+    Fault(rot_disk, 1, disks=1),
+    Fault(jump_clock, 3),
     Fault(full_disk, 3, needs_namespaces=True),
     Fault(cut_off, 2, needs_namespaces=True),
     Fault(cut_off_lead, 2, needs_namespaces=True),

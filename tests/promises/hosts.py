@@ -9,7 +9,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from harness.build import TINE
+from harness.build import REPO, TINE
 from harness.cluster import latest_lead
 from harness.processes import descendants, is_running, wait_until
 
@@ -19,16 +19,19 @@ SMALL_DISK = "size=8g"
 class Host:
     """One node's processes and disk. Only the fault that has claimed a host may change it."""
 
-    def __init__(self, name, address, prefix, folder):
+    def __init__(self, name, address, prefix, folder, clock_library):
         self.name = name
         self.address = address
         self.disk = folder / "data"
         self.log = folder / "log"
         self.has_small_disk = False
         self._old_disk = folder / "old-data"
-        self._command = [*prefix, TINE, "node", "--config", folder / "node.toml"]
+        self._clock = folder / "clock"
+        wrong_clock = ["env", f"LD_PRELOAD={clock_library}", f"WRONG_CLOCK={self._clock}"]
+        self._command = [*prefix, *wrong_clock, TINE, "node", "--config", folder / "node.toml"]
         self._process = None
         self.disk.mkdir(exist_ok=True)
+        self.set_clock(0)
 
     def start(self):
         with open(self.log, "a") as log:
@@ -48,6 +51,12 @@ class Host:
         self.signal(signal.SIGKILL)
         self._process.wait()
         wait_until(lambda: not any(map(is_running, below)), f"{self.name} has ended")
+
+    def set_clock(self, offset_s):
+        """Moves the node's time of day. Its etcd, which does not ask the C library, is unmoved."""
+        draft = self._clock.with_suffix(".new")
+        draft.symlink_to(str(offset_s))
+        draft.replace(self._clock)
 
     def mount_small_disk(self):
         subprocess.run(["mount", "-t", "tmpfs", "-o", SMALL_DISK, "disk", self.disk], check=True)
@@ -115,7 +124,11 @@ class Hosts(list):
         places = [network.attach(index) for index in range(count)]
         addresses = ",".join(address for address, _ in places)
         self._cluster("init", "--hosts", addresses, "--slots", str(slots), "--memory", "512M")
-        super().__init__(Host(f"n{i}", *place, self.folder / f"nodes/n{i}") for i, place in enumerate(places))
+        library = self.folder / "wrong_clock.so"
+        source = REPO / "tests/promises/wrong_clock.cc"
+        subprocess.run(["clang++-19", "-O2", "-shared", "-fPIC", source, "-o", library], check=True)
+        for index, place in enumerate(places):
+            self.append(Host(f"n{index}", *place, self.folder / f"nodes/n{index}", library))
 
     def __enter__(self):
         for host in self:

@@ -17,7 +17,7 @@ class Job:
         self.seed = self.random.getrandbits(48)
         self._input = self.random.choice([self.seed, self.random.randrange(SHARED_INPUTS)])
 
-    def arguments(self, folder, kind=None):
+    def arguments(self, folder):
         """Those of `tine run` that make the job what it is. Its input, if it has one, is written into `folder`."""
         if self.kind == "regression":
             flags = ["--tests", 40, "--length", 10, "--seed", self.seed, "--plant-bug"]
@@ -26,7 +26,7 @@ class Job:
         if self.kind == "data":
             (folder / "data").write_bytes(random.Random(self._input).randbytes(1 << 20))
             inputs = ["--input", f"data={folder / 'data'}"]
-        return [*inputs, workload(), "--", kind or self.kind]
+        return [*inputs, workload(), "--", self.kind]
 
 
 def workload():

@@ -12,6 +12,12 @@ REPAIR_S = 20  # A damaged disk counts as lost until its node has been ready for
 RECOVERY_S = 90  # For a node to be ready again after a fault.
 
 
+def _raise_any_error(futures):
+    for future in futures:
+        if future.done():
+            future.result()
+
+
 class Nemesis:
     def __init__(self, hosts, clients, router, recorder):
         self._hosts = hosts
@@ -33,7 +39,9 @@ class Nemesis:
             while waiting:
                 self._places.acquire()
                 while not (chosen := next((entry for entry in waiting if self._can_lose(entry[1].disks)), None)):
+                    _raise_any_error(started)
                     time.sleep(0.1)
+                _raise_any_error(started)
                 waiting.remove(chosen)
                 number, fault = chosen
                 for _ in range(fault.width - 1):
@@ -41,8 +49,7 @@ class Nemesis:
                 self.restart_the_dead()
                 self._repaired_at[number] = (float("inf"), fault.disks)
                 started.append(pool.submit(self._inflict_one, number, fault, random.Random(f"fault {seed} {number}")))
-        for future in started:
-            future.result()
+        _raise_any_error(started)
         self.restart_the_dead()
 
     def wait_until_ready(self, hosts, after):

@@ -6,7 +6,6 @@
 
 #include <algorithm>
 #include <cstdio>
-#include <cstring>
 #include <iostream>
 #include <map>
 #include <numeric>
@@ -122,25 +121,16 @@ std::size_t Data() {
 }
 
 // What each child read from the clock, a changing live file and stdin shapes bulk data, which must be made again alike
-// if it is lost. All that was read is saved as /out/readings. With `given`, it is taken from that input instead.
-std::size_t Logged(bool given) {
+// if it is lost.
+std::size_t Logged() {
   const std::size_t rounds = 3, children = Between(6, 20);
-  Words readings(1 + rounds * children);
-  const auto note = [&](std::size_t index, auto read) {
-    given ? void(std::memcpy(&readings[index], &tine::input("readings")[8 * index], 8))
-          : void(readings[index] = read());
-    return readings[index];
-  };
-  const auto from_stdin = [] { return std::hash<std::string>()({std::istreambuf_iterator<char>(std::cin), {}}); };
-  const auto from_the_world = [] {
-    const std::vector<std::byte> live = tine::io::read("live", 0, 1);
-    return 256 * std::uint64_t(tine::io::now().time_since_epoch().count()) + std::to_integer<int>(live.at(0));
-  };
-  std::vector<Words> rows(children, Words(1, note(0, from_stdin)));
+  const std::string text(std::istreambuf_iterator<char>(std::cin), {});
+  std::vector<Words> rows(children, Words(1, std::hash<std::string>()(text)));
   for (std::size_t round = 0; round < rounds; ++round) {
     const auto next_row = [&](std::size_t i) {
       const Words& other = rows[(i + 1) % children];
-      const std::uint64_t reading = note(1 + round * children + i, from_the_world);
+      const std::uint64_t reading = 256 * std::uint64_t(tine::io::now().time_since_epoch().count()) +
+                                    std::to_integer<int>(tine::io::read("live", 0, 1).at(0));
       std::mt19937_64 random(Work(std::accumulate(other.begin(), other.end(), reading)));
       rows[i] = Words(20'000);
       std::ranges::generate(rows[i], std::ref(random));
@@ -148,19 +138,14 @@ std::size_t Logged(bool given) {
     };
     tine::parallel_for(children, next_row, Counted());
   }
-  Save("readings", readings);
   Save("row", rows.front());
   return rounds * children;
 }
 
 int main(int, char** argv) {
-  const std::map<std::string, std::size_t (*)()> kinds = {{"sums", Sums},
-                                                          {"nested", Nested},
-                                                          {"failures", Failures},
-                                                          {"conflict", Conflict},
-                                                          {"data", Data},
-                                                          {"logged", [] { return Logged(false); }},
-                                                          {"given", [] { return Logged(true); }}};
+  const std::map<std::string, std::size_t (*)()> kinds = {{"sums", Sums},         {"nested", Nested},
+                                                          {"failures", Failures}, {"conflict", Conflict},
+                                                          {"data", Data},         {"logged", Logged}};
   const std::size_t expected = kinds.at(argv[1])();
   std::printf("merged %lu of %zu, %a\n", merged, expected, inexact_sum);
 }
