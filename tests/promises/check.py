@@ -132,7 +132,7 @@ def a_replay_or_rerun_gives_every_step_again(history):
 def an_unanswered_job_says_nothing_false(history):
     """Text that was shown before an abort is the start of the true text, and an abort is final."""
     for job in history.jobs:
-        truths = job.having("one node") + job.answered
+        truths = [*filter(answer, job.having("one node")), *job.answered]
         for command in job.having(*ON_THE_RUN):
             if not answer(command) and truths and not truths[0]["stdout"].startswith(command["stdout"]):
                 yield f"{job} showed other text: {_describe(command)}"
