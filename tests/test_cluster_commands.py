@@ -8,6 +8,7 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -95,6 +96,17 @@ def test_etcd_is_restarted_if_it_ends_and_ends_with_its_node(start_cluster):
     [second] = wait_until(lambda: etcd_of(node), "etcd runs again")
     os.kill(node["pid"], signal.SIGKILL)
     wait_until(lambda: not is_running(second), "etcd has ended")
+
+
+def test_a_node_that_wakes_from_a_long_pause_restarts_its_etcd(start_cluster):
+    """Or, if that was the leader, it would have the leases of healthy nodes revoked."""
+    cluster = start_cluster(1)
+    [node] = cluster.nodes()
+    [before] = etcd_of(node)
+    os.killpg(node["pid"], signal.SIGSTOP)
+    time.sleep(3.5)  # The pause is the fault.
+    os.killpg(node["pid"], signal.SIGCONT)
+    wait_until(lambda: not Path(f"/proc/{before}").exists() and all_ready(cluster), "etcd has been replaced")
 
 
 def test_down_spares_a_process_that_has_a_dead_nodes_id(start_cluster):

@@ -28,7 +28,7 @@ Result<std::unique_ptr<NodeNetwork>> NodeNetwork::Open(const NodeConfig& config)
   std::unique_ptr<NodeNetwork> network(new NodeNetwork());
   network->transport_ = TRY(TlsTransport::Open({config.listen, cluster.nodes, BulkThreads(config.slots)}, credentials));
   network->transport_->ServeProbes(std::bind_front(&NodeNetwork::Status, network.get()));
-  network->client_ = std::make_unique<etcd::Client>(cluster.etcd, credentials);
+  network->client_ = std::make_unique<etcd::Client>(cluster.etcd, credentials, cluster.lease);
 
   const std::optional<std::size_t> position = cluster.EtcdPosition(config.id);
   if (position) {

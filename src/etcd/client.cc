@@ -8,7 +8,8 @@
 
 namespace tine::etcd {
 
-Client::Client(std::vector<MemberAddress> members, const Credentials& credentials) {
+Client::Client(std::vector<MemberAddress> members, const Credentials& credentials, std::chrono::seconds lease)
+    : renewal_patience_(std::chrono::milliseconds(lease) / 4) {
   const NodeId self = std::get<NodeId>(credentials.identity());
   const auto own = std::ranges::find(members, self, &MemberAddress::node);
   const std::size_t first = own == members.end() ? std::to_underlying(self) : own - members.begin();
@@ -31,8 +32,8 @@ Result<LeaseId> Client::GrantLease(std::chrono::seconds time_to_live) {
 }
 
 Result<> Client::RenewLease(LeaseId lease) {
-  const Json response =
-      TRY(gateway_->Call("lease/keepalive", {{"ID", std::to_underlying(lease)}}, Gateway::Repeat::kAlways));
+  const Json response = TRY(gateway_->Call("lease/keepalive", {{"ID", std::to_underlying(lease)}},
+                                           Gateway::Repeat::kAlways, {}, renewal_patience_));
   if (NumberField(Field(response, "result"), "TTL") == 0) return Fail(ErrorKind::kNotFound, "the lease has expired");
   return {};
 }

@@ -15,8 +15,9 @@ class Gateway;
 // the members by their ids, and move on when one fails.
 class Client final : public KeyValueStore {
  public:
-  // `credentials` are a node's. Connects when it is first used.
-  Client(std::vector<MemberAddress> members, const Credentials& credentials);
+  // `credentials` are a node's. Connects when it is first used. A renewal gives up on a silent member so soon that it
+  // can try three before a `lease` runs out.
+  Client(std::vector<MemberAddress> members, const Credentials& credentials, std::chrono::seconds lease);
   ~Client() override;
 
   Result<Outcome> Commit(const Transaction& transaction) override;
@@ -28,6 +29,7 @@ class Client final : public KeyValueStore {
   void Cancel();
 
  private:
+  const std::chrono::milliseconds renewal_patience_;
   std::unique_ptr<Gateway> gateway_;
 };
 

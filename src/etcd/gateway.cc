@@ -1,5 +1,8 @@
 #include "etcd/gateway.h"
 
+#include <algorithm>
+#include <random>
+
 #include "etcd/gateway_json.h"
 #include "etcd/pause.h"
 
@@ -8,26 +11,32 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr milliseconds kPatience{2500};     // With one member. Short enough to try another before a lease runs out.
 constexpr milliseconds kPersistence{3500};  // After this, a call makes no new attempt.
 constexpr milliseconds kFirstPause{10};     // After each round of the members. It doubles.
 constexpr milliseconds kLongestPause{160};
 constexpr std::size_t kMaxIdleConnections = 4;
 
+std::vector<MemberAddress> Shuffled(std::vector<MemberAddress> members, std::size_t first) {
+  std::swap(members.front(), members[first % members.size()]);
+  std::shuffle(members.begin() + 1, members.end(), std::random_device());
+  return members;
+}
+
 }  // namespace
 
 Gateway::Gateway(std::vector<MemberAddress> members, std::size_t first, Credentials credentials)
-    : members_(std::move(members)), credentials_(std::move(credentials)), current_(first % members_.size()) {}
+    : members_(Shuffled(std::move(members), first)), credentials_(std::move(credentials)) {}
 
-Result<Json> Gateway::Call(std::string_view method, const Json& request, Repeat repeat, std::stop_token stop) {
+Result<Json> Gateway::Call(std::string_view method, const Json& request, Repeat repeat, std::stop_token stop,
+                           milliseconds patience) {
   const EitherStop stopped(std::move(stop), cancel_.get_token());
   const Deadline give_up = After(kPersistence);
   milliseconds pause = kFirstPause;
   for (std::size_t attempts = 1; !stopped.token().stop_requested(); ++attempts) {
-    Result<Line> line = Open(stopped.token());
+    Result<Line> line = Open(stopped.token(), patience);
     Refusal refusal{line ? Error() : line.error(), /*harmless=*/true};
     if (line) {
-      Result<Json> response = line->connection->Call(method, request, kPatience, stopped.token());
+      Result<Json> response = line->connection->Call(method, request, patience, stopped.token());
       const std::optional<Refusal> refused = response ? ToRefusal(*response) : Refusal{response.error()};
       if (!refused || refused->error.kind != ErrorKind::kUnavailable) {
         Keep(*std::move(line));
@@ -49,7 +58,7 @@ Result<Json> Gateway::Call(std::string_view method, const Json& request, Repeat 
   return Fail(ErrorKind::kCancelled, "the node is stopping");
 }
 
-Result<Gateway::Line> Gateway::Open(std::stop_token stop) {
+Result<Gateway::Line> Gateway::Open(std::stop_token stop, milliseconds patience) {
   std::unique_lock lock(mutex_);
   Line line{.member = current_, .abandoned = abandon_current_.get_token()};
   while (!idle_.empty()) {
@@ -58,7 +67,7 @@ Result<Gateway::Line> Gateway::Open(std::stop_token stop) {
     if (line.connection->Reusable()) return line;
   }
   lock.unlock();
-  auto connection = GatewayConnection::Open(members_[line.member], credentials_, kPatience, stop);
+  auto connection = GatewayConnection::Open(members_[line.member], credentials_, patience, stop);
   if (!connection && !stop.stop_requested()) Abandon(line.member);
   line.connection = TRY(std::move(connection));
   return line;

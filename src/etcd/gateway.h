@@ -23,15 +23,18 @@ class Gateway {
     std::stop_token abandoned;
   };
 
-  // Begins with members[first], counted round.
+  static constexpr std::chrono::milliseconds kPatience{2500};  // With a silent member, by default.
+
+  // Begins with members[first], counted round. The order of the rest is random, so that a failed member's clients
+  // spread over the others.
   Gateway(std::vector<MemberAddress> members, std::size_t first, Credentials credentials);
 
   // Tries members in turn for a few seconds, and so rides out an election. An error from etcd is an error here.
   Result<nlohmann::json> Call(std::string_view method, const nlohmann::json& request, Repeat repeat,
-                              std::stop_token stop = {});
+                              std::stop_token stop = {}, std::chrono::milliseconds patience = kPatience);
 
   // For a stream. Tries one member.
-  Result<Line> Open(std::stop_token stop);
+  Result<Line> Open(std::stop_token stop, std::chrono::milliseconds patience = kPatience);
   // Moves on to the next member, unless someone already has.
   void Abandon(std::size_t member);
 
@@ -42,12 +45,12 @@ class Gateway {
  private:
   void Keep(Line line);
 
-  const std::vector<MemberAddress> members_;
+  const std::vector<MemberAddress> members_;  // In the order in which they are tried.
   const Credentials credentials_;
   std::stop_source cancel_;
 
   std::mutex mutex_;
-  std::size_t current_;
+  std::size_t current_ = 0;
   std::stop_source abandon_current_;
   std::vector<std::unique_ptr<GatewayConnection>> idle_;
 };

@@ -105,8 +105,8 @@ TEST_F(MemberTest, ADatabaseWithAFlippedBitIsGivenUp) {
 }
 
 TEST_F(MemberTest, StartsOverFromTheSurvivorWhenMostDisksAreLost) {
-  ASSERT_TRUE(
-      Eventually([&] { return Client({etcd_.addresses()[2]}, etcd_.ClientCredentials()).Read("k").has_value(); }));
+  ASSERT_TRUE(Eventually(
+      [&] { return Client({etcd_.addresses()[2]}, etcd_.ClientCredentials(), kTestPatience).Read("k").has_value(); }));
   Wipe(0);
   Wipe(1);
   etcd_.StartAll();

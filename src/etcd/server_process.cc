@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -10,6 +11,7 @@
 
 #include "base/small_file.h"
 #include "etcd/gateway_json.h"
+#include "etcd/pause.h"
 #include "etcd/prefix_watch.h"
 #include "net/deadline.h"
 #include "net/socket.h"
@@ -20,6 +22,8 @@ namespace {
 namespace fs = std::filesystem;
 using std::chrono::milliseconds;
 
+constexpr milliseconds kLongPause{2500};  // Less than is ever left of a lease that is being renewed.
+constexpr milliseconds kPauseCheckInterval{500};
 constexpr std::uintmax_t kMaxOutputBytes = 4 << 20;
 // The etcd of a node that was just killed may hold the ports a moment longer.
 constexpr milliseconds kWaitForPorts{1000};
@@ -32,6 +36,14 @@ Result<std::string> FindProgram(std::string_view name, std::string_view package)
       return program;
   }
   return Fail(ErrorKind::kBadInput, "there is no {} on PATH; install it with `apt install {}`", name, package);
+}
+
+// Returns false if it is stopped first.
+bool AwaitLongPause(const std::stop_token& stop) {
+  for (Deadline due = After(kPauseCheckInterval); PauseUntil(due, stop); due += kPauseCheckInterval) {
+    if (Passed(due + kLongPause)) return true;
+  }
+  return false;
 }
 
 std::string NamedPeer(const MemberAddress& member) { return ToString(member.node) + "=" + Url(member.peer); }
@@ -52,25 +64,29 @@ Result<ServerProcess> ServerProcess::Prepare(const MemberOptions& options) {
 
 Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
   TRY(CheckPorts());
-  process_ = TRY(Process::Start({.arguments = Arguments(bootstrap),
-                                 .environment = std::vector<std::string>{"GOMAXPROCS=4"},
-                                 .log = output_file(),
-                                 .die_with_thread = true}));
+  running_ = std::make_unique<Running>(TRY(Process::Start({.arguments = Arguments(bootstrap),
+                                                           .environment = std::vector<std::string>{"GOMAXPROCS=4"},
+                                                           .log = output_file(),
+                                                           .die_with_thread = true})));
+  running_->pause_watch = std::jthread([&running = *running_](std::stop_token stop) {
+    if (!AwaitLongPause(stop)) return;
+    running.was_paused = true;
+    running.process.Kill();
+    spdlog::info("this node was paused; restarting its etcd");
+  });
   return {};
 }
 
 bool ServerProcess::Reap() {
-  if (!process_ || !process_->ended()) return false;
-  process_.reset();
-  return true;
+  return running_ && running_->process.ended() && !std::exchange(running_, nullptr)->was_paused;
 }
 
 // Not SIGTERM, on which etcd spends seconds handing over its leadership. Its log is always synced.
 void ServerProcess::Kill() {
-  if (!process_) return;
-  process_->Kill();
-  process_->AwaitSuccess();
-  process_.reset();
+  if (!running_) return;
+  running_->process.Kill();
+  running_->process.AwaitSuccess();
+  running_.reset();
 }
 
 bool ServerProcess::HasLog() const { return access((data_folder() / "member/wal").c_str(), F_OK) == 0; }

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <atomic>
 #include <filesystem>
-#include <optional>
+#include <memory>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "base/process.h"
@@ -30,14 +32,17 @@ struct Bootstrap {
 std::string Url(const HostPort& address);
 
 // The etcd program, as a child in our process group. It dies with the thread that starts it.
+//
+// It is also killed when our process wakes from a long pause. An etcd 3.4 that was leader when it was paused wakes to
+// find that every lease has run out, and has the new leader revoke them.
 class ServerProcess {
  public:
   // Fails if etcd is not installed or its ports are taken.
   static Result<ServerProcess> Prepare(const MemberOptions& options);
 
   Result<> Start(const Bootstrap& bootstrap);
-  bool started() const { return process_.has_value(); }
-  // Whether it has ended by itself since it was started. If so it is no longer started.
+  bool started() const { return running_ != nullptr; }
+  // If it has ended, it is no longer started. Returns whether it ended by itself.
   bool Reap();
   void Kill();
 
@@ -55,6 +60,12 @@ class ServerProcess {
   void TrimOutput() const;
 
  private:
+  struct Running {
+    Process process;
+    std::atomic<bool> was_paused = false;
+    std::jthread pause_watch;
+  };
+
   ServerProcess(MemberOptions options, std::string program)
       : options_(std::move(options)), program_(std::move(program)) {}
 
@@ -67,7 +78,7 @@ class ServerProcess {
 
   MemberOptions options_;
   std::string program_;
-  std::optional<Process> process_;
+  std::unique_ptr<Running> running_;
 };
 
 }  // namespace tine::etcd

@@ -45,7 +45,7 @@ class TestEtcd {
 
   Credentials ClientCredentials() const { return nodes_.Node(NodeId(running_.size())); }
   // It talks to member 0 first.
-  Client NewClient() const { return {addresses_, ClientCredentials()}; }
+  Client NewClient() const { return {addresses_, ClientCredentials(), kTestPatience}; }
 
  private:
   struct Running {
