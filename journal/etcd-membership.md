@@ -1,0 +1,75 @@
+# etcd's members, and who is alive
+
+Figures are measured, with etcd 3.4.23 on a 32-core VM that other work kept at a load of 20 to 120.
+
+## A member with an empty or old disk
+
+Raft assumes that a member remembers its votes and its log. Suppose a write is on members 0 and 1 of three, 0 loses its
+disk, and 1 is down. If 0 starts as it did the first time, then it and 2 are a quorum that never heard of the write. etcd
+guards against this only when it can reach a peer at start. So an empty member must know whether this is the cluster's
+first start.
+
+| Option | Why not |
+|---|---|
+| A marker outside the data folder | A replaced host gets a fresh copy of its configuration, with no marker |
+| Ask the others, and found anew if none answers | That is the very case above |
+| Member 0 founds alone, and the rest join as learners | Member 0 has the same question; and early writes are on one disk |
+| Always rejoin after a restart | Throws good copies away, and cannot work when all restart together |
+
+We chose nonces (`etcd/charter.h`). An empty member draws one. When *all* members say that they are empty, the first
+lists their nonces, and exactly those may start as voters. A member that is empty again has a new nonce, so it has the
+others remove its old self, and comes back as a learner. The price is that the first start needs every member.
+
+For old disks, each member syncs a counter every second and then tells the others. One that is behind what another has
+seen of it is old. This is detection, not proof: it misses a copy under a second old, or one whose witnesses are all
+down. Our first version passed its test for the wrong reason. A witness did not pass a counter on until its own next
+beat, so etcd ran on the old log and crashed three times, which is another way into rejoining. The test now
+fails if etcd panics.
+
+etcd's log has checksums, but its database has none. So a member compares a hash of all keys with another's, when it
+first votes and every five minutes, and rejoins if most members agree against it. Until then it can serve a bad value.
+
+## When most disks are lost
+
+Two disks of three leave no quorum to let anyone back in, for ever. An operator could only restore from the survivor, so
+the nodes do that themselves, once every member has answered and most have said that they are empty. The survivor may
+lack the last writes; there is no better copy.
+
+We first used `--force-new-cluster`. In its first test the cluster came back, but a key written just before the loss
+could not be read from the members that rejoined. Our explanation, which we did not confirm: that flag cuts the log at
+the last commit index that reached the disk, and the survivor's database was ahead of it. `etcdctl snapshot restore`
+starts from the database instead, and gives a new cluster id, which also tells every watch to list again. It passes.
+
+## Checked
+
+A script ran 163 rounds on clusters of 3 and 7 nodes. Each round hit a minority of the members with a kill, a pause, an
+empty disk, an old copy or a flipped bit in the log, and some rounds killed every node as well. A client counted by
+compare-and-set through random members. None of its 21,602 acknowledged writes was lost, and after each round all nodes
+were ready again within 5 s. This was before the comparison of databases and the two fixes under "Pauses".
+
+## Starting quickly
+
+`up` of five nodes mostly took 4.0 to 4.6 s. We suspected the election, but etcd's output showed four seconds of nothing.
+A new member asks each peer about itself, allowing a second, and peers that are doing the same do not yet answer. Now the
+first founder starts alone and the rest find it serving: 0.45 to 1.06 s over twelve starts.
+
+## A thousand nodes
+
+If each node watched every registration, a start would be a million events through the JSON gateway. We did not build
+that. The nodes that run members condense the registrations into one key, at most once for each millisecond times the
+number of nodes, and the others watch that alone.
+
+With 1,000 real nodes, `up` took 5.1 to 8.8 s in three runs. Idle, the largest had 17 MB resident, and all together used
+0.24 cores. etcd used 1.2 cores for 400 renewals a second, and up to 130 MB a member.
+
+## Pauses
+
+Pausing members for 13 s made healthy nodes lose their leases: 14 times in a cluster of 50, and 484 in one of 1,000.
+
+- Every client failed over in the same order, so all ended on one member; and two paused members in a row used up a 5 s
+  lease. Now the order is random, and a renewal waits a quarter of a lease for one member.
+- We took the 484 for a stampede. But they came 7 s after a paused leader woke, and as we recall etcd revokes 500 leases
+  in a batch, 16 at a time, with a 7 s timeout. So we believe that the old leader saw every lease as expired, and that
+  its successor carried out all but its first 16 requests. Now a node that wakes from a pause of 2.5 s restarts its etcd.
+
+After both changes, five rounds of pauses on each of 16, 50 and 1,000 nodes cost no healthy node its lease.
