@@ -35,17 +35,17 @@ Two disks of three leave no quorum to let anyone back in, for ever. An operator 
 the nodes do that themselves, once every member has answered and most have said that they are empty. The survivor may
 lack the last writes; there is no better copy.
 
-We first used `--force-new-cluster`. In its first test the cluster came back, but a key written just before the loss
-could not be read from the members that rejoined. Our explanation, which we did not confirm: that flag cuts the log at
+We first used `--force-new-cluster`. In its first test the cluster came back, but the test never saw, through the
+members that rejoined, a key written just before the loss. Our explanation, which we did not confirm: that flag cuts the log at
 the last commit index that reached the disk, and the survivor's database was ahead of it. `etcdctl snapshot restore`
 starts from the database instead, and gives a new cluster id, which also tells every watch to list again. It passes.
 
 ## Checked
 
-A script ran 163 rounds on clusters of 3 and 7 nodes. Each round hit a minority of the members with a kill, a pause, an
+A script ran 112 rounds on clusters of 3 and 7 nodes. Each round hit a minority of the members with a kill, a pause, an
 empty disk, an old copy or a flipped bit in the log, and some rounds killed every node as well. A client counted by
-compare-and-set through random members. None of its 21,602 acknowledged writes was lost, and after each round all nodes
-were ready again within 5 s. This was before the comparison of databases and the two fixes under "Pauses".
+compare-and-set through random members. It reached 12,648 in all and never read less than it had been promised, and after each round all nodes
+were ready again within 7 s.
 
 ## Starting quickly
 

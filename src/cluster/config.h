@@ -19,6 +19,8 @@ namespace tine {
 inline constexpr const char* kClusterFile = "cluster.toml";
 inline constexpr const char* kCredentialsFolder = "credentials";
 
+inline constexpr const char* kEtcdFolder = "etcd";  // In the data folder of a node that runs a member.
+
 // cluster.toml: the same for every node and client.
 struct ClusterConfig {
   std::vector<HostPort> nodes;  // By id. Nodes with equal `host`s are taken to fail together.
@@ -37,7 +39,7 @@ struct ClusterConfig {
 struct NodeConfig {
   NodeId id{};
   HostPort listen;
-  std::filesystem::path data_dir;  // All that the node stores. Its etcd member has the subfolder "etcd".
+  std::filesystem::path data_dir;  // All that the node stores.
   std::filesystem::path credentials;
   unsigned slots = 0;              // If the file does not say: one for each processor.
   std::uint64_t memory_bytes = 0;  // If the file does not say: half of the host's.

@@ -12,6 +12,7 @@
 #include "base/small_file.h"
 #include "cluster/node_process.h"
 #include "cluster/survey.h"
+#include "etcd/server_process.h"
 #include "net/deadline.h"
 #include "net/socket.h"
 
@@ -221,7 +222,11 @@ Result<> StopLocalCluster(const fs::path& path) {
   const std::vector<NodeId> nodes = folder.ListNodes();
   if (nodes.empty()) return Fail(ErrorKind::kBadInput, "there is no local cluster in {}", path.string());
   const Fd lock = TRY(Lock(folder));
-  return KillNodeProcesses(folder, nodes);
+  TRY(KillNodeProcesses(folder, nodes));
+  for (const NodeId node : nodes) {
+    if (const auto data_dir = DataDirIn(folder.node_file(node))) etcd::ReleaseUnusedSpace(*data_dir / kEtcdFolder);
+  }
+  return {};
 }
 
 }  // namespace tine

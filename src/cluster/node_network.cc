@@ -32,8 +32,9 @@ Result<std::unique_ptr<NodeNetwork>> NodeNetwork::Open(const NodeConfig& config)
 
   const std::optional<std::size_t> position = cluster.EtcdPosition(config.id);
   if (position) {
-    network->member_ = TRY(etcd::Member::Open(
-        {cluster.etcd, *position, config.listen.host, config.data_dir / "etcd", credentials}, *network->transport_));
+    network->member_ = TRY(
+        etcd::Member::Open({cluster.etcd, *position, config.listen.host, config.data_dir / kEtcdFolder, credentials},
+                           *network->transport_));
   }
   network->membership_ = std::make_unique<etcd::Membership>(
       *network->client_, etcd::MembershipOptions{config.id, cluster.lease, position.has_value()});

@@ -24,6 +24,7 @@ using std::chrono::milliseconds;
 
 constexpr milliseconds kLongPause{2500};  // Less than is ever left of a lease that is being renewed.
 constexpr milliseconds kPauseCheckInterval{500};
+constexpr const char* kLogFolder = "member/wal";
 constexpr std::uintmax_t kMaxOutputBytes = 4 << 20;
 // The etcd of a node that was just killed may hold the ports a moment longer.
 constexpr milliseconds kWaitForPorts{1000};
@@ -51,6 +52,21 @@ std::string NamedPeer(const MemberAddress& member) { return ToString(member.node
 }  // namespace
 
 std::string Url(const HostPort& address) { return "https://" + address.ToString(); }
+
+void ReleaseUnusedSpace(const fs::path& member_folder) {
+  std::error_code error;
+  for (fs::directory_iterator entry(member_folder / kDataFolder / kLogFolder, error); entry != end(entry);
+       entry.increment(error)) {
+    const Result<Fd> file = Fd::Open(entry->path(), O_WRONLY);
+    const struct flock whole = {.l_type = F_WRLCK};  // etcd locks the files that it uses.
+    if (!file || fcntl(file->get(), F_OFD_SETLK, &whole) != 0) continue;
+    const off_t size = lseek(file->get(), 0, SEEK_END);
+    const off_t hole = lseek(file->get(), 0, SEEK_HOLE);
+    const bool nothing_follows = lseek(file->get(), hole, SEEK_DATA) < 0 && errno == ENXIO;
+    if (hole >= 0 && nothing_follows)
+      fallocate(file->get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, hole, size - hole);
+  }
+}
 
 Result<ServerProcess> ServerProcess::Prepare(const MemberOptions& options) {
   ServerProcess server(options, TRY(FindProgram("etcd", "etcd-server")));
@@ -89,7 +105,7 @@ void ServerProcess::Kill() {
   running_.reset();
 }
 
-bool ServerProcess::HasLog() const { return access((data_folder() / "member/wal").c_str(), F_OK) == 0; }
+bool ServerProcess::HasLog() const { return access((data_folder() / kLogFolder).c_str(), F_OK) == 0; }
 
 Result<> ServerProcess::SetLogAside() const {
   std::error_code error;

@@ -13,6 +13,8 @@
 
 namespace tine::etcd {
 
+inline constexpr const char* kDataFolder = "data";  // etcd's own part of a member's folder.
+
 struct MemberOptions {
   std::vector<MemberAddress> members;
   std::size_t self = 0;     // Our position among them.
@@ -30,6 +32,10 @@ struct Bootstrap {
 };
 
 std::string Url(const HostPort& address);
+
+// etcd reserves 128 MB for its log, and will again when it starts. This gives back what is unused, unless it is
+// running.
+void ReleaseUnusedSpace(const std::filesystem::path& member_folder);
 
 // The etcd program, as a child in our process group. It dies with the thread that starts it.
 //
@@ -70,7 +76,7 @@ class ServerProcess {
       : options_(std::move(options)), program_(std::move(program)) {}
 
   std::filesystem::path output_file() const { return options_.folder / "output"; }
-  std::filesystem::path data_folder() const { return options_.folder / "data"; }
+  std::filesystem::path data_folder() const { return options_.folder / kDataFolder; }
   std::filesystem::path restored_folder() const { return options_.folder / "restored"; }
   std::filesystem::path discarded_folder() const { return options_.folder / "discarded"; }
   Result<> CheckPorts() const;
