@@ -61,7 +61,7 @@ unit-test: all
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress
 
 system-test: examples plain-examples
-	TINE_BUILD=$(abspath $(BUILD)) /usr/bin/python3 -m pytest tests -q -n $$(( ($(JOBS) + 3) / 4 ))
+	TINE_BUILD=$(abspath $(BUILD)) /usr/bin/python3 -m pytest tests -q -n $$(( ($(JOBS) + 7) / 4 ))
 
 format:
 	clang-format-19 -i $(SOURCES)

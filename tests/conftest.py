@@ -12,6 +12,8 @@ from harness import build
 from harness.cluster import Cluster
 from harness.command import Tine
 
+FAILED = pytest.StashKey[bool]()
+
 
 @pytest.fixture(autouse=True)
 def remove_folder_unless_failed(request, tmp_path):
@@ -41,3 +43,12 @@ def start_cluster(tmp_path):
     numbers = itertools.count()
     with contextlib.ExitStack() as stack:
         yield lambda nodes, *flags: stack.enter_context(Cluster(tmp_path / f"c{next(numbers)}")).up(nodes, *flags)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item, call):
+    """Only a test that failed keeps its folder: clusters and saved runs take gigabytes."""
+    report = (yield).get_result()
+    item.stash[FAILED] = item.stash.get(FAILED, False) or report.failed
+    if call.when == "teardown" and not item.stash[FAILED] and "tmp_path" in (item.funcargs or {}):
+        shutil.rmtree(item.funcargs["tmp_path"], ignore_errors=True)

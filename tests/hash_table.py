@@ -18,7 +18,7 @@ from pathlib import Path
 from harness import examples
 from harness.build import TINE, compile_program
 from harness.command import Tine
-from harness.contract_program import all_cases
+from harness.contract_program import Case, all_cases
 from model.batch import INTERPRETER, Batch
 
 CASES = [case for case in all_cases() if not case.is_logged]
@@ -51,10 +51,10 @@ def make(folder):
     folder.mkdir(parents=True, exist_ok=True)
     for file in [TINE, *(examples.EXAMPLES / name for name in examples.NAMES)]:
         shutil.copy(file, folder)
-    flags = {case.source: case.flags for case in CASES} | {INTERPRETER: []}
+    shutil.copy(compile_program(INTERPRETER), copy_of(INTERPRETER, folder))
     with ThreadPoolExecutor() as pool:
-        for source, program in zip(flags, pool.map(lambda source: compile_program(source, *flags[source]), flags)):
-            shutil.copy(program, copy_of(source, folder))
+        for case, program in zip(CASES, pool.map(Case.compile, CASES)):
+            shutil.copy(program, copy_of(case.source, folder))
     rows = run_all(folder)
     (folder / "hashes.json").write_text(json.dumps({"processor": processor(), "rows": rows}, indent=1))
     print(f"wrote {len(rows)} answers from {processor()}")

@@ -26,7 +26,8 @@ def assert_rejected(tine, tmp_path):
 
 
 def test_foreign_files(assert_rejected):
-    for contents in [b"", b"#!/bin/sh\n", b"\x7fELF", random.Random(0).randbytes(100000), Path("/bin/true").read_bytes()]:
+    noise = random.Random(0).randbytes(100000)
+    for contents in [b"", b"#!/bin/sh\n", b"\x7fELF", noise, Path("/bin/true").read_bytes()]:
         assert_rejected(contents)
 
 

@@ -12,8 +12,8 @@ OTHER_ENVIRONMENT = {"TZ": "Asia/Kolkata", "LC_ALL": "C.UTF-8", "HOME": "/nowher
 
 
 @pytest.mark.parametrize("case", all_cases(), ids=lambda case: case.name)
-def test_one_answer(case, tine, compile_program, tmp_path):
-    program = compile_program(case.source, *case.flags)
+def test_one_answer(case, tine, tmp_path):
+    program = case.compile()
     first = case.start(tine, program, "--slots", 1).wait()
     steps = tine.steps(first.result["run"]) if first.result else []
     case.check(first, steps)

@@ -50,7 +50,9 @@ def two_runs(tine, compile_program, place):
     return [tine.run("--seed", seed, compile_program(DRAWS_INTO), "--", place).result for seed in (1, 2)]
 
 
-@pytest.mark.parametrize("place", "global local heap unmarked reducer grandchild reason result parent parent_unmarked".split())
+@pytest.mark.parametrize(
+    "place", "global local heap unmarked reducer grandchild reason result parent parent_unmarked".split()
+)
 def test_a_digest_differs_if_memory_does_but_the_output_hash_does_not(place, tine, compile_program):
     a, b = two_runs(tine, compile_program, place)
     assert a["output_hash"] == b["output_hash"] and a["steps_hash"] != b["steps_hash"]

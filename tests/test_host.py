@@ -21,13 +21,13 @@ DATA_MIB = 12 * BUDGET_MIB
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="every other test is already running without root")
-def test_a_user_who_is_not_root_gets_the_same_answers(tine, compile_program):
+def test_a_user_who_is_not_root_gets_the_same_answers(tine):
     cases = [case for case in all_cases() if case.name.startswith(("leaks/", "files/inputs")) and not case.is_logged]
     # The build and pytest's own folders may be closed to that user.
     with tempfile.TemporaryDirectory() as folder, Tine(folder, shutil.copy(TINE, folder)) as unprivileged:
         os.chown(folder, NOBODY, NOBODY)
         for case in cases:
-            program = compile_program(case.source, *case.flags)
+            program = case.compile()
             copy = shutil.copy(program, folder)
             outcome = case.start(unprivileged, copy, user=NOBODY, group=NOBODY, extra_groups=[], cwd="/").wait()
             assert outcome.answer == case.start(tine, program).wait().answer, outcome
@@ -109,4 +109,3 @@ def test_an_input_and_the_outputs_may_be_many_times_the_budget(tine, compile_pro
             expected[name] = zlib.crc32(third[1:])
     outcome = run_within_budget(tine, "--input", f"data={data.name}", compile_program(COPIES))
     assert {name: zlib.crc32(contents) for name, contents in outcome.files.items()} == expected, outcome
-    shutil.rmtree(tmp_path)

@@ -13,25 +13,34 @@ from model.batch import INTERPRETER, Batch
 JOBS_AT_ONCE = 4
 MODEL_BATCHES = 20
 
+standalone_answers = {}  # By name. One run serves every node count.
+
+
+def compare(name, start, tine, cluster):
+    if name not in standalone_answers:
+        standalone_answers[name] = start(tine).wait().answer
+    outcome = start(cluster).wait()
+    assert outcome.answer == standalone_answers[name], outcome
+    return outcome
+
 
 def compare_case(case, tine, cluster):
-    program = compile_program(case.source, *case.flags)
-    outcome = case.start(cluster, program).wait()
+    start = functools.partial(case.start, program=case.compile())
+    if not case.is_logged:
+        return compare(case.name, start, tine, cluster)
+    # A log stays where it was made, so this one is compared with a rerun on the same cluster.
+    outcome = start(cluster).wait()
     case.check(outcome, cluster.steps(outcome.result["run"]) if outcome.result else [])
-    # A log stays where it was made, so a program that needs one is compared with a rerun on the same cluster.
-    other = case.start(cluster, program, log_of=outcome) if case.is_logged else case.start(tine, program)
-    assert other.wait().answer == outcome.answer, outcome
+    assert start(cluster, log_of=outcome).wait().answer == outcome.answer, outcome
 
 
 def compare_example(name, tine, cluster):
-    outcome = examples.start_example(cluster, name).wait()
-    assert outcome.answer == examples.start_example(tine, name).wait().answer, outcome
+    compare(name, functools.partial(examples.start_example, name=name), tine, cluster)
 
 
 def compare_batch(seed, tine, cluster):
-    batch, interpreter = Batch(seed), compile_program(INTERPRETER)
-    outcome = batch.start(cluster, interpreter).wait()
-    assert outcome.answer == batch.start(tine, interpreter).wait().answer, outcome
+    batch = Batch(seed)
+    outcome = compare(seed, functools.partial(batch.start, interpreter=compile_program(INTERPRETER)), tine, cluster)
     batch.check(outcome, cluster.steps(outcome.result["run"]))
 
 

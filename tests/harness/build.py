@@ -1,5 +1,6 @@
 """Where the build is, and how a test gets a program compiled by it."""
 
+import contextlib
 import fcntl
 import functools
 import hashlib
@@ -22,13 +23,31 @@ def _digest(*parts):
 def _cache_folder():
     """The folder of programs made by this very toolchain. Those of earlier toolchains are removed."""
     tools = [COMPILER, *sorted((BUILD / "lib/tine").rglob("*")), *sorted((BUILD / "include").rglob("*"))]
-    name = _digest([hashlib.sha256(tool.read_bytes()).digest() for tool in tools if tool.is_file()])
+    name = _digest([hashlib.sha256(tool.read_bytes()).digest() for tool in tools if tool.is_file()], BUILD)
     folder = BUILD / "test-programs" / name
     folder.mkdir(parents=True, exist_ok=True)
     for other in folder.parent.iterdir():
         if other != folder:
             shutil.rmtree(other, ignore_errors=True)
     return folder
+
+
+@contextlib.contextmanager
+def _exclusively(folder):
+    folder.mkdir(exist_ok=True)
+    with open(folder / "lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
+
+
+def _compile_once(source, flags, output):
+    if not output.exists():
+        # A relative name keeps this checkout's path out of __FILE__.
+        command = [COMPILER, "-O2", source.name, *flags, "-o", output.with_name("partial")]
+        done = subprocess.run(command, cwd=source.parent, capture_output=True, text=True, timeout=600)
+        assert done.returncode == 0, f"{source} does not compile:\n{done.stderr}"
+        output.with_name("partial").rename(output)
+    return output
 
 
 def compile_program(source, *flags):
@@ -41,17 +60,20 @@ def compile_program(source, *flags):
     name = source.stem if is_file else "program"
     texts = [file.read_text() for file in [source, *sorted(source.parent.glob("*.h"))]] if is_file else [source]
     folder = _cache_folder() / _digest(name, texts, flags)
-    folder.mkdir(exist_ok=True)
-    program = folder / name
-    with open(folder / "lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not program.exists():
-            if not is_file:
-                source = folder / "program.cc"
-                source.write_text(texts[0])
-            # A relative name keeps this checkout's path out of __FILE__.
-            command = [COMPILER, "-O2", source.name, *flags, "-o", folder / "partial"]
-            done = subprocess.run(command, cwd=source.parent, capture_output=True, text=True, timeout=600)
-            assert done.returncode == 0, f"{source} does not compile:\n{done.stderr}"
-            (folder / "partial").rename(program)
-    return program
+    with _exclusively(folder):
+        if not is_file:
+            source = folder / "program.cc"
+            source.write_text(texts[0])
+        return _compile_once(source, flags, folder / name)
+
+
+@functools.cache
+def precompiled_header_flags():
+    """Flags for a program that needs no others. Parsing <tine/tine.h> is most of the time that a tiny one takes."""
+    folder = _cache_folder() / "header"
+    with _exclusively(folder):
+        header = folder / "prelude.hh"
+        if not header.exists():
+            header.write_text("#include <tine/tine.h>\n")
+        compiled = _compile_once(header, ["-Xclang", "-fno-pch-timestamp"], folder / "prelude.pch")
+    return "-include-pch", str(compiled)

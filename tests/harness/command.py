@@ -33,7 +33,7 @@ class Outcome:
 
     @property
     def answer(self):
-        """All that the contract promises to be the same on every run, but for stderr, which also has Tine's messages."""
+        """All that must be the same on every run. The output hash stands for stderr, which has Tine's messages too."""
         assert self.result is not None, f"no result from\n{self}"
         fields = ("status", "exit_code", "output_hash", "steps", "steps_hash", "conflict", "failure")
         return {"code": self.code, "stdout": self.stdout, "files": self.files} | {f: self.result.get(f) for f in fields}

@@ -6,6 +6,8 @@ import re
 import shlex
 from pathlib import Path
 
+from harness.build import compile_program, precompiled_header_flags
+
 FOLDER = Path(__file__).resolve().parents[1] / "programs"
 SEED = 20260101
 
@@ -35,12 +37,11 @@ class Case:
         return f"{self.source.parent.name}/{self.source.stem}" + (f"/{self.each}" if self.each else "")
 
     @property
-    def flags(self):
-        return " ".join(self.header["flags"]).split()
-
-    @property
     def is_logged(self):
         return bool(self.header["logged"])
+
+    def compile(self):
+        return compile_program(self.source, *(" ".join(self.header["flags"]).split() or precompiled_header_flags()))
 
     def start(self, tine, program, *flags, log_of=None, **options):
         """Starts a run. Given `log_of`, an earlier Outcome, it reruns that one's log in a world that has changed."""
