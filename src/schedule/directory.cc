@@ -34,7 +34,7 @@ void Directory::OnSavedMissing(const Hash& hash, const Error& error) {
 
 Hint Directory::AnswerForOwn(const Want& want) {
   const Claim* claim = tasks_.FindClaim(want.via);
-  if (claim == nullptr) return HintFor(want, Kind::kDenied);
+  if (claim == nullptr || want.via_ended) return HintFor(want, Kind::kDenied);
   // Only a first attempt can have told anybody of its blobs, so this one made the blob, and the cache has lost it.
   const bool first = !claim->assignment.again && !link_.ticket()->resumed;
   if (first && claim->forked > 0) {
@@ -43,29 +43,28 @@ Hint Directory::AnswerForOwn(const Want& want) {
   return HintFor(want, Kind::kWait);
 }
 
-// If the task is running here, news of its children is on its way. If it ran here to its end, then a child with no
+// If `via` is running here, news of its children is on its way. If it ran here to its end, then a child with no
 // result was never joined: whoever wants that child's blobs is about to be stopped, and no remake would help.
-bool Directory::Oversees(const TaskId& task) const {
-  if (task.empty() || tasks_.FindClaim(task) != nullptr) return true;
-  const std::optional<Lineage::Done> done = tasks_.lineage().FindDone(task);
+bool Directory::Oversees(const Want& want) const {
+  if (want.via.empty() || (!want.via_ended && tasks_.FindClaim(want.via) != nullptr)) return true;
+  const std::optional<Lineage::Done> done = tasks_.lineage().FindDone(want.via);
   return done && done->record->holder == link_.self();
 }
 
 Hint Directory::AnswerForChild(NodeId from, const Want& want) {
   const TaskId child = want.ref.origin.AncestorAt(want.via.empty() ? 0 : want.via.depth() + 1);
-  const auto unless_failed = [&](const Location& location) {
-    const bool failed = want.failed && want.failed->node == location.node;
-    return failed ? HintFor(want, Kind::kWait) : HintFor(want, Kind::kLocated, location);
-  };
-  if (const Forks::Loan* loan = tasks_.forks().FindLoan(child)) return unless_failed({child, loan->node});
-
   const std::optional<Lineage::Done> done = tasks_.lineage().FindDone(child);
+  const Forks::Loan* loan = tasks_.forks().FindLoan(child);
+  if (loan != nullptr && (loan->remake || !done)) {
+    const bool failed = want.failed && want.failed->node == loan->node;
+    return failed ? HintFor(want, Kind::kWait) : HintFor(want, Kind::kLocated, {child, loan->node});
+  }
   if (done) {
     const Location location{child, done->record->holder, done->record->generation};
     if (want.failed != location) return HintFor(want, Kind::kLocated, location);
   }
   if (!done || !(done->family->spec || child.is_root())) {
-    return HintFor(want, Oversees(want.via) ? Kind::kWait : Kind::kDenied);
+    return HintFor(want, Oversees(want) ? Kind::kWait : Kind::kDenied);
   }
   if (want.denied && ++denials_[child] > kMostDenials) {
     link_.Abort(fmt::format("running task {} again does not bring back its data", child.ToString()));

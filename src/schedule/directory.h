@@ -17,7 +17,7 @@ class Directory {
 
  private:
   Hint AnswerForOwn(const Want& want);
-  bool Oversees(const TaskId& task) const;
+  bool Oversees(const Want& want) const;
   Hint AnswerForChild(NodeId from, const Want& want);
 
   Link& link_;

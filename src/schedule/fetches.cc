@@ -12,6 +12,7 @@ constexpr Duration kShortestRest = 10ms;
 constexpr Duration kLongestRest = 200ms;
 constexpr int kMostPeersTried = 16;
 constexpr int kMostTimeouts = 3;
+constexpr int kMostWaits = 8;
 constexpr Duration kLongestQueueing = 10s;
 
 }  // namespace
@@ -95,6 +96,7 @@ void Fetches::Ask(Fetch& fetch) {
     if (known == known_.end()) continue;
     if (known->second.trouble == Trouble::kNone && !link_.peers().IsSuspect(known->second.location.node)) {
       fetch.asked = known->second.location;
+      want.via_ended = fetch.asked.generation > 0;
       break;
     }
   }
@@ -139,9 +141,7 @@ void Fetches::Follow(Fetch& fetch, const Hint& hint) {
       fetch.deadline = link_.now() + link_.peers().patience();
       return;
     case Hint::Kind::kWait:
-      // Whatever was wrong is being put right, so start afresh next time.
-      if (fetch.want.failed) known_.erase(fetch.want.failed->task);
-      return Rest(fetch);
+      return OnToldToWait(fetch);
     case Hint::Kind::kDenied:
       return OnFailure(fetch, Trouble::kDenied);
   }
@@ -169,6 +169,17 @@ void Fetches::OnFailure(Fetch& fetch, Trouble trouble) {
     if (known->second.location == fetch.asked) known->second.trouble = std::max(known->second.trouble, trouble);
   }
   Ask(fetch);
+}
+
+void Fetches::OnToldToWait(Fetch& fetch) {
+  // Whatever was wrong is being put right, so start afresh next time.
+  if (fetch.want.failed) known_.erase(fetch.want.failed->task);
+  // The wait may be for a spare attempt that nothing hurries. Only the path from the lead is sure to lead to one that
+  // the run depends on.
+  if (++fetch.waits % kMostWaits == 0) {
+    for (TaskId task = fetch.want.via; !task.empty(); task = task.Parent()) known_.erase(task);
+  }
+  Rest(fetch);
 }
 
 void Fetches::Rest(Fetch& fetch) {

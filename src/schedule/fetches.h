@@ -44,6 +44,7 @@ class Fetches {
     Duration rest{};
     int peers_tried = 0;
     int timeouts = 0;
+    int waits = 0;
   };
   enum class Trouble : std::uint8_t { kNone, kStuck, kDenied };  // kStuck: it talks, but the blob never comes.
   struct Known {
@@ -62,6 +63,7 @@ class Fetches {
   void Follow(Fetch& fetch, const Hint& hint);
   void CheckPromptness(Fetch& fetch);
   void OnFailure(Fetch& fetch, Trouble trouble);
+  void OnToldToWait(Fetch& fetch);
   void Rest(Fetch& fetch);
   void EndAll(const Hash& hash, std::optional<Error> error);
 

@@ -158,12 +158,13 @@ struct Want {
   std::uint64_t serial = 0;
   // The origin or its ancestor, which the receiver is thought to have run. Empty: it is asked as the lead.
   TaskId via;
-  bool as_peer = false;  // Or it is asked only because it was once sent this blob.
-  bool insist = false;   // Peers have been tried.
+  bool via_ended = false;  // It is thought to have run it to its end, so an attempt that is under way is no answer.
+  bool as_peer = false;    // Or it is asked only because it was once sent this blob.
+  bool insist = false;     // Peers have been tried.
   // The next task from `via` towards the origin, if asking there failed.
   std::optional<Location> failed;
   bool denied = false;  // It failed by a denial rather than by silence.
-  TINE_FIELDS(ref, serial, via, as_peer, insist, failed, denied)
+  TINE_FIELDS(ref, serial, via, via_ended, as_peer, insist, failed, denied)
   bool Valid() const { return via.Contains(ref.origin); }
 };
 
