@@ -1,0 +1,39 @@
+# What Tine costs on one core
+
+The target: the regression takes at most 1.05 times the CPU of the same code on plain clang and Unix `fork()`, counting all
+of Tine's processes, with a median test of at most 50 ms. `make bench-overhead` measures it. The plain build uses
+`bench/plain/tine/tine.h`, and the same `-march` and static linking.
+
+**We are at the target, with no margin, and have no run on a quiet machine yet.** All figures here are from a shared
+32-core VM with a load of 20 to 120, where the same plain run took from 12 to 20 s of CPU. Taking turns cannot resolve 5%
+there, so the benchmark also runs both builds at once on one processor. That repeats to within 1%, but overstates our
+timers, which are paid by the wall clock.
+
+| State | Median test, ms | In turn | At once |
+|---|---|---|---|
+| First measurement | 17 | 1.029 (1.003 to 1.076) | 1.062 (1.054 to 1.066) |
+| Longer tests; tail calls tick; a far higher load | 38 | 1.039 (1.029 to 1.148) | 1.114 (1.110 to 1.114) |
+| The run's host polls every 100 ms, not 20 | 38 | 1.008 (0.883 to 1.052) | 1.055 (1.053 to 1.061) |
+| A lone node's scheduler ticks every 50 ms, not 10 | 49 | 0.920 (0.832 to 1.346) | 1.053 (1.051 to 1.055) |
+| The same, with short tests | 2 | 1.018 (0.947 to 1.047) | 1.006 (0.994 to 1.008) |
+
+Medians and ranges of 3 runs. Where it goes, by `perf` and by builds with parts left out: 2 to 4% is the instrumented code
+(mostly [ticks](ticks.md)); starting `tine run` takes about 0.1 s; and timers took about 1% of the wall time before they
+were slowed. A task costs no more than a `fork()` does, which is why short tests come out better than long ones.
+
+**The ratio depends on the design.** Our first CPU multiplied with Verilog's `*`, and simulated a cycle in about half the
+time, mostly in Verilator's scheduling loops. Its instrumented code alone took 1.08 times as long. The cost is a few
+nanoseconds a cycle whatever the design, and that design was lighter than any that is worth a regression, so we gave it a
+real Booth multiplier. That halved the ratio's excess without making Tine any faster. A design as small as the first
+misses the target.
+
+**Store-heavy code**, under `tine run`, from the last run above. Each ratio includes the start-up, about 0.1.
+
+| Kernel (`bench/stores.cc`) | Ticks | Ticks and marks |
+|---|---|---|
+| Add to each element of 16 KiB | 1.09 | 2.18 |
+| Add to each element of 16 MiB | 1.11 | 2.00 |
+| Histogram | 1.10 | 1.96 |
+| `std::sort` | 1.12 | 1.17 |
+| `std::map` of strings | 1.04 | 1.13 |
+| Collatz (no stores) | 1.11 | 1.08 |
