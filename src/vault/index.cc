@@ -56,7 +56,9 @@ Result<std::unique_ptr<VaultIndex>> VaultIndex::Open(const std::filesystem::path
 
 bool VaultIndex::IsDamaged(const std::filesystem::path& folder) {
   const Result<bool> sound = [&]() -> Result<bool> {
-    return TRY(Database::Open(folder / "index.db")).Any("SELECT 1 FROM pragma_quick_check WHERE quick_check = 'ok'");
+    // Not quick_check, which passes a table that disagrees with its index. No row of that kind can ever be deleted.
+    return TRY(Database::Open(folder / "index.db"))
+        .Any("SELECT 1 FROM pragma_integrity_check WHERE integrity_check = 'ok'");
   }();
   return sound ? !*sound : sound.error().kind == ErrorKind::kBadInput;
 }

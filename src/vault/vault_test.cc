@@ -62,6 +62,19 @@ TEST_F(VaultTest, KeepsASavedRunOfAnySize) {
   EXPECT_EQ(Open()->ListManifests()->size(), 5);
 }
 
+TEST_F(VaultTest, IsDamagedIfATableAndItsIndexDisagree) {
+  const Bytes program = RandomBytes(100, 1);
+  ASSERT_TRUE(SaveRun(*Open(), 1, program));
+  EXPECT_FALSE(Vault::IsDamaged(folder_));
+
+  std::fstream file(folder_ / "index.db", std::ios::in | std::ios::out | std::ios::binary);
+  const Bytes stored(std::istreambuf_iterator<char>(file), {});
+  const auto first_mention = std::ranges::search(stored, Encode(HashBytes(program)));
+  ASSERT_FALSE(first_mention.empty());
+  file.seekp(first_mention.begin() - stored.begin()).put(static_cast<char>(first_mention.front() ^ 1)).flush();
+  EXPECT_TRUE(Vault::IsDamaged(folder_));
+}
+
 TEST_F(VaultTest, StoresSharedChunksOnceAndFreesThemWithTheLastRun) {
   const auto vault = Open();
   const Bytes whole = RandomBytes(64 * kChunkBytes, 1);
