@@ -93,7 +93,7 @@ std::optional<Process> Process::Find(pid_t pid) {
   return Process(pid, std::move(handle));
 }
 
-void Process::Kill() const { syscall(SYS_pidfd_send_signal, handle_.get(), SIGKILL, nullptr, 0); }
+void Process::Signal(int number) const { syscall(SYS_pidfd_send_signal, handle_.get(), number, nullptr, 0); }
 
 bool Process::AwaitEnd(std::chrono::milliseconds timeout) const {
   pollfd wanted{.fd = handle_.get(), .events = POLLIN};

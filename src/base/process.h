@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <chrono>
+#include <csignal>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -28,7 +29,10 @@ class Process {
   static std::optional<Process> Find(pid_t pid);
 
   pid_t pid() const { return pid_; }
-  void Kill() const;
+  // Readable once it has ended.
+  const Fd& handle() const { return handle_; }
+  void Signal(int number) const;
+  void Kill() const { Signal(SIGKILL); }
   // Whether it has ended within `timeout`, every thread of it. Reaps it if it is our child.
   bool AwaitEnd(std::chrono::milliseconds timeout) const;
   // For our child, which has not been reaped: waits, and returns whether it exited with 0.

@@ -1,9 +1,11 @@
 find_package(pugixml REQUIRED)
 
 add_executable(tine
+  cause_text.cc
   cluster_command.cc
   command_line.cc
   console.cc
+  debug_command.cc
   delivery.cc
   export_commands.cc
   inspect_commands.cc
@@ -24,6 +26,7 @@ add_executable(tine
 target_link_libraries(tine PRIVATE
   pugixml::pugixml
   tine_client
+  tine_debug
   tine_program
   tine_cluster
   tine_dwarf

@@ -41,6 +41,7 @@ void AddRunArgument(CLI::App& command, std::string& run);
 CLI::Option* AddMemoryOption(CLI::App& command, std::uint64_t& bytes);
 
 void AddClusterCommands(CommandLine& command_line);
+void AddDebugCommand(CommandLine& command_line);
 void AddExportCommands(CommandLine& command_line);
 void AddInspectCommands(CommandLine& command_line);
 void AddJobCommands(CommandLine& command_line);

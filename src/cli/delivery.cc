@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "cli/cause_text.h"
 #include "cli/json.h"
 #include "cli/junit.h"
 #include "cli/outcome_text.h"
@@ -40,13 +41,10 @@ Result<> WriteOutput(const fs::path& folder, const std::string& name, const File
   });
 }
 
-Result<> WriteOutputs(const fs::path& folder, const RunRecord& record, BlobSource& blobs) {
-  std::vector<FileRef> files;
-  for (const auto& [name, file] : record.files) files.push_back(file);
-  for (std::size_t next = 0; const auto& [name, file] : record.files) {
-    PrefetchFiles(blobs, files, next++);
-    TRY(WriteOutput(folder, name, file, blobs));
-  }
+Result<> WriteFiles(const Manifest& manifest, const Destinations& destinations, BlobSource& blobs) {
+  if (!destinations.result_file.empty()) TRY(WriteUserText(destinations.result_file, ResultJson(manifest)));
+  if (!destinations.junit_file.empty()) TRY(WriteUserText(destinations.junit_file, TRY(JunitReport(manifest, blobs))));
+  if (!destinations.out_folder.empty()) TRY(WriteOutputs(destinations.out_folder, manifest.record.files, blobs));
   return {};
 }
 
@@ -81,16 +79,29 @@ Watcher WatchOn(Console& console) {
           .on_text = std::bind_front(&Console::PrintJobText, &console)};
 }
 
-Result<ExitCode> Deliver(RunService& service, const Manifest& manifest, const Destinations& destinations,
-                         Console& console) {
+Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const Manifest& manifest,
+                         const Destinations& destinations, Console& console) {
+  const RunRecord& record = manifest.record;
   const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
-  TRY(console.PrintRestOfJobText(manifest.record, *blobs));
+  TRY(console.PrintRestOfJobText(record, *blobs));
+  const bool went_wrong = IsAnswer(record.status) && record.status != RunStatus::kOk;
+  if (went_wrong) console.Say(DescribeCause(record));
+  const Result<> written = WriteFiles(manifest, destinations, *blobs);  // Whoever waits for them need not wait longer.
+  if (went_wrong) console.Say(LocateCause(service, manifest, cluster));
   console.Say(DescribeOutcome(manifest));
-  if (!destinations.result_file.empty()) TRY(WriteUserText(destinations.result_file, ResultJson(manifest)));
-  if (!destinations.junit_file.empty()) TRY(WriteUserText(destinations.junit_file, TRY(JunitReport(manifest, *blobs))));
-  if (!destinations.out_folder.empty()) TRY(WriteOutputs(destinations.out_folder, manifest.record, *blobs));
+  TRY(written);
   TRY(console.status());
-  return ExitCodeFor(manifest.record.status);
+  return ExitCodeFor(record.status);
+}
+
+Result<> WriteOutputs(const fs::path& folder, const std::map<std::string, FileRef>& outputs, BlobSource& blobs) {
+  std::vector<FileRef> files;
+  for (const auto& [name, file] : outputs) files.push_back(file);
+  for (std::size_t next = 0; const auto& [name, file] : outputs) {
+    PrefetchFiles(blobs, files, next++);
+    TRY(WriteOutput(folder, name, file, blobs));
+  }
+  return {};
 }
 
 Result<> WriteUserFile(const fs::path& path, const std::function<Result<>(std::ostream&)>& fill) {

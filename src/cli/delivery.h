@@ -23,9 +23,14 @@ Result<> PrepareDestinations(const Destinations& destinations);
 // Shows a run's text and progress on `console`.
 Watcher WatchOn(Console& console);
 
-// Prints the rest of the run's text and its outcome, and writes the files that were asked for.
-Result<ExitCode> Deliver(RunService& service, const Manifest& manifest, const Destinations& destinations,
-                         Console& console);
+// Prints the rest of the run's text and its outcome, and writes the files that were asked for. `cluster` is the
+// folder that the service was opened with.
+Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const Manifest& manifest,
+                         const Destinations& destinations, Console& console);
+
+// Writes a run's or a task's /out files.
+Result<> WriteOutputs(const std::filesystem::path& folder, const std::map<std::string, FileRef>& outputs,
+                      BlobSource& blobs);
 
 // Never seeks or renames, so `path` may be a pipe or /dev/stdout.
 Result<> WriteUserFile(const std::filesystem::path& path, const std::function<Result<>(std::ostream&)>& fill);

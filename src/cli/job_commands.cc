@@ -53,12 +53,13 @@ Result<ExitCode> Run(const Flags& flags) {
   TRY(PrepareDestinations(flags.destinations));
   Console console;
   if (flags.cluster.empty() && flags.nodes) {
-    return Deliver(*service, TRY(AttendOnPrivateCluster(job, flags, console)), flags.destinations, console);
+    return Deliver(*service, flags.cluster, TRY(AttendOnPrivateCluster(job, flags, console)), flags.destinations,
+                   console);
   }
   if (!flags.cluster.empty() && (flags.nodes || flags.slots || flags.memory_bytes != 0)) {
     console.Say("tine: --nodes, --slots and --memory have no effect on a cluster that is already up");
   }
-  return Deliver(*service, TRY(Attend(job, *service, console)), flags.destinations, console);
+  return Deliver(*service, flags.cluster, TRY(Attend(job, *service, console)), flags.destinations, console);
 }
 
 Result<ExitCode> Submit(const Flags& flags) {
@@ -75,7 +76,7 @@ Result<ExitCode> Wait(const Flags& flags) {
   const RunId run = TRY(ResolveRun(*service, flags.run));
   TRY(PrepareDestinations(flags.destinations));
   Console console;
-  return Deliver(*service, TRY(service->Wait(run, WatchOn(console))), flags.destinations, console);
+  return Deliver(*service, flags.cluster, TRY(service->Wait(run, WatchOn(console))), flags.destinations, console);
 }
 
 // The parser alone would take "-1", and numbers too large to hold.

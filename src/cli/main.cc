@@ -53,6 +53,7 @@ ExitCode Main(int argc, char** argv) {
   AddReplayCommand(command_line);
   AddInspectCommands(command_line);
   AddExportCommands(command_line);
+  AddDebugCommand(command_line);
   AddClusterCommands(command_line);
   AddNodeCommand(command_line);
   return command_line.Run(argc, argv);

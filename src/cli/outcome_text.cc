@@ -34,12 +34,13 @@ std::string DescribeConflict(const Conflict& conflict) {
   return fmt::format("{} both wrote {} ({:#x})\n  {}", tasks, conflict.symbol, conflict.address, Remedy(conflict));
 }
 
+std::string DescribeCause(const RunRecord& record) {
+  return record.conflict ? "conflict: " + DescribeConflict(*record.conflict) : "failed: task 0: " + record.reason;
+}
+
 std::string DescribeOutcome(const Manifest& manifest) {
   const RunRecord& record = manifest.record;
-  std::string text;
-  if (record.conflict) text = fmt::format("conflict: {}\n", DescribeConflict(*record.conflict));
-  if (record.status == RunStatus::kFailed) text = fmt::format("failed: task 0: {}\n", record.reason);
-  text += fmt::format("tine: run {}: {}", ToString(manifest.id), ToString(record.status));
+  const std::string text = fmt::format("tine: run {}: {}", ToString(manifest.id), ToString(record.status));
   if (!record.output_hash) return fmt::format("{}: {}", text, record.reason);
   return fmt::format("{}, {} step{} in {}, output hash {:.12}; {}", text, record.step_count,
                      record.step_count == 1 ? "" : "s", DescribeDuration(record.stats.wall_time),

@@ -10,7 +10,10 @@ namespace tine {
 // What happened and where; then, on a line of its own, what to do.
 std::string DescribeConflict(const Conflict& conflict);
 
-// The conflict, failure or reason, if there is one; then a line with the run's id, status and safety.
+// Of a run that failed or had a conflict.
+std::string DescribeCause(const RunRecord& record);
+
+// A line with the run's id, status and safety, or the reason why it has no answer.
 std::string DescribeOutcome(const Manifest& manifest);
 
 }  // namespace tine

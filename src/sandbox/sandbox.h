@@ -38,6 +38,7 @@ class Sandbox {
   void Unmap(abi::Range range);
   // It starts as 0, and outlasts Enter(). An address that no host could map counts as 0.
   void SetThreadPointer(abi::Address address);
+  abi::Address thread_pointer() const { return thread_pointer_; }
 
   // Each runs the program until it stops. An error means that the sandbox is of no more use. Enter() may follow any
   // stop, and leaves nothing of earlier runs in any register.

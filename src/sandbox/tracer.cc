@@ -80,10 +80,8 @@ std::uint8_t* Tracer::CodeAt(abi::Address address) const {
   return &image_bytes_.bytes()[segment->image_offset + (address - segment->range.begin)];
 }
 
-bool Tracer::SetBreakpoint(abi::Address address) {
-  if (!program_.IsCode(address)) return false;
+void Tracer::SetBreakpoint(abi::Address address) {
   replaced_.emplace(address, std::exchange(*CodeAt(address), kBreakpointByte));
-  return true;
 }
 
 void Tracer::ClearBreakpoint(abi::Address address) {
@@ -119,7 +117,5 @@ std::optional<abi::Address> Tracer::WatchThatTrapped() const {
   }
   return std::nullopt;
 }
-
-void Tracer::Interrupt() const { kill(pid_, SIGINT); }
 
 }  // namespace tine

@@ -25,14 +25,16 @@ class Tracer {
   static Result<std::unique_ptr<Tracer>> Create(const Program& program, monitor::Control& control);
   // This sandbox's own copy of Program::image(), which holds its breakpoints.
   const Fd& image() const { return image_; }
+  // SIGINT interrupts it, but is lost unless the program's own code is running.
+  pid_t pid() const { return pid_; }
   void set_pid(pid_t pid) { pid_ = pid; }
 
   // After any stop but a GateCall. Sandbox::Continue() resumes with them.
   monitor::Registers& registers() const { return control_.registers; }
   monitor::VectorState& vector_state() const { return control_.vector_state; }
 
-  // False if the address is not in the program's code. The trap comes with the instruction pointer just after it.
-  bool SetBreakpoint(abi::Address address);
+  // The address must be in the program's code. The trap comes with the instruction pointer just after it.
+  void SetBreakpoint(abi::Address address);
   void ClearBreakpoint(abi::Address address);
 
   // Whether Continue() traps after one instruction. It must not step into the gate.
@@ -45,9 +47,6 @@ class Tracer {
   bool SetWatches(const std::vector<Watch>& watches);
   // Which of them the latest trap was for, as an address in it.
   std::optional<abi::Address> WatchThatTrapped() const;
-
-  // Thread-safe. It is lost unless the program's own code is running, so repeat it until that stops.
-  void Interrupt() const;
 
  private:
   Tracer(const Program& program, monitor::Control& control) : program_(program), control_(control) {}

@@ -1,0 +1,122 @@
+#include "cli/cause_text.h"
+
+#include <condition_variable>
+#include <future>
+
+#include "debug/post_mortem.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+constexpr std::chrono::seconds kTimeLimit(5);
+constexpr std::size_t kMostFramesShown = 16;
+
+// Its token is stopped once the time is up.
+class TimeLimit {
+ public:
+  std::stop_token token() const { return up_.get_token(); }
+
+ private:
+  std::stop_source up_;
+  std::jthread timer_{[this](const std::stop_token& leaving) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any().wait_for(lock, leaving, kTimeLimit, [] { return false; });
+    up_.request_stop();
+  }};
+};
+
+std::string WhyNot(const Error& error) {
+  if (error.kind != ErrorKind::kCancelled) return error.message;
+  return fmt::format("running it again takes more than {} s", kTimeLimit.count());
+}
+
+std::string ForShell(const std::string& word) {
+  const auto is_plain = [](unsigned char c) { return std::isalnum(c) != 0 || std::strchr("/._-", c) != nullptr; };
+  if (std::ranges::all_of(word, is_plain)) return word;
+  std::string quoted = "'";
+  for (const char c : word) quoted += c == '\'' ? "'\\''" : std::string(1, c);
+  return quoted + "'";
+}
+
+std::string Invitation(RunId run, const TaskId& task, const std::string& cluster) {
+  const char* usual = std::getenv("TINE_CLUSTER");
+  const bool implied = cluster == (usual == nullptr ? "" : usual);
+  return fmt::format("  to look: tine debug {} --task {}{}", ToString(run), task.ToString(),
+                     implied ? "" : " --cluster " + ForShell(cluster));
+}
+
+std::string Describe(const StackFrame& frame) {
+  const std::string function = frame.function.empty() ? "" : "in " + frame.function + " ";
+  if (frame.path.empty()) return fmt::format("{}at {:#x}", function, frame.instruction);
+  const std::string file = std::filesystem::path(frame.path).filename();
+  return frame.line == 0 ? fmt::format("{}at {}", function, file)
+                         : fmt::format("{}at {}:{}", function, file, frame.line);
+}
+
+std::string BacktraceLines(const Result<UsersStack>& stack) {
+  if (!stack) return fmt::format("  no backtrace: {}\n", WhyNot(stack.error()));
+  std::string text;
+  for (std::size_t i = 0; i < stack->size(); ++i) {
+    if (i == kMostFramesShown) return text + "    ...\n";
+    text += fmt::format("    #{} {}\n", i, Describe((*stack)[i]));
+  }
+  return text;
+}
+
+std::string StoreLine(const TaskId& writer, const Result<Store>& store) {
+  const std::string who = "  task " + writer.ToString();
+  if (!store) return fmt::format("{}: its store was not found: {}\n", who, WhyNot(store.error()));
+  if (store->stack.empty()) return "";
+  const auto own = std::ranges::find_if_not(store->stack, IsLibrary);
+  return fmt::format("{}{} wrote it {}\n", who,
+                     store->task == writer ? "" : " merged it from " + store->task.ToString() + ", which",
+                     Describe(own == store->stack.end() ? store->stack.front() : *own));
+}
+
+Result<std::string> StoreLines(SavedRun& saved, const Conflict& conflict) {
+  const TimeLimit limit;
+  const std::unique_ptr<PastRun> past = TRY(PastRun::Open(saved, limit.token()));
+  const auto line = [&](const TaskId& writer) {
+    return StoreLine(writer, FindStore(*past, conflict, writer, limit.token()));
+  };
+  std::future<std::string> second = std::async(std::launch::async, line, conflict.task);
+  const std::string first = line(conflict.other);
+  return first + second.get();
+}
+
+std::string FailureLines(SavedRun& saved, const TaskId& cause) {
+  const std::string& reason = saved.manifest().record.reason;
+  std::string text;
+  if (cause.is_root()) {
+    if (reason.starts_with("exit with status")) return text;
+  } else {
+    const std::string its_reason = *saved.steps()[*saved.StepOf(cause) - 1].failure;
+    text = reason.ends_with(its_reason) ? fmt::format("  in task {}:\n", cause.ToString())
+                                        : fmt::format("  task {} failed first: {}\n", cause.ToString(), its_reason);
+  }
+  const TimeLimit limit;
+  return text + BacktraceLines([&]() -> Result<UsersStack> {
+           return FindFailure(*TRY(PastRun::Open(saved, limit.token())), cause, limit.token());
+         }());
+}
+
+}  // namespace
+
+std::string LocateCause(RunService& service, const Manifest& manifest, const std::string& cluster) {
+  const std::optional<Conflict>& conflict = manifest.record.conflict;
+  TaskId task = conflict ? conflict->task : TaskId::Root();
+  const auto look = [&]() -> Result<std::string> {
+    if (conflict && !conflict->file.empty()) return "";
+    const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(service, manifest.id));
+    if (conflict) return StoreLines(*saved, *conflict);
+    task = CauseOfFailure(*saved);
+    return FailureLines(*saved, task);
+  };
+  const Result<std::string> lines = look();
+  return (lines ? *lines : fmt::format("  no source lines: {}\n", WhyNot(lines.error()))) +
+         Invitation(manifest.id, task, cluster);
+}
+
+}  // namespace tine

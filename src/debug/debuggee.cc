@@ -1,0 +1,207 @@
+#include "debug/debuggee.h"
+
+#include <csignal>
+
+namespace tine {
+namespace {
+
+using Why = Pause::Why;
+
+constexpr std::uint64_t kBreakpointException = 3;
+constexpr std::uint64_t kMostReasonBytes = 4096;
+
+}  // namespace
+
+std::optional<int> SignalFor(std::int64_t exit_code) {
+  if (exit_code <= 128 || exit_code > 128 + SIGSYS) return std::nullopt;
+  return exit_code - 128;
+}
+
+Result<TaskResult> Debuggee::Run(PastRun& past, const DebugTarget& target, Driver& driver,
+                                 const std::stop_token& stop) {
+  const TaskSpec spec = TRY(past.Reach(target.task));
+  Debuggee debuggee(*past.context().program, target, driver);
+  RunContext context = past.context();
+  context.inspector = &debuggee;
+  const std::unique_ptr<TaskHost> host = past.HostFor(target.task, stop, [&](const TaskEvent& event) {
+    if (debuggee.split_join_) debuggee.split_join_->Witness(event);
+    return driver.OnEvent(debuggee, event);
+  });
+  return TRY(Runner::Create(context))->Run(spec, *host, stop);
+}
+
+Debuggee::Debuggee(const Program& program, const DebugTarget& target, Driver& driver)
+    : program_(program), is_root_(target.task.is_root()), driver_(driver) {
+  if (target.after_join) split_join_.emplace(*target.after_join);
+}
+
+Result<Bytes> Debuggee::ReadSome(abi::Address address, std::uint64_t size_bytes) const {
+  Bytes bytes;
+  try {
+    TRY(subject_->memory.ForEachPiece({address, size_bytes}, [&](ByteView piece) -> Result<> {
+      Append(bytes, piece);
+      return {};
+    }));
+  } catch (const TaskFault&) {
+    return bytes;
+  }
+  return bytes;
+}
+
+ReadMemory Debuggee::reader() const {
+  return [this](abi::Address address, MutableByteView bytes) -> Result<> {
+    const Bytes some = TRY(ReadSome(address, bytes.size()));
+    if (some.size() < bytes.size()) return Fail(ErrorKind::kNotFound, "no memory at {:#x}", address + some.size());
+    std::ranges::copy(some, bytes.begin());
+    return {};
+  };
+}
+
+Result<bool> Debuggee::Write(abi::Address address, ByteView bytes) const try {
+  TRY(subject_->memory.Write(address, bytes));
+  return true;
+} catch (const TaskFault&) {
+  return false;
+}
+
+void Debuggee::SetBreakpoint(abi::Address address) {
+  breakpoints_.insert(address);
+  if (program_.IsCode(address)) tracer().SetBreakpoint(address);
+}
+
+void Debuggee::ClearBreakpoint(abi::Address address) {
+  breakpoints_.erase(address);
+  tracer().ClearBreakpoint(address);
+}
+
+void Debuggee::WatchFromReturn(const Tracer::Watch& watch) {
+  watchpoints_->Add(watch);
+  watchpoints_->Arm();
+  tracer().SetSteppingOnReturn(true);
+}
+
+void Debuggee::ClearAll() {
+  while (!breakpoints_.empty()) ClearBreakpoint(*breakpoints_.begin());
+  watchpoints_->Clear();
+}
+
+void Debuggee::Begin(const Subject& subject) {
+  subject_.emplace(subject);
+  watchpoints_.emplace(tracer(), reader());
+  started_ = split_join_.has_value();
+  if (!started_) SetBreakpoint(is_root_ ? program_.descriptor().start_root : program_.descriptor().start_child);
+}
+
+Debuggee::Next Debuggee::Intercept(const Stop& stop) {
+  if (const auto* call = std::get_if<GateCall>(&stop)) return OnCall(*call);
+  if (const auto* crash = std::get_if<Crash>(&stop)) return OnCrash(*crash);
+  return std::nullopt;
+}
+
+Result<Children::Joined> Debuggee::Join(const abi::Join& join) {
+  return split_join_ ? split_join_->JoinRest(subject_->children, join) : subject_->children.Join(join);
+}
+
+Debuggee::Next Debuggee::OnCall(const GateCall& call) {
+  last_call_ = call;
+  if (std::optional<Pause> pause = TRY(PauseBefore(call))) return PutOffLastCall(*std::move(pause));
+  tracer().SetSteppingOnReturn(stepping_ || !watchpoints_->empty());
+  return std::nullopt;
+}
+
+Result<std::optional<Pause>> Debuggee::PauseBefore(const GateCall& call) try {
+  const GuestMemory& memory = subject_->memory;
+  const auto which = static_cast<abi::Call>(call.call);
+  if (which == abi::Call::kWriteText) {
+    const auto write = TRY(memory.Read<abi::WriteText>(call.arguments));
+    driver_.OnText(write.stream, AsBytes(TRY(memory.ReadText(write.text))));
+  } else if (which == abi::Call::kJoin && split_join_) {
+    if (TRY(split_join_->JoinFirstPart(subject_->children, TRY(memory.Read<abi::Join>(call.arguments))))) {
+      return Pause{split_join_->will_just_return() ? Why::kJoined : Why::kJoinedPart};
+    }
+  } else if (which == abi::Call::kExit && !failing_) {
+    const auto exit = TRY(memory.Read<abi::Exit>(call.arguments));
+    const std::optional<int> signal = SignalFor(exit.exit_code);
+    // When main has returned, there is no cause left to see.
+    if (exit.failed == 0 || (is_root_ && !signal)) return std::nullopt;
+    return Pause{.why = Why::kFailure,
+                 .signal = signal.value_or(SIGABRT),
+                 .reason = TRY(memory.ReadText({exit.reason.address, std::min(exit.reason.size, kMostReasonBytes)}))};
+  }
+  return std::nullopt;
+} catch (const TaskFault&) {
+  return std::nullopt;  // The attempt will find the same fault, and we will see it as a Crash.
+}
+
+Debuggee::Next Debuggee::PutOffLastCall(Pause pause) {
+  put_off_ = {last_call_, std::move(pause)};
+  tracer().SetSteppingOnReturn(true);
+  return TRY(subject_->sandbox.Return(0));
+}
+
+Debuggee::Next Debuggee::OnCrash(const Crash& crash) {
+  const Pause failure{.why = Why::kFailure, .signal = crash.signal, .reason = crash.reason};
+  if (crash.signal == SIGSYS) return failing_ ? std::nullopt : PutOffLastCall(failure);  // The node refused the call.
+  if (crash.signal == SIGINT) return PauseFor({Why::kInterrupt});
+
+  monitor::Registers& registers = tracer().registers();
+  const abi::Address at = registers[REG_RIP];
+  if (crash.signal == SIGTRAP && registers[REG_TRAPNO] != kBreakpointException) return OnTrap();
+  if (crash.signal == SIGTRAP && breakpoints_.contains(at - 1)) {
+    registers.Set(REG_RIP, at - 1);
+    if (std::exchange(started_, true)) return PauseFor({Why::kBreakpoint});
+    ClearBreakpoint(at - 1);
+    return PauseFor({Why::kStart});
+  }
+  if (!program_.IsCode(at) && breakpoints_.contains(at)) return PauseFor({Why::kBreakpoint});
+  if (failing_) return std::nullopt;
+
+  tracer().SetStepping(false);
+  const Resume resume = TRY(driver_.OnPause(*this, failure));
+  stepping_ = resume.step && resume.retry;
+  failing_ = !resume.retry;
+  watchpoints_->Arm();
+  return failing_ ? std::nullopt : GoOn();
+}
+
+// After one step, or an access that the processor was watching.
+Debuggee::Next Debuggee::OnTrap() {
+  const monitor::Registers& registers = tracer().registers();
+  if (abi::kMonitor.Contains(registers[REG_RIP])) {
+    returning_ = registers[REG_RIP] != abi::kGate;
+    tracer().SetStepping(returning_);
+    return TRY(subject_->sandbox.Continue());
+  }
+  const bool joined = std::exchange(returning_, false) && last_call_.call == std::to_underlying(abi::Call::kJoin);
+  if (put_off_ && put_off_->return_address == 0) {
+    put_off_->return_address = registers[REG_RIP];
+    put_off_->stack = registers[REG_RSP];
+    return PauseFor(Pause(put_off_->pause));
+  }
+  if (const auto watched = watchpoints_->Hit()) return PauseFor({joined ? Why::kMerge : Why::kWatch, *watched});
+  return stepping_ ? PauseFor({Why::kStep}) : GoOn();
+}
+
+Debuggee::Next Debuggee::PauseFor(const Pause& pause) {
+  tracer().SetStepping(false);
+  stepping_ = TRY(driver_.OnPause(*this, pause)).step;
+  watchpoints_->Arm();
+  return GoOn();
+}
+
+Debuggee::Next Debuggee::GoOn() {
+  monitor::Registers& registers = tracer().registers();
+  // The debugger may first send the task elsewhere, to call a function.
+  if (put_off_ && registers[REG_RIP] == put_off_->return_address && registers[REG_RSP] == put_off_->stack) {
+    registers.Set(REG_RIP, abi::kGate);
+    registers.Set(REG_RSP, put_off_->stack - sizeof(abi::Address));  // The return address is still there.
+    registers.Set(REG_RDI, put_off_->call.call);
+    registers.Set(REG_RSI, put_off_->call.arguments);
+    failing_ |= put_off_->pause.why == Why::kFailure;
+    put_off_.reset();
+  }
+  tracer().SetStepping(registers[REG_RIP] != abi::kGate && (stepping_ || watchpoints_->need_steps()));
+  return TRY(subject_->sandbox.Continue());
+}
+
+}  // namespace tine

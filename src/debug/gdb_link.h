@@ -1,0 +1,42 @@
+// The framing of gdb's remote protocol ("Remote Serial Protocol" in its manual), over a local socket.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/fd.h"
+
+namespace tine {
+
+// Used by one thread at a time.
+class GdbLink {
+ public:
+  static constexpr std::size_t kMostPacketBytes = 64 << 10;
+
+  explicit GdbLink(Fd socket) : socket_(std::move(socket)) {}
+
+  // Waits for the next packet. Nothing, once gdb has gone.
+  std::optional<std::string> Receive();
+  // `packet` must not hold any of $ # } *. If gdb has gone, Receive will say so.
+  void Send(std::string_view packet);
+  void StopAcknowledging() { acknowledging_ = false; }
+
+  // While the task runs. It never waits.
+  enum class News : std::uint8_t { kNone, kInterrupt, kGone };
+  News Poll();
+
+ private:
+  bool ReadMore(int flags);
+  void Write(std::string_view bytes);
+
+  Fd socket_;
+  std::string unread_;
+  bool acknowledging_ = true;
+};
+
+std::string ToHex(ByteView bytes);
+Bytes FromHex(std::string_view text);
+// Takes a hexadecimal number, and the separator after it, off the front of a packet. 0 if there is none.
+std::uint64_t TakeHexField(std::string_view& packet);
+
+}  // namespace tine
