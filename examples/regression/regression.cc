@@ -8,8 +8,10 @@
 #include <cmath>
 
 #include "../flags.h"
+#include "Vcpu.h"
 #include "stimulus.h"
 #include "testbench.h"
+#include "waveform.h"
 
 // A few tests are far longer than the rest, up to this many times the shortest.
 constexpr std::uint64_t kLongest = 50;
@@ -23,7 +25,7 @@ struct Verdict {
 
 Coverage coverage;
 
-Verdict RunTest(Testbench& bench, std::uint64_t seed, std::uint64_t shortest, std::span<const Bin> holes) {
+Verdict RunTest(auto& bench, std::uint64_t seed, std::uint64_t shortest, std::span<const Bin> holes) {
   std::mt19937_64 random(seed);
   const double stretch = std::pow(1 - std::uniform_real_distribution()(random), -1 / 1.5);  // Pareto.
   Verdict verdict = {.programs = std::uint64_t(shortest * std::min<double>(stretch, kLongest)), .cycles = 0};
@@ -31,6 +33,15 @@ Verdict RunTest(Testbench& bench, std::uint64_t seed, std::uint64_t shortest, st
     verdict.cycles += bench.Run(RandomProgram(random, holes), coverage);
   }
   return verdict;
+}
+
+// The same test, on a CPU that is booted in the same way and can be traced.
+[[gnu::cold]] Verdict RunTestWithWaveform(const Vcpu& like, std::uint64_t seed, std::uint64_t shortest,
+                                          std::span<const Bin> holes) {
+  Testbench<TracedCpu> bench(like.plant_bug, like.plant_hang);
+  bench.Run(kBootRom, coverage);
+  bench.cpu().StartWaveform();
+  return RunTest(bench, seed, shortest, holes);
 }
 
 void Save(std::string_view name, const std::string& text) { tine::output(name, std::as_bytes(std::span(text))); }
@@ -41,7 +52,7 @@ int main(int argc, char** argv) {
   const std::uint64_t rounds = flags.Number("--rounds", 2);
   const std::uint64_t shortest = flags.Number("--length", 50);  // Programs in the shortest test.
   std::mt19937_64 seeds(flags.Number("--seed", tine::io::random()));
-  Testbench bench(flags.Switch("--plant-bug"), flags.Switch("--plant-hang"));
+  Testbench<Vcpu> bench(flags.Switch("--plant-bug"), flags.Switch("--plant-hang"));
   flags.RejectTheRest();
 
   std::printf("booted in %lu cycles\n", bench.Run(kBootRom, coverage));
@@ -54,11 +65,14 @@ int main(int argc, char** argv) {
     std::vector<Verdict> verdicts(tests);
 
     // Each test wrecks its own copy of the booted testbench. Only its verdict and its coverage come back.
-    tine::Group group =
-        tine::fork_each(tests, [&](std::size_t i) { verdicts[i] = RunTest(bench, first_seed + i, shortest, holes); },
-                        {.keep = tine::only(verdicts),
-                         .reduce = {tine::sum(coverage)},
-                         .max_ticks = kLongest * shortest * kTicksPerProgram});
+    const auto test = [&](std::size_t i) {
+      verdicts[i] = record_waveform ? RunTestWithWaveform(bench.cpu(), first_seed + i, shortest, holes)
+                                    : RunTest(bench, first_seed + i, shortest, holes);
+    };
+    tine::Group group = tine::fork_each(tests, test,
+                                        {.keep = tine::only(verdicts),
+                                         .reduce = {tine::sum(coverage)},
+                                         .max_ticks = kLongest * shortest * kTicksPerProgram});
     const std::vector<tine::TaskFailed> failures = group.join_all();
 
     holes = Holes(coverage);

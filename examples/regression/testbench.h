@@ -4,15 +4,17 @@
 #include <cstdio>
 #include <stdexcept>
 
-#include "Vcpu.h"
 #include "coverage.h"
 
+template <class Cpu>
 class Testbench {
  public:
   Testbench(bool plant_bug, bool plant_hang) {
     cpu_.plant_bug = plant_bug;
     cpu_.plant_hang = plant_hang;
   }
+
+  Cpu& cpu() { return cpu_; }
 
   // Runs a program until it halts, and returns the cycles that took. Throws at the first wrong result.
   // There is no watchdog here: if the CPU hangs, so does this, until the task runs out of ticks.
@@ -48,6 +50,6 @@ class Testbench {
     throw std::runtime_error(message);
   }
 
-  Vcpu cpu_;
+  Cpu cpu_;
   Reference reference_;
 };

@@ -47,8 +47,17 @@ std::string Invitation(RunId run, const TaskId& task, const std::string& cluster
                      implied ? "" : " --cluster " + ForShell(cluster));
 }
 
+std::string WithoutParameters(const std::string& function) {
+  int depth = 0;
+  for (std::size_t i = function.rfind(')'); i < function.size(); --i) {
+    depth += (function[i] == ')') - (function[i] == '(');
+    if (depth == 0) return i == 0 ? function : function.substr(0, i);
+  }
+  return function;
+}
+
 std::string Describe(const StackFrame& frame) {
-  const std::string function = frame.function.empty() ? "" : "in " + frame.function + " ";
+  const std::string function = frame.function.empty() ? "" : "in " + WithoutParameters(frame.function) + " ";
   if (frame.path.empty()) return fmt::format("{}at {:#x}", function, frame.instruction);
   const std::string file = std::filesystem::path(frame.path).filename();
   return frame.line == 0 ? fmt::format("{}at {}", function, file)

@@ -5,9 +5,7 @@ import sys
 
 import gdb
 
-RUNTIME_FOLDERS = ("include/tine/", "src/guest/")
-LIBRARY_FOLDERS = ("/include/c++/", "/usr/include/")
-RUNTIME_FILES = ("tine/tine.h", "tine/detail/*", "src/guest/*", "src/guest/*/*")
+LIBRARY_FOLDERS = ("include/tine/", "/include/c++/", "/usr/include/")
 MOST_STEPS_TO_CLOSURE = 1000
 
 has_failed = False
@@ -26,7 +24,7 @@ def quietly():
 
 def is_users(frame):
     source = frame.find_sal().symtab
-    return source is not None and not any(folder in source.filename for folder in RUNTIME_FOLDERS + LIBRARY_FOLDERS)
+    return source is not None and not any(folder in source.filename for folder in LIBRARY_FOLDERS)
 
 
 def users_frame():
@@ -51,7 +49,7 @@ def step_to_users_code():
     """An optimised closure is inlined into Tine's template, and one in a std::function lies under the library's."""
     for _ in range(MOST_STEPS_TO_CLOSURE):
         frame = gdb.newest_frame() if is_going() else None
-        if frame is None or frame.find_sal().symtab is None or is_users(frame) or frame.name() == "__tine_run_child":
+        if frame is None or frame.find_sal().symtab is None or is_users(frame):
             return
         run("step")
 
@@ -93,8 +91,11 @@ def on_stop(event):
     if join_to_leave is not None and gdb.newest_frame() != join_to_leave:
         join_to_leave = None
     has_failed = isinstance(event, gdb.SignalEvent) and event.stop_signal != "SIGINT"
-    if has_failed and (frame := users_frame()) is not None and frame.newer() is not None:
-        frame.select()
+    in_runtime = (gdb.newest_frame().name() or "").startswith("tine::guest::")  # As when a join sets off a watchpoint.
+    if (has_failed or in_runtime) and not gdb.parameter("suppress-cli-notifications"):
+        if (frame := users_frame()) is not None and frame.newer() is not None:
+            frame.select()
+            gdb.execute("frame")
 
 
 def load_printers():
@@ -120,8 +121,6 @@ def begin(program, socket, go_to_users_code):
             go_to_users_code()
         except gdb.error as error:
             gdb.write(f"tine: cannot find the program's own code: {error}\n", gdb.STDERR)
-    for pattern in RUNTIME_FILES:
-        run(f"skip -gfile {pattern}")
     if gdb.selected_thread() is not None:
         (users_frame() or gdb.newest_frame()).select()
         gdb.execute("frame")

@@ -10,8 +10,8 @@ namespace {
 constexpr std::size_t kMostFrames = 64;
 
 bool IsRuntime(const StackFrame& frame) {
-  return frame.path.contains("include/tine/") || frame.path.contains("src/guest/") ||
-         frame.function.starts_with("__tine_");
+  return frame.path.contains("include/tine/") || frame.function.starts_with("tine::") ||
+         frame.function.starts_with("__tine_") || frame.function.starts_with("__wrap_");
 }
 
 UsersStack StackOf(const Debuggee& debuggee, bool after_instruction) {

@@ -1,11 +1,12 @@
-# libtine_guest.a: the runtime that is linked, whole, into every program. It has no marks or ticks.
+# libtine_guest.a: the runtime that is linked, whole, into every program. It has no marks or ticks, and no line
+# tables, so that gdb steps over it.
 set(heap_sources heap/address_space.cc heap/heap.cc heap/range_set.cc)
 add_library(tine_guest STATIC ${heap_sources} api.cc children.cc entry.S exit.cc image.cc malloc.cc options.cc
             private_memory.cc start.cc streams.cc task.cc text.cc will.cc linux/clock.cc linux/descriptors.cc
             linux/file_tree.cc linux/memory_calls.cc linux/open_file.cc linux/path_calls.cc linux/process_calls.cc
             linux/system_call.cc)
 target_include_directories(tine_guest PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
-target_compile_options(tine_guest PRIVATE $<$<COMPILE_LANGUAGE:CXX>:-O2 -march=x86-64-v3 -fno-pic -fno-stack-protector
+target_compile_options(tine_guest PRIVATE $<$<COMPILE_LANGUAGE:CXX>:-O2 -g0 -march=x86-64-v3 -fno-pic -fno-stack-protector
                        -fno-c++-static-destructors -fno-strict-aliasing -ffunction-sections -Wall -Wextra -Werror
                        -Wno-missing-field-initializers> -ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
 set_source_files_properties(streams.cc PROPERTIES COMPILE_OPTIONS "-fno-access-control;-Wno-invalid-offsetof")
