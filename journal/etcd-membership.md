@@ -5,9 +5,9 @@ Figures are measured, with etcd 3.4.23 on a 32-core VM that other work kept at a
 ## A member with an empty or old disk
 
 Raft assumes that a member remembers its votes and its log. Suppose a write is on members 0 and 1 of three, 0 loses its
-disk, and 1 is down. If 0 starts as it did the first time, then it and 2 are a quorum that never heard of the write. etcd
-guards against this only when it can reach a peer at start. So an empty member must know whether this is the cluster's
-first start.
+disk, and 1 is down. If 0 starts as it did the first time, then it and 2 are a quorum that never heard of the write.
+etcd guards against this only when it can reach a peer at start. So an empty member must know whether this is the
+cluster's first start.
 
 | Option | Why not |
 |---|---|
@@ -36,22 +36,23 @@ the nodes do that themselves, once every member has answered and most have said 
 lack the last writes; there is no better copy.
 
 We first used `--force-new-cluster`. In its first test the cluster came back, but the test never saw, through the
-members that rejoined, a key written just before the loss. Our explanation, which we did not confirm: that flag cuts the log at
-the last commit index that reached the disk, and the survivor's database was ahead of it. `etcdctl snapshot restore`
-starts from the database instead, and gives a new cluster id, which also tells every watch to list again. It passes.
+members that rejoined, a key written just before the loss. Our explanation, which we did not confirm: that flag cuts the
+log at the last commit index that reached the disk, and the survivor's database was ahead of it. `etcdctl snapshot
+restore` starts from the database instead, and gives a new cluster id, which also tells every watch to list again. It
+passes.
 
 ## Checked
 
 A script ran 112 rounds on clusters of 3 and 7 nodes. Each round hit a minority of the members with a kill, a pause, an
 empty disk, an old copy or a flipped bit in the log, and some rounds killed every node as well. A client counted by
-compare-and-set through random members. It reached 12,648 in all and never read less than it had been promised, and after each round all nodes
-were ready again within 7 s.
+compare-and-set through random members. It reached 12,648 in all and never read less than it had been promised, and
+after each round all nodes were ready again within 7 s.
 
 ## Starting quickly
 
-`up` of five nodes mostly took 4.0 to 4.6 s. We suspected the election, but etcd's output showed four seconds of nothing.
-A new member asks each peer about itself, allowing a second, and peers that are doing the same do not yet answer. Now the
-first founder starts alone and the rest find it serving: 0.45 to 1.06 s over twelve starts.
+`up` of five nodes mostly took 4.0 to 4.6 s. We suspected the election, but etcd's output showed four seconds of
+nothing. A new member asks each peer about itself, allowing a second, and peers that are doing the same do not yet
+answer. Now the first founder starts alone and the rest find it serving: 0.45 to 1.06 s over twelve starts.
 
 ## A thousand nodes
 

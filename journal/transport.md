@@ -15,9 +15,9 @@ other work. Throughput is the range of three runs, and is low for that reason; t
 
 We expected `TlsStream` to be faster, since it makes one system call for 256 KiB where Asio makes one for each record.
 It is not, though the comparison favours Asio, which had no queue, framing or hand-over between threads. In its profile
-45% is the kernel, 27% encryption and 23% the C library, mostly copying and zeroing. We kept it for its memory (23 MB against 90 MB
-at a lead with 1,000 peers), and because the blocking connections of clients and of etcd, with their deadlines, are a
-few lines on the same class. Asio still does the waiting.
+45% is the kernel, 27% encryption and 23% the C library, mostly copying and zeroing. We kept it for its memory (23 MB
+against 90 MB at a lead with 1,000 peers), and because the blocking connections of clients and of etcd, with their
+deadlines, are a few lines on the same class. Asio still does the waiting.
 
 One node sent 1.2 to 1.6 GB/s to four peers, and 1.6 to 2.0 million messages of 100 bytes a second to one. A connection
 costs 5.3 ms of CPU to make, both ends together. That is why handshakes have a thread of their own, and why a connection
@@ -38,9 +38,10 @@ is in the kernel's buffers, and behind the receiver's hashing of blocks. So ther
 ## Noticing a loss
 
 A killed process's sockets are closed by its kernel, so its peers know at once. A paused one's kernel goes on
-acknowledging, so TCP's keep-alives see nothing. Hence a rule of our own: whoever has received something, and has nothing to
-say for a second, says that it is alive; whoever has had no answer for eight seconds gives up. Idle connections carry
-nothing. We count timer beats, not time, so a node that was itself paused does not blame all its peers when it wakes.
+acknowledging, so TCP's keep-alives see nothing. Hence a rule of our own: whoever has received something, and has
+nothing to say for a second, says that it is alive; whoever has had no answer for eight seconds gives up. Idle
+connections carry nothing. We count timer beats, not time, so a node that was itself paused does not blame all its peers
+when it wakes.
 
 A connection is used in both directions, which halves the handshakes. The price is that closing an idle one can cross a
 message coming the other way. The exchange of goodbyes prevents that loss, so a hint of loss always means a real fault.

@@ -107,6 +107,7 @@ Result<> AddUsers(const Flags& flags) {
 
 Result<> Init(const Flags& flags) {
   std::vector<HostPort> nodes;
+  nodes.reserve(flags.hosts.size());
   for (const std::string& host : flags.hosts) nodes.push_back(TRY(HostPort::Parse(host, flags.port)));
   for (const std::string& user : flags.users) TRY(Authority::CheckUserName(user));
   const ClusterFolder folder(flags.folder);

@@ -14,12 +14,14 @@ using testing::HasSubstr;
 
 ClusterConfig Plan(std::initializer_list<const char*> hosts) {
   std::vector<HostPort> nodes;
+  nodes.reserve(hosts.size());
   for (const char* host : hosts) nodes.push_back(Must(HostPort::Parse(host, 7420)));
   return Must(PlanCluster(nodes));
 }
 
 std::vector<std::string> EtcdPeers(const ClusterConfig& cluster) {
   std::vector<std::string> peers;
+  peers.reserve(cluster.etcd.size());
   for (const etcd::MemberAddress& member : cluster.etcd) peers.push_back(member.peer.ToString());
   return peers;
 }

@@ -51,6 +51,7 @@ Result<ClusterConfig> PlanOnLoopback(unsigned nodes) {
     const std::string host = RandomLoopbackHost();
     const unsigned first_port = std::uniform_int_distribution(kLowestPort, kHighestPort - nodes)(entropy);
     std::vector<HostPort> addresses;
+    addresses.reserve(nodes);
     for (unsigned i = 0; i < nodes; ++i) addresses.push_back({host, static_cast<std::uint16_t>(first_port + i)});
     ClusterConfig cluster = TRY(PlanCluster(std::move(addresses)));
     const Result<> free = CheckPortsAreFree(cluster);
@@ -68,6 +69,7 @@ Result<> Create(const ClusterFolder& folder, const LocalClusterOptions& options)
 
 std::vector<NodeId> EtcdNodes(const ClusterConfig& cluster) {
   std::vector<NodeId> nodes;
+  nodes.reserve(cluster.etcd.size());
   for (const etcd::MemberAddress& member : cluster.etcd) nodes.push_back(member.node);
   return nodes;
 }

@@ -42,6 +42,7 @@ NodeReport Examine(const ClusterFolder& folder, const ClientConfig& client, Node
 
 std::vector<NodeId> AllNodes(const ClusterConfig& cluster) {
   std::vector<NodeId> nodes;
+  nodes.reserve(cluster.nodes.size());
   for (std::uint32_t i = 0; i < cluster.nodes.size(); ++i) nodes.push_back(NodeId{i});
   return nodes;
 }

@@ -27,9 +27,9 @@ std::vector<MemberAddress> Shuffled(std::vector<MemberAddress> members, std::siz
 Gateway::Gateway(std::vector<MemberAddress> members, std::size_t first, Credentials credentials)
     : members_(Shuffled(std::move(members), first)), credentials_(std::move(credentials)) {}
 
-Result<Json> Gateway::Call(std::string_view method, const Json& request, Repeat repeat, std::stop_token stop,
+Result<Json> Gateway::Call(std::string_view method, const Json& request, Repeat repeat, const std::stop_token& stop,
                            milliseconds patience) {
-  const EitherStop stopped(std::move(stop), cancel_.get_token());
+  const EitherStop stopped(stop, cancel_.get_token());
   const Deadline give_up = After(kPersistence);
   milliseconds pause = kFirstPause;
   for (std::size_t attempts = 1; !stopped.token().stop_requested(); ++attempts) {
@@ -58,7 +58,7 @@ Result<Json> Gateway::Call(std::string_view method, const Json& request, Repeat 
   return Fail(ErrorKind::kCancelled, "the node is stopping");
 }
 
-Result<Gateway::Line> Gateway::Open(std::stop_token stop, milliseconds patience) {
+Result<Gateway::Line> Gateway::Open(const std::stop_token& stop, milliseconds patience) {
   std::unique_lock lock(mutex_);
   Line line{.member = current_, .abandoned = abandon_current_.get_token()};
   while (!idle_.empty()) {

@@ -31,10 +31,10 @@ class Gateway {
 
   // Tries members in turn for a few seconds, and so rides out an election. An error from etcd is an error here.
   Result<nlohmann::json> Call(std::string_view method, const nlohmann::json& request, Repeat repeat,
-                              std::stop_token stop = {}, std::chrono::milliseconds patience = kPatience);
+                              const std::stop_token& stop = {}, std::chrono::milliseconds patience = kPatience);
 
   // For a stream. Tries one member.
-  Result<Line> Open(std::stop_token stop, std::chrono::milliseconds patience = kPatience);
+  Result<Line> Open(const std::stop_token& stop, std::chrono::milliseconds patience = kPatience);
   // Moves on to the next member, unless someone already has.
   void Abandon(std::size_t member);
 
@@ -58,7 +58,7 @@ class Gateway {
 // Is stopped when either of two tokens is.
 class EitherStop {
  public:
-  EitherStop(std::stop_token a, std::stop_token b) : a_(std::move(a), Stop{source_}), b_(std::move(b), Stop{source_}) {}
+  EitherStop(const std::stop_token& a, const std::stop_token& b) : a_(a, Stop{source_}), b_(b, Stop{source_}) {}
   std::stop_token token() const { return source_.get_token(); }
 
  private:

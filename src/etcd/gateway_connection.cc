@@ -37,7 +37,7 @@ GatewayConnection::~GatewayConnection() = default;
 Result<std::unique_ptr<GatewayConnection>> GatewayConnection::Open(const MemberAddress& member,
                                                                    const Credentials& credentials,
                                                                    std::chrono::milliseconds patience,
-                                                                   std::stop_token stop) {
+                                                                   const std::stop_token& stop) {
   std::unique_ptr<BlockingStream> stream = TRY(BlockingStream::Dial(member.node, member.client, credentials));
   stream->Limit(Deadline::max(), patience);
   {
@@ -48,7 +48,7 @@ Result<std::unique_ptr<GatewayConnection>> GatewayConnection::Open(const MemberA
 }
 
 Result<nlohmann::json> GatewayConnection::Call(std::string_view method, const nlohmann::json& request,
-                                               std::chrono::milliseconds patience, std::stop_token stop) {
+                                               std::chrono::milliseconds patience, const std::stop_token& stop) {
   const std::stop_callback interrupt(stop, [&] { stream_->Interrupt(); });
   TRY(Begin(method, request, patience));
   while (!response_->parser.is_done()) TRY(ReadMore());
@@ -67,7 +67,7 @@ Result<> GatewayConnection::Begin(std::string_view method, const nlohmann::json&
   return stream_->Write(AsBytes(body));
 }
 
-Result<nlohmann::json> GatewayConnection::Next(std::stop_token stop) {
+Result<nlohmann::json> GatewayConnection::Next(const std::stop_token& stop) {
   const std::stop_callback interrupt(stop, [&] { stream_->Interrupt(); });
   std::string& body = response_->body();
   std::size_t end = body.find('\n');

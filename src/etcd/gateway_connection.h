@@ -14,17 +14,18 @@ class GatewayConnection {
  public:
   // Here and below, a call fails when the member has been silent for `patience`, or when `stop` is requested.
   static Result<std::unique_ptr<GatewayConnection>> Open(const MemberAddress& member, const Credentials& credentials,
-                                                         std::chrono::milliseconds patience, std::stop_token stop);
+                                                         std::chrono::milliseconds patience,
+                                                         const std::stop_token& stop);
   explicit GatewayConnection(std::unique_ptr<BlockingStream> stream);
   ~GatewayConnection();
 
   // Returns the answer, which may be etcd's report of an error.
   Result<nlohmann::json> Call(std::string_view method, const nlohmann::json& request,
-                              std::chrono::milliseconds patience, std::stop_token stop);
+                              std::chrono::milliseconds patience, const std::stop_token& stop);
 
   // For a method that answers with an endless stream: Begin, then Next for each message.
   Result<> Begin(std::string_view method, const nlohmann::json& request, std::chrono::milliseconds patience);
-  Result<nlohmann::json> Next(std::stop_token stop);
+  Result<nlohmann::json> Next(const std::stop_token& stop);
 
   // Whether it can take another call.
   bool Reusable() const;

@@ -75,7 +75,7 @@ Member::Member(MemberOptions options, Transport& transport, ServerProcess server
 
 Member::~Member() { Stop(); }
 
-Result<std::unique_ptr<Member>> Member::Open(MemberOptions options, Transport& transport) {
+Result<std::unique_ptr<Member>> Member::Open(const MemberOptions& options, Transport& transport) {
   std::unique_ptr<Member> member(new Member(options, transport, TRY(ServerProcess::Prepare(options))));
   member->charter_ = TRY(LoadCharter(options, member->server_.HasLog()));
   member->revision_ = member->charter_.revision;
@@ -84,7 +84,7 @@ Result<std::unique_ptr<Member>> Member::Open(MemberOptions options, Transport& t
 }
 
 void Member::Start() {
-  thread_ = std::jthread([this](std::stop_token stop) { Run(std::move(stop)); });
+  thread_ = std::jthread([this](const std::stop_token& stop) { Run(stop); });
 }
 
 void Member::Stop() { thread_ = {}; }
@@ -94,7 +94,7 @@ std::string Member::trouble() const {
   return trouble_;
 }
 
-void Member::Run(std::stop_token stop) {
+void Member::Run(const std::stop_token& stop) {
   seat_ = std::make_unique<Seat>(options_, stop);
   std::string last_problem;
   Deadline last_voted = std::chrono::steady_clock::now();
@@ -278,6 +278,7 @@ void Member::Announce(bool ask) {
 
 Council Member::CouncilLocked() const {
   std::vector<std::optional<Charter>> charters;
+  charters.reserve(heard_.size());
   for (const std::optional<Heard>& heard : heard_) {
     charters.push_back(heard && !Passed(heard->stale_at) ? std::optional(heard->charter) : std::nullopt);
   }

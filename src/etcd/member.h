@@ -20,7 +20,7 @@ class Seat;
 class Member {
  public:
   // Takes the transport's Channel::kEtcd. Fails if etcd is not installed, or its ports or its folder cannot be had.
-  static Result<std::unique_ptr<Member>> Open(MemberOptions options, Transport& transport);
+  static Result<std::unique_ptr<Member>> Open(const MemberOptions& options, Transport& transport);
   ~Member();
 
   void Start();
@@ -40,7 +40,7 @@ class Member {
 
   Member(MemberOptions options, Transport& transport, ServerProcess server);
 
-  void Run(std::stop_token stop);
+  void Run(const std::stop_token& stop);
   Result<> Step();
   Result<> Forget(std::string_view why);
   Result<> Rejoin();

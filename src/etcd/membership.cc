@@ -25,7 +25,7 @@ void Membership::OnChange(std::function<void(const LiveNodes&)> handler) { handl
 void Membership::Start() {
   if (options_.publishes_roster) publisher_ = std::make_unique<RosterPublisher>(store_);
   roster_watch_ = store_.WatchPrefix(kRosterKey, std::bind_front(&Membership::OnRoster, this));
-  registrar_ = std::jthread([this](std::stop_token stop) { StayRegistered(std::move(stop)); });
+  registrar_ = std::jthread([this](const std::stop_token& stop) { StayRegistered(stop); });
 }
 
 void Membership::Stop() {
@@ -44,7 +44,7 @@ std::optional<Registration> Membership::registration() const {
   return registration_;
 }
 
-void Membership::StayRegistered(std::stop_token stop) {
+void Membership::StayRegistered(const std::stop_token& stop) {
   bool was_fine = true;
   for (Deadline next; PauseUntil(next, stop);) {
     const Deadline began = std::chrono::steady_clock::now();

@@ -51,7 +51,7 @@ class Membership {
   std::optional<Registration> registration() const;
 
  private:
-  void StayRegistered(std::stop_token stop);
+  void StayRegistered(const std::stop_token& stop);
   Result<> RegisterOrRenew();
   void OnRoster(const Changes& changes);
 

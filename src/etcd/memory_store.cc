@@ -68,7 +68,7 @@ Result<> MemoryStore::RenewLease(LeaseId lease) {
 
 std::unique_ptr<Watch> MemoryStore::WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) {
   auto watch = std::make_unique<ThreadWatch>();
-  watch->thread = std::jthread([=, this](std::stop_token stop) { Follow(stop, prefix, handler); });
+  watch->thread = std::jthread([=, this](const std::stop_token& stop) { Follow(stop, prefix, handler); });
   return watch;
 }
 
@@ -100,7 +100,7 @@ std::vector<Entry> MemoryStore::FindLocked(const std::string& key, bool prefix) 
   return entries;
 }
 
-void MemoryStore::Follow(std::stop_token stop, const std::string& prefix,
+void MemoryStore::Follow(const std::stop_token& stop, const std::string& prefix,
                          const std::function<void(const Changes&)>& handler) {
   std::vector<Entry> known;
   Revision seen = 0;

@@ -29,7 +29,8 @@ class MemoryStore final : public KeyValueStore {
 
   Result<> CheckLocked(LeaseId lease) const;
   std::vector<Entry> FindLocked(const std::string& key, bool prefix) const;
-  void Follow(std::stop_token stop, const std::string& prefix, const std::function<void(const Changes&)>& handler);
+  void Follow(const std::stop_token& stop, const std::string& prefix,
+              const std::function<void(const Changes&)>& handler);
 
   std::mutex mutex_;
   std::condition_variable_any changed_;

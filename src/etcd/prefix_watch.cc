@@ -19,9 +19,9 @@ PrefixWatch::PrefixWatch(Gateway& gateway, std::string prefix, std::function<voi
     : gateway_(gateway),
       prefix_(std::move(prefix)),
       handler_(std::move(handler)),
-      thread_([this](std::stop_token stop) { Run(std::move(stop)); }) {}
+      thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
-void PrefixWatch::Run(std::stop_token stop) {
+void PrefixWatch::Run(const std::stop_token& stop) {
   for (Deadline next_try; PauseUntil(next_try, stop) && !gateway_.cancelled();) {
     next_try = After(kRetryInterval);
     const Result<> ended = Follow(stop);
@@ -29,9 +29,9 @@ void PrefixWatch::Run(std::stop_token stop) {
   }
 }
 
-Result<> PrefixWatch::List(std::stop_token stop) {
+Result<> PrefixWatch::List(const std::stop_token& stop) {
   const Json response =
-      TRY(gateway_.Call("kv/txn", ToJson({.then = {Get{prefix_, true}}}), Gateway::Repeat::kAlways, std::move(stop)));
+      TRY(gateway_.Call("kv/txn", ToJson({.then = {Get{prefix_, true}}}), Gateway::Repeat::kAlways, stop));
   Outcome outcome = ToOutcome(response);
   position_ = {ClusterOf(response), outcome.revision};
   handler_({.reset = true, .revision = outcome.revision, .written = std::move(outcome.entries)});
@@ -39,10 +39,10 @@ Result<> PrefixWatch::List(std::stop_token stop) {
 }
 
 // Ends without an error when the keys must be listed again.
-Result<> PrefixWatch::Follow(std::stop_token stop) {
+Result<> PrefixWatch::Follow(const std::stop_token& stop) {
   if (!position_) TRY(List(stop));
   const Gateway::Line line = TRY(gateway_.Open(stop));
-  const EitherStop stopped(std::move(stop), line.abandoned);
+  const EitherStop stopped(stop, line.abandoned);
   Json request = KeyRange(prefix_, true);
   request["start_revision"] = position_->revision + 1;
   request["progress_notify"] = true;

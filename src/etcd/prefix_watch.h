@@ -27,9 +27,9 @@ class PrefixWatch final : public Watch {
     Revision revision = 0;
   };
 
-  void Run(std::stop_token stop);
-  Result<> List(std::stop_token stop);
-  Result<> Follow(std::stop_token stop);
+  void Run(const std::stop_token& stop);
+  Result<> List(const std::stop_token& stop);
+  Result<> Follow(const std::stop_token& stop);
 
   Gateway& gateway_;
   const std::string prefix_;

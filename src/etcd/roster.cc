@@ -25,7 +25,7 @@ LiveNodes DecodeRoster(std::string_view value) {
 RosterPublisher::RosterPublisher(KeyValueStore& store)
     : store_(store),
       watch_(store.WatchPrefix(kNodesPrefix, std::bind_front(&RosterPublisher::OnChanges, this))),
-      thread_([this](std::stop_token stop) { Publish(std::move(stop)); }) {}
+      thread_([this](const std::stop_token& stop) { Publish(stop); }) {}
 
 void RosterPublisher::OnChanges(const Changes& changes) {
   const std::lock_guard lock(mutex_);
@@ -46,7 +46,7 @@ void RosterPublisher::OnChanges(const Changes& changes) {
   changed_.notify_one();
 }
 
-void RosterPublisher::Publish(std::stop_token stop) {
+void RosterPublisher::Publish(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [&] { return registered_ != published_; }) && !stop.stop_requested()) {
     if (const Deadline until = not_before_; !Passed(until)) {

@@ -25,7 +25,7 @@ class RosterPublisher {
 
  private:
   void OnChanges(const Changes& changes);
-  void Publish(std::stop_token stop);
+  void Publish(const std::stop_token& stop);
 
   KeyValueStore& store_;
   std::mutex mutex_;

@@ -19,9 +19,9 @@ std::vector<MemberAddress> Others(const MemberOptions& options) {
 
 }  // namespace
 
-Seat::Seat(const MemberOptions& options, std::stop_token stop)
+Seat::Seat(const MemberOptions& options, const std::stop_token& stop)
     : options_(options),
-      stop_(std::move(stop)),
+      stop_(stop),
       peer_url_(Url(options.own().peer)),
       own_({options.own()}, 0, options.credentials),
       others_(Others(options), 0, options.credentials) {}

@@ -15,7 +15,7 @@ namespace tine::etcd {
 class Seat {
  public:
   // Once `stop` is requested, they fail at once.
-  Seat(const MemberOptions& options, std::stop_token stop);
+  Seat(const MemberOptions& options, const std::stop_token& stop);
 
   // The revision that our member has applied. Fails unless it votes and is part of a quorum.
   Result<Revision> CheckVoting();

@@ -33,8 +33,7 @@ Result<std::string> FindProgram(std::string_view name, std::string_view package)
   const char* path = getenv("PATH");
   std::istringstream folders(fmt::format("{}:/usr/bin", path ? path : ""));
   for (std::string folder; std::getline(folders, folder, ':');) {
-    if (const std::string program = fmt::format("{}/{}", folder, name); access(program.c_str(), X_OK) == 0)
-      return program;
+    if (std::string program = fmt::format("{}/{}", folder, name); access(program.c_str(), X_OK) == 0) return program;
   }
   return Fail(ErrorKind::kBadInput, "there is no {} on PATH; install it with `apt install {}`", name, package);
 }
@@ -84,7 +83,7 @@ Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
                                                            .environment = std::vector<std::string>{"GOMAXPROCS=4"},
                                                            .log = output_file(),
                                                            .die_with_thread = true})));
-  running_->pause_watch = std::jthread([&running = *running_](std::stop_token stop) {
+  running_->pause_watch = std::jthread([&running = *running_](const std::stop_token& stop) {
     if (!AwaitLongPause(stop)) return;
     running.was_paused = true;
     running.process.Kill();
@@ -180,6 +179,7 @@ std::vector<std::string> ServerProcess::Arguments(const Bootstrap& bootstrap) co
   flag("initial-advertise-peer-urls", Url(own.peer));
 
   std::vector<std::string> peers;
+  peers.reserve(bootstrap.members.size());
   for (const MemberAddress& member : bootstrap.members) peers.push_back(NamedPeer(member));
   flag("initial-cluster", fmt::format("{}", fmt::join(peers, ",")));
   flag("initial-cluster-state", bootstrap.founding_token.empty() ? "existing" : "new");

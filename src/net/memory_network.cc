@@ -11,7 +11,7 @@ namespace tine {
 class MemoryNetwork::Endpoint final : public Transport {
  public:
   Endpoint(MemoryNetwork& network, NodeId id)
-      : network_(network), id_(id), thread_([this](std::stop_token stop) { Run(stop); }) {}
+      : network_(network), id_(id), thread_([this](const std::stop_token& stop) { Run(stop); }) {}
 
   NodeId self() const override { return id_; }
   void Listen(Channel channel, Handler handler) override { handlers_[channel] = std::move(handler); }
@@ -58,7 +58,7 @@ class MemoryNetwork::Endpoint final : public Transport {
     changed_.notify_all();
   }
 
-  void Run(std::stop_token stop) {
+  void Run(const std::stop_token& stop) {
     std::unique_lock lock(network_.mutex_);
     while (changed_.wait(lock, stop, [&] { return state_ == State::kUp && !inbox_.empty(); }) &&
            !stop.stop_requested()) {

@@ -36,7 +36,8 @@ int OpenSockets() {
 // A started transport that records what it is told. Its bulk handler waits for `gate`.
 class Peer {
  public:
-  Peer(const TestNodes& nodes, NodeId id, TransportOptions options = {}) : transport(nodes.Open(id, options)) {
+  Peer(const TestNodes& nodes, NodeId id, TransportOptions options = {})
+      : transport(nodes.Open(id, std::move(options))) {
     for (const Channel channel : {Channel::kSchedule, Channel::kBlobs}) {
       transport->Listen(channel, [this, channel](NodeId from, Bytes message) {
         Record([&] { received_[{from, channel}].push_back(std::move(message)); });
@@ -162,6 +163,7 @@ TEST(TlsTransport, ClosesIdleConnectionsWithoutLosingAnything) {
   };
   auto other_way = std::async(std::launch::async, [&] { chatter(b, kA, 11); });
   chatter(a, kB, 13);
+  other_way.get();
   EXPECT_EQ(b.Await(kA, Channel::kSchedule, kMessages).size(), kMessages);
   EXPECT_EQ(a.Await(kB, Channel::kSchedule, kMessages).size(), kMessages);
   EXPECT_TRUE(Eventually([&] { return OpenSockets() == unconnected; }));
