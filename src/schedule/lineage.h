@@ -22,8 +22,8 @@ struct ForkId {
 // same parent.
 auto FindForkOf(auto& forks, const TaskId& task) {
   const ForkId bound{task.Parent(), task.number()};
-  auto fork = forks.upper_bound(bound);
-  return fork != forks.begin() && (--fork)->first.parent == bound.parent ? fork : forks.end();
+  const auto after = forks.upper_bound(bound);
+  return after != forks.begin() && std::prev(after)->first.parent == bound.parent ? std::prev(after) : forks.end();
 }
 
 // What a node knows of one run's finished tasks: those it ran, and the children of those. It is kept until the run

@@ -1,0 +1,62 @@
+# Recovery: soft state, and results named by their task
+
+**The problem.** Any message may be lost, repeated or late, and any node may pause or restart empty. Each child must be
+merged exactly once, a dead worker should cost under 2 s, and backups may waste at most 3%.
+
+## Exactly once, without incarnations
+
+The plan was to number leases and node incarnations, and to accept a result only from the current holder. None of that
+is needed. A task is a pure function, so a result is good whoever made it and whenever. It is named by its task and its
+number of heap grants, and the owner takes the first and compares the rest. If two differ, or two attempts at a parent
+make different forks, the job aborts and names the task.
+
+All else is soft state. Four times a second a worker lists what it owes an owner. The owner takes back what has not been
+listed for a second, adopts what it had lost track of, and says what it no longer wants. That one exchange covers lost
+leases, lost results, restarts, abandoned children and changes of parent.
+
+## When to back up
+
+| Signal | Verdict |
+|---|---|
+| The task's age | Set aside. With heavy tails the oldest tasks are simply the longest, and copying them wastes the most |
+| **A second's silence, or a broken connection** | No waste without faults. The limit grows by a quarter at each false alarm, up to 8 s, so that overload does not feed itself |
+| **A node three times slower than the rest of the fork, beyond chance** | Added when a simulated node at a tenth of the speed made a 33 s job take 40 s; it now takes under 35. Only nodes that would otherwise be idle take these |
+
+A task that hangs on a node that is otherwise well gets no backup, nor does one on a slow owner.
+
+## Lost parents and leads
+
+Workers keep their results. A task that runs again *recalls* them from the run's nodes before it lends any child, and
+children still in flight are redirected to it. Asking once for each fork was set aside: a root with thousands of forks
+would ask every node every time. Only the children that ran on the lost node are redone.
+
+## Lost blobs
+
+A blob is made again only when someone wants it, by the node that wants it. That needs no queue, spreads the work, and
+works across a partial partition. There is no second copy in the background. Survivors keep their blobs until the run
+ends, so one loss unwinds at most the lost node's share of the work; but it does so in a chain, one blocked attempt for
+each round, and a chain of more than about 2,000 aborts the job.
+
+## Measured
+
+Six local nodes of two slots on a busy 32-core VM, one run each. Seconds from submit until the job's text arrived; the
+steps hash was the same throughout. A lost lead is replaced by the catalog, and that wait is included.
+
+| Fault | 600 tasks of 30 to 40 ms | 4,200 tasks that pass data on, in 14 rounds |
+|---|---|---|
+| None | 1.6 | 5.1 |
+| A worker killed | 1.7 | 4.7 |
+| A worker paused for good | 2.0 | 6.9 |
+| The lead killed | 6.4 | 10.8 |
+| The lead paused for good | 7.4 | 12.6 |
+
+## The simulation
+
+`random_faults_test.cc` runs two random nested programs on 1 to 9 nodes, with losses, duplicates, delays, failing
+sandboxes, crashes, pauses and one-way cuts. Once the faults stop, each job must end with the serial answer and every
+node must free it. Seeds 0 to 99,999 pass.
+
+To show that it can fail, six bugs were planted by hand, one at a time, and each was caught within the 400 seeds of
+`make test`: results handed over in arrival order; a result of the wrong heap grant accepted; loans never taken back;
+blobs never remade; criticality not passed between nodes; and leaderless runs never freed. The two real bugs so far are in
+finding-blobs.md.

@@ -1,0 +1,62 @@
+# Scheduling: owners lend, idle nodes pull
+
+**The problem.** One scheduler must run 100,000 empty tasks a second on one node and 60,000 long ones on a thousand,
+with no master. A waiting parent must not hold a slot, and a child that is being joined must run even when endless
+unjoined ones hold them all.
+
+Real timings below are single runs on a 32-core VM that other builds kept at a load of 15 to 30, so read them as
+comparisons. "Simulated" means the shipped logic under `src/schedule/testing`, with round trips of about 0.4 ms.
+
+## Who hands out work
+
+The node of the task that forked owns the fork. It invites as many nodes as its backlog could keep busy: eight at first,
+two more for each that accepts. Nodes pull when they have an idle slot. Pushing was set aside without measurement: an
+owner cannot know which nodes are busy with other jobs, and a node that pulls can choose fairly between users by itself.
+
+A lease is one task a slot, or 20 ms of work if tasks are shorter. Nothing is stolen: a worker hands back whatever has
+waited 100 ms, which needs no extra round trip and no state at the owner.
+
+Simulated, two slots a node, forty tasks of 1 s a node (the ideal is 20 s):
+
+| Nodes | Time, s | Messages a second to the lead | To the busiest other node |
+|---|---|---|---|
+| 10 | 20.03 | 82 | 9 |
+| 100 | 20.04 | 899 | 12 |
+| 400 | 20.06 | 3,630 | 19 |
+| 1,000 | 20.06 | 9,055 | 34 |
+
+The owner's load grows with the nodes, at nine messages a second each.
+
+## Tiny tasks: what failed
+
+The logic sits under one mutex, which task threads take themselves. In the profile of one slot it costs under 2 µs a
+task, and we took that to be enough. It was not: more slots made it slower.
+
+| Empty tasks a second | 1 slot | 4 | 8 | 16 | 32 |
+|---|---|---|---|---|---|
+| A visit to the scheduler for each task | 42,000 | 28,000 | 21,000 | 20,000 | 29,000 |
+| The same, with one thread finishing for all that wait (flat combining) | 48,000 | 51,000 | 51,000 | 45,000 | 40,000 |
+| **Lanes: up to 64 tiny siblings a visit** | **56,000** | **74,000** | **100,000** | **100,000** | **83,000** |
+
+The time went on cache misses, as the scheduler's maps moved from core to core, and then on waking the lock's sleepers.
+Combining removed the sleepers, but its batches were small and still cost 11 µs a task. With lanes a thread is given
+2 ms of siblings at once, by the times of the last few. If that guess is wrong, because one forks or is long, the timer
+breaks the lane up within two ticks. Six nodes of two slots ran 100,000 empty tasks in 0.61 s.
+
+A single fork and join takes about 1 ms, against an aim of 0.2 ms. In its profile the scheduler is a few
+percent; most goes on taking the parent's snapshot and paging it into the child.
+
+## Endless children
+
+Pre-empting a task would throw away its work, and age does not tell an endless task from a long one. Instead a task is
+*critical* if the root is waiting for it, through any chain of joins, on any node. Critical tasks start first. If no slot
+has come free for 100 ms, a run may start its critical task beside the slots, one at a time. That makes every other limit
+safe: when a run has too many blocked parents, slow fetches or unjoined results, only its critical task starts.
+
+The price is some oversubscription on a node that has many runs of long tasks.
+
+## Fair share
+
+Each node keeps the slot time of each user, and serves the one who has had least, in quanta of 0.5 s so that caches stay
+warm. Among a user's runs it prefers those whose data it has, then those that have had least. No node knows the
+cluster's totals, so shares are fair only among the users that have work on the same node. There are no priorities yet.
