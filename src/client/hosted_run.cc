@@ -42,7 +42,7 @@ class Supervisor {
     root_stop.request_stop();
     world.Close();
     const Result<TaskResult> result = root.get();
-    manifest_.trail = keeper.Finish();
+    manifest_.trail = keeper.Finish().value_or(Trail());
     if (result) return RecordBuilder::ForAnswer(*result, run_, home_.vault());
     return std::unexpected(going ? result.error() : going.error());
   }

@@ -1,5 +1,7 @@
 #include "node/computation.h"
 
+#include <spdlog/spdlog.h>
+
 #include "node/task_services.h"
 
 namespace tine {
@@ -21,7 +23,9 @@ Result<RunRecord> Computation::Compute(const std::stop_token& stop, const TextVi
   };
   TrailKeeper keeper(*run_, vault_, trail_bytes_);
   const Result<TaskResult> root = run_->Compute(stop, publish, keeper.witness());
-  trail_ = keeper.Finish();
+  const Result<Trail> trail = keeper.Finish();
+  if (!trail) spdlog::warn("a run's trail is lost: {}", trail.error().message);
+  trail_ = trail.value_or(Trail());
   return RecordBuilder::ForAnswer(TRY(root), *run_, vault_);
 }
 

@@ -22,7 +22,7 @@ LedRun::Witness TrailKeeper::witness() {
   };
 }
 
-Trail TrailKeeper::Finish() {
+Result<Trail> TrailKeeper::Finish() {
   std::unique_lock lock(mutex_);
   finishing_ = true;
   changed_.notify_all();
@@ -32,7 +32,8 @@ Trail TrailKeeper::Finish() {
   lock.unlock();
   stop_.request_stop();
   thread_.join();
-  return *outcome_ ? std::move(selection_).Finish().value_or(Trail()) : Trail();
+  TRY(*outcome_);
+  return std::move(selection_).Finish();
 }
 
 void TrailKeeper::Work() {

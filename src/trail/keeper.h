@@ -13,7 +13,7 @@ namespace tine {
 //
 //   TrailKeeper keeper(run, vault, spec.trail_bytes);
 //   run.Compute(stop, publish, keeper.witness());
-//   manifest.trail = keeper.Finish();
+//   manifest.trail = keeper.Finish().value_or(Trail());
 class TrailKeeper {
  public:
   // `run` and `sink` must outlive it.
@@ -22,8 +22,8 @@ class TrailKeeper {
 
   LedRun::Witness witness();
   // Call it once, after Compute. Blobs that are still on their way get a fiftieth of the run's time, or all they need
-  // if a budget was given. If the sink failed, the trail is empty.
-  Trail Finish();
+  // if a budget was given. An error is the sink's.
+  Result<Trail> Finish();
 
  private:
   using Clock = std::chrono::steady_clock;

@@ -1,0 +1,81 @@
+"""How soon peek, blame and gdb answer about a three-round run of 60,000 tasks and 1 GB of state, with cold caches."""
+
+import functools
+import os
+import random
+import resource
+import statistics
+import sys
+import time
+
+import rig
+from harness import build
+
+ROW_BYTES = 54000
+
+
+def make_cold(cluster, options):
+    """Restarts the cluster, and has the kernel forget its files."""
+    cluster.down()
+    os.sync()
+    for path in filter(os.path.isfile, cluster.dir.rglob("*")):
+        with open(path, "rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+    cluster.up(options.nodes, "--slots", options.slots)
+
+
+def cpu_s(cluster):
+    """Of this process's ended descendants, and of the nodes."""
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    stats = [open(f"/proc/{node['pid']}/stat").read().rpartition(")")[2].split() for node in cluster.nodes()]
+    return usage.ru_utime + usage.ru_stime + sum(int(ticks) for stat in stats for ticks in stat[11:15]) / os.sysconf("SC_CLK_TCK")
+
+
+def measure(cluster, options, title, commands, job_cpu_s):
+    """Runs each command from cold, and returns what they printed."""
+    walls, cpus, outputs = [], [], []
+    for command in commands:
+        make_cold(cluster, options)
+        cpu_before, start = cpu_s(cluster), time.monotonic()
+        outputs.append(cluster.check(*command))
+        walls.append(time.monotonic() - start)
+        cpus.append(cpu_s(cluster) - cpu_before)
+    print(
+        f"  {title}: median {statistics.median(walls):.2f} s, worst {max(walls):.2f} s of {len(walls)};"
+        f" at most {100 * max(cpus) / job_cpu_s:.2f}% of the job's CPU time",
+        flush=True,
+    )
+    return outputs
+
+
+def main():
+    options = rig.parse_arguments(__doc__, nodes=8, cases=("trail",))
+    rows, chance = max(64, round(20000 * options.scale)), random.Random()
+    for case in options.cases:
+        with rig.local_cluster(options.nodes, options.slots) as cluster:
+            flags = {"trail": [], "no-trail": ["--trail", 0]}[case]
+            result = cluster.run(*flags, build.compile_program(rig.HERE / "replay.cc"), "--", "--rows", rows, timeout_s=3600).result
+            run, stats = result["run"], result["stats"]
+            print(
+                f"{case}: {result['steps']} steps over {rows * ROW_BYTES / rig.MB:.0f} MB in {stats['wall_seconds']:.1f} s,"
+                f" {stats['task_cpu_seconds'] / 60:.1f} core-minutes; {stats['trail_bytes'] / rig.MB:.0f} MB kept",
+                flush=True,
+            )
+            if case == "trail":
+                inspect(functools.partial(measure, cluster, options, job_cpu_s=stats["task_cpu_seconds"]), run, rows, chance)
+
+
+def inspect(timed, run, rows, chance):
+    steps = [chance.randrange(rows) + rows * round_number + 1 for round_number in (0, 1, 2, 2)] + [3 * rows]
+    timed("peek at the row just joined", [("peek", run, "--step", k, f"state[{(k - 1) % rows}][0]") for k in steps])
+    timed("peek at the reduction", [("peek", run, "--step", k, "checksum") for k in steps[2:]])
+    row = chance.randrange(rows)
+    blamed, _ = timed("blame", [("blame", run, f"state[{row}][7]"), ("blame", run, "checksum")])
+    if blamed.split()[::3] != [str(row + 1 + rows * round_number) for round_number in range(3)]:
+        sys.exit(f"wrong blame for row {row}:\n{blamed}")
+    tasks = [f"0.{2 * rows + chance.randrange(rows)}" for _ in range(3)]
+    timed("replay of a task of the last round", [("replay", run, "--task", task) for task in tasks])
+
+
+if __name__ == "__main__":
+    main()
