@@ -117,6 +117,16 @@ def test_a_flipped_bit_on_the_disk_is_named(tine):
     assert_fails(tine("replay", run), 2, "of the list of steps")
 
 
+def test_a_trail_spares_running_earlier_rounds_and_a_replay_can_make_one(tine):
+    bare = story.record(tine).result["run"]
+    with_trail = tine.check("replay", bare, "--trail", "64M").strip()
+    assert tine.steps(with_trail) == tine.steps(bare)
+    flip_in_vault(tine, story.INPUT[3 * 65536 + 9 :][:32])  # Task 0.3 can no longer run, and 0.11 reads its row.
+    assert_fails(tine("replay", bare, "--task", "0.11"), 2, "is damaged")
+    tine.check("replay", with_trail, "--task", "0.11")
+    assert_fails(tine("replay", with_trail), 2, "is damaged")
+
+
 def test_a_damaged_trail_costs_only_time(tine, laptop, run):
     row = story.peek(tine, run, 22, "rows[2]")
     flip_in_vault(tine, row[20000:20064])

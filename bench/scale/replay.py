@@ -49,7 +49,7 @@ def measure(cluster, options, title, commands, job_cpu_s):
 
 
 def main():
-    options = rig.parse_arguments(__doc__, nodes=8, cases=("trail",))
+    options = rig.parse_arguments(__doc__, nodes=32, cases=("trail", "no-trail"))
     rows, chance = max(64, round(20000 * options.scale)), random.Random()
     for case in options.cases:
         with rig.local_cluster(options.nodes, options.slots) as cluster:
@@ -61,7 +61,9 @@ def main():
                 f" {stats['task_cpu_seconds'] / 60:.1f} core-minutes; {stats['trail_bytes'] / rig.MB:.0f} MB kept",
                 flush=True,
             )
-            if case == "trail":
+            if case == "trail":  # The other is there to show what keeping one costs.
+                if stats["trail_bytes"] == 0:
+                    sys.exit(f"no trail was kept:\n{cluster.node_logs()}")
                 inspect(functools.partial(measure, cluster, options, job_cpu_s=stats["task_cpu_seconds"]), run, rows, chance)
 
 

@@ -51,9 +51,7 @@ void AddRunArgument(CLI::App& command, std::string& run) {
 }
 
 CLI::Option* AddMemoryOption(CLI::App& command, std::uint64_t& bytes) {
-  return command.add_option("--memory", bytes, "Each node's memory budget, such as 512M or 4G")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
-      ->type_name("SIZE");
+  return AddSizeOption(command, "--memory", bytes, "Each node's memory budget, such as 512M or 4G");
 }
 
 }  // namespace tine

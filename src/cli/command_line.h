@@ -37,7 +37,13 @@ class CommandLine {
 CLI::Option* AddClusterOption(CLI::App& command, std::string& folder);
 // Adds the positional RUN.
 void AddRunArgument(CLI::App& command, std::string& run);
-// Adds --memory SIZE, such as 512M or 4GiB.
+// Adds an option whose value is a SIZE, such as 512M or 4GiB.
+CLI::Option* AddSizeOption(CLI::App& command, const std::string& name, auto& bytes, const std::string& description) {
+  return command.add_option(name, bytes, description)
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
+      ->type_name("SIZE");
+}
+// Adds --memory SIZE.
 CLI::Option* AddMemoryOption(CLI::App& command, std::uint64_t& bytes);
 
 void AddClusterCommands(CommandLine& command_line);

@@ -113,10 +113,8 @@ void AddJobOptions(CLI::App& command, Flags& flags) {
   command.add_option("--timeout", job.timeout_seconds, "Abort the run if it takes longer")
       ->type_name("SECONDS")
       ->check(CheckTimeout);
-  command
-      .add_option("--trail", job.trail_bytes, "Keep up to this much for peek and debug; by default 4M a core-second")
-      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/false).description(""))
-      ->type_name("SIZE");
+  AddSizeOption(command, "--trail", job.trail_bytes,
+                "Keep up to this much for peek and debug; by default 4M a core-second");
   command.add_option("--slots", flags.slots, "How many tasks each node runs at once; by default every core is used")
       ->type_name("K")
       ->check(CLI::Range(1U, kMaxSlots).description(""));

@@ -16,7 +16,7 @@ struct Flags {
   std::string cluster;
   std::string run;
   std::string task = "0";
-  std::optional<StepNumber> to_step;
+  RerunOptions rerun;
   std::optional<unsigned> nodes;
   std::optional<unsigned> slots;
   std::uint64_t memory_bytes = 0;
@@ -37,39 +37,40 @@ Result<std::vector<StepNumber>> ChooseSteps(const SavedRun& saved, const TaskId&
               ToString(saved.manifest().id), task.ToString(), last ? fmt::format(" up to step {}", *last) : "");
 }
 
-Result<std::optional<Mismatch>> ReplayAll(SavedRun& saved, RunService& keeper, const Flags& flags, Console& console) {
+Result<RerunOutcome> ReplayAll(SavedRun& saved, RunService& keeper, const Flags& flags, Console& console) {
   std::unique_ptr<PrivateCluster> cluster;
   if (flags.nodes) {
     cluster =
         TRY(PrivateCluster::Start(TRY(Home::DefaultFolder()), {flags.nodes, flags.slots, flags.limits().memory_bytes}));
   }
   const Interruption interruption;
-  return Rerun(saved, cluster ? cluster->service() : keeper, flags.to_step,
+  return Rerun(saved, cluster ? cluster->service() : keeper, flags.rerun,
                {.on_progress = std::bind_front(&Console::ShowProgress, &console), .stop = interruption.token()});
 }
 
-Result<std::optional<Mismatch>> ReplayTask(SavedRun& saved, const TaskId& task, StepNumber last) {
+Result<RerunOutcome> ReplayTask(SavedRun& saved, const TaskId& task, StepNumber last) {
   const Result<> verified = TRY(PastRun::Open(saved))->Verify(task, last);
-  if (!verified && verified.error().kind == ErrorKind::kAbort) return Mismatch{.description = verified.error().message};
+  if (!verified && verified.error().kind == ErrorKind::kAbort) return RerunOutcome{verified.error().message};
   TRY(verified);
-  return std::nullopt;
+  return RerunOutcome();
 }
 
 Result<ExitCode> Replay(const Flags& flags) {
   const TaskId task = TRY(ParseTask(flags.task));
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.limits()));
   const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(*service, TRY(ResolveRun(*service, flags.run))));
-  const std::vector<StepNumber> steps = TRY(ChooseSteps(*saved, task, flags.to_step));
+  const std::vector<StepNumber> steps = TRY(ChooseSteps(*saved, task, flags.rerun.last_step));
   Console console;
-  const std::optional<Mismatch> mismatch =
+  const auto [mismatch, kept] =
       TRY(task.is_root() ? ReplayAll(*saved, *service, flags, console) : ReplayTask(*saved, task, steps.back()));
 
   const std::string matching = steps.size() == 1 ? "1 step matches" : fmt::format("all {} steps match", steps.size());
   console.Say(fmt::format("tine: replay of {}: {}", ToString(saved->manifest().id),
-                          mismatch ? mismatch->description : matching + " the record"));
+                          mismatch.value_or(matching + " the record")));
   if (mismatch) return ExitCode::kFailed;
+  if (kept) console.Print(abi::Stream::kStdout, ToString(*kept) + "\n");
   if (flags.interactive && !steps.empty()) {
-    StepThrough(*TRY(PastRun::Open(*saved)), flags.to_step ? steps.back() : steps.front(), console);
+    StepThrough(*TRY(PastRun::Open(*saved)), flags.rerun.last_step ? steps.back() : steps.front(), console);
   }
   return ExitCode::kOk;
 }
@@ -83,7 +84,7 @@ void AddReplayCommand(CommandLine& command_line) {
                        [flags] { return Replay(*flags); });
   AddRunArgument(replay, flags->run);
   replay.add_option("--task", flags->task, "Only that task and what it joined, on this host")->type_name("ID");
-  replay.add_option("--to-step", flags->to_step, "Stop after this step")->type_name("K");
+  replay.add_option("--to-step", flags->rerun.last_step, "Stop after this step")->type_name("K");
   replay.add_flag("--interactive,!--batch", flags->interactive,
                   "Then go through the steps, forward and back; by default, on a terminal");
   replay
@@ -93,6 +94,9 @@ void AddReplayCommand(CommandLine& command_line) {
   replay.add_option("--slots", flags->slots, "How many tasks each node on this host runs at once")
       ->type_name("K")
       ->check(CLI::Range(1U, kMaxSlots).description(""));
+  AddSizeOption(replay, "--trail", flags->rerun.trail_bytes,
+                "Keep the replay as a run, with such a trail, and print its id")
+      ->excludes("--task", "--nodes");
   AddMemoryOption(replay, flags->memory_bytes);
   AddClusterOption(replay, flags->cluster);
 }

@@ -23,7 +23,7 @@ Result<> CheckFiles(SavedRun& saved, bool large) {
   return {};
 }
 
-Result<RunId> Submit(SavedRun& saved, RunService& service) {
+Result<RunId> Submit(SavedRun& saved, RunService& service, std::uint64_t trail_bytes) {
   const Manifest& manifest = saved.manifest();
   const RunSpec spec{
       .job = manifest.spec.job,
@@ -32,7 +32,7 @@ Result<RunId> Submit(SavedRun& saved, RunService& service) {
       .user = manifest.spec.user,
       .submit_time = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now().time_since_epoch()),
       .attended = true,
-      .trail_bytes = 0};
+      .trail_bytes = trail_bytes};
   for (const FileRef& file : spec.Files()) TRY(saved.Explained(file, service.Store(file, saved)));
   const RunId run = NewRunId();
   TRY(service.Submit(run, spec));
@@ -65,7 +65,7 @@ class Follower {
     return Judge(TRY(end));
   }
 
-  const std::optional<Mismatch>& mismatch() const { return mismatch_; }
+  const std::optional<std::string>& mismatch() const { return mismatch_; }
   bool was_aborted() const { return was_aborted_; }
 
  private:
@@ -82,10 +82,9 @@ class Follower {
     const std::string ending = fmt::format("the replay ended {}{}{}", ToString(record.status),
                                            record.reason.empty() ? "" : ": ", record.reason);
     if (number) {
-      mismatch_ = Mismatch{Describe(*number, steps, ending)};
+      mismatch_ = Describe(*number, steps, ending);
     } else if (to_the_end_ && (record.output_hash != record_.output_hash || record.steps_hash != record_.steps_hash)) {
-      mismatch_ =
-          Mismatch{fmt::format("every step matches, but the outcome of task 0 differs from the record: {}", ending)};
+      mismatch_ = fmt::format("every step matches, but the outcome of task 0 differs from the record: {}", ending);
     }
     return {};
   }
@@ -116,22 +115,25 @@ class Follower {
 
   bool decided_ = false;
   bool was_aborted_ = false;
-  std::optional<Mismatch> mismatch_;
+  std::optional<std::string> mismatch_;
 };
 
 }  // namespace
 
-Result<std::optional<Mismatch>> Rerun(SavedRun& saved, RunService& service, std::optional<StepNumber> last_step,
-                                      const Watcher& watcher) {
+Result<RerunOutcome> Rerun(SavedRun& saved, RunService& service, const RerunOptions& options, const Watcher& watcher) {
   TRY(CheckFiles(saved, /*large=*/false));
-  const RunId run = TRY(Submit(saved, service));
-  Follower follower(saved, service, run, last_step);
+  const RunId run = TRY(Submit(saved, service, options.trail_bytes));
+  Follower follower(saved, service, run, options.last_step);
   const Result<> followed = follower.Follow(watcher);
+  if (followed && !follower.mismatch() && options.trail_bytes > 0) {
+    TRY(service.Cancel(run));  // That of an aborted run is still going.
+    return RerunOutcome{.kept = run};
+  }
   const Result<> removed = service.Remove(run);
   TRY(followed);
   TRY(removed);
   if (follower.mismatch() && follower.was_aborted()) TRY(CheckFiles(saved, /*large=*/true));
-  return follower.mismatch();
+  return RerunOutcome{follower.mismatch()};
 }
 
 }  // namespace tine

@@ -4,16 +4,19 @@
 
 namespace tine {
 
-// The first step at which an execution and the record part, and how.
-struct Mismatch {
-  std::string description;
+struct RerunOptions {
+  std::optional<StepNumber> last_step;  // By default, every step is compared, and then the outcome.
+  std::uint64_t trail_bytes = 0;        // If not 0, a rerun that matches stays, as a run of its own with such a trail.
+};
+
+struct RerunOutcome {
+  std::optional<std::string> mismatch;  // The first step at which the execution and the record part, and how.
+  std::optional<RunId> kept;
 };
 
 // Has `service` execute the saved run again, from its program, inputs and input log alone, and compares the steps with
-// the record: the first `last_step` of them, or else all, and then the outcome. It stops as soon as it sees a mismatch,
-// and leaves no run behind. `service` may be the one that keeps the saved run. Only `watcher`'s progress and stop are
-// used.
-Result<std::optional<Mismatch>> Rerun(SavedRun& saved, RunService& service, std::optional<StepNumber> last_step,
-                                      const Watcher& watcher);
+// the record. It stops as soon as it sees a mismatch. `service` may be the one that keeps the saved run. Of `watcher`,
+// only the progress and the stop are used.
+Result<RerunOutcome> Rerun(SavedRun& saved, RunService& service, const RerunOptions& options, const Watcher& watcher);
 
 }  // namespace tine
