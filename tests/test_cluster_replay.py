@@ -15,7 +15,8 @@ def test_a_run_recorded_under_faults_replays_on_one_node_and_on_three(start_clus
     program = shutil.copy(compile_program(REPO / "tests/replay/logged_rounds.cc"), folder)
     (folder / "data").write_bytes(story.INPUT)
     live.write_bytes(b"0" + bytes(range(255)))
-    running = cluster.start_run("--trail", "64M", "--input", f"data={folder / 'data'}", "--live", f"live={live}", program)
+    files = ["--input", f"data={folder / 'data'}", "--live", f"live={live}"]
+    running = cluster.start_run("--trail", "64M", *files, program)
     run = wait_until(running.run_id, "the run is accepted")
 
     def during_round(number, fault):

@@ -54,8 +54,9 @@ def test_peek_at_every_step_equals_the_model(tine, compile_program, seed):
     while len(memories) < 6:
         script = Generator(chance, window).script()
         memories = memories_of_model(script)
-    (tine.folder / "script").write_bytes(encode([script]))
-    outcome = tine.run("--trail", TRAILS[seed % 3], "--input", f"scripts={tine.folder / 'script'}", compile_program(INTERPRETER))
+    path = tine.folder / "script"
+    path.write_bytes(encode([script]))
+    outcome = tine.run("--trail", TRAILS[seed % 3], "--input", f"scripts={path}", compile_program(INTERPRETER))
     assert outcome.result["steps"] == len(memories), outcome
     addresses = re.search(r"memory at (.*)", outcome.stderr)[1].split()[:WINDOWS]
     for step, memory in enumerate(memories, 1):
@@ -70,7 +71,8 @@ def test_peek_shows_values_by_their_types(tine, recorded):
     assert "{0, 1, 4, 9, 0, 0, 0, 0}" in peek(4, "squares")
     assert "{100, 101, 0}" in peek(10, "nested")
     assert "{100, 7, 102}" in peek(21, "nested") and "{100, 101, 102}" in peek(22, "nested")
-    assert [int(peek(step, "total")) for step in range(12, 21)] == [1000, 1001, 1003, 1006, 1006, 1011, 1017, 1024, 1032]
+    totals = [int(peek(step, "total")) for step in range(12, 21)]
+    assert totals == [1000, 1001, 1003, 1006, 1006, 1011, 1017, 1024, 1032]
     assert story.peek(tine, recorded.result["run"], 20, "sums[6]") == recorded.files["sums"][48:56]
 
 
@@ -118,10 +120,12 @@ def test_diff_finds_where_two_runs_part(tine, compile_program, trail):
     run = record("abcdefg")
     assert tine.check("diff", run, record("abcdefg")) == "every step is the same\n"
     in_child, in_root = tine("diff", run, record("abcDeFg")), tine("diff", run, record("abcdefG"))
-    assert in_child.code == 1 and re.search(r"at step 4\n.*task 0\.3.*marks\+3 \S+  64 \| 44\n", in_child.stdout, re.S), in_child
-    assert in_root.code == 1 and re.search(r"at step 7\n.* own \S+  67 \| 47\n", in_root.stdout, re.S), in_root
+    assert in_child.code == in_root.code == 1
+    assert re.search(r"at step 4\n.*task 0\.3.*marks\+3 \S+  64 \| 44\n", in_child.stdout, re.S), in_child
+    assert re.search(r"at step 7\n.* own \S+  67 \| 47\n", in_root.stdout, re.S), in_root
 
 
 def test_a_trail_keeps_to_its_budget(tine):
-    sizes = [story.record(tine, *flags).result["stats"]["trail_bytes"] for flags in [(), ("--trail", 0), ("--trail", "100K")]]
+    budgets = [(), ("--trail", 0), ("--trail", "100K")]
+    sizes = [story.record(tine, *flags).result["stats"]["trail_bytes"] for flags in budgets]
     assert sizes[:2] == [0, 0] and 0 < sizes[2] <= 100 << 10

@@ -28,7 +28,8 @@ def cpu_s(cluster):
     """Of this process's ended descendants, and of the nodes."""
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     stats = [open(f"/proc/{node['pid']}/stat").read().rpartition(")")[2].split() for node in cluster.nodes()]
-    return usage.ru_utime + usage.ru_stime + sum(int(ticks) for stat in stats for ticks in stat[11:15]) / os.sysconf("SC_CLK_TCK")
+    node_ticks = sum(int(ticks) for stat in stats for ticks in stat[11:15])
+    return usage.ru_utime + usage.ru_stime + node_ticks / os.sysconf("SC_CLK_TCK")
 
 
 def measure(cluster, options, title, commands, job_cpu_s):
@@ -51,20 +52,22 @@ def measure(cluster, options, title, commands, job_cpu_s):
 def main():
     options = rig.parse_arguments(__doc__, nodes=32, cases=("trail", "no-trail"))
     rows, chance = max(64, round(20000 * options.scale)), random.Random()
+    program = build.compile_program(rig.HERE / "replay.cc")
     for case in options.cases:
         with rig.local_cluster(options.nodes, options.slots) as cluster:
             flags = {"trail": [], "no-trail": ["--trail", 0]}[case]
-            result = cluster.run(*flags, build.compile_program(rig.HERE / "replay.cc"), "--", "--rows", rows, timeout_s=3600).result
-            run, stats = result["run"], result["stats"]
+            result = cluster.run(*flags, program, "--", "--rows", rows, timeout_s=3600).result
+            run, stats, state_mb = result["run"], result["stats"], rows * ROW_BYTES / rig.MB
             print(
-                f"{case}: {result['steps']} steps over {rows * ROW_BYTES / rig.MB:.0f} MB in {stats['wall_seconds']:.1f} s,"
+                f"{case}: {result['steps']} steps over {state_mb:.0f} MB in {stats['wall_seconds']:.1f} s,"
                 f" {stats['task_cpu_seconds'] / 60:.1f} core-minutes; {stats['trail_bytes'] / rig.MB:.0f} MB kept",
                 flush=True,
             )
             if case == "trail":  # The other is there to show what keeping one costs.
                 if stats["trail_bytes"] == 0:
                     sys.exit(f"no trail was kept:\n{cluster.node_logs()}")
-                inspect(functools.partial(measure, cluster, options, job_cpu_s=stats["task_cpu_seconds"]), run, rows, chance)
+                timed = functools.partial(measure, cluster, options, job_cpu_s=stats["task_cpu_seconds"])
+                inspect(timed, run, rows, chance)
 
 
 def inspect(timed, run, rows, chance):
@@ -75,8 +78,13 @@ def inspect(timed, run, rows, chance):
     blamed, _ = timed("blame", [("blame", run, f"state[{row}][7]"), ("blame", run, "checksum")])
     if blamed.split()[::3] != [str(row + 1 + rows * round_number) for round_number in range(3)]:
         sys.exit(f"wrong blame for row {row}:\n{blamed}")
-    tasks = [f"0.{2 * rows + chance.randrange(rows)}" for _ in range(3)]
-    timed("replay of a task of the last round", [("replay", run, "--task", task) for task in tasks])
+    last_rows = [chance.randrange(rows) for _ in range(3)]
+    script = ("--", "-nx", "-batch", "-ex", "break Advance", "-ex", "continue")
+    commands = [("debug", run, "--task", f"0.{2 * rows + row}", *script) for row in last_rows]
+    for row, shown in zip(last_rows, timed("gdb at a breakpoint in a task of the last round", commands)):
+        if f"Advance (row={row}," not in shown:
+            sys.exit(f"gdb did not stop in row {row}:\n{shown}")
+    timed("gdb after a step of the last round", [("debug", run, "--step", steps[2], "--", "-nx", "-batch")])
 
 
 if __name__ == "__main__":

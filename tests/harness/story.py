@@ -16,7 +16,8 @@ def record(tine, *flags, arguments=()):
     (folder / "data").write_bytes(INPUT)
     live = tine.new_folder() / "live"
     live.write_text("the live file, as it was")
-    outcome = tine.run("--input", f"data={folder / 'data'}", "--live", f"live={live}", *flags, program, "--", *arguments)
+    files = ["--input", f"data={folder / 'data'}", "--live", f"live={live}"]
+    outcome = tine.run(*files, *flags, program, "--", *arguments)
     assert outcome.code == 0 and outcome.result["steps"] == STEPS, outcome
     shutil.rmtree(folder)
     live.write_text("changed since")
