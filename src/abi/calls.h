@@ -112,6 +112,14 @@ struct WriteText {
   Buffer text;
 };
 
+// What the runtime has gathered for its next WriteText. It is the variable kUnsentTextSymbol, for a debugger to show.
+struct UnsentText {
+  Stream stream;
+  std::uint64_t size;
+  char bytes[4096];
+};
+inline constexpr char kUnsentTextSymbol[] = "__tine_unsent_text";
+
 struct FindInput {
   Buffer name;
   Range bytes;  // Out.

@@ -1,5 +1,6 @@
 #include "debug/debuggee.h"
 
+#include <algorithm>
 #include <csignal>
 
 namespace tine {
@@ -33,6 +34,9 @@ Result<TaskResult> Debuggee::Run(PastRun& past, const DebugTarget& target, Drive
 Debuggee::Debuggee(const Program& program, const DebugTarget& target, Driver& driver)
     : program_(program), is_root_(target.task.is_root()), driver_(driver) {
   if (target.after_join) split_join_.emplace(*target.after_join);
+  const auto& symbols = program.elf().symbols;
+  const auto unsent = std::ranges::find(symbols, abi::kUnsentTextSymbol, &ElfFile::Symbol::name);
+  if (unsent != symbols.end()) unsent_text_ = unsent->address;
 }
 
 Result<Bytes> Debuggee::ReadSome(abi::Address address, std::uint64_t size_bytes) const {
@@ -114,7 +118,8 @@ Result<std::optional<Pause>> Debuggee::PauseBefore(const GateCall& call) try {
   const auto which = static_cast<abi::Call>(call.call);
   if (which == abi::Call::kWriteText) {
     const auto write = TRY(memory.Read<abi::WriteText>(call.arguments));
-    driver_.OnText(write.stream, AsBytes(TRY(memory.ReadText(write.text))));
+    const std::string text = TRY(memory.ReadText(write.text));
+    driver_.OnText(write.stream, AsBytes(text).subspan(std::min(text.size(), std::exchange(unsent_bytes_shown_, 0))));
   } else if (which == abi::Call::kJoin && split_join_) {
     if (TRY(split_join_->JoinFirstPart(subject_->children, TRY(memory.Read<abi::Join>(call.arguments))))) {
       return Pause{split_join_->will_just_return() ? Why::kJoined : Why::kJoinedPart};
@@ -156,11 +161,9 @@ Debuggee::Next Debuggee::OnCrash(const Crash& crash) {
   if (!program_.IsCode(at) && breakpoints_.contains(at)) return PauseFor({Why::kBreakpoint});
   if (failing_) return std::nullopt;
 
-  tracer().SetStepping(false);
-  const Resume resume = TRY(driver_.OnPause(*this, failure));
+  const Resume resume = TRY(AskDriver(failure));
   stepping_ = resume.step && resume.retry;
   failing_ = !resume.retry;
-  watchpoints_->Arm();
   return failing_ ? std::nullopt : GoOn();
 }
 
@@ -182,10 +185,23 @@ Debuggee::Next Debuggee::OnTrap() {
   return stepping_ ? PauseFor({Why::kStep}) : GoOn();
 }
 
-Debuggee::Next Debuggee::PauseFor(const Pause& pause) {
+void Debuggee::ShowUnsentText() {
+  abi::UnsentText unsent;
+  if (!unsent_text_ || !reader()(*unsent_text_, {reinterpret_cast<std::uint8_t*>(&unsent), sizeof unsent})) return;
+  if (unsent.size <= unsent_bytes_shown_ || unsent.size > sizeof unsent.bytes) return;
+  driver_.OnText(unsent.stream, AsBytes({unsent.bytes, unsent.size}).subspan(std::exchange(unsent_bytes_shown_, unsent.size)));
+}
+
+Result<Resume> Debuggee::AskDriver(const Pause& pause) {
   tracer().SetStepping(false);
-  stepping_ = TRY(driver_.OnPause(*this, pause)).step;
+  ShowUnsentText();
+  const Resume resume = TRY(driver_.OnPause(*this, pause));
   watchpoints_->Arm();
+  return resume;
+}
+
+Debuggee::Next Debuggee::PauseFor(const Pause& pause) {
+  stepping_ = TRY(AskDriver(pause)).step;
   return GoOn();
 }
 

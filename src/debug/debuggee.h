@@ -51,7 +51,7 @@ class Debuggee final : private Inspector {
     virtual ~Driver() = default;
     virtual Result<Resume> OnPause(Debuggee& debuggee, const Pause& pause) = 0;
     virtual Result<> OnEvent(Debuggee& /*debuggee*/, const TaskEvent& /*event*/) { return {}; }
-    virtual void OnText(abi::Stream /*stream*/, ByteView /*text*/) {}  // The task's own, when it sends it.
+    virtual void OnText(abi::Stream /*stream*/, ByteView /*text*/) {}  // The task's own, once it is flushed.
   };
 
   // The result's blobs are in `past`.
@@ -96,6 +96,8 @@ class Debuggee final : private Inspector {
   Next PutOffLastCall(Pause pause);
   Next OnCrash(const Crash& crash);
   Next OnTrap();
+  void ShowUnsentText();
+  Result<Resume> AskDriver(const Pause& pause);
   Next PauseFor(const Pause& pause);
   Next GoOn();
 
@@ -106,6 +108,8 @@ class Debuggee final : private Inspector {
   std::optional<Subject> subject_;
   std::optional<Watchpoints> watchpoints_;
   std::set<abi::Address> breakpoints_;
+  std::optional<abi::Address> unsent_text_;
+  std::uint64_t unsent_bytes_shown_ = 0;
 
   bool started_ = false;
   bool stepping_ = false;

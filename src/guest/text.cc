@@ -1,7 +1,6 @@
 #include "guest/text.h"
 
 #include <algorithm>
-#include <array>
 
 #include "guest/gate.h"
 #include "guest/task.h"
@@ -13,12 +12,8 @@ namespace {
 // flushes millions of lines is only making a file.
 constexpr std::size_t kMostLinesSentAtOnce = 100'000;
 
-constinit struct {
-  abi::Stream stream = abi::Stream::kStdout;
-  std::size_t size = 0;
-  std::size_t lines_sent_at_once = 0;
-  std::array<char, 4096> bytes{};
-} pending;
+constinit std::size_t lines_sent_at_once = 0;
+constinit abi::UnsentText pending asm("__tine_unsent_text") = {};
 
 void Send(abi::Stream stream, std::string_view text) {
   CallNode(Call::kWriteText, abi::WriteText{stream, ArrayOf(text)});
@@ -27,16 +22,16 @@ void Send(abi::Stream stream, std::string_view text) {
 }  // namespace
 
 void WriteText(abi::Stream stream, std::string_view text) {
-  if (stream != pending.stream || text.size() > pending.bytes.size() - pending.size) SendText();
-  if (text.size() >= pending.bytes.size()) return Send(stream, text);
-  std::ranges::copy(text, pending.bytes.begin() + pending.size);
+  if (stream != pending.stream || text.size() > sizeof pending.bytes - pending.size) SendText();
+  if (text.size() >= sizeof pending.bytes) return Send(stream, text);
+  std::ranges::copy(text, pending.bytes + pending.size);
   pending.stream = stream;
   pending.size += text.size();
-  if (task.is_root() && text.find('\n') != text.npos && pending.lines_sent_at_once++ < kMostLinesSentAtOnce) SendText();
+  if (task.is_root() && text.find('\n') != text.npos && lines_sent_at_once++ < kMostLinesSentAtOnce) SendText();
 }
 
 void SendText() {
-  if (pending.size != 0) Send(pending.stream, {pending.bytes.data(), std::exchange(pending.size, 0)});
+  if (pending.size != 0) Send(pending.stream, {pending.bytes, std::exchange(pending.size, 0)});
 }
 
 }  // namespace tine::guest

@@ -1,5 +1,6 @@
 // What tests/test_debug.py looks at in gdb. It finds lines by the words in their comments.
 // clang-format off
+#include <sys/socket.h>
 #include <tine/tine.h>
 
 #include <cassert>
@@ -39,6 +40,7 @@ std::vector<long> far;
   if (how == "divide") counter = counter / slots[7];  // divide
   if (how == "call") reinterpret_cast<void (*)()>(wide[0])();  // call
   if (how == "hang") for (spin = true; spin;) continue;  // hang
+  if (how == "socket") socket(AF_UNIX, SOCK_STREAM, 0);  // socket
   assert(how != "assert");  // assert
 }
 
@@ -55,6 +57,6 @@ int main(int argc, char** argv) {
   auto task = tine::fork([] { return tine::fork([] { return slots[4] = 25; }).join() + 1; });
   const int value = task.join();  // join
   std::printf("value %d\n", value);  // after join
-  if (mode == "wait") tine::fork([] { for (spin = true; spin;) continue; }).join();  // wait
+  if (mode == "wait") tine::fork([] { spin = true; std::printf("%5000s\n", "spinning"); std::fflush(stdout); while (spin) continue; }).join();  // wait
   if (!mode.empty()) tine::fork([&] { Break(mode); }, {.max_ticks = 1000}).join();  // fork break
 }

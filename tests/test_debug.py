@@ -1,0 +1,151 @@
+"""`tine debug`: real gdb on one task of a run whose program file is gone."""
+
+import os
+import re
+import shutil
+import signal
+import tempfile
+
+import pytest
+
+from harness.build import TINE, compile_program
+from harness.command import Tine
+from harness.debugger import SUBJECT, assert_in_order, gdb, line, start_gdb
+from harness.processes import descendants, is_running, wait_until
+
+NOBODY = 65534
+EITHER_BUILD = pytest.mark.parametrize("optimise", ["-O0", "-O2"])
+
+
+def record(tine, *arguments, optimise="-O0", flags=(), **options):
+    program = shutil.copy(compile_program(SUBJECT, optimise), tine.new_folder())
+    outcome = tine.run(*flags, program, "--", *arguments, **options)
+    os.remove(program)
+    return outcome
+
+
+def run_of(tine, *arguments, **options):
+    return record(tine, *arguments, **options).result["run"]
+
+
+@EITHER_BUILD
+def test_a_child_stops_at_its_first_line_with_its_snapshot_and_logged_values(tine, optimise):
+    recorded = record(tine, optimise=optimise)
+    prints = [f"print {value}" for value in ("i", "slots", "title", "primes", "ages", "far[3999999]", "mine")]
+    text = gdb(tine, recorded.result["run"], "0.2", *prints, "continue")
+    assert line("closure") in text.splitlines()[0]
+    assert_in_order(text, "= 2\n", "= {0, 0, 0, 0, 0, 0, 0, 0}", '= "a title that', "= {2, 3, 5}", '["ada"] = 36')
+    assert_in_order(text, "$6 = 4\n", "$7 = 11\n", re.search(r"child 2 at \d+\n", recorded.stdout)[0], "exited normally")
+    assert "SIG" not in text
+
+
+@EITHER_BUILD
+def test_the_root_stops_in_main_and_runs_through_its_joins(tine, optimise):
+    text = gdb(tine, run_of(tine, optimise=optimise), "0", f"break {line('after join')}", "continue", "print slots", "c")
+    assert_in_order(text, line("main"), "Breakpoint 1", "{1, 4, 9, 16, 25, 0, 0, 0}", "value 26", "exited normally")
+
+
+def test_breakpoints_stepping_and_calls_work_across_faults_and_system_calls(tine):
+    commands = ["step", "finish", f"tbreak {line('work')}", "continue", "next", "next", "print 123"]
+    commands += ["break Square if n == 50", "continue", "backtrace", "print Halve(3.0)", "delete", "stepi 3000", "continue"]
+    text = gdb(tine, run_of(tine), "0.1", *commands)
+    assert_in_order(text, line("square"), "Value returned is $1 = 4", "// flush", "child 1 at", "= 123", "Square (n=50)")
+    assert_in_order(text, "Work (index=1)", line("closure"), "= 12.5", "exited normally")
+    assert "SIG" not in text and text.count("child 1 at") == 1
+
+
+def test_watchpoints_see_writes_that_only_drops(tine):
+    commands = ["watch counter if counter > 100", "continue", "delete", "rwatch far._M_impl._M_start", "continue", "delete"]
+    text = gdb(tine, run_of(tine), "0.3", *commands, "watch wide", "continue")  # Too wide for the processor.
+    assert_in_order(text, "Old value = 98\nNew value = 147", line("loop"), "Value = (long *)", "0, 5, 0, 0}", "// spin")
+
+
+def test_a_watchpoint_sees_what_a_join_merges(tine):
+    text = gdb(tine, run_of(tine), "0", "watch slots[4]", "continue")
+    assert_in_order(text, "Old value = 0\nNew value = 25", line("join"))
+
+
+@EITHER_BUILD
+def test_each_step_shows_memory_as_of_that_join_in_the_users_frame(tine, optimise):
+    run = run_of(tine, optimise=optimise)
+    for step, slots in [(1, "1, 0, 0, 0"), (3, "1, 4, 9, 0"), (4, "1, 4, 9, 16")]:
+        text = gdb(tine, run, step, "print slots", "print total", "print Square(3)", "next", "next", "print slots", "c")
+        assert " main " in text.splitlines()[0]
+        assert_in_order(text, f"$1 = {{{slots}, 0,", f"$2 = {100 * step}\n", "$3 = 9", "{1, 4, 9, 16,", "exited normally")
+    assert_in_order(gdb(tine, run, 5, "print slots[4]", "backtrace"), "= 25", "operator()", "__tine_start_child")
+
+
+def test_after_a_single_join_the_task_is_back_in_the_users_code(tine):
+    assert_in_order(gdb(tine, run_of(tine), 6, "next", "print value"), "#0 ", line("join"), "// after join", "= 26")
+
+
+@pytest.mark.parametrize(
+    "how, sign, reason",
+    [
+        ("null", "SIGSEGV", "bad access to address 0x0"),
+        ("call", "SIGSEGV", "a jump to 0x0"),
+        ("divide", "SIGFPE", "division by zero"),
+        ("throw", "SIGABRT", "thrown"),
+        ("assert", "SIGABRT", "assert("),
+        ("hang", "SIGXCPU", "max_ticks"),
+        ("socket", "SIG", "socket"),
+    ],
+)
+def test_a_failure_is_traced_to_its_line_and_gdb_stops_there(tine, how, sign, reason):
+    recorded = record(tine, how)
+    run = recorded.result["run"]
+    assert_in_order(recorded.stderr, reason, "#0 ", f"Break at {line(how)}", line("fork break"), f"tine debug {run} --task 0.5\n")
+    text = gdb(tine, run, "0.5", "continue", "print how", "print Square(2)", "continue")
+    assert_in_order(text, f"received signal {sign}", f"// {how}", f'= "{how}"', "= 4\n", f"terminated with signal {sign}")
+    assert reason in text
+    assert_in_order(gdb(tine, run, 7, "print counter"), line("fork break"), "= 8")
+
+
+def test_an_aborted_run_can_be_debugged_and_a_hung_task_interrupted(tine):
+    running = tine.start_run(compile_program(SUBJECT, "-O0"), "--", "wait")
+    wait_until(lambda: "value 26" in running.text_so_far(), "the root has reached its last fork")
+    running.process.send_signal(signal.SIGTERM)
+    result = running.wait().result
+    assert result["status"] == "aborted"
+    assert line("closure") in gdb(tine, result["run"], "0.1")
+
+    debugging = start_gdb(tine, result["run"], "0.5", "continue", "print spin")
+    wait_until(lambda: "spinning" in debugging.text_so_far(), "the task has been continued")
+    (debugger,) = (pid for pid in descendants(debugging.pid) if open(f"/proc/{pid}/comm").read() == "gdb\n")
+    os.kill(debugger, signal.SIGINT)
+    assert_in_order(debugging.wait().stdout, "received signal SIGINT", line("wait"), "= true")
+
+
+def test_nothing_outlives_the_command(tine):
+    debugging = start_gdb(tine, run_of(tine), "0.1", "set var spin = 1", "continue")
+    wait_until(lambda: "// closure" in debugging.text_so_far(), "gdb has stopped in the task")
+    started = descendants(debugging.pid)
+    debugging.process.kill()
+    wait_until(lambda: not any(map(is_running, started)), "gdb and the sandbox have ended")
+
+
+def test_a_run_on_a_cluster_prints_a_command_that_opens_it(tine, start_cluster):
+    cluster = start_cluster(3)
+    stderr = record(tine, "null", flags=("--cluster", cluster.dir)).stderr
+    assert line("null") in stderr
+    command = re.search(r"to look: tine (.*)", stderr)[1].split()
+    assert line("null") in tine.check(*command, "--", "-nx", "-batch", "-ex", "continue")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="every other test is already running without root")
+def test_it_works_for_a_user_who_is_not_root():
+    user = {"user": NOBODY, "group": NOBODY, "extra_groups": [], "cwd": "/", "env": {"HOME": "/"}}
+    with tempfile.TemporaryDirectory() as folder, Tine(folder, shutil.copy(TINE, folder)) as unprivileged:
+        os.chown(folder, NOBODY, NOBODY)
+        text = gdb(unprivileged, run_of(unprivileged, **user), "0.2", "awatch total", "continue", **user)
+        assert_in_order(text, line("closure"), "Hardware access", "Value = 0")
+
+
+def test_mistakes_are_one_line_each(tine):
+    run = run_of(tine)
+    for arguments in (["--task", "0.9"], ["--task", "x"], ["--step", "99"], [], ["--task", "0", "--step", "1"]):
+        outcome = tine("debug", run, *arguments)
+        assert (outcome.code, len(outcome.stderr.splitlines())) == (2, 1), outcome
+    assert "no gdb" in tine("debug", run, "--task", "0", env={"PATH": "/nowhere"}).stderr
+    assert tine("debug", run, "--task", "0", "--", "-batch", "-ex", "print nonesuch").code == 1
+    assert "GNU gdb" in tine.check("debug", run, "--task", "0", "--", "--version")
