@@ -35,6 +35,10 @@ function that gdb calls meanwhile runs normally.
 `join_all` joins all its children in one call, and combines reductions only at its end. Pausing in the node's loop would
 have shown step K without them. So `SplitJoin` makes two calls of it, and hands the task both sets of reports at once.
 
+Our first tests showed that even `print Square(3)` changes a task: it leaves other garbage on the stack, so the next
+fork's children no longer match the record. Children whose results were kept would not notice, and the rest would. So
+once gdb has written anything, an untouched execution of the task makes its forks.
+
 ## Finding the first line
 
 At `-O2` a closure is inlined into our template, and one in a `std::function` lies under the library's frames. We let
@@ -66,7 +70,9 @@ task can be run again. So after the answer the client does that, for at most 5 s
 gdb. The price is that a task which takes longer to reach its failure gets only the `tine debug` command.
 
 For a conflict it watches the byte and takes the *first* store. The last would mean a trap for every turn of
-`++counter`, and any store is enough to conflict. If the byte came from a join, it goes on into that child.
+`++counter`, and any store is enough to conflict. If the byte came from a join, it goes on into that child. A
+closure that ended in `strcpy` or `delete` had no line at first, because it was a tail call; Tine's template now
+prevents that.
 
 ## A waveform
 

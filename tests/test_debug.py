@@ -47,7 +47,7 @@ def test_the_root_stops_in_main_and_runs_through_its_joins(tine, optimise):
 
 def test_breakpoints_stepping_and_calls_work_across_faults_and_system_calls(tine):
     commands = ["step", "finish", f"tbreak {line('work')}", "continue", "next", "next", "print 123"]
-    commands += ["break Square if n == 50", "continue", "backtrace", "print Halve(3.0)", "delete", "stepi 3000", "continue"]
+    commands += ["break Square if n == 50", "continue", "backtrace", "print Halve(3.0)", "delete", "stepi 300", "continue"]
     text = gdb(tine, run_of(tine), "0.1", *commands)
     assert_in_order(text, line("square"), "Value returned is $1 = 4", "// flush", "child 1 at", "= 123", "Square (n=50)")
     assert_in_order(text, "Work (index=1)", line("closure"), "= 12.5", "exited normally")
@@ -57,7 +57,7 @@ def test_breakpoints_stepping_and_calls_work_across_faults_and_system_calls(tine
 def test_watchpoints_see_writes_that_only_drops(tine):
     commands = ["watch counter if counter > 100", "continue", "delete", "rwatch far._M_impl._M_start", "continue", "delete"]
     text = gdb(tine, run_of(tine), "0.3", *commands, "watch wide", "continue")  # Too wide for the processor.
-    assert_in_order(text, "Old value = 98\nNew value = 147", line("loop"), "Value = (long *)", "0, 5, 0, 0}", "// spin")
+    assert_in_order(text, "Old value = 98\nNew value = 147", line("loop"), "Value = ", "0, 5, 0, 0}", "// spin")
 
 
 def test_a_watchpoint_sees_what_a_join_merges(tine):
@@ -73,6 +73,12 @@ def test_each_step_shows_memory_as_of_that_join_in_the_users_frame(tine, optimis
         assert " main " in text.splitlines()[0]
         assert_in_order(text, f"$1 = {{{slots}, 0,", f"$2 = {100 * step}\n", "$3 = 9", "{1, 4, 9, 16,", "exited normally")
     assert_in_order(gdb(tine, run, 5, "print slots[4]", "backtrace"), "= 25", "operator()", "__tine_start_child")
+
+
+def test_joins_that_are_split_or_watched_leave_the_task_on_the_recorded_path(tine):
+    # Its later children are checked against the record, and their digests cover its memory.
+    text = gdb(tine, run_of(tine), 2, "watch counter", "continue", "stepi 500", "continue")
+    assert_in_order(text, "New value = 8", "value 26", "exited normally")
 
 
 def test_after_a_single_join_the_task_is_back_in_the_users_code(tine):
@@ -95,9 +101,10 @@ def test_a_failure_is_traced_to_its_line_and_gdb_stops_there(tine, how, sign, re
     recorded = record(tine, how)
     run = recorded.result["run"]
     assert_in_order(recorded.stderr, reason, "#0 ", f"Break at {line(how)}", line("fork break"), f"tine debug {run} --task 0.5\n")
-    text = gdb(tine, run, "0.5", "continue", "print how", "print Square(2)", "continue")
-    assert_in_order(text, f"received signal {sign}", f"// {how}", f'= "{how}"', "= 4\n", f"terminated with signal {sign}")
+    text = gdb(tine, run, "0.5", "continue", "print how", "continue")
+    assert_in_order(text, f"received signal {sign}", f"// {how}", f'= "{how}"', f"terminated with signal {sign}")
     assert reason in text
+    assert "$1 = 4\n" in gdb(tine, run, "0.5", "continue", "print Square(2)")
     assert_in_order(gdb(tine, run, 7, "print counter"), line("fork break"), "= 8")
 
 

@@ -21,7 +21,7 @@ std::optional<int> SignalFor(std::int64_t exit_code) {
 Result<TaskResult> Debuggee::Run(PastRun& past, const DebugTarget& target, Driver& driver,
                                  const std::stop_token& stop) {
   const TaskSpec spec = TRY(past.Reach(target.task));
-  Debuggee debuggee(*past.context().program, target, driver);
+  Debuggee debuggee(past, target, driver);
   RunContext context = past.context();
   context.inspector = &debuggee;
   const std::unique_ptr<TaskHost> host = past.HostFor(target.task, stop, [&](const TaskEvent& event) {
@@ -31,10 +31,10 @@ Result<TaskResult> Debuggee::Run(PastRun& past, const DebugTarget& target, Drive
   return TRY(Runner::Create(context))->Run(spec, *host, stop);
 }
 
-Debuggee::Debuggee(const Program& program, const DebugTarget& target, Driver& driver)
-    : program_(program), is_root_(target.task.is_root()), driver_(driver) {
+Debuggee::Debuggee(PastRun& past, const DebugTarget& target, Driver& driver)
+    : past_(past), program_(*past.context().program), task_(target.task), driver_(driver) {
   if (target.after_join) split_join_.emplace(*target.after_join);
-  const auto& symbols = program.elf().symbols;
+  const auto& symbols = program_.elf().symbols;
   const auto unsent = std::ranges::find(symbols, abi::kUnsentTextSymbol, &ElfFile::Symbol::name);
   if (unsent != symbols.end()) unsent_text_ = unsent->address;
 }
@@ -93,7 +93,7 @@ void Debuggee::Begin(const Subject& subject) {
   subject_.emplace(subject);
   watchpoints_.emplace(tracer(), reader());
   started_ = split_join_.has_value();
-  if (!started_) SetBreakpoint(is_root_ ? program_.descriptor().start_root : program_.descriptor().start_child);
+  if (!started_) SetBreakpoint(task_.is_root() ? program_.descriptor().start_root : program_.descriptor().start_child);
 }
 
 Debuggee::Next Debuggee::Intercept(const Stop& stop) {
@@ -125,17 +125,24 @@ Result<std::optional<Pause>> Debuggee::PauseBefore(const GateCall& call) try {
       return Pause{split_join_->will_just_return() ? Why::kJoined : Why::kJoinedPart};
     }
   } else if (which == abi::Call::kExit && !failing_) {
-    const auto exit = TRY(memory.Read<abi::Exit>(call.arguments));
-    const std::optional<int> signal = SignalFor(exit.exit_code);
-    // When main has returned, there is no cause left to see.
-    if (exit.failed == 0 || (is_root_ && !signal)) return std::nullopt;
-    return Pause{.why = Why::kFailure,
-                 .signal = signal.value_or(SIGABRT),
-                 .reason = TRY(memory.ReadText({exit.reason.address, std::min(exit.reason.size, kMostReasonBytes)}))};
+    return PauseBefore(TRY(memory.Read<abi::Exit>(call.arguments)));
+  } else if (which == abi::Call::kFork && altered_) {
+    // The first execution to make a fork decides its snapshot. If the run has no such fork, that is this one.
+    std::ignore = past_.Reach(task_.Child(TRY(memory.Read<abi::Fork>(call.arguments)).first_child));
   }
   return std::nullopt;
 } catch (const TaskFault&) {
   return std::nullopt;  // The attempt will find the same fault, and we will see it as a Crash.
+}
+
+Result<std::optional<Pause>> Debuggee::PauseBefore(const abi::Exit& exit) const {
+  const std::optional<int> signal = SignalFor(exit.exit_code);
+  // When main has returned, there is no cause left to see.
+  if (exit.failed == 0 || (task_.is_root() && !signal)) return std::nullopt;
+  return Pause{
+      .why = Why::kFailure,
+      .signal = signal.value_or(SIGABRT),
+      .reason = TRY(subject_->memory.ReadText({exit.reason.address, std::min(exit.reason.size, kMostReasonBytes)}))};
 }
 
 Debuggee::Next Debuggee::PutOffLastCall(Pause pause) {
@@ -189,7 +196,8 @@ void Debuggee::ShowUnsentText() {
   abi::UnsentText unsent;
   if (!unsent_text_ || !reader()(*unsent_text_, {reinterpret_cast<std::uint8_t*>(&unsent), sizeof unsent})) return;
   if (unsent.size <= unsent_bytes_shown_ || unsent.size > sizeof unsent.bytes) return;
-  driver_.OnText(unsent.stream, AsBytes({unsent.bytes, unsent.size}).subspan(std::exchange(unsent_bytes_shown_, unsent.size)));
+  driver_.OnText(unsent.stream,
+                 AsBytes({unsent.bytes, unsent.size}).subspan(std::exchange(unsent_bytes_shown_, unsent.size)));
 }
 
 Result<Resume> Debuggee::AskDriver(const Pause& pause) {

@@ -67,6 +67,8 @@ class Debuggee final : private Inspector {
   ReadMemory reader() const;
   // False if the task could not write there.
   Result<bool> Write(abi::Address address, ByteView bytes) const;
+  // Call this on changing its memory or registers. Its children will still do what they did in the run.
+  void NoteAltered() { altered_ = true; }
 
   // One that is not in the code is hit by a jump to it. That is how gdb regains control from a function that it calls.
   void SetBreakpoint(abi::Address address);
@@ -85,7 +87,7 @@ class Debuggee final : private Inspector {
     abi::Address stack = 0;
   };
 
-  Debuggee(const Program& program, const DebugTarget& target, Driver& driver);
+  Debuggee(PastRun& past, const DebugTarget& target, Driver& driver);
 
   void Begin(const Subject& subject) override;
   Next Intercept(const Stop& stop) override;
@@ -93,6 +95,7 @@ class Debuggee final : private Inspector {
 
   Next OnCall(const GateCall& call);
   Result<std::optional<Pause>> PauseBefore(const GateCall& call);
+  Result<std::optional<Pause>> PauseBefore(const abi::Exit& exit) const;
   Next PutOffLastCall(Pause pause);
   Next OnCrash(const Crash& crash);
   Next OnTrap();
@@ -101,8 +104,9 @@ class Debuggee final : private Inspector {
   Next PauseFor(const Pause& pause);
   Next GoOn();
 
+  PastRun& past_;
   const Program& program_;
-  const bool is_root_;
+  const TaskId task_;
   Driver& driver_;
   std::optional<SplitJoin> split_join_;
   std::optional<Subject> subject_;
@@ -112,6 +116,7 @@ class Debuggee final : private Inspector {
   std::uint64_t unsent_bytes_shown_ = 0;
 
   bool started_ = false;
+  bool altered_ = false;
   bool stepping_ = false;
   bool returning_ = false;  // From the gate, step by step.
   bool failing_ = false;    // The driver has seen the failure, and let it go ahead.

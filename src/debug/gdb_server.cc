@@ -95,6 +95,7 @@ void GdbServer::ReportEnd(const Result<TaskResult>& result) {
 
 Result<std::string> GdbServer::Answer(std::string_view packet) {
   std::string_view rest = packet.substr(packet.empty() ? 0 : 1);
+  if (packet.starts_with('P') || packet.starts_with('M')) debuggee_.NoteAltered();
   switch (packet.empty() ? '\0' : packet.front()) {
     case '?':
       return stop_reply_;

@@ -38,12 +38,16 @@ void ReturnBytesOf(const T& value) {
   Return(std::addressof(value), sizeof(T));
 }
 
+// After a closure, so that its last call is no tail call, and a backtrace still has that line.
+inline void StayOnStack() { asm volatile(""); }
+
 template <class F>
 void RunOne(void* closure, std::size_t) {
   F& f = *static_cast<F*>(closure);
   using R = decltype(f());
   if constexpr (std::is_void_v<R>) {
     f();
+    StayOnStack();
   } else if constexpr (std::is_reference_v<R>) {
     R referent = f();
     ReturnBytesOf(std::addressof(referent));
@@ -94,6 +98,7 @@ void RunOneOfMany(void* closure, std::size_t index) {
     static_cast<void>(copy(index));
   } else {
     static_cast<void>(f(index));
+    StayOnStack();
   }
 }
 
