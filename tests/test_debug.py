@@ -50,7 +50,7 @@ def test_breakpoints_stepping_and_calls_work_across_faults_and_system_calls(tine
     commands += ["break Square if n == 50", "continue", "backtrace", "print Halve(3.0)", "delete", "stepi 300", "continue"]
     text = gdb(tine, run_of(tine), "0.1", *commands)
     assert_in_order(text, line("square"), "Value returned is $1 = 4", "// flush", "child 1 at", "= 123", "Square (n=50)")
-    assert_in_order(text, "Work (index=1)", line("closure"), "= 12.5", "exited normally")
+    assert_in_order(text, "#1 ", "Work (index=1)", "#2 ", "operator()", "= 12.5", "exited normally")
     assert "SIG" not in text and text.count("child 1 at") == 1
 
 
