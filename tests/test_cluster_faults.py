@@ -134,7 +134,8 @@ def test_a_new_lead_does_not_redo_what_the_survivors_had_finished(cluster, one_n
     cluster.kill(lead["id"])
     finish(job, one_node_answer)
     # The lead's share of the work died with it. Starting afresh, the survivors would do all of their own again too.
-    lost, kept = at_kill[0] - at_start[0], at_kill[1] - at_start[1]
+    # That share includes its wait at the gate, which is in the input log and so is repeated turn for turn.
+    lost, kept = at_kill[0], at_kill[1] - at_start[1]
     assert ticks()[1] - at_kill[1] < lost + kept / 2
 
 
