@@ -30,6 +30,11 @@ Workers keep their results. A task that runs again *recalls* them from the run's
 children still in flight are redirected to it. Asking once for each fork was set aside: a root with thousands of forks
 would ask every node every time. Only the children that ran on the lost node are redone.
 
+A test of that failed now and then, with the survivors spending two or three times what had been lost. A trace of sixteen
+runs showed no other child being redone. The test's tasks spin on a logged read until a gate opens, a second attempt
+repeats that spin from the log, and the test had not counted the lost node's as lost: holding the gate 2 s longer raised
+the survivors' share from about 0.5 s to about 2.3 s. It now counts it, and still fails if workers forget their results.
+
 ## Lost blobs
 
 A blob is made again only when someone wants it, by the node that wants it. That needs no queue, spreads the work, and
