@@ -21,7 +21,7 @@ Attempt::Attempt(Driver& driver, std::shared_ptr<Site> site, schedule::StartAtte
 Attempt::Outcome Attempt::Run() {
   Outcome outcome;
   const auto start = std::chrono::steady_clock::now();
-  Result<schedule::Answer> answer = RunAndPack(outcome.cost.cpu);
+  Result<schedule::Answer> answer = RunAndPack(outcome.cost);
   outcome.cost.wall = std::chrono::steady_clock::now() - start;
   // A node that is alone shares its output with the job.
   if (!answer && !stop_.stop_requested() && !driver_.alone()) {
@@ -33,12 +33,13 @@ Attempt::Outcome Attempt::Run() {
   return outcome;
 }
 
-Result<schedule::Answer> Attempt::RunAndPack(schedule::Duration& cpu) {
+Result<schedule::Answer> Attempt::RunAndPack(schedule::Cost& cost) {
   if (stop_.stop_requested()) return Stopped();
   PooledRunner pooled = TRY(driver_.runners().Take(site_, start_.ticket->job, start_.spec, reader_));
   const Result<TaskResult> result = pooled.runner->Run(start_.spec, *this, stop_.get_token());
   const schedule::Duration counted = std::exchange(pooled.cpu_counted, pooled.runner->cpu_time());
-  cpu = std::max(pooled.cpu_counted - counted, {});
+  cost.cpu = std::max(pooled.cpu_counted - counted, {});
+  cost.faulted_bytes = pooled.runner->faulted_bytes();
   if (!result) return std::unexpected(result.error());
   ReleaseEvents();
   pooled.last_fork = start_.spec.fork;

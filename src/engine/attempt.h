@@ -38,7 +38,7 @@ class Attempt final : public TaskHost, private TaskLog {
     Attempt& attempt_;
   };
 
-  Result<schedule::Answer> RunAndPack(schedule::Duration& cpu);
+  Result<schedule::Answer> RunAndPack(schedule::Cost& cost);
   void SetFetching(bool fetching);
 
   Result<Blob> Get(const Ref& ref) override { return reader_.Get(ref); }

@@ -73,6 +73,8 @@ std::uint64_t Claims::LineLength(const Lineage::Family& family) const {
                                                 : 1;
 }
 
+bool Claims::are_short() const { return recent_time_ > 0s && recent_time_ < kLongestQueueing / 2; }
+
 void Claims::Count(const Claim& claim, int change) {
   if (claim.phase == Claim::Phase::kLinedUp) lined_up_ += change;
   if (claim.phase == Claim::Phase::kFetching) fetching_ += change;

@@ -66,6 +66,9 @@ class Claims {
   // How many children of the fork are worth running in a row with no word to the scheduler in between.
   std::uint64_t LineLength(const Lineage::Family& family) const;
 
+  // Whether the last few tasks were so short that a lease can wait here for the next slot without going stale.
+  bool are_short() const;
+
   std::size_t queued() const { return queued_.size(); }
   std::size_t started() const { return claims_.size() - queued_.size() - lined_up_; }
   std::size_t fetching() const { return fetching_; }

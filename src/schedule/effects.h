@@ -29,6 +29,7 @@ struct StartAttempt {
 struct Cost {
   Duration wall{};
   Duration cpu{};
+  std::uint64_t faulted_bytes = 0;  // What a node with a cold cache would have had to fetch, at least.
 };
 
 // The scheduler has already forgotten the attempt, and given its slot away.

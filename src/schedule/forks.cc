@@ -129,6 +129,18 @@ std::uint64_t Forks::Backlog() const {
   return leases;
 }
 
+Duration Forks::BacklogTime() const {
+  if (backlog_.empty()) return {};
+  const Fork& fork = open_.at(backlog_.rbegin()->second);
+  Duration each = fork.pace.Typical();
+  // A child that has been running here for long tells as much as one that has ended.
+  const Loan* first = FindLoan(fork.family->ChildId(icl::first(fork.unfinished)));
+  if (first != nullptr && first->node == link_.self() && link_.now() - first->confirmed > Pace::kLong) {
+    each = std::max(each, link_.now() - first->confirmed);
+  }
+  return std::min<Duration>(each, 1h) * std::min<std::int64_t>(icl::length(fork.pending) + backlog_.size(), 1 << 20);
+}
+
 Forks::Lent Forks::LendDeepest() {
   return LendFirst(open_.at(backlog_.lower_bound({*DeepestPending(), {}})->second), 1, link_.self());
 }

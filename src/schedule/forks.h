@@ -50,6 +50,8 @@ class Forks {
   bool IsPending(const TaskId& task) const;
   // How many other nodes the pending children could keep busy.
   std::uint64_t Backlog() const;
+  // And for how much slot time, going by their siblings.
+  Duration BacklogTime() const;
 
   // To this node, which goes deep first so that few parents are blocked at a time. There must be such a child.
   Lent LendDeepest();

@@ -12,13 +12,21 @@ constexpr Duration kWidening = 300ms;
 constexpr std::int64_t kMostWidenings = 3;
 constexpr Duration kSlotReservation = 30ms;
 
+// What it costs a node, in processor time at both ends, to join in a run; and how much work makes that worth while.
+constexpr Duration kSandboxWarmUp = 20ms;
+constexpr Duration kFetchTimePerByte = 5ns;
+constexpr std::int64_t kWorkPerWarmUp = 10;
+
 }  // namespace
 
-void Recruiter::Tick(std::uint64_t backlog) {
+void Recruiter::Tick(std::uint64_t backlog, Duration work) {
   if (backlog == 0) return backlog_since_.reset();
   const Time now = link_.now();
   if (!backlog_since_) backlog_since_ = now;
+  const Duration warm_up = kSandboxWarmUp + kFetchTimePerByte * static_cast<std::int64_t>(footprint_bytes_);
+  const bool was_urgent = std::exchange(urgent_, work >= warm_up * kWorkPerWarmUp * std::int64_t{kFirstInvitations});
   std::erase_if(invited_, [&](const auto& entry) {
+    if (urgent_ && !was_urgent && !entry.second.accepted) return true;
     return now - entry.second.renewed > kRenewal || link_.peers().IsSuspect(entry.first);
   });
   const std::uint64_t working = accepted();
@@ -45,8 +53,13 @@ void Recruiter::InviteMore(std::size_t count) {
   candidates.resize(std::min(count, candidates.size()));
   for (const auto& [rank, node] : candidates) {
     invited_[node] = {link_.now()};
-    link_.Tell(node, Invite{*link_.ticket()});
+    link_.Tell(node, Invite{*link_.ticket(), urgent_});
   }
+}
+
+void Offers::OnInvite(NodeId owner, bool urgent) {
+  pulled_.try_emplace(owner);
+  urgent_ = urgent;
 }
 
 bool Offers::Promising() const {
@@ -63,6 +76,10 @@ void Offers::PullOrWait(std::uint32_t slots) {
   last_ = offer->first;
   offer->second = link_.now();
   link_.Tell(last_, Pull{slots});
+}
+
+void Offers::PullAhead() {
+  if (Promising()) PullOrWait(link_.options().slots);
 }
 
 void Offers::Tick() {

@@ -13,8 +13,10 @@ class Recruiter {
  public:
   explicit Recruiter(Link& link) : link_(link) {}
 
-  // `backlog`: how many more nodes could be kept busy.
-  void Tick(std::uint64_t backlog);
+  // `backlog`: how many more nodes could be kept busy. `work`: for how much slot time in all.
+  void Tick(std::uint64_t backlog, Duration work);
+  // A child that ran here read this much. So would one on a node that has yet to fetch it.
+  void OnFootprint(std::uint64_t size_bytes) { footprint_bytes_ = std::max(footprint_bytes_, size_bytes); }
   void OnLeased(NodeId node);
   void OnTurnedAway(NodeId node) { invited_.erase(node); }
 
@@ -32,6 +34,8 @@ class Recruiter {
   Link& link_;
   std::map<NodeId, Invitation> invited_;
   std::optional<Time> backlog_since_;
+  std::uint64_t footprint_bytes_ = 0;
+  bool urgent_ = false;
 };
 
 // The worker's side: the owners that have invited this node to a run.
@@ -39,7 +43,7 @@ class Offers {
  public:
   explicit Offers(Link& link) : link_(link) {}
 
-  void OnInvite(NodeId owner) { pulled_.try_emplace(owner); }
+  void OnInvite(NodeId owner, bool urgent);
   void OnLease(NodeId owner) { pulled_[owner].reset(); }
   void OnNoWork(NodeId owner) { pulled_.erase(owner); }
 
@@ -47,9 +51,12 @@ class Offers {
   bool Promising() const;
   // Pulls, unless such a reply is due.
   void PullOrWait(std::uint32_t slots);
+  // For the slots that will come free next.
+  void PullAhead();
 
   void Tick();
   bool empty() const { return pulled_.empty(); }
+  bool urgent() const { return urgent_; }  // As the last invitation said.
 
  private:
   bool ReplyDue(const std::optional<Time>& pulled) const;
@@ -57,6 +64,7 @@ class Offers {
   Link& link_;
   std::map<NodeId, std::optional<Time>> pulled_;  // When, if the pull is unanswered.
   NodeId last_{};
+  bool urgent_ = false;
 };
 
 }  // namespace tine::schedule

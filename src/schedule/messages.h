@@ -41,7 +41,8 @@ struct Location {
 
 struct Invite {
   RunTicket ticket;
-  TINE_FIELDS(ticket)
+  bool urgent = false;  // There is so much work that warming up for it pays, even on a node that has other work.
+  TINE_FIELDS(ticket, urgent)
 };
 
 struct Pull {

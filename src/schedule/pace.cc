@@ -23,6 +23,13 @@ void Pace::Observe(NodeId node, Duration took) {
     *sums = {sums->count + 1, sums->sum + value, sums->squares + value * value};
 }
 
+Duration Pace::Typical() const {
+  constexpr double kEnough = 8;
+  if (all_.count == 0) return {};
+  const Duration mean(static_cast<Duration::rep>(std::exp(all_.sum / all_.count)));
+  return all_.count >= kEnough || mean > kLong ? mean : Duration();
+}
+
 std::uint64_t Pace::TasksPerLease() const {
   return recent_ == 0s ? 1 : std::clamp<std::int64_t>(kLeaseTime / recent_, 1, kMostTasksPerLease);
 }

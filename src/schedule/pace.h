@@ -9,8 +9,12 @@ namespace tine::schedule {
 // How long the children of one fork take, and on which nodes.
 class Pace {
  public:
+  static constexpr Duration kLong = std::chrono::seconds(1);
+
   void Observe(NodeId node, Duration took);
 
+  // Zero until that is clear: the first few short ones are slowed by cold sandboxes.
+  Duration Typical() const;
   // How many make up one slot's share of a lease: one if they are long or unknown, more if a round trip would show.
   std::uint64_t TasksPerLease() const;
   // Whether the node takes several times as long as the rest, beyond what uneven tasks could explain. One long task

@@ -33,6 +33,7 @@ class Run {
   const Crew& crew() const { return crew_; }
   Fetches& fetches() { return fetches_; }
   Tasks& tasks() { return tasks_; }
+  const Tasks& tasks() const { return tasks_; }
   Directory& directory() { return directory_; }
 
  private:

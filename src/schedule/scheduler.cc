@@ -29,11 +29,13 @@ struct Scheduler::Entry {
   Entry(Node& node, const RunTicket& ticket, Duration& user_usage)
       : run(node, ticket), user_usage(user_usage), arrival(node.next_serial++) {}
 
-  // Lowest first: the user who has had least, then runs whose data is here, then those that have had least, then the
-  // oldest.
+  // Lowest first. Work that costs more to bring here than it is worth is only for a slot that would otherwise idle.
+  // Before that come the user who has had least, then that user's work that is here already, then runs whose data is,
+  // then those that have had least, then the oldest.
   auto Standing() const {
-    return std::tuple(user_usage / kUserQuantum, !run.crew().enlisted(),
-                      std::bit_width(static_cast<std::uint64_t>(usage / kRunQuantum)), arrival);
+    const bool here = run.tasks().HasWorkHere();
+    return std::tuple(!here && !run.tasks().invited_urgently(), user_usage / kUserQuantum, !here,
+                      !run.crew().enlisted(), std::bit_width(static_cast<std::uint64_t>(usage / kRunQuantum)), arrival);
   }
 
   Run run;
@@ -163,7 +165,7 @@ void Scheduler::Finish(const AttemptId& id, Ending ending, const Cost& cost) {
   Run* run = Find(id.run);
   if (run == nullptr) return;
   run->link().progress().task_cpu += cost.cpu;
-  run->tasks().Finish(id, std::move(ending), cost.wall);
+  run->tasks().Finish(id, std::move(ending), cost);
 }
 
 void Scheduler::Promote(const AttemptId& id) {
@@ -261,8 +263,12 @@ bool Scheduler::Buried(RunId run, Epoch epoch) const {
 template <class Predicate>
 Scheduler::Entry* Scheduler::MostDeserving(Predicate eligible) {
   Entry* best = nullptr;
+  decltype(best->Standing()) best_standing;
   for (const auto& [id, entry] : runs_) {
-    if ((best == nullptr || entry->Standing() < best->Standing()) && eligible(*entry)) best = entry.get();
+    const auto standing = entry->Standing();
+    if ((best != nullptr && standing >= best_standing) || !eligible(*entry)) continue;
+    best = entry.get();
+    best_standing = standing;
   }
   return best;
 }

@@ -62,8 +62,10 @@ void Tasks::SetFetching(const AttemptId& id, bool fetching) {
   if (Claim* claim = claims_.Find(id)) claims_.SetPhase(*claim, fetching ? Phase::kFetching : Phase::kRunning);
 }
 
-void Tasks::Finish(const AttemptId& id, Ending ending, Duration took) {
-  if (claims_.Find(id) != nullptr) Conclude(id.task, std::move(ending), took);
+void Tasks::Finish(const AttemptId& id, Ending ending, const Cost& cost) {
+  if (claims_.Find(id) == nullptr) return;
+  recruiter_.OnFootprint(cost.faulted_bytes);
+  Conclude(id.task, std::move(ending), cost.wall);
 }
 
 void Tasks::Promote(const AttemptId& id) {
@@ -154,7 +156,7 @@ void Tasks::On(NodeId from, const Report& report) {
 
 bool Tasks::CanUseSlot() const {
   if (Throttled()) return CriticalUnstarted().has_value();
-  return claims_.NextQueued() != nullptr || forks_.DeepestPending() || offers_.Promising();
+  return HasWorkHere() || offers_.Promising();
 }
 
 bool Tasks::UseSlot(std::uint32_t idle_slots) {
@@ -172,6 +174,8 @@ bool Tasks::UseSlot(std::uint32_t idle_slots) {
     return false;
   }
   if (started != nullptr && !Throttled()) LineUpSiblings(*started);
+  // Short tasks would leave the slot idle for a good share of its time, if the next lease were asked for only then.
+  if (queued != nullptr && !HasWorkHere() && claims_.are_short()) offers_.PullAhead();
   return true;
 }
 
@@ -207,7 +211,7 @@ void Tasks::Tick() {
     for (const TaskId& task : orphans) Stop(task);
   }
   offers_.Tick();
-  recruiter_.Tick(forks_.ready_bytes() <= link_.options().result_bytes ? forks_.Backlog() : 0);
+  recruiter_.Tick(forks_.ready_bytes() <= link_.options().result_bytes ? forks_.Backlog() : 0, forks_.BacklogTime());
 }
 
 const Claim* Tasks::FindClaim(const TaskId& task) const {

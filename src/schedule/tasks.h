@@ -29,12 +29,12 @@ class Tasks {
   void Grant(const AttemptId& id, std::uint32_t first_child, std::uint32_t index, Range grant);
   void Abandon(const AttemptId& id, std::uint32_t first_child);
   void SetFetching(const AttemptId& id, bool fetching);
-  void Finish(const AttemptId& id, Ending ending, Duration took);
+  void Finish(const AttemptId& id, Ending ending, const Cost& cost);
   void Promote(const AttemptId& id);
   void PutBack(const AttemptId& id);
 
   // From owners.
-  void On(NodeId from, const Invite&) { offers_.OnInvite(from); }
+  void On(NodeId from, const Invite& invite) { offers_.OnInvite(from, invite.urgent); }
   void On(NodeId from, const NoWork&) { offers_.OnNoWork(from); }
   void On(NodeId from, const Lease& lease);
   void On(NodeId from, const Receipt& receipt);
@@ -44,6 +44,7 @@ class Tasks {
   void On(NodeId from, const Report& report);
 
   bool CanUseSlot() const;
+  bool HasWorkHere() const { return claims_.NextQueued() != nullptr || forks_.DeepestPending(); }
   // Returns false if the slot is being kept for the reply to a pull.
   bool UseSlot(std::uint32_t idle_slots);
   // For when endless tasks hold every slot. A run has at most one extra attempt running.
@@ -59,6 +60,7 @@ class Tasks {
   bool working() const { return !claims_.all().empty() || !forks_.empty() || !reports_.empty(); }
   bool lined_up() const { return claims_.lined_up(); }
   bool invited() const { return !offers_.empty(); }
+  bool invited_urgently() const { return offers_.urgent(); }
 
   const Lineage& lineage() const { return lineage_; }
   const Forks& forks() const { return forks_; }

@@ -29,6 +29,7 @@ Pager::Pager(Sandbox& sandbox, RunCache& cache, AttemptBlobs& blobs, const Addre
 Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth) {
   if (!finished_) TRY(Finish(nullptr));
   finished_ = false;
+  faulted_blocks_ = 0;
   workspace_ = &workspace;
   const bool same = shown_ == snapshot && depth_ == depth;
   shown_ = snapshot;
@@ -163,7 +164,10 @@ Result<bool> Pager::IsAtHand(const Leaf& leaf) {
 
 Result<> Pager::MapToRead(BlockIndex block, const Leaf& source) {
   std::optional<Frame> frame;
-  if (!source.is_zero()) frame = TRY(blobs_.FrameOf(block, source));
+  if (!source.is_zero()) {
+    frame = TRY(blobs_.FrameOf(block, source));
+    ++faulted_blocks_;
+  }
   readable_.Add(block, std::move(frame), map_.InputAt(block) != nullptr ? std::nullopt : std::optional(source));
   return {};
 }

@@ -23,6 +23,9 @@ class Pager {
   // Forgets the last task, however it ended. `workspace` is at `snapshot`, and must stay valid until the next call.
   Result<> Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth);
 
+  // The blocks, other than zeros, that have been mapped since.
+  std::uint64_t faulted_bytes() const { return faulted_blocks_ * kBlockBytes; }
+
   // Maps the block; false if the task may not make this access.
   Result<bool> Fault(Address address, bool write);
   // A block as the task sees it, until the next call. Null if the task may not make this access.
@@ -71,6 +74,7 @@ class Pager {
   const Workspace* workspace_ = nullptr;
   std::size_t depth_ = 0;
   std::optional<Ref> shown_;  // The snapshot that every baseline and read-only block shows, if there is one.
+  std::uint64_t faulted_blocks_ = 0;
   bool finished_ = true;
   bool masks_matter_ = true;
   BlockChanges changes_;  // Scratch space.

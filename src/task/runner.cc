@@ -34,4 +34,6 @@ Result<TaskResult> Runner::Run(const TaskSpec& task, TaskHost& host, const std::
 
 std::chrono::nanoseconds Runner::cpu_time() const { return state_->sandbox->cpu_time(); }
 
+std::uint64_t Runner::faulted_bytes() const { return state_->pager.faulted_bytes(); }
+
 }  // namespace tine

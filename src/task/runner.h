@@ -35,6 +35,8 @@ class Runner {
 
   // The sandbox's processor time so far. Thread-safe.
   std::chrono::nanoseconds cpu_time() const;
+  // How much of its snapshot and inputs the last task read that the one before had not.
+  std::uint64_t faulted_bytes() const;
 
  private:
   struct State;
