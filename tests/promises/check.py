@@ -210,7 +210,7 @@ def summary(history):
         f"most {seconds[-1]:.1f}"
     )
     for job in [job for job in history.accepted if not job.answered][:20]:
-        yield f"no answer for {job}: {_describe(job.having('run', 'wait')[-1])}"
+        yield f"no answer for {job}: {_describe(job.having('run', 'submit', 'wait')[-1])}"
     refused = [job for job in history.jobs if not job.run and history.was_mild(job.start, job.end)]
     yield f"{len(refused)} jobs were not accepted with at most two nodes down"
     yield from (f"not accepted: {job}: {_describe(job.commands[0])}" for job in refused[:20])

@@ -1,0 +1,31 @@
+# The promise checker
+
+**Problem.** The promises are about what users see while nodes fail, so they have to be judged from outside.
+[docs/promises.md](../docs/promises.md) says what is checked and what was run. This is why it has that shape.
+
+**Partitions.** The nodes of `tine cluster up` share one address and all dial from 127.0.0.1, so a packet filter cannot
+tell who is sending. The checker therefore uses `cluster init` and `tine node`, each node in its own network namespace.
+That is also how real hosts are set up. All of it runs inside one user and process namespace, so it needs no root, and
+nothing outlives it.
+
+**The reference for logged calls.** A clock's readings differ on every run, so there is no answer to compute beforehand.
+At first the job saved its readings, and the reference took them as an input; that could not compare the steps. With
+`export` and `import`, the reference is a standalone rerun of the same log, and everything is compared.
+
+**When to rerun.** Leaving the reference and the rerun of every job to the end took 160 s for 905 jobs, longer than the
+115 s of faults. Now both follow the job at once, so that reruns are under faults too. A quarter are still left to the
+end, since that is what shows an input log to have outlasted the lost disks.
+
+**Clock jumps: a false alarm.** With libfaketime, four jobs hung for three minutes, each waiting for blobs on a node that
+had just restarted, and went on when gdb attached. libfaketime also moves the absolute deadline of a monotonic timerfd,
+which is how Asio asks for a timer that is already due: in a five-line test, such a timer never fired at +60 s or at
+-86,400 s. That would lose a redial. With a shim that moves `CLOCK_REALTIME` alone, the same seed had no hang. That the
+lost timer was the cause is inferred, not seen.
+
+**What it found.**
+
+- A lead with a full disk aborted its runs, in place of handing them over. Another caller's failed write had dropped
+  their blobs, so the error was "not saved here", which did not count as trouble on the node.
+- A node whose vault's index had flipped bits would not start, or ran on without being able to mend or free anything.
+  Such a vault is now set aside. `quick_check` missed one such index; `integrity_check` also compares tables with their
+  indexes.
