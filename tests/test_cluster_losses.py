@@ -69,6 +69,20 @@ def test_repair_makes_three_whole_copies_again(start_cluster, new_job, nodes):
     assert_kept(cluster, before)
 
 
+def test_wait_gives_a_runs_only_copy_time_to_come_back(start_cluster, new_job):
+    cluster = start_cluster(8, "--slots", 1)
+    without_etcd = {node["id"] for node in cluster.nodes() if not node["etcd"]}
+    outcomes = iter(lambda: cluster.run(*new_job(input_bytes=1 << 20)), None)
+    before = next(outcome for outcome in outcomes if without_etcd & set(outcome.result["replicas"]))
+    for node_id in before.result["replicas"]:
+        cluster.kill(node_id)
+    client = cluster.start("wait", before.result["run"], collect=True)
+    with pytest.raises(subprocess.TimeoutExpired):
+        client.process.wait(2)
+    cluster.restart(before.result["replicas"][0])
+    assert client.wait().answer == before.answer
+
+
 def test_one_node_answers_but_never_acknowledges(start_cluster, new_job):
     outcome = start_cluster(1, "--slots", 1).run(*new_job())
     assert outcome.code == 0 and not outcome.result["acknowledged"] and "not acknowledged" in outcome.stderr, outcome

@@ -32,6 +32,8 @@ class ClusterLink : public Courier {
 
   // Leaves this node for another, which may be able to reach what this one cannot.
   void Switch();
+  // Switches after a failed try, or returns its error if it is time to give up. `give_up` starts out empty.
+  Result<> MoveOn(const Error& error, std::optional<Deadline>& give_up);
   // Between these two, calls are tried for longer, but give kCancelled rather than try again once `stop` is requested.
   void BeginWait(std::stop_token stop);
   void EndWait();
@@ -42,8 +44,6 @@ class ClusterLink : public Courier {
   std::vector<Bytes> Exchange(std::span<const NodeId> nodes, PeerRequest request) override;
   Result<Bytes> CallOnce(ByteView request);
   Result<> Connect();
-  // An error if it is time to give up.
-  Result<> MoveOn(const Error& error, std::optional<Deadline>& give_up);
 
   const ClientConfig config_;
   std::vector<NodeId> nodes_;  // In the order in which they are tried.

@@ -18,16 +18,18 @@ constexpr unsigned kReadTries = 4;
 constexpr auto kLongestPause = 500ms;
 constexpr auto kCancelPatience = 15s;
 
-// A run's files. If none of the nodes that had them answers, it asks where they are now.
+// A run's files. If none of the nodes that had them answers, it asks where they are now, and gives them
+// time to come back.
 class RunBlobs : public BlobSource {
  public:
   RunBlobs(ClusterLink& link, const RunEntry& entry) : link_(link), run_(entry.id) { Locate(entry); }
 
   Result<Blob> Get(const Ref& ref) override {
+    std::optional<Deadline> give_up;
     for (unsigned tries = 1;; ++tries) {
       Result<Blob> blob = remote_->Get(ref);
-      if (blob || tries == kReadTries) return blob;
-      link_.Switch();
+      if (blob || (tries >= kReadTries && blob.error().kind != ErrorKind::kUnavailable)) return blob;
+      TRY(link_.MoveOn(blob.error(), give_up));
       Locate(TRY(link_.Call(FindRun{run_})));
     }
   }
