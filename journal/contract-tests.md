@@ -58,4 +58,3 @@ on 2, 3, 8 and 50 nodes.
   had more attempts than tasks. One test waits for a running child and always hits.
 - A greedy program is bounded, but not by `--memory`: with a budget of 64 MiB, a node peaked at 1.3 GB on an endless
   input log, and at 0.6 to 0.7 GB on deep forks, many files or a group of four billion.
-- `leaks/undefined_flags.cc` reads flags that the manuals leave undefined, which the scan does not catch.
