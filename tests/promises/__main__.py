@@ -13,6 +13,7 @@ from promises.clients import Clients
 from promises.faults import FAULTS
 from promises.hosts import Hosts
 from promises.nemesis import Nemesis
+from promises.outside import OutsideFaults
 
 
 def parse_arguments():
@@ -25,6 +26,7 @@ def parse_arguments():
     parser.add_argument("--clients", type=int, default=10)
     parser.add_argument("--only", type=lambda text: text.split(","), help=", ".join(fault.name for fault in FAULTS))
     parser.add_argument("--folder", type=Path, help="a new one, for the record and the nodes' logs")
+    parser.add_argument("--cluster", type=Path, help="use this new one, and read its faults from stdin; see outside.py")
     parser.add_argument("--check", type=Path, metavar="RECORD", help="only check a record that was made earlier")
     return parser.parse_args()
 
@@ -37,18 +39,33 @@ def make_record(options, path, isolated):
     hosts = Hosts(path.parent / "cluster", net, options.nodes, options.slots)
     for host in hosts[::3] if isolated else []:
         host.mount_small_disk()
-    jobs.workload()
 
     recorder = record.Recorder(path)
     clients = Clients(path.parent / "clients", hosts.folder, recorder, options.seed)
     nemesis = Nemesis(hosts, clients, net, recorder)
-    stop = threading.Event()
-    with hosts, concurrent.futures.ThreadPoolExecutor(options.clients + 1) as pool:
+    with hosts:
         nemesis.wait_until_ready(hosts, "its first start")
+        work_and_audit(options, clients, lambda: nemesis.inflict(faults, options.faults, options.seed))
+        nemesis.restart_the_dead()
+    return hosts
+
+
+def make_record_of_real_hosts(options, path):
+    recorder = record.Recorder(path)
+    clients = Clients(path.parent / "clients", options.cluster.resolve(), recorder, options.seed)
+    faults = OutsideFaults(options.cluster, recorder)
+    faults.wait_until_ready()
+    work_and_audit(options, clients, lambda: faults.follow(sys.stdin))
+
+
+def work_and_audit(options, clients, let_faults_fall):
+    jobs.workload()
+    stop = threading.Event()
+    with concurrent.futures.ThreadPoolExecutor(options.clients + 1) as pool:
         users = [pool.submit(clients.use, stop) for _ in range(options.clients)]
         users.append(pool.submit(clients.stir_live_file, stop))
         try:
-            nemesis.inflict(faults, options.faults, options.seed)
+            let_faults_fall()
             while len(clients.jobs) < options.jobs and not any(user.done() for user in users):
                 time.sleep(0.1)
         finally:
@@ -58,8 +75,6 @@ def make_record(options, path, isolated):
         print(f"auditing {len(clients.jobs)} jobs", file=sys.stderr)
         clients.list_runs()
         list(pool.map(clients.audit, clients.jobs))
-        nemesis.restart_the_dead()
-    return hosts
 
 
 def report(path):
@@ -80,9 +95,12 @@ def main():
     options = parse_arguments()
     if options.check:
         return report(options.check)
-    isolated = network.isolate()
+    isolated = not options.cluster and network.isolate()
     folder = (options.folder or Path(tempfile.mkdtemp(prefix="tine-promises-"))).resolve()
     folder.mkdir(parents=True, exist_ok=True)
+    if options.cluster:
+        make_record_of_real_hosts(options, folder / "record.jsonl")
+        return report(folder / "record.jsonl")
     hosts = make_record(options, folder / "record.jsonl", isolated)
     held = report(folder / "record.jsonl")
     for host in hosts if held else []:

@@ -123,7 +123,7 @@ class Hosts(list):
         self.folder = Path(folder)
         places = [network.attach(index) for index in range(count)]
         addresses = ",".join(address for address, _ in places)
-        self._cluster("init", "--hosts", addresses, "--slots", str(slots), "--memory", "512M")
+        _cluster(self.folder, "init", "--hosts", addresses, "--slots", str(slots), "--memory", "512M")
         library = self.folder / "wrong_clock.so"
         source = REPO / "tests/promises/wrong_clock.cc"
         subprocess.run(["clang++-19", "-O2", "-shared", "-fPIC", source, "-o", library], check=True)
@@ -140,16 +140,21 @@ class Hosts(list):
             host.kill()
 
     def status(self):
-        """The entries of `tine cluster status`, by name."""
-        return {node["id"]: node for node in json.loads(self._cluster("status", "--json"))["nodes"]}
+        return cluster_status(self.folder)
 
     def lead_of(self, run):
         name = latest_lead("".join(_tail(host.log) for host in self), run)
         return next((host for host in self if host.name == name), None)
 
-    def _cluster(self, verb, *flags):
-        command = [TINE, "cluster", verb, "--cluster", self.folder, *flags]
-        return subprocess.run(command, check=True, capture_output=True, timeout=120).stdout
+
+def cluster_status(folder):
+    """The entries of `tine cluster status`, by name."""
+    return {node["id"]: node for node in json.loads(_cluster(folder, "status", "--json"))["nodes"]}
+
+
+def _cluster(folder, verb, *flags):
+    command = [TINE, "cluster", verb, "--cluster", folder, *flags]
+    return subprocess.run(command, check=True, capture_output=True, timeout=120).stdout
 
 
 def _tail(log):

@@ -21,8 +21,11 @@ class Recorder:
     def now(self):
         return round(time.monotonic() - self._began, 3)
 
+    def from_unix_time(self, seconds):
+        return round(seconds - time.time() + self.now(), 3)
+
     def add(self, event, **fields):
-        """Notes the time as the event's `end`, and returns the event."""
+        """Notes the time as the event's `end`, unless it has one, and returns the event."""
         entry = {"event": event, "end": self.now(), **fields}
         with self._lock, open(self._path, "a") as file:
             self.events.append(entry)
