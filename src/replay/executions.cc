@@ -20,6 +20,7 @@ Executions::Executions(const SavedRun& saved, const RunContext& context, std::ve
                        HostMaker make_host)
     : saved_(saved), context_(context), make_host_(std::move(make_host)), cores_(*NodeResources::ShareOfHost(1).slots) {
   const TaskId root = TaskId::Root();
+  tasks_.reserve(saved.steps().size());
   for (TaskEvent& event : trail) {
     const auto* forked = std::get_if<event::Forked>(&event);
     const auto* joined = std::get_if<event::Joined>(&event);

@@ -13,7 +13,7 @@ struct TrailIndexEntry {
   Hash hash;
   std::uint32_t size = 0;
   TINE_FIELDS(hash, size)
-  bool Valid() const { return size <= kMaxBlobBytes; }
+  bool Valid() const { return size > 0 && size <= kMaxBlobBytes; }
 };
 
 class TrailWriter {

@@ -29,13 +29,21 @@ class TrailReader {
 
   // Up to the first chunk that cannot be read.
   Bytes ReadStart(const FileRef& file);
+  // These are for one that holds the lock.
+  void LoadIndex();
   std::optional<Extent> Locate(const Hash& hash);
   Result<Bytes> Read(Extent extent);
+  // Of the file of blobs. Valid until the next call.
+  Result<ByteView> Chunk(std::size_t position);
 
   BlobSource& source_;
   const Trail trail_;
   std::mutex mutex_;
   std::optional<std::unordered_map<Hash, Extent>> index_;  // Read when first needed.
+  std::vector<Ref> chunks_;
+  std::optional<std::size_t> last_position_;
+  Blob last_chunk_;
+  std::size_t scanned_ = 0;
 };
 
 }  // namespace tine
