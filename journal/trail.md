@@ -53,5 +53,9 @@ is no cluster, though: for a large run with no trail, `tine replay --trail` has 
 middle of a `join_all` the reductions have not reached memory. So it is put together from events instead, walking a
 block's edits backwards and fetching only those that show in the bytes asked for.
 
+**A bug that the fault test found.** The trail was first read through the same source as the run's other files. When
+that learned to wait for absent holders, a lost trail made `peek` wait, and then give the whole cluster up. The trail
+now has a source of its own, which asks its one node once.
+
 **Known costs.** If a node is lost, the trail's reads can have a block made again that the run itself would never have
 read. Only the first 8 GiB of a run of many rounds are kept, where every few rounds would serve better.

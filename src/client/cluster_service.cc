@@ -37,7 +37,7 @@ class RunBlobs : public BlobSource {
 
  private:
   void Locate(const RunEntry& entry) {
-    std::vector<NodeId> nodes = entry.Keepers();
+    std::vector<NodeId> nodes = entry.Holders();
     if (entry.stage < RunStage::kSettled) nodes.insert(nodes.begin(), entry.lead.node);
     // The node that we are talking to is known to be alive.
     if (const auto here = std::ranges::find(nodes, link_.node()); here != nodes.end()) {
@@ -142,6 +142,12 @@ class ClusterService : public RunService {
   Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) override {
     TRY(Recollect(manifest.id));
     return std::make_shared<RunBlobs>(link_, latest_);
+  }
+
+  Result<std::shared_ptr<BlobSource>> OpenTrail(const Manifest& manifest) override {
+    TRY(Recollect(manifest.id));
+    return std::make_shared<RemoteBlobs>(link_,
+                                         latest_.trail ? std::vector{latest_.trail->node} : std::vector<NodeId>());
   }
 
   Result<std::vector<RunSummary>> List() override { return link_.Call(ListRuns()); }

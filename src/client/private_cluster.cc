@@ -27,8 +27,9 @@ PrivateCluster::~PrivateCluster() {
 
 Result<> PrivateCluster::Keep(Manifest manifest) {
   const std::shared_ptr<BlobSource> blobs = TRY(service_->OpenBlobs(manifest));
+  const std::shared_ptr<BlobSource> trail = TRY(service_->OpenTrail(manifest));
   for (const FileRef& file : manifest.trail.Files()) {
-    if (!home_->vault().CopyFile(file, *blobs)) manifest.trail = {};
+    if (!home_->vault().CopyFile(file, *trail)) manifest.trail = {};
   }
   const std::vector<FileRef> files = manifest.Files();
   for (std::size_t i = 0; i < files.size(); ++i) {

@@ -49,8 +49,10 @@ class RunService {
   virtual Result<Manifest> Wait(RunId run, const Watcher& watcher) = 0;
   // The run as it is now. The record of one that is going on has the text and steps that it has reached.
   virtual Result<Manifest> Describe(RunId run) = 0;
-  // Reads the files of a manifest that Wait or Describe gave. It must not outlive the service.
+  // Reads the files of a manifest that Wait or Describe gave, but for its trail. It must not outlive the service.
   virtual Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) = 0;
+  // The same for the files of its trail. They have one holder, which is not waited for: they can be done without.
+  virtual Result<std::shared_ptr<BlobSource>> OpenTrail(const Manifest& manifest) = 0;
   // In any order.
   virtual Result<std::vector<RunSummary>> List() = 0;
 

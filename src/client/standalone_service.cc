@@ -96,6 +96,8 @@ class StandaloneService : public RunService {
     return std::shared_ptr<BlobSource>(&vault(), [](BlobSource*) {});
   }
 
+  Result<std::shared_ptr<BlobSource>> OpenTrail(const Manifest& manifest) override { return OpenBlobs(manifest); }
+
   Result<std::vector<RunSummary>> List() override {
     std::vector<RunSummary> runs = TRY(vault().ListManifests());
     for (RunSummary& run : runs) {

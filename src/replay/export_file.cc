@@ -20,8 +20,8 @@ struct Header {
   Hash manifest_hash;
 };
 
-bool CanRead(SavedRun& saved, const FileRef& file) {
-  return FileReader(saved, file).ForEachChunk([](ByteView) { return Result<>(); }).has_value();
+bool CanRead(BlobSource& source, const FileRef& file) {
+  return FileReader(source, file).ForEachChunk([](ByteView) { return Result<>(); }).has_value();
 }
 
 // What no run that Tine made could have.
@@ -47,7 +47,7 @@ Result<> WriteExport(SavedRun& saved, bool with_trail, std::ostream& out) {
   Manifest manifest = saved.manifest();
   manifest.acknowledged = false;
   manifest.replicas.clear();
-  if (!with_trail || !std::ranges::all_of(manifest.trail.Files(), std::bind_front(CanRead, std::ref(saved)))) {
+  if (!with_trail || !std::ranges::all_of(manifest.trail.Files(), std::bind_front(CanRead, std::ref(saved.trail())))) {
     manifest.trail = {};
   }
   const Bytes encoded = Encode(manifest);
@@ -55,7 +55,8 @@ Result<> WriteExport(SavedRun& saved, bool with_trail, std::ostream& out) {
   std::ranges::copy(kMagic, header.magic.begin());
   out << AsText(BytesOf(header)) << AsText(encoded);
   for (const FileRef& file : manifest.Files()) {
-    TRY(saved.Explained(file, FileReader(saved, file).ForEachChunk([&](ByteView chunk) -> Result<> {
+    BlobSource& source = std::ranges::count(manifest.trail.Files(), file) > 0 ? saved.trail() : saved;
+    TRY(saved.Explained(file, FileReader(source, file).ForEachChunk([&](ByteView chunk) -> Result<> {
       if (!(out << AsText(chunk))) return FailWithErrno("cannot write the file");
       return {};
     })));

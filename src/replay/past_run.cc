@@ -17,7 +17,8 @@ std::filesystem::path SpillFolder() {
 }  // namespace
 
 struct PastRun::State {
-  State(SavedRun& run, std::stop_token stop) : saved(run), caller{std::move(stop)}, trail(run, run.manifest().trail) {}
+  State(SavedRun& run, std::stop_token stop)
+      : saved(run), caller{std::move(stop)}, trail(run.trail(), run.manifest().trail) {}
   PastHost::Past past() { return {saved, log, trail, *run_cache, *executions}; }
 
   SavedRun& saved;

@@ -11,8 +11,10 @@ Result<std::unique_ptr<SavedRun>> SavedRun::Open(RunService& service, RunId run,
                 ToString(run));
   }
   std::shared_ptr<BlobSource> files = TRY(service.OpenBlobs(manifest));
+  std::shared_ptr<BlobSource> trail = TRY(service.OpenTrail(manifest));
   auto mutex = neighbour != nullptr ? neighbour->mutex_ : std::make_shared<std::mutex>();
-  std::unique_ptr<SavedRun> saved(new SavedRun(std::move(manifest), std::move(mutex), std::move(files)));
+  std::unique_ptr<SavedRun> saved(
+      new SavedRun(std::move(manifest), std::move(mutex), std::move(files), std::move(trail)));
   const RunRecord& record = saved->manifest_.record;
   saved->steps_ = TRY(saved->Explained(record.steps, ReadSteps(record, *saved)));
   for (StepNumber number = 1; const Step& step : saved->steps_) {
@@ -42,14 +44,14 @@ std::span<const TaskId> SavedRun::JoinsOf(const TaskId& task) const {
   return found == joins_of_.end() ? std::span<const TaskId>() : found->second;
 }
 
-Result<Blob> SavedRun::Get(const Ref& ref) {
-  const std::lock_guard lock(*mutex_);
-  return files_->Get(ref);
+Result<Blob> SavedRun::Source::Get(const Ref& ref) {
+  const std::lock_guard lock(mutex_);
+  return blobs_->Get(ref);
 }
 
-void SavedRun::Prefetch(std::span<const Ref> refs) {
-  const std::lock_guard lock(*mutex_);
-  files_->Prefetch(refs);
+void SavedRun::Source::Prefetch(std::span<const Ref> refs) {
+  const std::lock_guard lock(mutex_);
+  blobs_->Prefetch(refs);
 }
 
 Result<Bytes> SavedRun::Read(const FileRef& file) { return Explained(file, FileReader(*this, file).ReadAll()); }

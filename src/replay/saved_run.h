@@ -28,9 +28,10 @@ class SavedRun : public BlobSource {
   // The children that a task joined, in the order in which it did.
   std::span<const TaskId> JoinsOf(const TaskId& task) const;
 
-  // The blobs of the manifest's files.
-  Result<Blob> Get(const Ref& ref) override;
-  void Prefetch(std::span<const Ref> refs) override;
+  // The blobs of the manifest's files; those of its trail come from trail().
+  Result<Blob> Get(const Ref& ref) override { return files_.Get(ref); }
+  void Prefetch(std::span<const Ref> refs) override { files_.Prefetch(refs); }
+  BlobSource& trail() { return trail_; }
   // An error names the file, and the first block of it that is damaged.
   Result<Bytes> Read(const FileRef& file);
   // Puts an error that came of reading the file in those terms.
@@ -41,12 +42,29 @@ class SavedRun : public BlobSource {
   }
 
  private:
-  SavedRun(Manifest manifest, std::shared_ptr<std::mutex> mutex, std::shared_ptr<BlobSource> files)
-      : manifest_(std::move(manifest)), mutex_(std::move(mutex)), files_(std::move(files)) {}
+  // Lets any thread read from a service.
+  class Source : public BlobSource {
+   public:
+    Source(std::mutex& mutex, std::shared_ptr<BlobSource> blobs) : mutex_(mutex), blobs_(std::move(blobs)) {}
+    Result<Blob> Get(const Ref& ref) override;
+    void Prefetch(std::span<const Ref> refs) override;
+
+   private:
+    std::mutex& mutex_;
+    const std::shared_ptr<BlobSource> blobs_;
+  };
+
+  SavedRun(Manifest manifest, std::shared_ptr<std::mutex> mutex, std::shared_ptr<BlobSource> files,
+           std::shared_ptr<BlobSource> trail)
+      : manifest_(std::move(manifest)),
+        mutex_(std::move(mutex)),
+        files_(*mutex_, std::move(files)),
+        trail_(*mutex_, std::move(trail)) {}
 
   const Manifest manifest_;
   const std::shared_ptr<std::mutex> mutex_;
-  const std::shared_ptr<BlobSource> files_;
+  Source files_;
+  Source trail_;
   std::vector<Step> steps_;
   std::unordered_map<TaskId, StepNumber> step_of_;
   std::unordered_map<TaskId, std::vector<TaskId>> joins_of_;
