@@ -23,6 +23,8 @@ constexpr std::chrono::minutes kAuditInterval{5};
 // Long enough for the empty members to rejoin, if there is a quorum to let them. It grows each time, so that an etcd
 // which is merely slow to start is not restored for ever.
 constexpr milliseconds kWaitBeforeRestoring{5000};
+// A learner that is still not promoted after this long starts over. It too grows each time.
+constexpr std::chrono::seconds kWaitForPromotion{25};
 constexpr unsigned kFailuresBeforeRejoining = 3;
 constexpr unsigned kFailuresBeforeTrouble = 5;
 
@@ -144,6 +146,7 @@ Result<> Member::Forget(std::string_view why) {
   spdlog::warn("giving up this node's log of etcd, because {}", why);
   failures_with_log_ = 0;
   revision_ = 0;
+  promotion_due_.reset();
   return {};
 }
 
@@ -155,6 +158,7 @@ Result<> Member::Rejoin() {
   if (now.NextStep() != Council::Step::kRejoin) return {};
   TRY(Adopt(now.Rejoined()));
   spdlog::info("rejoining etcd as a learner");
+  promotion_due_ = After(kWaitForPromotion * ++rejoinings_);
   return server_.Start({std::move(members)});
 }
 
@@ -194,7 +198,8 @@ Result<> Member::Attend() {
   if (changed) spdlog::info("etcd's member {}", applied ? "votes" : "is not part of a quorum");
   if (applied) {
     revision_ = *applied;
-    failures_ = failures_with_log_ = 0;
+    failures_ = failures_with_log_ = rejoinings_ = 0;
+    promotion_due_.reset();
     restore_at_.reset();
     SetTrouble("");
   }
@@ -205,6 +210,7 @@ Result<> Member::Attend() {
   if (applied || !stamped) return stamped;
   // Only a member that has rejoined can be a learner.
   if (charter_.stamps[options_.self].rejoinings > 0) std::ignore = seat_->AskForPromotion();
+  if (promotion_due_ && Passed(*promotion_due_) && seat_->OthersHaveQuorum()) return Forget("it does not catch up");
   return ConsiderRestoring();
 }
 
