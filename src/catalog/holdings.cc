@@ -75,6 +75,8 @@ std::vector<FileRef> Holdings::WithTrail(std::vector<FileRef> files, const RunEn
   return files;
 }
 
+Result<bool> Holdings::HasShare(const RunEntry& entry) { return TRY(Lacking(TRY(ShareOf(entry)))).empty(); }
+
 Result<std::vector<FileRef>> Holdings::Keep(const RunEntry& entry) {
   std::vector<FileRef> files = TRY(ShareOf(entry));
   if (std::vector<FileRef> lacking = TRY(Lacking(files)); !lacking.empty()) return lacking;

@@ -28,6 +28,8 @@ class Holdings {
   bool Scrub(const FileRef& file);
   Result<> Put(const std::vector<Bytes>& blobs);
 
+  // Whether all the files that `entry` gives this node are here, pinned or not.
+  Result<bool> HasShare(const RunEntry& entry);
   // See KeepRun. Pins are only ever added, since an earlier Proposal may be counting on them.
   Result<std::vector<FileRef>> Keep(const RunEntry& entry);
   // Lets go of what Judge says to, and returns what it said; but kLeave for a kTrim that found nothing to unpin.

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <atomic>
+#include <numeric>
+#include <thread>
 #include <unordered_map>
 
 #include "catalog/transfer.h"
@@ -17,6 +20,10 @@ constexpr auto kPassInterval = 10s;
 constexpr int kRestPerWork = 100;
 // The record, then the files that it names, and then there is nothing lacking.
 constexpr int kMendingRounds = 4;
+constexpr int kCatchUpThreads = 8;
+constexpr auto kCatchUpPause = 500ms;
+// What is still lacking after so many rounds is left to the stewards.
+constexpr int kCatchUpRounds = 8;
 
 // What one pass has found.
 struct Findings {
@@ -54,9 +61,41 @@ Result<> ScrubRun(const Catalog& catalog, RunId run, Findings& findings, const s
   return {};
 }
 
+// Returns whether nothing is lacking any more.
+bool MendWhatIsLacking(const Catalog& catalog, const std::vector<StoredEntry>& runs, const std::stop_token& stop) {
+  std::atomic<std::size_t> next = 0, mended = 0, failed = 0;
+  const auto work = [&] {
+    for (std::size_t i = next++; i < runs.size() && !stop.stop_requested(); i = next++) {
+      const RunEntry& entry = runs[i].entry;
+      if (entry.stage != RunStage::kSettled || catalog.holdings.HasShare(entry).value_or(false)) continue;
+      ++(Mend(catalog, entry, stop) ? mended : failed);
+    }
+  };
+  std::vector<std::jthread> threads;
+  for (int i = 0; i < kCatchUpThreads; ++i) threads.emplace_back(work);
+  threads.clear();
+  if (mended + failed > 0) spdlog::info("caught up on {} runs, and could not on {}", mended.load(), failed.load());
+  return failed == 0;
+}
+
+// The stewards would get to it, but only in turn with every run of every node that has merely restarted, each of which
+// costs a write to etcd. Here, only what is really missing costs anything.
+void CatchUp(const Catalog& catalog, const std::stop_token& stop) {
+  std::vector<unsigned> shards(RunTable::kShards);
+  std::iota(shards.begin(), shards.end(), 0);
+  for (int rounds = 0; rounds < kCatchUpRounds && Sleep(kCatchUpPause, stop);) {
+    if (catalog.peers.view()->live.empty()) continue;
+    const Result<std::vector<StoredEntry>> runs = catalog.table.List(shards, RunTable::Scope::kAll);
+    if (!runs) continue;
+    if (MendWhatIsLacking(catalog, *runs, stop)) return;
+    ++rounds;
+  }
+}
+
 }  // namespace
 
 void Scrub(const Catalog& catalog, const std::stop_token& stop) {
+  CatchUp(catalog, stop);
   while (Sleep(kPassInterval, stop)) {
     Findings findings;
     for (const RunId run : catalog.holdings.List().value_or(std::vector<RunId>())) {
