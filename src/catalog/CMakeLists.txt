@@ -5,4 +5,4 @@ tine_library(catalog
 tine_test(catalog
   SOURCES acknowledgement_test.cc audience_test.cc lead_queue_test.cc log_test.cc placement_test.cc proposal_test.cc
           run_table_test.cc silence_test.cc upkeep_test.cc
-  LINKS tine_etcd)
+  LINKS tine_etcd tine_simulation)

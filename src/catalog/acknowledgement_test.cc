@@ -4,6 +4,8 @@
 #include "catalog/example_cluster.h"
 #include "catalog/proposal.h"
 #include "catalog/upkeep.h"
+#include "simulation/dice.h"
+#include "simulation/seeds.h"
 
 namespace tine {
 namespace {
@@ -130,7 +132,7 @@ class AcknowledgementSimulation {
     }
   }
 
-  Dice dice_;
+  simulation::Dice dice_;
   ClusterView view_ = ViewOf(kNodes);
   etcd::Revision lives_ = 1;
   std::vector<StoredEntry> history_;  // Of the run's entry in etcd.
@@ -140,10 +142,7 @@ class AcknowledgementSimulation {
 };
 
 TEST(Acknowledgement, NoCountedCopyIsEverLetGoUnderRandomFaults) {
-  for (std::uint64_t seed = 0; seed < 3000 && !HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("seed {}", seed));
-    AcknowledgementSimulation(seed).Run();
-  }
+  simulation::ForEachSeed(3000, [](std::uint64_t seed) { AcknowledgementSimulation(seed).Run(); });
 }
 
 }  // namespace

@@ -3,8 +3,6 @@
 
 #include <gmock/gmock.h>
 
-#include <random>
-
 #include "catalog/run_entry.h"
 
 namespace tine {
@@ -33,16 +31,5 @@ inline RunEntry AnsweredRun(RunStage stage) {
           .parts = {{FileNamed("program")}, {FileNamed("results"), true}},
           .status = RunStatus::kOk};
 }
-
-// The choices of a simulation. A seed gives the same ones with any standard library.
-class Dice {
- public:
-  explicit Dice(std::uint64_t seed) : bits_(seed) {}
-  std::size_t Below(std::size_t bound) { return bits_() % bound; }
-  bool OneIn(std::size_t times) { return Below(times) == 0; }
-
- private:
-  std::mt19937_64 bits_;
-};
 
 }  // namespace tine

@@ -5,6 +5,8 @@
 #include "catalog/example_cluster.h"
 #include "catalog/log_replica.h"
 #include "catalog/log_writer.h"
+#include "simulation/dice.h"
+#include "simulation/seeds.h"
 
 namespace tine {
 namespace {
@@ -205,7 +207,7 @@ class LogSimulation {
     }
   }
 
-  Dice dice_;
+  simulation::Dice dice_;
   ClusterView view_ = ViewOf(5);
   std::array<Host, 5> hosts_;
   std::deque<Lead> leads_;         // The last has the epoch that etcd has.
@@ -216,10 +218,7 @@ class LogSimulation {
 };
 
 TEST(InputLog, NoSafeEntryIsLostUnderRandomFaults) {
-  for (std::uint64_t seed = 0; seed < 3000 && !HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("seed {}", seed));
-    LogSimulation(seed).Run();
-  }
+  simulation::ForEachSeed(3000, [](std::uint64_t seed) { LogSimulation(seed).Run(); });
 }
 
 }  // namespace

@@ -2,5 +2,13 @@ find_package(spdlog REQUIRED)
 
 tine_library(node
   SOURCES catalog.cc collector.cc computation.cc lead.cc lead_log.cc leads.cc log_folder.cc node.cc peer_service.cc
-          peers.cc scrubber.cc steward.cc task_services.cc user_service.cc worker_pool.cc
+          peers.cc roles.cc scrubber.cc steward.cc task_services.cc user_service.cc worker_pool.cc
   LINKS tine_catalog tine_cluster tine_engine tine_trail spdlog::spdlog)
+
+# The sanitizers, too, replace the C library's threads.
+if(NOT TINE_SANITIZE)
+  tine_test(node
+    SOURCES simulation_test.cc testing/model_client.cc testing/model_engine.cc testing/simulated_cluster.cc
+            testing/ordeal.cc testing/simulated_etcd.cc testing/trial.cc
+    LINKS tine_schedule_testing tine_simulated_system)
+endif()

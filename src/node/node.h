@@ -7,6 +7,9 @@
 
 namespace tine {
 
+class NodeNetwork;
+class Roles;
+
 // One node of a cluster: it computes tasks, leads runs, keeps its share of saved runs, and answers clients.
 // Destroying it stops it, and other nodes take over what it led.
 class Node {
@@ -16,9 +19,10 @@ class Node {
   ~Node();
 
  private:
-  struct Parts;
-  explicit Node(std::unique_ptr<Parts> parts);
-  std::unique_ptr<Parts> parts_;
+  Node(std::unique_ptr<NodeNetwork> network, std::unique_ptr<Roles> roles);
+
+  std::unique_ptr<NodeNetwork> network_;
+  std::unique_ptr<Roles> roles_;
 };
 
 }  // namespace tine

@@ -1,57 +1,16 @@
-// Random programs on random clusters under random faults. To sweep further, or to repeat one seed:
-//   TINE_FIRST_SEED=1000 TINE_SEEDS=100000 build/src/schedule/schedule_test --gtest_filter='RandomFaults.*'
+// Random programs on random clusters of Schedulers, under random faults.
 
 #include <gtest/gtest.h>
 
 #include "schedule/testing/simulation.h"
+#include "simulation/seeds.h"
 
 namespace tine::schedule::testing {
 namespace {
 
 using namespace std::chrono_literals;
 
-std::uint64_t FromEnvironment(const char* name, std::uint64_t otherwise) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::stoull(text) : otherwise;
-}
-
-void InjectFault(Simulation& cluster, std::uint32_t nodes) {
-  const auto any_node = [&] { return NodeId(cluster.Below(nodes)); };
-  const NodeId node = any_node();
-  const Duration time = 1ms * static_cast<int>(cluster.Below(1U << (4 + cluster.Below(11))));
-  switch (cluster.Below(4)) {
-    case 0:
-      return cluster.Crash(node, time);
-    case 1:
-      return cluster.Pause(node, time);
-    case 2:
-      return cluster.CutOneWay(node, any_node(), time);
-    default:
-      for (std::uint32_t other = 0; other < nodes; ++other) {
-        cluster.CutOneWay(node, NodeId{other}, time);
-        cluster.CutOneWay(NodeId{other}, node, time);
-      }
-  }
-}
-
-void CheckSeed(std::uint64_t seed) {
-  SCOPED_TRACE(fmt::format("repeat with TINE_FIRST_SEED={} TINE_SEEDS=1", seed));
-  std::mt19937_64 random(seed);
-  const auto nodes = static_cast<std::uint32_t>(1 + random() % 9);
-  Simulation cluster(seed, nodes, static_cast<std::uint32_t>(1 + random() % 3));
-  const auto chance = [&](double most) { return most * static_cast<double>(random() % 4) / 3; };
-  cluster.SetWeather({chance(0.1), chance(0.1), chance(0.05), chance(0.003)});
-
-  std::vector<const Job*> jobs;
-  for (const char* user : {"ann", "bob"}) {
-    jobs.push_back(&cluster.Submit(RandomProgram(random()), NodeId(cluster.Below(nodes)), user));
-  }
-  for (std::uint64_t faults = cluster.Below(16); faults > 0; --faults) {
-    cluster.RunFor(1ms * static_cast<int>(cluster.Below(2000)));
-    InjectFault(cluster, nodes);
-  }
-  cluster.SetWeather({});
-
+void CheckOutcome(Simulation& cluster, const std::vector<const Job*>& jobs) {
   ASSERT_TRUE(cluster.RunUntil([&] { return cluster.AllEnded(); }, 300s)) << "no progress after the faults stopped";
   for (const Job* job : jobs) {
     const Answer* answer = std::get_if<Answer>(&*job->ending);
@@ -61,9 +20,38 @@ void CheckSeed(std::uint64_t seed) {
   EXPECT_TRUE(cluster.RunUntil([&] { return cluster.AllForgotten(); }, 300s)) << "a run was never freed";
 }
 
+// On 1 to 9 nodes, unless it is told how many. Returns the trace.
+std::uint64_t CheckSeed(std::uint64_t seed, std::uint32_t widest_fork = 20, std::uint32_t node_count = 0) {
+  std::mt19937_64 random(seed);
+  const auto nodes = node_count > 0 ? node_count : static_cast<std::uint32_t>(1 + random() % 9);
+  Simulation cluster(seed, nodes, static_cast<std::uint32_t>(1 + random() % 3));
+  const auto chance = [&](double most) { return most * static_cast<double>(random() % 4) / 3; };
+  cluster.SetWeather({chance(0.1), chance(0.1), chance(0.05), chance(0.003)});
+
+  std::vector<const Job*> jobs;
+  for (const char* user : {"ann", "bob"}) {
+    jobs.push_back(&cluster.Submit(RandomProgram(random(), widest_fork), NodeId(cluster.Below(nodes)), user));
+  }
+  for (std::uint64_t faults = cluster.Below(16); faults > 0; --faults) {
+    cluster.RunFor(1ms * static_cast<int>(cluster.Below(2000)));
+    cluster.InjectFault(nodes);
+  }
+  cluster.SetWeather({});
+
+  CheckOutcome(cluster, jobs);
+  return cluster.trace();
+}
+
 TEST(RandomFaults, EveryJobFinishesWithTheSerialAnswerAndIsFreed) {
-  const std::uint64_t first = FromEnvironment("TINE_FIRST_SEED", 0);
-  for (std::uint64_t i = 0; i < FromEnvironment("TINE_SEEDS", 400); ++i) CheckSeed(first + i);
+  simulation::ForEachSeed(400, [](std::uint64_t seed) { CheckSeed(seed); });
+}
+
+TEST(RandomFaults, TheSameHoldsOnAThousandNodes) {
+  simulation::ForEachSeed(1, [](std::uint64_t seed) { CheckSeed(seed, 500, 1000); });
+}
+
+TEST(RandomFaults, ASeedRepeatsExactly) {
+  simulation::ForEachSeed(10, [](std::uint64_t seed) { EXPECT_EQ(CheckSeed(seed), CheckSeed(seed)); });
 }
 
 }  // namespace

@@ -10,7 +10,7 @@ constexpr std::uint32_t kFirstJoined = 2;  // In a random program, the children 
 
 Bytes SavedBlob(std::uint32_t number) { return Encode(std::string("saved"), number % kSavedBlobs); }
 
-Answer RunSerially(const ModelProgram& program, const TaskSpec& spec, BlobMap& blobs) {
+Answer RunSerially(const ModelProgram& program, const ModelClock& clock, const TaskSpec& spec, BlobMap& blobs) {
   ModelTask task(program, spec);
   std::map<std::uint32_t, std::shared_ptr<const ForkSpec>> forks;
   std::map<std::uint32_t, std::vector<Range>> grants;
@@ -23,15 +23,17 @@ Answer RunSerially(const ModelProgram& program, const TaskSpec& spec, BlobMap& b
       grants[grant->first_child + grant->index].push_back(grant->range);
     } else if (const auto* join = std::get_if<Join>(&request)) {
       const TaskSpec child{forks[join->first_child], join->index, grants[join->first_child + join->index]};
-      task.Deliver({RunSerially(program, child, blobs)});
+      task.Deliver({RunSerially(program, clock, child, blobs)});
+    } else if (const auto* reading = std::get_if<ClockReading>(&request)) {
+      task.Deliver(clock(*reading));
     }
   }
 }
 
 }  // namespace
 
-ModelProgram RandomProgram(std::uint64_t seed) {
-  return [seed](const TaskId& task) -> Script {
+ModelProgram RandomProgram(std::uint64_t seed, std::uint32_t widest_fork) {
+  return [=](const TaskId& task) -> Script {
     std::mt19937_64 random(std::to_underlying(FingerprintOf(Encode(seed, task))));
     const auto below = [&](std::uint32_t bound) { return static_cast<std::uint32_t>(random() % bound); };
     if (!task.is_root() && task.number() < kFirstJoined) {
@@ -44,12 +46,26 @@ ModelProgram RandomProgram(std::uint64_t seed) {
     if (forks) script.push_back({Op::kFork, kFirstJoined});
     if (forks && below(3) != 0) script.push_back({Op::kAbandon});
     for (std::uint32_t rounds = forks ? 1 + below(3) : 0; rounds > 0; --rounds) {
-      script.insert(script.end(), {{Op::kFork, 1 + below(task.is_root() ? 20 : 4)}, {Op::kCompute, below(20)}});
+      script.insert(script.end(),
+                    {{Op::kFork, 1 + below(task.is_root() ? widest_fork : 4)}, {Op::kCompute, below(20)}});
       script.insert(script.end(), {{Op::kJoin}, {Op::kRead}, {Op::kWrite}});
       if (!task.is_root() && below(8) == 0) script.push_back({Op::kNeedHeap});
     }
     if (!task.is_root() && below(20) == 0) script.push_back({Op::kNeedHeap});
     script.insert(script.end(), {{Op::kCompute, below(1U << below(11))}, {Op::kRead}, {Op::kWrite}});
+    return script;
+  };
+}
+
+ModelProgram WithLoggedCalls(ModelProgram program) {
+  return [program = std::move(program)](const TaskId& task) {
+    if (!task.is_root() && task.number() % 2 != 0) return program(task);
+    Script script;
+    for (const Op& op : program(task)) {
+      if (op.kind == Op::kFork) script.push_back({Op::kReadClock});
+      script.push_back(op);
+    }
+    script.push_back({Op::kReadClock});
     return script;
   };
 }
@@ -81,8 +97,15 @@ ModelTask::Request ModelTask::Next(BlobMap& blobs) {
   return End(/*needs_heap=*/false);
 }
 
+void ModelTask::Deliver(Duration time) {
+  Mix(time.count());
+  ++clock_readings_;
+  ++next_op_;
+}
+
 std::optional<ModelTask::Request> ModelTask::Step(const Op& op, BlobMap& blobs) {
   if (op.kind == Op::kJoin) return StepJoin();
+  if (op.kind == Op::kReadClock) return ClockReading{spec_.id(), clock_readings_};
   if (op.kind == Op::kReadSaved) return Read({HashBytes(SavedBlob(op.amount))}, blobs);
   if (op.kind == Op::kRead && !state_.blobs.empty())
     return Read(state_.blobs[state_.value % state_.blobs.size()], blobs);
@@ -153,9 +176,9 @@ Ending ModelTask::End(bool needs_heap) const {
   return Answer{bytes, FingerprintOf(*bytes), needs_heap};
 }
 
-Answer RunSerially(const ModelProgram& program) {
+Answer RunSerially(const ModelProgram& program, const ModelClock& clock) {
   BlobMap blobs = SavedBlobs();
-  return RunSerially(program, {}, blobs);
+  return RunSerially(program, clock, {}, blobs);
 }
 
 }  // namespace tine::schedule::testing

@@ -23,6 +23,7 @@ struct Op {
     kReadSaved,
     kWrite,
     kNeedHeap,
+    kReadClock,
   };
   Kind kind;
   std::uint32_t amount = 0;
@@ -31,7 +32,16 @@ using Script = std::vector<Op>;
 using ModelProgram = std::function<Script(const TaskId&)>;
 
 // Nested forks of uneven tasks, with endless children that are never joined and requests for heap.
-ModelProgram RandomProgram(std::uint64_t seed);
+ModelProgram RandomProgram(std::uint64_t seed, std::uint32_t widest_fork = 20);
+// The same program, but some of its tasks read the clock: before they fork, and before they end.
+ModelProgram WithLoggedCalls(ModelProgram program);
+
+// A task's logged call, and how many it has made before.
+struct ClockReading {
+  TaskId task;
+  std::uint32_t position = 0;
+};
+using ModelClock = std::function<Duration(const ClockReading&)>;
 
 // What the program and inputs consist of.
 const BlobMap& SavedBlobs();
@@ -56,13 +66,16 @@ class ModelTask {
   struct Abandon {
     std::uint32_t first_child;
   };
-  // After a Ref, that blob must be in the map; after a Join, Deliver must have been called. Otherwise it is repeated.
-  using Request = std::variant<Compute, Ref, std::shared_ptr<const ForkSpec>, Join, Grant, Abandon, Ending>;
+  // After a Ref, that blob must be in the map; after a Join or a ClockReading, Deliver must have been called. Otherwise
+  // it is repeated.
+  using Request =
+      std::variant<Compute, Ref, std::shared_ptr<const ForkSpec>, Join, Grant, Abandon, ClockReading, Ending>;
 
   ModelTask(const ModelProgram& program, TaskSpec spec);
 
   Request Next(BlobMap& blobs);
   void Deliver(std::vector<Ending> endings) { delivered_.assign(endings.begin(), endings.end()); }
+  void Deliver(Duration time);
 
  private:
   std::optional<Request> Step(const Op& op, BlobMap& blobs);
@@ -79,12 +92,14 @@ class ModelTask {
   ModelState state_;
   std::size_t inherited_ = 0;
   std::uint32_t forked_ = 0;
+  std::uint32_t clock_readings_ = 0;
   std::size_t grants_used_ = 0;
   std::vector<Join> open_;
   std::deque<Ending> delivered_;
 };
 
 // The root's result, by plain recursion with no scheduler.
-Answer RunSerially(const ModelProgram& program);
+Answer RunSerially(
+    const ModelProgram& program, const ModelClock& clock = [](const ClockReading&) { return Duration(); });
 
 }  // namespace tine::schedule::testing

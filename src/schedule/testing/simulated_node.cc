@@ -1,24 +1,23 @@
 #include "schedule/testing/simulated_node.h"
 
-#include "schedule/testing/simulation.h"
+#include "schedule/testing/compute_world.h"
 
 namespace tine::schedule::testing {
 
 using namespace std::chrono_literals;
 
-SimulatedNode::SimulatedNode(Simulation& simulation, NodeId id, std::uint32_t slots)
-    : simulation_(simulation),
+SimulatedNode::SimulatedNode(ComputeWorld& world, NodeId id, std::uint32_t slots)
+    : world_(world),
       id_(id),
-      scheduler_({.self = id, .slots = slots, .has_blob = [this](RunId run, const Hash& hash) {
-                    return blobs_.contains(run) && blobs_[run].contains(hash);
-                  }}) {}
+      scheduler_({.self = id, .slots = slots, .has_blob = std::bind_front(&SimulatedNode::Has, this)}) {}
 
 void SimulatedNode::Tell(const std::function<void(Scheduler&)>& event) {
-  scheduler_.Advance(simulation_.now());
+  scheduler_.Advance(world_.now());
   event(scheduler_);
   std::vector<Effect> effects;
   scheduler_.TakeEffects(effects);
   for (const Effect& effect : effects) std::visit([&](const auto& alternative) { Apply(alternative); }, effect);
+  world_.most_attempts_ = std::max(world_.most_attempts_, attempts_.size());
   ScheduleTick();
 }
 
@@ -28,11 +27,11 @@ void SimulatedNode::Store(RunId run, const Bytes& blob) {
   Tell([&](Scheduler& scheduler) { scheduler.OnBlobStored(run, HashBytes(blob)); });
 }
 
-void SimulatedNode::Fetch(RunId run, const Ref& ref, std::function<bool()> wanted, std::function<void()> then) {
+void SimulatedNode::Fetch(RunId run, const Ref& ref, std::function<bool()> wanted, Fetched then) {
   if (!wanted() || !scheduler_.ticket(run)) return;
   const auto arrived = std::make_shared<bool>(false);
-  waiting_.emplace(std::pair(run, ref.hash), [=] {
-    if (!std::exchange(*arrived, true) && wanted()) then();
+  waiting_.emplace(std::pair(run, ref.hash), [=](const std::optional<Error>& error) {
+    if (!std::exchange(*arrived, true) && wanted()) then(error);
   });
   Later(1s, [=, this] {
     if (!std::exchange(*arrived, true)) Fetch(run, ref, wanted, then);
@@ -41,13 +40,13 @@ void SimulatedNode::Fetch(RunId run, const Ref& ref, std::function<bool()> wante
 }
 
 void SimulatedNode::Later(Duration delay, std::function<void()> action) {
-  simulation_.AtNode(id_, delay, std::move(action));
+  world_.AtNode(id_, delay, std::move(action));
 }
 
 void SimulatedNode::ScheduleTick() {
   const std::optional<Duration> period = scheduler_.TickPeriod();
-  if (!period || (next_tick_ && *next_tick_ <= simulation_.now() + *period)) return;
-  next_tick_ = simulation_.now() + *period;
+  if (!period || (next_tick_ && *next_tick_ <= world_.now() + *period)) return;
+  next_tick_ = world_.now() + *period;
   Later(*period, [this, due = next_tick_] {
     if (next_tick_ != due) return;
     next_tick_.reset();
@@ -59,7 +58,7 @@ void SimulatedNode::Continue(std::uint64_t serial) {
   const auto found = attempts_.find(serial);
   if (found == attempts_.end()) return;
   Attempt& attempt = found->second;
-  if (simulation_.SandboxFails()) return Serve(attempt, Ending(Error{ErrorKind::kUnavailable, "sandbox killed"}));
+  if (world_.SandboxFails()) return Serve(attempt, Ending(Error{ErrorKind::kUnavailable, "sandbox killed"}));
   std::visit([&](const auto& request) { Serve(attempt, request); }, attempt.task.Next(blobs_[attempt.id.run]));
 }
 
@@ -68,27 +67,27 @@ void SimulatedNode::ContinueAfter(Duration delay, std::uint64_t serial) {
 }
 
 void SimulatedNode::Apply(const Send& send) {
-  simulation_.Transmit(id_, send.to, [from = id_, bytes = Encode(send.message)](SimulatedNode& node) {
+  world_.Carry(id_, send.to, [from = id_, bytes = Encode(send.message)](SimulatedNode& node) {
     node.Tell([&](Scheduler& scheduler) { scheduler.OnMessage(from, Decode<Message>(bytes, "message").value()); });
   });
 }
 
 void SimulatedNode::Apply(const StartAttempt& start) {
-  Job& job = simulation_.job(start.id.run);
-  if (start.lined_up && simulation_.Below(4) == 0) {
+  Job& job = world_.job(start.id.run);
+  if (start.lined_up && world_.Below(4) == 0) {
     return Later(1ms, [this, id = start.id] { Tell([&](Scheduler& scheduler) { scheduler.PutBack(id); }); });
   }
   if (start.lined_up) Later(1ms, [this, id = start.id] { Tell([&](Scheduler& scheduler) { scheduler.Promote(id); }); });
   ++job.starts[start.id.task];
-  attempts_.emplace(start.id.serial, Attempt{start.id, ModelTask(job.program, start.spec), simulation_.now()});
+  attempts_.emplace(start.id.serial, Attempt{start.id, ModelTask(job.program, start.spec), world_.now(), start.ticket});
   ContinueAfter({}, start.id.serial);
 }
 
 void SimulatedNode::Apply(const SendBlob& send) {
-  ++simulation_.traffic(id_).copies_sent[send.hash];
+  ++world_.traffic(id_).copies_sent[send.hash];
   const Bytes& blob = blobs_.at(send.run).at(send.hash);
-  Later(simulation_.QueueBlob(id_), [this, send, blob] {
-    simulation_.Transmit(id_, send.to, [from = id_, run = send.run, blob](SimulatedNode& node) {
+  Later(world_.QueueBlob(id_), [this, send, blob] {
+    world_.Carry(id_, send.to, [from = id_, run = send.run, blob](SimulatedNode& node) {
       node.Tell([&](Scheduler& scheduler) { scheduler.OnCargo(from); });
       node.Store(run, blob);
     });
@@ -96,22 +95,24 @@ void SimulatedNode::Apply(const SendBlob& send) {
 }
 
 void SimulatedNode::Apply(const LoadSaved& load) {
-  Later(1ms, [this, load] {
-    if (!load.own_disk_only) return Store(load.ticket->run, SavedBlobs().at(load.hash));
-    Tell([&](Scheduler& scheduler) { scheduler.OnSavedMissing(load.ticket->run, load.hash, {ErrorKind::kNotFound}); });
+  world_.Load(id_, load, [this, run = load.ticket->run, hash = load.hash](const Result<Bytes>& blob) {
+    if (blob) return Store(run, *blob);
+    Tell([&](Scheduler& scheduler) { scheduler.OnSavedMissing(run, hash, blob.error()); });
   });
 }
 
 void SimulatedNode::Apply(const FetchEnded& ended) {
-  while (auto waiter = waiting_.extract({ended.run, ended.hash})) Later({}, std::move(waiter.mapped()));
+  while (auto waiter = waiting_.extract({ended.run, ended.hash})) {
+    Later({}, std::bind_front(std::move(waiter.mapped()), ended.error));
+  }
 }
 
 void SimulatedNode::Apply(const RootEnded& ended) {
-  Later({}, [this, ended] { simulation_.OnRootEnded(*this, ended); });
+  Later({}, [this, ended] { world_.OnRootEnded(id_, ended); });
 }
 
 void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Compute& compute) {
-  if (compute.time) ContinueAfter(*compute.time * simulation_.slowness(id_), attempt.id.serial);
+  if (compute.time) ContinueAfter(*compute.time * world_.slowness(id_), attempt.id.serial);
 }
 
 void SimulatedNode::Serve(Attempt& attempt, const Ref& ref) {
@@ -122,8 +123,9 @@ void SimulatedNode::Serve(Attempt& attempt, const Ref& ref) {
   });
   Fetch(
       id.run, ref, [=, this] { return attempts_.contains(id.serial); },
-      [=, this] {
+      [=, this](const std::optional<Error>& error) {
         *waiting = false;
+        if (error) return Serve(attempts_.at(id.serial), Ending(*error));
         Tell([&](Scheduler& scheduler) { scheduler.SetFetching(id, false); });
         Continue(id.serial);
       });
@@ -132,6 +134,16 @@ void SimulatedNode::Serve(Attempt& attempt, const Ref& ref) {
 void SimulatedNode::Serve(Attempt& attempt, const std::shared_ptr<const ForkSpec>& fork) {
   ContinueAfter({}, attempt.id.serial);
   Tell([&](Scheduler& scheduler) { scheduler.Fork(attempt.id, fork); });
+}
+
+void SimulatedNode::Serve(Attempt& attempt, const ClockReading& reading) {
+  world_.ReadClock(id_, *attempt.ticket, reading, [this, serial = attempt.id.serial](const Result<Duration>& time) {
+    const auto found = attempts_.find(serial);
+    if (found == attempts_.end()) return;
+    if (!time) return Serve(found->second, Ending(time.error()));
+    found->second.task.Deliver(*time);
+    Continue(serial);
+  });
 }
 
 void SimulatedNode::Serve(Attempt& attempt, const Join& join) {
@@ -154,8 +166,8 @@ void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Abandon& abandon) {
 
 void SimulatedNode::Serve(Attempt& attempt, const Ending& ending) {
   const AttemptId id = attempt.id;
-  if (std::holds_alternative<Answer>(ending)) simulation_.job(id.run).finished_on[id.task] = id_;
-  const Cost cost{.wall = simulation_.now() - attempt.started};
+  if (std::holds_alternative<Answer>(ending)) world_.job(id.run).finished_on[id.task] = id_;
+  const Cost cost{.wall = world_.now() - attempt.started};
   attempts_.erase(id.serial);
   Tell([&](Scheduler& scheduler) { scheduler.Finish(id, ending, cost); });
 }

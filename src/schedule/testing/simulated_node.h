@@ -5,28 +5,33 @@
 
 namespace tine::schedule::testing {
 
-class Simulation;
+class ComputeWorld;
 
 // The shipped Scheduler under a driver that runs ModelTasks in simulated time. A restart makes a new one.
 class SimulatedNode {
  public:
-  SimulatedNode(Simulation& simulation, NodeId id, std::uint32_t slots);
+  using Fetched = std::function<void(const std::optional<Error>&)>;
+
+  SimulatedNode(ComputeWorld& world, NodeId id, std::uint32_t slots);
 
   // Gives the scheduler an event, and carries out the effects.
   void Tell(const std::function<void(Scheduler&)>& event);
   void Store(RunId run, const Bytes& blob);
-  // Calls `then` once the blob is here, unless the run is forgotten or `wanted` stops being true first.
-  void Fetch(RunId run, const Ref& ref, std::function<bool()> wanted, std::function<void()> then);
+  // Calls `then` once the blob is here or never will be, unless the run is forgotten or `wanted` stops being true
+  // first.
+  void Fetch(RunId run, const Ref& ref, std::function<bool()> wanted, Fetched then);
 
   // It has no run, attempt or blob.
   bool empty() const { return !scheduler_.TickPeriod() && attempts_.empty() && blobs_.empty(); }
-  std::size_t attempts() const { return attempts_.size(); }
+  const Bytes& blob(RunId run, const Hash& hash) const { return blobs_.at(run).at(hash); }
+  bool Has(RunId run, const Hash& hash) const { return blobs_.contains(run) && blobs_.at(run).contains(hash); }
 
  private:
   struct Attempt {
     AttemptId id;
     ModelTask task;
     Time started;
+    std::shared_ptr<const RunTicket> ticket;
   };
 
   void Later(Duration delay, std::function<void()> action);
@@ -47,17 +52,18 @@ class SimulatedNode {
   void Serve(Attempt& attempt, const ModelTask::Compute& compute);
   void Serve(Attempt& attempt, const Ref& ref);
   void Serve(Attempt& attempt, const std::shared_ptr<const ForkSpec>& fork);
+  void Serve(Attempt& attempt, const ClockReading& reading);
   void Serve(Attempt& attempt, const Join& join);
   void Serve(Attempt& attempt, const ModelTask::Grant& grant);
   void Serve(Attempt& attempt, const ModelTask::Abandon& abandon);
   void Serve(Attempt& attempt, const Ending& ending);
 
-  Simulation& simulation_;
+  ComputeWorld& world_;
   NodeId id_;
   Scheduler scheduler_;
   std::map<RunId, BlobMap> blobs_;
   std::map<std::uint64_t, Attempt> attempts_;
-  std::multimap<std::pair<RunId, Hash>, std::function<void()>> waiting_;
+  std::multimap<std::pair<RunId, Hash>, Fetched> waiting_;
   std::optional<Time> next_tick_;
 };
 

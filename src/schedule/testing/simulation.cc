@@ -10,8 +10,7 @@ constexpr Duration kMembershipLease = 2s;
 }  // namespace
 
 Simulation::Simulation(std::uint64_t seed, std::uint32_t nodes, std::uint32_t slots)
-    : random_(seed), slots_(slots), hosts_(nodes) {
-  for (std::uint32_t i = 0; i < nodes; ++i) hosts_[i].node = std::make_unique<SimulatedNode>(*this, NodeId{i}, slots);
+    : ComputeWorld(seed, nodes, slots) {
   PublishMembers();
 }
 
@@ -22,92 +21,42 @@ const Job& Simulation::Submit(ModelProgram program, NodeId lead, std::string use
   return job;
 }
 
-bool Simulation::RunUntil(const std::function<bool()>& condition, Duration limit) {
-  const Time deadline = now_ + limit;
-  while (!condition()) {
-    if (events_.empty() || events_.begin()->first > deadline) {
-      now_ = deadline;
-      return false;
-    }
-    const auto event = events_.extract(events_.begin());
-    now_ = event.key();
-    event.mapped()();
-  }
-  return true;
-}
-
-void Simulation::RunFor(Duration time) {
-  RunUntil([] { return false; }, time);
-}
-
 bool Simulation::AllEnded() const {
   return std::ranges::all_of(jobs_, [](const auto& entry) { return entry.second.ending.has_value(); });
 }
 
-bool Simulation::AllForgotten() const {
-  return std::ranges::all_of(hosts_, [](const Host& host) { return !host.node || host.node->empty(); });
+void Simulation::OnCrash(NodeId node) {
+  ComputeWorld::OnCrash(node);
+  At(kMembershipLease, [=, this] { ReplaceLeads(node); });
 }
 
-void Simulation::Crash(NodeId node, Duration down_for) {
-  Host& crashed = host(node);
-  if (!crashed.node) return;
-  crashed.node.reset();
-  ++crashed.incarnation;
-  crashed.paused_until = now_;
-  At(kMembershipLease, [=, this] { ReplaceLeads(node); });
-  At(down_for, [=, this] {
-    host(node).node = std::make_unique<SimulatedNode>(*this, node, slots_);
-    PublishMembers();
-  });
+void Simulation::OnRestart(NodeId node) {
+  ComputeWorld::OnRestart(node);
+  PublishMembers();
 }
 
 void Simulation::Pause(NodeId node, Duration time) {
-  host(node).paused_until = std::max(host(node).paused_until, now_ + time);
+  World::Pause(node, time);
   if (time <= kMembershipLease) return;
   At(kMembershipLease, [=, this] { ReplaceLeads(node); });
   At(time, [this] { PublishMembers(); });
 }
 
-void Simulation::CutOneWay(NodeId from, NodeId to, Duration time) {
-  At(time, [this, cut = cuts_.emplace(from, to)] { cuts_.erase(cut); });
-}
-
-void Simulation::At(Duration delay, std::function<void()> action) { events_.emplace(now_ + delay, std::move(action)); }
-
-void Simulation::AtNode(NodeId node, Duration delay, std::function<void()> action) {
-  At(delay, [this, node, incarnation = host(node).incarnation, action = std::move(action)] {
-    const Host& target = host(node);
-    if (!target.node || target.incarnation != incarnation) return;
-    if (target.paused_until > now_) return AtNode(node, target.paused_until - now_, action);
-    action();
-    most_attempts_ = std::max(most_attempts_, target.node->attempts());
+void Simulation::Load(NodeId node, const LoadSaved& load, std::function<void(Result<Bytes>)> then) {
+  AtNode(node, 1ms, [load, then = std::move(then)] {
+    if (load.own_disk_only) return then(Fail(ErrorKind::kNotFound, "not here"));
+    then(SavedBlobs().at(load.hash));
   });
 }
 
-void Simulation::Transmit(NodeId from, NodeId to, const std::function<void(SimulatedNode&)>& deliver) {
-  if (cuts_.contains({from, to}) || Chance(weather_.loss)) return;
-  if (!host(to).node && Chance(0.5)) {
-    AtNode(from, 1ms, [=, this] { host(from).node->Tell([&](Scheduler& scheduler) { scheduler.OnLoss(to); }); });
-  }
-  for (int copies = 1 + Chance(weather_.duplication); copies > 0; --copies) {
-    const Duration delay = 100us + 1us * static_cast<int>(Below(Chance(weather_.long_delay) ? 2'000'000 : 200));
-    // It may reach a later incarnation than it was meant for.
-    At(delay, [=, this] {
-      ++traffic(to).messages_received;
-      AtNode(to, {}, [=, this] { deliver(*host(to).node); });
-    });
-  }
+void Simulation::ReadClock(NodeId node, const RunTicket& /*ticket*/, const ClockReading& /*reading*/,
+                           std::function<void(Result<Duration>)> then) {
+  AtNode(node, 1ms, [then = std::move(then)] { then(Duration()); });
 }
 
-Duration Simulation::QueueBlob(NodeId from) {
-  Host& sender = host(from);
-  sender.link_busy_until = std::max(sender.link_busy_until, now_) + sender.time_per_blob;
-  return sender.link_busy_until - now_;
-}
-
-void Simulation::OnRootEnded(SimulatedNode& lead, const RootEnded& ended) {
+void Simulation::OnRootEnded(NodeId lead, const RootEnded& ended) {
   const Answer* answer = std::get_if<Answer>(&ended.ending);
-  ReadOutputs(lead, ended, answer ? Decode<ModelState>(*answer->bytes, "result")->blobs : std::vector<Ref>());
+  ReadOutputs(node(lead), ended, answer ? Decode<ModelState>(*answer->bytes, "result")->blobs : std::vector<Ref>());
 }
 
 void Simulation::ReadOutputs(SimulatedNode& lead, const RootEnded& ended, std::vector<Ref> unread) {
@@ -116,32 +65,34 @@ void Simulation::ReadOutputs(SimulatedNode& lead, const RootEnded& ended, std::v
   if (!current()) return;
   if (unread.empty()) {
     job.ending = ended.ending;
-    job.ended_at = now_;
+    job.ended_at = now();
     return lead.Tell([&](Scheduler& scheduler) { scheduler.EndRun(ended.run, ended.epoch); });
   }
   lead.Tell([&](Scheduler& scheduler) { scheduler.Prefetch(ended.run, unread); });
   const Ref ref = unread.back();
   unread.pop_back();
-  lead.Fetch(ended.run, ref, current, [=, this, &lead] { ReadOutputs(lead, ended, unread); });
+  lead.Fetch(ended.run, ref, current, [=, this, &lead](const std::optional<Error>& error) {
+    ReadOutputs(lead, error ? RootEnded{ended.run, ended.epoch, *error} : ended, unread);
+  });
 }
 
 void Simulation::Lead(const Job& job) {
   AtNode(job.ticket.lead, {}, [this, ticket = job.ticket] {
-    host(ticket.lead).node->Tell([&](Scheduler& scheduler) {
+    node(ticket.lead).Tell([&](Scheduler& scheduler) {
       if (scheduler.Lead(ticket)) scheduler.StartRoot(ticket.run, ticket.epoch);
     });
   });
 }
 
-void Simulation::ReplaceLeads(NodeId node) {
+void Simulation::ReplaceLeads(NodeId lost) {
   PublishMembers();
   const std::vector<NodeId> members = Members();
-  if (members.empty()) return At(1s, [=, this] { ReplaceLeads(node); });
+  if (members.empty()) return At(1s, [=, this] { ReplaceLeads(lost); });
   for (auto& [run, job] : jobs_) {
-    if (job.ticket.lead != node) continue;
+    if (job.ticket.lead != lost) continue;
     // A lead that was only paused finds out sooner or later that it is no longer one.
-    AtNode(node, 1s * static_cast<int>(Below(20)), [this, node, old = job.ticket] {
-      host(node).node->Tell([&](Scheduler& scheduler) { scheduler.Resign(old.run, old.epoch); });
+    AtNode(lost, dice().Below(20s), [this, lost, old = job.ticket] {
+      node(lost).Tell([&](Scheduler& scheduler) { scheduler.Resign(old.run, old.epoch); });
     });
     if (job.ending) continue;
     job.ticket.epoch = Epoch{std::to_underlying(job.ticket.epoch) + 1};
@@ -153,15 +104,15 @@ void Simulation::ReplaceLeads(NodeId node) {
 
 void Simulation::PublishMembers() {
   const auto members = std::make_shared<const std::vector<NodeId>>(Members());
-  for (const NodeId node : *members) {
-    AtNode(node, {}, [=, this] { host(node).node->Tell([&](Scheduler& scheduler) { scheduler.SetPeers(*members); }); });
+  for (const NodeId member : *members) {
+    AtNode(member, {}, [=, this] { node(member).Tell([&](Scheduler& scheduler) { scheduler.SetPeers(*members); }); });
   }
 }
 
 std::vector<NodeId> Simulation::Members() {
   std::vector<NodeId> members;
-  for (std::uint32_t i = 0; i < hosts_.size(); ++i) {
-    if (hosts_[i].node && hosts_[i].paused_until <= now_) members.push_back(NodeId{i});
+  for (std::uint32_t i = 0; i < node_count(); ++i) {
+    if (up(NodeId{i}) && !paused(NodeId{i})) members.push_back(NodeId{i});
   }
   return members;
 }

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "cluster/config.h"
+#include "node/peer_service.h"
+#include "node/steward.h"
+#include "node/task_services.h"
+#include "node/user_service.h"
+
+namespace tine {
+
+// All that a node does, wired to whatever network, etcd and engine it is given: real ones, or a simulation's.
+class Roles {
+ public:
+  // Start the transport and the membership afterwards, and stop them before destroying the Roles.
+  struct Surroundings {
+    Transport& transport;
+    etcd::KeyValueStore& store;
+    etcd::Membership& membership;
+    std::function<decltype(Engine::Start)> start_engine;
+  };
+
+  static Result<std::unique_ptr<Roles>> Start(const NodeConfig& config, const Surroundings& surroundings);
+  ~Roles();
+
+  void Serve(const ClientRequest& client) { user_service_.Handle(client); }
+
+  Holdings& holdings() { return holdings_; }
+  SharedLogReplica& logs() { return logs_; }
+
+ private:
+  Roles(const NodeConfig& config, const Surroundings& surroundings, std::unique_ptr<Vault> vault);
+  void OnMembership(const etcd::LiveNodes& live);
+
+  // Each uses only those above it, but for the handlers, which run only while the network does.
+  std::unique_ptr<Vault> vault_;
+  Holdings holdings_;
+  SharedLogReplica logs_;
+  RunTable table_;
+  Peers peers_;
+  const Catalog catalog_{table_, peers_, *vault_, holdings_};
+  TaskServices task_services_{catalog_};
+  std::unique_ptr<Engine> engine_;
+  Leads leads_;
+  Steward steward_{catalog_};
+  Collector collector_{catalog_, logs_, leads_};
+  std::jthread scrubber_;
+  PeerService peer_service_{catalog_, logs_, leads_, collector_};
+  UserService user_service_{catalog_};
+};
+
+}  // namespace tine
