@@ -31,11 +31,13 @@ struct Scheduler::Entry {
 
   // Lowest first. Work that costs more to bring here than it is worth is only for a slot that would otherwise idle.
   // Before that come the user who has had least, then that user's work that is here already, then runs whose data is,
-  // then those that have had least, then the oldest.
+  // then the smallest, then the oldest. So runs are finished one by one, and a node that dies loses little.
   auto Standing() const {
     const bool here = run.tasks().HasWorkHere();
+    // Past usage counts too, or a run of endless small rounds would always look small.
+    const Duration size = run.tasks().forks().BacklogTime() + usage / 4;
     return std::tuple(!here && !run.tasks().invited_urgently(), user_usage / kUserQuantum, !here,
-                      !run.crew().enlisted(), std::bit_width(static_cast<std::uint64_t>(usage / kRunQuantum)), arrival);
+                      !run.crew().enlisted(), std::bit_width(static_cast<std::uint64_t>(size / kRunQuantum)), arrival);
   }
 
   Run run;
