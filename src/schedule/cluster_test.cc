@@ -88,16 +88,17 @@ TEST(Cluster, BacksUpThePausedNodesTasksWithinTwoSeconds) {
   EXPECT_LT(job.ended_at, 2s);
 }
 
-TEST(Cluster, ANewLeadRedoesOnlyWhatRanOnTheOldOne) {
+TEST(Cluster, ANewLeadRedoesNoChildThatHadFinished) {
   Simulation cluster(1, 8, 1);
   const Job& job = cluster.Submit(FlatProgram(40, 5000), kLead);
   cluster.RunFor(11s);
   const Job before = job;
   cluster.Crash(kLead, kForever);
   ExpectRightAnswer(cluster, job);
-  // The root, two children that had finished there, and one that was running.
-  EXPECT_EQ(Repeated(job).size(), 4);
-  for (const auto& [task, node] : before.finished_on) EXPECT_EQ(job.starts.at(task), node == kLead ? 2 : 1);
+  // The root, and one child that was running there.
+  EXPECT_EQ(Repeated(job).size(), 2);
+  EXPECT_TRUE(std::ranges::any_of(before.finished_on, [](const auto& entry) { return entry.second == kLead; }));
+  for (const auto& [task, node] : before.finished_on) EXPECT_EQ(job.starts.at(task), 1);
 }
 
 TEST(Cluster, ALostParentGetsItsFinishedChildrenBack) {

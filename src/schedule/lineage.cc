@@ -62,6 +62,12 @@ bool Lineage::Note(const Finished& finished, NodeId holder, bool preferred) {
   return true;
 }
 
+void Lineage::KeepSpare(const Finished& finished, NodeId holder) {
+  if (!Note(finished, holder, /*preferred=*/false)) return;
+  Family& family = families_.at({finished.task.Parent(), finished.first_child});
+  family.records.at({finished.task.number() - finished.first_child, finished.grants.size()}).spare = true;
+}
+
 std::optional<Lineage::Done> Lineage::FindDone(const TaskId& task) const {
   const auto found = FindForkOf(families_, task);
   if (found == families_.end()) return std::nullopt;
@@ -78,7 +84,7 @@ std::vector<Finished> Lineage::OwnResults(const TaskId& parent) const {
   std::vector<Finished> results;
   for (auto it = families_.lower_bound({parent}); it != families_.end() && it->first.parent == parent; ++it) {
     for (const auto& [key, record] : it->second.records) {
-      if (record.holder != link_.self() || !record.answer.bytes) continue;
+      if ((record.holder != link_.self() && !record.spare) || !record.answer.bytes) continue;
       results.push_back(it->second.Remember(key.first, key.second));
     }
   }

@@ -34,6 +34,7 @@ class Lineage {
     Answer answer;  // Its bytes are null if there was no room to keep them.
     NodeId holder{};
     std::uint32_t generation = 1;
+    bool spare = false;  // Kept for the holder's successor.
   };
 
   struct Family {
@@ -64,9 +65,10 @@ class Lineage {
   Family* Learn(const std::shared_ptr<const ForkSpec>& spec);
   // `finished` holds an Answer. The first holder stands, unless this one is `preferred`.
   bool Note(const Finished& finished, NodeId holder, bool preferred);
+  void KeepSpare(const Finished& finished, NodeId holder);
 
   std::optional<Done> FindDone(const TaskId& task) const;
-  // The results that this node made for the children of `parent`.
+  // The results that this node made, or keeps as spares, for the children of `parent`.
   std::vector<Finished> OwnResults(const TaskId& parent) const;
   // The children of `parent` for whose descendants this node has worked under another owner.
   std::vector<TaskId> ChildrenWithLeasesBelow(const TaskId& parent) const;

@@ -122,6 +122,17 @@ struct Recall {
   bool Valid() const { return !task.empty(); }
 };
 
+// From a lead: "these are results that I made myself; report them too, if my successor recalls the root's children."
+struct Keep {
+  RunTicket ticket;
+  std::vector<Finished> results;
+  TINE_FIELDS(ticket, results)
+  bool Valid() const {
+    return std::ranges::all_of(results,
+                               [](const Finished& kept) { return std::holds_alternative<Answer>(kept.ending); });
+  }
+};
+
 // Between a run's lead and its crew, the nodes that have worked on it.
 
 struct Pulse {
@@ -187,7 +198,7 @@ struct Hint {
 
 struct Message {
   using Body = std::variant<Invite, Pull, NoWork, Lease, Report, Receipt, Recall, Pulse, Roster, RollCall, NewEpoch,
-                            End, Want, Hint>;
+                            End, Want, Hint, Keep>;
   RunId run{};
   Epoch epoch{};
   Body body;

@@ -100,10 +100,10 @@ void Scheduler::OnMessage(NodeId from, const Message& message) {
     if (run != nullptr && news->ticket.run == message.run) run->Adopt(news->ticket);
     return;
   }
-  const auto* invite = std::get_if<Invite>(&message.body);
-  if (invite != nullptr && invite->ticket.run == message.run && !Buried(message.run, message.epoch)) {
-    run = &Admit(invite->ticket);
-  }
+  const RunTicket* ticket = nullptr;
+  if (const auto* invite = std::get_if<Invite>(&message.body)) ticket = &invite->ticket;
+  if (const auto* keep = std::get_if<Keep>(&message.body)) ticket = &keep->ticket;
+  if (ticket != nullptr && ticket->run == message.run && !Buried(message.run, message.epoch)) run = &Admit(*ticket);
   if (run == nullptr) return OnUnknownRun(from, message);
   run->OnMessage(from, message);
 }

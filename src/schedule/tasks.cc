@@ -115,6 +115,11 @@ void Tasks::On(NodeId from, const Recall& recall) {
   reports_.Flush(from);
 }
 
+void Tasks::On(NodeId from, const Keep& keep) {
+  crew_.Enlist();
+  for (const Finished& finished : keep.results) lineage_.KeepSpare(finished, from);
+}
+
 void Tasks::On(NodeId from, const Pull& pull) {
   std::optional<Forks::Lent> lent;
   if (forks_.ready_bytes() <= link_.options().result_bytes) {
@@ -305,6 +310,7 @@ void Tasks::Conclude(const TaskId& task, Ending ending, Duration took) {
   Finished finished{
       task, claim.family->id.first_child, claim.family->fingerprint, claim.assignment.grants, std::move(ending), took};
   claims_.ObserveTime(*claim.family, took);
+  spares_.OnFinished(finished);
   Drop(task);
   Accept(link_.self(), finished);
   if (claim.remake) fetches_.RetryWaiting();

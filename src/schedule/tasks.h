@@ -6,6 +6,7 @@
 #include "schedule/invitations.h"
 #include "schedule/recalls.h"
 #include "schedule/reports.h"
+#include "schedule/spares.h"
 
 namespace tine::schedule {
 
@@ -39,6 +40,7 @@ class Tasks {
   void On(NodeId from, const Lease& lease);
   void On(NodeId from, const Receipt& receipt);
   void On(NodeId from, const Recall& recall);
+  void On(NodeId from, const Keep& keep);
   // From workers.
   void On(NodeId from, const Pull& pull);
   void On(NodeId from, const Report& report);
@@ -94,6 +96,7 @@ class Tasks {
   Claims claims_{link_};
   Reports reports_{link_, claims_};
   Recalls recalls_{link_};
+  Spares spares_{link_};
   Recruiter recruiter_{link_};
   Offers offers_{link_};
 };

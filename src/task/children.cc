@@ -14,6 +14,16 @@ void Report(Bytes& reports, std::uint32_t index, abi::JoinReport::Kind kind, Byt
   reports.resize((reports.size() + 7) / 8 * 8);
 }
 
+std::vector<Ref> ContributionsLeftBehind(std::span<const std::shared_ptr<const TaskResult>> results) {
+  std::vector<Ref> refs;
+  for (const auto& result : results) {
+    for (const Edit& edit : result->contributions) {
+      if (edit.bytes.ref() != nullptr) refs.push_back(*edit.bytes.ref());
+    }
+  }
+  return refs;
+}
+
 }  // namespace
 
 Result<> Children::Fork(ForkSpec fork) {
@@ -53,7 +63,9 @@ Result<Children::Joined> Children::Join(const abi::Join& join) {
   Joining joining{fork, Reduction(memory_.workspace(), spec.reducers)};
   const auto end = static_cast<std::uint32_t>(fork.next + join.count);
   while (fork.next < end && !joining.stopped()) {
-    for (const auto& result : TRY(host_.Await(spec.first_child, fork.next, end))) {
+    const auto results = TRY(host_.Await(spec.first_child, fork.next, end));
+    memory_.workspace().blobs().Prefetch(ContributionsLeftBehind(results));
+    for (const auto& result : results) {
       if (!joining.stopped()) TRY(JoinOne(joining, result));
     }
     TRY(transcriber_.Publish());

@@ -27,8 +27,8 @@ bool IsZero(ByteView bytes) { return std::memcmp(bytes.data(), ZeroBlock().data(
 
 }  // namespace
 
-Result<Payload> Payload::Of(ByteView bytes, TaskBlobs& blobs) {
-  if (bytes.size() <= kMostInlineBytes) return Payload{ToBytes(bytes)};
+Result<Payload> Payload::Of(ByteView bytes, TaskBlobs& blobs, std::size_t most_inline_bytes) {
+  if (bytes.size() <= most_inline_bytes) return Payload{ToBytes(bytes)};
   return Payload{TRY(blobs.Make(bytes))};
 }
 
@@ -37,7 +37,8 @@ Result<Blob> Payload::Read(BlobSource& source) const {
   return Blob(std::get<Bytes>(value), nullptr);
 }
 
-Result<Edit> Edit::Of(BlockIndex block, Mask mask, const Block& contents, TaskBlobs& blobs) {
+Result<Edit> Edit::Of(BlockIndex block, Mask mask, const Block& contents, TaskBlobs& blobs,
+                      std::size_t most_inline_bytes) {
   ByteView values = contents;
   Block packed;
   if (!CarriesWholeBlock(mask.count())) {
@@ -48,7 +49,7 @@ Result<Edit> Edit::Of(BlockIndex block, Mask mask, const Block& contents, TaskBl
     });
     values = ByteView(packed).first(size);
   }
-  Payload bytes = IsZero(values) ? Payload() : TRY(Payload::Of(values, blobs));
+  Payload bytes = IsZero(values) ? Payload() : TRY(Payload::Of(values, blobs, most_inline_bytes));
   return Edit{block, std::move(mask), std::move(bytes)};
 }
 

@@ -24,7 +24,7 @@ struct Payload {
   TINE_FIELDS(value)
   bool operator==(const Payload&) const = default;
 
-  static Result<Payload> Of(ByteView bytes, TaskBlobs& blobs);
+  static Result<Payload> Of(ByteView bytes, TaskBlobs& blobs, std::size_t most_inline_bytes = kMostInlineBytes);
   // The Blob may point into this Payload.
   Result<Blob> Read(BlobSource& source) const;
   const Ref* ref() const { return std::get_if<Ref>(&value); }
@@ -41,7 +41,8 @@ struct Edit {
   bool Valid() const { return block < BlockOf(abi::kMarksOffset) && !mask.empty(); }
 
   // The edit that gives the bytes in `mask` the values that they have in `contents`.
-  static Result<Edit> Of(BlockIndex block, Mask mask, const Block& contents, TaskBlobs& blobs);
+  static Result<Edit> Of(BlockIndex block, Mask mask, const Block& contents, TaskBlobs& blobs,
+                         std::size_t most_inline_bytes = Payload::kMostInlineBytes);
   static bool CarriesWholeBlock(std::uint32_t masked_bytes) { return masked_bytes > kBlockBytes / 2; }
   Result<> ApplyTo(Block& contents, BlobSource& source) const;
 };

@@ -5,6 +5,9 @@
 namespace tine {
 namespace {
 
+// The parent reads every contribution, so leaving one behind only costs it a round trip.
+constexpr std::size_t kMostInlineContributionBytes = 16 << 10;
+
 void AddAll(const std::vector<Mask>& masks, Bitmap& bitmap) {
   for (const Mask& mask : masks) mask.AddTo(bitmap);
 }
@@ -54,12 +57,15 @@ Result<> WriteSet::FinishBlock(BlockIndex block, const BlockChanges& changes, co
   }
   all |= changed;
 
-  for (const auto& [places, edits] : {std::pair(&keep_, &delta_.edits), std::pair(&reduced_, &delta_.contributions)}) {
-    if (!places->Touches(block)) continue;
-    Mask mask(places->In(block) &= all);
-    if (!mask.empty()) edits->push_back(TRY(Edit::Of(block, std::move(mask), contents, workspace_.blobs())));
-  }
-  return {};
+  const auto add = [&](const RangeSet& places, std::vector<Edit>& edits, std::size_t most_inline_bytes) -> Result<> {
+    if (!places.Touches(block)) return {};
+    Mask mask(places.In(block) &= all);
+    if (mask.empty()) return {};
+    edits.push_back(TRY(Edit::Of(block, std::move(mask), contents, workspace_.blobs(), most_inline_bytes)));
+    return {};
+  };
+  TRY(add(keep_, delta_.edits, Payload::kMostInlineBytes));
+  return add(reduced_, delta_.contributions, kMostInlineContributionBytes);
 }
 
 bool WriteSet::PassOn(const Edit& edit) {
