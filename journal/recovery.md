@@ -28,7 +28,7 @@ A task that hangs on a node that is otherwise well gets no backup, nor does one 
 
 Workers keep their results. A task that runs again *recalls* them from the run's nodes before it lends any child, and
 children still in flight are redirected to it. Asking once for each fork was set aside: a root with thousands of forks
-would ask every node every time. Only the children that ran on the lost node are redone.
+would ask every node every time. Only the children that ran on the lost node are redone; and not even those of a root, which have spare copies ([night-placement.md](night-placement.md)).
 
 A test of that failed now and then, with the survivors spending two or three times what had been lost. A trace of sixteen
 runs showed no other child being redone. The test's tasks spin on a logged read until a gate opens, a second attempt

@@ -58,5 +58,5 @@ The price is some oversubscription on a node that has many runs of long tasks.
 ## Fair share
 
 Each node keeps the slot time of each user, and serves the one who has had least, in quanta of 0.5 s so that caches stay
-warm. Among a user's runs it prefers those whose data it has, then those that have had least. No node knows the
+warm. The order among one user's runs is in [night-placement.md](night-placement.md). No node knows the
 cluster's totals, so shares are fair only among the users that have work on the same node. There are no priorities yet.
