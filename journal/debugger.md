@@ -24,7 +24,14 @@ neighbours, and a simulator's signals all share a page. The debug registers need
 Debian forbids the second to ordinary users. It turns out that they stay set after the tracer detaches. So we attach
 only to write or read them, while the sandbox is waiting. That is how Linux behaves rather than a documented promise, so
 a test uses a read watchpoint, which nothing else can provide. Where they cannot be had, or are too few, we step and
-compare. WATCH_NUMBERS
+compare.
+
+A whole session on a loop of 20,000 stores took 0.19 s with no watchpoint, 0.23 s with a debug register on a neighbour,
+0.96 s stepping, and 1.07 s with `ptrace` refused by a seccomp filter. Stepping cannot see a store of the value already
+there, so on such a host that kind of conflict gets no line. gdb evaluates conditions itself: 5,000 hits of a
+conditional watchpoint took 4.2 s. Evaluating them here would be the next step.
+
+Ctrl-C at first did nothing during a `next` over an endless loop: each step ended before the request was looked for.
 
 ## Stopping inside a call to the node
 

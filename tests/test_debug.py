@@ -45,6 +45,24 @@ def test_the_root_stops_in_main_and_runs_through_its_joins(tine, optimise):
     assert_in_order(text, line("main"), "Breakpoint 1", "{1, 4, 9, 16, 25, 0, 0, 0}", "value 26", "exited normally")
 
 
+WRAPPED = """#include <tine/tine.h>
+#include <functional>
+int size;
+int main() {
+  const std::string owned(100, 'x');
+  tine::parallel_for(1, std::function([owned](std::size_t) {
+    size = owned.size();
+  }));
+}
+"""
+
+
+@EITHER_BUILD
+def test_the_first_line_is_found_under_a_std_function(tine, optimise):
+    run = tine.run(compile_program(WRAPPED, optimise)).result["run"]
+    assert "program.cc:7" in gdb(tine, run, "0.0")
+
+
 def test_breakpoints_stepping_and_calls_work_across_faults_and_system_calls(tine):
     commands = ["step", "finish", f"tbreak {line('work')}", "continue", "next", "next", "print 123"]
     commands += ["break Square if n == 50", "continue", "backtrace", "print Halve(3.0)", "delete", "stepi 300", "continue"]
@@ -108,7 +126,8 @@ def test_a_failure_is_traced_to_its_line_and_gdb_stops_there(tine, how, sign, re
     assert_in_order(gdb(tine, run, 7, "print counter"), line("fork break"), "= 8")
 
 
-def test_an_aborted_run_can_be_debugged_and_a_hung_task_interrupted(tine):
+@pytest.mark.parametrize("resume", ["continue", "next"])
+def test_an_aborted_run_can_be_debugged_and_a_hung_task_interrupted(tine, resume):
     running = tine.start_run(compile_program(SUBJECT, "-O0"), "--", "wait")
     wait_until(lambda: "value 26" in running.text_so_far(), "the root has reached its last fork")
     running.process.send_signal(signal.SIGTERM)
@@ -116,7 +135,7 @@ def test_an_aborted_run_can_be_debugged_and_a_hung_task_interrupted(tine):
     assert result["status"] == "aborted"
     assert line("closure") in gdb(tine, result["run"], "0.1")
 
-    debugging = start_gdb(tine, result["run"], "0.5", "continue", "print spin")
+    debugging = start_gdb(tine, result["run"], "0.5", resume, "print spin")
     wait_until(lambda: "spinning" in debugging.text_so_far(), "the task has been continued")
     (debugger,) = (pid for pid in descendants(debugging.pid) if open(f"/proc/{pid}/comm").read() == "gdb\n")
     os.kill(debugger, signal.SIGINT)

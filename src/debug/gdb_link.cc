@@ -8,6 +8,11 @@
 #include <numeric>
 
 namespace tine {
+namespace {
+
+constexpr char kInterrupt = '\x03';  // It comes between packets.
+
+}  // namespace
 
 std::optional<std::string> GdbLink::Receive() {
   constexpr std::size_t kTrailerBytes = 3;  // '#' and a checksum, which a local socket makes needless.
@@ -16,6 +21,7 @@ std::optional<std::string> GdbLink::Receive() {
     const std::size_t end = unread_.find('#', begin);
     if (end != std::string::npos && end + kTrailerBytes <= unread_.size()) {
       std::string packet = unread_.substr(begin + 1, end - begin - 1);
+      late_interrupt_ |= unread_.find(kInterrupt) < begin;
       unread_.erase(0, end + kTrailerBytes);
       if (acknowledging_) Write("+");
       return packet;
@@ -30,7 +36,7 @@ void GdbLink::Send(std::string_view packet) {
 
 GdbLink::News GdbLink::Poll() {
   if (!ReadMore(MSG_DONTWAIT)) return News::kGone;
-  return unread_.contains('\x03') ? News::kInterrupt : News::kNone;
+  return unread_.contains(kInterrupt) ? News::kInterrupt : News::kNone;
 }
 
 bool GdbLink::ReadMore(int flags) {

@@ -24,6 +24,8 @@ class GdbLink {
   // While the task runs. It never waits.
   enum class News : std::uint8_t { kNone, kInterrupt, kGone };
   News Poll();
+  // Whether gdb has asked for an interruption that came too late for Poll, since this was last called.
+  bool TakeLateInterrupt() { return std::exchange(late_interrupt_, false); }
 
  private:
   bool ReadMore(int flags);
@@ -32,6 +34,7 @@ class GdbLink {
   Fd socket_;
   std::string unread_;
   bool acknowledging_ = true;
+  bool late_interrupt_ = false;
 };
 
 std::string ToHex(ByteView bytes);

@@ -15,6 +15,7 @@ using Why = Pause::Why;
 constexpr auto kListenInterval = 20ms;
 constexpr char kOk[] = "OK";
 constexpr char kError[] = "E01";
+constexpr char kInterrupted[] = "T02";
 constexpr char kUnsupported[] = "";
 
 // gdb has numbers of its own. Of the signals that fail a task, only these differ from Linux's.
@@ -28,7 +29,7 @@ std::string StopReply(const Pause& pause) {
     case Why::kMerge:
       return fmt::format("T05watch:{:x};", pause.watched);
     case Why::kInterrupt:
-      return "T02";
+      return kInterrupted;
     case Why::kFailure:
       return fmt::format("T{:02x}", GdbSignal(pause.signal));
     default:
@@ -68,6 +69,11 @@ Result<std::optional<Resume>> GdbServer::Serve(const Pause& pause) {
     const char command = packet->empty() ? '\0' : packet->front();
     if (command == 'k') break;
     if (std::string_view("cCsS").contains(command)) {  // The capitals deliver a signal.
+      // A long `next` is a series of steps, each too short to be interrupted.
+      if (link_.TakeLateInterrupt() && stop_reply_ != kInterrupted) {
+        link_.Send(stop_reply_ = kInterrupted);
+        continue;
+      }
       running_ = true;
       return Resume{.step = command == 's' || command == 'S', .retry = command == 'c' || command == 's'};
     }

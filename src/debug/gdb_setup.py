@@ -45,11 +45,15 @@ def run_to(location):
     stop.delete()
 
 
+def is_copying_closure(frame):
+    return frame is not None and ("CopyClosure" in (frame.name() or "") or is_copying_closure(frame.older()))
+
+
 def step_to_users_code():
     """An optimised closure is inlined into Tine's template, and one in a std::function lies under the library's."""
     for _ in range(MOST_STEPS_TO_CLOSURE):
         frame = gdb.newest_frame() if is_going() else None
-        if frame is None or frame.find_sal().symtab is None or is_users(frame):
+        if frame is None or frame.find_sal().symtab is None or (is_users(frame) and not is_copying_closure(frame)):
             return
         run("step")
 

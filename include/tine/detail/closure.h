@@ -88,13 +88,19 @@ Children ForkOne(F& f, const ForkOptions& options) {
   return Children(1, body, options);
 }
 
+// `tine debug` knows this name, and does not take a copy constructor for the child's first line.
+template <class F>
+F CopyClosure(const F& f) {
+  return F(f);
+}
+
 template <class F>
 void RunOneOfMany(void* closure, std::size_t index) {
   F& f = *static_cast<F*>(closure);
   constexpr bool kMayChangeWhatItOwns =
       !PlainData<F> && (kIsFunctionWrapper<F> || !std::is_invocable_v<const F&, std::size_t&>);
   if constexpr (kMayChangeWhatItOwns && std::is_copy_constructible_v<F>) {
-    F copy(std::as_const(f));
+    F copy = CopyClosure(f);
     static_cast<void>(copy(index));
   } else {
     static_cast<void>(f(index));
