@@ -1,5 +1,6 @@
 """`tine debug`: real gdb on one task of a run whose program file is gone."""
 
+import ctypes
 import os
 import re
 import shutil
@@ -76,6 +77,19 @@ def test_watchpoints_see_writes_that_only_drops(tine):
     commands = ["watch counter if counter > 100", "continue", "delete", "rwatch far._M_impl._M_start", "continue", "delete"]
     text = gdb(tine, run_of(tine), "0.3", *commands, "watch wide", "continue")  # Too wide for the processor.
     assert_in_order(text, "Old value = 98\nNew value = 147", line("loop"), "Value = ", "0, 5, 0, 0}", "// spin")
+
+
+def forbid_ptrace():
+    allow, refuse, ptrace = 0x7FFF0000, 0x50001, 101
+    seccomp = ctypes.CDLL("libseccomp.so.2")
+    seccomp.seccomp_init.restype = ctypes.c_void_p
+    rules = ctypes.c_void_p(seccomp.seccomp_init(allow))
+    assert seccomp.seccomp_rule_add(rules, refuse, ptrace, 0) == 0 and seccomp.seccomp_load(rules) == 0
+
+
+def test_watchpoints_work_on_a_host_that_forbids_ptrace(tine):
+    text = gdb(tine, run_of(tine), "0.3", "watch counter", "continue", preexec_fn=forbid_ptrace)
+    assert_in_order(text, "Old value = 7\nNew value = 8", line("loop"))
 
 
 def test_a_watchpoint_sees_what_a_join_merges(tine):
