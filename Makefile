@@ -5,7 +5,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 JOBS ?= $(shell nproc)
 SOURCES = $(shell git ls-files '*.cc' '*.h')
 
-.PHONY: all packages examples demo promises plain-examples bench-overhead night test unit-test system-test format lint clean
+.PHONY: all packages examples demo promises sweep planted-bugs plain-examples bench-overhead night test unit-test system-test format lint clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -42,6 +42,14 @@ demo: examples
 # make promises ARGS="--seed 2 --faults 50"; see docs/promises.md.
 promises: examples
 	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 -m promises $(ARGS)
+
+# make sweep JOBS=6 ARGS="schedulers 5000"
+sweep: all
+	TINE_BUILD=$(BUILD) JOBS=$(JOBS) scripts/sweep $(ARGS)
+
+# make planted-bugs ARGS="--only skip_a_sync"
+planted-bugs: | packages
+	/usr/bin/python3 tests/planted/plant.py --jobs $(JOBS) $(ARGS)
 
 bench-overhead: examples plain-examples
 	/usr/bin/python3 bench/overhead.py --build $(BUILD) --plain-cxx "$(PLAIN_CXX)"

@@ -57,6 +57,7 @@ void Membership::StayRegistered(const std::stop_token& stop) {
 }
 
 Result<> Membership::RegisterOrRenew() {
+  if (withdrawn_) return Fail(ErrorKind::kCancelled, "withdrawn");
   if (const std::optional<Registration> current = registration()) {
     Result<> renewed = store_.RenewLease(current->lease);
     if (renewed || renewed.error().kind != ErrorKind::kNotFound) return renewed;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <functional>
 #include <map>
@@ -46,6 +47,8 @@ class Membership {
   void Start();
   // Once it returns no handler is running or will run.
   void Stop();
+  // While it is withdrawn, the node lets its lease run out.
+  void SetWithdrawn(bool withdrawn) { withdrawn_ = withdrawn; }
 
   LiveNodes live() const;  // Empty until etcd has answered.
   std::optional<Registration> registration() const;
@@ -59,6 +62,7 @@ class Membership {
   const MembershipOptions options_;
   std::vector<std::function<void(const LiveNodes&)>> handlers_;
 
+  std::atomic<bool> withdrawn_ = false;
   mutable std::mutex mutex_;
   LiveNodes live_;
   std::optional<Registration> registration_;

@@ -74,7 +74,8 @@ void Peers::Scatter(std::span<const NodeId> nodes, const PeerRequest& request, G
   Rpc& rpc = IsOneOf<PutBlobs, GetBlobs, ExtendLog, SealLog, ReadChain, AppendChain>(request) ? bulk_ : control_;
   // For these, another node would do.
   const bool replaceable =
-      IsOneOf<OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ExtendLog, SealLog, TellLead>(request);
+      IsOneOf<Ping, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ExtendLog, SealLog, TellLead>(
+          request);
   const Bytes bytes = EncodeRequest(request);
   for (std::size_t i = 0; i < nodes.size(); ++i) {
     Rpc::Callback gather = [gathering, i](Result<Bytes> reply) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/small_file.h"
+#include "node/lookout.h"
 #include "node/scrubber.h"
 
 namespace tine {
@@ -50,7 +51,8 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       engine_(surroundings.start_engine({config.id, config.slots, config.memory_bytes, config.data_dir / kSpillFolder},
                                         task_services_, &surroundings.transport)),
       leads_(catalog_, *engine_, config.slots),
-      scrubber_([this](const std::stop_token& stop) { Scrub(catalog_, stop); }) {}
+      scrubber_([this](const std::stop_token& stop) { Scrub(catalog_, stop); }),
+      lookout_(std::bind_front(WithdrawWhileCutOff, std::ref(peers_), std::ref(surroundings.membership))) {}
 
 Roles::~Roles() { peers_.Cancel(); }
 

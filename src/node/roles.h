@@ -44,6 +44,7 @@ class Roles {
   Steward steward_{catalog_};
   Collector collector_{catalog_, logs_, leads_};
   std::jthread scrubber_;
+  std::jthread lookout_;
   PeerService peer_service_{catalog_, logs_, leads_, collector_};
   UserService user_service_{catalog_};
 };

@@ -29,6 +29,7 @@ void PrepareProcess() {
   spdlog::set_level(std::getenv("TINE_TRACE") != nullptr ? spdlog::level::debug : spdlog::level::off);
   // All the nodes share SQLite's own locks, and one must not die holding them.
   CHECK(sqlite3_config(SQLITE_CONFIG_SINGLETHREAD) == SQLITE_OK);
+  CHECK(sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0) == SQLITE_OK);
   rlimit files{};
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
