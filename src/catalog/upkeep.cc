@@ -25,6 +25,15 @@ bool NeedsRepair(const RunEntry& entry, const ClusterView& view, const std::set<
   });
 }
 
+bool GiveUpParts(RunEntry& entry) {
+  if (entry.stage != RunStage::kSettled || IsAnswer(entry.status)) return false;
+  if (std::erase_if(entry.parts, [](const Part& part) { return !part.is_results; }) == 0) {
+    entry.parts.clear();
+    entry.reason = "it had no answer, and its record has been lost";
+  }
+  return true;
+}
+
 bool Supersedes(const RunEntry& offered, const RunEntry& held) {
   const auto standing = [](const RunEntry& entry) {
     return std::tuple(entry.stage, IsAnswer(entry.status) && entry.stage == RunStage::kSettled, entry.version);

@@ -75,5 +75,15 @@ TEST(Upkeep, ALogIsKeptUntilEtcdNamesALaterOne) {
   EXPECT_FALSE(IsObsolete({Epoch{2}, 1}, current));
 }
 
+TEST(Upkeep, OnlyARunWithNoAnswerGivesUpWhatIsLost) {
+  RunEntry entry = AnsweredRun(RunStage::kSettled);
+  EXPECT_FALSE(GiveUpParts(entry));
+  entry.status = RunStatus::kAborted;
+  EXPECT_TRUE(GiveUpParts(entry));
+  EXPECT_THAT(entry.parts, testing::ElementsAre(testing::Field(&Part::is_results, true)));
+  EXPECT_TRUE(GiveUpParts(entry));
+  EXPECT_FALSE(NeedsRepair(entry, ViewOf(3), {}));
+}
+
 }  // namespace
 }  // namespace tine

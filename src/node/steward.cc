@@ -120,7 +120,9 @@ Result<> Steward::Repair(const StoredEntry& stored, const std::set<NodeId>& lost
   TRY(catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
     if (!NeedsRepair(entry, *catalog_.peers.view(), lost)) return false;
     const std::vector<Part> before = entry.parts;
-    TRY(catalog_.Secure(entry, stop_repairs_.get_token()));
+    const Result<> secured = catalog_.Secure(entry, stop_repairs_.get_token());
+    if (!secured && secured.error().kind == ErrorKind::kAbort && GiveUpParts(entry)) return true;
+    TRY(secured);
     if (entry.parts == before) return Fail(ErrorKind::kUnavailable, "no other node can take a copy");
     return true;
   }));
