@@ -29,3 +29,15 @@ lost timer was the cause is inferred, not seen.
 - A node whose vault's index had flipped bits would not start, or ran on without being able to mend or free anything.
   Such a vault is now set aside. `quick_check` missed one such index; `integrity_check` also compares tables with their
   indexes.
+- **Acknowledged runs were lost**, from about 750 s into a run of 300 faults. A node that restarts has to prove its share
+  again, which for each run costs a write to etcd and a synced manifest on every holder; and every run shares the
+  program's holders. By their logs the stewards managed about 120 runs a second and, with thousands of runs and a
+  restart every few seconds, were never idle. Real losses waited in that queue until a third disk was damaged, more
+  than 20 s later. More threads would only move the limit, and ordering by the number of unproven holders cannot tell
+  an empty disk from a restart. Only the node knows which it is, so as it starts it now fetches what it lacks, with no
+  write to etcd. The backlog remains, and still delays repair after a node that never comes back.
+- `tine wait` failed at once when a run's only remaining copy was on a node that came back a second later. It now waits.
+- A member of etcd that had rejoined was still not voting after 85 s, and logged nothing. The cause is not known. It now
+  starts over after 25 s.
+- When every node was killed while `tine run` was fetching outputs, it left a `--result` file with the answer beside an
+  incomplete `--out` folder. The result is now written last.

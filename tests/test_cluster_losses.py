@@ -99,6 +99,12 @@ def test_a_submit_makes_one_run_whichever_reply_is_lost(start_cluster, new_job):
     assert all(cluster.wait(run).code == 0 for run in runs)
 
 
+def test_no_result_is_written_unless_the_outputs_were(tine, new_job, tmp_path):
+    (tmp_path / "out/head").mkdir(parents=True)
+    outcome = tine("run", "--out", tmp_path / "out", "--result", tmp_path / "result.json", *new_job())
+    assert outcome.code != 0 and "head" in outcome.stderr and not (tmp_path / "result.json").exists(), outcome
+
+
 def assert_every_command_says(pattern, tine, folder, run, job):
     commands = [("run", *job), ("submit", *job), ("ls",), *((verb, run) for verb in ("wait", "logs", "cancel", "rm"))]
     for verb, *arguments in commands:

@@ -42,9 +42,10 @@ Result<> WriteOutput(const fs::path& folder, const std::string& name, const File
 }
 
 Result<> WriteFiles(const Manifest& manifest, const Destinations& destinations, BlobSource& blobs) {
-  if (!destinations.result_file.empty()) TRY(WriteUserText(destinations.result_file, ResultJson(manifest)));
   if (!destinations.junit_file.empty()) TRY(WriteUserText(destinations.junit_file, TRY(JunitReport(manifest, blobs))));
   if (!destinations.out_folder.empty()) TRY(WriteOutputs(destinations.out_folder, manifest.record.files, blobs));
+  // Last, so that a script which finds a result can rely on the rest, even if the cluster was lost on the way.
+  if (!destinations.result_file.empty()) TRY(WriteUserText(destinations.result_file, ResultJson(manifest)));
   return {};
 }
 

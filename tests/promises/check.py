@@ -117,8 +117,9 @@ def a_replay_or_rerun_gives_every_step_again(history):
         for rerun in reruns:
             if answer(rerun) and (fields := _differences(answer(rerun), answer(job.answered[0]))):
                 yield f"{job} differs in {fields}: {_describe(rerun)}"
-            elif not answer(rerun) and rerun["end"] < job.removed_from and history.was_mild(rerun["start"], rerun["end"]):
-                yield f"{job} could not be run again: {_describe(rerun)}"
+            elif not answer(rerun) and rerun["end"] < job.removed_from:
+                if history.was_mild(rerun["start"], rerun["end"]):
+                    yield f"{job} could not be run again: {_describe(rerun)}"
         listings = [command for command in job.having("steps", "rerun steps") if command["code"] == 0]
         if len({command["stdout"] for command in listings}) > 1:
             yield f"{job} and its rerun have different steps"
@@ -203,7 +204,10 @@ def summary(history):
     faults = collections.Counter(fault["name"] for fault in history.faults)
     seconds = sorted(job.end - job.start for job in history.in_mild_times()) or [0]
     yield f"{len(history.faults)} faults: " + ", ".join(f"{count} {name}" for name, count in faults.most_common())
-    yield f"{len(history.jobs)} jobs, {len(history.commands)} commands; {finished(history.accepted)} accepted jobs finished"
+    yield (
+        f"{len(history.jobs)} jobs, {len(history.commands)} commands; "
+        f"{finished(history.accepted)} accepted jobs finished"
+    )
     yield (
         f"with at most two nodes down: {finished(history.in_mild_times())} finished; seconds from submit to result: "
         f"median {statistics.median(seconds):.1f}, 99th percentile {seconds[len(seconds) * 99 // 100]:.1f}, "
