@@ -26,7 +26,7 @@ Much of that was waste: a block that had been filled once was put back, and then
 idle. Such a block is now dropped at once, and a block that is wholly marked is not compared.
 
 A root that filled 2 GB took 7.9 s, borrowing three times its window's worth of memory that the virtual machine had never
-touched, only to write it once. A scan now keeps to its own window; only scattered writes borrow. Both changes went in
+touched, only to write it once. A task now keeps to its own window until it comes back to a block that was evicted. Both changes went in
 together, before the baseline, and their gain was not measured apart.
 
 ## Weak

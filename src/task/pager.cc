@@ -8,7 +8,7 @@ namespace tine {
 namespace {
 
 constexpr std::uint32_t kMostBlocksAhead = 32;
-constexpr std::size_t kMostChangingBlocks = 16;
+constexpr std::size_t kMostRecipesRemembered = 64;
 
 std::vector<BlockIndex> KeysIn(const auto& blocks, Range range = {0, abi::kMarksOffset}) {
   std::vector<BlockIndex> keys;
@@ -38,12 +38,10 @@ Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size
 }
 
 Result<> Pager::Revalidate() {
-  changing_.clear();
   for (const BlockIndex block : KeysIn(readable_.entries())) {
     const std::optional<Leaf>& leaf = readable_.entries().at(block).leaf;
     if (!leaf || (map_.KindOf(block, depth_) == Kind::kWorkspace && TRY(workspace_->LeafOf(block)) == leaf)) continue;
     readable_.Remove(RangeOf(block));
-    if (changing_.size() < kMostChangingBlocks) changing_.insert(block);
   }
   for (const BlockIndex block : KeysIn(writable_.entries())) {
     WritableBlock& writable = *writable_.Find(block);
@@ -86,9 +84,9 @@ Result<Block*> Pager::ViewToWrite(BlockIndex block) {
 Result<> Pager::FaultToRead(BlockIndex block) {
   const std::optional<Leaf> source = TRY(SourceOf(block));
   // A block that changes at every fork or join is cheaper to patch in a copy of our own than to map anew each time.
-  if (!source || (source->is_recipe && changing_.contains(block))) {
+  if (!source || (source->is_recipe && IsChanging(block, source->ref.hash))) {
     TRY(FaultToWrite(block));
-    writable_.Find(block)->Used();
+    source ? writable_.Find(block)->MakeHot() : writable_.Find(block)->Used();
     return {};
   }
 
@@ -116,11 +114,17 @@ Result<> Pager::FaultToRead(BlockIndex block) {
   return {};
 }
 
+bool Pager::IsChanging(BlockIndex block, const Hash& recipe) {
+  if (recipes_read_.size() > kMostRecipesRemembered) recipes_read_.clear();
+  const auto [last, first] = recipes_read_.try_emplace(block, recipe);
+  return std::exchange(last->second, recipe) != recipe;
+}
+
 Result<> Pager::FaultToWrite(BlockIndex block) {
   const std::uint32_t count = RunBelow(block, /*writable_only=*/true) / 2 + 1;
   const bool scanning = count > 1;
   // A task that goes through its memory once is better off with a small window, which stays in the processor's caches.
-  const bool may_borrow = !scanning || evicted_.contains(block);
+  const bool may_borrow = evicted_.contains(block);
   WritableBlock* writable = writable_.Add(block, scanning, may_borrow);
   if (writable == nullptr) {
     TRY(EvictWritable());

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "task/address_map.h"
 #include "task/attempt_blobs.h"
@@ -50,6 +49,8 @@ class Pager {
 
   Result<> Revalidate();
   Result<> FaultToRead(BlockIndex block);
+  // Whether the last read fault on the block found another recipe.
+  bool IsChanging(BlockIndex block, const Hash& recipe);
   Result<> FaultToWrite(BlockIndex block);
   // How many of the blocks just below this one are mapped: the length of the scan that seems to be going on.
   std::uint32_t RunBelow(BlockIndex block, bool writable_only);
@@ -68,8 +69,8 @@ class Pager {
   const AddressMap& map_;
   ReadableBlocks readable_;
   WritableBlocks writable_;
-  std::map<BlockIndex, OwnWrite> evicted_;  // Not yet sealed, so that eviction never moves a baseline.
-  std::set<BlockIndex> changing_;           // Read-only blocks that the last task's snapshot had otherwise.
+  std::map<BlockIndex, OwnWrite> evicted_;   // Not yet sealed, so that eviction never moves a baseline.
+  std::map<BlockIndex, Hash> recipes_read_;  // By the last few read faults on merged blocks.
 
   const Workspace* workspace_ = nullptr;
   std::size_t depth_ = 0;

@@ -43,6 +43,7 @@ class WritableBlock {
   bool is_idle() const { return idle_looks_ >= std::min(2 * uses_, kMostIdleLooks) && idle_looks_ > 0; }
   bool is_hot() const { return uses_ > 1; }
   void Used();
+  void MakeHot() { uses_ = kMostIdleLooks; }
 
  private:
   static constexpr std::uint32_t kMostIdleLooks = 16;
