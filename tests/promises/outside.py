@@ -57,7 +57,7 @@ class OutsideFaults:
     def _record(self, number, start, undone, severity, name, *nodes):
         start, undone = (self._recorder.from_unix_time(float(moment)) for moment in (start, undone))
         is_mild = {"mild": True, "severe": False}[severity]
-        awaited = nodes if is_mild and nodes else self._ready_at
+        awaited = nodes or self._ready_at
         back = {node: self._ready_at[node][bisect.bisect(self._ready_at[node], undone)] for node in awaited}
         fields = {"name": name, "nodes": nodes, "mild": is_mild, "notes": []}
         self._recorder.add("fault", start=start, undone=undone, end=max(back.values()), number=number, **fields)
