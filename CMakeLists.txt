@@ -5,9 +5,7 @@ include(cmake/Targets.cmake)
 enable_testing()
 
 # Lowest layer first. A folder includes only from those listed before it.
-foreach(folder base simulation abi store workspace program dwarf sandbox task run vault net schedule engine trail etcd cluster catalog node
-               client replay debug compiler guest cli)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
-    add_subdirectory(src/${folder})
-  endif()
+foreach(folder base simulation abi store workspace program dwarf sandbox task run vault net schedule engine trail
+               etcd cluster catalog node client replay debug compiler guest cli)
+  add_subdirectory(src/${folder})
 endforeach()
