@@ -5,8 +5,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// How long a silent replica is waited for: when two restarted ones have the log, and when fewer do.
-constexpr auto kPatienceWithTwoCopies = 10s;
+// How long a silent replica is waited for.
 constexpr auto kPatience = 60s;
 
 // Moves the stream's appends into `appends`, up to the first that is cut or damaged. True if there is none such.
@@ -33,18 +32,18 @@ Bytes FrameOf(const LogAppend& append) {
 Result<std::vector<LogAppend>> AdoptLog(std::size_t replica_count, std::span<const SealedCopy> copies,
                                         std::chrono::nanoseconds waited) {
   std::vector<LogAppend> longest;
-  std::size_t present = 0;
+  bool present = false;
   bool certain = false;
   for (const SealedCopy& copy : copies) {
     if (!copy.stream) continue;
-    ++present;
+    present = true;
     std::vector<LogAppend> appends;
     if (Parse(*copy.stream, appends) && copy.unbroken) certain = true;
     if (appends.size() > longest.size()) longest = std::move(appends);
   }
-  // A restarted replica may have come back with an old disk, so it takes the others to vouch for it.
+  // A restarted replica may have come back with an old disk, and so may two. It takes all the others to vouch for it.
   const bool heard_all = copies.size() == replica_count;
-  if (certain || (heard_all && present > 0) || (present >= 2 && waited >= kPatienceWithTwoCopies)) return longest;
+  if (certain || (heard_all && present)) return longest;
   if (heard_all || waited >= kPatience) {
     return Fail(ErrorKind::kAbort, "the nodes that held the run's input log were lost; run the job again");
   }

@@ -15,6 +15,7 @@ std::vector<unsigned> StewardedShards(const ClusterView& view, NodeId self) {
 
 bool NeedsRepair(const RunEntry& entry, const ClusterView& view, const std::set<NodeId>& lost) {
   if (entry.stage == RunStage::kRecorded || view.live.size() < view.copies()) return false;
+  if (entry.Holders().empty()) return false;  // All of it has been given up.
   return std::ranges::any_of(entry.parts, [&](const Part& part) {
     return part.holders.size() < view.copies() ||
            std::ranges::any_of(
@@ -28,8 +29,7 @@ bool NeedsRepair(const RunEntry& entry, const ClusterView& view, const std::set<
 bool GiveUpParts(RunEntry& entry) {
   if (entry.stage != RunStage::kSettled || IsAnswer(entry.status)) return false;
   if (std::erase_if(entry.parts, [](const Part& part) { return !part.is_results; }) == 0) {
-    entry.parts.clear();
-    entry.reason = "it had no answer, and its record has been lost";
+    for (Part& results : entry.parts) results.holders.clear();
   }
   return true;
 }

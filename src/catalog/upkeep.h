@@ -16,8 +16,9 @@ std::vector<unsigned> StewardedShards(const ClusterView& view, NodeId self);
 // One that is merely down is replaced only once it is among the `lost`.
 bool NeedsRepair(const RunEntry& entry, const ClusterView& view, const std::set<NodeId>& lost);
 
-// For a run that cannot be repaired, because one of its files is lost. If it ended with no answer, this drops its program
-// and inputs, or else its results, so that the rest can be repaired or freed. False if the entry is left as it was.
+// For a run that cannot be repaired, because one of its files is lost. If it ended with no answer, this drops its
+// program and inputs, or else the holders of its results, so that the rest can be repaired or freed. False if the entry
+// is left as it was.
 bool GiveUpParts(RunEntry& entry);
 
 // Whether a holder should store `offered` in place of `held`. A fenced lead's late word never undoes a later one.

@@ -24,45 +24,61 @@ void Check(std::uint64_t seed, std::uint32_t nodes, const std::function<void(Sim
 }
 
 TEST(WholeNodes, KeepThePromisesUnderRandomFaults) {
-  ForEachSeed(500, [](std::uint64_t seed) { Check(seed, NodesFor(seed), RunOrdeal); });
+  ForEachSeed(1000, [](std::uint64_t seed) { Check(seed, NodesFor(seed), RunOrdeal); });
 }
 
 TEST(WholeNodes, DISABLED_KeepThemOnAThousandNodes) {
   ForEachSeed(1, [](std::uint64_t seed) { Check(seed, 1000, RunOrdeal); });
 }
 
-// Runs a logged job on nine nodes. Soon after it starts, `cut` is given its lead and two other nodes, and cuts some off
-// for good. The job must be acknowledged within `limit`, in simulated time.
-void CheckFinishesDespite(std::uint64_t seed, Duration limit,
-                          const std::function<void(SimulatedCluster&, std::span<const NodeId>)>& cut) {
-  Check(seed, 9, [&](SimulatedCluster& cluster) {
-    ModelClient client(cluster, WithLoggedCalls(schedule::testing::RandomProgram(seed)));
-    cluster.threads().Start(cluster.client_host(), [&] { client.Submit(); });
-    cluster.RunUntil([&] { return cluster.entries().contains(client.run()); }, 1min);
-    const RunEntry& entry = cluster.entries().at(client.run());
-    cluster.RunFor(cluster.dice().Below(300ms));
-    const auto other = [&](std::uint32_t step) { return NodeId((std::to_underlying(entry.lead.node) + step) % 9); };
-    cut(cluster, std::array{other(0), other(1 + cluster.Below(4)), other(5 + cluster.Below(4))});
-    if (!cluster.RunUntil([&] { return entry.acknowledged(); }, limit)) cluster.Breach("the job has stalled");
+// Runs a logged job on nine nodes, and calls `strike` soon after its log has been opened. The job must be acknowledged
+// within a minute of simulated time.
+void CheckFinishesDespite(const std::function<void(SimulatedCluster&, const RunEntry&)>& strike) {
+  ForEachSeed(30, [&](std::uint64_t seed) {
+    Check(seed, 9, [&](SimulatedCluster& cluster) {
+      ModelClient client(cluster, WithLoggedCalls(schedule::testing::RandomProgram(seed)));
+      cluster.threads().Start(cluster.client_host(), [&] { client.Submit(); });
+      cluster.RunUntil([&] { return cluster.entries().contains(client.run()); }, 1min);
+      const RunEntry& entry = cluster.entries().at(client.run());
+      cluster.RunUntil([&] { return entry.log.has_value(); }, 1min);
+      strike(cluster, RunEntry(entry));
+      if (!cluster.RunUntil([&] { return entry.acknowledged(); }, 1min)) cluster.Breach("the job has stalled");
+    });
   });
 }
 
+NodeId Beside(const Member& member, std::uint64_t steps) {
+  return NodeId((std::to_underlying(member.node) + steps) % 9);
+}
+
 TEST(WholeNodes, AJobFinishesWhileTwoOtherNodesAreCutOff) {
-  ForEachSeed(30, [](std::uint64_t seed) {
-    CheckFinishesDespite(seed, 60s, [](SimulatedCluster& cluster, std::span<const NodeId> nodes) {
-      for (const NodeId node : nodes.subspan(1)) cluster.Isolate(node, 1h);
-    });
+  CheckFinishesDespite([](SimulatedCluster& cluster, const RunEntry& entry) {
+    cluster.RunFor(cluster.dice().Below(300ms));
+    for (const int first : {1, 5}) cluster.Isolate(Beside(entry.lead, first + cluster.Below(4)), 1h);
   });
 }
 
 TEST(WholeNodes, AJobLeavesALeadThatReachesOnlyEtcdAndOneOtherNode) {
-  ForEachSeed(30, [](std::uint64_t seed) {
-    CheckFinishesDespite(seed, 60s, [](SimulatedCluster& cluster, std::span<const NodeId> nodes) {
-      const auto inside = [lead = nodes[0], other = nodes[1]](NodeId node) { return node == lead || node == other; };
-      const NodeId etcd = cluster.etcd_host();
-      cluster.Partition(
-          [=](NodeId from, NodeId to) { return from != etcd && to != etcd && inside(from) != inside(to); }, 1h);
-    });
+  CheckFinishesDespite([](SimulatedCluster& cluster, const RunEntry& entry) {
+    cluster.RunFor(cluster.dice().Below(300ms));
+    const std::set<NodeId> inside = {entry.lead.node, Beside(entry.lead, 1 + cluster.Below(4))};
+    const NodeId etcd = cluster.etcd_host();
+    cluster.Partition(
+        [=](NodeId from, NodeId to) {
+          return from != etcd && to != etcd && inside.contains(from) != inside.contains(to);
+        },
+        1h);
+  });
+}
+
+TEST(WholeNodes, TwoOldCopiesOfALogDoNotVouchForEachOther) {
+  CheckFinishesDespite([](SimulatedCluster& cluster, const RunEntry& entry) {
+    const std::vector<NodeId> replicas = NodesOf(entry.log->replicas);
+    for (const NodeId node : replicas) cluster.disk(node).TakeCopy();
+    cluster.RunFor(300ms);
+    cluster.Crash(replicas[2], 30s);
+    for (const NodeId node : {replicas[0], replicas[1], entry.lead.node}) cluster.Crash(node, 1s);
+    for (const NodeId node : {replicas[0], replicas[1]}) cluster.disk(node).RollBack();
   });
 }
 

@@ -156,7 +156,14 @@ void SimulatedCluster::Load(NodeId node, const schedule::LoadSaved& load, std::f
 
 void SimulatedCluster::ReadClock(NodeId node, const RunTicket& ticket, const schedule::testing::ClockReading& reading,
                                  std::function<void(Result<Duration>)> then) {
-  WithEngine(node, [=](ModelEngine& engine) { then(engine.ReadClock(ticket, reading)); });
+  WithEngine(node, [=, this](ModelEngine& engine) {
+    const Result<Duration> time = engine.ReadClock(ticket, reading);
+    if (time &&
+        used_readings_.try_emplace({ticket.run, reading.task, reading.position}, *time).first->second != *time) {
+      Breach(fmt::format("run {}: a logged value changed after a task had used it", ToString(ticket.run)));
+    }
+    then(time);
+  });
 }
 
 void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {

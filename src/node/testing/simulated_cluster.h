@@ -55,6 +55,7 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   std::deque<Disk> disks_;
   std::vector<Process*> processes_;  // Null until it has started. One that crashes is left as it was.
   std::map<RunId, RunEntry> entries_;
+  std::map<std::tuple<RunId, TaskId, std::uint32_t>, Duration> used_readings_;
   std::optional<std::string> breach_;
 };
 
