@@ -23,7 +23,7 @@ target_compile_options(tine_options INTERFACE -march=x86-64-v3 -ffp-contract=off
 target_link_options(tine_options INTERFACE -fuse-ld=lld)
 target_link_libraries(tine_options INTERFACE fmt::fmt Threads::Threads)
 if(TINE_SANITIZE)
-  target_compile_options(tine_options INTERFACE -fsanitize=${TINE_SANITIZE} -fno-sanitize-recover=all -g)
+  target_compile_options(tine_options INTERFACE -fsanitize=${TINE_SANITIZE} -fno-sanitize-recover=all -O1)
   target_link_options(tine_options INTERFACE -fsanitize=${TINE_SANITIZE})
 endif()
 
