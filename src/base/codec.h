@@ -108,7 +108,8 @@ class Encoder {
 // Each Get returns false if the input is malformed.
 class Decoder {
  public:
-  explicit Decoder(ByteView in) : in_(in) {}
+  // An element of one byte may take a hundred in memory. `element_bytes` is how much all of them together may take.
+  explicit Decoder(ByteView in, std::size_t element_bytes = SIZE_MAX) : in_(in), element_bytes_(element_bytes) {}
   bool done() const { return in_.empty(); }
 
   template <std::unsigned_integral T>
@@ -164,7 +165,7 @@ class Decoder {
   template <class T>
   bool Get(std::vector<T>& values) {
     std::size_t count = 0;
-    if (!GetCount(count)) return false;
+    if (!GetCount(count) || !Afford(count * sizeof(T))) return false;
     values.clear();
     while (values.size() < count) {
       if (!Get(values.emplace_back())) return false;
@@ -174,7 +175,7 @@ class Decoder {
   template <class K, class V, class C>
   bool Get(std::map<K, V, C>& values) {
     std::size_t count = 0;
-    if (!GetCount(count)) return false;
+    if (!GetCount(count) || !Afford(count * sizeof(std::pair<K, V>))) return false;
     values.clear();
     while (values.size() < count) {
       std::pair<K, V> entry;
@@ -213,11 +214,13 @@ class Decoder {
   }
 
  private:
-  // Every element takes at least a byte, so a hostile count cannot make us allocate much more than was sent.
+  // Every element takes at least a byte, so no count can exceed what was sent.
   bool GetCount(std::size_t& count) { return Get(count) && count <= in_.size(); }
+  bool Afford(std::size_t bytes) { return bytes <= element_bytes_ && (element_bytes_ -= bytes, true); }
   ByteView TakeBytes(std::size_t size) { return std::exchange(in_, in_.subspan(size)).first(size); }
 
   ByteView in_;
+  std::size_t element_bytes_;
 };
 
 Bytes Encode(const auto&... values) {
@@ -228,8 +231,8 @@ Bytes Encode(const auto&... values) {
 
 // `what` names the thing in the error message.
 template <class T>
-Result<T> Decode(ByteView bytes, std::string_view what) {
-  Decoder decoder(bytes);
+Result<T> Decode(ByteView bytes, std::string_view what, std::size_t element_bytes = SIZE_MAX) {
+  Decoder decoder(bytes, element_bytes);
   T value{};
   if (!decoder.Get(value) || !decoder.done()) return Fail(ErrorKind::kBadInput, "malformed {}", what);
   return value;

@@ -39,5 +39,11 @@ TEST(Codec, RefusesValuesOutOfRange) {
   EXPECT_FALSE(Decode<std::vector<int>>(Encode(1ULL << 40), "huge count"));
 }
 
+TEST(Codec, RefusesElementsThatWouldTakeTooMuchMemory) {
+  const Bytes bytes = Encode(std::vector<std::vector<Bytes>>(2, std::vector<Bytes>(1000)));
+  EXPECT_TRUE(Decode<std::vector<std::vector<Bytes>>>(bytes, "list", 3000 * sizeof(Bytes)));
+  EXPECT_FALSE(Decode<std::vector<std::vector<Bytes>>>(bytes, "list", 1500 * sizeof(Bytes)));
+}
+
 }  // namespace
 }  // namespace tine

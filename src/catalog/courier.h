@@ -16,10 +16,11 @@ Bytes EncodeRequest(const auto& request) { return Encode(kCatalogProtocol, reque
 
 template <class AnyRequest>
 Result<AnyRequest> DecodeRequest(ByteView bytes) {
+  constexpr std::size_t kMostElementBytes = 64 << 20;
   if (bytes.empty() || bytes[0] != kCatalogProtocol) {
     return Fail(ErrorKind::kBadInput, "the node speaks another protocol; use one version of Tine everywhere");
   }
-  return Decode<AnyRequest>(bytes.subspan(1), "request");
+  return Decode<AnyRequest>(bytes.subspan(1), "request", kMostElementBytes);
 }
 
 // A reply is a variant<T, Error>, so an error has the same bytes whatever was asked.

@@ -6,6 +6,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxProvenFiles = 1 << 16;
+constexpr std::size_t kMaxExpectedFiles = 1 << 20;  // One that is left out may have to be sent again.
 // A file is overdue after this long, and a second more for each so many bytes.
 constexpr auto kUploadTime = 10min;
 constexpr std::uint64_t kSlowestBytesPerSecond = 1 << 20;
@@ -147,6 +148,7 @@ void Holdings::Expect(const std::vector<FileRef>& files, Time now) {
   const std::chrono::seconds transfer(std::min<std::uint64_t>(bytes / kSlowestBytesPerSecond, 24h / 1s));
   const std::lock_guard lock(mutex_);
   for (const FileRef& file : files) {
+    if (expected_.size() >= kMaxExpectedFiles && !expected_.contains(file.root)) continue;
     expected_.try_emplace(file.root, file, now).first->second.until = now + kUploadTime + transfer;
   }
 }

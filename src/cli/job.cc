@@ -16,8 +16,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uintmax_t kMaxProgramBytes = 4ULL << 30;
-
 Result<std::map<std::string, fs::path>> ParseNamedPaths(std::string_view flag, std::span<const std::string> values) {
   std::map<std::string, fs::path> paths;
   for (const std::string& value : values) {
@@ -44,7 +42,7 @@ Result<> CheckProgram(const fs::path& path, const FileRef& file, BlobSource& sou
 Result<> CheckCouldBeProgram(const fs::path& path) {
   std::error_code error;
   const std::uintmax_t size = fs::file_size(path, error);
-  if (!error && size <= kMaxProgramBytes) return {};
+  if (!error && size <= kMostBytesReadAtOnce) return {};
   return Fail(ErrorKind::kBadInput, "{}: {}; name a program that was built with `tine c++`", path.native(),
               error ? error.message() : "too large");
 }

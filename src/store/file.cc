@@ -1,6 +1,7 @@
 #include "store/file.h"
 
 #include <algorithm>
+#include <set>
 
 namespace tine {
 namespace {
@@ -98,6 +99,9 @@ Result<> FileReader::ForEachChunk(const std::function<Result<>(ByteView)>& visit
 }
 
 Result<Bytes> FileReader::ReadAll() const {
+  if (file_.size > kMostBytesReadAtOnce) {
+    return Fail(ErrorKind::kAbort, "a file of {} bytes is too large to be held in memory", file_.size);
+  }
   Bytes bytes;
   TRY(ForEachChunk([&](ByteView chunk) -> Result<> {
     Append(bytes, chunk);
@@ -109,16 +113,18 @@ Result<Bytes> FileReader::ReadAll() const {
 Result<std::vector<Hash>> FileReader::ListBlobs() const {
   if (file_.size == 0) return {};
   std::vector<Hash> hashes = {file_.root};
-  std::size_t level_begin = 0;
+  using Subtree = std::pair<Hash, std::uint64_t>;  // An index blob, and how many chunks are below it.
+  std::vector<Subtree> level = {{file_.root, file_.chunk_count()}};
   for (std::uint64_t stride = RootStride(file_); stride > 0; stride /= kFanOut) {
-    const std::size_t level_end = hashes.size();
-    const std::uint64_t count = (file_.chunk_count() + stride - 1) / stride;
-    Blob node;
-    for (std::uint64_t i = 0; i < count; ++i) {
-      if (i % kFanOut == 0) node = TRY(source_.Get({hashes[level_begin + i / kFanOut], origin_}));
-      hashes.push_back(TRY(EntryAt(node, i % kFanOut)));
+    std::set<Subtree> listed;
+    for (const auto& [hash, chunks] : std::exchange(level, {})) {
+      if (!listed.emplace(hash, chunks).second) continue;
+      const Blob node = TRY(source_.Get({hash, origin_}));
+      for (std::uint64_t first = 0; first < chunks; first += stride) {
+        hashes.push_back(TRY(EntryAt(node, first / stride)));
+        if (stride > 1) level.emplace_back(hashes.back(), std::min(stride, chunks - first));
+      }
     }
-    level_begin = level_end;
   }
   return hashes;
 }

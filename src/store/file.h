@@ -10,6 +10,7 @@
 namespace tine {
 
 inline constexpr std::size_t kChunkBytes = 64 << 10;
+inline constexpr std::uint64_t kMostBytesReadAtOnce = 2ULL << 30;
 
 struct FileRef {
   std::uint64_t size = 0;
@@ -48,8 +49,9 @@ class FileReader {
   Result<Blob> Chunk(std::uint64_t index) const;
   // In order, reading ahead.
   Result<> ForEachChunk(const std::function<Result<>(ByteView)>& visit) const;
+  // kAbort beyond kMostBytesReadAtOnce: a few blobs that repeat can make a file of any size.
   Result<Bytes> ReadAll() const;
-  // The hash of every blob of the file, index blobs first. Reads only those.
+  // The hash of every blob of the file, index blobs first. Reads only those, and what repeats only once.
   Result<std::vector<Hash>> ListBlobs() const;
 
  private:

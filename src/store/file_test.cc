@@ -34,5 +34,14 @@ TEST(File, FindsEveryChunkUnderTwoLevelsOfIndex) {
   EXPECT_EQ(std::set(listed.begin(), listed.end()).size(), blobs.size());
 }
 
+TEST(File, ThatRepeatsItselfToAVastSizeCostsOnlyWhatIsStored) {
+  MemoryBlobs blobs;
+  FileRef file = WriteFile(blobs, Bytes(kChunkBytes)).value();
+  for (int level = 0; level < 4; ++level) file = *IndexChunks(blobs, std::vector(2048, file.root), 2048 * file.size);
+  const FileReader reader(blobs, file);
+  EXPECT_EQ(reader.ListBlobs().value().size(), 1 + 4 * 2048);
+  EXPECT_EQ(reader.ReadAll().error().kind, ErrorKind::kAbort);
+}
+
 }  // namespace
 }  // namespace tine
