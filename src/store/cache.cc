@@ -1,6 +1,7 @@
 #include "store/cache.h"
 
 #include <fcntl.h>
+#include <sys/statvfs.h>
 
 #include <atomic>
 #include <list>
@@ -16,6 +17,7 @@ namespace {
 constexpr std::uint64_t kArenaSlackBytes = 16ULL << 30;
 // Eviction gives up after passing this many blobs that are in use, and the next caller goes on from there.
 constexpr int kMostSkipped = 256;
+constexpr std::uint64_t kMostSpilledPerFreeByte = 3;
 
 // A blob's bytes in memory: in the arena if they are a whole frame.
 class Body {
@@ -153,6 +155,17 @@ struct RunCache::State {
   Budget& budget;
   std::shared_ptr<Shelf> shelf;
 
+  // The blame falls on the run that adds blobs, not on the one whose turn it is to evict.
+  Result<> CheckSpill() const {
+    const std::uint64_t spilled = shelf->spill_bytes;
+    struct statvfs disk{};
+    if (spilled == 0 || fstatvfs(shelf->spill_file.get(), &disk) != 0) return {};
+    if (spilled / kMostSpilledPerFreeByte <= disk.f_bavail * disk.f_frsize) return {};
+    return Fail(ErrorKind::kUnavailable,
+                "the run has spilled {} MiB to {}, and the disk is too full for more; free some, or raise --memory",
+                spilled >> 20, budget.spill_folder.native());
+  }
+
   // The body in memory under this hash, which is `bytes` unless another thread was quicker.
   Result<std::shared_ptr<Body>> Admit(const Hash& hash, ByteView bytes, bool derived) const {
     const std::shared_ptr<Body> body = TRY(Body::Of(bytes, shelf->arena));
@@ -230,6 +243,7 @@ RunCache::~RunCache() {
 
 Result<Hash> RunCache::Put(ByteView bytes) {
   if (bytes.size() > kMaxBlobBytes) return Fail(ErrorKind::kBadInput, "a blob of {} bytes is too large", bytes.size());
+  TRY(state_->CheckSpill());
   const Hash hash = HashBytes(bytes);
   if (Contains(hash)) return hash;
   TRY(state_->Admit(hash, bytes, /*derived=*/false));
@@ -264,6 +278,8 @@ Result<Frame> RunCache::DeriveFrame(const Hash& key, ByteView bytes) {
 std::optional<Frame> RunCache::FindDerivedFrame(const Hash& key) { return FindFrame(DerivedKey(key)); }
 
 const Fd& RunCache::arena() const { return state_->shelf->arena->read_only_file(); }
+
+std::uint64_t RunCache::node_budget_bytes() const { return state_->budget.limit_bytes; }
 
 bool RunCache::Borrow(std::uint64_t size_bytes) {
   Budget& budget = state_->budget;

@@ -42,6 +42,7 @@ class RunCache : public BlobSink {
  public:
   ~RunCache() override;
 
+  // Fails once the run has spilled three times as much as its disk has left, so that it cannot take all of that.
   Result<Hash> Put(ByteView bytes) override;
   bool Contains(const Hash& hash) const;
   // From memory or the spill file. A spilled blob that no longer matches its hash is forgotten.
@@ -56,6 +57,7 @@ class RunCache : public BlobSink {
   // Read-only.
   const Fd& arena() const;
 
+  std::uint64_t node_budget_bytes() const;
   // Takes memory out of the node's budget for some other use, unless half of the budget is already lent.
   bool Borrow(std::uint64_t size_bytes);
   void GiveBack(std::uint64_t size_bytes);

@@ -5,9 +5,6 @@
 namespace tine {
 namespace {
 
-// Every ancestor holds a copy of every step.
-constexpr std::size_t kMostStepReasonBytes = 2048;
-
 void Report(Bytes& reports, std::uint32_t index, abi::JoinReport::Kind kind, ByteView body) {
   Append(reports, BytesOf(abi::JoinReport{index, kind, body.size()}));
   Append(reports, body);
@@ -24,6 +21,11 @@ std::vector<Ref> ContributionsLeftBehind(std::span<const std::shared_ptr<const T
   return refs;
 }
 
+std::uint64_t BytesWhileOpen(const ForkSpec& fork) {
+  return Allowance::kBytesPerOpenFork + std::span(fork.keep.ranges).size_bytes() +
+         std::span(fork.reducers).size_bytes();
+}
+
 }  // namespace
 
 Result<> Children::Fork(ForkSpec fork) {
@@ -31,6 +33,7 @@ Result<> Children::Fork(ForkSpec fork) {
   if (fork.parent.depth() >= abi::kMaxDepth)
     throw TaskFault{fmt::format("forks nest more than {} deep", abi::kMaxDepth)};
   forked_ = fork.first_child + fork.count;
+  TRY(allowance_.Take(BytesWhileOpen(fork)));
 
   TRY(memory_.Pause());
   const Ref own = TRY(memory_.workspace().TakeSnapshot());
@@ -68,6 +71,7 @@ Result<Children::Joined> Children::Join(const abi::Join& join) {
     for (const auto& result : results) {
       if (!joining.stopped()) TRY(JoinOne(joining, result));
     }
+    TRY(allowance_.Check(joining.joined.reports.size()));
     TRY(transcriber_.Publish());
   }
   if (!joining.last_contributor.empty()) {
@@ -87,6 +91,7 @@ Result<> Children::JoinOne(Joining& joining, const std::shared_ptr<const TaskRes
     return host_.Witness(event::AskedForHeap{fork.spec->first_child + fork.next, result.wanted_heap_bytes});
   }
 
+  TRY(allowance_.TakeFor(result));
   const TaskId child = fork.spec->ChildId(fork.next);
   joining.joined.conflict = TRY(FindConflict(joining, child, result));
   const std::optional<Conflict>& conflict = joining.joined.conflict;
@@ -103,9 +108,9 @@ Result<> Children::JoinOne(Joining& joining, const std::shared_ptr<const TaskRes
   memory_.FoldIntoDigest("join", child, conflict.has_value(), result.outcome, result.reason, result.message,
                          result.edits, result.contributions);
   const bool failed = result.outcome == Outcome::kFailed;
-  transcriber_.AddChildSteps(
-      result.transcript,
-      {child, memory_.digest(), failed ? std::optional(result.reason.substr(0, kMostStepReasonBytes)) : std::nullopt});
+  transcriber_.AddChildSteps(result.transcript,
+                             {child, memory_.digest(),
+                              failed ? std::optional(result.reason.substr(0, Step::kMostFailureBytes)) : std::nullopt});
   ++fork.next;
   return host_.Witness(event::Joined{child.number(), shared, conflict.has_value(), memory_.digest()});
 }
@@ -159,6 +164,7 @@ Children::OpenFork& Children::Find(std::uint64_t first_child) {
 }
 
 void Children::Close(OpenFork& fork) {
+  allowance_.GiveBack(BytesWhileOpen(*fork.spec));
   memory_.history().CloseFork(fork.point);
   open_.erase(std::uint64_t{fork.spec->first_child});
 }

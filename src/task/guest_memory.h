@@ -26,7 +26,7 @@ class GuestMemory {
   }
   template <class T>
   Result<std::vector<T>> Read(abi::Array<T> array) const {
-    if (array.size > kMostArrayBytes / sizeof(T)) throw TaskFault{"the task passed its node more than 1 GiB at once"};
+    if (array.size > kMostArrayBytes / sizeof(T)) throw TaskFault{"the task passed its node more than 64 MiB at once"};
     std::vector<T> values(array.size);
     TRY(ReadInto(array.address, {reinterpret_cast<std::uint8_t*>(values.data()), values.size() * sizeof(T)}));
     return values;
@@ -35,7 +35,7 @@ class GuestMemory {
   Result<RangeSet> ReadRanges(abi::Array<abi::Range> array) const;
 
  private:
-  static constexpr std::uint64_t kMostArrayBytes = 1 << 30;
+  static constexpr std::uint64_t kMostArrayBytes = 64 << 20;
 
   Result<> ReadInto(Address address, MutableByteView out) const;
 

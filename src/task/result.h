@@ -24,6 +24,8 @@ struct Conflict {
 };
 
 struct Step {
+  static constexpr std::size_t kMostFailureBytes = 2048;  // Every ancestor holds a copy of every step.
+
   TaskId task;
   Hash digest;
   std::optional<std::string> failure;  // The start of the reason, if that child failed.
