@@ -4,10 +4,10 @@
 
 namespace tine::engine {
 
-void ThreadPool::Post(std::function<void()> work) {
+void ThreadPool::Post(std::function<void()> work, std::size_t most_queued) {
   {
     const std::lock_guard lock(mutex_);
-    if (joining_) return;
+    if (joining_ || queue_.size() >= most_queued) return;
     queue_.push_back(std::move(work));
     if (queue_.size() > idle_ && threads_.size() < most_threads_) {
       ++idle_;

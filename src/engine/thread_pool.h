@@ -16,7 +16,8 @@ class ThreadPool {
   explicit ThreadPool(std::size_t most_threads) : most_threads_(most_threads) {}
   ~ThreadPool() { Join(); }
 
-  void Post(std::function<void()> work);
+  // The work is dropped if `most_queued` are waiting already.
+  void Post(std::function<void()> work, std::size_t most_queued = SIZE_MAX);
   // Waits for the work that has started. The rest, and any posted later, is dropped.
   void Join();
 

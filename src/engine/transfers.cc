@@ -9,6 +9,8 @@ namespace {
 using schedule::Scheduler;
 
 constexpr std::size_t kLoaders = 8;
+// Of what peers send or ask for. More is dropped, as the network might have dropped it.
+constexpr std::size_t kMostQueued = 8192;
 constexpr std::size_t kMergersPerSlot = 4;  // They mostly wait for edits.
 constexpr schedule::Duration kLongestMergeWait = std::chrono::seconds(2);
 
@@ -35,7 +37,7 @@ Transfers::Transfers(Driver& driver, const Engine::Options& options, Transport* 
       mergers_(kMergersPerSlot * options.slots) {
   if (transport == nullptr) return;
   transport->Listen(Channel::kBlobs, [this](NodeId from, Bytes bytes) {
-    copiers_.Post([this, from, bytes = std::move(bytes)] { OnCargo(from, bytes); });
+    copiers_.Post([this, from, bytes = std::move(bytes)] { OnCargo(from, bytes); }, kMostQueued);
   });
 }
 
@@ -46,9 +48,10 @@ void Transfers::Join() {
 }
 
 void Transfers::SendBlob(std::shared_ptr<Site> site, NodeId to, const Hash& hash) {
-  copiers_.Post([this, site = std::move(site), to, hash] {
+  auto send = [this, site = std::move(site), to, hash] {
     if (const auto blob = site->cache->Find(hash)) Ship(to, {site->run, BlobCargo{ToBytes(blob->bytes())}});
-  });
+  };
+  copiers_.Post(std::move(send), kMostQueued);
 }
 
 void Transfers::LoadSaved(std::shared_ptr<Site> site, const schedule::LoadSaved& load) {
@@ -89,14 +92,15 @@ void Transfers::On(NodeId from, const std::shared_ptr<Site>& site, const BlobCar
 }
 
 void Transfers::On(NodeId from, const std::shared_ptr<Site>& site, const MergeRequest& request) {
-  mergers_.Post([this, from, site, request] {
+  auto merge = [this, from, site, request] {
     MergeReply reply{request.recipe.hash};
     if (const auto frame = MergeReader(driver_, site, site->ended.get_token()).MergeHere(request.recipe)) {
       reply.block = ToBytes(frame->blob.bytes());
       reply.block_hash = HashBytes(reply.block);
     }
     Ship(from, {site->run, std::move(reply)});
-  });
+  };
+  mergers_.Post(std::move(merge), kMostQueued);
 }
 
 void Transfers::On(NodeId /*from*/, const std::shared_ptr<Site>& site, const MergeReply& reply) {

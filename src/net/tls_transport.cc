@@ -20,6 +20,7 @@ namespace {
 // So that whoever answers each hint of a loss by sending again does not spin.
 constexpr std::chrono::milliseconds kRedialPause{50};
 constexpr std::size_t kMaxIncomingHandshakes = 2048;
+constexpr std::size_t kFewConnections = 16;
 
 // Chooses a link for each message, makes links as they are needed, and hands what comes in to the handlers.
 class LinkedTransport final : public TlsTransport {
@@ -135,14 +136,19 @@ class LinkedTransport final : public TlsTransport {
               });
   }
 
+  bool HasRoomLocked(const std::string& user) const {
+    const std::size_t room = options_.max_client_connections - clients_.size();
+    return room > options_.max_client_connections / 4 || (room > 0 && clients_.count(user) < kFewConnections);
+  }
+
   void Admit(Connection connection) {
     const Identity peer = connection.stream->peer();
     const NodeId* node = std::get_if<NodeId>(&peer);
     const std::lock_guard lock(mutex_);
-    if (node ? !IsKnown(*node) : clients_ >= options_.max_client_connections) return;
+    if (node ? !IsKnown(*node) : !HasRoomLocked(std::get<std::string>(peer))) return;
     const std::shared_ptr<Link> link = NewLinkLocked(peer, !node || IsBulk(connection.channel));
     link->Attach(std::move(connection.stream));
-    if (!node) return void(++clients_);
+    if (!node) return void(clients_.insert(std::get<std::string>(peer)));
 
     // A peer dials because it has no link to us, so the one we have is dead; unless we both dialled at once.
     const RouteKey key(*node, link->bulk());
@@ -189,7 +195,7 @@ class LinkedTransport final : public TlsTransport {
     {
       const std::lock_guard lock(mutex_);
       links_.erase(link.shared_from_this());
-      if (!node) return void(--clients_);
+      if (!node) return void(clients_.erase(clients_.find(std::get<std::string>(link.peer()))));
       const auto route = routes_.find({*node, link.bulk()});
       if (route != routes_.end() && route->second.link.get() == &link) routes_.erase(route);
       if (how) return;
@@ -232,7 +238,7 @@ class LinkedTransport final : public TlsTransport {
   std::map<NodeId, Deadline> redial_after_;
   std::uint64_t uses_ = 0;
   std::size_t bulk_links_made_ = 0;
-  std::size_t clients_ = 0;
+  std::multiset<std::string> clients_;  // The user of each connection.
   bool stopped_ = false;
 };
 

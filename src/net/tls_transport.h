@@ -29,7 +29,7 @@ struct TransportOptions {
 
   // Beyond this many, the connections to nodes that were used least recently are closed as soon as they are quiet.
   std::size_t max_node_connections = 1024;
-  std::size_t max_client_connections = 2048;
+  std::size_t max_client_connections = 2048;  // The last quarter are kept for users who have few.
   std::size_t max_queued_bytes_per_connection = 256 << 20;
   std::size_t max_queued_bytes = 1 << 30;  // Beyond this in all, a bulk connection queues one message only.
 
