@@ -127,7 +127,7 @@ void AddClusterCommands(CommandLine& command_line) {
       TRY(act(*flags));
       return ExitCode::kOk;
     });
-    AddClusterOption(command, flags->folder)->required();
+    AddClusterOption(command, flags->folder)->required(flags->folder.empty());
     return command;
   };
   const auto add_resources = [&](CLI::App& command) {

@@ -43,7 +43,9 @@ ExitCode CommandLine::Run(int argc, char** argv) {
 }
 
 CLI::Option* AddClusterOption(CLI::App& command, std::string& folder) {
-  return command.add_option("--cluster", folder, "The cluster's folder")->envname("TINE_CLUSTER")->type_name("DIR");
+  // Not CLI11's envname, with which a command that was not chosen overwrites a `folder` that it shares.
+  if (const char* usual = std::getenv("TINE_CLUSTER")) folder = usual;
+  return command.add_option("--cluster", folder, "The cluster's folder (default: $TINE_CLUSTER)")->type_name("DIR");
 }
 
 void AddRunArgument(CLI::App& command, std::string& run) {
