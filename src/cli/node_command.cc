@@ -1,4 +1,5 @@
 // `tine node`.
+#include <malloc.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
@@ -16,7 +17,8 @@ Result<ExitCode> RunNode(const std::string& config_file) {
   const Interruption interruption;
   const std::unique_ptr<Node> node = TRY(Node::Start(config));
   spdlog::info("listening on {}, with {} slots", config.listen.ToString(), config.slots);
-  while (Sleep(std::chrono::hours(24), interruption.token())) continue;
+  // Each thread's heap would otherwise keep all that it ever had.
+  while (Sleep(std::chrono::seconds(2), interruption.token())) malloc_trim(0);
   spdlog::info("stopping");
   return ExitCode::kOk;
 }

@@ -27,6 +27,16 @@ Result<schedule::Answer> PackResult(const TaskResult& result, const TaskId& task
   return schedule::Answer{std::make_shared<const Bytes>(std::move(bytes)), fingerprint, needs_heap};
 }
 
+std::uint64_t UnpackedBytes(const schedule::Ending& ending) {
+  const auto* answer = std::get_if<schedule::Answer>(&ending);
+  if (answer == nullptr) return 0;
+  Decoder decoder(*answer->bytes);
+  std::size_t alternative = kInlineAlternative;
+  FileRef file;
+  const bool is_file = decoder.Get(alternative) && alternative != kInlineAlternative && decoder.Get(file);
+  return is_file ? file.size : answer->bytes->size();
+}
+
 Result<TaskResult> UnpackResult(const schedule::Ending& ending, const TaskId& task, BlobSource& source) {
   if (const Error* error = std::get_if<Error>(&ending)) return std::unexpected(*error);
   return Unpack(*std::get<schedule::Answer>(ending).bytes, task, source);

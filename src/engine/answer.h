@@ -8,6 +8,8 @@
 namespace tine::engine {
 
 Result<schedule::Answer> PackResult(const TaskResult& result, const TaskId& task, BlobSink& sink);
+// Roughly what UnpackResult would bring into memory.
+std::uint64_t UnpackedBytes(const schedule::Ending& ending);
 // An ending that is an error is returned as one.
 Result<TaskResult> UnpackResult(const schedule::Ending& ending, const TaskId& task, BlobSource& source);
 

@@ -11,6 +11,8 @@ namespace {
 
 using schedule::Scheduler;
 
+constexpr std::uint64_t kMostBytesUnpackedAtOnce = 4 << 20;
+
 std::unexpected<Error> Stopped() { return Fail(ErrorKind::kCancelled, "the attempt has been stopped"); }
 
 }  // namespace
@@ -64,18 +66,18 @@ Result<> Attempt::Fork(std::shared_ptr<const ForkSpec> fork) {
 
 Result<std::vector<std::shared_ptr<const TaskResult>>> Attempt::Await(std::uint32_t first_child, std::uint32_t index,
                                                                       std::uint32_t end) {
-  std::vector<schedule::Ending> endings;
-  while (true) {
-    endings = driver_.Tell([&](Scheduler& scheduler) { return scheduler.Await(id(), first_child, index, end); });
-    if (!endings.empty()) break;
+  while (taken_.empty()) {
+    auto endings = driver_.Tell([&](Scheduler& scheduler) { return scheduler.Await(id(), first_child, index, end); });
+    std::ranges::move(endings, std::back_inserter(taken_));
+    if (!taken_.empty()) break;
     if (!woken_.Wait(stop_.get_token())) return Stopped();
     woken_.Clear();
   }
   std::vector<std::shared_ptr<const TaskResult>> results;
-  results.reserve(endings.size());
-  for (const schedule::Ending& ending : endings) {
+  for (std::uint64_t bytes = 0; !taken_.empty() && bytes < kMostBytesUnpackedAtOnce; taken_.pop_front()) {
     const TaskId child = id().task.Child(first_child + index++);
-    results.push_back(std::make_shared<const TaskResult>(TRY(UnpackResult(ending, child, reader_))));
+    results.push_back(std::make_shared<const TaskResult>(TRY(UnpackResult(taken_.front(), child, reader_))));
+    bytes += UnpackedBytes(taken_.front());
   }
   return results;
 }

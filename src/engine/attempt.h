@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "engine/leadership.h"
 #include "engine/site_reader.h"
 #include "schedule/effects.h"
@@ -70,6 +72,7 @@ class Attempt final : public TaskHost, private TaskLog {
   std::stop_source stop_;
   Reader reader_{*this};
   Mailbox<std::monostate> woken_;
+  std::deque<schedule::Ending> taken_;  // From the scheduler, for the join that is under way.
   std::shared_ptr<const RunTicket> log_ticket_;
   std::unique_ptr<TaskLog> log_;
   Leadership::Position published_;
