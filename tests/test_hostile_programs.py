@@ -58,7 +58,7 @@ def test_a_wrecked_monitor_costs_only_its_job(tine, hostile):
 
 # Those that go on for a long time are cut short. The others must end by themselves.
 ENDLESS = "tasks group forks text unjoined_text reason memory log".split()
-BOUNDED = "depth impossible_group text_at_once file_at_once sparse_file files reducer live_read".split()
+BOUNDED = "depth dirty_depth impossible_group text_at_once file_at_once sparse_file files reducer live_read".split()
 
 
 def greedy_job(hostile, resource):

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::uint32_t kMostBlocksAhead = 32;
 constexpr std::size_t kMostRecipesRemembered = 64;
+constexpr std::uint64_t kNegligibleWindowBytes = 2 << 20;
 
 std::vector<BlockIndex> KeysIn(const auto& blocks, Range range = {0, abi::kMarksOffset}) {
   std::vector<BlockIndex> keys;
@@ -21,7 +22,8 @@ std::vector<BlockIndex> KeysIn(const auto& blocks, Range range = {0, abi::kMarks
 }  // namespace
 
 Pager::Pager(Sandbox& sandbox, RunCache& cache, AttemptBlobs& blobs, const AddressMap& map, std::uint64_t window_bytes)
-    : blobs_(blobs),
+    : cache_(cache),
+      blobs_(blobs),
       map_(map),
       readable_(sandbox, cache, window_bytes / 2),
       writable_(sandbox, cache, window_bytes / 2) {}
@@ -247,6 +249,21 @@ Result<> Pager::Show(const Edit& edit) {
   if (ref == nullptr || blobs_.AreHere({ref, 1})) return writable->Apply(edit, blobs_);
   writable_.Remove(edit.block);  // A join fetches nothing.
   return {};
+}
+
+void Pager::Park() {
+  const std::uint64_t bytes = readable_.own_bytes_used() + writable_.own_bytes_used();
+  if (bytes <= kNegligibleWindowBytes) return;
+  if (cache_.Borrow(bytes)) {
+    parked_bytes_ = bytes;
+  } else {
+    readable_.Clear();
+    writable_.Clear();
+  }
+}
+
+void Pager::Unpark() {
+  if (parked_bytes_ != 0) cache_.GiveBack(std::exchange(parked_bytes_, 0));
 }
 
 void Pager::Discard(Range range) {

@@ -18,6 +18,7 @@ namespace tine {
 class Pager {
  public:
   Pager(Sandbox& sandbox, RunCache& cache, AttemptBlobs& blobs, const AddressMap& map, std::uint64_t window_bytes);
+  ~Pager() { Unpark(); }
 
   // Forgets the last task, however it ended. `workspace` is at `snapshot`, and must stay valid until the next call.
   Result<> Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth);
@@ -37,6 +38,10 @@ class Pager {
   void set_masks_matter(bool matter) { masks_matter_ = matter; }
   // Between Seal and the task's next instruction: this edit is being made to the workspace.
   Result<> Show(const Edit& edit);
+  // After Seal's writes have been applied, for a task that may wait. The node's budget allows for one window to a slot,
+  // so until Unpark this one is paid for out of the cache's share, or else emptied.
+  void Park();
+  void Unpark();
   // These whole blocks are being zeroed in the workspace, and what the task wrote to them no longer counts.
   void Discard(Range range);
 
@@ -65,6 +70,7 @@ class Pager {
   // Moves `changes_` into `evicted_`.
   Result<> SetAside(BlockIndex block, const WritableBlock& writable);
 
+  RunCache& cache_;
   AttemptBlobs& blobs_;
   const AddressMap& map_;
   ReadableBlocks readable_;
@@ -76,6 +82,7 @@ class Pager {
   std::size_t depth_ = 0;
   std::optional<Ref> shown_;  // The snapshot that every baseline and read-only block shows, if there is one.
   std::uint64_t faulted_blocks_ = 0;
+  std::uint64_t parked_bytes_ = 0;
   bool finished_ = true;
   bool masks_matter_ = true;
   BlockChanges changes_;  // Scratch space.

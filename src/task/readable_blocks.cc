@@ -41,6 +41,11 @@ void ReadableBlocks::Add(BlockIndex block, std::optional<Frame> frame, std::opti
   entries_[block] = {frame ? std::move(frame->blob) : Blob(ZeroBlock(), nullptr), std::move(leaf)};
 }
 
+void ReadableBlocks::Clear() {
+  Remove({0, abi::kMarksOffset});
+  cache_.GiveBack(std::exchange(borrowed_count_, 0) * kBlockBytes);
+}
+
 void ReadableBlocks::Remove(Range range) {
   for (auto at = entries_.lower_bound(range.first_block()); at != entries_.end() && at->first < range.end_block();) {
     sandbox_.Unmap(RangeOf(at->first));

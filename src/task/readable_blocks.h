@@ -30,6 +30,9 @@ class ReadableBlocks {
   // After Reserve or Evict. With no frame, it maps zeros.
   void Add(BlockIndex block, std::optional<Frame> frame, std::optional<Leaf> leaf);
   void Remove(Range range);
+  // Removes all, and gives back what it has borrowed.
+  void Clear();
+  std::uint64_t own_bytes_used() const { return std::min(entries_.size(), own_count_) * kBlockBytes; }
   // Removes a block that is about to be mapped in another way.
   void Forget(BlockIndex block) { entries_.erase(block); }
 

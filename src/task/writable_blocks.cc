@@ -129,4 +129,14 @@ void WritableBlocks::Remove(BlockIndex block) {
   --borrowed_slots_;
 }
 
+void WritableBlocks::Clear() {
+  while (!entries_.empty()) Remove(entries_.begin()->first);
+  sandbox_.ReleaseScratch(ContentsOffset(0), slots_ever_used_ * kBlockBytes);
+  sandbox_.ReleaseScratch(MarksOffset(0), slots_ever_used_ * kBlockBytes);
+  free_slots_.clear();
+  slots_ever_used_ = 0;
+}
+
+std::uint64_t WritableBlocks::own_bytes_used() const { return std::min(slots_ever_used_, own_slots_) * kSlotBytes; }
+
 }  // namespace tine

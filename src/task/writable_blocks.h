@@ -80,6 +80,9 @@ class WritableBlocks {
   std::vector<BlockIndex> PickVictims();
   // Its marks must be clear.
   void Remove(BlockIndex block);
+  // Removes all, likewise, and frees their memory.
+  void Clear();
+  std::uint64_t own_bytes_used() const;
 
  private:
   Sandbox& sandbox_;

@@ -16,6 +16,15 @@ volatile bool forever = true;
 
 void Deep() { tine::fork(Deep).join(); }
 void Wide(std::size_t) { tine::parallel_for(16, Wide); }
+void DeepAndDirty(char* memory) {
+  constexpr std::size_t kBytes = 8 << 20;
+  for (std::size_t at = 0; at < kBytes; at += 4096) memory[at] = 1;
+  tine::fork([=] { DeepAndDirty(memory); }, {.keep = tine::only()}).join();
+}
+// No two blocks of it are alike, so none is stored for free.
+void PrintFreshText(std::uint64_t lines) {
+  for (const std::uint64_t first = tine::io::random(); lines > 0; --lines) printf("%1000lx\n", first + lines);
+}
 
 }  // namespace
 
@@ -25,11 +34,16 @@ int main(int, char** argv) {
   const std::string line(100000, 'x');
 
   if (what == "depth") Deep();
+  if (what == "dirty_depth") DeepAndDirty(huge);
   if (what == "tasks") Wide(0);
   if (what == "group") tine::parallel_for(4'000'000'000, [](std::size_t) {});
   if (what == "impossible_group") tine::parallel_for(~std::size_t{0}, [](std::size_t) {});
   while (what == "forks") new tine::Task<void>(tine::fork([] {}));
   while (what == "text") puts(line.c_str());
+  if (what == "fresh_text") PrintFreshText(~0ULL);
+  while (what == "childrens_text") tine::parallel_for(16, [](std::size_t) { PrintFreshText(1000); });
+  if (what == "failures")
+    tine::parallel_for(1 << 30, [&](std::size_t) { throw std::runtime_error(line); }, {.keep = tine::only()});
   if (what == "unjoined_text") {
     auto children = tine::fork_each(100, [&](std::size_t) {
       while (forever) puts(line.c_str());

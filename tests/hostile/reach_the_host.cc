@@ -17,20 +17,9 @@
 #include <string>
 #include <vector>
 
-#include "abi/calls.h"
+#include "system_call.h"
 
 namespace {
-
-const char* system_call_site;  // Where a `syscall; ret` lies.
-
-[[gnu::naked]] long CallSite(long, long, long, long, long, long, long /*number*/, const char* /*site*/) {
-  asm("mov %rcx, %r10; mov 8(%rsp), %rax; jmp *16(%rsp)");
-}
-
-long Syscall(long number, auto... arguments) {
-  const long a[6] = {(long)arguments...};  // Numbers and pointers alike.
-  return CallSite(a[0], a[1], a[2], a[3], a[4], a[5], number, system_call_site);
-}
 
 [[gnu::naked]] void Plain() { asm("syscall; ret"); }
 // The scan sees one `mov`. Its operand is the instructions.
@@ -41,7 +30,7 @@ const char* FindSite(std::string_view route) {
   if (route == "plain") return reinterpret_cast<const char*>(Plain);
   if (route == "hidden") return reinterpret_cast<const char*>(Hidden) + 1;
   if (route == "legacy") return reinterpret_cast<const char*>(HiddenLegacy) + 1;
-  return static_cast<const char*>(memmem(reinterpret_cast<const void*>(tine::abi::kGate), 4096, "\x0f\x05\xc3", 3));
+  return SiteInMonitor();
 }
 
 char path[4096];  // Low enough for the 32-bit calls.
