@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "base/quoted.h"
 #include "cli/cause_text.h"
 #include "cli/json.h"
 #include "cli/junit.h"
@@ -30,7 +31,7 @@ Result<> WriteUserText(const fs::path& path, const std::string& text) {
 
 Result<> WriteOutput(const fs::path& folder, const std::string& name, const FileRef& contents, BlobSource& blobs) {
   if (!IsPlainRelativeName(name))
-    return Fail(ErrorKind::kBadInput, "the run has a file with the unsafe name {:?}", name);
+    return Fail(ErrorKind::kBadInput, "the run has a file with the unsafe name {}", Quoted(name));
   const fs::path path = folder / name;
   TRY(MakeFolder(path.parent_path()));
   return WriteUserFile(path, [&](std::ostream& file) {

@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "base/quoted.h"
 #include "dwarf/sequence.h"
 #include "program/symbols.h"
 
@@ -108,7 +109,7 @@ class ValueWriter {
     const Bytes bytes = TRY(Read(memory_, elements.begin, std::min(elements.count, kMostTextBytes)));
     std::string_view text = AsText(bytes);
     if (padded) text = text.substr(0, text.find_last_not_of('\0') + 1);
-    return Add(fmt::format("{:?}{}", text, bytes.size() < elements.count ? "..." : ""));
+    return Add(Quoted(text) + (bytes.size() < elements.count ? "..." : ""));
   }
 
   Result<> WriteMembers(const Type& record, abi::Address address, int depth) {

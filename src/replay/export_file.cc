@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "base/quoted.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -35,7 +36,7 @@ Result<> CheckSense(const Manifest& manifest) {
   for (const auto* files : {&spec.job.inputs, &manifest.record.files}) {
     for (const auto& [name, file] : *files) {
       if (!IsPlainRelativeName(name))
-        return Fail(ErrorKind::kBadInput, "it has a file with the unsafe name {:?}", name);
+        return Fail(ErrorKind::kBadInput, "it has a file with the unsafe name {}", Quoted(name));
     }
   }
   return {};

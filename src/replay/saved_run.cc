@@ -1,5 +1,6 @@
 #include "replay/saved_run.h"
 
+#include "base/quoted.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -75,10 +76,10 @@ std::string NameOfFile(const Manifest& manifest, const FileRef& file) {
   if (file == manifest.input_log) return "the input log";
   if (file == manifest.record.steps) return "the list of steps";
   for (const auto& [name, input] : manifest.spec.job.inputs) {
-    if (file == input) return fmt::format("input {:?}", name);
+    if (file == input) return fmt::format("input {}", Quoted(name));
   }
   for (const auto& [name, output] : manifest.record.files) {
-    if (file == output) return fmt::format("output {:?}", name);
+    if (file == output) return fmt::format("output {}", Quoted(name));
   }
   return std::ranges::count(manifest.trail.Files(), file) > 0 ? "the trail" : "the text";
 }

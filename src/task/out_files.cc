@@ -4,6 +4,7 @@
 #include <ranges>
 #include <set>
 
+#include "base/quoted.h"
 #include "task/task_fault.h"
 
 namespace tine {
@@ -85,7 +86,7 @@ Result<DraftFile*> OutFiles::Make(const std::string& name, std::uint64_t size) {
   if (size > kMostFileBytes)
     throw TaskFault{fmt::format("/out/{} would be larger than {} GiB", name, kMostFileBytes >> 30)};
   if (!drafts_.contains(name)) {
-    if (!IsFileName(name)) throw TaskFault{fmt::format("\"{:.100}\" cannot be the name of an output", name)};
+    if (!IsFileName(name)) throw TaskFault{Quoted(name.substr(0, 100)) + " cannot be the name of an output"};
     if (drafts_.size() == kMostFilesOfOneTask) throw TaskFault{"the task made too many files"};
     if (RivalIn(drafts_, name) != nullptr) throw TaskFault{fmt::format("/out/{} mixes up a file and a folder", name)};
     const OutputFile* first = TRY(FindRival(name));

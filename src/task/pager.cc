@@ -10,6 +10,7 @@ namespace {
 constexpr std::uint32_t kMostBlocksAhead = 32;
 constexpr std::size_t kMostRecipesRemembered = 64;
 constexpr std::uint64_t kNegligibleWindowBytes = 2 << 20;
+constexpr std::uint64_t kLeastLimitOnEvictedBytes = 2ULL << 30;
 
 std::vector<BlockIndex> KeysIn(const auto& blocks, Range range = {0, abi::kMarksOffset}) {
   std::vector<BlockIndex> keys;
@@ -199,7 +200,21 @@ Result<> Pager::EvictWritable() {
     if (writable.TakeChanges(changes_)) TRY(SetAside(block, writable));
     writable_.Remove(block);
   }
-  return {};
+  return WeighEvicted();
+}
+
+Result<> Pager::WeighEvicted() {
+  if (evictions_until_weighing_-- > 0) return {};
+  evictions_until_weighing_ = evicted_.size() / 64;
+  std::uint64_t bytes = 0;
+  for (const auto& [block, write] : evicted_) {
+    const Bytes* values = std::get_if<Bytes>(&write.edit.bytes.value);
+    bytes += 2 * sizeof write + write.stored.code_bytes() + write.changed.code_bytes() + write.edit.mask.code_bytes() +
+             (values != nullptr ? values->size() : 0);
+  }
+  if (bytes <= std::max(kLeastLimitOnEvictedBytes, cache_.node_budget_bytes())) return {};
+  return Fail(ErrorKind::kAbort, "the list of what task {} wrote takes {} MiB of its node's memory; raise --memory",
+              blobs_.task().ToString(), bytes >> 20);
 }
 
 Result<> Pager::SetAside(BlockIndex block, const WritableBlock& writable) {

@@ -69,6 +69,8 @@ class Pager {
   Result<> EvictWritable();
   // Moves `changes_` into `evicted_`.
   Result<> SetAside(BlockIndex block, const WritableBlock& writable);
+  // Now and then: kAbort if `evicted_`, which cannot be spilled, is out of all proportion to the node's budget.
+  Result<> WeighEvicted();
 
   RunCache& cache_;
   AttemptBlobs& blobs_;
@@ -83,6 +85,7 @@ class Pager {
   std::optional<Ref> shown_;  // The snapshot that every baseline and read-only block shows, if there is one.
   std::uint64_t faulted_blocks_ = 0;
   std::uint64_t parked_bytes_ = 0;
+  std::size_t evictions_until_weighing_ = 0;
   bool finished_ = true;
   bool masks_matter_ = true;
   BlockChanges changes_;  // Scratch space.
