@@ -36,6 +36,14 @@ bool IsTroubleOnThisNode(const Error& error) {
 
 unsigned TriesFor(RunStatus status) { return IsAnswer(status) ? UINT_MAX : kTriesWithoutAnswer; }
 
+// Even an aborted run's text is saved, on three disks, so endless text must be stopped long before they are full.
+Result<> CheckRoomForText(std::uint64_t text_bytes, const Vault& vault) {
+  constexpr std::uint64_t kAlwaysAllowedBytes = 16 << 20;
+  if (text_bytes <= kAlwaysAllowedBytes || text_bytes <= vault.FreeBytes() / 4) return {};
+  return Fail(ErrorKind::kAbort, "it printed {} MiB, over a quarter of what its lead's disk has left; print less",
+              text_bytes >> 20);
+}
+
 }  // namespace
 
 Lead::Lead(const Catalog& catalog, Engine& engine, StoredEntry assigned)
@@ -120,7 +128,12 @@ Result<> Lead::ComputeAnswer(const RunEntry& claimed) {
     const std::lock_guard lock(mutex_);
     computation_ = computation;
   }
+  std::uint64_t text_bytes = 0;
   const auto show = [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) -> Result<> {
+    if (Result<> room = CheckRoomForText(text_bytes += text.size(), catalog_.vault); !room) {
+      Abort(room.error());
+      return room;
+    }
     const std::lock_guard lock(mutex_);
     audience_.AddText(stream, text);
     return {};

@@ -1,5 +1,7 @@
 #include "task/pager.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -274,6 +276,7 @@ void Pager::Park() {
   } else {
     readable_.Clear();
     writable_.Clear();
+    malloc_trim(0);  // Or this thread's heap would keep the baselines.
   }
 }
 

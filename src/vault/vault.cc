@@ -93,6 +93,7 @@ struct Vault::State {
 
   std::unique_ptr<VaultIndex> index;
   BlobTable blobs;
+  std::filesystem::path folder;
 };
 
 Vault::Vault(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -101,7 +102,13 @@ Vault::~Vault() = default;
 Result<std::unique_ptr<Vault>> Vault::Open(const std::filesystem::path& folder) {
   TRY(MakeSyncedFolder(folder / "packs"));
   auto state = std::make_unique<State>(TRY(VaultIndex::Open(folder)), PackFolder(folder / "packs"));
+  state->folder = folder;
   return std::unique_ptr<Vault>(new Vault(std::move(state)));
+}
+
+std::uint64_t Vault::FreeBytes() const {
+  std::error_code unknown;
+  return std::filesystem::space(state_->folder, unknown).available;
 }
 
 bool Vault::IsDamaged(const std::filesystem::path& folder) { return VaultIndex::IsDamaged(folder); }

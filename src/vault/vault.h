@@ -22,6 +22,9 @@ class Vault : public BlobSource, public BlobSink {
   static bool IsDamaged(const std::filesystem::path& folder);
   ~Vault() override;
 
+  // What its disk has left. If that cannot be found out, the largest number.
+  std::uint64_t FreeBytes() const;
+
   // This Vault can read the blob at once. It is durable only when a saved manifest pins it.
   Result<Hash> Put(ByteView bytes) override;
   // kNotFound if it is absent. One that no longer matches its hash is forgotten, so that it can be put again.
