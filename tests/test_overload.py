@@ -1,0 +1,149 @@
+"""Too much work, and jobs that want everything, on nodes with little memory. See docs/limits.md."""
+
+import collections
+import contextlib
+import json
+import re
+import shutil
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness import wire
+from harness.build import REPO, TINE
+from harness.cluster import Cluster
+from harness.processes import descendants, is_running, wait_until
+
+BUDGET_MIB = 128
+RUNS_AT_ONCE = 8  # That a node of one slot leads.
+WAITING_PER_USER = 2000
+
+# Each fills a quarter of a node's budget with data that no other has.
+SUMS = """
+#include <tine/tine.h>
+#include <cstdio>
+#include <cstdlib>
+#include <numeric>
+int main(int, char** argv) {
+  std::vector<unsigned long> numbers(4 << 20);
+  std::iota(numbers.begin(), numbers.end(), atol(argv[1]));
+  unsigned long sum = 0;
+  const auto add = [&](size_t i) { sum += std::reduce(&numbers[i << 19], &numbers[i << 19] + (1 << 19)); };
+  tine::parallel_for(8, add, {.reduce = {tine::sum(sum)}});
+  printf("%lu", sum);
+}"""
+
+
+def sum_from(first):
+    return str(first * (4 << 20) + (4 << 20) * ((4 << 20) - 1) // 2)
+
+
+def memory_mib(node):
+    """Of the node and its sandboxes, less etcd and mapped files. A page that several map counts once."""
+    total = 0
+    for pid in [node["pid"], *descendants(node["pid"])]:
+        with contextlib.suppress(OSError):
+            if "etcd" not in Path(f"/proc/{pid}/comm").read_text():
+                sizes = re.findall(r"Pss_(?:Anon|Shmem): +(\d+)", Path(f"/proc/{pid}/smaps_rollup").read_text())
+                total += sum(map(int, sizes))
+    return total >> 10
+
+
+@contextlib.contextmanager
+def sampling(measure):
+    """Yields a list, to which measurements are added until the block ends."""
+    samples, ended = [], threading.Event()
+
+    def sample():
+        while not ended.wait(0.05):
+            samples.append(measure())
+
+    sampler = threading.Thread(target=sample)
+    sampler.start()
+    try:
+        yield samples
+    finally:
+        ended.set()
+        sampler.join()
+
+
+def test_at_ten_times_capacity_jobs_wait_and_memory_stays_bounded(start_cluster, compile_program):
+    cluster = start_cluster(1, "--slots", 1, "--memory", f"{BUDGET_MIB}M")
+    node, program = cluster.node("n0"), compile_program(SUMS)
+    with sampling(lambda: memory_mib(node)) as memory:
+        clients = [cluster.start_run(program, "--", job) for job in range(10 * RUNS_AT_ONCE)]
+        for job, client in enumerate(clients):
+            outcome = client.wait()
+            assert outcome.code == 0 and outcome.stdout == sum_from(job), outcome
+    assert max(memory) < 2 * BUDGET_MIB  # The budget, and as much again for all that it does not count.
+    wait_until(lambda: memory_mib(node) < BUDGET_MIB and len(descendants(node["pid"])) == 1, "only etcd is left")
+
+
+def test_a_user_who_floods_the_queue_is_refused_and_others_are_not(start_cluster, compile_program):
+    cluster = start_cluster(1, "--slots", 1, "--memory", f"{BUDGET_MIB}M")
+    cluster.check("cluster", "add-user", "--cluster", cluster.dir, "--user", "bob")
+    address = cluster.node("n0")["address"]
+
+    def ask(kind, run, fields=b""):  # Far quicker than starting `tine`.
+        with wire.dial(address, wire.identity_in(cluster.dir)) as connection:
+            return wire.ask(connection, wire.request(kind, wire.number(run) + fields))
+
+    def statuses():
+        return collections.Counter(run["status"] for run in json.loads(cluster.check("ls", "--json")))
+
+    endless = compile_program("int main() { for (volatile int i;;) i = 0; }")
+    first = int(cluster.submit(endless), 16)
+    size = wire.number(endless.stat().st_size)
+    entry = ask(wire.FIND_RUN, first)
+    same_job = entry[entry.index(size) :][: len(size) + 32] + bytes(13)  # The program, and every other field empty.
+    flood = range(1, RUNS_AT_ONCE + WAITING_PER_USER + 10)
+    with ThreadPoolExecutor(8) as pool:
+        assert all(reply[0] == 0 for reply in pool.map(lambda run: ask(wire.SUBMIT_RUN, run, same_job), flood))
+        wait_until(lambda: statuses() == {"running": RUNS_AT_ONCE, "queued": WAITING_PER_USER, "refused": 10}, "it is full")
+
+        job = [compile_program(SUMS), "--", 1]
+        refused = cluster.run(*job)
+        assert refused.result["status"] == "refused" and "too many runs waiting" in refused.stderr, refused
+        assert cluster.run(*job, env={"TINE_CLUSTER": str(cluster.dir / "users/bob")}).stdout == sum_from(1)
+
+        list(pool.map(lambda run: ask(wire.STOP_RUN, run, b"\0"), [*reversed(flood), first]))
+    assert cluster.run(*job).stdout == sum_from(1)
+
+
+@pytest.fixture
+def small_disks(tmp_path):
+    """Three nodes, each with a disk of 512 MiB of its own, which only it sees."""
+    with Cluster(tmp_path / "c") as cluster:
+        cluster.up(3, "--slots", 1, "--memory", f"{BUDGET_MIB}M")
+        folders = [node["data_dir"] for node in cluster.nodes()]
+        cluster.down()
+        script = 'for folder; do mount -t tmpfs -o size=512m disk "$folder"; done && exec "$0" cluster up --nodes 3'
+        subprocess.run(["unshare", "-rm", "sh", "-c", script, TINE, *folders], env=cluster.env, check=True)
+        yield cluster
+
+
+@pytest.mark.parametrize("resource", ["tasks", "forks", "failures", "dense_memory", "fresh_text", "childrens_text"])
+def test_a_hog_harms_only_its_own_job(resource, small_disks, compile_program):
+    cluster, program = small_disks, compile_program(SUMS)
+    hog = compile_program(Path(__file__).parent / "hostile/exhaust.cc", f"-I{REPO}/src")
+    nodes = cluster.nodes()
+    disks = [f"/proc/{node['pid']}/root{node['data_dir']}" for node in nodes]
+    is_bomb = resource in ("tasks", "forks")  # These take hours to reach a limit.
+    with (
+        sampling(lambda: max(map(memory_mib, nodes))) as memory,
+        sampling(lambda: min(shutil.disk_usage(disk).free for disk in disks)) as free,
+    ):
+        greedy = cluster.start_run(*(["--timeout", 10] if is_bomb else []), hog, "--", resource, keep_stdout=False)
+        wait_until(greedy.run_id, "the hog is accepted")
+        job, was_running = 0, True
+        while was_running:
+            job, was_running = job + 1, greedy.process.poll() is None
+            neighbour = cluster.run(program, "--", job)
+            assert neighbour.stdout == sum_from(job) and neighbour.result["acknowledged"], neighbour
+    outcome = greedy.wait()
+    assert outcome.code == 4, outcome
+    assert min(free) > 0 and max(memory) < 1024
+    assert all(is_running(node["pid"]) for node in nodes)
