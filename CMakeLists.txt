@@ -9,3 +9,4 @@ foreach(folder base simulation store workspace program dwarf sandbox task run va
                etcd cluster catalog node client replay debug compiler guest cli)
   add_subdirectory(src/${folder})
 endforeach()
+add_subdirectory(fuzz)

@@ -5,7 +5,7 @@ BUILD := $(if $(filter release,$(PRESET)),build,build-$(PRESET))
 JOBS ?= $(shell nproc)
 SOURCES = $(shell git ls-files '*.cc' '*.h')
 
-.PHONY: all packages examples demo promises sweep planted-bugs plain-examples bench-overhead night test unit-test system-test format lint clean
+.PHONY: all packages examples demo promises sweep planted-bugs plain-examples bench-overhead night test unit-test system-test fuzz format lint clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -70,6 +70,18 @@ unit-test: all
 
 system-test: examples plain-examples
 	TINE_BUILD=$(abspath $(BUILD)) /usr/bin/python3 -m pytest tests -q -n $$(( ($(JOBS) + 7) / 4 ))
+
+# make fuzz FUZZ_SECONDS=600 FUZZERS="scheduler vault". What they learn and find is kept in build-asan/fuzz/.
+FUZZERS ?= $(shell sed -n 's/^tine_fuzzer(\([a-z_]*\).*/\1/p' fuzz/CMakeLists.txt)
+FUZZ_SECONDS ?= 60
+fuzz: | packages
+	cmake --preset asan && cmake --build build-asan -j $(JOBS) --target fuzzers
+	@$(MAKE) -k -j $(JOBS) $(FUZZERS:%=fuzz-%)
+
+fuzz-%:
+	@cd build-asan/fuzz && mkdir -p $*-corpus && ./fuzz_$* $*-corpus -artifact_prefix=$*- -max_total_time=$(FUZZ_SECONDS) \
+	  -timeout=20 -malloc_limit_mb=512 -len_control=0 -max_len=1024 2> $*.log; \
+	  status=$$?; echo "$*: $$(tail -n 1 $*.log)"; exit $$status
 
 format:
 	clang-format-19 -i $(SOURCES)

@@ -1,0 +1,57 @@
+// Raw bytes into the frame reader, and into the decoder of everything that is sent or stored.
+
+#include "base/check.h"
+#include "catalog/courier.h"
+#include "engine/wire.h"
+#include "net/frame.h"
+#include "net/node_status.h"
+#include "target.h"
+#include "task/event.h"
+#include "workspace/recipe.h"
+
+namespace tine::fuzz {
+namespace {
+
+void ReadFrames(ByteView stream) {
+  FrameReader reader;
+  while (!stream.empty()) {
+    const MutableByteView space = reader.Space();
+    const std::size_t size = std::min(space.size(), stream.size());
+    std::ranges::copy(stream.first(size), space.begin());
+    stream = stream.subspan(size);
+    const Result<std::optional<WireFrame>> frame = reader.Filled(size);
+    if (!frame) return;
+    if (*frame) std::ignore = CheckHello(**frame);
+  }
+}
+
+// Whatever is accepted must have one encoding, or two nodes could hash one value differently.
+template <class T>
+void RoundTrip(ByteView bytes) {
+  T value{};
+  if (!Decoder(bytes).Get(value)) return;
+  const Bytes encoded = Encode(value);
+  CHECK(Encode(Decode<T>(encoded, "value").value()) == encoded);
+}
+
+constexpr std::array kReaders = {
+    ReadFrames,
+    RoundTrip<schedule::Message>,
+    RoundTrip<engine::Cargo>,
+    RoundTrip<UserRequest>,
+    RoundTrip<PeerRequest>,
+    RoundTrip<RunNews>,
+    RoundTrip<NodeStatus>,
+    RoundTrip<Manifest>,
+    RoundTrip<InputLog>,
+    RoundTrip<TaskEvent>,
+    RoundTrip<Recipe>,
+};
+
+}  // namespace
+
+void Try(ByteView input) {
+  if (!input.empty()) kReaders[input[0] % kReaders.size()](input.subspan(1));
+}
+
+}  // namespace tine::fuzz

@@ -1,0 +1,64 @@
+// Forged snapshots, recipes, masks and edits, read and merged as a joining task would.
+
+#include "choices.h"
+#include "target.h"
+#include "workspace/history.h"
+#include "workspace/reduction.h"
+#include "workspace/test_blobs.h"
+
+namespace tine::fuzz {
+namespace {
+
+using TreeNode = std::map<std::uint8_t, Leaf>;
+
+// Each level may name any blob that was made before it.
+Ref ForgeSnapshot(Choices& choices, TestBlobs& blobs) {
+  choices.Keep(blobs, Bytes(kBlockBytes, 7));
+  FileRef below = choices.Keep(blobs, choices.Damage(Encode(choices.Any<Recipe>())));
+  for (int level = 0; level < 5; ++level) {
+    auto node = choices.OneIn(4) ? choices.Any<TreeNode>() : TreeNode();
+    node.try_emplace(0, Ref{below.root}, level == 0);
+    below = choices.Keep(blobs, choices.Damage(Encode(node)));
+  }
+  return {below.root};
+}
+
+Result<> Reduce(const Workspace& workspace, const Reducer& reducer, std::span<const Edit> contributions) {
+  if (reducer.place.empty() || reducer.place.size() > 4 * kBlockBytes) return {};
+  TRY(WithIdentities(workspace, {&reducer, 1}));
+  Reduction reduction(workspace, {&reducer, 1});
+  TRY(reduction.Add(contributions));
+  TRY(std::move(reduction).Finish());
+  return {};
+}
+
+Result<> Join(Choices& choices, Workspace& workspace, History& history, const History::ForkPoint& fork) {
+  const std::vector<Edit> edits = TRY(choices.Received<std::vector<Edit>>());
+  if (choices.OneIn(4)) return Reduce(workspace, TRY(choices.Received<Reducer>()), edits);
+  TRY(history.CheckEdits(fork, edits));
+  for (const Edit& edit : edits) {
+    if (choices.OneIn(2)) history.Merged(TaskId::Root().Child(0), edit);
+    if (choices.OneIn(2)) history.Wrote(edit.block, Mask(), edit.mask);
+    TRY(workspace.Apply(edit));
+  }
+  if (choices.OneIn(4)) TRY(workspace.Zero({0, choices.Below(4) * kBlockBytes}));
+  if (choices.OneIn(4)) TRY(workspace.TakeSnapshot());
+  Block contents;
+  return workspace.Read(BlockIndex(choices.Below(4)), contents);
+}
+
+}  // namespace
+
+void Try(ByteView input) {
+  Choices choices(input);
+  TestBlobs blobs;
+  const Ref snapshot = ForgeSnapshot(choices, blobs);
+  std::ignore = SnapshotTrees::Walk(blobs, snapshot, [](const Leaf&, bool) { return true; });
+  SnapshotTrees trees(blobs);
+  Workspace workspace(trees, blobs, snapshot);
+  History history(workspace);
+  const History::ForkPoint fork = history.OpenFork(snapshot);
+  while (!choices.done()) std::ignore = Join(choices, workspace, history, fork);
+}
+
+}  // namespace tine::fuzz
