@@ -46,8 +46,33 @@ made an export of such a run 5.5 times smaller, but at 5 ms a MB, which is more 
 **Where the rest is made again.** In the client's process, because gdb needs the task there anyway, and because the
 engine knows a task's spec only while its run is led. Each task is executed once, and pauses at its next fork or join
 when nobody waits for it, so reaching a task of the first round never runs the second. Children are started ahead only
-in the order in which the record joined them; so one that never ends, and was never joined, is never started. A laptop
-is no cluster, though: for a large run with no trail, `tine replay --trail` has the cluster make one.
+in the order in which the record joined them; so one that never ends, and was never joined, is never started.
+
+**When that is too much.** A laptop is no cluster, and "keep nothing" above is what it would face.
+
+- *Send single tasks to the cluster.* The least work, but the engine would need a second way to start a run, from specs
+  and results that it did not make, and a task of the last round rests on most of the earlier ones anyway. Not built.
+- *Hold a rerun open, and read its blobs where they lie.* No copying, but gdb would tie up the nodes' memory for as long
+  as someone sits at it, and the next command would start over. Not built.
+- *Rerun the job up to the fork or step, and keep its trail.* Chosen: it is an ordinary run, so faults, sharing and
+  collection are already seen to. What is new is where it stops, and that the run's entry names it.
+
+Whether it is needed cannot be told from the trail: `peek` at a sum needs only the journal, and at one row perhaps one
+task. So a command first tries by itself with a ration of tasks, which wastes about a core-second if it fails, or two if
+there is an older excerpt to try. gdb cannot be started twice, so `debug` instead counts the tasks behind the missing
+parts of the snapshot. That is pessimistic for a task that reads little of it.
+
+The benchmark's program at a tenth of its size (127 core-seconds, 33 s) with `--trail 0`, on 5 nodes of one slot; each
+command once, in this order, with warm caches:
+
+| | Wall | Client's CPU | Cluster's tasks | Kept |
+|---|---|---|---|---|
+| gdb in a task of the first round | 0.5 s | 0.4 s | none | |
+| gdb in a task of the last round | 21.8 s | 1.7 s | 84 s | 270 MiB |
+| gdb in another | 0.5 s | 0.4 s | none | |
+| `peek` at a row in the second round | 0.1 s | 0.1 s | none | |
+| `peek` at all the state in the middle of the last round | 33.4 s | 4.4 s | 106 s | 338 MiB |
+| gdb after an earlier step of that round | 0.6 s | 1.1 s | none | |
 
 **Memory after a step** could have come from running the root up to it. That repeats the root's own work, and in the
 middle of a `join_all` the reductions have not reached memory. So it is put together from events instead, walking a
@@ -59,3 +84,5 @@ now has a source of its own, which asks its one node once.
 
 **Known costs.** If a node is lost, the trail's reads can have a block made again that the run itself would never have
 read. Only the first 8 GiB of a run of many rounds are kept, where every few rounds would serve better.
+An excerpt starts from the beginning even if an older one, or the trail, has the first rounds. Two people who need
+different excerpts of one run at once take each other's away, and the loser's host does the work.

@@ -17,6 +17,7 @@ add_executable(tine
   main.cc
   memory_text.cc
   node_command.cc
+  open_past.cc
   open_service.cc
   outcome_text.cc
   replay_command.cc

@@ -1,6 +1,7 @@
 // `tine debug`.
 #include "cli/command_line.h"
 #include "cli/delivery.h"
+#include "cli/open_past.h"
 #include "cli/open_service.h"
 #include "debug/gdb_session.h"
 
@@ -35,7 +36,8 @@ Result<ExitCode> DebugRun(const Flags& flags, const std::vector<std::string>& gd
       .on_text = [&](abi::Stream stream, ByteView text) { console.Print(stream, AsText(text)); },
   };
   TRY(PrepareDestinations({.out_folder = flags.out_folder}));
-  const std::unique_ptr<PastRun> past = TRY(PastRun::Open(*saved));
+  const std::unique_ptr<PastRun> past =
+      TRY(OpenPast(*saved, flags.cluster, {session.target.task, session.target.after_join}, console));
   const GdbSessionEnd end = TRY(Debug(*past, session));
 
   if (session.run_to_end) {

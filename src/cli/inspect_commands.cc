@@ -3,6 +3,7 @@
 #include "cli/console.h"
 #include "cli/json.h"
 #include "cli/memory_text.h"
+#include "cli/open_past.h"
 #include "cli/open_service.h"
 #include "replay/blame.h"
 #include "run/run_id.h"
@@ -26,18 +27,31 @@ struct Flags {
   bool json = false;
 };
 
-Result<ExitCode> Peek(RunService& /*service*/, SavedRun& saved, const Flags& flags, Console& console) {
-  const std::unique_ptr<PastRun> past = TRY(PastRun::Open(saved));
-  const Places places(past->context().program->elf());
-  const std::unique_ptr<PastMemory> memory = TRY(PastMemory::At(*past, flags.step));
+Result<Destination> AfterStep(const SavedRun& saved, StepNumber number) {
+  const TaskId child = TRY(saved.StepAt(number)).task;
+  return Destination{child.Parent(), child.number()};
+}
+
+// With --raw, it goes on after the `printed_bytes` of an earlier try.
+Result<> PrintPlace(PastRun& past, const Flags& flags, std::uint64_t& printed_bytes, Console& console) {
+  const Places places(past.context().program->elf());
+  const std::unique_ptr<PastMemory> memory = TRY(PastMemory::At(past, flags.step));
   if (!flags.raw) {
     console.Print(kStdout, TRY(DescribePlace(places, *memory, flags.place)));
-    return ExitCode::kOk;
+    return {};
   }
   const Range place = TRY(places.Find(flags.place, ReaderOf(*memory))).range;
-  for (Address at = place.begin; at < place.end; at += kRawBytesAtOnce) {
+  for (; printed_bytes < place.size(); printed_bytes += kRawBytesAtOnce) {
+    const Address at = place.begin + printed_bytes;
     console.Print(kStdout, AsText(TRY(memory->Read({at, std::min(place.end, at + kRawBytesAtOnce)}))));
   }
+  return {};
+}
+
+Result<ExitCode> Peek(RunService& /*service*/, SavedRun& saved, const Flags& flags, Console& console) {
+  std::uint64_t printed_bytes = 0;
+  TRY(OpenPast(saved, flags.cluster, TRY(AfterStep(saved, flags.step)), console,
+               [&](PastRun& past) { return PrintPlace(past, flags, printed_bytes, console); }));
   return ExitCode::kOk;
 }
 
@@ -58,8 +72,15 @@ Result<ExitCode> PrintBlame(RunService& /*service*/, SavedRun& saved, const Flag
   if (!task.is_root() && !saved.StepOf(task)) {
     return Fail(ErrorKind::kNotFound, "run {} joined no task {}", ToString(saved.manifest().id), flags.task);
   }
-  const std::unique_ptr<PastRun> past = TRY(PastRun::Open(saved));
-  const std::vector<Blame> found = TRY(FindBlame(*past, task, TRY(FindPlaceIn(*past, task, flags.place))));
+  Range place;
+  // Looking into children that have joins of their own is left out of this, since no trail would spare it.
+  const auto prepare = [&](PastRun& past) -> Result<> {
+    place = TRY(FindPlaceIn(past, task, flags.place));
+    if (!saved.JoinsOf(task).empty()) TRY(past.AwaitJoinOf(saved.JoinsOf(task).back()));
+    return {};
+  };
+  const std::unique_ptr<PastRun> past = TRY(OpenPast(saved, flags.cluster, {task}, console, prepare));
+  const std::vector<Blame> found = TRY(FindBlame(*past, task, place));
   std::string text;
   for (const Blame& blame : found) {
     text += flags.json ? BlameJson(blame)
@@ -94,8 +115,14 @@ Result<ExitCode> Diff(RunService& service, SavedRun& first, const Flags& flags, 
   const Result<Step> one = first.StepAt(*number);
   const Result<Step> other = second->StepAt(*number);
   if (!one || !other || one->task.Parent() != other->task.Parent()) return ExitCode::kFailed;
-  const Changes changes =
-      TRY(ChangesBetweenRuns(*TRY(PastRun::Open(first)), *TRY(PastRun::Open(*second)), *number, kMostChanges));
+  Changes changes;
+  TRY(OpenPast(first, flags.cluster, TRY(AfterStep(first, *number)), console, [&](PastRun& first_past) -> Result<> {
+    TRY(OpenPast(*second, flags.cluster, TRY(AfterStep(*second, *number)), console, [&](PastRun& past) -> Result<> {
+      changes = TRY(ChangesBetweenRuns(first_past, past, *number, kMostChanges));
+      return {};
+    }));
+    return {};
+  }));
   console.Print(kStdout,
                 fmt::format("the memory of task {} after it{}\n{}", one->task.Parent().ToString(),
                             changes.first.empty() ? " is the same; the child returned or failed otherwise" : ":",

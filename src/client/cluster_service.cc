@@ -150,6 +150,11 @@ class ClusterService : public RunService {
                                          latest_.trail ? std::vector{latest_.trail->node} : std::vector<NodeId>());
   }
 
+  Result<std::optional<RunId>> ExcerptOf(const Manifest& manifest) override {
+    TRY(Recollect(manifest.id));
+    return latest_.excerpt;
+  }
+
   Result<std::vector<RunSummary>> List() override { return link_.Call(ListRuns()); }
 
   Result<> Cancel(RunId run) override {

@@ -53,6 +53,8 @@ class RunService {
   virtual Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) = 0;
   // The same for the files of its trail. They have one holder, which is not waited for: they can be done without.
   virtual Result<std::shared_ptr<BlobSource>> OpenTrail(const Manifest& manifest) = 0;
+  // The run that was last submitted as an Excerpt of that manifest's, if any. It may be gone, or still going.
+  virtual Result<std::optional<RunId>> ExcerptOf(const Manifest& /*manifest*/) { return std::nullopt; }
   // In any order.
   virtual Result<std::vector<RunSummary>> List() = 0;
 

@@ -11,8 +11,7 @@ Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, 
   // The log comes first: results that earlier epochs left may be used only with the entries that they rest on.
   std::unique_ptr<LeadLog> log = TRY(LeadLog::Open(catalog, entry, std::move(hooks), stop));
   std::unique_ptr<LedRun> run = TRY(engine.Lead(TicketFor(entry)));
-  return std::shared_ptr<Computation>(
-      new Computation(catalog.vault, std::move(log), std::move(run), entry.spec.trail_bytes));
+  return std::shared_ptr<Computation>(new Computation(catalog.vault, std::move(log), std::move(run), entry.spec));
 }
 
 Result<RunRecord> Computation::Compute(const std::stop_token& stop, const TextVisitor& visit) {
@@ -21,11 +20,16 @@ Result<RunRecord> Computation::Compute(const std::stop_token& stop, const TextVi
     // After an error it stays as it was, rather than go on with a gap. The answer does not depend on it.
     published_whole_ = published_whole_ && published_.Add(addition, visit);
   };
-  TrailKeeper keeper(*run_, vault_, trail_bytes_);
-  const Result<TaskResult> root = run_->Compute(stop, publish, keeper.witness());
+  std::stop_source root_stop;
+  const std::stop_callback pass_on(stop, [&] { root_stop.request_stop(); });
+  std::optional<TrailKeeper::End> end;
+  if (spec_.excerpt) end = {spec_.excerpt->end, root_stop};
+  TrailKeeper keeper(*run_, vault_, spec_.trail_bytes, std::move(end));
+  const Result<TaskResult> root = run_->Compute(root_stop.get_token(), publish, keeper.witness());
   const Result<Trail> trail = keeper.Finish();
   if (!trail) spdlog::warn("a run's trail is lost: {}", trail.error().message);
   trail_ = trail.value_or(Trail());
+  if (root_stop.stop_requested() && !stop.stop_requested()) return Fail(ErrorKind::kAbort, "the excerpt is complete");
   return RecordBuilder::ForAnswer(TRY(root), *run_, vault_);
 }
 

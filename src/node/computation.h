@@ -17,7 +17,7 @@ class Computation {
                                                     LeadLog::Hooks hooks, const std::stop_token& stop);
 
   // Blocks until the root ends, showing its text to `visit` as it comes. The errors are LedRun::Compute's, or the
-  // vault's.
+  // vault's. An excerpt that comes to its end is kAbort.
   Result<RunRecord> Compute(const std::stop_token& stop, const TextVisitor& visit);
   // What the root has published.
   Result<RunRecord> SoFar(RunStatus status, std::string reason = {});
@@ -30,16 +30,11 @@ class Computation {
   LeadLog& log() { return *log_; }
 
  private:
-  Computation(Vault& vault, std::unique_ptr<LeadLog> log, std::unique_ptr<LedRun> run,
-              std::optional<std::uint64_t> trail_bytes)
-      : vault_(vault),
-        trail_bytes_(trail_bytes),
-        log_(std::move(log)),
-        run_(std::move(run)),
-        published_(*run_, vault) {}
+  Computation(Vault& vault, std::unique_ptr<LeadLog> log, std::unique_ptr<LedRun> run, RunSpec spec)
+      : vault_(vault), spec_(std::move(spec)), log_(std::move(log)), run_(std::move(run)), published_(*run_, vault) {}
 
   Vault& vault_;
-  const std::optional<std::uint64_t> trail_bytes_;
+  const RunSpec spec_;
   const std::unique_ptr<LeadLog> log_;
   const std::unique_ptr<LedRun> run_;
 

@@ -81,6 +81,7 @@ Result<std::vector<Member>> UserService::Serve(const std::string& /*user*/, cons
 Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) {
   if (request.spec.job.program.size == 0) return Fail(ErrorKind::kBadInput, "the program is empty");
   request.spec.user = user;
+  if (request.spec.excerpt) TRY(NameExcerpt(request.spec.excerpt->of, request.run));
   const StoredEntry stored = TRY(catalog_.table.Update({{.id = request.run}}, [&](RunEntry& entry) -> Result<bool> {
     if (entry.version > 1) return false;  // This is a retry.
     const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
@@ -98,6 +99,29 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
   }));
   if (stored.entry.stage == RunStage::kRemoved) return NoSuchRun(ToString(request.run));
   return Assign(stored).entry;
+}
+
+// Before the excerpt exists, so that there is none that nothing names.
+Result<> UserService::NameExcerpt(RunId run, RunId excerpt) {
+  TRY(catalog_.table.Update(TRY(catalog_.table.Read(run)), [&](RunEntry& entry) -> Result<bool> {
+    if (entry.stage != RunStage::kSettled || entry.spec.excerpt) return NoSuchRun(ToString(run));
+    if (entry.excerpt == excerpt) return false;
+    TRY(RemoveExcerptOf(entry));
+    entry.excerpt = excerpt;
+    return true;
+  }));
+  return {};
+}
+
+// Whoever asked for it, since it is only a cache.
+Result<> UserService::RemoveExcerptOf(const RunEntry& entry) {
+  if (!entry.excerpt) return {};
+  const StoredEntry stored = TRY(catalog_.table.Read(*entry.excerpt));
+  const RunSpec& spec = stored.entry.spec;
+  if (!spec.excerpt || spec.excerpt->of != entry.id) return {};
+  const Result<Done> removed = Serve(spec.user, StopRun{*entry.excerpt, /*remove=*/true});
+  if (!removed && removed.error().kind != ErrorKind::kNotFound) return std::unexpected(removed.error());
+  return {};
 }
 
 // The run's steward would see to all this too, but only when the lead's lease had run out.
@@ -147,7 +171,7 @@ Result<std::vector<RunSummary>> UserService::Serve(const std::string& /*user*/, 
   std::iota(shards.begin(), shards.end(), 0);
   std::vector<RunSummary> runs;
   for (const StoredEntry& stored : TRY(catalog_.table.List(shards, RunTable::Scope::kAll))) {
-    if (stored.entry.stage != RunStage::kRemoved) runs.push_back(stored.entry.Summary());
+    if (stored.entry.stage != RunStage::kRemoved && !stored.entry.spec.excerpt) runs.push_back(stored.entry.Summary());
   }
   return runs;
 }
@@ -164,6 +188,7 @@ Result<Done> UserService::Serve(const std::string& user, StopRun request) {
     }
     holders = entry.Keepers();
     if (request.remove) {
+      TRY(RemoveExcerptOf(entry));
       entry = {.id = entry.id, .version = entry.version, .stage = RunStage::kRemoved, .lead = entry.lead};
       return true;
     }

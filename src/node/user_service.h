@@ -23,6 +23,8 @@ class UserService {
   Result<std::vector<RunSummary>> Serve(const std::string& user, ListRuns request);
   Result<Done> Serve(const std::string& user, StopRun request);
 
+  Result<> NameExcerpt(RunId run, RunId excerpt);
+  Result<> RemoveExcerptOf(const RunEntry& entry);
   StoredEntry Assign(const StoredEntry& stored);
   std::optional<RunEntry> Recall(RunId run);
 

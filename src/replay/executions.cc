@@ -112,6 +112,27 @@ bool Executions::HasResult(const TaskId& task) {
   return !tasks_[task].results.empty();
 }
 
+void Executions::Ration(std::size_t count, TaskId exempt) {
+  const Lock lock(mutex_);
+  ration_ = count;
+  exempt_ = std::move(exempt);
+}
+
+Result<> Executions::Charge(std::span<const TaskId> tasks) {
+  const Lock lock(mutex_);
+  for (const TaskId& id : tasks) {
+    if (!TakeFromRation(id)) return Overdraw();
+  }
+  return {};
+}
+
+bool Executions::EndRation() {
+  const Lock lock(mutex_);
+  if (overdrawn_) return false;
+  ration_.reset();
+  return true;
+}
+
 void Executions::Fork(std::shared_ptr<const ForkSpec> fork) {
   const Lock lock(mutex_);
   Task& parent = tasks_[fork->parent];
@@ -146,6 +167,7 @@ Result<> Executions::Pace(const TaskId& task, const Caller& caller) {
 Result<> Executions::Pursue(Lock& lock, const TaskId& id, const Goal& goal, const Caller& caller,
                             std::string_view failing) {
   if (goal()) return {};
+  if (!TakeFromRation(id)) return Overdraw();
   Task& task = tasks_[id];
   const auto position = task.goals.insert(task.goals.end(), &goal);
   Start(id);
@@ -168,6 +190,18 @@ Result<> Executions::Wait(Lock& lock, Task& task, const Goal& until, const Calle
   return {};
 }
 
+bool Executions::TakeFromRation(const TaskId& id) {
+  if (!ration_ || id.is_root() || tasks_[id].started || (!exempt_.empty() && exempt_.Contains(id))) return true;
+  if (*ration_ == 0) return false;
+  --*ration_;
+  return true;
+}
+
+std::unexpected<Error> Executions::Overdraw() {
+  overdrawn_ = true;
+  return Fail(ErrorKind::kUnavailable, "too many tasks would have to be executed here");
+}
+
 void Executions::Start(const TaskId& id) {
   if (std::exchange(tasks_[id].started, true)) return;
   ++running_;
@@ -175,7 +209,9 @@ void Executions::Start(const TaskId& id) {
 }
 
 void Executions::StartWishes() {
-  for (; running_ < cores_ && !wishes_.empty(); wishes_.pop_front()) Start(wishes_.front());
+  for (; running_ < cores_ && !wishes_.empty() && TakeFromRation(wishes_.front()); wishes_.pop_front()) {
+    Start(wishes_.front());
+  }
 }
 
 void Executions::Run(const TaskId& id) {

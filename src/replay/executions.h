@@ -50,6 +50,14 @@ class Executions {
   Result<> Witness(const TaskId& task, TaskEvent event, const Caller& caller);
   Result<> Pace(const TaskId& task, const Caller& caller);
 
+  // From now on only `count` more tasks are started, apart from the root, and `exempt` with its descendants. Whoever
+  // waits for one beyond those fails.
+  void Ration(std::size_t count, TaskId exempt);
+  // Takes these out of the ration, as if they were started. An error if that overdraws it.
+  Result<> Charge(std::span<const TaskId> tasks);
+  // False if the ration was overdrawn, after which any call may fail.
+  bool EndRation();
+
   std::size_t cores() const { return cores_; }
 
  private:
@@ -73,6 +81,8 @@ class Executions {
   Result<> Pursue(Lock& lock, const TaskId& id, const Goal& goal, const Caller& caller, std::string_view failing);
   Result<const Journal*> JournalWith(Lock& lock, const TaskId& child, const Caller& caller);
   Result<> Wait(Lock& lock, Task& task, const Goal& until, const Caller& caller);
+  bool TakeFromRation(const TaskId& id);
+  std::unexpected<Error> Overdraw();
   void Start(const TaskId& id);
   void StartWishes();
   void Run(const TaskId& id);
@@ -93,6 +103,9 @@ class Executions {
   Journal trail_;
   std::unordered_map<TaskId, Task> tasks_;
   std::deque<TaskId> wishes_;
+  std::optional<std::size_t> ration_;
+  TaskId exempt_;
+  bool overdrawn_ = false;
   std::size_t running_ = 0;  // Executions that are not waiting.
   std::vector<std::unique_ptr<Runner>> idle_runners_;
 

@@ -1,7 +1,10 @@
 #include "replay/past_run.h"
 
+#include <set>
+
 #include "cluster/config.h"
 #include "task/task_memory.h"
+#include "workspace/recipe.h"
 
 namespace tine {
 namespace {
@@ -19,10 +22,13 @@ std::filesystem::path SpillFolder() {
 struct PastRun::State {
   State(SavedRun& run, std::stop_token stop)
       : saved(run), caller{std::move(stop)}, trail(run.trail(), run.manifest().trail) {}
+  State(SavedRun& run, const Trail& files, std::shared_ptr<BlobSource> source)
+      : saved(run), trail_source(std::move(source)), trail(*trail_source, files) {}
   PastHost::Past past() { return {saved, log, trail, *run_cache, *executions}; }
 
   SavedRun& saved;
   const Executions::Caller caller;
+  const std::shared_ptr<BlobSource> trail_source;
   TrailReader trail;
   InputLog log;
   Cache cache{*NodeResources::ShareOfHost(1).memory_bytes, SpillFolder()};
@@ -34,8 +40,17 @@ struct PastRun::State {
 };
 
 Result<std::unique_ptr<PastRun>> PastRun::Open(SavedRun& saved, std::stop_token stop) {
+  return Open(std::make_unique<State>(saved, std::move(stop)));
+}
+
+Result<std::unique_ptr<PastRun>> PastRun::Open(SavedRun& saved, const Trail& trail,
+                                               std::shared_ptr<BlobSource> source) {
+  return Open(std::make_unique<State>(saved, trail, std::move(source)));
+}
+
+Result<std::unique_ptr<PastRun>> PastRun::Open(std::unique_ptr<State> state) {
+  SavedRun& saved = state->saved;
   const Manifest& manifest = saved.manifest();
-  auto state = std::make_unique<State>(saved, std::move(stop));
   state->log = TRY(saved.Explained(manifest.input_log, InputLog::Load(saved, manifest.input_log)));
   state->run_cache = TRY(state->cache.OpenRun());
   auto program = TRY(Program::Load(TRY(saved.Read(manifest.spec.job.program))));
@@ -73,7 +88,31 @@ Result<std::vector<TaskEvent>> PastRun::EventsThroughJoinOf(const TaskId& child)
   return state_->executions->JournalThroughJoinOf(child, state_->caller);
 }
 
+Result<> PastRun::AwaitJoinOf(const TaskId& child) { return state_->executions->AwaitJoinOf(child, state_->caller); }
+
 void PastRun::ExecuteSoon(const TaskId& task) { state_->executions->Wish(task); }
+
+void PastRun::Ration(std::size_t count, TaskId exempt) { state_->executions->Ration(count, std::move(exempt)); }
+bool PastRun::EndRation() { return state_->executions->EndRation(); }
+
+Result<> PastRun::ChargeForSnapshot(const TaskId& task) {
+  std::set<TaskId> makers;
+  const auto note = [&](const Ref& ref) {
+    if (ref.origin.empty() || context().cache.Contains(ref.hash) || state_->trail.Has(ref.hash)) return;
+    makers.insert(ref.origin);
+  };
+  TRY(SnapshotTrees::Walk(
+      blobs(), TRY(Reach(task)).fork->snapshot, [&](const Leaf& leaf, bool is_node) -> Result<bool> {
+        if (is_node) return true;
+        const Recipe recipe = leaf.is_recipe ? TRY(ReadRecipe(blobs(), leaf.ref)) : Recipe{leaf.ref};
+        note(recipe.base);
+        for (const Edit& edit : recipe.edits) {
+          if (edit.bytes.ref() != nullptr) note(*edit.bytes.ref());
+        }
+        return true;
+      }));
+  return state_->executions->Charge(std::vector(makers.begin(), makers.end()));
+}
 
 Result<> PastRun::Verify(const TaskId& task, StepNumber last) {
   Executions& executions = *state_->executions;

@@ -18,6 +18,8 @@ class PastRun {
  public:
   // `saved` must outlive it. Calls that are executing tasks fail with kCancelled once `stop` is requested.
   static Result<std::unique_ptr<PastRun>> Open(SavedRun& saved, std::stop_token stop = {});
+  // The same with the trail of an excerpt of the run, whose files `source` has, in place of the run's own.
+  static Result<std::unique_ptr<PastRun>> Open(SavedRun& saved, const Trail& trail, std::shared_ptr<BlobSource> source);
   ~PastRun();
 
   SavedRun& saved() const;
@@ -36,13 +38,22 @@ class PastRun {
 
   // The events of the task that joined `child`, as Journal::ThroughJoinOf gives them.
   Result<std::vector<TaskEvent>> EventsThroughJoinOf(const TaskId& child);
+  // Executes what that would, and no more.
+  Result<> AwaitJoinOf(const TaskId& child);
   // A hint that all of a reached task's events will be wanted.
   void ExecuteSoon(const TaskId& task);
   // Executes a task and all that it joined, up to a step, and compares each of those steps with the record.
   Result<> Verify(const TaskId& task, StepNumber last);
 
+  // See Executions::Ration and Executions::EndRation.
+  void Ration(std::size_t count, TaskId exempt);
+  bool EndRation();
+  // Charges the ration for the tasks that reading all of a task's fork snapshot would execute first.
+  Result<> ChargeForSnapshot(const TaskId& task);
+
  private:
   struct State;
+  static Result<std::unique_ptr<PastRun>> Open(std::unique_ptr<State> state);
   explicit PastRun(std::unique_ptr<State> state);
   std::unique_ptr<State> state_;
 };

@@ -3,6 +3,7 @@
 #include "client/local_world.h"
 #include "replay/changes.h"
 #include "run/run_id.h"
+#include "trail/selection.h"
 
 namespace tine {
 namespace {
@@ -23,7 +24,8 @@ Result<> CheckFiles(SavedRun& saved, bool large) {
   return {};
 }
 
-Result<RunId> Submit(SavedRun& saved, RunService& service, std::uint64_t trail_bytes) {
+Result<RunId> Submit(SavedRun& saved, RunService& service, std::uint64_t trail_bytes,
+                     std::optional<Excerpt> excerpt = {}) {
   const Manifest& manifest = saved.manifest();
   const RunSpec spec{
       .job = manifest.spec.job,
@@ -31,8 +33,10 @@ Result<RunId> Submit(SavedRun& saved, RunService& service, std::uint64_t trail_b
       .name = "replay of " + ToString(manifest.id),
       .user = manifest.spec.user,
       .submit_time = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now().time_since_epoch()),
+      .timeout = excerpt ? manifest.spec.timeout : std::nullopt,
       .attended = true,
-      .trail_bytes = trail_bytes};
+      .trail_bytes = trail_bytes,
+      .excerpt = excerpt};
   for (const FileRef& file : spec.Files()) TRY(saved.Explained(file, service.Store(file, saved)));
   const RunId run = NewRunId();
   TRY(service.Submit(run, spec));
@@ -134,6 +138,16 @@ Result<RerunOutcome> Rerun(SavedRun& saved, RunService& service, const RerunOpti
   TRY(removed);
   if (follower.mismatch() && follower.was_aborted()) TRY(CheckFiles(saved, /*large=*/true));
   return RerunOutcome{follower.mismatch()};
+}
+
+Result<Manifest> MakeExcerpt(SavedRun& saved, RunService& cluster, Milestone end, const Watcher& watcher) {
+  const RunId run = TRY(Submit(saved, cluster, kMostDefaultTrailBytes, Excerpt{saved.manifest().id, end}));
+  Result<Manifest> excerpt = cluster.Wait(run, watcher);
+  if (excerpt && excerpt->trail.size_bytes() == 0) {
+    excerpt = Fail(ErrorKind::kAbort, "it kept nothing, and ended {}", ToString(excerpt->record.status));
+  }
+  if (!excerpt) std::ignore = cluster.Remove(run);  // Or else it goes with the next one, or with the run.
+  return excerpt;
 }
 
 }  // namespace tine

@@ -19,4 +19,8 @@ struct RerunOutcome {
 // only the progress and the stop are used.
 Result<RerunOutcome> Rerun(SavedRun& saved, RunService& service, const RerunOptions& options, const Watcher& watcher);
 
+// Has `cluster` execute the saved run as far as `end`, as an Excerpt, and returns the manifest of that. Nothing is left
+// of it if this fails or is stopped. Nothing is compared, since a trail is checked when it is read.
+Result<Manifest> MakeExcerpt(SavedRun& saved, RunService& cluster, Milestone end, const Watcher& watcher);
+
 }  // namespace tine

@@ -16,6 +16,7 @@ Result<std::unique_ptr<SavedRun>> SavedRun::Open(RunService& service, RunId run,
   auto mutex = neighbour != nullptr ? neighbour->mutex_ : std::make_shared<std::mutex>();
   std::unique_ptr<SavedRun> saved(
       new SavedRun(std::move(manifest), std::move(mutex), std::move(files), std::move(trail)));
+  saved->excerpt_ = TRY(service.ExcerptOf(saved->manifest_));
   const RunRecord& record = saved->manifest_.record;
   saved->steps_ = TRY(saved->Explained(record.steps, ReadSteps(record, *saved)));
   for (StepNumber number = 1; const Step& step : saved->steps_) {

@@ -11,7 +11,7 @@ namespace tine {
 
 using StepNumber = std::uint64_t;  // From 1.
 
-// A run's record and files. Nothing here executes anything. Thread-safe.
+// A run's record and files. Nothing here executes anything. Thread-safe, but for set_excerpt.
 class SavedRun : public BlobSource {
  public:
   // `service` must outlive it, and must not be used while another thread reads from it. A second run of the same
@@ -20,6 +20,10 @@ class SavedRun : public BlobSource {
 
   const Manifest& manifest() const { return manifest_; }
   const std::vector<Step>& steps() const { return steps_; }
+
+  // As RunService::ExcerptOf gave it, unless one has been made since.
+  const std::optional<RunId>& excerpt() const { return excerpt_; }
+  void set_excerpt(RunId excerpt) { excerpt_ = excerpt; }
 
   // kBadInput, with the steps that there are, if there is no such step.
   Result<Step> StepAt(StepNumber number) const;
@@ -65,6 +69,7 @@ class SavedRun : public BlobSource {
   const std::shared_ptr<std::mutex> mutex_;
   Source files_;
   Source trail_;
+  std::optional<RunId> excerpt_;
   std::vector<Step> steps_;
   std::unordered_map<TaskId, StepNumber> step_of_;
   std::unordered_map<TaskId, std::vector<TaskId>> joins_of_;

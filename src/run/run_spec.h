@@ -5,9 +5,25 @@
 #include <string>
 #include <vector>
 
+#include "base/ids.h"
 #include "task/spec.h"
 
 namespace tine {
+
+// The root's fork of one of its children, or its join of that child.
+struct Milestone {
+  std::uint32_t child = 0;  // k, for 0.k.
+  bool joined = false;
+  TINE_FIELDS(child, joined)
+};
+
+// Marks a rerun whose only purpose is its trail. It is stopped at `end`, is in no list, and is removed along with the
+// run that it is of, or when that gets another. Only a cluster makes them.
+struct Excerpt {
+  RunId of{};
+  Milestone end;
+  TINE_FIELDS(of, end)
+};
 
 // All that a client says when it submits a run. Only `job` and `given_log` can affect the answer.
 struct RunSpec {
@@ -26,8 +42,9 @@ struct RunSpec {
 
   std::optional<std::uint64_t>
       trail_bytes;  // The most that its Trail may take. By default, its processor time decides.
+  std::optional<Excerpt> excerpt;
 
-  TINE_FIELDS(job, given_log, name, user, submit_time, timeout, attended, live_names, trail_bytes)
+  TINE_FIELDS(job, given_log, name, user, submit_time, timeout, attended, live_names, trail_bytes, excerpt)
 
   // What must be stored before the run can start: the program, the inputs and the given log.
   std::vector<FileRef> Files() const;

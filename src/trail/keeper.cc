@@ -6,11 +6,18 @@ namespace {
 constexpr std::chrono::milliseconds kRest{250};
 constexpr int kRunTimePerPatience = 50;
 
+bool Reaches(const TaskEvent& event, const Milestone& milestone) {
+  if (const auto* joined = std::get_if<event::Joined>(&event)) return joined->child == milestone.child;
+  const auto* forked = std::get_if<event::Forked>(&event);
+  return forked != nullptr && !milestone.joined && milestone.child < forked->fork->first_child + forked->fork->count;
+}
+
 }  // namespace
 
-TrailKeeper::TrailKeeper(LedRun& run, BlobSink& sink, std::optional<std::uint64_t> budget_bytes)
+TrailKeeper::TrailKeeper(LedRun& run, BlobSink& sink, std::optional<std::uint64_t> budget_bytes, std::optional<End> end)
     : run_(run),
       budget_bytes_(budget_bytes),
+      end_(std::move(end)),
       reader_(run.OpenReader(stop_.get_token())),
       selection_(*reader_, sink, budget_bytes.value_or(kMostDefaultTrailBytes)),
       thread_([this] { Work(); }) {}
@@ -18,6 +25,9 @@ TrailKeeper::TrailKeeper(LedRun& run, BlobSink& sink, std::optional<std::uint64_
 LedRun::Witness TrailKeeper::witness() {
   return [this](std::vector<TaskEvent> events) {
     const std::lock_guard lock(mutex_);
+    if (at_end_) return;
+    at_end_ = end_ && std::ranges::any_of(events, [&](const TaskEvent& e) { return Reaches(e, end_->milestone); });
+    if (at_end_) end_->reached.request_stop();
     if (!outcome_ && budget_bytes_ != 0) std::ranges::move(events, std::back_inserter(events_));
   };
 }
@@ -55,12 +65,16 @@ void TrailKeeper::Work() {
 }
 
 Result<bool> TrailKeeper::Advance() {
-  const std::uint64_t budget_bytes = budget_bytes_ ? *budget_bytes_ : DefaultTrailBytes(run_.progress().task_cpu);
+  std::uint64_t budget_bytes = budget_bytes_ ? *budget_bytes_ : DefaultTrailBytes(run_.progress().task_cpu);
   std::unique_lock lock(mutex_);
   if (finishing_ && budget_bytes == 0) return false;
   const std::vector<TaskEvent> events = std::exchange(events_, {});
+  const bool at_end = at_end_;
   lock.unlock();
   selection_.Add(events);
+  if (end_) before_end_.insert(before_end_.end(), events.begin(), events.end());
+  if (end_ && !at_end) budget_bytes /= 2;
+  if (at_end && !before_end_.empty()) selection_.PutLatestFirst(std::exchange(before_end_, {}));
   TRY(selection_.KeepEvents(budget_bytes));
   return stop_.stop_requested() ? false : selection_.KeepSomeBlobs(budget_bytes);
 }

@@ -16,8 +16,14 @@ namespace tine {
 //   manifest.trail = keeper.Finish().value_or(Trail());
 class TrailKeeper {
  public:
+  // For the trail of an Excerpt. Half of the budget is held back for what the root has when it gets there.
+  struct End {
+    Milestone milestone;
+    std::stop_source reached;
+  };
+
   // `run` and `sink` must outlive it.
-  TrailKeeper(LedRun& run, BlobSink& sink, std::optional<std::uint64_t> budget_bytes);
+  TrailKeeper(LedRun& run, BlobSink& sink, std::optional<std::uint64_t> budget_bytes, std::optional<End> end = {});
   ~TrailKeeper() { stop_.request_stop(); }
 
   LedRun::Witness witness();
@@ -34,14 +40,18 @@ class TrailKeeper {
 
   LedRun& run_;
   const std::optional<std::uint64_t> budget_bytes_;
+  std::optional<End> end_;
   const Clock::time_point start_ = Clock::now();
   std::stop_source stop_;
   const std::unique_ptr<BlobSource> reader_;
-  TrailSelection selection_;  // The thread's, until it is joined.
+  // These two are the thread's, until it is joined.
+  TrailSelection selection_;
+  std::vector<TaskEvent> before_end_;
 
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::vector<TaskEvent> events_;
+  bool at_end_ = false;
   bool finishing_ = false;
   std::optional<Result<>> outcome_;  // Of the thread.
 

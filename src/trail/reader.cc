@@ -28,6 +28,11 @@ std::optional<Bytes> TrailReader::Find(const Hash& hash) {
   return std::nullopt;
 }
 
+bool TrailReader::Has(const Hash& hash) {
+  const std::lock_guard lock(mutex_);
+  return Locate(hash).has_value();
+}
+
 bool TrailReader::Prefetch(const Hash& hash) {
   const std::lock_guard lock(mutex_);
   const std::optional<Extent> extent = Locate(hash);

@@ -18,6 +18,7 @@ class TrailReader {
 
   // It has been checked against the hash.
   std::optional<Bytes> Find(const Hash& hash);
+  bool Has(const Hash& hash);
   // Says that it will be wanted soon. False if it was not kept.
   bool Prefetch(const Hash& hash);
 

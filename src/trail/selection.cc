@@ -1,5 +1,7 @@
 #include "trail/selection.h"
 
+#include <ranges>
+
 #include "workspace/recipe.h"
 #include "workspace/snapshot.h"
 
@@ -27,14 +29,28 @@ void TrailSelection::Add(std::span<const TaskEvent> events) {
   Batch own;  // What the root itself made or read, which is all on this node.
   for (const TaskEvent& event : events) {
     encoder.Put(event);
-    if (const auto* wrote = std::get_if<event::Wrote>(&event)) List(own, {&wrote->edit, 1});
-    if (const auto* reduced = std::get_if<event::Reduced>(&event)) List(own, reduced->totals);
-    if (const auto* joined = std::get_if<event::Joined>(&event)) List(own, joined->result->contributions);
-    if (const auto* forked = std::get_if<event::Forked>(&event)) snapshots_.push_back(forked->fork->snapshot);
+    List(own, event);
   }
   Offer(std::move(own));
   event_bytes_ += events_.emplace_back(std::move(encoder).Take()).size();
   journal_ended_ = event_bytes_ > kMostWaitingEventBytes;
+}
+
+void TrailSelection::PutLatestFirst(std::span<const TaskEvent> events) {
+  snapshots_.clear();
+  listed_.clear();
+  listed_bytes_ = 0;
+  waiting_.clear();
+  taken_ = {};
+  Batch own;
+  Batch last_round;
+  for (const TaskEvent& event : events | std::views::reverse) {
+    List(own, event);
+    const auto* joined = std::get_if<event::Joined>(&event);
+    if (joined != nullptr && snapshots_.empty()) List(last_round, joined->result->edits);
+  }
+  Offer(std::move(own));
+  Offer(std::move(last_round));
 }
 
 Result<> TrailSelection::KeepEvents(std::uint64_t budget_bytes) {
@@ -70,6 +86,7 @@ Result<bool> TrailSelection::KeepSomeBlobs(std::uint64_t budget_bytes) {
       break;
     }
     TRY(writer_.AddBlob(taken_.refs.back().hash, blob->bytes()));
+    written_.insert(taken_.refs.back().hash);
   }
   return true;
 }
@@ -81,6 +98,7 @@ bool TrailSelection::Fits(std::uint64_t size_bytes, std::uint64_t budget_bytes) 
 bool TrailSelection::List(Batch& batch, const Ref& ref, std::uint64_t size_bytes) {
   // This bounds the memory that listing takes.
   if (listed_bytes_ / 2 > most_bytes_ || ref.hash.empty() || !listed_.insert(ref.hash).second) return false;
+  if (written_.contains(ref.hash)) return true;
   batch.refs.push_back(ref);
   batch.size_bytes += size_bytes + TrailWriter::kBytesPerBlob;
   listed_bytes_ += size_bytes + TrailWriter::kBytesPerBlob;
@@ -93,6 +111,13 @@ void TrailSelection::List(Batch& batch, std::span<const Edit> edits) {
     const std::uint32_t count = edit.mask.count();
     List(batch, *edit.bytes.ref(), Edit::CarriesWholeBlock(count) ? kBlockBytes : count);
   }
+}
+
+void TrailSelection::List(Batch& own, const TaskEvent& event) {
+  if (const auto* wrote = std::get_if<event::Wrote>(&event)) List(own, {&wrote->edit, 1});
+  if (const auto* reduced = std::get_if<event::Reduced>(&event)) List(own, reduced->totals);
+  if (const auto* joined = std::get_if<event::Joined>(&event)) List(own, joined->result->contributions);
+  if (const auto* forked = std::get_if<event::Forked>(&event)) snapshots_.push_back(forked->fork->snapshot);
 }
 
 Result<> TrailSelection::ListSnapshot(const Ref& snapshot) {

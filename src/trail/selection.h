@@ -22,6 +22,9 @@ class TrailSelection {
 
   // Reads and writes nothing.
   void Add(std::span<const TaskEvent> events);
+  // Chooses afresh among the blobs that are not yet written, given all the events that have been added. It takes the
+  // latest snapshots first, and also what the children wrote that were joined since the last fork.
+  void PutLatestFirst(std::span<const TaskEvent> events);
   // Writes as much of the journal as fits.
   Result<> KeepEvents(std::uint64_t budget_bytes);
   // Does a few MiB of work towards keeping blobs. False if there is none that fits. Only the sink's errors are
@@ -38,6 +41,7 @@ class TrailSelection {
   // False if the blob has been listed before.
   bool List(Batch& batch, const Ref& ref, std::uint64_t size_bytes);
   void List(Batch& batch, std::span<const Edit> edits);
+  void List(Batch& own, const TaskEvent& event);
   Result<> ListSnapshot(const Ref& snapshot);
   void Offer(Batch batch);
   bool Fits(std::uint64_t size_bytes, std::uint64_t budget_bytes) const;
@@ -53,6 +57,7 @@ class TrailSelection {
   std::deque<Ref> snapshots_;  // Not yet listed.
   std::unordered_set<Hash> listed_;
   std::uint64_t listed_bytes_ = 0;
+  std::unordered_set<Hash> written_;
   std::list<Batch> waiting_;
   Batch taken_;  // What is left of the batch that is being written.
 };

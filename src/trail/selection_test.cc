@@ -18,12 +18,13 @@ class TrailTest : public testing::Test {
   std::vector<Hash> ForkAfterFilling(std::uint32_t blocks) {
     std::vector<Hash> hashes;
     for (std::uint32_t i = 0; i < blocks; ++i, ++filled_) {
-      Edit edit = blobs_.Fill(RangeOf(BlockOf(abi::kHeap.begin) + filled_), 1 + filled_);
+      Edit edit = blobs_.Fill(RangeOf(BlockOf(abi::kHeap.begin) + position_++), 1 + filled_);
       hashes.push_back(edit.bytes.ref()->hash);
       workspace_.Apply(std::move(edit)).value();
     }
     const ForkSpec fork{.parent = TaskId::Root(), .count = 1, .snapshot = workspace_.TakeSnapshot().value()};
-    selection_.Add(std::array<TaskEvent, 1>{event::Forked{std::make_shared<const ForkSpec>(fork)}});
+    events_.emplace_back(event::Forked{std::make_shared<const ForkSpec>(fork)});
+    selection_.Add(std::span(events_).last(1));
     return hashes;
   }
 
@@ -43,6 +44,8 @@ class TrailTest : public testing::Test {
   SnapshotTrees trees_{blobs_};
   Workspace workspace_{trees_, blobs_, Ref()};
   std::uint32_t filled_ = 0;
+  std::uint32_t position_ = 0;  // Of the next block to fill.
+  std::vector<TaskEvent> events_;
   MemoryBlobs saved_;
   TrailSelection selection_{blobs_, saved_, kPlenty};
 };
@@ -73,6 +76,22 @@ TEST_F(TrailTest, ARoundIsKeptOnceWhenTheBudgetHasGrown) {
   const Trail trail = Finish();
   EXPECT_EQ(CountKept(trail, round), 100);
   EXPECT_LT(trail.size_bytes(), 101 * kBlockBytes);
+}
+
+TEST_F(TrailTest, PuttingTheLatestFirstKeepsItsWholeSnapshotAndNothingTwice) {
+  const std::vector<Hash> first = ForkAfterFilling(20);
+  Spend(25 * kBlockBytes);
+  const std::vector<Hash> overwritten = ForkAfterFilling(20);
+  Spend(25 * kBlockBytes);
+  position_ -= 20;
+  const std::vector<Hash> latest = ForkAfterFilling(20);
+  selection_.PutLatestFirst(events_);
+  Spend(50 * kBlockBytes);
+  const Trail trail = Finish();
+  EXPECT_EQ(CountKept(trail, first), 20);
+  EXPECT_EQ(CountKept(trail, overwritten), 0);
+  EXPECT_EQ(CountKept(trail, latest), 20);
+  EXPECT_LT(trail.size_bytes(), 41 * kBlockBytes);
 }
 
 TEST_F(TrailTest, ACutJournalGivesItsWholeEvents) {
