@@ -52,5 +52,5 @@ without comparing versions, not telling holders of a replacement, and letting a 
 up; its result waits. An aborted run is saved and repaired like any other, but is never called acknowledged.
 
 **Known limits.** Tombstones are kept for ever, and lists of runs are not paged. A part of which every copy is lost stops
-the repair of the run's other parts. Damage to a vault's index is dealt with only when its node starts. An abandoned
+the repair of an answered run's other parts. Damage to a vault's index is dealt with only when its node starts. An abandoned
 upload keeps its space for ten minutes.

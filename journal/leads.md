@@ -23,7 +23,8 @@ fewest running go first, and has a reserve, so that a user with none running nee
 
 A running lead is replaced only when its lease runs out (5 s). Acting on a refused connection would be quicker and as
 safe, but each wrong guess would run a root again. A lead that does not answer at submission is replaced at once, since
-nothing is lost. A lead whose own disk is full hands the run on, three times at most.
+nothing is lost. A lead whose own disk is full hands the run on, three times at most. One that reaches etcd but too
+few other nodes lets its lease run out (see simulator.md).
 
 **Clients have no session.** A waiting client keeps asking the lead for news, through any node. The same exchange carries
 the run's questions about stdin and `--live` files, and the answers, so those survive a change of either node with no
@@ -38,5 +39,4 @@ code of their own. If a task needs a client that has not asked for 20 s, the run
   matched a rerun from their log or another run of the same job. The slowest took 24 s.
 
 **Known limits.** Leads are spread by hash, not by load, and a queued run does not move to an idle node. Fairness between
-users is within each node's queue. There are no priorities. A lead that can reach etcd but no other node keeps its runs
-until the partition ends.
+users is within each node's queue. There are no priorities.

@@ -16,6 +16,7 @@ constexpr const char* kSpillFolder = "spill";
 std::vector<std::uint32_t> NumberHosts(const ClusterConfig& cluster) {
   std::map<std::string, std::uint32_t> numbers;
   std::vector<std::uint32_t> hosts;
+  hosts.reserve(cluster.nodes.size());
   for (const HostPort& node : cluster.nodes)
     hosts.push_back(numbers.try_emplace(node.host, numbers.size()).first->second);
   return hosts;

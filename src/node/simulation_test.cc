@@ -27,6 +27,7 @@ TEST(WholeNodes, KeepThePromisesUnderRandomFaults) {
   ForEachSeed(1000, [](std::uint64_t seed) { Check(seed, NodesFor(seed), RunOrdeal); });
 }
 
+// A minute, and 3 GB.
 TEST(WholeNodes, DISABLED_KeepThemOnAThousandNodes) {
   ForEachSeed(1, [](std::uint64_t seed) { Check(seed, 1000, RunOrdeal); });
 }

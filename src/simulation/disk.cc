@@ -30,8 +30,8 @@ fs::path Disk::Mount() {
 }
 
 void Disk::Sync(const fs::path& path) {
-  auto mount = mounted_.upper_bound(path);
-  if (mount == mounted_.begin() || !path.native().starts_with((--mount)->first.native())) return;
+  const auto mount = std::make_reverse_iterator(mounted_.upper_bound(path));
+  if (mount == mounted_.rend() || !path.native().starts_with(mount->first.native())) return;
   Disk& disk = *mount->second;
   const fs::path name = path.lexically_relative(disk.folder_);
   const fs::file_status status = fs::status(path);

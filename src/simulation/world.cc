@@ -41,7 +41,7 @@ bool World::Transmit(NodeId from, NodeId to, const Action& deliver) {
   }
   for (int copies = 1 + dice_.Chance(weather_.duplication); copies > 0; --copies) {
     const Duration delay = 100us + dice_.Below(dice_.Chance(weather_.long_delay) ? 2'000'000us : 200us);
-    At(delay, [this, to, deliver]() mutable { AtNode(to, {}, std::move(deliver)); });
+    At(delay, [this, to, action = deliver]() mutable { AtNode(to, {}, std::move(action)); });
   }
   return true;
 }

@@ -116,8 +116,8 @@ class Ordeal {
 
   // Into two sides, with etcd and the clients on either or on both; and perhaps one way only.
   void Split(Duration time) {
-    std::vector<std::uint64_t> sides;
-    for (std::uint32_t id = 0; id < nodes_ + 2; ++id) sides.push_back(dice_.Below(id < nodes_ ? 2 : 3));
+    std::vector<std::uint64_t> sides(nodes_ + 2);
+    for (std::uint32_t id = 0; id < sides.size(); ++id) sides[id] = dice_.Below(id < nodes_ ? 2 : 3);
     cluster_.Partition(
         [sides, one_way = dice_.OneIn(2)](NodeId from, NodeId to) {
           const auto sender = sides[std::to_underlying(from)];

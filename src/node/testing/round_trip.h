@@ -7,7 +7,7 @@ namespace tine::simulation {
 
 // Has `serve` called at `to`, with a function by which to reply, and makes the current thread wait for that reply.
 template <class T>
-Result<T> RoundTrip(Threads& threads, NodeId to, Duration limit, auto serve) {
+Result<T> RoundTrip(Threads& threads, NodeId to, Duration limit, const auto& serve) {
   World& world = threads.world();
   const NodeId from = threads.current()->node;
   const auto reply = std::make_shared<std::optional<Result<T>>>();

@@ -96,7 +96,7 @@ SimulatedCluster::SimulatedCluster(std::uint64_t seed, std::uint32_t nodes, std:
 Roles* SimulatedCluster::roles(NodeId node) { return process(node) != nullptr ? process(node)->roles.get() : nullptr; }
 
 Result<Bytes> SimulatedCluster::Ask(NodeId node, const Bytes& request) {
-  return RoundTrip<Bytes>(threads_, node, up(node) ? kClientPatience : 0s, [=, this](auto reply) {
+  return RoundTrip<Bytes>(threads_, node, up(node) ? kClientPatience : 0s, [=, this](const auto& reply) {
     if (roles(node) == nullptr) return reply(Fail(ErrorKind::kUnavailable, "connection refused"));
     threads_.Start(node, [=, this] { roles(node)->Serve({"ann", request, reply, [] { return true; }}); });
   });

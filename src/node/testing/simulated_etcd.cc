@@ -40,8 +40,8 @@ class SimulatedEtcd::Connection : public KeyValueStore {
 
  private:
   template <class T>
-  Result<T> Call(auto act) {
-    return RoundTrip<T>(etcd_.threads_, etcd_.host_, 2s, [act](auto reply) { reply(act()); });
+  Result<T> Call(const auto& act) {
+    return RoundTrip<T>(etcd_.threads_, etcd_.host_, 2s, [act](const auto& reply) { reply(act()); });
   }
 
   SimulatedEtcd& etcd_;

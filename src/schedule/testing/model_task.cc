@@ -139,7 +139,7 @@ std::optional<ModelTask::Request> ModelTask::Step(const Op& op, BlobMap& blobs) 
 std::optional<ModelTask::Request> ModelTask::StepJoin() {
   Join& join = open_.back();
   for (; !delivered_.empty(); ++join.index) {
-    const Ending ending = std::move(delivered_.front());
+    Ending ending = std::move(delivered_.front());
     delivered_.pop_front();
     const Answer* answer = std::get_if<Answer>(&ending);
     if (answer == nullptr) return ending;

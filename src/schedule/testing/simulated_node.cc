@@ -27,7 +27,7 @@ void SimulatedNode::Store(RunId run, const Bytes& blob) {
   Tell([&](Scheduler& scheduler) { scheduler.OnBlobStored(run, HashBytes(blob)); });
 }
 
-void SimulatedNode::Fetch(RunId run, const Ref& ref, std::function<bool()> wanted, Fetched then) {
+void SimulatedNode::Fetch(RunId run, const Ref& ref, const std::function<bool()>& wanted, const Fetched& then) {
   if (!wanted() || !scheduler_.ticket(run)) return;
   const auto arrived = std::make_shared<bool>(false);
   waiting_.emplace(std::pair(run, ref.hash), [=](const std::optional<Error>& error) {
