@@ -16,6 +16,8 @@ constexpr auto kPatienceInWait = 25s;
 constexpr auto kRetryPause = 200ms;
 // A node that hangs is noticed by its silence. This is for one that is proving a very large input.
 constexpr auto kLongestCall = 24h;
+// A machine that loses power closes no connection, and any other node can pass on a run's text as well as it did.
+constexpr auto kSilenceInWait = 2s;
 
 }  // namespace
 
@@ -48,10 +50,11 @@ std::vector<Bytes> ClusterLink::Exchange(std::span<const NodeId> nodes, PeerRequ
   return {nodes.size(), EncodeError(replies ? Error{ErrorKind::kBadInput, "malformed reply"} : replies.error())};
 }
 
-Result<Bytes> ClusterLink::CallOnce(ByteView request) {
+Result<Bytes> ClusterLink::CallOnce(ByteView request, bool first_try) {
   if (lost_) return std::unexpected(*lost_);
   if (!connection_) TRY(Connect());
-  return connection_->Call(request, After(kLongestCall));
+  const bool hasty = first_try && patience_ == kPatienceInWait;
+  return connection_->Call(request, After(kLongestCall), hasty ? kSilenceInWait : ClientConnection::kPatience);
 }
 
 Result<> ClusterLink::Connect() {

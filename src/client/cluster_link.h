@@ -21,7 +21,7 @@ class ClusterLink : public Courier {
     const Bytes bytes = EncodeRequest(UserRequest(std::move(request)));
     std::optional<Deadline> give_up;
     while (true) {
-      const Result<Bytes> encoded = CallOnce(bytes);
+      const Result<Bytes> encoded = CallOnce(bytes, /*first_try=*/!give_up);
       auto reply = encoded ? DecodeReply<typename Request::Reply>(*encoded) : std::unexpected(encoded.error());
       if (reply || reply.error().kind != ErrorKind::kUnavailable) return reply;
       TRY(MoveOn(reply.error(), give_up));
@@ -42,7 +42,7 @@ class ClusterLink : public Courier {
 
  private:
   std::vector<Bytes> Exchange(std::span<const NodeId> nodes, PeerRequest request) override;
-  Result<Bytes> CallOnce(ByteView request);
+  Result<Bytes> CallOnce(ByteView request, bool first_try);
   Result<> Connect();
 
   const ClientConfig config_;

@@ -7,8 +7,6 @@
 namespace tine {
 namespace {
 
-constexpr std::chrono::seconds kPatience{8};
-
 // Sends one frame, and returns the next that is not a mere sign of life.
 Result<WireFrame> Exchange(BlockingStream& stream, FrameKind kind, ByteView body) {
   TRY(stream.Write(WireFrame::HeaderOf(kind, Channel{}, body.size())));
@@ -23,15 +21,14 @@ Result<WireFrame> Exchange(BlockingStream& stream, FrameKind kind, ByteView body
 Result<std::unique_ptr<BlockingStream>> Connect(NodeId node, const HostPort& address, const Credentials& credentials,
                                                 Deadline deadline) {
   std::unique_ptr<BlockingStream> stream = TRY(BlockingStream::Dial(node, address, credentials));
-  stream->Limit(deadline, kPatience);
+  stream->Limit(deadline, ClientConnection::kPatience);
   TRY(stream->Handshake());
   // In TLS 1.3 a client learns that its certificate was rejected only when it first reads.
   TRY(CheckHello(TRY(Exchange(*stream, FrameKind::kHello, Hello(Channel{}).body))));
   return stream;
 }
 
-Result<Bytes> Ask(BlockingStream& stream, std::string_view where, FrameKind kind, ByteView body, Deadline deadline) {
-  stream.Limit(deadline, kPatience);
+Result<Bytes> Ask(BlockingStream& stream, std::string_view where, FrameKind kind, ByteView body) {
   Result<WireFrame> reply = Exchange(stream, kind, body);
   if (reply && reply->kind == FrameKind::kReply) return std::move(reply->body);
   stream.Interrupt();  // Or a late reply would be taken for that of the next request.
@@ -55,15 +52,17 @@ Result<ClientConnection> ClientConnection::Open(NodeId node, const HostPort& add
   return connection;
 }
 
-Result<Bytes> ClientConnection::Call(ByteView request, Deadline deadline) {
+Result<Bytes> ClientConnection::Call(ByteView request, Deadline deadline, std::chrono::seconds patience) {
   if (request.size() > kMaxMessageBytes) {
     return Fail(ErrorKind::kBadInput, "a request of {} bytes is more than a node accepts", request.size());
   }
-  return Ask(*stream_, where_, FrameKind::kRequest, request, deadline);
+  stream_->Limit(deadline, patience);
+  return Ask(*stream_, where_, FrameKind::kRequest, request);
 }
 
 Result<NodeStatus> ClientConnection::Probe(Deadline deadline) {
-  return Decode<NodeStatus>(TRY(Ask(*stream_, where_, FrameKind::kProbe, {}, deadline)), "status of a node");
+  stream_->Limit(deadline, kPatience);
+  return Decode<NodeStatus>(TRY(Ask(*stream_, where_, FrameKind::kProbe, {})), "status of a node");
 }
 
 void ClientConnection::Interrupt() { stream_->Interrupt(); }

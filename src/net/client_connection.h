@@ -17,6 +17,8 @@ class BlockingStream;
 // A client's connection to one node, for one thread at a time. After any error it is useless: open another.
 class ClientConnection {
  public:
+  static constexpr std::chrono::seconds kPatience{8};
+
   // kBadInput if either side rejects the other's credential, which no other node of the cluster would accept either.
   // kUnavailable if the node cannot be reached.
   static Result<ClientConnection> Open(NodeId node, const HostPort& address, const Credentials& credentials,
@@ -25,9 +27,9 @@ class ClientConnection {
   ClientConnection& operator=(ClientConnection&&) noexcept;
   ~ClientConnection();
 
-  // A node that is working on a request says so each second. So this fails some seconds after the node is paused or
-  // cut off, however far away the deadline is.
-  Result<Bytes> Call(ByteView request, Deadline deadline);
+  // A node that is working on a request says so each second. So this fails once a node that is paused or cut off has
+  // been silent for `patience`, however far away the deadline is.
+  Result<Bytes> Call(ByteView request, Deadline deadline, std::chrono::seconds patience = kPatience);
   Result<NodeStatus> Probe(Deadline deadline);
 
   // Makes the call in progress, and any later one, fail. From any thread, or a signal handler.
