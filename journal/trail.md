@@ -43,6 +43,10 @@ The regression's trail is 2 to 4 KB a task, because each test's scattered additi
 result. At 60,000 tests and 118 MB, `peek` took 1.4 to 2.1 s. Splitting the journal by address would cure that. zstd
 made an export of such a run 5.5 times smaller, but at 5 ms a MB, which is more than the whole thread spends now.
 
+Timing that again showed something worse. `peek` at the whole of `coverage`, 29,000 joins into a `join_all`, took 52 s:
+the value is formatted a number at a time, and each read summed every child so far. Reading ahead brought it to 1.1 s,
+against 1.0 s at step 100 (no cluster, at a load of about 20).
+
 **Where the rest is made again.** In the client's process, because gdb needs the task there anyway, and because the
 engine knows a task's spec only while its run is led. Each task is executed once, and pauses at its next fork or join
 when nobody waits for it, so reaching a task of the first round never runs the second. Children are started ahead only
