@@ -19,7 +19,7 @@ std::filesystem::path PathFromEnvironment(const char* name) {
 }  // namespace
 
 Result<std::filesystem::path> Home::DefaultFolder() {
-  if (const auto folder = PathFromEnvironment("TINE_HOME"); !folder.empty()) return folder;
+  if (auto folder = PathFromEnvironment("TINE_HOME"); !folder.empty()) return folder;
   if (const auto data = PathFromEnvironment("XDG_DATA_HOME"); data.is_absolute()) return data / "tine";
   if (const auto home = PathFromEnvironment("HOME"); !home.empty()) return home / ".local/share/tine";
   return Fail(ErrorKind::kBadInput, "there is nowhere to keep runs; set TINE_HOME to a folder");

@@ -52,7 +52,7 @@ class Rendezvous {
 Result<fs::path> FindGdb() {
   const char* path = std::getenv("PATH");
   for (const auto folder : std::views::split(std::string_view(path == nullptr ? "/usr/bin" : path), ':')) {
-    const fs::path gdb = fs::path(folder.begin(), folder.end()) / "gdb";
+    fs::path gdb = fs::path(folder.begin(), folder.end()) / "gdb";
     if (access(gdb.c_str(), X_OK) == 0) return gdb;
   }
   return Fail(ErrorKind::kUnavailable, "there is no gdb on the PATH; install it");

@@ -4,3 +4,5 @@ tine_library(dwarf SOURCES backtrace.cc entries.cc place.cc sequence.cc type.cc 
 tine_test(dwarf SOURCES place_test.cc)
 target_compile_options(dwarf_test PRIVATE -O0 -g -fstandalone-debug -fno-pic)
 target_link_options(dwarf_test PRIVATE -no-pie)
+# It looks at its own variables, which AddressSanitizer would pad.
+set_source_files_properties(place_test.cc PROPERTIES COMPILE_OPTIONS -fno-sanitize=address)

@@ -35,7 +35,7 @@ namespace {
 PrivateString DescribeCurrentException(const std::type_info& type) {
   const UncappedHeap uncapped;
   const char* name = __cxxabiv1::__cxa_demangle(type.name(), nullptr, nullptr, nullptr);
-  const PrivateString reason = PrivateString("uncaught exception ") + (name == nullptr ? type.name() : name);
+  PrivateString reason = PrivateString("uncaught exception ") + (name == nullptr ? type.name() : name);
   try {
     throw;
   } catch (const TaskFailed& failure) {

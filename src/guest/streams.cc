@@ -40,12 +40,14 @@ bool StillExists(const std::filebuf* buffer) {
 }
 
 // With its enclosing ifstream, ofstream or fstream, whose basic_ios comes straight after it and points back to it.
+// NOLINTBEGIN(bugprone-pointer-arithmetic-on-polymorphic-object)
 Range StreamAround(const std::filebuf* buffer) {
   const auto* ios = reinterpret_cast<const std::ios*>(buffer + 1);
   if (ios->_M_streambuf != buffer) return {AddressOf(buffer), AddressOf(buffer + 1)};
   const std::ptrdiff_t offset_to_top = VtableOf(ios)[-2];
   return {AddressOf(ios) + offset_to_top, AddressOf(ios + 1)};
 }
+// NOLINTEND(bugprone-pointer-arithmetic-on-polymorphic-object)
 
 Range Between(const void* begin, const void* end) { return {AddressOf(begin), AddressOf(end)}; }
 

@@ -17,7 +17,7 @@ constexpr auto kRetryPause = 500ms;
 // A copy whose later pages cannot be read counts as no answer.
 Result<SealedCopy> ReadRest(Courier& courier, NodeId replica, const LogName& name, SealedPage page) {
   if (!page.bytes) return SealedCopy();
-  SealedCopy copy{*page.bytes, page.unbroken};
+  SealedCopy copy{page.bytes, page.unbroken};
   while (page.bytes->size() == SealedPage::kBytes) {
     page = TRY(courier.Ask(replica, SealLog{name, copy.stream->size()}));
     if (!page.bytes) return SealedCopy();

@@ -102,6 +102,7 @@ long RemoveAt(int folder, const char* path, int flags) {
 void CopyOutput(std::string_view from, std::string_view to) {
   ResizeOutput(to, 0);
   PrivateVector<char> buffer(abi::kBlockBytes);
+  // NOLINTNEXTLINE(bugprone-infinite-loop): the condition is read anew each time.
   for (std::uint64_t offset = 0; const std::uint64_t size_bytes = ReadOutput(from, offset, buffer);) {
     WriteOutput(to, std::exchange(offset, offset + size_bytes), std::span(buffer).first(size_bytes));
   }

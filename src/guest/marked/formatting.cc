@@ -57,6 +57,7 @@ size_t MARKED(strftime)(char* to, size_t size, const char* format, const tm* tim
 size_t MARKED(wcsftime)(wchar_t* to, size_t count, const wchar_t* format, const tm* time) {
   return MarkTruncated(to, count, wcsftime(to, count, format, time));
 }
+// NOLINTNEXTLINE(bugprone-unsafe-functions): the program asked for it.
 char* MARKED(asctime_r)(const tm* time, char* to) { return MarkString(asctime_r(time, to)); }
 char* MARKED(ctime_r)(const time_t* time, char* to) { return MarkString(ctime_r(time, to)); }
 
