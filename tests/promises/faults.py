@@ -11,13 +11,17 @@ AIM_S = 5  # How long an aimed fault looks for its moment. Then it falls anyway.
 
 @dataclasses.dataclass
 class Scene:
-    """`claim(*wanted)` gives the fault a host that no other fault has: the first free one of those, or else any."""
+    """`claim(*wanted)` gives the fault a host that no other fault has: the first free one of those, or else any.
+
+    For a fault that damages disks, it waits until `can_lose(host)`.
+    """
 
     hosts: list
     clients: object
     router: object
     random: random.Random
     claim: object
+    can_lose: object
     notes: list
 
     def hold(self):
@@ -108,8 +112,14 @@ def empty_disk(scene):
 
 def destroy_two_replicas_once_acknowledged(scene):
     before = scene.clients.last_acknowledged()
-    result = scene.aim(lambda: (now := scene.clients.last_acknowledged()) is not before and now)
-    replicas = [host for host in scene.hosts if result and host.name in result["replicas"]]
+
+    def find():
+        """Only replicas that can be lost at once, since a wait would let the moment pass."""
+        if (result := scene.clients.last_acknowledged()) is not before:
+            ready = [host for host in scene.hosts if host.name in result["replicas"] and scene.can_lose(host)]
+            return len(ready) >= 2 and ready
+
+    replicas = scene.aim(find) or []
     scene.random.shuffle(replicas)
     _crash(scene, [scene.claim(*replicas), scene.claim(*replicas)], lambda host: host.wipe())
 
@@ -198,6 +208,7 @@ class Fault:
     width: int = 1  # How many of the two nodes that may be down at a time it takes up.
     disks: int = 0  # How many it damages.
     is_mild: bool = True
+    is_outage: bool = True  # Whether it keeps other nodes from reading its node's copies.
     needs_namespaces: bool = False
 
     @property
@@ -217,8 +228,8 @@ FAULTS = [
     Fault(old_disk, 3, disks=1),
     Fault(flip_bits, 3, disks=1),
     Fault(rot_disk, 1, disks=1),
-    Fault(jump_clock, 3),
-    Fault(full_disk, 3, needs_namespaces=True),
+    Fault(jump_clock, 3, is_outage=False),
+    Fault(full_disk, 3, is_outage=False, needs_namespaces=True),
     Fault(cut_off, 2, needs_namespaces=True),
     Fault(cut_off_lead, 2, needs_namespaces=True),
     Fault(cut_one_way, 3, needs_namespaces=True),

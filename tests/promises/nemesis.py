@@ -28,7 +28,7 @@ class Nemesis:
         self._lock = threading.Lock()
         self._claimed = set()  # Names of hosts.
         self._repaired_at = {}  # For each fault that damaged disks, by its number: when, and how many.
-        self._outages = []  # Of each fault that has ended: the names of its hosts, its start and its end.
+        self._outages = []  # Of the faults that have ended: a host's name, and when it went and came back.
 
     def inflict(self, faults, count, seed):
         """The seed decides the faults and their order, except that one which would lose a third disk is put off."""
@@ -76,38 +76,42 @@ class Nemesis:
         return disks + sum(lost for at, lost in list(self._repaired_at.values()) if at > now) <= 2
 
     def _can_lose_on(self, host, number):
-        """Whether that fault may damage this host. It may have the last copy, so its own outages gave repair no time."""
+        """Whether that fault may damage this host. It may have the last copy, so its outages gave repair no time."""
         now, unrepaired = time.monotonic(), 0
         for other, (at, lost) in list(self._repaired_at.items()):
             since = at - REPAIR_S
-            out_s = sum(max(0, end - max(start, since)) for names, start, end in self._outages if host.name in names)
+            out_s = sum(max(0, end - max(start, since)) for name, start, end in self._outages if name == host.name)
             unrepaired += lost * (other == number or at + out_s > now)
         return unrepaired <= 2
 
     def _inflict_one(self, number, fault, draw):
-        victims, notes = [], []
+        victims, notes, hit_at = [], [], {}
+
+        def can_lose(host):
+            return not fault.disks or self._can_lose_on(host, number)
 
         def claim(*wanted):
             with self._lock:
                 anyone = draw.sample(self._hosts, len(self._hosts))
                 victims.append(next(h for h in (*wanted, *anyone) if h and h.name not in self._claimed))
                 self._claimed.add(victims[-1].name)
-            while fault.disks and not self._can_lose_on(victims[-1], number):
+            while not can_lose(victims[-1]):
                 time.sleep(0.1)
+            hit_at[victims[-1].name] = time.monotonic()
             return victims[-1]
 
         start = self._recorder.now()
         try:
-            fault.inflict(Scene(self._hosts, self._clients, self._router, draw, claim, notes))
+            fault.inflict(Scene(self._hosts, self._clients, self._router, draw, claim, can_lose, notes))
             undone = self._recorder.now()
             self.wait_until_ready(victims if fault.is_mild else self._hosts, f"fault {number}, {fault.name} {notes}")
             names = [host.name for host in victims]
             fields = {"name": fault.name, "nodes": names, "mild": fault.is_mild, "notes": notes}
             self._recorder.add("fault", start=start, undone=undone, number=number, **fields)
             print(f"{start:7.1f} s  fault {number}: {fault.name} {' '.join(names + notes)}", file=sys.stderr)
-            began = time.monotonic() - (self._recorder.now() - start)
-            self._outages.append((names, began, time.monotonic()))
-            self._start_repair_clocks(number, fault, began)
+            if fault.is_outage:
+                self._outages.extend([(name, at, time.monotonic()) for name, at in hit_at.items()])
+            self._start_repair_clocks(number, fault, time.monotonic() - (self._recorder.now() - start))
             self._claimed.difference_update(names)
         finally:
             self._places.release(fault.width)

@@ -2,6 +2,7 @@
 // libfaketime will not do: it also moves the absolute deadline that Asio gives a timerfd, so that timers are lost.
 
 #include <dlfcn.h>
+#include <sys/time.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -15,4 +16,20 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
     time->tv_sec += std::atol(offset);
   }
   return status;
+}
+
+// The C library's own versions of these two do not call clock_gettime. OpenSSL uses them to judge certificates.
+
+extern "C" time_t time(time_t* seconds) noexcept {
+  timespec now;
+  clock_gettime(CLOCK_REALTIME, &now);
+  if (seconds) *seconds = now.tv_sec;
+  return now.tv_sec;
+}
+
+extern "C" int gettimeofday(timeval* time, void*) noexcept {
+  timespec now;
+  clock_gettime(CLOCK_REALTIME, &now);
+  TIMESPEC_TO_TIMEVAL(time, &now);
+  return 0;
 }
