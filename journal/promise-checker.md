@@ -43,3 +43,14 @@ lost timer was the cause is inferred, not seen.
   starts over after 25 s.
 - When every node was killed while `tine run` was fetching outputs, it left a `--result` file with the answer beside an
   incomplete `--out` folder. The result is now written last.
+
+**Fault tests that were changed after they failed.** Each was checked by someone who had not changed it.
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| Time for repair (e3b582c) | Yes. n5 and n1 lost their disks at 606 s, and both then logged that they could not fetch 31 runs. n3 was mute from 607 to 632 s, was killed at 633 s, and had 200 bits flipped from 635 s. Four of the 31 were lost | Not at first. A wrong clock, a full disk and the wait itself counted as outages, and the fault aimed at an acknowledgement could wait until its moment had passed. Tightened in de12eb4 |
+| A severe fault from outside names its nodes (0effb04) | Yes. It blamed a power cut for two destroyed machines that had not been replaced yet | Yes. Those two are held to 90 s by their own fault, and more jobs count towards the 99% |
+| The clock shim (099adee) | Yes. Under libfaketime a monotonic timerfd that is due is refused at +60 s, and never fires at -86,400 s | Not at first. It left `time` and `gettimeofday` unmoved, and so OpenSSL's clock. Mended in de12eb4 |
+| `ADatabaseWithAFlippedBitIsGivenUp` waits for a commit | Probably: etcd would write an uncommitted value again from its log. The old one was never committed, so this was not repeated | It flips every copy of the value, and demands that this member alone gives up. In three runs the comparison of contents is what caught it |
+| Two transport tests count sockets | Yes. Counting all descriptors fails, since two more event loops open three each after the first count | For connections, yes. It would miss a leak of another kind of descriptor |
+| `ANewLeadRedoesNoChildThatHadFinished` (30aa321) | It described the old behaviour | Stricter: two tasks run again in place of four, with the same seed and fault |
