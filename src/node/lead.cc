@@ -117,11 +117,14 @@ Result<> Lead::ComputeAnswer(const RunEntry& claimed) {
   const std::stop_token stop = work_.get_token();
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
   LeadLog::Hooks hooks{.abort = std::bind_front(&Lead::Abort, this)};
-  hooks.name = [this](const LogPlace& place) {
-    return Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
+  hooks.name = [this](const LogPlace& place) -> Result<> {
+    TRY(Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
       entry.log = place;
       return {};
-    });
+    }));
+    // Write does nothing, and succeeds, if another lead has already ended the run.
+    if (known().entry.stage != RunStage::kOpen) return Fail(ErrorKind::kCancelled, "the run has ended");
+    return {};
   };
   const auto computation = TRY(Computation::Start(catalog_, engine_, claimed, std::move(hooks), stop));
   {
