@@ -101,7 +101,8 @@ def test_a_user_who_floods_the_queue_is_refused_and_others_are_not(start_cluster
     same_job = entry[entry.index(size) :][: len(size) + 32] + bytes(13)  # The program, and every other field empty.
     flood = range(1, RUNS_AT_ONCE + WAITING_PER_USER + 10)
     with ThreadPoolExecutor(8) as pool:
-        assert all(reply[0] == 0 for reply in pool.map(lambda run: ask(wire.SUBMIT_RUN, run, same_job), flood))
+        for reply in pool.map(lambda run: ask(wire.SUBMIT_RUN, run, same_job), flood):
+            assert reply[0] == 0, reply
         wait_until(lambda: statuses() == {"running": RUNS_AT_ONCE, "queued": WAITING_PER_USER, "refused": 10}, "it is full")
 
         job = [compile_program(SUMS), "--", 1]

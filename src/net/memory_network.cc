@@ -18,6 +18,7 @@ class MemoryNetwork::Endpoint final : public Transport {
   void OnLoss(LossHandler handler) override { loss_handlers_.push_back(std::move(handler)); }
 
   void Send(NodeId to, Channel channel, Bytes message) override {
+    if (std::to_underlying(to) >= network_.endpoints_.size()) return;
     const std::lock_guard lock(network_.mutex_);
     Endpoint& peer = *network_.endpoints_.at(std::to_underlying(to));
     if (peer.state_ == State::kDead) return HintLocked(to);
