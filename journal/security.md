@@ -39,3 +39,19 @@ A wrong guess: a deep chain of forks still took 3 GB after its windows were boun
 
 ## What was run
 
+Under ASan and UBSan, one core each, 25 s and then as below. That is short: `make fuzz FUZZ_SECONDS=3600` is owed.
+
+| Target | Seconds | Inputs | | Target | Seconds | Inputs |
+|---|---|---|---|---|---|---|
+| `decoders` | 100 | 2,853,425 | | `gate_calls` | 100 | 24,544 |
+| `scheduler` | 100 | 48,859 | | `fault_reports` | 25 in all | 4,294,523 |
+| `requests` | 90 | 2,867 | | `snapshots` | 100 | 75,250 |
+| `program` | 100 | 56,961 | | `saved_runs` | 100 | 173,669 |
+| `vault` | 100 | 9,682 | | | | |
+
+`requests` also crashed the in-memory network of the tests, with a node that does not exist. libdw and SQLite are not
+instrumented, so only their outright crashes would show.
+
+35 system tests, standalone and on clusters, gave no report under `asan` or `tsan`. Nor did the unit tests of the node's
+folders under `asan` (but for the scheduler's thousand nodes, which take too long there), or those of `store`, `sandbox`,
+`vault`, `net`, `engine` and `etcd` under `tsan`. One test of `dwarf` read past its own variable, and was mended.

@@ -98,7 +98,9 @@ def test_a_user_who_floods_the_queue_is_refused_and_others_are_not(start_cluster
     first = int(cluster.submit(endless), 16)
     size = wire.number(endless.stat().st_size)
     entry = ask(wire.FIND_RUN, first)
-    same_job = entry[entry.index(size) :][: len(size) + 32] + bytes(13)  # The program, and every other field empty.
+    # The same program, and every other field empty, however many there are.
+    jobs = (entry[entry.index(size) :][: len(size) + 32] + bytes(fields) for fields in range(64))
+    same_job = next(job for job in jobs if b"malformed" not in ask(wire.SUBMIT_RUN, 1, job))
     flood = range(1, RUNS_AT_ONCE + WAITING_PER_USER + 10)
     with ThreadPoolExecutor(8) as pool:
         for reply in pool.map(lambda run: ask(wire.SUBMIT_RUN, run, same_job), flood):
