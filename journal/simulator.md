@@ -33,12 +33,13 @@ SQLite. One seed on 1,000 whole nodes took 52 s and 3 GB, so it is left out of `
 | 7052 | A run was accepted with too few copies of an input, and aborted when a disk was rolled back. Its steward then tried to repair it every 10 s for ever, and a node never freed its copy | A run with no answer gives up what is lost |
 | 21212 | That fix dropped the name of an aborted run's record, and a result must never change | It drops only the holders |
 | A scenario | After 10 s, two restarted copies of a log were believed without the third. If both disks were old, values that tasks had used were lost, while results that rested on them could be reused | All three must answer, or the run is aborted after 60 s |
+| 106520 | A lead that had been cut off named its log after another had ended the run. The write did nothing and succeeded, so it took its values to be safe. The saved result was not affected | Naming fails unless the run is open |
 | A scenario | A lead that reached etcd but fewer than two other nodes kept its runs until the partition healed | It lets its lease run out (`lookout.h`) |
 
 The third was found by reading, and only then written as a scenario: 21,000 random seeds had not shown it. It needs two
 old disks and a third replica away, all of one log.
 
-For the fourth, handing the run over was the first idea. But that node may also be the run's steward, which is who tells
+For the last, handing the run over was the first idea. But that node may also be the run's steward, which is who tells
 the next lead. Leaving the membership moves leads, shards and copies at once. It costs each node two pings every 2 s. On
 nine nodes such a job is now acknowledged after a median of 14 s of simulated time, and at most 39 s, in 100 seeds.
 
