@@ -31,6 +31,11 @@ nodes want gain nothing: in the benchmark's Zipf phase the parent sent three qua
 lengthens the queue. Now a fetch waits while its holder is delivering other blobs. A holder that talks but sends nothing
 is given up on after three tries, and the blob is made again.
 
+That wait was too trusting. On nine real machines, jobs stalled for 11 s just after a partition had *healed*: the second
+of patience and the ten of queueing. We take it that a blob had gone into a connection whose other end was long closed,
+while other jobs' blobs kept coming on the new one. So a blob that has been overtaken is asked for again. Comparing the
+Wants' serial numbers asked twice for blobs that were only a little out of order; it now takes half a second's lead.
+
 **Merges.** A block with several remote edits is merged by the owner of its megabyte of addresses, chosen among the
 run's nodes by rendezvous hash. If that takes over a second the reader merges it itself. With writes interleaved at 1, 8
 and 100 bytes on eight nodes (`bench-merge-storm`, scale 0.03), no node received more than 1.25 times the mean.

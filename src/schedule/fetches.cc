@@ -153,7 +153,7 @@ void Fetches::CheckPromptness(Fetch& fetch) {
   // The lead is asked even when it is a suspect, since there is nobody above it.
   if (peers.IsSuspect(node) && (fetch.want.as_peer || !fetch.want.via.empty())) return OnFailure(fetch, Trouble::kNone);
   // Asking again for what is merely queued would only lengthen the queue.
-  if (link_.now() < fetch.deadline + (peers.IsDelivering(node) ? kLongestQueueing : 0s)) return;
+  if (link_.now() < fetch.deadline + (peers.MayHaveQueued(node, fetch.deadline) ? kLongestQueueing : 0s)) return;
   peers.SuspectIfSilent(node);
   OnFailure(fetch, ++fetch.timeouts % kMostTimeouts == 0 ? Trouble::kStuck : Trouble::kNone);
 }
@@ -190,7 +190,13 @@ void Fetches::Rest(Fetch& fetch) {
 
 void Fetches::EndAll(const Hash& hash, std::optional<Error> error) {
   auto it = active_.lower_bound({hash, {}});
-  while (it != active_.end() && it->first.first == hash) it = active_.erase(it);
+  for (; it != active_.end() && it->first.first == hash; it = active_.erase(it)) {
+    // After a timeout there is no telling which of the Wants has been answered.
+    const Fetch& fetch = it->second;
+    if (fetch.stage == Fetch::Stage::kAsking && fetch.timeouts == 0) {
+      link_.peers().OnAnswered(fetch.asked.node, fetch.deadline);
+    }
+  }
   link_.Emit(FetchEnded{link_.run(), hash, std::move(error)});
   BeginGuesses();
 }

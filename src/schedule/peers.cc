@@ -11,6 +11,7 @@ constexpr Duration kLeastPatience = 1s;
 constexpr Duration kMostPatience = 8s;
 constexpr int kPatienceDecay = 10;  // It falls by a second in this many.
 constexpr Duration kSuspicion = 3s;
+constexpr Duration kReordering = 500ms;  // Blobs that are asked for within this time may come in any order.
 
 }  // namespace
 
@@ -30,7 +31,7 @@ void Peers::OnHeard(NodeId node) {
     raised_patience_ = std::min(patience() * 5 / 4, kMostPatience);
     raised_at_ = now_;
   }
-  peer = {.heard = now_, .delivered = peer.delivered};
+  peer = {.heard = now_, .delivered = peer.delivered, .latest_answered = peer.latest_answered};
 }
 
 void Peers::OnCargo(NodeId node) {
@@ -38,9 +39,14 @@ void Peers::OnCargo(NodeId node) {
   peers_[node].delivered = now_;
 }
 
-bool Peers::IsDelivering(NodeId node) const {
+void Peers::OnAnswered(NodeId node, Time due) {
+  peers_[node].latest_answered = std::max(peers_[node].latest_answered, due);
+}
+
+bool Peers::MayHaveQueued(NodeId node, Time due) const {
   const auto peer = peers_.find(node);
-  return peer != peers_.end() && peer->second.delivered >= now_ - patience();
+  return peer != peers_.end() && peer->second.delivered >= now_ - patience() &&
+         peer->second.latest_answered < due + kReordering;
 }
 
 void Peers::Suspect(NodeId node) {

@@ -20,7 +20,10 @@ class Peers {
   void OnHeard(NodeId node);
   // It has sent a blob. Blobs travel apart from messages, and can queue for long on a busy link.
   void OnCargo(NodeId node);
-  bool IsDelivering(NodeId node) const;
+  // A blob has come that was due from it at that time.
+  void OnAnswered(NodeId node, Time due);
+  // Whether a blob that was due then may yet come: others still do, and none that was due well after it has.
+  bool MayHaveQueued(NodeId node, Time due) const;
   // Makes it a suspect for a few seconds, or until it is heard from.
   void Suspect(NodeId node);
   bool IsSuspect(NodeId node) const;
@@ -36,6 +39,7 @@ class Peers {
   struct Peer {
     Time heard = Time::min();
     Time delivered = Time::min();
+    Time latest_answered = Time::min();  // When it was due.
     Time suspect_until = Time::min();
     bool silent = false;
   };
