@@ -35,7 +35,9 @@ builds any encodable type from the input, with hashes that name real blobs, and 
 no corpus to keep. Gate calls are made by a real sandbox, whose program asks for each move.
 
 A wrong guess: a deep chain of forks still took 3 GB after its windows were bounded, and I blamed the heap. It was
-`tine run` executing the failed chain again to print a backtrace, which ignores `--memory`. That is still so.
+`tine run` executing the failed chain again to print a backtrace, with half of the host as its budget. For a while the
+test was cut to 200 levels instead of that being fixed. That work now gets 256 MiB, its waiting tasks give up their windows
+too, and the test has its full depth again.
 
 ## What was run
 

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import json
+import os
 import re
 import shutil
 import subprocess
@@ -124,7 +125,7 @@ def small_disks(tmp_path):
         folders = [node["data_dir"] for node in cluster.nodes()]
         cluster.down()
         script = 'for folder; do mount -t tmpfs -o size=512m disk "$folder"; done && exec "$0" cluster up --nodes 3'
-        subprocess.run(["unshare", "-rm", "sh", "-c", script, TINE, *folders], env=cluster.env, check=True)
+        subprocess.run(["unshare", "-rm" if os.geteuid() else "-m", "sh", "-c", script, TINE, *folders], env=cluster.env, check=True)
         yield cluster
 
 

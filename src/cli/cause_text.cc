@@ -9,6 +9,9 @@
 namespace tine {
 namespace {
 
+// Nobody asked for this work, so it must not take the host's memory.
+constexpr std::uint64_t kMemoryBytes = 256 << 20;
+
 constexpr std::chrono::seconds kTimeLimit(5);
 constexpr std::size_t kMostFramesShown = 16;
 
@@ -86,7 +89,7 @@ std::string StoreLine(const TaskId& writer, const Result<Store>& store) {
 
 Result<std::string> StoreLines(SavedRun& saved, const Conflict& conflict) {
   const TimeLimit limit;
-  const std::unique_ptr<PastRun> past = TRY(PastRun::Open(saved, limit.token()));
+  const std::unique_ptr<PastRun> past = TRY(PastRun::Open(saved, limit.token(), kMemoryBytes));
   const auto line = [&](const TaskId& writer) {
     return StoreLine(writer, FindStore(*past, conflict, writer, limit.token()));
   };
@@ -107,7 +110,7 @@ std::string FailureLines(SavedRun& saved, const TaskId& cause) {
   }
   const TimeLimit limit;
   return text + BacktraceLines([&]() -> Result<UsersStack> {
-           return FindFailure(*TRY(PastRun::Open(saved, limit.token())), cause, limit.token());
+           return FindFailure(*TRY(PastRun::Open(saved, limit.token(), kMemoryBytes)), cause, limit.token());
          }());
 }
 

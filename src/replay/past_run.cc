@@ -20,8 +20,8 @@ std::filesystem::path SpillFolder() {
 }  // namespace
 
 struct PastRun::State {
-  State(SavedRun& run, std::stop_token stop)
-      : saved(run), caller{std::move(stop)}, trail(run.trail(), run.manifest().trail) {}
+  State(SavedRun& run, std::stop_token stop, std::optional<std::uint64_t> most_bytes)
+      : saved(run), caller{std::move(stop)}, trail(run.trail(), run.manifest().trail), memory_bytes(most_bytes) {}
   State(SavedRun& run, const Trail& files, std::shared_ptr<BlobSource> source)
       : saved(run), trail_source(std::move(source)), trail(*trail_source, files) {}
   PastHost::Past past() { return {saved, log, trail, *run_cache, *executions}; }
@@ -31,7 +31,8 @@ struct PastRun::State {
   const std::shared_ptr<BlobSource> trail_source;
   TrailReader trail;
   InputLog log;
-  Cache cache{*NodeResources::ShareOfHost(1).memory_bytes, SpillFolder()};
+  const std::optional<std::uint64_t> memory_bytes;
+  Cache cache{memory_bytes.value_or(*NodeResources::ShareOfHost(1).memory_bytes), SpillFolder()};
   std::unique_ptr<RunCache> run_cache;
   std::optional<RunContext> context;
   Ref first_snapshot;
@@ -39,8 +40,9 @@ struct PastRun::State {
   std::optional<PastBlobs> blobs;
 };
 
-Result<std::unique_ptr<PastRun>> PastRun::Open(SavedRun& saved, std::stop_token stop) {
-  return Open(std::make_unique<State>(saved, std::move(stop)));
+Result<std::unique_ptr<PastRun>> PastRun::Open(SavedRun& saved, std::stop_token stop,
+                                               std::optional<std::uint64_t> memory_bytes) {
+  return Open(std::make_unique<State>(saved, std::move(stop), memory_bytes));
 }
 
 Result<std::unique_ptr<PastRun>> PastRun::Open(SavedRun& saved, const Trail& trail,

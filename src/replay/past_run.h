@@ -17,7 +17,9 @@ namespace tine {
 class PastRun {
  public:
   // `saved` must outlive it. Calls that are executing tasks fail with kCancelled once `stop` is requested.
-  static Result<std::unique_ptr<PastRun>> Open(SavedRun& saved, std::stop_token stop = {});
+  // By default its cache may take half of the host's memory.
+  static Result<std::unique_ptr<PastRun>> Open(SavedRun& saved, std::stop_token stop = {},
+                                               std::optional<std::uint64_t> memory_bytes = {});
   // The same with the trail of an excerpt of the run, whose files `source` has, in place of the run's own.
   static Result<std::unique_ptr<PastRun>> Open(SavedRun& saved, const Trail& trail, std::shared_ptr<BlobSource> source);
   ~PastRun();

@@ -63,7 +63,6 @@ Result<Children::Joined> Children::Join(const abi::Join& join) {
   }
 
   TRY(memory_.Pause());
-  memory_.Park();
   Joining joining{fork, Reduction(memory_.workspace(), spec.reducers)};
   const auto end = static_cast<std::uint32_t>(fork.next + join.count);
   while (fork.next < end && !joining.stopped()) {

@@ -20,7 +20,11 @@ Result<> TaskMemory::Begin(const Ref& snapshot) {
   return pager_.Begin(workspace_, snapshot, workspace_.blobs().task().depth());
 }
 
-Result<> TaskMemory::Pause() { return Absorb(TRY(pager_.Seal())); }
+Result<> TaskMemory::Pause() {
+  std::vector<OwnWrite> writes = TRY(pager_.Seal());
+  pager_.Park();  // From here on the task may wait for long: at a join or, in a replay, at any event.
+  return Absorb(std::move(writes));
+}
 
 Result<> TaskMemory::Absorb(std::vector<OwnWrite> writes) {
   for (OwnWrite& write : writes) {

@@ -20,8 +20,6 @@ class TaskMemory {
 
   // Takes in what the task's own code has written. Forks and joins come between this and Resume.
   Result<> Pause();
-  // After Pause, if the task may have to wait.
-  void Park() { pager_.Park(); }
   void Resume() {
     pager_.Unpark();
     pager_.set_masks_matter(writes_ || history_.has_open_forks());

@@ -16,10 +16,10 @@ volatile bool forever = true;
 
 void Deep() { tine::fork(Deep).join(); }
 void Wide(std::size_t) { tine::parallel_for(16, Wide); }
-void DeepAndDirty(char* memory, int levels) {
+void DeepAndDirty(char* memory) {
   constexpr std::size_t kBytes = 8 << 20;
   for (std::size_t at = 0; at < kBytes; at += 4096) memory[at] = 1;
-  if (levels > 0) tine::fork([=] { DeepAndDirty(memory, levels - 1); }, {.keep = tine::only()}).join();
+  tine::fork([=] { DeepAndDirty(memory); }, {.keep = tine::only()}).join();
 }
 // No two blocks of it are alike, so none is stored for free.
 void PrintFreshText(std::uint64_t lines) {
@@ -34,7 +34,7 @@ int main(int, char** argv) {
   const std::string line(100000, 'x');
 
   if (what == "depth") Deep();
-  if (what == "dirty_depth") DeepAndDirty(huge, 200);
+  if (what == "dirty_depth") DeepAndDirty(huge);
   if (what == "tasks") Wide(0);
   if (what == "group") tine::parallel_for(4'000'000'000, [](std::size_t) {});
   if (what == "impossible_group") tine::parallel_for(~std::size_t{0}, [](std::size_t) {});
