@@ -22,8 +22,11 @@ constexpr int kRestPerWork = 100;
 constexpr int kMendingRounds = 4;
 constexpr int kCatchUpThreads = 8;
 constexpr auto kCatchUpPause = 500ms;
-// What is still lacking after so many rounds is left to the stewards.
-constexpr int kCatchUpRounds = 8;
+// The last holder of a run may be out of reach for a while, so it goes on trying, less often, for some minutes. What is
+// still lacking then is left to the stewards.
+constexpr int kQuickCatchUpRounds = 8;
+constexpr auto kLongCatchUpPause = 3000ms;
+constexpr int kCatchUpRounds = 60;
 
 // What one pass has found.
 struct Findings {
@@ -83,7 +86,8 @@ bool MendWhatIsLacking(const Catalog& catalog, const std::vector<StoredEntry>& r
 void CatchUp(const Catalog& catalog, const std::stop_token& stop) {
   std::vector<unsigned> shards(RunTable::kShards);
   std::iota(shards.begin(), shards.end(), 0);
-  for (int rounds = 0; rounds < kCatchUpRounds && Sleep(kCatchUpPause, stop);) {
+  for (int rounds = 0;
+       rounds < kCatchUpRounds && Sleep(rounds < kQuickCatchUpRounds ? kCatchUpPause : kLongCatchUpPause, stop);) {
     if (catalog.peers.view()->live.empty()) continue;
     const Result<std::vector<StoredEntry>> runs = catalog.table.List(shards, RunTable::Scope::kAll);
     if (!runs) continue;
