@@ -37,3 +37,15 @@ misses the target.
 | `std::sort` | 1.12 | 1.17 |
 | `std::map` of strings | 1.04 | 1.13 |
 | Collatz (no stores) | 1.11 | 1.08 |
+
+## On a quiet AMD machine: 1.27, and we do not know why
+
+The same benchmark on an idle 32-core EPYC gave 1.27, and marks cost up to 6 times on a store loop
+([docs/performance.md](../docs/performance.md)). Ticks cost the same as here.
+
+We guessed that an address and its mark, exactly 64 TiB apart, fight over one entry of AMD's cache way predictor; or that
+`%gs`-relative stores are slow there. A few lines of C on *another* EPYC (family 26), outside Tine, showed neither. A sweep
+of 16 KiB took 26 ms bare, 27 ms with `%gs` marks at 64 TiB, and 26 ms with them 64 KiB lower; a histogram took 27, 37 and
+40 ms. Prefetching the marks made no difference. So nothing was changed. Next: run `bench/stores.cc` under `perf` on the machine
+that showed it, note its generation, try the lower offset there, and check whether its kernel turns off store bypass for
+processes under seccomp.
