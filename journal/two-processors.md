@@ -27,6 +27,10 @@ honest programs: the code after a call that never returns is some other block, a
 The risk is a false alarm that fails an honest task. Measured: none in the 257 programs but the six intended, and none
 in 20 million instructions of other code (LLVM's library, GCC's `cc1plus`, and `tine` itself).
 
+## Second run, at commit 4817bb0
+
+The same Intel Xeon against an AMD EPYC (8 cores, Linux 7.3): **0 of 257 answers differed.**
+
 ## Still not caught
 
 An undefined flag carried through a `ret`, an indirect jump, or more than 256 instructions that touch no flags; x87
