@@ -8,8 +8,8 @@ for that text before it answers. `707c857` mends that. It also contains two smal
 
 ## First figures
 
-Measured on one virtual machine with 32 AMD EPYC cores, **at reduced sizes**. Medians and ranges of three runs; every answer
-was right. [docs/performance.md](../docs/performance.md) has the rest, with the targets.
+Measured on one virtual machine with 32 AMD EPYC cores, **at reduced sizes**. Medians and ranges of three runs; no answer
+was wrong. [docs/performance.md](../docs/performance.md) has the rest, with the targets.
 
 | Command | Figure | |
 |---|---|---|
@@ -25,3 +25,7 @@ was right. [docs/performance.md](../docs/performance.md) has the rest, with the 
 | `make bench-empty-tasks ARGS="--scale 0.2"` | `parallel_for`, one node | 71,600 a second (50,000 to 91,900) |
 | | `fork`, one node | 1,230 a second (910 to 1,510) |
 | | `join_next`, one node | 13,200 a second (11,800 to 17,400) |
+| `make night ARGS="--scale 0.11 --faults"` | Last job acknowledged after | 109.0 s (108.0 to 131.1) |
+| | Efficiency | 0.41 and 0.42 |
+
+The slowest night's plain check was cut short by our time limit, so it has no efficiency, and not all its answers were checked.

@@ -4,7 +4,8 @@ The target: the regression takes at most 1.05 times the CPU of the same code on 
 of Tine's processes, with a median test of at most 50 ms. `make bench-overhead` measures it. The plain build uses
 `bench/plain/tine/tine.h`, and the same `-march` and static linking.
 
-**We are at the target, with no margin, and have no run on a quiet machine yet.** All figures here are from a shared
+**On a quiet AMD machine we miss the target, at 1.27** ([figures](../docs/performance.md#one-core)). On the Intel machine
+that we tuned on, we were at the target, with no margin. All figures here are from that one, a shared
 32-core VM with a load of 20 to 120, where the same plain run took from 12 to 20 s of CPU. Taking turns cannot resolve 5%
 there, so the benchmark also runs both builds at once on one processor. That repeats to within 1%, but overstates our
 timers, which are paid by the wall clock.
