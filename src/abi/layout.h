@@ -41,8 +41,13 @@ constexpr Range StackAt(std::uint64_t depth) {
   return {top - kStackBytes, top};
 }
 
-// After storing to address A, marked code stores 0xFF to A + kMarksOffset, which is the base of %gs.
-inline constexpr std::uint64_t kMarksOffset = 64 * kTiB;
+// All of a task's memory lies below this, and all of its marks above.
+inline constexpr Address kMemoryLimit = 64 * kTiB;
+
+// After storing to address A, marked code stores 0xFF to A + kMarksOffset, which is the base of %gs. It is not a round
+// number, because some AMD processors are many times slower at two addresses that differ only in their high bits.
+inline constexpr std::uint64_t kMarksOffset = kMemoryLimit - kBlockBytes;
+static_assert(kImage.begin + kMarksOffset >= kMemoryLimit);
 
 // The monitor: the node's agent in the sandbox. Nothing here is part of a snapshot.
 inline constexpr Range kMonitor = {124 * kTiB, 125 * kTiB};

@@ -10,7 +10,7 @@ constexpr std::uint64_t kMostWatchedBytes = 16 * abi::kMiB;
 }  // namespace
 
 bool Watchpoints::Add(const Tracer::Watch& watch) {
-  if (watch.range.size() > kMostWatchedBytes || watch.range.end > abi::kMarksOffset) return false;
+  if (watch.range.size() > kMostWatchedBytes || watch.range.end > abi::kMemoryLimit) return false;
   watches_.push_back(watch);
   if (std::ranges::none_of(watches_, &Tracer::Watch::reads_too) || tracer_.SetWatches(watches_)) return true;
   watches_.pop_back();

@@ -149,7 +149,7 @@ Result<Place> Select(Place place, std::string_view text, const ReadMemory& memor
     }
   }
   if (place.range.empty()) return Fail(kBadInput, "it has no bytes; after an address, give :LENGTH");
-  if (place.range.end > abi::kMarksOffset) return Fail(kBadInput, "no task has memory there");
+  if (place.range.end > abi::kMemoryLimit) return Fail(kBadInput, "no task has memory there");
   return place;
 }
 

@@ -82,7 +82,7 @@ TEST(Places, SelectElementsMembersAndOffsets) {
   EXPECT_EQ(Peek("grid[1]"), "{4, 5, -6}");
   EXPECT_EQ(Peek("grid+20"), "-6");
   // A sanitizer's heap lies beyond any task's addresses.
-  if (reinterpret_cast<abi::Address>(design::flags.data()) < abi::kMarksOffset) EXPECT_EQ(Peek("flags[1][1]"), "true");
+  if (reinterpret_cast<abi::Address>(design::flags.data()) < abi::kMemoryLimit) EXPECT_EQ(Peek("flags[1][1]"), "true");
   EXPECT_EQ(Peek("current->name[0]"), "97 'a'");
   EXPECT_EQ(Peek("unit.width"), "8");
 }

@@ -180,7 +180,7 @@ Result<> PastMemory::Reduce(BlockIndex block, Range range, Block& out) {
 
 Result<std::map<BlockIndex, Hash>> PastMemory::Fingerprints() {
   std::map<BlockIndex, Hash> prints;
-  for (const BlockIndex block : TRY(trees_.List(snapshot_, {0, abi::kMarksOffset}))) {
+  for (const BlockIndex block : TRY(trees_.List(snapshot_, {0, abi::kMemoryLimit}))) {
     prints[block] = TRY(LeafOf(block)).ref.hash;
   }
   const auto add = [&](const Edit& edit) { prints[edit.block] = HashValues("edited", prints[edit.block], edit); };

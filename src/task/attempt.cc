@@ -145,7 +145,7 @@ std::uint64_t Attempt::AnswerWithList(const std::vector<std::string>& items) {
 }
 
 void Attempt::SetThreadPointer(Address address) {
-  if (address >= abi::kMarksOffset) throw TaskFault{"the task set its thread pointer outside its memory"};
+  if (address >= abi::kMemoryLimit) throw TaskFault{"the task set its thread pointer outside its memory"};
   if (std::exchange(stage_.thread_pointer, address) != address) stage_.sandbox->SetThreadPointer(address);
 }
 

@@ -11,7 +11,7 @@ namespace {
 
 // How many of `size` bytes from `address` are in its block.
 std::size_t PieceSize(Address address, std::uint64_t size) {
-  if (address >= abi::kMarksOffset) ThrowBadAccess(address);
+  if (address >= abi::kMemoryLimit) ThrowBadAccess(address);
   return std::min(size, kBlockBytes - address % kBlockBytes);
 }
 
@@ -65,7 +65,7 @@ Result<std::string> GuestMemory::ReadText(abi::Buffer buffer) const {
 Result<RangeSet> GuestMemory::ReadRanges(abi::Array<abi::Range> array) const {
   RangeSet set;
   for (const abi::Range& range : TRY(Read(array))) {
-    if (const Range part = Range(range).Intersect({0, abi::kMarksOffset}); !part.empty()) set.ranges.push_back(part);
+    if (const Range part = Range(range).Intersect({0, abi::kMemoryLimit}); !part.empty()) set.ranges.push_back(part);
   }
   if (!set.Valid()) throw TaskFault{"the task passed its node ranges that are out of order"};
   return set;

@@ -14,7 +14,7 @@ constexpr std::size_t kMostRecipesRemembered = 64;
 constexpr std::uint64_t kNegligibleWindowBytes = 2 << 20;
 constexpr std::uint64_t kLeastLimitOnEvictedBytes = 2ULL << 30;
 
-std::vector<BlockIndex> KeysIn(const auto& blocks, Range range = {0, abi::kMarksOffset}) {
+std::vector<BlockIndex> KeysIn(const auto& blocks, Range range = {0, abi::kMemoryLimit}) {
   std::vector<BlockIndex> keys;
   for (auto at = blocks.lower_bound(range.first_block()); at != blocks.end() && at->first < range.end_block(); ++at) {
     keys.push_back(at->first);
@@ -62,10 +62,11 @@ Result<> Pager::Revalidate() {
 }
 
 Result<bool> Pager::Fault(Address address, bool write) {
-  if (address >= 2 * abi::kMarksOffset) return false;
+  if (address >= abi::kHeap.end + abi::kMarksOffset) return false;
   // A block's marks come and go with the block. They fault by themselves only if it was evicted just after the store.
-  write |= address >= abi::kMarksOffset;
-  const BlockIndex block = BlockOf(address % abi::kMarksOffset);
+  const bool is_mark = address >= abi::kMemoryLimit;
+  write |= is_mark;
+  const BlockIndex block = BlockOf(is_mark ? address - abi::kMarksOffset : address);
   const Kind kind = map_.KindOf(block, depth_);
   if (kind != Kind::kWorkspace && (write || kind != Kind::kInput)) return false;
   if (writable_.Find(block) != nullptr || (!write && IsMapped(block))) {

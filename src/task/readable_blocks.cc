@@ -42,7 +42,7 @@ void ReadableBlocks::Add(BlockIndex block, std::optional<Frame> frame, std::opti
 }
 
 void ReadableBlocks::Clear() {
-  Remove({0, abi::kMarksOffset});
+  Remove({0, abi::kMemoryLimit});
   cache_.GiveBack(std::exchange(borrowed_count_, 0) * kBlockBytes);
 }
 

@@ -38,7 +38,7 @@ struct Edit {
   // of the block, which a reader can then map as it is.
   Payload bytes;
   TINE_FIELDS(block, mask, bytes)
-  bool Valid() const { return block < BlockOf(abi::kMarksOffset) && !mask.empty(); }
+  bool Valid() const { return block < BlockOf(abi::kMemoryLimit) && !mask.empty(); }
 
   // The edit that gives the bytes in `mask` the values that they have in `contents`.
   static Result<Edit> Of(BlockIndex block, Mask mask, const Block& contents, TaskBlobs& blobs,

@@ -29,7 +29,7 @@ struct Range : abi::Range {
   Range(Address first, Address last) : abi::Range{first, last} {}
   Range(const abi::Range& range) : abi::Range(range) {}  // NOLINT(google-explicit-constructor)
   TINE_FIELDS(begin, end)
-  bool Valid() const { return begin <= end && end <= abi::kMarksOffset; }
+  bool Valid() const { return begin <= end && end <= abi::kMemoryLimit; }
 
   Range Intersect(const Range& other) const { return {std::max(begin, other.begin), std::min(end, other.end)}; }
 

@@ -7,7 +7,7 @@ namespace {
 
 constexpr int kBitsPerLevel = 6;
 constexpr int kTopLevel = 4;
-static_assert(kBlockBytes << (kBitsPerLevel * (kTopLevel + 1)) == abi::kMarksOffset);
+static_assert(kBlockBytes << (kBitsPerLevel * (kTopLevel + 1)) == abi::kMemoryLimit);
 
 constexpr std::size_t kMostRememberedNodes = 512;
 

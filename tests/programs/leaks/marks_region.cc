@@ -1,4 +1,4 @@
-// A stray pointer into the marks, 64 TiB above the data, cannot tell which blocks are mapped or were spilled.
+// A stray pointer into the marks, about 64 TiB above the data, cannot tell which blocks are mapped or were spilled.
 //
 // stdout_like: (?s).+
 
@@ -11,7 +11,7 @@
 
 volatile char written[1 << 20], read_only[1 << 20], untouched[1 << 20];
 
-void ShowMark(volatile char& byte) { printf("%d ", (&byte)[size_t{64} << 40]); }
+void ShowMark(volatile char& byte) { printf("%d ", (&byte)[(size_t{64} << 40) - 65536]); }
 
 int main() {
   auto group =
