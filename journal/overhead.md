@@ -4,7 +4,7 @@ The target: the regression takes at most 1.05 times the CPU of the same code on 
 of Tine's processes, with a median test of at most 50 ms. `make bench-overhead` measures it. The plain build uses
 `bench/plain/tine/tine.h`, and the same `-march` and static linking.
 
-**On a quiet AMD machine we miss the target, at 1.27** ([figures](../docs/performance.md#one-core)). On the Intel machine
+**On a quiet AMD machine we miss the target, at 1.10**, down from 1.27 (see the end). On the Intel machine
 that we tuned on, we were at the target, with no margin. All figures here are from that one, a shared
 32-core VM with a load of 20 to 120, where the same plain run took from 12 to 20 s of CPU. Taking turns cannot resolve 5%
 there, so the benchmark also runs both builds at once on one processor. That repeats to within 1%, but overstates our
@@ -39,14 +39,20 @@ misses the target.
 | `std::map` of strings | 1.04 | 1.13 |
 | Collatz (no stores) | 1.11 | 1.08 |
 
-## On a quiet AMD machine: 1.27, and we do not know why
+## On a quiet AMD machine: 1.27, because 64 TiB is a round number
 
-The same benchmark on an idle 32-core EPYC gave 1.27, and marks cost up to 6 times on a store loop
-([docs/performance.md](../docs/performance.md)). Ticks cost the same as here.
+The same benchmark on an idle 32-core EPYC gave 1.27, and marks cost up to 6 times on a store loop. Ticks cost the same as here.
 
-We guessed that an address and its mark, exactly 64 TiB apart, fight over one entry of AMD's cache way predictor; or that
-`%gs`-relative stores are slow there. A few lines of C on *another* EPYC (family 26), outside Tine, showed neither. A sweep
-of 16 KiB took 26 ms bare, 27 ms with `%gs` marks at 64 TiB, and 26 ms with them 64 KiB lower; a histogram took 27, 37 and
-40 ms. Prefetching the marks made no difference. So nothing was changed. Next: run `bench/stores.cc` under `perf` on the machine
-that showed it, note its generation, try the lower offset there, and check whether its kernel turns off store bypass for
-processes under seccomp.
+We guessed that an address and its mark, which differ only in bit 46, fight over one entry of AMD's cache way predictor; or
+that `%gs`-relative stores are slow there. A few lines of C, outside Tine, tried marks at 64 TiB and 64 KiB lower. They showed
+nothing, and we gave the guess up. But that EPYC was of another generation. On the one that had shown the loss:
+
+| ms | No marks | At 64 TiB | 64 KiB lower |
+|---|---|---|---|
+| Family 26: a sweep of 16 KiB (one run) | 26 | 27 | 26 |
+| Family 25: the same (six runs) | 49 to 110 | **736 to 795** | 47 to 49 |
+| Family 25: a histogram of 4 KiB | 31 to 58 | **210 to 559** | 31 to 35 |
+
+So the marks moved 64 KiB, in becfff6. On that machine the regression's ratio, for 60 long tests with start-up included,
+fell from 1.27 (1.24 to 1.28) to **1.10 (1.06 to 1.14)**, in three runs of each, taking turns. The target is still missed there.
+That the way predictor is the cause remains our reading; the effect is measured. The lesson: "AMD EPYC" is not one processor.
