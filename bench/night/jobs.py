@@ -1,4 +1,4 @@
-"""The jobs of one night, and what a plain build of the same code makes of each.
+"""The jobs of one night.
 
 At scale 1 there are 900, of about 10,000 core-seconds: 9 of 60,000 tasks (40% of the work), 91 of about 2,000 (40%) and
 800 of about 50 (20%). By work, 80% are regressions, 10% fault campaigns and 10% data-heavy jobs that merge 20 GB.
@@ -6,15 +6,11 @@ The sizes are constants, so that every version is timed on the same night; only 
 """
 
 import dataclasses
-import os
 import random
 import re
-import shutil
-import subprocess
-import tempfile
 from pathlib import Path
 
-from harness.build import BUILD, REPO
+from harness.build import REPO
 
 USERS = [f"user{number}" for number in range(20)]
 ISCAS = REPO.parent / "shared/data/iscas/s38417.bench"
@@ -65,29 +61,3 @@ def answer(succeeded, text, out_folder):
     """What both builds must agree on. The plain build cannot say why a test failed, only which did."""
     files = {file.name: file.read_bytes() for file in Path(out_folder).iterdir()}
     return succeeded, re.sub(r"(?m)^(FAIL \S+:).*$", r"\1", text), files
-
-
-@dataclasses.dataclass
-class Plain:
-    answer: tuple
-    useful_s: float  # All but the tests that hung. Only user time counts: the system time is nearly all the plain build's forking.
-    hung_tests: int
-
-
-def run_plain(job):
-    with tempfile.TemporaryDirectory() as folder, tempfile.NamedTemporaryFile("r") as times:
-        for name, path in job.inputs.items():
-            shutil.copy(path, Path(folder, name))
-        command = [BUILD / "plain" / job.program, *job.arguments]
-        # Forking makes even the user time longer, so only the regression, which needs it, does that.
-        processes = 1 + int(job.work_s // 40) if job.program == "regression" else 0
-        environment = {"TINE_PLAIN_TIMES": times.name, "TINE_PLAIN_JOBS": str(processes)}
-        process = subprocess.Popen(command, cwd=folder, env=environment, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
-        text = process.stdout.read()
-        _, status, usage = os.wait4(process.pid, 0)
-        process.returncode = status
-        for name in job.inputs:
-            Path(folder, name).unlink()
-        children = [line.split() for line in times]
-        hung_s = [float(seconds) for _, seconds, end in children if end == "hung"]
-        return Plain(answer(status == 0, text, folder), usage.ru_utime - sum(hung_s), len(hung_s))

@@ -1,6 +1,6 @@
 """The night: every job is submitted at the start. How long until the last one is acknowledged?
 
-Afterwards a plain build runs each job again, to check its answer and to measure its useful work.
+A plain build runs each job too, to check its answer and to measure its useful work.
 """
 
 import argparse
@@ -9,7 +9,6 @@ import concurrent.futures
 import contextlib
 import dataclasses
 import json
-import os
 import resource
 import statistics
 import subprocess
@@ -23,6 +22,7 @@ import faults
 import jobs
 import probes
 import processors
+import yardstick
 from harness import build
 from harness.cluster import Cluster, ClusterClient
 
@@ -98,18 +98,15 @@ def describe(night, finished):
     print("the last of each kind:", ", ".join(f"{kind} {last_s[kind]:.0f} s" for kind in sorted(last_s)))
 
 
-def check_and_measure(night, finished):
+def check(night, finished, plains):
     """Returns the useful work, in core-seconds."""
-    useful_s, task_s, hung = collections.Counter(), collections.Counter(), 0
-    longest_first = sorted(zip(night, finished), key=lambda pair: -pair[0].work_s)
-    with concurrent.futures.ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        for (job, ours), plain in zip(longest_first, pool.map(jobs.run_plain, [job for job, _ in longest_first])):
-            if ours.answer != plain.answer:
-                sys.exit(f"wrong answer: {job}\n{ours.answer[1]}\nbut the plain build gave\n{plain.answer[1]}")
-            useful_s[job.kind] += plain.useful_s
-            task_s[job.kind] += ours.result["stats"]["task_cpu_seconds"]
-            hung += plain.hung_tests
-    print(f"every answer is right; {hung} tests hung")
+    useful_s, task_s = collections.Counter(), collections.Counter()
+    for job, ours, plain in zip(night, finished, plains, strict=True):
+        if ours.answer != plain.answer:
+            sys.exit(f"wrong answer: {job}\n{ours.answer[1]}\nbut the plain build gave\n{plain.answer[1]}")
+        useful_s[job.kind] += plain.useful_s
+        task_s[job.kind] += ours.result["stats"]["task_cpu_seconds"]
+    print(f"every answer is right; {sum(plain.hung_tests for plain in plains)} tests hung")
     print("useful core-seconds (and Tine's tasks'):", ", ".join(f"{kind} {useful_s[kind]:.0f} ({task_s[kind]:.0f})" for kind in sorted(useful_s)))
     return useful_s.total()
 
@@ -123,6 +120,8 @@ def main():
     parser.add_argument("--probes", action=argparse.BooleanOptionalAction, default=True, help="time small jobs and replays meanwhile")
     parser.add_argument("--logs", type=Path, help="a file for the nodes' logs")
     parser.add_argument("--cluster", type=Path, help="a new, running one of that many nodes and slots, on other hosts")
+    parser.add_argument("--save-yardstick", type=Path, metavar="FILE", help="only run the plain build, and keep the jobs and its results")
+    parser.add_argument("--yardstick", type=Path, metavar="FILE", help="take the jobs and the plain build's results from there")
     options = parser.parse_args()
     if options.cluster and (options.faults or options.logs):
         parser.error("--faults and --logs need the nodes on this host")
@@ -130,12 +129,15 @@ def main():
         faults.enter_own_network()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 
-    night = jobs.night(options.scale)
+    night, plains = yardstick.load(options.yardstick) if options.yardstick else (jobs.night(options.scale), None)
+    if options.save_yardstick:
+        return yardstick.save(options.save_yardstick, night, yardstick.measure(night))
     finished = run_night(night, options)
     describe(night, finished)
     last_s = max(job.after_s for job in finished)
     print(f"last job acknowledged after {last_s:.2f} s", flush=True)
-    print(f"efficiency {check_and_measure(night, finished) / (options.nodes * options.slots * last_s):.3f}")
+    useful_s = check(night, finished, plains or yardstick.measure(night))
+    print(f"efficiency {useful_s / (options.nodes * options.slots * last_s):.3f}")
 
 
 if __name__ == "__main__":
