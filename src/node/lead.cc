@@ -30,6 +30,14 @@ bool IsTroubleOnThisNode(const Error& error) {
   return error.kind == ErrorKind::kUnavailable || error.kind == ErrorKind::kNotFound;
 }
 
+Error NameFullDisk(Error error, const Vault& vault) {
+  constexpr std::uint64_t kLeastUsefulBytes = 16 << 20;
+  if (error.kind == ErrorKind::kNotFound && vault.FreeBytes() < kLeastUsefulBytes) {
+    error.message = "its lead's disk is full";
+  }
+  return error;
+}
+
 unsigned TriesFor(RunStatus status) { return IsAnswer(status) ? UINT_MAX : kTriesWithoutAnswer; }
 
 // Even an aborted run's text is saved, on three disks, so endless text must be stopped long before they are full.
@@ -86,12 +94,13 @@ Result<> Lead::Conduct() {
     });
     if (const Result<> answered = ComputeAnswer(claimed); !answered) {
       std::unique_lock lock(mutex_);
-      const Error why = abort_reason_.value_or(answered.error());
+      const Error why = NameFullDisk(abort_reason_.value_or(answered.error()), catalog_.vault);
       const bool may_hand_over = known_.entry.handovers < kMaxHandovers;
       lock.unlock();
       if (over() || why.kind == ErrorKind::kCancelled) return answered;
-      spdlog::warn("run {}: {}", ToString(run_), why.message);
-      TRY(IsTroubleOnThisNode(why) && may_hand_over ? HandOver() : RecordAbort(why));
+      const bool hands_over = IsTroubleOnThisNode(why) && may_hand_over;
+      spdlog::warn("run {}: {}{}", ToString(run_), why.message, hands_over ? "; another node will lead it" : "");
+      TRY(hands_over ? HandOver() : RecordAbort(why));
     }
   }
   return Settle();
