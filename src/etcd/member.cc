@@ -166,6 +166,7 @@ Result<> Member::Forget(std::string_view why) {
   spdlog::warn("giving up this node's log of etcd, because {}", why);
   failures_with_log_ = 0;
   revision_ = 0;
+  joining_.reset();
   promotion_due_.reset();
   return {};
 }
@@ -173,18 +174,23 @@ Result<> Member::Forget(std::string_view why) {
 Result<> Member::Rejoin() {
   if (!Passed(next_start_)) return {};
   TRY(server_.SetLogAside());
-  std::vector<MemberAddress> members = TRY(seat_->Vacate());
+  Bootstrap bootstrap = TRY(seat_->Vacate());
   const Council now = council();  // That may have taken seconds.
   if (now.NextStep() != Council::Step::kRejoin) return {};
   TRY(Adopt(now.Rejoined()));
   spdlog::info("rejoining etcd as a learner");
   promotion_due_ = After(kWaitForPromotion * ++rejoinings_);
-  return server_.Start({std::move(members)});
+  return server_.Start(joining_.emplace(std::move(bootstrap)));
 }
 
 Result<> Member::KeepRunning() {
   if (server_.Reap()) NoteFailure();
+  if (server_.HasLog()) joining_.reset();
   if (server_.started()) return Attend();
+  // The member that it asked may not have heard of it yet.
+  if (joining_ && failures_with_log_ < kFailuresBeforeRejoining) {
+    return Passed(next_start_) ? server_.Start(*joining_) : Result<>();
+  }
   if (charter_.has_log() && !server_.HasLog()) return Forget("it is gone");
   if (!Passed(next_start_)) return {};
   // So it goes when the log is corrupt, or the others have removed this member.
@@ -192,15 +198,17 @@ Result<> Member::KeepRunning() {
     return Forget("etcd cannot run with it");
   }
   std::ignore = Restamp(charter_.phase);  // On a full disk, etcd may still have room in its log.
-  Bootstrap bootstrap{options_.members};
+  Bootstrap bootstrap = Bootstrap::Of(options_.members);
   if (charter_.phase == Phase::kFounding) bootstrap.founding_token = HashValues("founders", charter_.lineage).Hex();
   return server_.Start(bootstrap);
 }
 
 void Member::NoteFailure() {
   voting_ = false;
-  ++failures_with_log_;
-  const std::string complaint = server_.LastComplaint();
+  const bool has_room = server_.HasRoom();
+  const std::string complaint = (has_room ? "" : "its disk is full; ") + server_.LastComplaint();
+  // A full disk says nothing against the log. There may be room again by now.
+  if (has_room && !complaint.contains("no space left")) ++failures_with_log_;
   spdlog::warn("etcd has ended: {}", complaint);
   if (++failures_ >= kFailuresBeforeTrouble) SetTrouble("etcd cannot run: " + complaint);
   next_start_ = After(failures_ >= kFailuresBeforeTrouble ? kRestartPauseInTrouble : kRestartPause);
@@ -238,8 +246,10 @@ Result<> Member::Attend() {
   voting_ = applied.has_value();
   if (applied && Passed(next_audit_)) return Audit();
   if (applied || !stamped) return stamped;
-  // Only a member that has rejoined can be a learner.
-  const Result<> asked = charter_.stamps[options_.self].rejoinings > 0 ? seat_->AskForPromotion() : Result<>();
+  const bool may_be_learner = charter_.stamps[options_.self].rejoinings > 0 && !joining_;
+  const Result<> asked = may_be_learner ? seat_->AskForPromotion() : Result<>();
+  // An etcd that was removed before it had any log knows no peer that could tell it so.
+  if (!asked && asked.error().kind == ErrorKind::kNotFound) return Forget("the others have removed this member");
   if (promotion_due_ && Passed(*promotion_due_) && seat_->OthersHaveQuorum()) {
     return Forget("it does not catch up: " + (asked ? applied.error() : asked.error()).message);
   }

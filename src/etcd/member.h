@@ -75,10 +75,11 @@ class Member {
   Deadline next_stamp_;
   Deadline next_audit_;
   std::optional<Deadline> restore_at_;
+  std::optional<Bootstrap> joining_;       // While it is a learner that has not yet made its log.
   std::optional<Deadline> promotion_due_;  // While it is a learner.
   unsigned rejoinings_ = 0;                // Since it last voted.
   unsigned failures_ = 0;                  // How often etcd has ended since it last voted.
-  unsigned failures_with_log_ = 0;         // Of those, with its present log.
+  unsigned failures_with_log_ = 0;         // Of those, with its present log and room on its disk.
   Revision revision_ = 0;
 
   mutable std::mutex mutex_;

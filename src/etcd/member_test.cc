@@ -104,6 +104,19 @@ TEST_F(MemberTest, ADatabaseWithAFlippedBitIsGivenUp) {
   EXPECT_TRUE(Mirror(client_, "k").Becomes({{"k", "kept"}}));
 }
 
+TEST(ServerProcess, DoesNotQuoteTheComplaintOfAnEarlierEtcd) {
+  const TestEtcd etcd(1);
+  const MemberOptions options{etcd.addresses(), 0, etcd.addresses()[0].peer.host, etcd.folder(0),
+                              etcd.nodes().Node(NodeId{0})};
+  ServerProcess server = Must(ServerProcess::Prepare(options));
+  Must(server.Start(Bootstrap::Of(options.members)));  // With nobody to join.
+  ASSERT_TRUE(Eventually([&] { return server.Reap(); }));
+  EXPECT_TRUE(server.LastComplaint().contains("cannot fetch cluster info")) << server.LastComplaint();
+  Must(server.Start({Bootstrap::Of(options.members).peer_urls, "token"}));
+  server.Kill();
+  EXPECT_TRUE(server.LastComplaint().starts_with("see ")) << server.LastComplaint();
+}
+
 TEST_F(MemberTest, StartsOverFromTheSurvivorWhenMostDisksAreLost) {
   ASSERT_TRUE(Eventually(
       [&] { return Client({etcd_.addresses()[2]}, etcd_.ClientCredentials(), kTestPatience).Read("k").has_value(); }));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <random>
 
 #include "etcd/gateway_json.h"
 
@@ -17,12 +18,21 @@ std::vector<MemberAddress> Others(const MemberOptions& options) {
   return others;
 }
 
+// etcd compares the user's name in a URL, and otherwise ignores it.
+std::string NewUrl(const HostPort& address) {
+  std::random_device entropy;
+  return fmt::format("https://{:x}@{}", std::uniform_int_distribution<std::uint64_t>()(entropy), address.ToString());
+}
+
 }  // namespace
+
+bool Seat::Listed::IsAt(const MemberAddress& seat) const {
+  return peer_url == Url(seat.peer) || peer_url.ends_with("@" + seat.peer.ToString());
+}
 
 Seat::Seat(const MemberOptions& options, const std::stop_token& stop)
     : options_(options),
       stop_(stop),
-      peer_url_(Url(options.own().peer)),
       own_({options.own()}, 0, options.credentials),
       others_(Others(options), 0, options.credentials) {}
 
@@ -53,32 +63,34 @@ Result<> Seat::EvictStrangers() {
   return {};
 }
 
-Result<std::vector<MemberAddress>> Seat::Vacate() {
+Result<Bootstrap> Seat::Vacate() {
   TRY(EvictStrangers());
   bool blocked = false;
   for (const Listed& member : TRY(List())) {
-    if (member.peer_url == peer_url_ || IsStuckLearner(member)) {
+    if (member.IsAt(options_.own()) || IsStuckLearner(member)) {
       TRY(AskOthers("cluster/member/remove", {{"ID", member.id}}, Gateway::Repeat::kAlways));
     } else {
       blocked |= member.learner;
     }
   }
   if (blocked) return Fail(ErrorKind::kUnavailable, "another member is rejoining first");
-  const std::vector<Listed> listed =
-      ToListed(TRY(AskOthers("cluster/member/add", {{"peerURLs", Json::array({peer_url_})}, {"isLearner", true}},
-                             Gateway::Repeat::kIfNoEffect)));
-  std::vector<MemberAddress> members = options_.members;
-  std::erase_if(members, [&](const MemberAddress& member) {
-    return std::ranges::count(listed, Url(member.peer), &Listed::peer_url) == 0;
-  });
-  return members;
+  const Json learner = {{"peerURLs", Json::array({NewUrl(options_.own().peer)})}, {"isLearner", true}};
+  Bootstrap bootstrap;
+  for (const Listed& member : ToListed(TRY(AskOthers("cluster/member/add", learner, Gateway::Repeat::kIfNoEffect)))) {
+    for (const MemberAddress& seat : options_.members) {
+      if (member.IsAt(seat) && !bootstrap.peer_urls.emplace(seat.node, member.peer_url).second) {
+        return Fail(ErrorKind::kUnavailable, "{} is listed twice", ToString(seat.node));
+      }
+    }
+  }
+  return bootstrap;
 }
 
 Result<> Seat::AskForPromotion() {
   // A member that is behind would answer for ever that we are not listed, and never be left for another.
   TRY(ReadThroughQuorum(others_, Gateway::Repeat::kNever));
   const std::vector<Listed> listed = TRY(List());
-  const auto own = std::ranges::find(listed, peer_url_, &Listed::peer_url);
+  const auto own = std::ranges::find_if(listed, [&](const Listed& member) { return member.IsAt(options_.own()); });
   if (own == listed.end()) return Fail(ErrorKind::kNotFound, "the others have removed it");
   if (own->learner) TRY(AskOthers("cluster/member/promote", {{"ID", own->id}}, Gateway::Repeat::kNever));
   return {};
@@ -116,8 +128,7 @@ Result<std::vector<Seat::Listed>> Seat::List() {
 }
 
 bool Seat::IsStranger(const Listed& member) const {
-  return std::ranges::none_of(options_.members,
-                              [&](const MemberAddress& seated) { return Url(seated.peer) == member.peer_url; });
+  return std::ranges::none_of(options_.members, [&](const MemberAddress& seated) { return member.IsAt(seated); });
 }
 
 bool Seat::IsStuckLearner(const Listed& member) {

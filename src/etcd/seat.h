@@ -27,9 +27,13 @@ class Seat {
 
   // Has etcd remove the members that no longer have a seat.
   Result<> EvictStrangers();
-  // Has the others remove those and our old self, and add a learner. Returns the members that it must be told of.
-  Result<std::vector<MemberAddress>> Vacate();
+  // Has the others remove those and our old self, and add a learner. Returns what that must be started with.
+  //
+  // A new etcd takes the id that some other member lists for its URL. If that member is behind, this could be the id of
+  // our old self, whose vote it would then have, with an empty log. So each learner has a URL that none had before.
+  Result<Bootstrap> Vacate();
   // Asks for a vote if our member is a learner. The leader grants it once the learner has caught up.
+  // kNotFound if the others have removed our member.
   Result<> AskForPromotion();
 
  private:
@@ -37,6 +41,8 @@ class Seat {
     std::string id;
     std::string peer_url;
     bool learner = false;
+
+    bool IsAt(const MemberAddress& seat) const;
   };
 
   Result<nlohmann::json> AskOthers(std::string_view method, const nlohmann::json& request, Gateway::Repeat repeat);
@@ -49,7 +55,6 @@ class Seat {
 
   const MemberOptions options_;
   const std::stop_token stop_;
-  const std::string peer_url_;
   Gateway own_;
   Gateway others_;  // For a member that is alone, itself.
   std::string blocking_learner_;

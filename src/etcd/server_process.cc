@@ -25,6 +25,7 @@ using std::chrono::milliseconds;
 constexpr milliseconds kLongPause{2500};  // Less than is ever left of a lease that is being renewed.
 constexpr milliseconds kPauseCheckInterval{500};
 constexpr const char* kLogFolder = "member/wal";
+constexpr std::uintmax_t kReservedBytes = 128'000'000;  // For two files of its log.
 constexpr std::uintmax_t kMaxOutputBytes = 4 << 20;
 // The etcd of a node that was just killed may hold the ports a moment longer.
 constexpr milliseconds kWaitForPorts{1000};
@@ -37,9 +38,20 @@ bool AwaitLongPause(const std::stop_token& stop) {
   return false;
 }
 
-std::string NamedPeer(const MemberAddress& member) { return ToString(member.node) + "=" + Url(member.peer); }
+std::string InitialCluster(const Bootstrap& bootstrap) {
+  std::vector<std::string> peers;
+  peers.reserve(bootstrap.peer_urls.size());
+  for (const auto& [node, url] : bootstrap.peer_urls) peers.push_back(ToString(node) + "=" + url);
+  return fmt::format("{}", fmt::join(peers, ","));
+}
 
 }  // namespace
+
+Bootstrap Bootstrap::Of(const std::vector<MemberAddress>& members) {
+  Bootstrap bootstrap;
+  for (const MemberAddress& member : members) bootstrap.peer_urls[member.node] = Url(member.peer);
+  return bootstrap;
+}
 
 std::string Url(const HostPort& address) { return "https://" + address.ToString(); }
 
@@ -70,6 +82,9 @@ Result<ServerProcess> ServerProcess::Prepare(const MemberOptions& options) {
 
 Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
   TRY(CheckPorts());
+  std::error_code absent;
+  const std::uintmax_t output_bytes = fs::file_size(output_file(), absent);
+  earlier_output_bytes_ = absent ? 0 : output_bytes;
   running_ = std::make_unique<Running>(TRY(Process::Start({.arguments = Arguments(bootstrap),
                                                            .environment = std::vector<std::string>{"GOMAXPROCS=4"},
                                                            .log = output_file(),
@@ -117,7 +132,7 @@ Result<> ServerProcess::PrepareRestoredLog(const std::string& founding_token) co
       {.arguments = {TRY(FindProgram("etcdctl", "etcd-client")), "snapshot", "restore",
                      data_folder() / "member/snap/db", "--skip-hash-check", "--data-dir", restored_folder(), "--name",
                      ToString(own.node), "--initial-advertise-peer-urls", Url(own.peer), "--initial-cluster",
-                     NamedPeer(own), "--initial-cluster-token", founding_token},
+                     InitialCluster(Bootstrap::Of({own})), "--initial-cluster-token", founding_token},
        .environment = std::vector<std::string>(),
        .log = output_file(),
        .die_with_thread = true}));
@@ -135,20 +150,30 @@ Result<> ServerProcess::UseRestoredLog() const {
   return SyncFolder(options_.folder);
 }
 
+bool ServerProcess::HasRoom() const {
+  std::error_code unknown;
+  return fs::space(options_.folder, unknown).available >= kReservedBytes;
+}
+
 std::string ServerProcess::LastComplaint() const {
   std::string complaint;
   std::ifstream output(output_file());
+  output.seekg(static_cast<std::streamoff>(earlier_output_bytes_));
   for (std::string line; std::getline(output, line);) {
     if (!line.contains(R"("level":"fatal")") && !line.contains(R"("level":"panic")")) continue;
     const Json entry = Json::parse(line, nullptr, /*allow_exceptions=*/false);
-    complaint = fmt::format("{} ({}); ", TextField(entry, "msg"), TextField(entry, "error"));
+    if (!entry.is_object()) continue;  // A full disk cuts lines short.
+    const std::string error = TextField(entry, "error");
+    complaint = TextField(entry, "msg") + (error.empty() ? "; " : " (" + error + "); ");
   }
   return complaint + "see " + output_file().string();
 }
 
-void ServerProcess::TrimOutput() const {
+void ServerProcess::TrimOutput() {
   std::error_code error;
-  if (fs::file_size(output_file(), error) > kMaxOutputBytes) fs::resize_file(output_file(), 0, error);
+  if (fs::file_size(output_file(), error) <= kMaxOutputBytes) return;
+  fs::resize_file(output_file(), 0, error);
+  earlier_output_bytes_ = 0;
 }
 
 Result<> ServerProcess::CheckPorts() const {
@@ -170,10 +195,7 @@ std::vector<std::string> ServerProcess::Arguments(const Bootstrap& bootstrap) co
   flag("advertise-client-urls", Url(own.client));
   flag("initial-advertise-peer-urls", Url(own.peer));
 
-  std::vector<std::string> peers;
-  peers.reserve(bootstrap.members.size());
-  for (const MemberAddress& member : bootstrap.members) peers.push_back(NamedPeer(member));
-  flag("initial-cluster", fmt::format("{}", fmt::join(peers, ",")));
+  flag("initial-cluster", InitialCluster(bootstrap));
   flag("initial-cluster-state", bootstrap.founding_token.empty() ? "existing" : "new");
   flag("initial-cluster-token", bootstrap.founding_token);
   flag("strict-reconfig-check", false);  // It would let no learner in while any other member is down.

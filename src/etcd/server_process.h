@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <string>
 #include <thread>
@@ -27,8 +28,10 @@ struct MemberOptions {
 
 // What etcd is told about its cluster. It heeds this only if it has no log yet.
 struct Bootstrap {
-  std::vector<MemberAddress> members;
+  std::map<NodeId, std::string> peer_urls;
   std::string founding_token;  // Empty: they are running, and expect us.
+
+  static Bootstrap Of(const std::vector<MemberAddress>& members);
 };
 
 std::string Url(const HostPort& address);
@@ -65,9 +68,11 @@ class ServerProcess {
   // Swaps that for the present log, in one step.
   Result<> UseRestoredLog() const;
 
-  // The last fatal error that etcd reported, and where to read more.
+  // Whether its disk has room for what etcd reserves as it starts.
+  bool HasRoom() const;
+  // The last fatal error that etcd reported since the last Start, and where to read more.
   std::string LastComplaint() const;
-  void TrimOutput() const;
+  void TrimOutput();
 
  private:
   struct Running {
@@ -90,6 +95,7 @@ class ServerProcess {
   MemberOptions options_;
   std::string program_;
   std::unique_ptr<Running> running_;
+  std::uintmax_t earlier_output_bytes_ = 0;
 };
 
 }  // namespace tine::etcd
