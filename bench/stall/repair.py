@@ -1,12 +1,16 @@
-"""How long repair takes after nodes are destroyed and never return.
+"""How long repair takes after two nodes lose their disks.
 
 Saves many runs, destroys two nodes, and times repair by the nodes' logs. Then it destroys two more, and fetches every run.
 """
 
 import argparse
 import concurrent.futures
+import contextlib
 import datetime
+import os
+import random
 import re
+import subprocess
 import tempfile
 import time
 from pathlib import Path
@@ -27,40 +31,63 @@ int main(int, char** argv) {
 QUIET_S = 15  # With no repair for this long, it is over.
 
 
-def times_of_repairs(cluster):
+def times_of_repairs(cluster, since):
     stamps = re.findall(r"^\[?([-\d]+[ T][:.\d]+).*\brepaired\b", cluster.node_logs(), re.MULTILINE)
-    return sorted(datetime.datetime.fromisoformat(stamp).timestamp() for stamp in stamps)
+    times = (datetime.datetime.fromisoformat(stamp).timestamp() - since for stamp in stamps)
+    return sorted(at for at in times if at > 0)
+
+
+@contextlib.contextmanager
+def busy_host(folder, hogs):
+    """Each hog spins, and now and then syncs a write to the nodes' disk."""
+    hog = "while :; do dd if=/dev/zero of=$0 bs=1M count=1 conv=fsync status=none; for i in {1..20000}; do :; done; done"
+    started = [subprocess.Popen(["bash", "-c", hog, folder / f"hog{i}"], start_new_session=True) for i in range(hogs)]
+    try:
+        yield
+    finally:
+        for process in started:
+            os.killpg(process.pid, 9)
+            process.wait()
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--nodes", type=int, default=9)
+    parser.add_argument("--runs", type=int, default=4000)
+    parser.add_argument("--most-bytes", type=int, default=4 << 20, help="of a run's output; the sizes are log-uniform")
+    parser.add_argument("--return-empty", action="store_true", help="the first two nodes come back at once")
+    parser.add_argument("--hogs", type=int, default=0, help="busy processes that share the host during repair")
+    return parser.parse_args()
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--nodes", type=int, default=9)
-    parser.add_argument("--runs", type=int, default=3000)
-    parser.add_argument("--output-bytes", type=int, default=10_000)
-    options = parser.parse_args()
+    options = parse_options()
     program = compile_program(PROGRAM)
+    sizes = [int(options.most_bytes ** random.uniform(0.4, 1)) for _ in range(options.runs)]
     with tempfile.TemporaryDirectory(prefix="tine-bench-") as folder, Cluster(Path(folder)) as cluster:
-        cluster.up(options.nodes, "--slots", 1)
+        cluster.up(options.nodes, "--slots", 1, "--memory", "512M")
 
-        def save_one(_):
-            return cluster.run(program, "--", options.output_bytes).result
+        def save_one(size):
+            return cluster.run(program, "--", size).result
 
         def is_kept(before):
             return (cluster.wait(before["run"]).result or {}).get("output_hash") == before["output_hash"]
 
         with concurrent.futures.ThreadPoolExecutor(8) as pool:
-            results = list(pool.map(save_one, range(options.runs)))
+            results = list(pool.map(save_one, sizes))
             # Members of etcd last, so that it keeps its quorum.
             victims = [node["id"] for node in sorted(cluster.nodes(), key=lambda node: node["etcd"])]
-            lost_at = time.time()
-            for node_id in victims[:2]:
-                cluster.destroy(node_id)
-            while not (times := times_of_repairs(cluster)) or time.time() < times[-1] + QUIET_S:
-                time.sleep(1)
-            print(f"{options.runs} runs: repair from {times[0] - lost_at:.1f} s to {times[-1] - lost_at:.1f} s after the loss")
+            with busy_host(Path(folder), options.hogs):
+                list(pool.map(cluster.destroy, victims[:2]))
+                lost_at = time.time()
+                if options.return_empty:
+                    list(pool.map(cluster.restart, victims[:2]))
+                while not (times := times_of_repairs(cluster, lost_at)) or time.time() < lost_at + times[-1] + QUIET_S:
+                    time.sleep(1)
             for node_id in victims[2:4]:
                 cluster.destroy(node_id)
             assert all(pool.map(is_kept, results)), "a run was lost"
+    print(f"{options.runs} runs, {sum(sizes) >> 20} MiB: repair from {times[0]:.1f} s to {times[-1]:.1f} s after the loss")
 
 
 main()

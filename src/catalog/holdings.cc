@@ -11,8 +11,10 @@ constexpr std::size_t kMaxExpectedFiles = 1 << 20;  // One that is left out may 
 constexpr auto kUploadTime = 10min;
 constexpr std::uint64_t kSlowestBytesPerSecond = 1 << 20;
 
+std::pair<std::uint64_t, Hash> OrderOf(const FileRef& file) { return {file.size, file.root}; }
+
 void SortAndDeduplicate(std::vector<FileRef>& files) {
-  std::ranges::sort(files, {}, [](const FileRef& file) { return file.Fields(); });
+  std::ranges::sort(files, {}, OrderOf);
   files.erase(std::unique(files.begin(), files.end()), files.end());
 }
 
@@ -23,17 +25,19 @@ Manifest ManifestOf(const RunEntry& entry, std::vector<FileRef> pins) {
 }  // namespace
 
 Result<std::vector<FileRef>> Holdings::Lacking(const std::vector<FileRef>& files) {
+  const Result<std::vector<FileRef>> absent = vault_.Lacking(files);
+  if (!absent) return Refusal(absent.error());
   std::vector<FileRef> lacking;
+  auto next_absent = absent->begin();
   for (const FileRef& file : files) {
-    const Result<bool> proved = Proves(file);
-    if (!proved) return Refusal(proved.error());
-    if (!*proved) lacking.push_back(file);
+    const bool is_absent = next_absent != absent->end() && *next_absent == file;
+    if (is_absent) ++next_absent;
+    if (is_absent || !Proves(file)) lacking.push_back(file);
   }
   return lacking;
 }
 
-Result<bool> Holdings::Proves(const FileRef& file) {
-  if (!TRY(vault_.HasFile(file))) return false;
+bool Holdings::Proves(const FileRef& file) {
   {
     const std::lock_guard lock(mutex_);
     if (proven_.contains(file.root)) return true;
@@ -80,12 +84,29 @@ std::vector<FileRef> Holdings::WithTrail(std::vector<FileRef> files, const RunEn
   return files;
 }
 
-Result<Holdings::Stock> Holdings::TakeStock(const RunEntry& entry) {
-  Stock stock{entry, TRY(ShareOf(entry))};
-  stock.lacking = TRY(Lacking(stock.files));
-  // The record may have arrived between the two steps above, and it names more files.
-  if (stock.lacking.empty() && TRY(ShareOf(entry)) != stock.files) return TakeStock(entry);
-  return stock;
+std::vector<Result<Holdings::Stock>> Holdings::TakeStock(std::span<const RunEntry> entries) {
+  std::vector<Result<Stock>> stocks;
+  std::vector<FileRef> files;
+  for (const RunEntry& entry : entries) {
+    const Result<std::vector<FileRef>> share = ShareOf(entry);
+    stocks.push_back(share ? Result<Stock>(Stock{entry, *share}) : std::unexpected(share.error()));
+    if (share) std::ranges::copy(*share, std::back_inserter(files));
+  }
+  SortAndDeduplicate(files);
+  const Result<std::vector<FileRef>> lacking = Lacking(files);
+  if (!lacking) return {entries.size(), std::unexpected(lacking.error())};
+  for (Result<Stock>& stock : stocks) {
+    if (!stock) continue;
+    std::ranges::copy_if(stock->files, std::back_inserter(stock->lacking), [&](const FileRef& file) {
+      return std::ranges::binary_search(*lacking, OrderOf(file), {}, OrderOf);
+    });
+    if (!stock->lacking.empty()) continue;
+    // The record may have arrived between the two steps above, and it names more files.
+    const Result<std::vector<FileRef>> share = ShareOf(stock->entry);
+    if (!share) stock = std::unexpected(share.error());
+    if (share && *share != stock->files) stock = TakeStock({&stock->entry, 1}).front();
+  }
+  return stocks;
 }
 
 Result<> Holdings::Pin(std::span<const Stock> stocks) {
@@ -110,7 +131,7 @@ Result<Manifest> Holdings::WithHeld(const Stock& stock) {
 }
 
 Result<std::vector<FileRef>> Holdings::Keep(const RunEntry& entry) {
-  const Stock stock = TRY(TakeStock(entry));
+  const Stock stock = TRY(std::move(TakeStock({&entry, 1}).front()));
   if (stock.lacking.empty()) TRY(Pin({&stock, 1}));
   return stock.lacking;
 }

@@ -34,7 +34,8 @@ class Holdings {
     std::vector<FileRef> files;
     std::vector<FileRef> lacking;  // Those of them that cannot be proved to be here, pinned or not.
   };
-  Result<Stock> TakeStock(const RunEntry& entry);
+  // One for each entry.
+  std::vector<Result<Stock>> TakeStock(std::span<const RunEntry> entries);
   // Syncs and pins shares that lack nothing, all or none. Pins are only ever added, since an earlier Proposal may be
   // counting on them.
   Result<> Pin(std::span<const Stock> stocks);
@@ -64,7 +65,7 @@ class Holdings {
     Time until;
   };
 
-  Result<bool> Proves(const FileRef& file);
+  bool Proves(const FileRef& file);
   Result<std::vector<FileRef>> ShareOf(const RunEntry& entry);
   // Adds whatever this node still has of the run's trail.
   std::vector<FileRef> WithTrail(std::vector<FileRef> files, const RunEntry& entry);

@@ -1,21 +1,16 @@
 #include "node/catalog.h"
 
-#include <atomic>
-#include <thread>
-
 #include "catalog/proposal.h"
 #include "catalog/transfer.h"
-#include "memory/budget.h"
+#include "node/pull.h"
 
 namespace tine {
 namespace {
 
 using namespace std::chrono_literals;
 
-// The record, then the files that it names, and then there is nothing lacking.
-constexpr int kFetchingRounds = 4;
-constexpr std::size_t kMostFetchers = 4;  // For each request. A node with little memory has fewer.
-constexpr std::size_t kLeastRunsPerFetcher = 2;
+// The record, then the files that it names, and then what a damaged index of one of those had hidden.
+constexpr int kFetchingRounds = 3;
 
 void Perform(const Proposal::AskToKeep& ask, Proposal& proposal, Courier& courier) {
   auto replies = courier.AskAll(ask.nodes, KeepRun{proposal.entry()});
@@ -34,36 +29,58 @@ Result<> Perform(const Proposal::Copy& copy, Proposal& proposal, Courier& courie
   return {};
 }
 
-Result<Holdings::Stock> FetchShare(const Catalog& catalog, const MendRuns::Run& run, Courier& courier) {
-  RemoteBlobs source(courier, catalog.peers.view()->LiveFirst(run.sources, run.entry.Holders()));
-  for (int round = 0; round < kFetchingRounds; ++round) {
-    Holdings::Stock stock = TRY(catalog.holdings.TakeStock(run.entry));
-    if (stock.lacking.empty()) return stock;
-    catalog.holdings.Expect(stock.lacking, After(0s));
-    for (const FileRef& file : stock.lacking) TRY(catalog.vault.CopyFile(file, source));
-  }
-  return Fail(ErrorKind::kUnavailable, "{} does not keep what it fetches; check its disk",
-              ToString(catalog.peers.self()));
+// The holders of the file's own part come first.
+std::vector<NodeId> SourcesOf(const FileRef& file, const MendRuns::Run& run, const ClusterView& view) {
+  const auto found = std::ranges::find(run.entry.parts, file, &Part::file);
+  const Part& part = found != run.entry.parts.end() ? *found : *run.entry.results();
+  return view.LiveFirst(NodesOf(part.holders), view.LiveFirst(run.sources, run.entry.Holders()));
 }
 
-// A small run is several round trips and few bytes, so they go side by side.
-std::vector<Result<Holdings::Stock>> FetchShares(const Catalog& catalog, std::span<const MendRuns::Run> runs,
-                                                 const std::stop_token& stop) {
-  std::vector<Result<Holdings::Stock>> stocks(runs.size());
-  std::atomic<std::size_t> next = 0;
-  const auto fetch_until = [&](std::size_t end) {
-    Errand errand(catalog.peers, stop);
-    for (std::size_t i = next++; i < runs.size(); i = next++) {
-      stocks[i] = FetchShare(catalog, runs[i], errand);
-      if (i + 1 >= end) break;
+bool Lacks(const Result<Holdings::Stock>& stock) { return stock && !stock->lacking.empty(); }
+
+// Each stock belongs to the run in its place. One whose file cannot be had becomes that error.
+void FetchLacking(const Catalog& catalog, std::span<const MendRuns::Run> runs,
+                  std::span<Result<Holdings::Stock>> stocks, Errand& errand) {
+  const std::shared_ptr<const ClusterView> view = catalog.peers.view();
+  std::vector<WantedFile> wanted;
+  std::map<Hash, std::size_t> places;  // In `wanted`, where a file that runs share is only once.
+  for (std::size_t i = 0; i < runs.size(); ++i) {
+    if (!Lacks(stocks[i])) continue;
+    catalog.holdings.Expect(stocks[i]->lacking, After(0s));
+    for (const FileRef& file : stocks[i]->lacking) {
+      const auto [place, is_new] = places.try_emplace(file.root, wanted.size());
+      if (is_new) wanted.push_back({file});
+      std::vector<NodeId>& sources = wanted[place->second].sources;
+      sources = view->LiveFirst(std::move(sources), SourcesOf(file, runs[i], *view));
+      std::erase(sources, catalog.peers.self());
     }
-  };
-  fetch_until(1);  // Alone, so that what the runs share comes once.
-  std::vector<std::jthread> others;
-  const std::size_t fetchers = std::min(BufferBytes(kMostFetchers << 20) >> 20, runs.size() / kLeastRunsPerFetcher);
-  while (others.size() + 1 < fetchers) others.emplace_back(fetch_until, runs.size());
-  fetch_until(runs.size());
-  others.clear();
+  }
+  const Result<std::vector<Result<>>> outcomes = PullFiles(errand, wanted, catalog.vault);
+  for (Result<Holdings::Stock>& stock : stocks) {
+    for (std::size_t i = 0; stock && i < stock->lacking.size(); ++i) {
+      const Result<> outcome =
+          outcomes ? (*outcomes)[places.at(stock->lacking[i].root)] : std::unexpected(outcomes.error());
+      if (!outcome) stock = std::unexpected(outcome.error());
+    }
+  }
+}
+
+// The runs go through each step together, since a step waits for the disk once however many files it has.
+std::vector<Result<Holdings::Stock>> FetchShares(const Catalog& catalog, std::span<const MendRuns::Run> runs,
+                                                 Errand& errand) {
+  std::vector<RunEntry> entries;
+  for (const MendRuns::Run& run : runs) entries.push_back(run.entry);
+  std::vector<Result<Holdings::Stock>> stocks = catalog.holdings.TakeStock(entries);
+  for (int round = 0; round < kFetchingRounds && std::ranges::any_of(stocks, Lacks); ++round) {
+    FetchLacking(catalog, runs, stocks, errand);
+    std::vector<Result<Holdings::Stock>> afterwards = catalog.holdings.TakeStock(entries);
+    for (std::size_t i = 0; i < stocks.size(); ++i) {
+      if (stocks[i]) stocks[i] = std::move(afterwards[i]);
+    }
+  }
+  std::ranges::replace_if(stocks, Lacks,
+                          Fail(ErrorKind::kUnavailable, "{} does not keep what it fetches; check its disk",
+                               ToString(catalog.peers.self())));
   return stocks;
 }
 
@@ -91,7 +108,8 @@ Result<> Catalog::Secure(RunEntry& entry, const std::stop_token& stop, const Fai
 MendRuns::Reply Catalog::Mend(const MendRuns& request, const std::stop_token& stop) const {
   MendRuns::Reply errors;
   std::vector<Holdings::Stock> whole;
-  for (Result<Holdings::Stock>& stock : FetchShares(*this, request.runs, stop)) {
+  Errand errand(peers, stop);
+  for (Result<Holdings::Stock>& stock : FetchShares(*this, request.runs, errand)) {
     errors.push_back(stock ? std::nullopt : std::optional(stock.error()));
     if (stock) whole.push_back(*std::move(stock));
   }

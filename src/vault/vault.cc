@@ -1,5 +1,7 @@
 #include "vault/vault.h"
 
+#include <map>
+
 #include "base/small_file.h"
 #include "run/run_id.h"
 #include "vault/blob_table.h"
@@ -43,6 +45,10 @@ class CopyingSource : public BlobSource {
   Vault& to_;
 };
 
+std::unexpected<Error> NotAllHere(const FileRef& file) {
+  return Fail(ErrorKind::kNotFound, "part of file {} is not saved here", file.root.Hex());
+}
+
 // Records that the file is whole and wanted, given its blobs; those are not needed if it is already known to be whole.
 // Returns its id. From now on its blobs stay for as long as it does.
 Result<std::uint64_t> EnterFile(Database& database, const FileRef& file, std::span<const Hash> blobs) {
@@ -55,7 +61,7 @@ Result<std::uint64_t> EnterFile(Database& database, const FileRef& file, std::sp
   for (const Hash& hash : blobs) TRY(database.Run("INSERT OR IGNORE INTO contents VALUES(?, ?)", id, hash));
   if (blobs.empty() ||
       TRY(database.Any("SELECT 1 FROM contents WHERE file = ? AND hash NOT IN (SELECT hash FROM blobs) LIMIT 1", id))) {
-    return Fail(ErrorKind::kNotFound, "part of file {} is not saved here", file.root.Hex());
+    return NotAllHere(file);
   }
   TRY(database.Run("UPDATE files SET whole = 1 WHERE id = ?", id));
   return id;
@@ -96,12 +102,26 @@ struct Vault::State {
     return FileReader(source, file).ListBlobs();
   }
 
-  Result<> Enter(const FileRef& file, std::span<const Hash> hashes) {
-    TRY(blobs.Flush());
-    return index->Write(kUnsynced, [&](Database& database) -> Result<> {
-      TRY(EnterFile(database, file, hashes));
-      return {};
+  // The same, but kNotFound if any blob is missing.
+  Result<std::vector<Hash>> ListIfAllHere(const FileRef& file, BlobSource& source) {
+    if (!TRY(blobs.Contains(file.root))) return NotAllHere(file);
+    std::vector<Hash> hashes = TRY(ListUnlessWhole(file, source));
+    for (const Hash& hash : hashes) {
+      if (!TRY(blobs.Contains(hash))) return NotAllHere(file);
+    }
+    return hashes;
+  }
+
+  Result<bool> IsPinned(const FileRef& file) const {
+    return index->Read([&](Database& database) {
+      return database.Any("SELECT 1 FROM files JOIN pins ON file = id WHERE root = ? AND size = ? AND whole LIMIT 1",
+                          file.root, file.size);
     });
+  }
+
+  Result<> FlushAndWrite(const std::function<Result<>(Database&)>& body) {
+    TRY(blobs.Flush());
+    return index->Write(kUnsynced, body);
   }
 
   std::unique_ptr<VaultIndex> index;
@@ -130,18 +150,33 @@ Result<Hash> Vault::Put(ByteView bytes) { return state_->blobs.Put(bytes); }
 Result<Blob> Vault::Get(const Ref& ref) { return state_->blobs.Get(ref.hash); }
 Result<bool> Vault::Contains(const Hash& hash) { return state_->blobs.Contains(hash); }
 
-Result<bool> Vault::HasFile(const FileRef& file) {
-  if (file.size == 0) return true;
-  const bool pinned = TRY(state_->index->Read([&](Database& database) {
-    return database.Any("SELECT 1 FROM files JOIN pins ON file = id WHERE root = ? AND size = ? AND whole LIMIT 1",
-                        file.root, file.size);
-  }));
-  if (pinned) return true;
-  if (!TRY(Contains(file.root))) return false;
-  const Result<std::vector<Hash>> hashes = state_->ListUnlessWhole(file, *this);
-  const Result<> entered = hashes ? state_->Enter(file, *hashes) : std::unexpected(hashes.error());
-  if (!entered && entered.error().kind != ErrorKind::kNotFound) return std::unexpected(entered.error());
-  return entered.has_value();
+Result<bool> Vault::HasFile(const FileRef& file) { return TRY(Lacking({&file, 1})).empty(); }
+
+Result<std::vector<FileRef>> Vault::Lacking(std::span<const FileRef> files) {
+  std::vector<bool> is_here(files.size());
+  std::map<std::size_t, std::vector<Hash>> to_enter;
+  for (std::size_t i = 0; i < files.size(); ++i) {
+    is_here[i] = files[i].size == 0 || TRY(state_->IsPinned(files[i]));
+    if (is_here[i]) continue;
+    Result<std::vector<Hash>> hashes = state_->ListIfAllHere(files[i], *this);
+    if (!hashes && hashes.error().kind != ErrorKind::kNotFound) return std::unexpected(hashes.error());
+    if (hashes) to_enter[i] = *std::move(hashes);
+  }
+  if (!to_enter.empty()) {
+    TRY(state_->FlushAndWrite([&](Database& database) -> Result<> {
+      for (const auto& [i, hashes] : to_enter) {
+        const Result<std::uint64_t> entered = EnterFile(database, files[i], hashes);
+        if (!entered && entered.error().kind != ErrorKind::kNotFound) return std::unexpected(entered.error());
+        is_here[i] = entered.has_value();
+      }
+      return {};
+    }));
+  }
+  std::vector<FileRef> lacking;
+  for (std::size_t i = 0; i < files.size(); ++i) {
+    if (!is_here[i]) lacking.push_back(files[i]);
+  }
+  return lacking;
 }
 
 Result<> Vault::CopyFile(const FileRef& file, BlobSource& source) {
@@ -160,10 +195,9 @@ Result<> Vault::CopyFile(const FileRef& file, BlobSource& source) {
     // A chunk may occur in the file many times.
     if (!TRY(Contains(missing[i].hash))) TRY(Put(TRY(source.Get(missing[i])).bytes()));
   }
-  Result<> entered = state_->Enter(file, hashes);
+  if (TRY(HasFile(file))) return {};
   // Another caller's failed write, or a collection, has dropped what was put.
-  if (!entered && entered.error().kind == ErrorKind::kNotFound) entered.error().kind = ErrorKind::kUnavailable;
-  return entered;
+  return Fail(ErrorKind::kUnavailable, "{}", NotAllHere(file).error().message);
 }
 
 Result<> Vault::SaveManifests(std::span<const Manifest> manifests) {

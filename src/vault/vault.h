@@ -33,6 +33,8 @@ class Vault : public BlobSource, public BlobSink {
 
   // Whether every blob of the file is here. Cheap, however large the file, once it has been pinned or copied here.
   Result<bool> HasFile(const FileRef& file);
+  // Those of `files` of which that is not so, in order. The lot waits for the disk as often as one file does.
+  Result<std::vector<FileRef>> Lacking(std::span<const FileRef> files);
   // Gets from `source` whichever of the file's blobs are not here. kNotFound is always the source's.
   Result<> CopyFile(const FileRef& file, BlobSource& source);
 
