@@ -25,6 +25,7 @@ def parse_arguments():
     parser.add_argument("--slots", type=int, default=1, help="for each node")
     parser.add_argument("--clients", type=int, default=10)
     parser.add_argument("--only", type=lambda text: text.split(","), help=", ".join(fault.name for fault in FAULTS))
+    parser.add_argument("--kinds", nargs="+", choices=sorted(set(jobs.KINDS)), default=jobs.KINDS, help="of job")
     parser.add_argument("--folder", type=Path, help="a new one, for the record and the nodes' logs")
     parser.add_argument("--cluster", type=Path, help="use this new one, and read its faults from stdin; see outside.py")
     parser.add_argument("--check", type=Path, metavar="RECORD", help="only check a record that was made earlier")
@@ -42,7 +43,7 @@ def make_record(options, path, isolated):
         host.mount_small_disk()
 
     recorder = record.Recorder(path)
-    clients = Clients(path.parent / "clients", hosts.folder, recorder, options.seed)
+    clients = Clients(path.parent / "clients", hosts.folder, recorder, options.seed, options.kinds)
     nemesis = Nemesis(hosts, clients, net, recorder)
     with hosts:
         nemesis.wait_until_ready(hosts, "its first start")
@@ -53,7 +54,7 @@ def make_record(options, path, isolated):
 
 def make_record_of_real_hosts(options, path):
     recorder = record.Recorder(path)
-    clients = Clients(path.parent / "clients", options.cluster.resolve(), recorder, options.seed)
+    clients = Clients(path.parent / "clients", options.cluster.resolve(), recorder, options.seed, options.kinds)
     faults = OutsideFaults(options.cluster, recorder)
     faults.wait_until_ready()
     work_and_audit(options, clients, lambda: faults.follow(sys.stdin))

@@ -26,11 +26,12 @@ def _has_answer(command):
 
 
 class Clients:
-    def __init__(self, folder, cluster_folder, recorder, seed):
+    def __init__(self, folder, cluster_folder, recorder, seed, kinds):
         self._folder = folder
         self._cluster_folder = cluster_folder
         self._recorder = recorder
         self._seed = seed
+        self._kinds = kinds
         self._lock = threading.Lock()
         self.jobs = []
         self.staged_jobs = []  # Those that faults have started. They are numbered apart, so as not to shift the mix.
@@ -47,7 +48,7 @@ class Clients:
         """Takes one job after another to its end, and looks at or removes earlier ones, until `stop` is set."""
         while not stop.is_set():
             with self._lock:
-                job = Job(self._seed, len(self.jobs))
+                job = Job(self._seed, len(self.jobs), kinds=self._kinds)
                 self.jobs.append(job)
             if self._submit_and_wait(job):
                 self._compute_on_one_node(job)

@@ -12,10 +12,10 @@ SHARED_INPUTS = 4  # Half of the jobs with an input use one of these, and the re
 
 
 class Job:
-    def __init__(self, seed, number, kind=None):
+    def __init__(self, seed, number, kind=None, kinds=KINDS):
         self.number = number
         self.random = random.Random(f"job {seed} {number}")
-        self.kind = kind or self.random.choice(KINDS)
+        self.kind = kind or self.random.choice(kinds)
         self.is_logged = self.kind in ("logged", "vigil")
         self.seed = self.random.getrandbits(48)
         self._input = self.random.choice([self.seed, self.random.randrange(SHARED_INPUTS)])
