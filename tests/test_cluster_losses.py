@@ -2,10 +2,12 @@
 
 import itertools
 import json
+import os
 import random
 import re
 import shutil
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -171,3 +173,11 @@ def test_a_full_disk_is_named_and_loses_nothing(new_job, tmp_path):
         cluster.destroy("n1")
         cluster.destroy("n2")
         assert_kept(cluster, before)
+
+
+def test_no_job_is_refused_because_its_client_talks_to_a_node_that_is_cut_off(tmp_path):
+    command = [sys.executable, REPO / "tests/faults/submit_past_cut_nodes.py", tmp_path]
+    done = subprocess.run(command, env=os.environ | {"PYTHONPATH": REPO / "tests"}, capture_output=True, text=True)
+    if done.returncode == 77:
+        pytest.skip("needs user namespaces, iproute2 and nftables")
+    assert done.returncode == 0, done.stderr

@@ -20,6 +20,19 @@ constexpr auto kRetryPause = 200ms;
 constexpr auto kLongestCall = 24h;
 // A machine that loses power closes no connection, and any other node can answer as well as it did.
 constexpr auto kFirstSilence = 2s;
+constexpr unsigned kMostDetours = 2;  // As many as the nodes that may fail at no cost.
+
+// When several nodes are asked through `relay` and none can be reached, it is likelier to be at fault than they are.
+bool SeemsCutOff(NodeId relay, std::span<const NodeId> nodes, std::span<const Bytes> replies) {
+  std::size_t unreached = 0;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (nodes[i] == relay) continue;
+    const Result<Done> reply = DecodeReply<Done>(replies[i]);
+    if (reply || reply.error().kind != ErrorKind::kUnavailable) return false;
+    ++unreached;
+  }
+  return unreached > 1;
+}
 
 }  // namespace
 
@@ -51,9 +64,14 @@ void ClusterLink::Switch() {
 }
 
 std::vector<Bytes> ClusterLink::Exchange(std::span<const NodeId> nodes, PeerRequest request) {
-  Result<std::vector<Bytes>> replies = Call(Relay{{nodes.begin(), nodes.end()}, std::move(request)});
-  if (replies && replies->size() == nodes.size()) return *std::move(replies);
-  return {nodes.size(), EncodeError(replies ? Error{ErrorKind::kBadInput, "malformed reply"} : replies.error())};
+  const Relay relay{{nodes.begin(), nodes.end()}, std::move(request)};
+  for (unsigned detours = 0;; ++detours, Switch()) {
+    Result<std::vector<Bytes>> replies = Call(relay);
+    if (!replies || replies->size() != nodes.size()) {
+      return {nodes.size(), EncodeError(replies ? Error{ErrorKind::kBadInput, "malformed reply"} : replies.error())};
+    }
+    if (door_ || detours == kMostDetours || !SeemsCutOff(node(), nodes, *replies)) return *std::move(replies);
+  }
 }
 
 Result<Bytes> ClusterLink::CallOnce(ByteView request, bool first_try) {
