@@ -114,10 +114,10 @@ fuzz-%:
 	  status=$$?; echo "$*: $$(tail -n 1 $*.log)"; exit $$status
 
 format:
-	clang-format-19 -i $(SOURCES)
+	@clang-format-19 -i $(SOURCES)
 
 lint: all
-	clang-format-19 --dry-run -Werror $(SOURCES)
+	@clang-format-19 --dry-run -Werror $(SOURCES)
 	run-clang-tidy-19 -quiet -j $(JOBS) -p $(BUILD) '$(CURDIR)/src/.*\.cc'
 
 clean:

@@ -59,8 +59,7 @@ int main(int argc, char** argv) {
     checked += noise.Check(data, first * kShare, end * kShare);
     checked += record_noise.Check(records, first * kRecord, end * kRecord);
   };
-  Phase("read", [&] {
-    tine::parallel_for((children - 1) / kChildrenPerReader + 1, read, {.reduce = {tine::sum(checked)}});
-  });
+  Phase("read",
+        [&] { tine::parallel_for((children - 1) / kChildrenPerReader + 1, read, {.reduce = {tine::sum(checked)}}); });
   Require(checked == children * (2 * kShare + kRecord));
 }

@@ -3,8 +3,8 @@
 #include <mutex>
 #include <set>
 
-#include "node/leads.h"
 #include "base/worker_pool.h"
+#include "node/leads.h"
 
 namespace tine {
 
