@@ -21,6 +21,9 @@ struct Command {
   bool die_with_thread = false;  // It is killed when the thread that started it ends.
 };
 
+// The file that this process is running.
+std::filesystem::path ThisProgram();
+
 // Looks on the PATH. The error says to install that Debian package.
 Result<std::string> FindProgram(std::string_view name, std::string_view package);
 

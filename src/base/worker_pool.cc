@@ -2,8 +2,11 @@
 
 #include <pthread.h>
 
+#include <algorithm>
+#include <atomic>
 #include <thread>
 #include <utility>
+#include <vector>
 
 namespace tine {
 namespace {
@@ -50,6 +53,16 @@ void WorkerPool::Work() {
   }
   --threads_;
   ended_.notify_all();
+}
+
+void ForEachInParallel(std::size_t count, std::size_t max_threads, const std::function<void(std::size_t)>& work) {
+  std::atomic<std::size_t> next = 0;
+  const auto take_turns = [&] {
+    for (std::size_t index = next++; index < count; index = next++) work(index);
+  };
+  std::vector<std::jthread> others;
+  while (others.size() + 1 < std::min(count, max_threads)) others.emplace_back(take_turns);
+  take_turns();
 }
 
 }  // namespace tine

@@ -36,4 +36,8 @@ class WorkerPool {
   bool stopped_ = false;
 };
 
+// Calls `work` with each index below `count`, on up to `max_threads` threads of which the caller's is one. Returns when
+// all are done.
+void ForEachInParallel(std::size_t count, std::size_t max_threads, const std::function<void(std::size_t)>& work);
+
 }  // namespace tine

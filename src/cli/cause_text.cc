@@ -1,9 +1,9 @@
 #include "cli/cause_text.h"
 
-#include <condition_variable>
 #include <future>
 #include <thread>
 
+#include "base/wakeup.h"
 #include "cli/open_service.h"
 #include "debug/post_mortem.h"
 #include "run/run_id.h"
@@ -25,9 +25,7 @@ class TimeLimit {
  private:
   std::stop_source up_;
   std::jthread timer_{[this](const std::stop_token& leaving) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any().wait_for(lock, leaving, kTimeLimit, [] { return false; });
+    Sleep(kTimeLimit, leaving);
     up_.request_stop();
   }};
 };

@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "base/quoted.h"
+#include "base/relative_name.h"
 #include "cli/cause_text.h"
 #include "report/json.h"
 #include "report/junit.h"

@@ -2,9 +2,9 @@
 
 #include <semaphore.h>
 
-#include <condition_variable>
 #include <csignal>
 #include <cstdio>
+#include "base/wakeup.h"
 
 namespace tine {
 namespace {
@@ -21,12 +21,6 @@ void Handle(void (*handler)(int)) {
   }
 }
 
-void Pause(std::chrono::milliseconds time, const std::stop_token& stop) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any().wait_for(lock, stop, time, [] { return false; });
-}
-
 }  // namespace
 
 Interruption::Interruption() {
@@ -36,10 +30,9 @@ Interruption::Interruption() {
     while (sem_wait(&interrupted) != 0) continue;
     stop_.request_stop();
     // `timeout` sends its signal twice, to the process and to the group. That is not a second request.
-    Pause(250ms, leaving);
+    Sleep(250ms, leaving);
     Handle(SIG_DFL);
-    Pause(2s, leaving);
-    if (!leaving.stop_requested()) std::fputs("\ntine: still stopping the run; interrupt again to leave now\n", stderr);
+    if (Sleep(2s, leaving)) std::fputs("\ntine: still stopping the run; interrupt again to leave now\n", stderr);
   });
 }
 

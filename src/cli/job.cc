@@ -5,9 +5,11 @@
 
 #include <random>
 
+#include "base/relative_name.h"
 #include "cli/open_service.h"
 #include "client/local_file.h"
 #include "client/local_world.h"
+#include "net/deadline.h"
 #include "program/program.h"
 #include "run/run_id.h"
 
@@ -96,8 +98,7 @@ Result<RunId> Job::Submit(RunService& service, bool attended) {
   }
   for (const auto& [file, source] : files_) TRY(service.Store(file, *source));
   spec_.attended = attended;
-  spec_.submit_time =
-      std::chrono::duration_cast<std::chrono::milliseconds>(std::chrono::system_clock::now().time_since_epoch());
+  spec_.submit_time = WallClock();
   const RunId run = NewRunId();
   TRY(service.Submit(run, spec_));
   files_.clear();

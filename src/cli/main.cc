@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <iostream>
 
+#include "base/process.h"
 #include "cli/command_line.h"
 
 namespace tine {
@@ -28,8 +29,7 @@ void FillStandardDescriptors() {
 
 // Becomes the tine-c++ that is beside this program. `argv[0]` is "c++".
 ExitCode ExecCompiler(char** argv) {
-  std::error_code ignored;
-  std::string compiler = std::filesystem::read_symlink("/proc/self/exe", ignored).replace_filename("tine-c++");
+  std::string compiler = ThisProgram().replace_filename("tine-c++");
   argv[0] = compiler.data();
   execv(argv[0], argv);
   std::cerr << fmt::format("tine: {}; build or install Tine again\n", FailWithErrno(compiler).error().message);

@@ -3,12 +3,12 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "base/wakeup.h"
 #include "cli/command_line.h"
 #include "cli/interruption.h"
 #include "cli/json_log.h"
 #include "dashboard/node_site.h"
 #include "node/node.h"
-#include "node/wakeup.h"
 
 namespace tine {
 namespace {

@@ -74,9 +74,7 @@ bool IsThere(const ClusterFolder& folder, NodeId node) {
 }
 
 Result<> StartNodeProcess(const ClusterFolder& folder, NodeId node, bool die_with_thread) {
-  std::error_code ignored;
-  const fs::path program = fs::read_symlink("/proc/self/exe", ignored);
-  const Process process = TRY(Process::Start({.arguments = {program, "node", "--config", folder.node_file(node)},
+  const Process process = TRY(Process::Start({.arguments = {ThisProgram(), "node", "--config", folder.node_file(node)},
                                               .log = LogFile(folder, node),
                                               .own_session = true,
                                               .die_with_thread = die_with_thread}));

@@ -1,8 +1,6 @@
 #include "cluster/survey.h"
 
-#include <atomic>
-#include <thread>
-
+#include "base/worker_pool.h"
 #include "cluster/node_process.h"
 #include "net/client_connection.h"
 
@@ -42,14 +40,7 @@ NodeReport Examine(const ClusterFolder& folder, const ClientConfig& client, Node
 
 std::vector<NodeReport> Survey(const ClusterFolder& folder, const ClientConfig& client, std::span<const NodeId> nodes) {
   std::vector<NodeReport> reports(nodes.size());
-  std::atomic<std::size_t> next = 0;
-  std::vector<std::jthread> threads;
-  while (threads.size() < std::min(nodes.size(), kMaxThreads)) {
-    threads.emplace_back([&] {
-      for (std::size_t i = next++; i < nodes.size(); i = next++) reports[i] = Examine(folder, client, nodes[i]);
-    });
-  }
-  threads.clear();
+  ForEachInParallel(nodes.size(), kMaxThreads, [&](std::size_t i) { reports[i] = Examine(folder, client, nodes[i]); });
   return reports;
 }
 

@@ -1,9 +1,9 @@
 #include "debug/gdb_server.h"
 
 #include <algorithm>
-#include <condition_variable>
 #include <csignal>
 
+#include "base/wakeup.h"
 #include "debug/gdb_registers.h"
 
 namespace tine {
@@ -178,9 +178,8 @@ std::string GdbServer::SetOrClear(std::string_view packet) {
 void GdbServer::Say(std::string_view line) { link_.Send("O" + ToHex(AsBytes(fmt::format("tine: {}\n", line)))); }
 
 void GdbServer::ListenWhileRunning(const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  std::condition_variable_any never;
-  while (!never.wait_for(lock, stop, kListenInterval, [&] { return stop.stop_requested(); })) {
+  while (Sleep(kListenInterval, stop)) {
+    const std::lock_guard lock(mutex_);
     const GdbLink::News news = running_ ? link_.Poll() : GdbLink::News::kNone;
     if (news == GdbLink::News::kInterrupt) sandbox_.Signal(SIGINT);
     if (news == GdbLink::News::kGone) return on_gone_();

@@ -12,11 +12,6 @@ namespace fs = std::filesystem;
 
 constexpr std::chrono::seconds kPatience{60};
 
-fs::path ThisProgram() {
-  std::error_code ignored;
-  return fs::read_symlink("/proc/self/exe", ignored);
-}
-
 fs::path SupportFile(std::string_view name) { return ThisProgram().parent_path().parent_path() / "lib/tine" / name; }
 
 Result<ScratchFolder> TemporaryFolder() {

@@ -5,9 +5,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <condition_variable>
 #include <cstdio>
 #include <optional>
+#include "base/wakeup.h"
 
 namespace tine {
 namespace {
@@ -157,11 +157,7 @@ void MemoryBudget::Watch(const std::stop_token& stop) {
     }
     if (IsNearLimit(0)) Relieve(nullptr, 0);
     if (Excess(0) > 0) evict_(0);
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    if (!std::condition_variable_any().wait_for(lock, stop, rest, [&] { return stop.stop_requested(); })) {
-      ledger::AwaitGrowth(stop);
-    }
+    if (Sleep(rest, stop)) ledger::AwaitGrowth(stop);
   }
 }
 

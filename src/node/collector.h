@@ -5,10 +5,10 @@
 #include <set>
 #include <thread>
 
+#include "base/wakeup.h"
 #include "node/catalog.h"
 #include "node/leads.h"
 #include "node/log_folder.h"
-#include "node/wakeup.h"
 
 namespace tine {
 

@@ -5,9 +5,9 @@
 #include <mutex>
 #include <thread>
 
+#include "base/wakeup.h"
 #include "catalog/log_writer.h"
 #include "node/catalog.h"
-#include "node/wakeup.h"
 
 namespace tine {
 

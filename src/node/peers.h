@@ -5,10 +5,10 @@
 #include <mutex>
 #include <thread>
 
+#include "base/wakeup.h"
 #include "catalog/courier.h"
 #include "catalog/silence.h"
 #include "net/rpc.h"
-#include "node/wakeup.h"
 
 namespace tine {
 

@@ -6,10 +6,10 @@
 #include <set>
 #include <thread>
 
+#include "base/wakeup.h"
 #include "base/worker_pool.h"
 #include "catalog/repair_queue.h"
 #include "node/catalog.h"
-#include "node/wakeup.h"
 
 namespace tine {
 

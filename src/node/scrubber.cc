@@ -4,7 +4,7 @@
 
 #include <unordered_map>
 
-#include "node/wakeup.h"
+#include "base/wakeup.h"
 #include "run/run_id.h"
 
 namespace tine {

@@ -3,9 +3,9 @@
 #include <mutex>
 #include <thread>
 
+#include "base/wakeup.h"
 #include "base/worker_pool.h"
 #include "node/catalog.h"
-#include "node/wakeup.h"
 
 namespace tine {
 

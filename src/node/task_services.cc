@@ -1,8 +1,8 @@
 #include "node/task_services.h"
 
+#include "base/wakeup.h"
 #include "catalog/transfer.h"
 #include "node/succession.h"
-#include "node/wakeup.h"
 #include "run/task_log.h"
 
 namespace tine {

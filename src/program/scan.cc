@@ -1,9 +1,8 @@
 #include "program/scan.h"
 
 #include <algorithm>
-#include <atomic>
-#include <thread>
 
+#include "base/worker_pool.h"
 #include "program/flag_flow.h"
 #include "program/instruction.h"
 
@@ -23,21 +22,14 @@ void PatchCode(ByteView original, MutableByteView code, std::vector<std::size_t>
 
   FlagFlow flow(starts);
   // The functions are independent, so it does not matter which thread takes which.
-  std::atomic<std::size_t> next = 0;
-  const auto work = [&] {
-    for (std::size_t i = next++; i + 1 < starts.size(); i = next++) {
-      for (std::size_t at = starts[i]; at < starts[i + 1];) {
-        const Instruction instruction = Instruction::Decode(original.subspan(at, starts[i + 1] - at));
-        if (!instruction.runs_natively()) std::ranges::fill(code.subspan(at, instruction.length), kTrapByte);
-        flow.Add(i, at, instruction);
-        at += instruction.length;
-      }
+  ForEachInParallel(starts.size() - 1, std::min(kMaxThreads, code.size() / kBytesPerThread), [&](std::size_t i) {
+    for (std::size_t at = starts[i]; at < starts[i + 1];) {
+      const Instruction instruction = Instruction::Decode(original.subspan(at, starts[i + 1] - at));
+      if (!instruction.runs_natively()) std::ranges::fill(code.subspan(at, instruction.length), kTrapByte);
+      flow.Add(i, at, instruction);
+      at += instruction.length;
     }
-  };
-  std::vector<std::jthread> threads;
-  while (threads.size() + 1 < std::min(kMaxThreads, code.size() / kBytesPerThread)) threads.emplace_back(work);
-  work();
-  threads.clear();
+  });
 
   for (const std::size_t at : std::move(flow).FindTraps()) {
     std::ranges::fill(code.subspan(at, Instruction::Decode(original.subspan(at)).length), kTrapByte);

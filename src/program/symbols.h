@@ -13,6 +13,9 @@ struct Symbol {
   std::string name;  // Demangled.
   std::uint64_t offset = 0;
   bool function_local_static = false;  // Such a variable, or its guard.
+
+  // "table+24".
+  std::string ToString() const { return offset == 0 ? name : name + "+" + std::to_string(offset); }
 };
 
 // Finds the variable or function at an address. Immutable. The file must outlive it.

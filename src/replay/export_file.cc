@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "base/quoted.h"
+#include "base/relative_name.h"
 #include "run/run_id.h"
 
 namespace tine {

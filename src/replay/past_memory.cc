@@ -172,8 +172,7 @@ std::string PastMemory::NameOf(Address address) const {
   if (const AddressMap::Input* input = map_.InputAt(BlockOf(address))) {
     return fmt::format("/in/{}+{}", Printable(input->name), address - input->bytes.begin);
   }
-  const Symbol symbol = map_.SymbolAt(address, task_);
-  return symbol.offset == 0 ? symbol.name : fmt::format("{}+{}", symbol.name, symbol.offset);
+  return map_.SymbolAt(address, task_).ToString();
 }
 
 }  // namespace tine

@@ -1,6 +1,7 @@
 #include "replay/rerun.h"
 
 #include "client/local_world.h"
+#include "net/deadline.h"
 #include "replay/changes.h"
 #include "run/run_id.h"
 #include "trail/selection.h"
@@ -27,16 +28,15 @@ Result<> CheckFiles(SavedRun& saved, bool large) {
 Result<RunId> Submit(SavedRun& saved, RunService& service, std::uint64_t trail_bytes,
                      std::optional<Excerpt> excerpt = {}) {
   const Manifest& manifest = saved.manifest();
-  const RunSpec spec{
-      .job = manifest.spec.job,
-      .given_log = manifest.input_log,
-      .name = "replay of " + ToString(manifest.id),
-      .user = manifest.spec.user,
-      .submit_time = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now().time_since_epoch()),
-      .timeout = excerpt ? manifest.spec.timeout : std::nullopt,
-      .attended = true,
-      .trail_bytes = trail_bytes,
-      .excerpt = excerpt};
+  const RunSpec spec{.job = manifest.spec.job,
+                     .given_log = manifest.input_log,
+                     .name = "replay of " + ToString(manifest.id),
+                     .user = manifest.spec.user,
+                     .submit_time = WallClock(),
+                     .timeout = excerpt ? manifest.spec.timeout : std::nullopt,
+                     .attended = true,
+                     .trail_bytes = trail_bytes,
+                     .excerpt = excerpt};
   for (const FileRef& file : spec.Files()) TRY(saved.Explained(file, service.Store(file, saved)));
   const RunId run = NewRunId();
   TRY(service.Submit(run, spec));

@@ -4,6 +4,7 @@
 #include <regex>
 
 #include "base/quoted.h"
+#include "net/deadline.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -27,8 +28,7 @@ Result<std::chrono::milliseconds> ParseSince(std::string_view age) {
   if (error != std::errc() || unit == units.end()) {
     return Fail(ErrorKind::kBadInput, "{} is not an age; give one such as 90m, 12h or 3d, or all", Quoted(age));
   }
-  const auto now = std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now().time_since_epoch());
-  return now - count * unit->second;
+  return WallClock() - count * unit->second;
 }
 
 std::string SignatureOf(const std::string& reason) {

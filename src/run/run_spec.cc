@@ -9,9 +9,4 @@ std::vector<FileRef> RunSpec::Files() const {
   return files;
 }
 
-bool IsPlainRelativeName(std::string_view name) {
-  const std::string parts = fmt::format("/{}/", name);
-  return !parts.contains('\0') && !parts.contains("//") && !parts.contains("/./") && !parts.contains("/../");
-}
-
 }  // namespace tine

@@ -54,7 +54,4 @@ struct RunSpec {
   std::vector<FileRef> Files() const;
 };
 
-// True if `name`, put after a folder's path, stays inside that folder.
-bool IsPlainRelativeName(std::string_view name);
-
 }  // namespace tine

@@ -163,7 +163,7 @@ Result<std::optional<Conflict>> Children::FindConflict(const Joining& joining, c
       .task = child,
       .other = clash->other,
       .address = clash->address,
-      .symbol = symbol.offset == 0 ? symbol.name : fmt::format("{}+{}", symbol.name, symbol.offset),
+      .symbol = symbol.ToString(),
       .function_local_static = symbol.function_local_static,
   };
 }
@@ -216,7 +216,7 @@ Result<> Children::JoinStaged(Joining& joining) {
 void Children::DropStaged(Joining& joining) {
   if (!joining.staged) return;
   joining.no_staging_below = joining.staged->first();
-  sweeper_ = std::jthread([staged = std::move(joining.staged)]() mutable { staged.reset(); });
+  sweeper_.Post([freed_with_the_job = std::shared_ptr(std::move(joining.staged))] {});
 }
 
 void Children::Abandon(std::uint64_t first_child) {

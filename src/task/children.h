@@ -2,8 +2,8 @@
 
 #include <map>
 #include <optional>
-#include <thread>
 
+#include "base/worker_pool.h"
 #include "task/out_files.h"
 #include "task/staged_joins.h"
 #include "task/superseded.h"
@@ -75,7 +75,8 @@ class Children {
   std::map<std::uint64_t, OpenFork> open_;  // By first child.
   std::uint64_t forked_ = 0;
   std::optional<Superseded> superseded_;  // The root's.
-  std::jthread sweeper_;                  // Frees what was staged, which takes longer than joining it.
+  WorkerPool sweeper_{/*max_threads=*/1,
+                      /*max_queued=*/1};  // Frees what was staged, which takes longer than joining it.
 };
 
 }  // namespace tine

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/quoted.h"
+#include "base/relative_name.h"
 #include "task/task_fault.h"
 
 namespace tine {
@@ -15,12 +16,6 @@ constexpr std::size_t kMostNameBytes = 1024;
 constexpr std::size_t kMostFilesOfOneTask = 1 << 18;
 // Up to this many files of a task can each keep their last chunks in memory.
 constexpr std::size_t kMostBufferedFiles = 64;
-
-bool IsFileName(const std::string& name) {
-  const std::string path = "/" + name + "/";
-  return name.size() <= kMostNameBytes && !name.contains('\0') && !path.contains("//") && !path.contains("/./") &&
-         !path.contains("/../");
-}
 
 template <class File>
 const File* RivalIn(const std::map<std::string, File>& files, const std::string& name) {
@@ -86,7 +81,9 @@ Result<DraftFile*> OutFiles::Make(const std::string& name, std::uint64_t size) {
   if (size > kMostFileBytes)
     throw TaskFault{fmt::format("/out/{} would be larger than {} GiB", name, kMostFileBytes >> 30)};
   if (!drafts_.contains(name)) {
-    if (!IsFileName(name)) throw TaskFault{Quoted(name.substr(0, 100)) + " cannot be the name of an output"};
+    if (name.size() > kMostNameBytes || !IsPlainRelativeName(name)) {
+      throw TaskFault{Quoted(name.substr(0, 100)) + " cannot be the name of an output"};
+    }
     if (drafts_.size() == kMostFilesOfOneTask) throw TaskFault{"the task made too many files"};
     if (RivalIn(drafts_, name) != nullptr) throw TaskFault{fmt::format("/out/{} mixes up a file and a folder", name)};
     const OutputFile* first = TRY(FindRival(name));

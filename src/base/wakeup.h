@@ -31,6 +31,7 @@ class Wakeup {
   bool rung_ = false;
 };
 
+// False if `stop` was requested.
 inline bool Sleep(std::chrono::nanoseconds time, const std::stop_token& stop) { return Wakeup().Sleep(time, stop); }
 
 }  // namespace tine
