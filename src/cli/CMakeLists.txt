@@ -28,6 +28,7 @@ add_executable(tine
 )
 target_link_libraries(tine PRIVATE
   tine_client
+  tine_counted_heap
   tine_dashboard
   tine_debug
   tine_doctor
@@ -40,4 +41,4 @@ target_link_libraries(tine PRIVATE
 )
 set_source_files_properties(old_processor.cc PROPERTIES COMPILE_OPTIONS "-march=x86-64;-fno-sanitize=all")
 set_target_properties(tine PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
-target_link_libraries(tine PRIVATE tine_counted_heap)
+set_source_files_properties(command_line.cc PROPERTIES COMPILE_DEFINITIONS TINE_VERSION="${PROJECT_VERSION}")

@@ -1,11 +1,11 @@
 // `tine cluster add`, `drain`, `resume`, `remove`, `replace` and `retain`.
 #include <iostream>
-#include <nlohmann/json.hpp>
 
 #include "cli/command_line.h"
 #include "client/administrator.h"
 #include "cluster/local_cluster.h"
 #include "cluster/node_process.h"
+#include "report/json.h"
 
 namespace tine {
 namespace {
@@ -19,8 +19,7 @@ struct Flags {
   std::optional<unsigned> new_nodes;
   std::vector<std::string> hosts;
   std::string data_dir;
-  std::optional<unsigned> slots;
-  std::uint64_t memory_bytes = 0;
+  NodeResources resources;
   std::optional<double> days;
   std::optional<double> not_ok_days;
   bool json = false;
@@ -71,9 +70,8 @@ class Change {
     const double not_ok = Days(cluster().retention.not_ok).count();
     const auto in_words = [](double days) { return days == 0 ? "ever" : fmt::format("{:g} days", days); };
     std::cout << (flags_.json
-                      ? nlohmann::json{{"days", ok}, {"not_ok_days", not_ok}}.dump()
-                      : fmt::format("ok runs are kept for {}, and others for {}", in_words(ok), in_words(not_ok)))
-              << "\n";
+                      ? Dump({{"days", ok}, {"not_ok_days", not_ok}})
+                      : fmt::format("ok runs are kept for {}, and others for {}\n", in_words(ok), in_words(not_ok)));
     return {};
   }
 
@@ -82,31 +80,30 @@ class Change {
 
   // On the --hosts; or else `count` of them here. Prints their ids.
   Result<std::vector<NodeId>> AddNodes(unsigned count) {
-    NodeResources resources{flags_.slots};
-    if (flags_.memory_bytes != 0) resources.memory_bytes = flags_.memory_bytes;
-    const std::vector<NodeId> added = TRY(flags_.hosts.empty() ? AddHere(count, resources) : AddOnHosts(resources));
+    const std::vector<NodeId> added = TRY(flags_.hosts.empty() ? AddHere(count) : AddOnHosts());
     for (const NodeId node : added) std::cout << ToString(node) << std::endl;
     return added;
   }
 
-  Result<std::vector<NodeId>> AddHere(unsigned count, NodeResources resources) {
+  Result<std::vector<NodeId>> AddHere(unsigned count) {
     const NodeId model = cluster().AllNodes().front();
     if (!FindNodeProcess(folder_, model)) {
       return Fail(ErrorKind::kBadInput, "the cluster was not started here by `tine cluster up`; give --hosts");
     }
     const NodeConfig like = TRY(NodeConfig::Load(folder_.node_file(model)));
-    resources = {resources.slots.value_or(like.slots), resources.memory_bytes.value_or(like.memory_bytes)};
+    const NodeResources resources{flags_.resources.slots.value_or(like.slots),
+                                  flags_.resources.memory_bytes.value_or(like.memory_bytes)};
     const std::vector<NodeId> added =
         TRY(administrator_.Add(TRY(FreeLocalAddresses(cluster(), count)), resources, flags_.data_dir));
     for (const NodeId node : added) TRY(RestartLocalNode(folder_.path(), node));
     return added;
   }
 
-  Result<std::vector<NodeId>> AddOnHosts(const NodeResources& resources) {
+  Result<std::vector<NodeId>> AddOnHosts() {
     std::vector<HostPort> addresses;
     for (const std::string& host : flags_.hosts)
       addresses.push_back(TRY(HostPort::Parse(host, cluster().nodes[0].port)));
-    const std::vector<NodeId> added = TRY(administrator_.Add(addresses, resources, flags_.data_dir));
+    const std::vector<NodeId> added = TRY(administrator_.Add(addresses, flags_.resources, flags_.data_dir));
     for (const NodeId node : added) {
       std::cerr << fmt::format("copy {} to {}, and there run `tine node --config FOLDER/node.toml`\n",
                                folder_.node_folder(node).string(), cluster().address(node).host);
@@ -141,9 +138,7 @@ void AddRetentionOptions(CLI::App& command, Flags& flags) {
 }
 
 CLI::Option* AddNewNodeOptions(CLI::App& command, Flags& flags) {
-  command.add_option("--slots", flags.slots, "How many tasks each new node runs at once")
-      ->check(CLI::Range(1U, kMaxSlots));
-  AddMemoryOption(command, flags.memory_bytes);
+  AddResourceOptions(command, flags.resources);
   command.add_option("--data-dir", flags.data_dir, "As for `init`")->type_name("DIR");
   return command.add_option("--hosts", flags.hosts, "One for each new node, unless the cluster is local")
       ->delimiter(',')
@@ -166,8 +161,7 @@ void AddClusterChangeCommands(CommandLine& command_line) {
   };
 
   CLI::App& more = add("add", "Add nodes to a running cluster, and print their ids", &Change::Add);
-  more.add_option("--nodes", flags->new_nodes, "How many, for a local cluster; by default one")
-      ->check(CLI::Range(1U, kMaxLocalNodes))
+  AddNodesOption(more, flags->new_nodes, "How many, for a local cluster; by default one")
       ->excludes(AddNewNodeOptions(more, *flags));
   of_nodes(add("drain", "Move nodes' runs, copies and members of etcd elsewhere, and wait for that", &Change::Drain));
   of_nodes(add("resume", "Let drained nodes work again", &Change::Resume));

@@ -1,5 +1,4 @@
 #include <iostream>
-#include <nlohmann/json.hpp>
 
 #include "cli/command_line.h"
 #include "client/administrator.h"
@@ -8,18 +7,18 @@
 #include "cluster/plan.h"
 #include "cluster/survey.h"
 #include "net/authority.h"
+#include "report/json.h"
 
 namespace tine {
 namespace {
 
 constexpr std::uint16_t kDefaultPort = 7420;
 
-// The flags of all the commands. 0 stands for a number that was not given.
+// The flags of all the commands.
 struct Flags {
   std::string folder;
-  unsigned nodes = 0;
-  unsigned slots = 0;
-  std::uint64_t memory_bytes = 0;
+  std::optional<unsigned> nodes;
+  NodeResources resources;
   std::string node;
   bool json = false;
   std::vector<std::string> hosts;
@@ -29,13 +28,8 @@ struct Flags {
   std::uint32_t weight = 0;
 };
 
-template <class T>
-std::optional<T> IfGiven(T number) {
-  return number == 0 ? std::nullopt : std::optional(number);
-}
-
 Result<> Up(const Flags& flags) {
-  TRY(StartLocalCluster(flags.folder, {IfGiven(flags.nodes), IfGiven(flags.slots), IfGiven(flags.memory_bytes)}));
+  TRY(StartLocalCluster(flags.folder, {flags.nodes, flags.resources}));
   std::cerr << fmt::format("the cluster is up; use it with --cluster {}\n", flags.folder);
   return {};
 }
@@ -54,7 +48,6 @@ std::string_view Name(NodeReport::State state) {
 }
 
 void PrintJson(const ClusterFolder& folder, const ClusterConfig& cluster, const std::vector<NodeReport>& reports) {
-  using Json = nlohmann::ordered_json;
   Json nodes = Json::array();
   for (const NodeReport& report : reports) {
     const Result<std::filesystem::path> data_dir = DataDirIn(folder.node_file(report.id));
@@ -74,7 +67,7 @@ void PrintJson(const ClusterFolder& folder, const ClusterConfig& cluster, const 
                      {"peak_memory_bytes", report.status.peak_memory_bytes},
                      {"etcd", cluster.EtcdPosition(report.id).has_value()}});
   }
-  std::cout << Json{{"nodes", nodes}}.dump(-1, ' ', false, Json::error_handler_t::replace) << "\n";
+  std::cout << Dump({{"nodes", nodes}});
 }
 
 void PrintTable(const ClusterConfig& cluster, const std::vector<NodeReport>& reports) {
@@ -123,7 +116,7 @@ Result<> Weigh(const Flags& flags) {
   for (const std::string& user : flags.users) request.changes[user] = flags.weight;
   const Weights weights = TRY(ClusterLink(TRY(ClientConfig::Load(flags.folder))).Call(request));
   if (flags.json) {
-    std::cout << nlohmann::json(weights).dump() << "\n";
+    std::cout << Dump(weights);
     return {};
   }
   std::cout << "WEIGHT  USER\n";
@@ -138,9 +131,8 @@ Result<> Init(const Flags& flags) {
   for (const std::string& host : flags.hosts) nodes.push_back(TRY(HostPort::Parse(host, flags.port)));
   for (const std::string& user : flags.users) TRY(Authority::CheckUserName(user));
   const ClusterFolder folder(flags.folder);
-  const NodeResources resources{IfGiven(flags.slots), IfGiven(flags.memory_bytes)};
-  TRY(resources.OnThisHost());
-  TRY(folder.Create(TRY(PlanCluster(nodes)), resources, flags.data_dir));
+  TRY(flags.resources.OnThisHost());
+  TRY(folder.Create(TRY(PlanCluster(nodes)), flags.resources, flags.data_dir));
   std::cerr << fmt::format("copy {} to {}, and so on, and on each host run `tine node --config FOLDER/node.toml`\n",
                            folder.node_folder(NodeId{0}).string(), nodes[0].host);
   return AddUsers(flags);
@@ -159,19 +151,13 @@ void AddClusterCommands(CommandLine& command_line) {
     AddClusterOption(command, flags->folder)->required(flags->folder.empty());
     return command;
   };
-  const auto add_resources = [&](CLI::App& command) {
-    command.add_option("--slots", flags->slots, "How many tasks each node runs at once")
-        ->check(CLI::Range(1U, kMaxSlots));
-    AddMemoryOption(command, flags->memory_bytes);
-  };
   const auto add_users = [&](CLI::App& command) {
     return command.add_option("--user", flags->users, "Who gets a credential")->delimiter(',')->type_name("NAME");
   };
 
   CLI::App& up = add("up", "Start a cluster on this host, or resume one", Up);
-  up.add_option("--nodes", flags->nodes, "How many nodes; needed for a new cluster")
-      ->check(CLI::Range(1U, kMaxLocalNodes));
-  add_resources(up);
+  AddNodesOption(up, flags->nodes, "How many nodes; needed for a new cluster");
+  AddResourceOptions(up, flags->resources);
 
   add("status", "Show each node's state", Status).add_flag("--json", flags->json, "Write JSON");
   add("restart", "Start a local node again, killing it if it is there", Restart)
@@ -190,7 +176,7 @@ void AddClusterCommands(CommandLine& command_line) {
       ->capture_default_str();
   init.add_option("--data-dir", flags->data_dir, "Node n3 keeps its data in DIR/n3; by default, beside its node.toml")
       ->type_name("DIR");
-  add_resources(init);
+  AddResourceOptions(init, flags->resources);
   add_users(init);
 
   add_users(add("add-user", "Issue a credential for another user", AddUsers))->required();

@@ -1,6 +1,8 @@
 #include "cli/command_line.h"
 
 #include <iostream>
+#include "abi/descriptor.h"
+#include "cluster/local_cluster.h"
 
 namespace tine {
 namespace {
@@ -17,6 +19,8 @@ CommandLine::CommandLine()
     : root_("Runs parallel C++ programs, with the same result whatever the timing, the nodes or their failures.",
             "tine") {
   root_.require_subcommand(0, 1);
+  root_.set_version_flag("--version",
+                         fmt::format("tine {}, for programs of rules version {}", TINE_VERSION, abi::kRulesVersion));
 }
 
 CLI::App& CommandLine::Add(CLI::App& parent, const std::string& name, const std::string& description, Action action) {
@@ -52,9 +56,19 @@ void AddRunArgument(CLI::App& command, std::string& run) {
   command.add_option("RUN", run, "A run's id, or enough of its start")->required()->type_name("");
 }
 
-CLI::Option* AddMemoryOption(CLI::App& command, std::uint64_t& bytes) {
-  return AddSizeOption(command, "--memory", bytes,
-                       "The most memory for each node and its tasks, such as 512M or 4G; at least 64M");
+void AddResourceOptions(CLI::App& command, NodeResources& resources) {
+  command
+      .add_option("--slots", resources.slots, "How many tasks each node runs at once; by default every core is used")
+      ->type_name("K")
+      ->check(CLI::Range(1U, kMaxSlots).description(""));
+  AddSizeOption(command, "--memory", resources.memory_bytes,
+                "The most memory for each node and its tasks, such as 512M or 4G; at least 64M");
+}
+
+CLI::Option* AddNodesOption(CLI::App& command, std::optional<unsigned>& nodes, const std::string& description) {
+  return command.add_option("--nodes", nodes, description)
+      ->type_name("N")
+      ->check(CLI::Range(1U, kMaxLocalNodes).description(""));
 }
 
 Result<NodeId> ParseNodeName(const std::string& name) {

@@ -9,6 +9,7 @@
 
 #include "base/ids.h"
 #include "cli/exit_code.h"
+#include "cluster/config.h"
 
 namespace tine {
 
@@ -46,8 +47,11 @@ CLI::Option* AddSizeOption(CLI::App& command, const std::string& name, auto& byt
 }
 // For the value of --node.
 Result<NodeId> ParseNodeName(const std::string& name);
-// Adds --memory SIZE.
-CLI::Option* AddMemoryOption(CLI::App& command, std::uint64_t& bytes);
+// Adds --slots K and --memory SIZE, for each of the nodes that the command starts.
+void AddResourceOptions(CLI::App& command, NodeResources& resources);
+
+// Adds --nodes N, for a cluster on this host.
+CLI::Option* AddNodesOption(CLI::App& command, std::optional<unsigned>& nodes, const std::string& description);
 
 void AddClusterCommands(CommandLine& command_line);
 void AddClusterChangeCommands(CommandLine& command_line);  // After those.

@@ -1,12 +1,12 @@
 // `tine doctor`.
 #include <algorithm>
 #include <iostream>
-#include <nlohmann/json.hpp>
 
 #include "cli/command_line.h"
 #include "cli/console.h"
 #include "client/home.h"
 #include "doctor/checks.h"
+#include "report/json.h"
 
 namespace tine {
 namespace {
@@ -30,13 +30,12 @@ Result<doctor::Needs> NeedsOf(const std::optional<NodeConfig>& config) {
 }
 
 void PrintJson(const Findings& findings) {
-  using Json = nlohmann::ordered_json;
   Json list = Json::array();
   for (const auto& [check, verdict, found, fix] : findings) {
     list.push_back(
         {{"check", check}, {"verdict", Name(verdict)}, {"found", found}, {"fix", fix.empty() ? Json() : Json(fix)}});
   }
-  std::cout << list.dump(-1, ' ', false, Json::error_handler_t::replace) << "\n";
+  std::cout << Dump(list);
 }
 
 void PrintTable(const Findings& findings) {

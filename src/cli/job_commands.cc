@@ -18,12 +18,9 @@ struct Flags {
   std::string cluster;
   JobFlags job;
   std::optional<unsigned> nodes;
-  std::optional<unsigned> slots;
-  std::uint64_t memory_bytes = 0;
+  NodeResources resources;
   std::string run;
   Destinations destinations;
-
-  NodeResources limits() const { return {slots, memory_bytes == 0 ? std::nullopt : std::optional(memory_bytes)}; }
 };
 
 // Submits the job and stays with it. If we are interrupted, so is the run.
@@ -43,30 +40,30 @@ Result<Manifest> Attend(Job& job, RunService& service, Console& console) {
 // Leaves the run in TINE_HOME, and no node behind.
 Result<Manifest> AttendOnPrivateCluster(Job& job, const Flags& flags, Console& console) {
   const std::unique_ptr<PrivateCluster> cluster =
-      TRY(PrivateCluster::Start(TRY(Home::DefaultFolder()), {flags.nodes, flags.slots, flags.limits().memory_bytes}));
+      TRY(PrivateCluster::Start(TRY(Home::DefaultFolder()), {flags.nodes, flags.resources}));
   Manifest manifest = TRY(Attend(job, cluster->service(), console));
   TRY(cluster->Keep(manifest));
   return manifest;
 }
 
 Result<ExitCode> Run(const Flags& flags) {
-  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.limits()));
+  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
   Job job = TRY(Job::Prepare(flags.job, *service));
   TRY(PrepareDestinations(flags.destinations));
   Console console;
   if (flags.cluster.empty() && flags.nodes) {
     return Deliver(*service, flags.cluster, TRY(AttendOnPrivateCluster(job, flags, console)), flags.destinations,
-                   console, flags.limits().memory_bytes);
+                   console, flags.resources.memory_bytes);
   }
-  if (!flags.cluster.empty() && (flags.nodes || flags.slots || flags.memory_bytes != 0)) {
+  if (!flags.cluster.empty() && (flags.nodes || flags.resources.any())) {
     console.Say("tine: --nodes, --slots and --memory have no effect on a cluster that is already up");
   }
   return Deliver(*service, flags.cluster, TRY(Attend(job, *service, console)), flags.destinations, console,
-                 flags.limits().memory_bytes);
+                 flags.resources.memory_bytes);
 }
 
 Result<ExitCode> Submit(const Flags& flags) {
-  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.limits()));
+  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
   const RunId run = TRY(TRY(Job::Prepare(flags.job, *service)).Submit(*service, /*attended=*/false));
   Console console;
   console.Print(abi::Stream::kStdout, ToString(run) + "\n");
@@ -121,10 +118,7 @@ void AddJobOptions(CLI::App& command, Flags& flags) {
       ->check(CheckTimeout);
   AddSizeOption(command, "--trail", job.trail_bytes,
                 "Keep up to this much for peek and debug; by default 4M a core-second");
-  command.add_option("--slots", flags.slots, "How many tasks each node runs at once; by default every core is used")
-      ->type_name("K")
-      ->check(CLI::Range(1U, kMaxSlots).description(""));
-  AddMemoryOption(command, flags.memory_bytes);
+  AddResourceOptions(command, flags.resources);
   AddClusterOption(command, flags.cluster);
 }
 
@@ -151,9 +145,7 @@ void AddJobCommands(CommandLine& command_line) {
 
   CLI::App& run = add("run", "Submit a job, wait for it, and print its text", Run);
   AddJobOptions(run, *flags);
-  run.add_option("--nodes", flags->nodes, "Run on a cluster of this many nodes, started on this host for this run")
-      ->type_name("N")
-      ->check(CLI::Range(1U, kMaxLocalNodes).description(""));
+  AddNodesOption(run, flags->nodes, "Run on a cluster of this many nodes, started on this host for this run");
   AddDestinationOptions(run, flags->destinations);
 
   AddJobOptions(add("submit", "Submit a job, print the run's id, and return", Submit), *flags);

@@ -18,11 +18,8 @@ struct Flags {
   std::string task = "0";
   RerunOptions rerun;
   std::optional<unsigned> nodes;
-  std::optional<unsigned> slots;
-  std::uint64_t memory_bytes = 0;
+  NodeResources resources;
   bool interactive = isatty(STDIN_FILENO) != 0 && isatty(STDOUT_FILENO) != 0;
-
-  NodeResources limits() const { return {slots, memory_bytes == 0 ? std::nullopt : std::optional(memory_bytes)}; }
 };
 
 // The numbers of the steps that are to be compared: those inside the task, and its own join.
@@ -40,8 +37,7 @@ Result<std::vector<StepNumber>> ChooseSteps(const SavedRun& saved, const TaskId&
 Result<RerunOutcome> ReplayAll(SavedRun& saved, RunService& keeper, const Flags& flags, Console& console) {
   std::unique_ptr<PrivateCluster> cluster;
   if (flags.nodes) {
-    cluster =
-        TRY(PrivateCluster::Start(TRY(Home::DefaultFolder()), {flags.nodes, flags.slots, flags.limits().memory_bytes}));
+    cluster = TRY(PrivateCluster::Start(TRY(Home::DefaultFolder()), {flags.nodes, flags.resources}));
   }
   const Interruption interruption;
   return Rerun(saved, cluster ? cluster->service() : keeper, flags.rerun,
@@ -49,7 +45,7 @@ Result<RerunOutcome> ReplayAll(SavedRun& saved, RunService& keeper, const Flags&
 }
 
 Result<RerunOutcome> ReplayTask(SavedRun& saved, const TaskId& task, StepNumber last, const Flags& flags) {
-  const Result<> verified = TRY(PastRun::Open(saved, {}, flags.limits().memory_bytes))->Verify(task, last);
+  const Result<> verified = TRY(PastRun::Open(saved, {}, flags.resources.memory_bytes))->Verify(task, last);
   if (!verified && verified.error().kind == ErrorKind::kAbort) return RerunOutcome{verified.error().message};
   TRY(verified);
   return RerunOutcome();
@@ -57,7 +53,7 @@ Result<RerunOutcome> ReplayTask(SavedRun& saved, const TaskId& task, StepNumber 
 
 Result<ExitCode> Replay(const Flags& flags) {
   const TaskId task = TRY(ParseTask(flags.task));
-  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.limits()));
+  const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
   const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(*service, TRY(ResolveRun(*service, flags.run))));
   const std::vector<StepNumber> steps = TRY(ChooseSteps(*saved, task, flags.rerun.last_step));
   Console console;
@@ -87,17 +83,11 @@ void AddReplayCommand(CommandLine& command_line) {
   replay.add_option("--to-step", flags->rerun.last_step, "Stop after this step")->type_name("K");
   replay.add_flag("--interactive,!--batch", flags->interactive,
                   "Then go through the steps, forward and back; by default, on a terminal");
-  replay
-      .add_option("--nodes", flags->nodes, "Execute it on a cluster of this many nodes, started on this host for that")
-      ->type_name("N")
-      ->check(CLI::Range(1U, kMaxLocalNodes).description(""));
-  replay.add_option("--slots", flags->slots, "How many tasks each node on this host runs at once")
-      ->type_name("K")
-      ->check(CLI::Range(1U, kMaxSlots).description(""));
+  AddNodesOption(replay, flags->nodes, "Execute it on a cluster of this many nodes, started on this host for that");
   AddSizeOption(replay, "--trail", flags->rerun.trail_bytes,
                 "Keep the replay as a run, with such a trail, and print its id")
       ->excludes("--task", "--nodes");
-  AddMemoryOption(replay, flags->memory_bytes);
+  AddResourceOptions(replay, flags->resources);
   AddClusterOption(replay, flags->cluster);
 }
 

@@ -87,6 +87,7 @@ struct NodeResources {
   std::optional<unsigned> slots;
   std::optional<std::uint64_t> memory_bytes;
 
+  bool any() const { return slots || memory_bytes; }
   // With what is missing filled in, for one of `nodes` nodes on this host. Fails if the memory is too little.
   Result<NodeResources> OnThisHost(unsigned nodes = 1) const;
 };

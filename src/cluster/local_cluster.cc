@@ -61,7 +61,7 @@ Result<> Create(const ClusterFolder& folder, const LocalClusterOptions& options)
   if (*options.nodes == 0 || *options.nodes > kMaxLocalNodes) {
     return Fail(ErrorKind::kBadInput, "a local cluster has from 1 to {} nodes", kMaxLocalNodes);
   }
-  const NodeResources each = TRY(NodeResources(options.slots, options.memory_bytes).OnThisHost(*options.nodes));
+  const NodeResources each = TRY(options.resources.OnThisHost(*options.nodes));
   return folder.Create(TRY(PlanOnLoopback(*options.nodes)), each);
 }
 
@@ -83,8 +83,8 @@ class Launcher {
     std::erase_if(nodes, [&](NodeId node) { return IsThere(folder_, node); });
     TRY(KillNodeProcesses(folder_, nodes));
     for (const NodeId node : nodes) {
-      if (options_.slots || options_.memory_bytes) {
-        TRY(UpdateNodeFile(folder_.node_file(node), {options_.slots, options_.memory_bytes}));
+      if (options_.resources.any()) {
+        TRY(UpdateNodeFile(folder_.node_file(node), options_.resources));
       }
       TRY(StartNodeProcess(folder_, node, options_.die_with_caller));
       started_.push_back(node);
@@ -180,7 +180,7 @@ Result<> StartAll(Launcher& launcher, const ClusterConfig& cluster) {
 }  // namespace
 
 Result<> StartLocalCluster(const fs::path& path, const LocalClusterOptions& options) {
-  TRY(NodeResources(options.slots, options.memory_bytes).OnThisHost());
+  TRY(options.resources.OnThisHost());
   const ClusterFolder folder(path);
   if (options.nodes) {
     const Result<> made = MakeSyncedFolder(folder.path());

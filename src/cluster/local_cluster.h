@@ -16,8 +16,7 @@ inline constexpr unsigned kMaxLocalNodes = 2000;
 struct LocalClusterOptions {
   std::optional<unsigned> nodes;  // Needed for a new cluster. An existing one must have this many.
   // For each node that is started. By default the nodes of a new cluster share the host, and others stay as they were.
-  std::optional<unsigned> slots;
-  std::optional<std::uint64_t> memory_bytes;
+  NodeResources resources;
   // The nodes are killed when the calling thread ends, however it ends.
   bool die_with_caller = false;
 };
