@@ -126,6 +126,14 @@ def test_the_page_follows_a_run_through_the_loss_of_a_node_and_then_of_its_own_s
     browser.await_text(".legend", "retry")
 
 
+def test_a_draining_node_is_marked_and_listed_first(start_cluster, browser):
+    cluster = start_cluster(4, "--slots", 1)
+    cluster.check("cluster", "drain", "--node", "n3")
+    browser.open(f"{start_dashboard(cluster)[1]}#nodes")
+    browser.await_text("tbody tr:first-child", "n3\tdraining")
+    assert browser.texts(".map .draining") == ["n3"]
+
+
 def test_a_run_of_60000_tasks_is_drawn_and_paged_without_a_cluster(tine, compile_program, browser):
     run = tine.wait(tine.submit(compile_program(MANY_TASKS))).result["run"]
     browser.open(start_dashboard(tine, run[:6])[1])

@@ -106,6 +106,8 @@ def test_a_user_cannot_cancel_or_remove_anothers_run(cluster, compile_program):
     cluster.check("cancel", running, **alice)
     assert cluster.wait(running).result["status"] == "aborted"
     cluster.check("rm", finished, **alice)
+    cluster.check("rm", running)  # The administrator may.
+    assert running not in cluster.check("ls")
 
 
 def test_a_task_that_takes_over_its_monitor_finds_only_its_own_runs_data(cluster, compile_program, tmp_path):

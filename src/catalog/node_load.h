@@ -25,8 +25,9 @@ struct NodeLoad {
 struct SurveyedNode {
   NodeId id{};
   bool live = false;
+  bool draining = false;
   std::optional<NodeLoad> load;  // If it answered.
-  TINE_FIELDS(id, live, load)
+  TINE_FIELDS(id, live, draining, load)
 };
 
 }  // namespace tine

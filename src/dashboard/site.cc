@@ -29,7 +29,11 @@ HttpResponse PageFile(std::string_view name) {
 }
 
 Json NodeJson(const SurveyedNode& node) {
-  Json json = {{"id", ToString(node.id)}, {"state", node.load ? "up" : node.live ? "unresponsive" : "down"}};
+  Json json = {{"id", ToString(node.id)},
+               {"state", node.load   ? "up"
+                         : node.live ? "unresponsive"
+                                     : "down"},
+               {"draining", node.draining}};
   if (const std::optional<NodeLoad>& load = node.load) {
     json.update({{"host", load->host},
                  {"slots", load->work.slots},

@@ -207,7 +207,7 @@ Result<SurveyNodes::Reply> UserService::Serve(const std::string& /*user*/, Surve
   const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
   SurveyNodes::Reply nodes;
   for (std::uint32_t id = 0; id < view->hosts.size(); ++id) {
-    nodes.push_back({NodeId{id}, view->live.contains(NodeId{id})});
+    nodes.push_back({NodeId{id}, view->live.contains(NodeId{id}), view->inactive.contains(NodeId{id})});
   }
   const std::vector<NodeId> live = view->LiveNodes();
   for (std::span<const NodeId> rest = live; !rest.empty();) {
@@ -218,7 +218,8 @@ Result<SurveyNodes::Reply> UserService::Serve(const std::string& /*user*/, Surve
     }
     rest = rest.subspan(some.size());
   }
-  std::erase_if(nodes, [&](const SurveyedNode& node) { return !node.live && view->inactive.contains(node.id); });
+  // It has been removed, or stopped on purpose.
+  std::erase_if(nodes, [](const SurveyedNode& node) { return node.draining && !node.live; });
   return nodes;
 }
 
@@ -228,9 +229,9 @@ Result<Done> UserService::Serve(const std::string& user, StopRun request) {
   std::vector<NodeId> holders;
   const StoredEntry after = TRY(catalog_.table.Update(before, [&](RunEntry& entry) -> Result<bool> {
     if (entry.stage == RunStage::kRemoved) return NoSuchRun(ToString(entry.id));
-    if (entry.spec.user != user) {
-      return Fail(ErrorKind::kBadInput, "run {} is {}'s; only they can cancel or remove it", ToString(entry.id),
-                  entry.spec.user);
+    if (entry.spec.user != user && user != kAdministrator) {
+      return Fail(ErrorKind::kBadInput, "run {} is {}'s; only they and the administrator can cancel or remove it",
+                  ToString(entry.id), entry.spec.user);
     }
     holders = entry.Keepers();
     if (request.remove) {

@@ -5,11 +5,12 @@ import {bytes, count} from './format.js';
 import {PagedTable, badge, fill, h, meter, styled, tile} from './parts.js';
 
 const isUp = (node) => node.state === 'up';
+const condition = (node) => (isUp(node) && node.draining ? 'draining' : node.state);
 const ifUp = (show) => (node) => isUp(node) && show(node);
 
 const COLUMNS = [
   ['Node', (node) => h('span.mono', node.id)],
-  ['State', (node) => badge(node.state)],
+  ['State', (node) => badge(condition(node))],
   ['Host', (node) => node.host, 'name'],
   ['Busy slots', ifUp((node) => `${node.busy_slots} of ${node.slots}`), 'number'],
   ['', ifUp((node) => meter(node.slots, [['running', node.busy_slots]])), 'wide'],
@@ -24,9 +25,11 @@ function totals(nodes) {
   const up = nodes.filter(isUp);
   const sum = (field) => count(up.reduce((total, node) => total + node[field], 0));
   const missing = nodes.length - up.length;
+  const draining = nodes.filter((node) => node.draining).length;
   return [
     tile('nodes up', count(up.length), 'up'),
     tile('down or unresponsive', count(missing), missing && 'down'),
+    draining > 0 && tile('draining', count(draining), 'draining'),
     tile('busy slots', `${sum('busy_slots')} of ${sum('slots')}`),
     tile('runs being led', sum('runs_led')),
     tile('runs queued', sum('runs_queued')),
@@ -34,16 +37,16 @@ function totals(nodes) {
 }
 
 function square(node, named) {
-  const title = `${node.id}: ${isUp(node) ? `${node.busy_slots} of ${node.slots} slots busy` : node.state}`;
+  const title = `${node.id}: ${condition(node)}${isUp(node) ? `, ${node.busy_slots} of ${node.slots} slots busy` : ''}`;
   const busy = isUp(node) ? Math.min(node.busy_slots / node.slots, 1) : 0;
-  return styled(h(`div.${node.state}`, {title}, named && node.id), {'--busy': `${100 * busy}%`});
+  return styled(h(`div.${condition(node)}`, {title}, named && node.id), {'--busy': `${100 * busy}%`});
 }
 
 export function showNodes(main, signal) {
   const tiles = h('div.tiles');
   const map = h('div.map');
   const list = new PagedTable(COLUMNS, 25);
-  const key = h('span.faint', 'A square is a node: the bluer, the busier. Red is down, and brown does not answer.');
+  const key = h('span.faint', 'The bluer, the busier. Red is down, brown does not answer, and dashed is draining.');
   const load = h('section.card', h('div.row', h('h2.rest', 'Load'), key), map);
   const title = h('h1', 'Nodes');
   fill(main, title, h('p.faint', 'Asking every node.'));
@@ -56,6 +59,6 @@ export function showNodes(main, signal) {
     fill(tiles, totals(nodes));
     const few = nodes.length <= 200;
     styled(fill(map, nodes.map((node) => square(node, few))), {'--size': few ? '38px' : '15px'});
-    list.show(nodes.toSorted((a, b) => isUp(a) - isUp(b)));
+    list.show(nodes.toSorted((a, b) => (condition(a) === 'up') - (condition(b) === 'up')));
   });
 }
