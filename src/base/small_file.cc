@@ -19,6 +19,12 @@ Result<> Replace(const std::filesystem::path& path, std::string_view contents, i
   return {};
 }
 
+Result<> Sync(const std::filesystem::path& path) {
+  const Fd fd = TRY(Fd::Open(path, O_RDONLY));
+  if (fsync(fd.get()) != 0) return FailWithErrno(path.native());
+  return {};
+}
+
 }  // namespace
 
 Result<std::string> ReadSmallFile(const std::filesystem::path& path) {
@@ -45,10 +51,17 @@ Result<> WriteSyncedFile(const std::filesystem::path& path, std::string_view con
   return SyncFolder(path.parent_path());
 }
 
-Result<> SyncFolder(const std::filesystem::path& folder) {
-  const Fd fd = TRY(Fd::Open(folder, O_RDONLY | O_DIRECTORY));
-  if (fsync(fd.get()) != 0) return FailWithErrno(folder.native());
-  return {};
+Result<> SyncFolder(const std::filesystem::path& folder) { return Sync(folder); }
+
+Result<> SyncTree(const std::filesystem::path& folder) {
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(folder, error); entry != end(entry);
+       entry.increment(error)) {
+    TRY(Sync(entry->path()));
+  }
+  if (error) return Fail(ErrorKind::kUnavailable, "cannot list {}: {}", folder.native(), error.message());
+  TRY(Sync(folder));
+  return Sync(folder / "..");
 }
 
 Result<> MakeSyncedFolder(const std::filesystem::path& folder) {

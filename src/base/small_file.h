@@ -16,6 +16,8 @@ Result<> WriteSmallFile(const std::filesystem::path& path, std::string_view cont
 Result<> WriteSyncedFile(const std::filesystem::path& path, std::string_view contents);
 
 Result<> SyncFolder(const std::filesystem::path& folder);
+// With all that is in it, and its own name.
+Result<> SyncTree(const std::filesystem::path& folder);
 // Makes it and its parents, so that they outlast a power cut.
 Result<> MakeSyncedFolder(const std::filesystem::path& folder);
 

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/small_file.h"
+#include "base/worker_pool.h"
 #include "net/authority.h"
 
 namespace tine {
@@ -30,6 +31,15 @@ Result<> WriteNode(const ClusterFolder& folder, const Authority& authority, cons
   return WriteSmallFile(folder.node_folder(node.id) / kClusterFile, cluster_toml);
 }
 
+// Many at once, so that their syncs share the disk's flushes.
+Result<> ForEachPath(const std::vector<fs::path>& paths, const std::function<Result<>(const fs::path&)>& work) {
+  constexpr std::size_t kThreads = 32;
+  std::vector<Result<>> results(paths.size());
+  ForEachInParallel(paths.size(), kThreads, [&](std::size_t i) { results[i] = work(paths[i]); });
+  for (const Result<>& result : results) TRY(result);
+  return {};
+}
+
 }  // namespace
 
 ClusterFolder::ClusterFolder(const fs::path& path) {
@@ -51,37 +61,45 @@ std::vector<NodeId> ClusterFolder::ListNodes() const {
 Result<> ClusterFolder::Create(const ClusterConfig& cluster, const NodeResources& resources,
                                const fs::path& data_root) const {
   if (has_cluster()) return Fail(ErrorKind::kBadInput, "{} already holds a cluster; name a new folder", path_.string());
+  TRY(MakeSyncedFolder(path_));
   const Authority authority = TRY(Authority::Create(authority_folder()));
+  std::vector written = {authority_folder(), path_ / kCredentialsFolder};
   const std::string cluster_toml = cluster.ToToml();
   for (const NodeId node : cluster.AllNodes()) {
     TRY(WriteNode(*this, authority, {node, cluster.address(node), resources, data_root}, cluster_toml));
+    written.push_back(node_folder(node));
   }
   TRY(authority.IssueToUser(kAdministrator, path_ / kCredentialsFolder));
-  return WriteSmallFile(path_ / kClusterFile, cluster_toml);  // Last, for it marks the folder as whole.
+  TRY(ForEachPath(written, SyncTree));
+  return WriteSyncedFile(path_ / kClusterFile, cluster_toml);  // Last, for it marks the folder as whole.
 }
 
 Result<> ClusterFolder::AddNode(const ClusterConfig& cluster, NodeId node, const NodeResources& resources,
                                 const fs::path& data_root) const {
-  return WriteNode(*this, TRY(Authority::Load(authority_folder())), {node, cluster.address(node), resources, data_root},
-                   cluster.ToToml());
+  TRY(WriteNode(*this, TRY(Authority::Load(authority_folder())), {node, cluster.address(node), resources, data_root},
+                cluster.ToToml()));
+  return SyncTree(node_folder(node));
 }
 
 Result<> ClusterFolder::Update(const ClusterConfig& cluster) const {
   const std::string cluster_toml = cluster.ToToml();
+  std::vector<fs::path> files;
   for (const char* kind : {"nodes", "users"}) {
     std::error_code error;
     for (fs::directory_iterator entry(path_ / kind, error); entry != end(entry); entry.increment(error)) {
       const fs::path file = entry->path() / kClusterFile;
-      if (access(file.c_str(), F_OK) == 0) TRY(WriteSmallFile(file, cluster_toml));
+      if (access(file.c_str(), F_OK) == 0) files.push_back(file);
     }
   }
-  return WriteSmallFile(path_ / kClusterFile, cluster_toml);
+  TRY(ForEachPath(files, [&](const fs::path& file) { return WriteSyncedFile(file, cluster_toml); }));
+  return WriteSyncedFile(path_ / kClusterFile, cluster_toml);
 }
 
 Result<> ClusterFolder::AddUser(const std::string& user) const {
   const ClusterConfig cluster = TRY(ClientConfig::Load(path_)).cluster;
   TRY(TRY(Authority::Load(authority_folder())).IssueToUser(user, user_folder(user) / kCredentialsFolder));
-  return WriteSmallFile(user_folder(user) / kClusterFile, cluster.ToToml());
+  TRY(WriteSmallFile(user_folder(user) / kClusterFile, cluster.ToToml()));
+  return SyncTree(user_folder(user));
 }
 
 }  // namespace tine

@@ -1,5 +1,5 @@
 // The folder that `tine cluster init` and `tine cluster up` write. Each node's and each user's part can be copied
-// elsewhere by itself.
+// elsewhere by itself. What a method here has written outlasts a power cut.
 //
 //   cluster.toml  credentials/                            the administrator's, who is the user "admin"
 //   authority/                                            the keys that issue credentials

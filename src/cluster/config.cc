@@ -63,12 +63,12 @@ Result<std::chrono::seconds> Seconds(const TomlFile& file, std::string_view key,
 
 Result<fs::path> DataDir(const TomlFile& file) { return file.Path("data_dir", "data"); }
 
-Result<> WriteWithResources(const fs::path& file, toml::table table, const NodeResources& resources) {
+std::string TextWithResources(toml::table table, const NodeResources& resources) {
   if (resources.slots) table.insert_or_assign("slots", *resources.slots);
   if (const auto bytes = resources.memory_bytes) {
     table.insert_or_assign("memory_mib", static_cast<std::int64_t>((*bytes + kMebibyte - 1) / kMebibyte));
   }
-  return WriteSmallFile(file, (std::ostringstream() << table << "\n").str());
+  return (std::ostringstream() << table << "\n").str();
 }
 
 }  // namespace
@@ -199,13 +199,13 @@ Result<NodeResources> NodeResources::OnThisHost(unsigned nodes) const {
 
 Result<> WriteNodeFile(const fs::path& file, NodeId id, const HostPort& listen, const fs::path& data_dir,
                        const NodeResources& resources) {
-  return WriteWithResources(
-      file, toml::table{{"id", ToString(id)}, {"listen", listen.ToString()}, {"data_dir", data_dir.string()}},
-      resources);
+  const toml::table table{{"id", ToString(id)}, {"listen", listen.ToString()}, {"data_dir", data_dir.string()}};
+  return WriteSmallFile(file, TextWithResources(table, resources));
 }
 
 Result<> UpdateNodeFile(const fs::path& file, const NodeResources& resources) {
-  return WriteWithResources(file, TRY(TomlFile::Parse(file)).root(), resources);
+  const std::string text = TextWithResources(TRY(TomlFile::Parse(file)).root(), resources);
+  return ReadSmallFile(file) == text ? Result<>() : WriteSyncedFile(file, text);
 }
 
 Result<fs::path> DataDirIn(const fs::path& node_file) { return DataDir(TRY(TomlFile::Parse(node_file))); }
