@@ -17,15 +17,6 @@ from harness.command import Tine
 FAILED = pytest.StashKey[bool]()
 
 
-@pytest.fixture(autouse=True)
-def remove_folder_unless_failed(request, tmp_path):
-    """A cluster's folder holds most of a gigabyte, and pytest would keep those of three whole runs."""
-    failures = request.session.testsfailed
-    yield
-    if request.session.testsfailed == failures:
-        shutil.rmtree(tmp_path, ignore_errors=True)
-
-
 @pytest.fixture(scope="session")
 def compile_program():
     """compile_program(path_or_code, *flags) -> the program's path."""

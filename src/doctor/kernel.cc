@@ -33,7 +33,9 @@ Finding CheckHandOver() {
 Result<> TraceChild() {
   const pid_t child = fork();
   if (child < 0) return FailWithErrno("fork");
-  while (child == 0) pause();
+  if (child == 0) {
+    while (true) pause();
+  }
   Result<> traced;
   if (ptrace(PTRACE_SEIZE, child, nullptr, nullptr) != 0) traced = FailWithErrno("ptrace");
   kill(child, SIGKILL);
