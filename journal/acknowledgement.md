@@ -50,7 +50,7 @@ synced copies in 5.7 s. With four puts under way at once it took 7.4 and 9.7 s, 
 holders' disks are a model there. Four planted bugs were each caught, at seed 0 or 1: settling with two copies, letting go
 without comparing versions, not telling holders of a replacement, and letting a late proposal overwrite a later one.
 
-**Departures from DESIGN.md.** An aborted run is saved and repaired like any other, but is never called acknowledged.
+**Departures from the first design.** An aborted run is saved and repaired like any other, but is never called acknowledged.
 
 **Known limits.** Tombstones are kept for ever, and lists of runs are not paged. A part of which every copy is lost stops
 the repair of an answered run's other parts. Damage to a vault's index is dealt with only when its node starts. An abandoned

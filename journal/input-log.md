@@ -1,7 +1,7 @@
 # The input log on a cluster
 
 **The problem.** A task's result may be reused by a later lead, so a clock reading that it rests on must outlive the lead
-that logged it. Otherwise the run would finish with a result that its own log cannot reproduce. DESIGN.md asks for three
+that logged it. Otherwise the run would finish with a result that its own log cannot reproduce. The first design asks for three
 disks before anything leaves the attempt, with etcd naming the replicas. It leaves open what a seal is, and which
 survivor to believe when disks may come back old.
 

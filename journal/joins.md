@@ -1,7 +1,7 @@
 # Joins: describe the merge, and let the reader do it
 
 **The problem.** 10,000 children each write 5 MB and join one parent. Pulling 50 GB through the parent's link would take
-40 s at 10 Gbit/s (arithmetic from DESIGN.md's load). Yet every byte must be checked for conflicts, in program order.
+40 s at 10 Gbit/s (arithmetic from the first design's load). Yet every byte must be checked for conflicts, in program order.
 
 ## Options
 
@@ -10,7 +10,7 @@ Only the last was built; the others were set aside by reasoning, not by measurem
 | Design | Why not |
 |---|---|
 | The parent's node merges | It is the bottleneck above. |
-| DESIGN.md: a block that several children touched goes at once to the owner of its address shard, who merges it | Every shared block moves, read or not. Each shard's merge is one more thing to schedule, back up and recover, and the join cannot return until the slowest has. |
+| The first design: a block that several children touched goes at once to the owner of its address shard, who merges it | Every shared block moves, read or not. Each shard's merge is one more thing to schedule, back up and recover, and the join cannot return until the slowest has. |
 | **A block is a base and a list of edits. Whoever reads it merges it** | Chosen. |
 
 A conflict depends only on *which* bytes were written. So the parent needs masks and nothing else, and a mask is small if

@@ -1,6 +1,6 @@
 # Marks
 
-A join must know which bytes a task stored, even if it stored the value already there. DESIGN.md's answer is a second
+A join must know which bytes a task stored, even if it stored the value already there. The first design's answer is a second
 store, of 0xFF bytes, at the same address in `%gs`; its figure is 1.48 times the time on a Verilated core. We kept that,
 as the last pass of the optimiser, so that marks hinder no optimisation and describe the stores of the built program.
 

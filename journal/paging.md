@@ -5,7 +5,7 @@ its sibling in microseconds, and stay under 65,530 mappings. None of that may sh
 
 ## Options
 
-The costs in this table are DESIGN.md's. Only the last design was built.
+The costs in this table are the first design's estimates. Only the last design was built.
 
 | Design | Against it |
 |---|---|

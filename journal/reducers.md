@@ -12,7 +12,7 @@ Only the last was built; the others were set aside by reasoning.
 | Design | Why not |
 |---|---|
 | Each node adds up whatever it ran, and reports the sum | A backup or a retry counts twice, and a child that is never joined, or is joined after the parent has looked, cannot be taken out again |
-| DESIGN.md: one fold for each fixed, aligned range of children | Right, but a range's children ran on many nodes, so nearly every contribution crosses the network once; and a fold is a new kind of task, with its own lineage |
+| The first design: one fold for each fixed, aligned range of children | Right, but a range's children ran on many nodes, so nearly every contribution crosses the network once; and a fold is a new kind of task, with its own lineage |
 | Lazily, as a recipe of 60,000 contributions | The next round's readers would each fetch that list, and the place is nearly always read at once |
 | **The parent lists what it has joined, and asks each holder for the total of its part of the list** | Chosen |
 

@@ -1,0 +1,73 @@
+# The journal
+
+Each page records one decision: the problem, what was tried, what was measured, and what was chosen. A page's figures are
+those of its time; [docs/performance.md](../docs/performance.md) has the latest. Read
+[docs/architecture.md](../docs/architecture.md) first.
+
+"The first design" is the plan that was written before any code, and is not kept here. A page that departs from it says what it was.
+
+**Running one task**
+
+- [Sealing a task in](sandbox-seal.md)
+- [Handing the turn between a node and its sandbox](sandbox-doorbell.md)
+- [The compiler driver](compiler-driver.md)
+- [Marks](marks.md)
+- [Ticks](ticks.md)
+- [A heap that children can allocate in](guest-heap.md)
+- [Keeping the libraries' bookkeeping out of conflicts](library-bookkeeping.md)
+- [Closures and return values](closures.md)
+- [The same program files on Intel and AMD](two-processors.md)
+
+**Memory and joins**
+
+- [Paging: the node decides, and blocks stay writable](paging.md)
+- [Joins: describe the merge, and let the reader do it](joins.md)
+- [Joining ahead](joining-ahead.md)
+- [Reducers: fold integers where they were made](reducers.md)
+- [Retiring old snapshots](retiring.md)
+- [Making `--memory` a bound](memory-budget.md)
+
+**Spreading work over nodes**
+
+- [The transport](transport.md)
+- [Scheduling: owners lend, idle nodes pull](scheduling.md)
+- [Fair share, priorities, and starting at once](fair-share.md)
+- [Finding blobs: ask down the fork tree](finding-blobs.md)
+- [Fetching over real links](fetching.md)
+- [Recovery: soft state, and results named by their task](recovery.md)
+- [Not waiting for a node that is paused or cut off](silent-nodes.md)
+- [Standalone mode: no daemon](standalone.md)
+
+**Keeping results**
+
+- [etcd's members, and who is alive](etcd-membership.md)
+- [Who leads a run, and who notices when it dies](leads.md)
+- [The input log on a cluster](input-log.md)
+- [The vault: packs under an SQLite index](vault.md)
+- [Acknowledgement, repair and collection](acknowledgement.md)
+- [Repair](repair.md)
+- [Adding, draining and replacing nodes](changing-a-cluster.md)
+- [Overload, intruders and fuzzing](security.md)
+
+**Looking back at a run**
+
+- [What a saved run keeps](trail.md)
+- [gdb on one task](debugger.md)
+- [The page, the timeline and the morning report](dashboard.md)
+
+**Testing and installing**
+
+- [Testing the contract from outside](contract-tests.md)
+- [The promise checker](promise-checker.md)
+- [The seeded simulator](simulator.md)
+- [Installing, services and batch jobs](installing.md)
+
+**Measuring**
+
+- [The baseline](baseline.md)
+- [What Tine costs on one core](overhead.md)
+- [What a task, a fork and a job cost](fixed-costs.md)
+- [The night: what it measures, and where its time goes](night.md)
+- [The night: where work runs, and what a dead lead takes with it](night-placement.md)
+- [Growing to a thousand nodes](growth.md)
+- [A fair race with Dask and MPI](peers.md)
