@@ -9,7 +9,7 @@
 
 namespace tine {
 
-inline constexpr std::uint8_t kCatalogProtocol = 1;
+inline constexpr std::uint8_t kCatalogProtocol = 2;
 
 // For a PeerRequest or a UserRequest.
 Bytes EncodeRequest(const auto& request) { return Encode(kCatalogProtocol, request); }

@@ -75,14 +75,20 @@ struct KeepRun {
   TINE_FIELDS(entry)
 };
 
-// As KeepRun, for many runs and with one sync; but it first fetches what it lacks. Answered, for each run, with why it
-// has not kept it, if so. kNotFound means that every source and holder says that it lacks a file.
+// As KeepRun, for many runs and with one sync; but it first fetches what it lacks.
 struct MendRuns {
-  using Reply = std::vector<std::optional<Error>>;
+  // It lacks so much that another node had better take its place.
+  struct Declined {
+    TINE_FIELDS()
+  };
+  // kNotFound means that every source and holder says that it lacks a file.
+  using Outcome = std::variant<Done, Declined, Error>;
+  using Reply = std::vector<Outcome>;
   struct Run {
     RunEntry entry;
     std::vector<NodeId> sources;  // Where to look, besides the entry's holders.
-    TINE_FIELDS(entry, sources)
+    bool may_decline = false;
+    TINE_FIELDS(entry, sources, may_decline)
   };
   std::vector<Run> runs;
   TINE_FIELDS(runs)

@@ -7,6 +7,23 @@ namespace {
 // than this is losing what it is given.
 constexpr unsigned kMaxCopiesPerNode = 8;
 
+PlacementKey KeyOfPart(const RunEntry& entry, const Part& part) {
+  return part.is_results ? KeyOf(entry.id) : KeyOf(part.file);
+}
+
+bool IsAsGood(std::span<const Member> holders, std::span<const Member> than, const ClusterView& view) {
+  const auto merits = [&](std::span<const Member> members) {
+    std::set<std::uint32_t> hosts;
+    std::size_t willing = 0;
+    for (const Member& member : members) {
+      hosts.insert(view.hosts[std::to_underlying(member.node)]);
+      willing += view.IsWilling(member.node);
+    }
+    return std::array{members.size(), hosts.size(), willing};
+  };
+  return std::ranges::equal(merits(holders), merits(than), std::greater_equal());
+}
+
 }  // namespace
 
 Proposal Proposal::ForRepair(RunEntry entry) {
@@ -46,6 +63,20 @@ void Proposal::OnAnswer(NodeId node, std::vector<FileRef> lacking) {
 
 void Proposal::OnFailure(NodeId node, Error error) { failures_.insert_or_assign(node, std::move(error)); }
 
+bool Proposal::MayDecline(NodeId node) const {
+  const auto has_restarted = [&](const Part& before, const Part& now) {
+    const auto earlier = std::ranges::find(before.holders, node, &Member::node);
+    return earlier != before.holders.end() && std::ranges::count(now.holders, *earlier) == 0;
+  };
+  if (!before_repair_ || declined_.contains(node)) return false;
+  for (std::size_t i = 0; i < entry_.parts.size(); ++i) {
+    if (has_restarted((*before_repair_)[i], entry_.parts[i])) return true;
+  }
+  return false;
+}
+
+void Proposal::OnDeclined(NodeId node) { declined_.try_emplace(node); }
+
 Result<> Proposal::ChooseHolders(const ClusterView& view) {
   for (std::size_t i = 0; i < entry_.parts.size(); ++i) {
     std::vector<Member>& holders = entry_.parts[i].holders;
@@ -58,16 +89,28 @@ Result<> Proposal::ChooseHolders(const ClusterView& view) {
   return {};
 }
 
-Result<std::vector<Member>> Proposal::HoldersOf(std::size_t part, const ClusterView& view) const {
-  const auto& [file, is_results, current] = entry_.parts[part];
-  std::vector<Member> holders = Place(view, is_results ? KeyOf(entry_.id) : KeyOf(file), current, failures_);
-  if (before_repair_) {
-    for (const Member& stayer : (*before_repair_)[part].holders) {
-      const bool listed = std::ranges::count(holders, stayer.node, &Member::node) > 0;
-      if (!listed && holders.size() < view.copies()) holders.push_back(stayer);
-    }
-    return holders;
+std::vector<Member> Proposal::HoldersInRepair(std::size_t part, const ClusterView& view) const {
+  const PlacementKey key = KeyOfPart(entry_, entry_.parts[part]);
+  const std::vector<Member>& before = (*before_repair_)[part].holders;
+  std::vector<Member> preferred = entry_.parts[part].holders;
+  preferred.insert(preferred.end(), before.begin(), before.end());
+  std::vector<Member> holders = Place(view, key, preferred, failures_);
+  // After any failure there is no time to be choosy: every other disk may be full.
+  if (!declined_.empty() && failures_.empty()) {
+    std::vector<Member> others = Place(view, key, preferred, declined_);
+    if (IsAsGood(others, holders, view)) holders = std::move(others);
   }
+  for (const Member& stayer : before) {
+    const bool listed = std::ranges::count(holders, stayer.node, &Member::node) > 0;
+    if (!listed && holders.size() < view.copies()) holders.push_back(stayer);
+  }
+  return holders;
+}
+
+Result<std::vector<Member>> Proposal::HoldersOf(std::size_t part, const ClusterView& view) const {
+  if (before_repair_) return HoldersInRepair(part, view);
+  std::vector<Member> holders =
+      Place(view, KeyOfPart(entry_, entry_.parts[part]), entry_.parts[part].holders, failures_);
   const bool makes_do = IsFinished(entry_.status) && !IsAnswer(entry_.status);
   if (holders.size() < (makes_do ? 1 : view.copies())) return std::unexpected(ExplainShortage(view, failures_));
   return holders;

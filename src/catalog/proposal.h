@@ -40,16 +40,23 @@ class Proposal {
   // `lacking` is empty if the node has kept the entry.
   void OnAnswer(NodeId node, std::vector<FileRef> lacking);
   void OnFailure(NodeId node, Error error);
+  // In a repair, a holder that has come back without its copy may decline, once, to fetch it again. Then all of the
+  // cluster makes up for an emptied disk, as it does for a dead node, rather than that one node. It is asked again only
+  // if no other can take its place as well, or one that was tried has failed.
+  bool MayDecline(NodeId node) const;
+  void OnDeclined(NodeId node);
 
   const RunEntry& entry() const { return entry_; }
 
  private:
   Result<> ChooseHolders(const ClusterView& view);
   Result<std::vector<Member>> HoldersOf(std::size_t part, const ClusterView& view) const;
+  std::vector<Member> HoldersInRepair(std::size_t part, const ClusterView& view) const;
 
   RunEntry entry_;
   std::optional<std::vector<Part>> before_repair_;
   Failures failures_;
+  Failures declined_;
   std::set<NodeId> kept_;  // Who has kept the entry with the nodes that it now lists.
   std::map<NodeId, std::vector<FileRef>> lacking_;
   std::map<NodeId, unsigned> copies_made_;

@@ -1,6 +1,7 @@
 #include "catalog/proposal.h"
 
 #include "catalog/example_cluster.h"
+#include "catalog/upkeep.h"
 
 namespace tine {
 namespace {
@@ -92,6 +93,49 @@ TEST(Proposal, ARepairNeverTakesACopyAway) {
   for (const NodeId node : Asked(repair, view)) repair.OnAnswer(node, {});
   EXPECT_TRUE(std::holds_alternative<Proposal::Secured>(*repair.Next(view)));
   EXPECT_TRUE(repair.entry().acknowledged());
+}
+
+// The first holder of the results comes back, and declines whenever it may. Returns whether it still holds a part.
+bool StaysThoughItDeclines(ClusterView view, const Failures& failing = {}) {
+  Proposal repair = Proposal::ForRepair(*CarryOut(AnsweredRun(RunStage::kSettled), view));
+  const std::vector<NodeId> before = NodesOf(repair.entry().results()->holders);
+  Restart(view, before[0]);
+  while (!std::holds_alternative<Proposal::Secured>(*repair.Next(view))) {
+    for (const NodeId node : Asked(repair, view)) {
+      if (repair.MayDecline(node)) {
+        EXPECT_EQ(node, before[0]);
+        repair.OnDeclined(node);
+      } else if (failing.contains(node) && std::ranges::count(before, node) == 0) {
+        repair.OnFailure(node, failing.at(node));
+      } else {
+        repair.OnAnswer(node, {});
+      }
+    }
+  }
+  for (const Part& part : repair.entry().parts) EXPECT_EQ(CopiesOf(part, view).proven, 3);
+  return std::ranges::count(repair.entry().Holders(), before[0]) > 0;
+}
+
+TEST(Proposal, AHolderThatDeclinesIsReplaced) { EXPECT_FALSE(StaysThoughItDeclines(ViewOf(9))); }
+
+TEST(Proposal, AHolderThatDeclinesStaysIfNoOtherIsAsGood) {
+  EXPECT_TRUE(StaysThoughItDeclines(ViewOf(3)));
+
+  Failures all_full;
+  for (const NodeId node : ViewOf(9).LiveNodes()) all_full[node] = kDiskFull;
+  EXPECT_TRUE(StaysThoughItDeclines(ViewOf(9), all_full));
+}
+
+TEST(Proposal, AHolderThatDeclinesStaysIfItsHostHasNoOtherNode) {
+  ClusterView view = ViewOf(4);
+  view.hosts = {0, 1, 2, 2};
+  RunEntry entry = *CarryOut(AnsweredRun(RunStage::kSettled), view);
+  Proposal repair = Proposal::ForRepair(std::move(entry));
+  Restart(view, NodeId{0});
+  EXPECT_THAT(Asked(repair, view), ElementsAre(NodeId{0}));
+  repair.OnDeclined(NodeId{0});
+  EXPECT_THAT(Asked(repair, view), ElementsAre(NodeId{0}));
+  EXPECT_FALSE(repair.MayDecline(NodeId{0}));
 }
 
 TEST(Proposal, TwoNodesNeverAcknowledge) {

@@ -2,15 +2,9 @@
 
 #include "catalog/proposal.h"
 #include "catalog/transfer.h"
-#include "node/pull.h"
 
 namespace tine {
 namespace {
-
-using namespace std::chrono_literals;
-
-// The record, then the files that it names, and then what a damaged index of one of those had hidden.
-constexpr int kFetchingRounds = 3;
 
 void Perform(const Proposal::AskToKeep& ask, Proposal& proposal, Courier& courier) {
   auto replies = courier.AskAll(ask.nodes, KeepRun{proposal.entry()});
@@ -27,61 +21,6 @@ Result<> Perform(const Proposal::Copy& copy, Proposal& proposal, Courier& courie
   }
   for (const auto& [node, error] : TRY(failures)) proposal.OnFailure(node, error);
   return {};
-}
-
-// The holders of the file's own part come first.
-std::vector<NodeId> SourcesOf(const FileRef& file, const MendRuns::Run& run, const ClusterView& view) {
-  const auto found = std::ranges::find(run.entry.parts, file, &Part::file);
-  const Part& part = found != run.entry.parts.end() ? *found : *run.entry.results();
-  return view.LiveFirst(NodesOf(part.holders), view.LiveFirst(run.sources, run.entry.Holders()));
-}
-
-bool Lacks(const Result<Holdings::Stock>& stock) { return stock && !stock->lacking.empty(); }
-
-// Each stock belongs to the run in its place. One whose file cannot be had becomes that error.
-void FetchLacking(const Catalog& catalog, std::span<const MendRuns::Run> runs,
-                  std::span<Result<Holdings::Stock>> stocks, Errand& errand) {
-  const std::shared_ptr<const ClusterView> view = catalog.peers.view();
-  std::vector<WantedFile> wanted;
-  std::map<Hash, std::size_t> places;  // In `wanted`, where a file that runs share is only once.
-  for (std::size_t i = 0; i < runs.size(); ++i) {
-    if (!Lacks(stocks[i])) continue;
-    catalog.holdings.Expect(stocks[i]->lacking, After(0s));
-    for (const FileRef& file : stocks[i]->lacking) {
-      const auto [place, is_new] = places.try_emplace(file.root, wanted.size());
-      if (is_new) wanted.push_back({file});
-      std::vector<NodeId>& sources = wanted[place->second].sources;
-      sources = view->LiveFirst(std::move(sources), SourcesOf(file, runs[i], *view));
-      std::erase(sources, catalog.peers.self());
-    }
-  }
-  const Result<std::vector<Result<>>> outcomes = PullFiles(errand, wanted, catalog.vault);
-  for (Result<Holdings::Stock>& stock : stocks) {
-    for (std::size_t i = 0; stock && i < stock->lacking.size(); ++i) {
-      const Result<> outcome =
-          outcomes ? (*outcomes)[places.at(stock->lacking[i].root)] : std::unexpected(outcomes.error());
-      if (!outcome) stock = std::unexpected(outcome.error());
-    }
-  }
-}
-
-// The runs go through each step together, since a step waits for the disk once however many files it has.
-std::vector<Result<Holdings::Stock>> FetchShares(const Catalog& catalog, std::span<const MendRuns::Run> runs,
-                                                 Errand& errand) {
-  std::vector<RunEntry> entries;
-  for (const MendRuns::Run& run : runs) entries.push_back(run.entry);
-  std::vector<Result<Holdings::Stock>> stocks = catalog.holdings.TakeStock(entries);
-  for (int round = 0; round < kFetchingRounds && std::ranges::any_of(stocks, Lacks); ++round) {
-    FetchLacking(catalog, runs, stocks, errand);
-    std::vector<Result<Holdings::Stock>> afterwards = catalog.holdings.TakeStock(entries);
-    for (std::size_t i = 0; i < stocks.size(); ++i) {
-      if (stocks[i]) stocks[i] = std::move(afterwards[i]);
-    }
-  }
-  std::ranges::replace_if(stocks, Lacks,
-                          Fail(ErrorKind::kUnavailable, "{} does not keep what it fetches; check its disk",
-                               ToString(catalog.peers.self())));
-  return stocks;
 }
 
 }  // namespace
@@ -103,19 +42,6 @@ Result<> Catalog::Secure(RunEntry& entry, const std::stop_token& stop, const Fai
     }
   }
   return Fail(ErrorKind::kCancelled, "stopped");
-}
-
-MendRuns::Reply Catalog::Mend(const MendRuns& request, const std::stop_token& stop) const {
-  MendRuns::Reply errors;
-  std::vector<Holdings::Stock> whole;
-  Errand errand(peers, stop);
-  for (Result<Holdings::Stock>& stock : FetchShares(*this, request.runs, errand)) {
-    errors.push_back(stock ? std::nullopt : std::optional(stock.error()));
-    if (stock) whole.push_back(*std::move(stock));
-  }
-  if (const Result<> pinned = holdings.Pin(whole); !pinned)
-    std::ranges::replace_if(errors, std::logical_not(), pinned.error());
-  return errors;
 }
 
 void Catalog::TellLeadOf(const StoredEntry& stored) const {

@@ -20,9 +20,6 @@ struct Catalog {
   // worth asking.
   Result<> Secure(RunEntry& entry, const std::stop_token& stop, const Failures& failures = {}) const;
 
-  // See MendRuns.
-  MendRuns::Reply Mend(const MendRuns& request, const std::stop_token& stop) const;
-
   // Sends the entry to the node that it names as lead.
   void TellLeadOf(const StoredEntry& stored) const;
 };

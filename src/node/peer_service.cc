@@ -1,5 +1,6 @@
 #include "node/peer_service.h"
 
+#include "node/mend.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -76,7 +77,7 @@ void PeerService::Serve(KeepRun request, Respond<KeepRun> respond) {
 
 void PeerService::Serve(MendRuns request, Respond<MendRuns> respond) {
   RespondFrom(repairs_, std::move(respond),
-              [this, request = std::move(request)] { return catalog_.Mend(request, {}); });
+              [this, request = std::move(request)] { return Mend(catalog_, request, {}); });
 }
 
 void PeerService::Serve(RecallRun request, Respond<RecallRun> respond) {

@@ -8,8 +8,9 @@
 namespace tine {
 namespace {
 
-// Each round replaces the nodes that failed in the last. If a run's sources cannot be reached, every node would.
-constexpr int kMostRounds = 6;
+// Each round replaces the nodes that failed or declined in the last. If a run's sources cannot be reached, every node
+// would.
+constexpr int kMostRounds = 7;
 
 struct Repair {
   StoredEntry before;
@@ -18,8 +19,10 @@ struct Repair {
   bool file_lost = false;
   std::string trouble = "no other node can take a copy";
 
-  void OnOutcome(NodeId node, const std::optional<Error>& error) {
-    if (!error) return proposal.OnAnswer(node, {});
+  void OnOutcome(NodeId node, const MendRuns::Outcome& outcome) {
+    if (std::holds_alternative<MendRuns::Declined>(outcome)) return proposal.OnDeclined(node);
+    const Error* error = std::get_if<Error>(&outcome);
+    if (error == nullptr) return proposal.OnAnswer(node, {});
     proposal.OnFailure(node, *error);
     file_lost |= error->kind == ErrorKind::kNotFound;
     trouble = error->message;
@@ -36,7 +39,8 @@ bool Advance(std::vector<Repair>& repairs, const ClusterView& view, Errand& erra
     repair.secured = std::holds_alternative<Proposal::Secured>(step);
     if (repair.secured) continue;
     for (const NodeId node : std::get<Proposal::AskToKeep>(step).nodes) {
-      requests[node].runs.push_back({repair.proposal.entry(), repair.before.entry.Holders()});
+      requests[node].runs.push_back(
+          {repair.proposal.entry(), repair.before.entry.Holders(), repair.proposal.MayDecline(node)});
       askers[node].push_back(&repair);
     }
   }

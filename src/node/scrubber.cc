@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "base/wakeup.h"
+#include "node/mend.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -35,7 +36,8 @@ Result<> ScrubRun(const Catalog& catalog, RunId run, Findings& findings, const s
   spdlog::warn("run {}: the copy here is damaged", ToString(run));
   const Result<StoredEntry> current = catalog.table.Read(run);
   const MendRuns request{{{current && current->revision != 0 ? current->entry : TRY(held).entry}}};
-  if (const std::optional<Error> error = catalog.Mend(request, stop).front()) return std::unexpected(*error);
+  const MendRuns::Outcome outcome = Mend(catalog, request, stop).front();
+  if (const Error* error = std::get_if<Error>(&outcome)) return std::unexpected(*error);
   spdlog::info("run {}: mended", ToString(run));
   return {};
 }

@@ -98,9 +98,9 @@ TEST(WholeNodes, TwoOldCopiesOfALogDoNotVouchForEachOther) {
   });
 }
 
-// Three disks go for good, one every 15 s, while other nodes keep restarting. So every run needs repair all the time.
-TEST(WholeNodes, RepairKeepsUpWithNodesThatNeverReturn) {
-  ForEachSeed(3, [](std::uint64_t seed) {
+// Saves a hundred runs on nine nodes, calls `strike`, and reads them all.
+void CheckRunsOutlast(const std::function<void(SimulatedCluster&)>& strike) {
+  ForEachSeed(3, [&](std::uint64_t seed) {
     Check(seed, 9, [&](SimulatedCluster& cluster) {
       std::deque<ModelClient> clients;
       std::size_t done = 0;
@@ -112,18 +112,38 @@ TEST(WholeNodes, RepairKeepsUpWithNodesThatNeverReturn) {
       };
       while (clients.size() < 100) clients.emplace_back(cluster, schedule::testing::RandomProgram(seed, 2));
       for_each_client([](ModelClient& client) { client.Submit(), client.Wait(); });
-      for (const NodeId lost : NodesOf(std::vector(cluster.entries().begin()->second.results()->holders))) {
-        cluster.Crash(lost, 24h);
-        for (int restarts = 0; restarts < 5; ++restarts) {
-          cluster.Crash(NodeId(cluster.Below(9)), 500ms);
-          cluster.RunFor(3s);
-        }
-      }
+      strike(cluster);
       for_each_client([&](ModelClient& client) {
         while (!client.Verify()) cluster.threads().Sleep(1s);
       });
       if (done < clients.size()) cluster.Breach("a run was lost");
     });
+  });
+}
+
+// Three disks go for good, one every 15 s, while other nodes keep restarting. So every run needs repair all the time.
+TEST(WholeNodes, RepairKeepsUpWithNodesThatNeverReturn) {
+  CheckRunsOutlast([](SimulatedCluster& cluster) {
+    for (const NodeId lost : NodesOf(std::vector(cluster.entries().begin()->second.results()->holders))) {
+      cluster.Crash(lost, 24h);
+      for (int restarts = 0; restarts < 5; ++restarts) {
+        cluster.Crash(NodeId(cluster.Below(9)), 500ms);
+        cluster.RunFor(3s);
+      }
+    }
+  });
+}
+
+// Two at a time, every 15 s, until each disk has been emptied.
+TEST(WholeNodes, RepairKeepsUpWithNodesThatReturnEmpty) {
+  CheckRunsOutlast([](SimulatedCluster& cluster) {
+    for (std::uint32_t first = 0; first < 9; first += 2) {
+      for (const NodeId node : {NodeId{first}, NodeId{(first + 1) % 9}}) {
+        cluster.Crash(node, 500ms);
+        cluster.disk(node).Empty();
+      }
+      cluster.RunFor(15s);
+    }
   });
 }
 

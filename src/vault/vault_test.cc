@@ -113,6 +113,19 @@ TEST_F(VaultTest, SparesAnUploadDuringItsGraceAndNeverSavesARunWithoutItsBlobs) 
   EXPECT_TRUE(vault->ListManifests()->empty());
 }
 
+TEST_F(VaultTest, TakesStockOfManyFilesWithOneWrite) {
+  const auto vault = Open();
+  std::vector<FileRef> files;
+  for (int seed = 0; seed < 20; ++seed) files.push_back(*WriteFile(*vault, RandomBytes(2 * kChunkBytes, seed)));
+  MemoryBlobs elsewhere;
+  const FileRef partial = *WriteFile(elsewhere, RandomBytes(2 * kChunkBytes, 20));
+  ASSERT_TRUE(vault->Put(elsewhere.Get({partial.root})->bytes()));
+  files.insert(files.begin() + 5, partial);
+
+  EXPECT_EQ(vault->Lacking(files), std::vector{partial});
+  EXPECT_EQ(std::distance(fs::directory_iterator(folder_ / "packs"), {}), 1);
+}
+
 TEST_F(VaultTest, ForgetsADamagedChunkAndTakesItAgain) {
   const auto vault = Open();
   const Bytes program = RandomBytes(3 * kChunkBytes, 3);

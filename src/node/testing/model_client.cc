@@ -10,9 +10,10 @@ using namespace std::chrono_literals;
 ModelClient::ModelClient(SimulatedCluster& cluster, schedule::testing::ModelProgram program)
     : cluster_(cluster), program_(std::move(program)), run_{cluster.dice().Roll() >> 16} {
   cluster.Define(run_, program_);
-  // Every job shares the inputs. A large program goes in a pack, rather than in the vault's index.
+  // Every job shares the inputs. A large program goes in a pack, rather than in the vault's index; and an emptied
+  // holder declines it.
   Bytes text = Encode(run_);
-  if (cluster.dice().OneIn(4)) text.resize(kChunkBytes + 1);
+  if (cluster.dice().OneIn(4)) text.resize(2 * kChunkBytes + 1);
   spec_.job.program = WriteFile(files_, text).value();
   for (const auto& [hash, blob] : schedule::testing::SavedBlobs()) {
     spec_.job.inputs[hash.Hex()] = WriteFile(files_, blob).value();

@@ -1,0 +1,137 @@
+#include "node/mend.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/pull.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The record, then the files that it names, and then what a damaged index of one of those had hidden.
+constexpr int kFetchingRounds = 3;
+// To move a run costs each of its holders a new manifest, which is about as much work as to fetch this.
+constexpr std::uint64_t kMostBytesNotDeclined = 128 << 10;
+
+// The holders of the file's own part come first.
+std::vector<NodeId> SourcesOf(const FileRef& file, const MendRuns::Run& run, const ClusterView& view) {
+  const auto found = std::ranges::find(run.entry.parts, file, &Part::file);
+  const Part& part = found != run.entry.parts.end() ? *found : *run.entry.results();
+  return view.LiveFirst(NodesOf(part.holders), view.LiveFirst(run.sources, run.entry.Holders()));
+}
+
+// One call of Mend. The runs go through each step together, since a step waits for the disk once however many files it
+// has. A run leaves `open_` as soon as it has failed or is declined.
+class Mending {
+ public:
+  Mending(const Catalog& catalog, std::span<const MendRuns::Run> runs, const std::stop_token& stop)
+      : catalog_(catalog), runs_(runs), errand_(catalog.peers, stop), outcomes_(runs.size()) {
+    for (std::size_t run = 0; run < runs.size(); ++run) open_[run] = {runs[run].entry};
+  }
+
+  MendRuns::Reply Run() {
+    for (int round = 0; TakeStock() && round < kFetchingRounds; ++round) {
+      DeclineTheBulky();
+      FetchLacking();
+    }
+    CloseIf([&](std::size_t /*run*/, const Holdings::Stock& stock) -> std::optional<MendRuns::Outcome> {
+      if (stock.lacking.empty()) return std::nullopt;
+      return Error{ErrorKind::kUnavailable,
+                   ToString(catalog_.peers.self()) + " does not keep what it fetches; check its disk"};
+    });
+    std::vector<Holdings::Stock> whole;
+    for (auto& [run, stock] : open_) whole.push_back(std::move(stock));
+    if (const Result<> pinned = catalog_.holdings.Pin(whole); !pinned) {
+      for (const auto& [run, stock] : open_) outcomes_[run] = pinned.error();
+    }
+    if (fetched_files_ > 0) spdlog::info("fetched {} files, {} KiB, for repair", fetched_files_, fetched_bytes_ >> 10);
+    return std::move(outcomes_);
+  }
+
+ private:
+  // Whether anything is lacking.
+  bool TakeStock() {
+    std::vector<RunEntry> entries;
+    for (const auto& [run, stock] : open_) entries.push_back(stock.entry);
+    std::vector<Result<Holdings::Stock>> stocks = catalog_.holdings.TakeStock(entries);
+    auto next = stocks.begin();
+    bool lacks = false;
+    CloseIf([&](std::size_t /*run*/, Holdings::Stock& stock) -> std::optional<MendRuns::Outcome> {
+      Result<Holdings::Stock>& taken = *next++;
+      if (!taken) return taken.error();
+      stock = *std::move(taken);
+      lacks |= !stock.lacking.empty();
+      return std::nullopt;
+    });
+    return lacks;
+  }
+
+  // Runs that share a file share its cost. A file whose root is here is only damaged, and costs next to nothing.
+  void DeclineTheBulky() {
+    std::map<Hash, std::uint64_t> sharers;
+    for (const auto& [run, stock] : open_) {
+      for (const FileRef& file : stock.lacking) ++sharers[file.root];
+    }
+    CloseIf([&](std::size_t run, const Holdings::Stock& stock) -> std::optional<MendRuns::Outcome> {
+      std::uint64_t bytes = 0;
+      for (const FileRef& file : stock.lacking) {
+        if (!catalog_.vault.Contains(file.root).value_or(false)) bytes += file.size / sharers.at(file.root);
+      }
+      if (runs_[run].may_decline && bytes > kMostBytesNotDeclined) return MendRuns::Declined();
+      return std::nullopt;
+    });
+  }
+
+  void FetchLacking() {
+    const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
+    std::vector<WantedFile> wanted;
+    std::map<Hash, std::size_t> places;  // In `wanted`, where a file that runs share is only once.
+    for (const auto& [run, stock] : open_) {
+      catalog_.holdings.Expect(stock.lacking, After(0s));
+      for (const FileRef& file : stock.lacking) {
+        const auto [place, is_new] = places.try_emplace(file.root, wanted.size());
+        if (is_new) wanted.push_back({file});
+        std::vector<NodeId>& sources = wanted[place->second].sources;
+        sources = view->LiveFirst(std::move(sources), SourcesOf(file, runs_[run], *view));
+        std::erase(sources, catalog_.peers.self());
+      }
+    }
+    const Result<std::vector<Result<>>> pulled = PullFiles(errand_, wanted, catalog_.vault);
+    for (std::size_t i = 0; pulled && i < wanted.size(); ++i) {
+      if ((*pulled)[i]) ++fetched_files_, fetched_bytes_ += wanted[i].file.size;
+    }
+    CloseIf([&](std::size_t /*run*/, const Holdings::Stock& stock) -> std::optional<MendRuns::Outcome> {
+      for (const FileRef& file : stock.lacking) {
+        if (!pulled) return pulled.error();
+        if (const Result<>& outcome = (*pulled)[places.at(file.root)]; !outcome) return outcome.error();
+      }
+      return std::nullopt;
+    });
+  }
+
+  // Calls `judge` with each open run in order, and closes those to which it gives an outcome.
+  void CloseIf(const std::function<std::optional<MendRuns::Outcome>(std::size_t, Holdings::Stock&)>& judge) {
+    for (auto open = open_.begin(); open != open_.end();) {
+      std::optional<MendRuns::Outcome> outcome = judge(open->first, open->second);
+      if (outcome) outcomes_[open->first] = *outcome;
+      open = outcome ? open_.erase(open) : std::next(open);
+    }
+  }
+
+  const Catalog& catalog_;
+  const std::span<const MendRuns::Run> runs_;
+  Errand errand_;
+  std::map<std::size_t, Holdings::Stock> open_;  // By their places in `runs_`.
+  MendRuns::Reply outcomes_;
+  std::size_t fetched_files_ = 0;
+  std::uint64_t fetched_bytes_ = 0;
+};
+
+}  // namespace
+
+MendRuns::Reply Mend(const Catalog& catalog, const MendRuns& request, const std::stop_token& stop) {
+  return Mending(catalog, request.runs, stop).Run();
+}
+
+}  // namespace tine
