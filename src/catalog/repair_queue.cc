@@ -70,7 +70,8 @@ void RepairQueue::OnDone(RunId run, bool repaired, Time now) {
   taken_.erase(run);
   if (repaired) return;
   Failed& failed = failed_[run];
-  failed.pause = std::clamp(2 * failed.pause, kFirstPause, kLongestPause);
+  // A quarter longer each time, so that the end of an outage is noticed within a quarter of its length.
+  failed.pause = std::clamp(failed.pause + failed.pause / 4, kFirstPause, kLongestPause);
   failed.not_before = now + failed.pause;
 }
 
