@@ -139,6 +139,7 @@ def test_a_run_of_60000_tasks_is_drawn_and_paged_without_a_cluster(tine, compile
     browser.open(start_dashboard(tine, run[:6])[1])
     legend = browser.await_text(".legend", "finished")
     assert sum(int(number.replace(",", "")) for number in re.findall(r": ([\d,]+)", legend)) == 60_001
+    assert "failed: 1" in legend  # Though it is so short that it shares its bar.
 
     def picture():
         return browser.driver.execute_script("return document.querySelector('canvas').toDataURL()")

@@ -53,11 +53,11 @@ export class Plot {
     this.#timeline = timeline;
     this.element.hidden = timeline.spans.length === 0;
     this.#note.textContent = `Drag a box to zoom. ${note} ${timeline.complete ? '' : 'Later attempts did not fit.'}`;
-    const entries = [...timeline.spansByKind].filter(([, spans]) => spans.length > 0);
-    fill(this.#legend, entries.map(([kind, spans]) => h(
+    const entries = [...timeline.attemptsByKind].filter(([, attempts]) => attempts > 0);
+    fill(this.#legend, entries.map(([kind, attempts]) => h(
       'span',
       styled(h('i'), {background: `var(${kind.colour})`}),
-      `${kind.label}: ${count(spans.reduce((sum, span) => sum + span.attempts, 0))}`,
+      `${kind.label}: ${count(attempts)}`,
     )));
     this.mark(this.#markedTask);
   }

@@ -49,10 +49,22 @@ export class Timeline {
       top: tops.get(nodes[i]) + lanes[i],
     }));
     this.spansByKind = new Map(KINDS.map((kind) => [kind, this.spans.filter((span) => span.kind === kind)]));
+    this.#countAttempts(failures);
   }
 
   attemptsAt(task) {
     return this.spans.filter((span) => span.task === task);
+  }
+
+    // A short task that failed may have no bar of its own, but one that it shares with others that finished.
+  #countAttempts(failures) {
+    const total = (spans) => spans.reduce((sum, span) => sum + span.attempts, 0);
+    const counts = new Map(KINDS.map((kind) => [kind, total(this.spansByKind.get(kind))]));
+    const alone = new Set(this.spans.filter((span) => span.attempts === 1).map((span) => span.task));
+    const sharing = total(this.spansByKind.get(FINISHED).filter((span) => span.attempts > 1));
+    const hidden = Math.min(sharing, [...failures].filter((task) => !alone.has(task)).length);
+    counts.set(FAILED, counts.get(FAILED) + hidden).set(FINISHED, counts.get(FINISHED) - hidden);
+    this.attemptsByKind = counts;
   }
 
   #layOut(nodes, lanes) {
