@@ -99,7 +99,7 @@ unit-test: all
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress
 
 system-test: examples plain-examples | test-packages
-	TINE_BUILD=$(abspath $(BUILD)) /usr/bin/python3 -m pytest tests -q -n $$(( ($(JOBS) + 7) / 4 ))
+	TINE_BUILD=$(abspath $(BUILD)) /usr/bin/python3 -m pytest tests -q -n $$(( $(JOBS) < 12 ? $(JOBS) * 2 / 3 + 1 : 9 ))
 
 # make fuzz FUZZ_SECONDS=600 FUZZERS="scheduler vault". What they learn and find is kept in build-asan/fuzz/.
 FUZZERS ?= $(shell sed -n 's/^tine_fuzzer(\([a-z_]*\).*/\1/p' fuzz/CMakeLists.txt)
