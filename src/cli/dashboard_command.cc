@@ -67,7 +67,7 @@ Result<ExitCode> Show(const Flags& flags) {
   if (!flags.run.empty()) address += "#run/" + ToString(TRY(ResolveRun(*TRY(OpenService(flags.cluster)), flags.run)));
 
   const Interruption interruption;
-  std::cout << address << std::endl;
+  std::cout << address << '\n' << std::flush;
   std::cerr << "tine: the page is at that address, for you alone, until you press Ctrl-C\n";
   std::optional<ScratchFolder> redirect;
   if (!flags.no_browser && HasBrowser()) redirect.emplace(TRY(OpenInBrowser(address)));

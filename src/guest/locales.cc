@@ -37,7 +37,7 @@ void MakeLast(Locale& locale) {
 
 template <class T>
 Range RangeOf(const T* first, std::size_t count = 1) {
-  return {AddressOf(first), AddressOf(first + count)};
+  return {reinterpret_cast<Address>(first), reinterpret_cast<Address>(first + count)};
 }
 
 // The tables that a ctype<char> fills when it first widens or narrows a character.

@@ -60,7 +60,7 @@ class Host : public TaskHost, private TaskLog {
       return shown;
     }
     const std::uint32_t most = in_order_ ? 1 : 1 + random_() % 12;
-    const Siblings next{join.index, Following(join.first_child, join.index, join.end, most)};
+    Siblings next{join.index, Following(join.first_child, join.index, join.end, most)};
     for (std::uint32_t i = 0; i < next.results.size(); ++i) HandOver(join.first_child + join.index + i);
     return next;
   }
