@@ -65,9 +65,13 @@ planted-bugs: | packages
 bench-overhead: examples plain-examples
 	/usr/bin/python3 bench/overhead.py --build $(BUILD) --plain-cxx "$(PLAIN_CXX)"
 
-# make bench-merge-storm ARGS="--scale 0.1"; also bench-straggler, bench-hot-snapshot, bench-full-size, bench-empty-tasks, bench-fixed-costs and bench-replay.
+# make bench-merge-storm ARGS="--scale 0.1", and likewise for each script in bench/scale.
 bench-%: all
 	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/scale/$(subst -,_,$*).py $(ARGS)
+
+# What a lost or paused node costs.
+bench-losses bench-repair bench-waits: bench-%: all
+	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/stall/$*.py $(ARGS)
 
 bench-long-tasks: $(BUILD)/plain/long_tasks
 $(BUILD)/plain/long_tasks: bench/scale/long_tasks.cc | packages
@@ -102,7 +106,7 @@ system-test: examples plain-examples | test-packages
 	TINE_BUILD=$(abspath $(BUILD)) /usr/bin/python3 -m pytest tests -q -n $$(( $(JOBS) < 12 ? $(JOBS) * 2 / 3 + 1 : 9 ))
 
 # make fuzz FUZZ_SECONDS=600 FUZZERS="scheduler vault". What they learn and find is kept in build-asan/fuzz/.
-FUZZERS ?= $(shell sed -n 's/^tine_fuzzer(\([a-z_]*\).*/\1/p' fuzz/CMakeLists.txt)
+FUZZERS ?= $(shell grep -oP '^tine_fuzzer.\K\w+' fuzz/CMakeLists.txt)
 FUZZ_SECONDS ?= 60
 fuzz: | packages
 	cmake --preset asan && cmake --build build-asan -j $(JOBS) --target fuzzers

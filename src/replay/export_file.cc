@@ -11,13 +11,13 @@ namespace tine {
 namespace {
 
 constexpr std::string_view kMagic = "tine run";
-constexpr std::uint64_t kVersion = 2;
+
 constexpr std::uint64_t kMostManifestBytes = 256 << 20;
 
 // Little-endian, like every processor that Tine runs on.
 struct Header {
   std::array<char, kMagic.size()> magic{};
-  std::uint64_t version = kVersion;
+  std::uint64_t version = kExportVersion;
   std::uint64_t manifest_bytes = 0;
   Hash manifest_hash;
 };
@@ -103,8 +103,9 @@ Result<> ExportFile::ReadManifest() {
   if (!kMagic.starts_with(AsText(start))) return Fail(ErrorKind::kBadInput, "it is not an exported run");
   Header header;
   std::memcpy(&header, TRY(Take(sizeof header)).data(), sizeof header);
-  if (header.version != kVersion) {
-    return Fail(ErrorKind::kBadInput, "its format is version {}, and this Tine reads {}", header.version, kVersion);
+  if (header.version != kExportVersion) {
+    return Fail(ErrorKind::kBadInput, "its format is version {}, and this Tine reads {}", header.version,
+                kExportVersion);
   }
   const Bytes encoded = header.manifest_bytes <= kMostManifestBytes ? TRY(Take(header.manifest_bytes)) : Bytes();
   if (HashBytes(encoded) != header.manifest_hash) {
