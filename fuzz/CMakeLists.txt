@@ -15,7 +15,7 @@ endfunction()
 
 tine_fuzzer(decoders 20000 tine_catalog tine_net)
 tine_fuzzer(scheduler 2000 tine_schedule)
-tine_fuzzer(requests 20 tine_node)
+tine_fuzzer(requests 20 tine_node tine_net_testing)
 tine_fuzzer(program 300 tine_dwarf tine_specimen)
 tine_fuzzer(fault_reports 20000 tine_sandbox tine_specimen)
 tine_fuzzer(gate_calls 100 tine_task)

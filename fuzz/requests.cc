@@ -6,7 +6,7 @@
 
 #include "choices.h"
 #include "etcd/memory_store.h"
-#include "net/memory_network.h"
+#include "net/testing/memory_network.h"
 #include "node/roles.h"
 #include "store/memory_blobs.h"
 #include "target.h"

@@ -5,7 +5,7 @@
 #include "base/small_file.h"
 #include "cluster/cluster_folder.h"
 #include "cluster/plan.h"
-#include "net/test_nodes.h"
+#include "net/testing/test_nodes.h"
 
 namespace tine {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "etcd/memory_store.h"
-#include "net/test_nodes.h"
+#include "net/testing/test_nodes.h"
 
 namespace tine::etcd {
 namespace {

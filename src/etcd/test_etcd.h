@@ -7,7 +7,7 @@
 
 #include "etcd/client.h"
 #include "etcd/member.h"
-#include "net/test_nodes.h"
+#include "net/testing/test_nodes.h"
 
 namespace tine::etcd {
 

@@ -6,7 +6,7 @@
 
 #include "net/blocking_stream.h"
 #include "net/frame.h"
-#include "net/test_nodes.h"
+#include "net/testing/test_nodes.h"
 
 namespace tine {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <future>
 
-#include "net/memory_network.h"
-#include "net/test_nodes.h"
+#include "net/testing/memory_network.h"
+#include "net/testing/test_nodes.h"
 
 namespace tine {
 namespace {

@@ -7,7 +7,7 @@
 #include <mutex>
 
 #include "base/codec.h"
-#include "net/test_nodes.h"
+#include "net/testing/test_nodes.h"
 
 namespace tine {
 namespace {

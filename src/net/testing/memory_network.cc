@@ -1,4 +1,4 @@
-#include "net/memory_network.h"
+#include "net/testing/memory_network.h"
 
 #include <condition_variable>
 #include <deque>
