@@ -12,14 +12,14 @@ constexpr std::uint64_t kBatchFileBytes = 256 << 20;
 constexpr RepairQueue::Time::duration kFirstPause = 1s;
 constexpr RepairQueue::Time::duration kLongestPause = 30s;
 
-std::vector<FileRef> FilesInDoubt(const RunEntry& entry, const ClusterView& view) {
-  std::vector<FileRef> files;
+std::map<Hash, std::uint64_t> BytesInDoubt(const RunEntry& entry, const ClusterView& view) {
+  std::map<Hash, std::uint64_t> bytes;
   for (const Part& part : entry.parts) {
     const auto proven = std::ranges::count_if(
         part.holders, [&](const Member& holder) { return view.IsLive(holder) && view.IsWilling(holder.node); });
-    if (std::cmp_less(proven, view.copies())) files.push_back(part.file);
+    if (std::cmp_less(proven, view.copies())) bytes[part.file.root] = part.bytes();
   }
-  return files;
+  return bytes;
 }
 
 }  // namespace
@@ -40,7 +40,7 @@ std::size_t RepairQueue::Plan(std::span<const StoredEntry> runs, const ClusterVi
       urgency.any = std::min(urgency.any, copies);
       if (covered.emplace(part.file.root, NodesOf(part.holders)).second) urgency.own = std::min(urgency.own, copies);
     }
-    waiting_.push_back({entry.id, urgency, EncodeEntry(entry).size(), FilesInDoubt(entry, view)});
+    waiting_.push_back({entry.id, urgency, EncodeEntry(entry).size(), BytesInDoubt(entry, view)});
   }
   std::erase_if(failed_, [&](const auto& failed) { return !needy.contains(failed.first); });
   std::ranges::sort(waiting_, {}, &Waiting::urgency);
@@ -55,7 +55,7 @@ std::vector<RunId> RepairQueue::TakeBatch() {
   for (; !waiting_.empty() && batch.size() < kBatchRuns; waiting_.pop_front()) {
     const Waiting& next = waiting_.front();
     std::uint64_t new_bytes = 0;
-    for (const FileRef& file : next.files) new_bytes += files.insert(file.root).second ? file.size : 0;
+    for (const auto& [root, bytes] : next.bytes) new_bytes += files.insert(root).second ? bytes : 0;
     entry_bytes += next.entry_bytes;
     // Runs that share one large input go together, since it is copied once.
     const bool adds_much = new_bytes > kBatchFileBytes / kBatchRuns && file_bytes + new_bytes > kBatchFileBytes;

@@ -38,7 +38,7 @@ class RepairQueue {
     RunId run;
     Urgency urgency;
     std::size_t entry_bytes;
-    std::vector<FileRef> files;  // Of the parts that may have to be read or copied.
+    std::map<Hash, std::uint64_t> bytes;  // Of the parts that may have to be read or copied, by their files' roots.
   };
   struct Failed {
     Time not_before;

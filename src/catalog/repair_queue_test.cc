@@ -71,6 +71,15 @@ TEST_F(RepairQueueTest, ALargeFileGoesWithOnlyTheRunsThatShareIt) {
   EXPECT_THAT(queue_.TakeBatch(), ElementsAre(RunId{2}, RunId{3}));
 }
 
+TEST_F(RepairQueueTest, ResultsAreAsLargeAsTheFilesThatTheyName) {
+  for (const std::uint64_t run : {1, 2}) {
+    Add(run, {0, 3, 4}, FileNamed(std::to_string(run)));
+    runs_.back().entry.parts[0].named_bytes = 1ULL << 30;
+  }
+  Plan();
+  EXPECT_THAT(queue_.TakeBatch(), SizeIs(1));
+}
+
 TEST_F(RepairQueueTest, AFailedRepairIsPutOffButNeverDropped) {
   Add(1, {0, 3, 4});
   RepairQueue::Time now;

@@ -5,7 +5,7 @@
 namespace tine {
 namespace {
 
-constexpr std::uint8_t kFormatVersion = 2;
+constexpr std::uint8_t kFormatVersion = 3;
 
 template <class T>
 Result<T> DecodeVersioned(ByteView bytes, std::string_view what) {
@@ -22,6 +22,12 @@ Result<SavedResults> SavedResults::Load(BlobSource& source, const FileRef& file)
 }
 
 Result<FileRef> SavedResults::Save(BlobSink& sink) const { return WriteFile(sink, Encode(kFormatVersion, *this)); }
+
+Result<Part> Part::OfResults(const FileRef& file, BlobSource& source) {
+  Part part{.file = file, .is_results = true};
+  for (const FileRef& named : TRY(ListFiles(part, source))) part.named_bytes += named == file ? 0 : named.size;
+  return part;
+}
 
 const Part* RunEntry::results() const {
   const auto found = std::ranges::find_if(parts, &Part::is_results);

@@ -27,8 +27,13 @@ struct Part {
   FileRef file;
   bool is_results = false;  // `file` holds an encoded SavedResults, and the part includes all that this names.
   std::vector<Member> holders;
-  TINE_FIELDS(file, is_results, holders)
+  std::uint64_t named_bytes = 0;  // Of the other files of the results. It only sizes batches and time limits.
+  TINE_FIELDS(file, is_results, holders, named_bytes)
   bool operator==(const Part&) const = default;
+
+  // With no holders yet. `file` holds a SavedResults.
+  static Result<Part> OfResults(const FileRef& file, BlobSource& source);
+  std::uint64_t bytes() const { return file.size + named_bytes; }
 };
 
 struct SavedResults {

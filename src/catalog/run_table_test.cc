@@ -17,8 +17,9 @@ RunTable::Change MoveTo(RunStage stage) {
   return [stage](RunEntry& entry) { return entry.stage = stage, true; };
 }
 
-// These two are stored field by field, so one more field is another format.
+// These are stored field by field, so one more field is another format.
 TEST(RunTable, StoredFormatsChangeOnlyWithTheirVersions) {
+  EXPECT_EQ(Encode(Part()).size(), 36) << "raise kFormatVersion in run_entry.cc";
   EXPECT_EQ(Encode(RunEntry()).size(), 67) << "raise kFormatVersion in run_entry.cc";
   EXPECT_EQ(Encode(Manifest()).size(), 364) << "raise the versions in run_entry.cc, index.cc and export_file.cc";
   Bytes older = EncodeEntry(RunEntry());

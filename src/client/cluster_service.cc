@@ -115,7 +115,7 @@ class ClusterService : public RunService {
     for (const FileRef& file : manifest.spec.Files()) TRY(Store(file, source));
     Overlay blobs(source);
     const SavedResults saved{manifest.record, manifest.spec.given_log ? FileRef() : manifest.input_log};
-    const Part results{TRY(saved.Save(blobs)), /*is_results=*/true};
+    const Part results = TRY(Part::OfResults(TRY(saved.Save(blobs)), blobs));
     TRY(Put(uploads_.emplace_back(results, TRY(ListFiles(results, blobs)), &blobs)));
     TRY(SubmitUploads({.run = manifest.id,
                        .spec = manifest.spec,

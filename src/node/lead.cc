@@ -152,7 +152,8 @@ Result<> Lead::ComputeAnswer(const RunEntry& claimed) {
 
 Result<> Lead::Record(RunRecord record, const std::stop_token& stop) {
   const RunStatus status = record.status;
-  Part results{TRY(TRY(computation())->SaveResults(record, After(0s) - start_)), true};
+  const FileRef saved = TRY(TRY(computation())->SaveResults(record, After(0s) - start_));
+  Part results = TRY(Part::OfResults(saved, catalog_.vault));
   // Sent ahead, so that every holder syncs in the same round.
   results.holders = Place(*catalog_.peers.view(), KeyOf(run_));
   Errand errand(catalog_.peers, stop);

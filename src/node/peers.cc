@@ -27,10 +27,10 @@ std::chrono::seconds Patience(const PeerRequest& request) {
   if (const auto* offer = std::get_if<OfferFiles>(&request)) {
     for (const FileRef& file : offer->files) bytes += file.size;
   } else if (const auto* keep = std::get_if<KeepRun>(&request)) {
-    for (const Part& part : keep->entry.parts) bytes += part.file.size;
+    for (const Part& part : keep->entry.parts) bytes += part.bytes();
   } else if (const auto* mend = std::get_if<MendRuns>(&request)) {
     for (const MendRuns::Run& run : mend->runs) {
-      for (const Part& part : run.entry.parts) bytes += part.file.size;
+      for (const Part& part : run.entry.parts) bytes += part.bytes();
     }
   }
   return 60s + std::chrono::seconds(std::min<std::uint64_t>(bytes / kSlowestProofBytesPerSecond, 24h / 1s));
