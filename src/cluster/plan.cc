@@ -8,6 +8,7 @@ namespace {
 // Renewing leases is most of what a large idle cluster does.
 constexpr std::size_t kLargeCluster = 200;
 constexpr std::chrono::seconds kLeaseInLargeCluster{10};
+constexpr std::size_t kNodesPerLeaseSecond = 50;  // Beyond that, so that etcd's load stays as it is.
 constexpr std::size_t kFewestToAcknowledge = 3;
 
 std::size_t SeatsFor(const ClusterConfig& cluster) {
@@ -47,7 +48,9 @@ Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes) {
                 node.ToString());
   }
   ClusterConfig cluster{.nodes = std::move(nodes)};
-  if (cluster.nodes.size() > kLargeCluster) cluster.lease = kLeaseInLargeCluster;
+  if (cluster.nodes.size() > kLargeCluster) {
+    cluster.lease = std::max(kLeaseInLargeCluster, std::chrono::seconds(cluster.nodes.size() / kNodesPerLeaseSecond));
+  }
   while (cluster.etcd.size() < SeatsFor(cluster)) cluster.etcd.push_back(TRY(NewSeat(cluster, cluster.AllNodes())));
   return cluster;
 }

@@ -32,6 +32,15 @@ std::vector<std::string> Reseat(ClusterConfig& cluster, std::initializer_list<st
   return steps;
 }
 
+TEST(Plan, AThousandNodesRenewTheirLeasesNoMoreOftenInAllThanHalfAsMany) {
+  const auto lease_of = [](std::uint16_t count) {
+    std::vector<HostPort> nodes;
+    for (std::uint16_t port = 1; port <= count; ++port) nodes.push_back({"a", port});
+    return PlanCluster(nodes).value().lease;
+  };
+  EXPECT_EQ(lease_of(1000), 2 * lease_of(500));
+}
+
 TEST(Plan, SizesEtcdToTheCluster) {
   EXPECT_EQ(Plan({"a", "b"}).etcd.size(), 1);
   EXPECT_EQ(Plan({"a", "b", "c", "d"}).etcd.size(), 3);

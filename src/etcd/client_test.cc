@@ -69,6 +69,14 @@ TEST(Client, AKeyGoesWithItsLease) {
   EXPECT_TRUE(Mirror(client, "k").Becomes({}));
 }
 
+TEST(Client, OneOfAThousandBacksOffWhileNoMemberAnswers) {
+  const TestEtcd etcd(3);
+  Gateway gateway(etcd.addresses(), 0, etcd.ClientCredentials(), /*clients=*/1000);
+  int dials = 0;
+  for (const Deadline end = After(std::chrono::seconds(1)); !Passed(end); ++dials) EXPECT_FALSE(gateway.Open({}));
+  EXPECT_LT(dials, 20);
+}
+
 TEST(Client, EtcdAdmitsNoUserOnEitherPort) {
   TestEtcd etcd(1);
   etcd.StartAll();

@@ -18,6 +18,7 @@ constexpr milliseconds kLeastPatience{400};
 // A client that gives up on a member costs another a handshake. If all do so too often, etcd does nothing else.
 constexpr milliseconds kPatiencePerClient{4};
 constexpr milliseconds kJitterPerClient{2};
+constexpr int kMostJitters = 4;
 constexpr milliseconds kMemory{10'000};  // Of a slow call.
 constexpr std::size_t kMaxIdleConnections = 4;
 
@@ -63,8 +64,8 @@ Result<Json> Gateway::Call(std::string_view method, const Json& request, Repeat 
     // It doubles after two members, since the first two may be a paused one and one that waits for an election.
     const milliseconds allowed =
         std::min(first_patience * (1 << std::min<std::size_t>((attempts - 1) / 2, 3)), patience);
-    const Deadline began = std::chrono::steady_clock::now();
     Result<Line> line = Open(stopped.token(), allowed);
+    const Deadline began = std::chrono::steady_clock::now();
     Refusal refusal{line ? Error() : line.error(), /*harmless=*/true};
     if (line) {
       Result<Json> response = line->connection->Call(method, request, allowed, stopped.token());
@@ -81,7 +82,6 @@ Result<Json> Gateway::Call(std::string_view method, const Json& request, Repeat 
       return Fail(ErrorKind::kUnavailable, "etcd is unavailable ({}); `tine cluster status` shows which nodes are down",
                   refusal.error.message);
     }
-    if (attempts > 1) PauseUntil(After(Jitter()), stopped.token());
     if (attempts % members == 0) {
       PauseUntil(After(pause), stopped.token());
       pause = std::min(2 * pause, kLongestPause);
@@ -99,7 +99,9 @@ Result<Gateway::Line> Gateway::Open(const std::stop_token& stop, milliseconds pa
     idle_.pop_back();
     if (line.connection->Reusable()) return line;
   }
+  const Deadline not_before = next_dial_;
   lock.unlock();
+  if (!PauseUntil(not_before, stop)) return Fail(ErrorKind::kCancelled, "the node is stopping");
   auto connection = GatewayConnection::Open(member, credentials_, patience, stop);
   if (!connection && !stop.stop_requested()) Abandon(line.member);
   line.connection = TRY(std::move(connection));
@@ -110,6 +112,8 @@ void Gateway::Abandon(NodeId member) {
   const std::lock_guard lock(mutex_);
   if (member != members_[current_].node) return;
   current_ = (current_ + 1) % members_.size();
+  next_dial_ = After(Jitter() * failures_);
+  failures_ = std::min(failures_ + 1, kMostJitters);
   idle_.clear();
   std::exchange(abandon_current_, {}).request_stop();
 }
@@ -121,6 +125,7 @@ milliseconds Gateway::FirstPatience() {
 
 void Gateway::Keep(Line line, Deadline::duration took) {
   const std::lock_guard lock(mutex_);
+  failures_ = 0;
   if (took > slowest_ || Passed(slowest_until_)) slowest_ = took, slowest_until_ = After(kMemory);
   if (line.member == members_[current_].node && idle_.size() < kMaxIdleConnections)
     idle_.push_back(std::move(line.connection));

@@ -39,7 +39,8 @@ class Gateway {
 
   // For a stream. Tries one member.
   Result<Line> Open(const std::stop_token& stop, std::chrono::milliseconds patience = kPatience);
-  // Moves on to the next member, unless someone already has.
+  // Moves on to the next member, unless someone already has. The more fail in a row, the later the next is dialled: a
+  // slow etcd would never catch up with the handshakes of clients that keep giving up on it.
   void Abandon(NodeId member);
 
   // A random time to wait before trying again, so that all clients together make about a thousand connections a second.
@@ -62,6 +63,8 @@ class Gateway {
   std::vector<MemberAddress> members_;  // In the order in which they are tried.
   std::size_t current_ = 0;
   std::stop_source abandon_current_;
+  int failures_ = 0;  // Members abandoned since one last answered.
+  Deadline next_dial_;
   std::vector<std::unique_ptr<GatewayConnection>> idle_;
   Deadline::duration slowest_{};  // Of the calls that were answered lately.
   Deadline slowest_until_;
