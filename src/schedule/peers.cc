@@ -10,6 +10,8 @@ constexpr Duration kMostPatience = 8s;
 constexpr int kPatienceDecay = 10;  // It falls by a second in this many.
 constexpr Duration kShortSilence = 3s;
 constexpr Duration kProbePeriod = 500ms;
+constexpr Duration kAcquaintance = 30s;  // Its connection is open for longer.
+constexpr Duration kRumourLife = 3s;
 constexpr Duration kReordering = 500ms;  // Blobs that are asked for within this time may come in any order.
 
 }  // namespace
@@ -29,6 +31,7 @@ void Peers::SetLive(std::vector<NodeId> live) {
 
 void Peers::OnHeard(NodeId node) {
   peers_[node].heard = now_;
+  avoided_until_.erase(node);
   const auto suspicion = suspects_.extract(node);
   if (!suspicion || now_ >= suspicion.mapped().premature_until) return;
   raised_patience_ = std::min(patience() * 5 / 4, kMostPatience);
@@ -54,6 +57,11 @@ void Peers::Suspect(NodeId node) {
   if (node != self_) suspects_.try_emplace(node);
 }
 
+bool Peers::IsSuspect(NodeId node) const {
+  const auto avoided = avoided_until_.find(node);
+  return suspects_.contains(node) || (avoided != avoided_until_.end() && now_ < avoided->second);
+}
+
 std::vector<NodeId> Peers::Suspects() const {
   std::vector<NodeId> nodes;
   for (const auto& [node, suspicion] : suspects_) {
@@ -63,7 +71,9 @@ std::vector<NodeId> Peers::Suspects() const {
 }
 
 void Peers::OnRumour(NodeId node) {
-  if (!HeardSince(node, now_ - kLeastPatience)) Suspect(node);
+  if (node == self_ || HeardSince(node, now_ - kLeastPatience)) return;
+  if (HeardSince(node, now_ - kAcquaintance)) return Suspect(node);
+  avoided_until_[node] = now_ + kRumourLife;
 }
 
 std::vector<NodeId> Peers::TakeDueProbes() {

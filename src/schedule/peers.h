@@ -29,10 +29,11 @@ class Peers {
   bool MayHaveQueued(NodeId node, Time due) const;
   // Makes it a suspect until it is heard from, or joins the cluster again.
   void Suspect(NodeId node);
-  bool IsSuspect(NodeId node) const { return suspects_.contains(node); }
+  bool IsSuspect(NodeId node) const;
   // Of the live nodes; every node hears of the rest anyway.
   std::vector<NodeId> Suspects() const;
-  // Another node suspects it.
+  // Another node suspects it. A stranger is then avoided for a few seconds, but not probed: if all of a run's nodes
+  // dialled each suspect, an overloaded cluster would do nothing but shake hands.
   void OnRumour(NodeId node);
   // The suspects that it is time to ask for a sign of life.
   std::vector<NodeId> TakeDueProbes();
@@ -62,6 +63,7 @@ class Peers {
   std::vector<NodeId> live_;
   std::map<NodeId, Peer> peers_;
   std::map<NodeId, Suspicion> suspects_;
+  std::map<NodeId, Time> avoided_until_;
   Duration raised_patience_{};
   Time raised_at_{};
 };

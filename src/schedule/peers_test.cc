@@ -19,5 +19,19 @@ TEST(Peers, ABlobThatWasLostIsNotWaitedForBehindLaterOnes) {
   EXPECT_FALSE(peers.MayHaveQueued(kHolder, due));
 }
 
+TEST(Peers, ARumourMakesItAvoidAStrangerForAWhileButNotDialIt) {
+  constexpr NodeId kAcquaintance{1}, kStranger{2};
+  Time now = Time() + 1min;
+  Peers peers(NodeId{0}, now);
+  peers.SetLive({kAcquaintance, kStranger});
+  peers.OnHeard(kAcquaintance);
+  now += 2s;
+  for (const NodeId node : peers.live()) peers.OnRumour(node);
+  EXPECT_TRUE(peers.Trusted().empty());
+  EXPECT_EQ(peers.TakeDueProbes(), std::vector{kAcquaintance});
+  now += 1min;
+  EXPECT_EQ(peers.Trusted(), std::vector{kStranger});
+}
+
 }  // namespace
 }  // namespace tine::schedule
