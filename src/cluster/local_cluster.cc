@@ -24,6 +24,7 @@ namespace fs = std::filesystem;
 
 constexpr unsigned kLowestPort = 10'000;
 constexpr unsigned kHighestPort = 30'000;  // Below those that the kernel hands out.
+constexpr std::size_t kCrowd = 200;  // Among more busy nodes, an equal share of the host starves a member of etcd.
 constexpr int kPlacementAttempts = 20;
 constexpr std::chrono::seconds kWaitForProgress{60};
 constexpr std::chrono::seconds kWaitForQuorum{10};
@@ -87,6 +88,7 @@ class Launcher {
         TRY(UpdateNodeFile(folder_.node_file(node), options_.resources));
       }
       TRY(StartNodeProcess(folder_, node, options_.die_with_caller));
+      if (client_.cluster.nodes.size() > kCrowd && client_.cluster.EtcdPosition(node)) FavourNodeProcess(folder_, node);
       started_.push_back(node);
     }
     return {};

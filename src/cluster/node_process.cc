@@ -84,6 +84,12 @@ Result<> StartNodeProcess(const ClusterFolder& folder, NodeId node, bool die_wit
   return recorded;
 }
 
+void FavourNodeProcess(const ClusterFolder& folder, NodeId node) {
+  if (const std::optional<NodeProcess> process = FindNodeProcess(folder, node)) {
+    std::ofstream(fmt::format("/proc/{}/autogroup", process->pid)) << -15;
+  }
+}
+
 Result<> KillNodeProcesses(const ClusterFolder& folder, std::span<const NodeId> nodes) {
   std::set<pid_t> groups;
   for (const NodeId node : nodes) {

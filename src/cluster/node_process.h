@@ -24,6 +24,10 @@ bool IsThere(const ClusterFolder& folder, NodeId node);  // Running or paused.
 
 Result<> StartNodeProcess(const ClusterFolder& folder, NodeId node, bool die_with_thread);
 
+// Linux may share the processors equally among sessions, of which each node is one. This asks that the node count as
+// about thirty. It is ignored unless we have CAP_SYS_NICE.
+void FavourNodeProcess(const ClusterFolder& folder, NodeId node);
+
 // Kills the nodes' process groups, and waits until all that was in them has ended.
 Result<> KillNodeProcesses(const ClusterFolder& folder, std::span<const NodeId> nodes);
 
