@@ -194,3 +194,12 @@ def test_the_regression_outlasts_its_client_and_its_lead(cluster, tine):
     assert "round 4" not in client.text_so_far()
     outcome = cluster.wait(run)
     assert outcome.answer == tine.run(*arguments).answer and outcome.result["acknowledged"], outcome
+
+
+def test_on_a_crowded_host_a_silent_lead_is_left_until_its_lease_runs_out(start_cluster, compile_program):
+    cluster = start_cluster(65, "--slots", 1, "--memory", "128M")
+    client = cluster.start_run(compile_program(REPO / "bench/stall/steady.cc"))
+    wait_until(client.text_so_far, "a round has ended")
+    os.killpg(cluster.node(cluster.lead_of(client.run_id()))["pid"], signal.SIGSTOP)
+    wait_until(lambda: "leading it in epoch 2" in cluster.node_logs(), "it has a new lead")
+    assert "which does not answer" not in cluster.node_logs()
