@@ -19,7 +19,7 @@ constexpr auto kRetryPause = 200ms;
 // A node that hangs is noticed by its silence. This is for one that is proving a very large input.
 constexpr auto kLongestCall = 24h;
 // A machine that loses power closes no connection, and any other node can answer as well as it did.
-constexpr auto kFirstSilence = 2s;
+constexpr auto kFirstSilence = 1300ms;
 constexpr unsigned kMostDetours = 2;  // As many as the nodes that may fail at no cost.
 
 // When several nodes are asked through `relay` and none can be reached, it is likelier to be at fault than they are.

@@ -52,7 +52,7 @@ Result<ClientConnection> ClientConnection::Open(NodeId node, const HostPort& add
   return connection;
 }
 
-Result<Bytes> ClientConnection::Call(ByteView request, Deadline deadline, std::chrono::seconds patience) {
+Result<Bytes> ClientConnection::Call(ByteView request, Deadline deadline, std::chrono::milliseconds patience) {
   if (request.size() > kMaxMessageBytes) {
     return Fail(ErrorKind::kBadInput, "a request of {} bytes is more than a node accepts", request.size());
   }

@@ -27,9 +27,9 @@ class ClientConnection {
   ClientConnection& operator=(ClientConnection&&) noexcept;
   ~ClientConnection();
 
-  // A node that is working on a request says so each second. So this fails once a node that is paused or cut off has
+  // A node that is working on a request says so twice a second. So this fails once a node that is paused or cut off has
   // been silent for `patience`, however far away the deadline is.
-  Result<Bytes> Call(ByteView request, Deadline deadline, std::chrono::seconds patience = kPatience);
+  Result<Bytes> Call(ByteView request, Deadline deadline, std::chrono::milliseconds patience = kPatience);
   Result<NodeStatus> Probe(Deadline deadline);
 
   // Makes the call in progress, and any later one, fail. From any thread, or a signal handler.

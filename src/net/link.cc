@@ -27,7 +27,7 @@ void Link::Attach(std::unique_ptr<TlsStream> stream) {
     if (closed_) return;
     stream_ = std::move(stream);
     waiter_.emplace(loop_, stream_->socket());
-    alarm_.Set(NextBeat(context_.options.beat), [self] { self->Beat(); });
+    AwaitBeat();
     Write();
     Read();
   });
@@ -165,7 +165,12 @@ void Link::Beat() {
     Enqueue(alive);
   }
   stream_->Shrink();
-  alarm_.Set(NextBeat(context_.options.beat), [self = shared_from_this()] { self->Beat(); });
+  AwaitBeat();
+}
+
+// A client has nobody else to tell it that this node is gone, and so must be able to judge sooner.
+void Link::AwaitBeat() {
+  alarm_.Set(NextBeat(context_.options.beat / (to_node() ? 1 : 2)), [self = shared_from_this()] { self->Beat(); });
 }
 
 void Link::CloseIfBothSaidGoodbye() {

@@ -57,6 +57,7 @@ class Link : public std::enable_shared_from_this<Link> {
   void Write();
   Result<bool> SendBatch();
   void Beat();
+  void AwaitBeat();
   void CloseIfBothSaidGoodbye();
   void Close(const Result<>& how);
 
