@@ -1,5 +1,6 @@
 #include "schedule/shares.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace tine::schedule {
@@ -21,8 +22,11 @@ constexpr int kTieDiscount = 4;
 constexpr Duration kTellingPeriod = 250ms;
 constexpr Duration kTellingPeriodPerNode = 2ms;
 
+// Whatever another node sends, no sum overflows.
 void Add(SlotTimes& sums, const SlotTimes& more) {
-  for (const auto& [user, used] : more) sums[user] += used;
+  constexpr Duration kMost = std::chrono::years(100);
+  for (const auto& [user, used] : more)
+    sums[user] = std::min(sums[user] + std::clamp<Duration>(used, 0s, kMost), kMost);
 }
 
 }  // namespace
@@ -55,8 +59,8 @@ void Shares::On(NodeId from, const Spent& spent) {
 }
 
 void Shares::On(NodeId /*from*/, const Totals& totals) {
-  totals_ = totals.times;
-  Add(totals_, untold_);
+  totals_ = untold_;
+  Add(totals_, totals.times);
 }
 
 void Shares::Tick() {

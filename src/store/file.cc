@@ -106,8 +106,8 @@ Result<Bytes> FileReader::ReadAll() const {
   }
   TRY(MakeRoom(file_.size));
   Bytes bytes;
-  bytes.reserve(file_.size);
   TRY(ForEachChunk([&](ByteView chunk) -> Result<> {
+    bytes.reserve(file_.size);  // Not sooner: only now has the file's index borne its size out.
     Append(bytes, chunk);
     return {};
   }));
