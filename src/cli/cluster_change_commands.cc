@@ -80,8 +80,8 @@ class Change {
 
   // On the --hosts; or else `count` of them here. Prints their ids.
   Result<std::vector<NodeId>> AddNodes(unsigned count) {
-    const std::vector<NodeId> added = TRY(flags_.hosts.empty() ? AddHere(count) : AddOnHosts());
-    for (const NodeId node : added) std::cout << ToString(node) << std::endl;
+    std::vector<NodeId> added = TRY(flags_.hosts.empty() ? AddHere(count) : AddOnHosts());
+    for (const NodeId node : added) std::cout << ToString(node) << '\n' << std::flush;
     return added;
   }
 
@@ -93,7 +93,7 @@ class Change {
     const NodeConfig like = TRY(NodeConfig::Load(folder_.node_file(model)));
     const NodeResources resources{flags_.resources.slots.value_or(like.slots),
                                   flags_.resources.memory_bytes.value_or(like.memory_bytes)};
-    const std::vector<NodeId> added =
+    std::vector<NodeId> added =
         TRY(administrator_.Add(TRY(FreeLocalAddresses(cluster(), count)), resources, flags_.data_dir));
     for (const NodeId node : added) TRY(RestartLocalNode(folder_.path(), node));
     return added;
@@ -103,7 +103,7 @@ class Change {
     std::vector<HostPort> addresses;
     for (const std::string& host : flags_.hosts)
       addresses.push_back(TRY(HostPort::Parse(host, cluster().nodes[0].port)));
-    const std::vector<NodeId> added = TRY(administrator_.Add(addresses, flags_.resources, flags_.data_dir));
+    std::vector<NodeId> added = TRY(administrator_.Add(addresses, flags_.resources, flags_.data_dir));
     for (const NodeId node : added) {
       std::cerr << fmt::format("copy {} to {}, and there run `tine node --config FOLDER/node.toml`\n",
                                folder_.node_folder(node).string(), cluster().address(node).host);
