@@ -70,7 +70,13 @@ def run_with_kills(cluster, jobs, kill_after_s):
     seconds = time.monotonic() - start
     for name in examples.NAMES:
         jobs.run(cluster, name)
-    return {"seconds": seconds, "nodes_killed": len(victims)}
+    return {"seconds": seconds, "nodes_killed": len(victims), "of_etcd": sum(victim["etcd"] for victim in victims)}
+
+
+def upsets(cluster):
+    """So far. Killing the lead accounts for one takeover, and killing etcd's leader may cost the others their quorum."""
+    logs = cluster.node_logs()
+    return {"takeovers": logs.count("leads it after"), "members_out_of_quorum": logs.count("not part of a quorum")}
 
 
 def measure_cluster(cluster, nodes, jobs):
@@ -80,11 +86,11 @@ def measure_cluster(cluster, nodes, jobs):
     yield "up", {"seconds": time.monotonic() - start}
     yield "idle", gauges.measure(cluster, lambda: time.sleep(IDLE_S))
     job = gauges.measure(cluster, lambda: jobs.run(cluster, "long"))
-    yield "job", job
+    yield "job", job | upsets(cluster)
     yield "examples", gauges.measure(cluster, lambda: [jobs.run(cluster, name) for name in examples.NAMES])
     time.sleep(SETTLE_S)
     yield "idle_again", gauges.measure(cluster, lambda: time.sleep(IDLE_S))
-    yield "kills", run_with_kills(cluster, jobs, job["seconds"] / 3)
+    yield "kills", run_with_kills(cluster, jobs, job["seconds"] / 3) | upsets(cluster)
 
 
 def main():
