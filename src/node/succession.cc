@@ -11,14 +11,14 @@ namespace {
 constexpr std::chrono::milliseconds kGracePerNode{4};
 // Where more nodes than this share a host, the lead's share of it is too little for silence to mean anything.
 constexpr std::ptrdiff_t kMostNodesOnHost = 64;
+constexpr std::chrono::milliseconds kLongestRefusal{400};  // Of a connection, by a host whose node has ended.
 constexpr std::size_t kThreads = 8;
 constexpr std::size_t kMaxQueued = 256;
 // A run that has had more leads than this may be in a cluster where everybody is slow to answer.
 constexpr Epoch kLastHastyEpoch{3};
 
-// One that refuses connections is not silent.
-bool MayBeStarved(const ClusterView& view, NodeId lead) {
-  return view.silent.contains(lead) && std::to_underlying(lead) < view.hosts.size() &&
+bool IsOnCrowdedHost(const ClusterView& view, NodeId lead) {
+  return std::to_underlying(lead) < view.hosts.size() &&
          std::ranges::count(view.hosts, view.hosts[std::to_underlying(lead)]) > kMostNodesOnHost;
 }
 
@@ -51,8 +51,10 @@ Result<> Succession::TakeOverIfSilent(const DoubtLead& doubt) {
   const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
   Errand errand(catalog_.peers, stop_.get_token());
   if (errand.Ask(doubt.lead, Ping()) || !Sleep(kGracePerNode * view->live.size(), stop_.get_token())) return {};
+  const Deadline refused_by = After(kLongestRefusal);
   if (errand.Ask(doubt.lead, Ping()) || stop_.stop_requested()) return {};
-  if (MayBeStarved(*catalog_.peers.view(), doubt.lead)) return {};
+  const bool refused = !Passed(refused_by) && !catalog_.peers.view()->silent.contains(doubt.lead);
+  if (!refused && IsOnCrowdedHost(*view, doubt.lead)) return {};
   const auto self = view->live.find(catalog_.peers.self());
   const StoredEntry before = TRY(catalog_.table.Read(doubt.run));
   if (self == view->live.end() || before.revision == 0) return {};
