@@ -212,6 +212,16 @@ def cut_some_links(scene):
     _cut(scene, _both_ways([host], peers))
 
 
+def cut_lead_then_kill_it(scene):
+    """For its last half second it reaches only two peers: enough to go on working, and seldom those that keep its log."""
+    lead = scene.claim_lead()
+    peers = scene.random.sample([other for other in scene.hosts if other is not lead], len(scene.hosts) - 3)
+    links = [(a.address, b.address) for a, b in _both_ways([lead], peers)]
+    scene.router.cut(links)
+    time.sleep(0.5)
+    _crash(scene, [lead], lambda _: scene.router.mend(links))
+
+
 def split_in_two(scene):
     hosts = [scene.claim() for _ in scene.hosts]
     _cut(scene, _both_ways(hosts[: len(hosts) // 2], hosts[len(hosts) // 2 :]))
@@ -253,6 +263,7 @@ FAULTS = [
     Fault(pause_lead_until_replaced, 0),
     Fault(empty_disk, 4, disks=1),
     Fault(drain_and_empty_disk, 12, is_default=False),
+    Fault(cut_lead_then_kill_it, 1, needs_namespaces=True, is_default=False),
     Fault(destroy_two_replicas_once_acknowledged, 2, width=2, disks=2),
     Fault(copy_disk, 2),
     Fault(old_disk, 3, disks=1),
