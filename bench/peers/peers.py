@@ -16,7 +16,6 @@ import systems
 from with_dask import native
 
 SYSTEMS = {"Tine": systems.Tine, "Dask": systems.Dask, "MPI": systems.Mpi}
-SLOTS = 2
 ROUNDS = 2
 SHORTEST_TEST = 200  # Programs: about 20 ms. The longest test is 50 times that.
 # For each core:
@@ -93,14 +92,15 @@ def summarise(results):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--scale", type=float, default=1, help="of the work for each core; 1 needs 0.5 GB a core")
+    parser.add_argument("--slots", type=int, default=2, help="for each node; the nodes share out this host's cores")
     parser.add_argument("--record", type=Path, help="a file to which a line of JSON is added for each system")
     options = parser.parse_args()
 
-    nodes = max(5, len(os.sched_getaffinity(0)) // SLOTS)  # Three must outlive the kills, to acknowledge.
-    contest, results = Contest(nodes * SLOTS * options.scale), {}
+    nodes = max(5, len(os.sched_getaffinity(0)) // options.slots)  # Three must outlive the kills, to acknowledge.
+    contest, results = Contest(nodes * options.slots * options.scale), {}
     for name, start in SYSTEMS.items():
         with tempfile.TemporaryDirectory(prefix="tine-peers-") as folder:
-            with start(Path(folder) / name, nodes, SLOTS) as system:
+            with start(Path(folder) / name, nodes, options.slots) as system:
                 figures = contest.measure(name, system)
         results[name] = {figure: value and round(value, 3) for figure, value in figures.items()}
         line = json.dumps({"system": name} | results[name])
@@ -108,7 +108,7 @@ def main():
         if options.record:
             with options.record.open("a") as record:
                 print(line, file=record)
-    print(f"{nodes} nodes of {SLOTS} slots, scale {options.scale:g}")
+    print(f"{nodes} nodes of {options.slots} slots, scale {options.scale:g}")
     summarise(results)
 
 
