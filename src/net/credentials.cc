@@ -18,6 +18,8 @@ std::shared_ptr<SSL_CTX> NewContext() {
   CHECK(context);
   SSL_CTX_set_min_proto_version(context.get(), TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context.get(), "TLS_AES_128_GCM_SHA256");
+  // As strong as our keys and cipher. Some hosts prefer P-384, with which a handshake costs three times as much.
+  SSL_CTX_set1_groups_list(context.get(), "P-256:X25519");
   SSL_CTX_set_verify(context.get(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_num_tickets(context.get(), 0);
   // Both sides hold the authorities already, and parsing a certificate is much of what a handshake costs.
