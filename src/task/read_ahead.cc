@@ -11,16 +11,20 @@ constexpr std::uint32_t kFirstBlocks = 4;
 constexpr std::uint32_t kCoveredPerBlockAhead = 4;
 constexpr std::uint32_t kBatchesAhead = 8;  // Requests that are made together share their packets.
 
+std::uint32_t Distance(BlockIndex from, BlockIndex to) { return std::to_underlying(to) - std::to_underlying(from); }
+
 }  // namespace
 
 ReadAhead::Blocks ReadAhead::OnFault(BlockIndex block, std::uint32_t run) {
   if (run == 0) return {block, block};
   Scan& scan = ScanAt(block, run);
   scan.last_fault = block;
-  const std::uint32_t covered = std::to_underlying(block) - std::to_underlying(scan.begin);
+  const bool is_longer = block >= scan.likely_end;
+  const std::uint32_t covered = Distance(is_longer ? scan.likely_end - 1 : scan.begin, block);
   const std::uint32_t ahead = std::min(std::min(covered, kFirstBlocks) + covered / kCoveredPerBlockAhead, most_blocks_);
-  const Blocks blocks{std::max(block, scan.asked_end), block + 1 + ahead};
-  if (blocks.end <= blocks.begin + ahead / kBatchesAhead) return {block, block};
+  const bool reaches_end = !is_longer && block + 1 + ahead >= scan.likely_end;
+  const Blocks blocks{std::max(block, scan.asked_end), reaches_end ? scan.likely_end : block + 1 + ahead};
+  if (blocks.end <= blocks.begin + (reaches_end ? 0 : ahead / kBatchesAhead)) return {block, block};
   scan.asked_end = blocks.end;
   return blocks;
 }
@@ -30,8 +34,9 @@ ReadAhead::Scan& ReadAhead::ScanAt(BlockIndex block, std::uint32_t run) {
     return known.last_fault <= block && block <= std::max(known.asked_end, known.last_fault + run);
   });
   if (scan == scans_.end()) {
+    const std::uint32_t length = scans_.empty() ? 0 : Distance(scans_.front().begin, scans_.front().last_fault);
     if (scans_.size() == kMostScans) scans_.pop_back();
-    scan = scans_.insert(scans_.end(), {block - run, block, block});
+    scan = scans_.insert(scans_.end(), {block - run, block - run + length + 1, block, block});
   }
   std::rotate(scans_.begin(), scan, scan + 1);
   return scans_.front();

@@ -9,7 +9,8 @@ namespace tine {
 // Follows a task's scans through its memory, to say which blocks are worth fetching before it gets to them.
 //
 // It looks ahead by about a quarter of what a scan has covered. So a short scan fetches little that it will not read,
-// and a long one keeps enough on its way to fill a link.
+// and a long one keeps enough on its way to fill a link. Siblings' scans tend to be alike, so it does not look
+// beyond the length of the scan before; one that gets there starts afresh.
 class ReadAhead {
  public:
   struct Blocks {
@@ -28,6 +29,7 @@ class ReadAhead {
  private:
   struct Scan {
     BlockIndex begin;
+    BlockIndex likely_end;
     BlockIndex last_fault;
     BlockIndex asked_end;
   };

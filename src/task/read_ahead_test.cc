@@ -27,6 +27,20 @@ TEST(ReadAhead, AsksForNothingAfterALoneFault) { EXPECT_TRUE(Scan({100, 5000, 30
 
 TEST(ReadAhead, AShortScanGoesLittleBeyondItsEnd) { EXPECT_LT(*Scan({0}, 16).rbegin(), 24); }
 
+TEST(ReadAhead, AScanLikeTheLastAsksForNothingBeyondItsEndAndALongerOneStillGetsAhead) {
+  ReadAhead read_ahead(kMostBlocks);
+  const auto asked_end = [&](std::uint32_t start, std::uint32_t length) {
+    BlockIndex last{start};
+    for (std::uint32_t step = 0; step < length; ++step) {
+      last = std::max(last, read_ahead.OnFault(BlockIndex{start + step}, std::min(step, 32U)).end);
+    }
+    return std::to_underlying(last) - start;
+  };
+  EXPECT_GT(asked_end(9000, 100), 120);
+  EXPECT_EQ(asked_end(5000, 100), 100);
+  EXPECT_GT(asked_end(1000, 1000), 1200);
+}
+
 TEST(ReadAhead, LongScansSideBySideGetFarAheadAndAskForEachBlockOnce) {
   constexpr std::uint32_t kLength = 4000;
   const std::vector<std::uint32_t> starts = {0, 10'000, 20'000};
