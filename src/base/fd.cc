@@ -62,19 +62,4 @@ Result<Mapping> Mapping::Of(const Fd& file, std::uint64_t size_bytes) {
   return mapping;
 }
 
-Result<Mapping> Mapping::Aligned(const Fd& file, std::uint64_t size_bytes, std::uint64_t alignment_bytes) {
-  Mapping mapping = TRY(Of(file, size_bytes + alignment_bytes));
-  const MutableByteView room = mapping.bytes_;
-  const std::size_t before = -reinterpret_cast<std::uintptr_t>(room.data()) % alignment_bytes;
-  const MutableByteView bytes = room.subspan(before, size_bytes);
-  if (mmap(bytes.data(), size_bytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_NORESERVE | MAP_FIXED, file.get(), 0) ==
-      MAP_FAILED) {
-    return FailWithErrno("cannot map a file");
-  }
-  if (before > 0) munmap(room.data(), before);
-  munmap(bytes.data() + size_bytes, alignment_bytes - before);
-  mapping.bytes_ = bytes;
-  return mapping;
-}
-
 }  // namespace tine

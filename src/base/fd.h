@@ -50,8 +50,6 @@ class Mapping {
   ~Mapping();
 
   static Result<Mapping> Of(const Fd& file, std::uint64_t size_bytes);
-  // The same, at an address that is a multiple of `alignment_bytes`, as the size must be.
-  static Result<Mapping> Aligned(const Fd& file, std::uint64_t size_bytes, std::uint64_t alignment_bytes);
   MutableByteView bytes() const { return bytes_; }
 
  private:

@@ -33,25 +33,18 @@ class Arena {
   MemoryBudget& budget() const { return budget_; }
 
  private:
-  // The neighbouring frames that one thread is taking for the first time.
-  struct Extent {
-    std::uint64_t next = 0;
-    bool is_huge = false;  // It is one huge page, so the frames still to be taken are warm.
-  };
-
   // With the mutex held.
-  Result<> Renew(Extent& extent);
+  Result<std::uint64_t> TakeEmpty();
 
   MemoryBudget& budget_;
   Fd read_only_file_;
   Mapping mapping_;
   std::atomic<bool> closed_ = false;
-  std::atomic<bool> may_be_huge_ = true;  // Once the host has none to give, asking only costs it a search.
   std::mutex mutex_;
   std::int64_t resident_bytes_ = 0;
   std::deque<std::uint64_t> warm_;  // Free, and still in memory.
   std::deque<std::uint64_t> empty_;
-  std::array<Extent, 64> extents_{};  // By thread, more or less.
+  std::array<std::uint64_t, 64> next_in_extent_{};  // By thread, more or less.
   std::uint64_t never_used_ = 0;
 };
 

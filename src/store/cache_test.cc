@@ -72,25 +72,6 @@ TEST_F(CacheTest, RunsShareNothingAndReturnTheirMemory) {
   EXPECT_EQ(cache_.resident_bytes(), 0);
 }
 
-TEST(Arena, HugePagesKeepTheirFramesApartAndAreAllAccountedFor) {
-  constexpr std::uint64_t kLimitBytes = 1 << 30;
-  MemoryBudget budget(kLimitBytes);
-  std::shared_ptr<Arena> arena = Arena::Create(budget).value();
-  std::vector<std::uint64_t> offsets;
-  for (std::uint32_t i = 0; i < 700; ++i) {
-    std::ranges::copy(Numbered(i), arena->At(offsets.emplace_back(arena->Take().value())).begin());
-  }
-  for (std::uint32_t i = 0; i < offsets.size(); i += 2) arena->Release(offsets[i]);
-  for (std::uint32_t i = 1; i < offsets.size(); i += 2) {
-    Bytes mapped(kFrameBytes);
-    ASSERT_TRUE(arena->read_only_file().ReadAt(offsets[i], mapped));
-    ASSERT_EQ(mapped, Numbered(i));
-  }
-  arena.reset();
-  EXPECT_TRUE(budget.KeepWarm(kLimitBytes / 32));
-  EXPECT_FALSE(budget.KeepWarm(1));
-}
-
 TEST_F(CacheTest, DropsACopyUnlessItIsAlsoMadeHere) {
   const Hash copy = run_->PutCopy(Numbered(1)).value();
   const Hash both = run_->PutCopy(Numbered(2)).value();
