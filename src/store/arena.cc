@@ -36,6 +36,10 @@ Result<std::shared_ptr<Arena>> Arena::Create(MemoryBudget& budget) {
 }
 
 Arena::~Arena() {
+  // Unmapping gigabytes at once would keep every other thread from changing the node's mappings meanwhile.
+  for (std::uint64_t offset = 0; offset < never_used_; offset += kExtentBytes) {
+    madvise(At(offset).data(), kExtentBytes, MADV_DONTNEED);
+  }
   mapping_ = {};
   read_only_file_ = {};
   budget_.AddFrames(-resident_bytes_);
