@@ -35,6 +35,7 @@ int main(int argc, char** argv) {
   hot_noise.Fill(hot.data(), 0, hot.size());
 
   std::chrono::system_clock::time_point end_of_17;
+  std::chrono::system_clock::time_point end_of_last;
   std::uint64_t spun = 0;
   std::uint64_t checked = 0;
   const auto write = [&](std::size_t i) {
@@ -44,6 +45,7 @@ int main(int argc, char** argv) {
     spun ^= Spin(i == 17 ? turns_of_17 : HeavyTailed(turns, noise.Word(i)), i);
     noise.Fill(data, i * kShare, (i + 1) * kShare);
     record_noise.Fill(records, i * kRecord, (i + 1) * kRecord);
+    if (i + 1 == children) end_of_last = tine::io::now();
     if (i != 17) return;
     child_17_is_running = false;
     end_of_17 = tine::io::now();
@@ -51,6 +53,7 @@ int main(int argc, char** argv) {
   Phase("write", [&] {
     tine::parallel_for(children, write, {.reduce = {tine::bit_xor(spun), tine::sum(checked)}});
     std::printf("figure since_child_17_s %.6f\n", Seconds(tine::io::now() - end_of_17));
+    std::printf("figure outlasted_last_child_s %.6f\n", Seconds(end_of_17 - end_of_last));
   });
 
   const auto read = [&](std::size_t i) {

@@ -103,7 +103,8 @@ def measure(case, options, calm_write_s=None):
     children = max(64, round(60000 * options.scale))
     slots = options.nodes * options.slots
     # Long enough to be caught in the act; or else longer than its siblings' whole round.
-    turns_of_17 = TURNS * (round(1.25 * MEAN_OVER_LEAST * children / slots) if case == "longest" else 2 * LONGEST_OVER_LEAST)
+    round_over_least = MEAN_OVER_LEAST * children / (slots - 1)
+    turns_of_17 = TURNS * (round(1.5 * round_over_least) if case == "longest" else 2 * LONGEST_OVER_LEAST)
     flag_address = address_of("child_17_is_running")
     with rig.local_cluster(options.nodes, options.slots) as cluster, Saboteur(cluster) as saboteur:
 
@@ -132,6 +133,8 @@ def summary(case, report, calm):
     stats = report.result["stats"]
     extra = stats["attempts"] - stats["tasks"]
     text = f"{case}: write {write_s:.2f} s, read {read_s:.2f} s, {extra} extra attempts; "
+    if case == "longest" and report.figures["outlasted_last_child_s"] < 0:
+        return text + "no figure, since child 17 was not the longest"
     if case == "longest":
         return text + f"the join returned {1000 * report.figures['since_child_17_s']:.0f} ms after child 17 ended"
     if case == "calm":
