@@ -19,7 +19,7 @@ def frame(kind, body=b"", channel=0):
 
 
 def request(kind, fields=b""):
-    return frame(REQUEST, bytes([1, kind]) + fields)
+    return frame(REQUEST, bytes([2, kind]) + fields)
 
 
 def identity_in(folder):
