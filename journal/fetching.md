@@ -29,8 +29,9 @@ below: fewer bytes for a short read, and the gain on 4 nodes.
 
 **Read-ahead follows a scan's length** (`task/read_ahead`). It used to ask for twice the run so far, up to 64 blocks: too
 much for a short read and too little for a long one. Now it is four blocks and a quarter of the run, up to 64 MiB. A child
-that reads 1 MB fetches 1.5 MB, where the baseline fetched 2.6. Pieces of 1.7 MB still cost 1.33 times their size. We could
-learn a scan's length from the child's siblings, but have not tried. Scans that write now fetch ahead too, and the
+that reads 1 MB fetches 1.5 MB, where the baseline fetched 2.6. Pieces of 1.7 MB still cost 1.33 times their size. So
+now it stops at the length of the scan before, and one that goes further starts afresh. That cut a storm's traffic on one host from 1,370 to 1,190 MB; what the
+fresh start costs over real links is not measured. Scans that write now fetch ahead too, and the
 snapshot's own tree is fetched early, since it would otherwise queue behind the blocks.
 
 **The window follows latency.** A fixed 1,024 blobs for each of 64 readers could queue 4 GiB at one holder. So a reader's

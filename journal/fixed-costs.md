@@ -54,11 +54,20 @@ and a receipt at every tick. Leases are now 40 ms, and results wait for the next
 messages to one peer also sharing a frame, which came in at the same time, that is 3,000, and the nodes' CPU time fell from 2.6 s to
 1.9. The price: a result may reach its parent 50 ms later, and a slot changes hands that much less often.
 
+## A trivial job: the host's choice of curve
+
+A job on a fresh cluster waits for several TLS handshakes in a row, and for its lead to fetch and scan the program. We meant to overlap
+those, or to connect small clusters in advance. But 42% of the nodes' time was in OpenSSL, and four fifths of a handshake was not in parsing certificates, as
+we had thought, but in agreeing a key. This host's configuration prefers P-384, for which OpenSSL 3.0 has no fast code.
+
+Tine now offers P-256, which is as strong as its keys and its cipher, and then X25519. A handshake's two ends take 1.7 ms, against 4.7 to 8.7. The
+first jobs of 16 nodes went from 122 to 92 ms on a quiet machine. A host that keeps OpenSSL's own default never had this cost. The price is that a site
+can no longer choose the curve in `openssl.cnf`, just as it could not choose the cipher.
+
 ## Left, or tried in vain
 
 - **Many outstanding forks** cost about 650 µs each. The profile is flat: the parent's tables spread over ever more blocks,
   which it seals twice for each child. Whole lines for the root's edits while forks are open gained nothing measurable, so we dropped that.
 - **A child that keeps a string** has a 64 KiB block to itself, far from any other. The parent maps each one to read it, and
   again to free it. Only an allocator that packs siblings together would avoid that.
-- **A trivial job** on a fresh cluster waits for several TLS handshakes in a row, and for its lead to fetch and scan the program.
-  On 16 nodes it takes some 60 jobs for those to become rare.
+- **Scanning a program** in turns of 32 functions, so that threads share no cache lines, changed nothing measurable.

@@ -67,6 +67,15 @@ Tried only in that small program, in µs a block to fill, map and free:
 
 Moving slots with `mremap` took 1.2 µs a block instead of 5. It would widen the sandbox's filter, for a few percent.
 
+We later built the huge pages after all, and [removed them](peers.md#on-a-quiet-machine-we-lose): they gained 7% on one virtual machine and lost far more on another.
+
+## Ending a run
+
+After a storm that conflicted, the client took 5 s to rerun two tasks. At a quarter of the size it took 0.6 s, yet 0.2 s if asked again later. We suspected stepping for want of
+debug registers (which does take the whole 5 s allowed, where `ptrace` is refused), and the size of the journal (0.5 s). But the nodes were unmapping the run's
+arena, and one `munmap` holds the process's lock on its mappings until the last page is gone. Now the pages go 2 MiB at a time first. With 12 GB on 16
+nodes of a busy machine, in four turns each, the client took 0.13 to 0.20 s, against 0.40 to 0.83. That the lock was the cause is our reading; the effect is measured.
+
 ## Weak
 
 - The first write to a block costs a round trip and a copy of 64 KiB, so sparse writes over a large array cost several times

@@ -22,3 +22,29 @@ while tasks are long, its ranks nap between looks. For empty tasks and the storm
 **Answers.** The three regressions must agree on every test's cycles and every bin of coverage, which also shows that the
 restored state is the warm one. The storm's readers check every byte against the seed, and the empty tasks' sum is checked
 against a plain loop.
+
+## On a quiet machine we lose
+
+Our first races were at a load of over 100, and Tine beat Dask by 1.55 on the regression and 1.40 on the storm. On a quiet machine
+of 8 cores those became 0.98 and 0.64. We had suspected as much: Linux shares a busy processor between sessions, and each node is one.
+
+**The regression.** In four pairs of runs of one seed, the whole host used 6 to 9% more user time for Tine than for MPI. We
+found a store-forwarding stall that takes 15% of the model's time, and hoped that it was ours. The plain build has the same instructions. The rest
+is mostly [ticks](ticks.md), in loops that are bounded only by a counter in memory, and we found no sound way to drop them.
+
+**The storm**, repeated on one cluster, takes Tine 1.5 to 1.7 s and Dask 0.7 to 1.0 s. The first on a cluster is slower for both, as this machine's host
+must supply its memory. Both send 1.2 to 1.4 GB. Tine's 10 core-seconds are spread thinly (one profile):
+
+| Fresh pages for the cache | Sockets | Encryption | Copying and the heap | Bookkeeping | The sandboxes' mappings | Hashing | The program |
+|---|---|---|---|---|---|---|---|
+| 25% | 12% | 12% | 12% | 11% | 9% | 4% | 4% |
+
+| Tried, in four turns each of two warm storms | Seconds | Core-seconds | MB sent | |
+|---|---|---|---|---|
+| Before | 1.56 (1.47 to 1.64) | 10.5 | 1,390 | |
+| Huge pages for the cache (`2ed319c`) | 1.45 (1.23 to 1.57) | 9.3 | 1,370 | Removed. On another virtual machine a storm of 12 GB went from 2.0 to 2.3 s to 3.5 to 6.0 s |
+| And [less reading beyond a scan's end](fetching.md) | 1.42 (1.30 to 1.56) | 9.2 | 1,190 | Kept |
+
+No such saving closes a gap of two times. What would is not to move the data: the parent could learn where child *i* reads from the first few, and lend
+each to the node that holds its part. We have not built that, since every rule of lending is for ranges of children. Dropping copies once they are read
+would save half of the fresh pages, but have a hot snapshot fetched twice.

@@ -20,7 +20,7 @@ against 90 MB at a lead with 1,000 peers), and because the blocking connections 
 deadlines, are a few lines on the same class. Asio still does the waiting.
 
 One node sent 1.2 to 1.6 GB/s to four peers, and 1.6 to 2.0 million messages of 100 bytes a second to one. A connection
-costs 5.3 ms of CPU to make, both ends together. That is why handshakes have a thread of their own, and why a connection
+cost 5.3 ms of CPU to make, both ends together ([now 1.7](fixed-costs.md#a-trivial-job-the-hosts-choice-of-curve)). That is why handshakes have a thread of their own, and why a connection
 stays for a minute after its last use.
 
 ## Small messages behind large ones
