@@ -79,6 +79,7 @@ void Claims::Count(const Claim& claim, int change) {
   if (claim.phase == Claim::Phase::kLinedUp) lined_up_ += change;
   if (claim.phase == Claim::Phase::kFetching) fetching_ += change;
   if (claim.phase != Claim::Phase::kRunning) return;
+  link_.Stir();
   link_.progress().running += change;
   (claim.extra ? extra_running_ : link_.node().busy_slots) += change;
 }

@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 
 constexpr std::uint64_t kFirstInvitations = 8;
 constexpr Duration kRenewal = 3s;  // In case the invitation was lost, or its node restarted.
+constexpr Duration kLapse = 2 * kRenewal + 1s;
 // The invited may all be busy with other jobs, so their number doubles this often, a few times.
 constexpr Duration kWidening = 300ms;
 constexpr std::int64_t kMostWidenings = 3;
@@ -64,6 +65,7 @@ void Recruiter::InviteMore(std::size_t count) {
 
 void Offers::OnInvite(NodeId owner, bool urgent) {
   pulled_.try_emplace(owner);
+  invited_ = link_.now();
   urgent_ = urgent;
 }
 
@@ -91,6 +93,10 @@ void Offers::Tick() {
   std::erase_if(pulled_, [&](const auto& entry) {
     return link_.draining() || (entry.second && link_.now() - *entry.second > link_.peers().patience());
   });
+}
+
+void Offers::LapseUnlessRenewed() {
+  if (link_.now() - invited_ > kLapse) pulled_.clear();
 }
 
 bool Offers::ReplyDue(const std::optional<Time>& pulled) const {

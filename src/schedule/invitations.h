@@ -58,6 +58,8 @@ class Offers {
   void PullAhead();
 
   void Tick();
+  // For a node that has taken none of the run's work, and so will not be told when the run ends.
+  void LapseUnlessRenewed();
   bool empty() const { return pulled_.empty(); }
   bool urgent() const { return urgent_; }  // As the last invitation said.
 
@@ -67,6 +69,7 @@ class Offers {
   Link& link_;
   std::map<NodeId, std::optional<Time>> pulled_;  // When, if the pull is unanswered.
   NodeId last_{};
+  Time invited_{};
   bool urgent_ = false;
 };
 

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 
 #include "schedule/effects.h"
 #include "schedule/peers.h"
@@ -32,6 +33,7 @@ struct Node {
   std::uint32_t busy_slots = 0;
   bool draining = false;  // It takes no tasks from other nodes.
   std::uint64_t next_serial = 1;
+  std::set<RunId> awake;  // Most runs on a busy node only wait for a slot. These others need every tick.
   std::vector<Effect> effects;
   std::deque<Message> loopback;  // Messages to itself, handled before the current event returns.
 };
@@ -64,8 +66,14 @@ class Link {
   }
 
   // The run has done something, and its timers may have to follow that up.
-  void Stir() { stirred_ = now(); }
-  Time stirred() const { return stirred_; }
+  void Stir() {
+    if (!std::exchange(stirred_, now())) node_.awake.insert(run());
+  }
+  void DozeIfStillFor(Duration time) {
+    if (!stirred_ || now() - *stirred_ < time) return;
+    stirred_.reset();
+    node_.awake.erase(run());
+  }
 
   // The job cannot go on, whichever tasks it joins. The first reason is kept, and finds its way to the lead.
   void Abort(std::string reason) {
@@ -84,7 +92,7 @@ class Link {
  private:
   Node& node_;
   std::shared_ptr<const RunTicket> ticket_;
-  Time stirred_{};
+  std::optional<Time> stirred_;  // While it is awake.
   std::optional<Error> abort_;
   std::optional<Time> unanswered_since_;
   Progress progress_;

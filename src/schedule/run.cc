@@ -1,13 +1,6 @@
 #include "schedule/run.h"
 
 namespace tine::schedule {
-namespace {
-
-using namespace std::chrono_literals;
-
-constexpr Duration kDozingTick = 100ms;
-
-}  // namespace
 
 void Run::Adopt(const RunTicket& ticket) {
   if (ticket.epoch <= this->ticket().epoch) return;
@@ -50,13 +43,9 @@ void Run::OnMessage(NodeId from, const Message& message) {
       message.body);
 }
 
-bool Run::NeedsTick() {
-  if (link_.progress().running > 0) link_.Stir();
-  return link_.now() - link_.stirred() < kDozingTick || link_.now() - ticked_ >= kDozingTick;
-}
-
 void Run::Tick() {
-  ticked_ = link_.now();
+  if (link_.progress().running > 0) link_.Stir();
+  link_.DozeIfStillFor(kDozingTick);
   if (link_.abort() && leading_) {
     link_.Emit(RootEnded{link_.run(), ticket().epoch, *link_.abort()});
     tasks_.StopRoot();

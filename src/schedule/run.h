@@ -7,6 +7,9 @@ namespace tine::schedule {
 // All that a node's scheduler has for one run: it wires the parts together, and keeps track of who leads.
 class Run {
  public:
+  // How often a run needs a tick when it is not awake.
+  static constexpr Duration kDozingTick = std::chrono::milliseconds(100);
+
   Run(Node& node, RunTicket ticket) : link_(node, std::move(ticket)) {}
 
   const RunTicket& ticket() const { return *link_.ticket(); }
@@ -21,8 +24,6 @@ class Run {
 
   void OnMessage(NodeId from, const Message& message);
   void Tick();
-  // Most runs on a busy node are only waiting for a slot, and can do with few ticks.
-  bool NeedsTick();
   // It has work in hand, and so needs frequent ticks.
   bool busy() const { return tasks_.working() || tasks_.invited() || !fetches_.empty(); }
   // There is no reason left to keep it.
@@ -54,7 +55,6 @@ class Run {
   Tasks tasks_{link_, crew_, fetches_};
   Directory directory_{link_, tasks_, fetches_};
   bool leading_ = false;
-  Time ticked_{};
 };
 
 }  // namespace tine::schedule

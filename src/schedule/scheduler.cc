@@ -1,5 +1,7 @@
 #include "schedule/scheduler.h"
 
+#include <ranges>
+
 namespace tine::schedule {
 namespace {
 
@@ -24,13 +26,18 @@ void Scheduler::Advance(Time now) {
 }
 
 void Scheduler::Tick() {
-  std::vector<RunId> expired;
-  for (const auto& [id, run] : runs_) {
-    if (!run->NeedsTick()) continue;
-    run->Tick();
-    if (run->expired()) expired.push_back(id);
+  std::vector<RunId> due;
+  if (node_.now - all_ticked_ >= Run::kDozingTick) {
+    all_ticked_ = node_.now;
+    std::ranges::copy(std::views::keys(runs_), std::back_inserter(due));
+  } else {
+    due.assign(node_.awake.begin(), node_.awake.end());
   }
-  for (const RunId run : expired) Forget(run);
+  for (const RunId id : due) {
+    Run& run = *Find(id);
+    run.Tick();
+    if (run.expired()) Forget(id);
+  }
   for (const NodeId suspect : node_.peers.TakeDueProbes()) node_.Tell(suspect, Probe{});
   shares_.Tick();
   slots_.Tick();
@@ -271,6 +278,7 @@ void Scheduler::Forget(RunId run) {
   Find(run)->End();
   slots_.Remove(*Find(run));
   runs_.erase(run);
+  node_.awake.erase(run);
   node_.effects.push_back(ForgetRun{run});
 }
 

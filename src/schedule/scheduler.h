@@ -95,6 +95,7 @@ class Scheduler {
 
   Node node_;
   std::optional<Time> last_advance_;
+  Time all_ticked_{};
   std::map<RunId, std::unique_ptr<Run>> runs_;
   Shares shares_{node_};
   Slots slots_{node_, shares_};

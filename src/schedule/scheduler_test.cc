@@ -199,5 +199,16 @@ TEST_F(Lead, IsFencedByALaterEpoch) {
   EXPECT_THAT(Take<ForgetRun>(), IsEmpty());
 }
 
+TEST_F(Lead, ForgetsAnInvitationThatItHadNoSlotForUnlessThatIsRenewed) {
+  constexpr RunId kOther{8};
+  for (int renewals = 0; renewals < 5; ++renewals) {
+    scheduler_.OnMessage(kWorker, {kOther, kEpoch, Invite{{kOther, kEpoch, kWorker}}});
+    Pass(3s);
+    EXPECT_TRUE(scheduler_.ticket(kOther));
+  }
+  Pass(5s);
+  EXPECT_FALSE(scheduler_.ticket(kOther));
+}
+
 }  // namespace
 }  // namespace tine::schedule

@@ -1,6 +1,7 @@
 #include "schedule/slots.h"
 
 #include <bit>
+#include <ranges>
 
 namespace tine::schedule {
 namespace {
@@ -22,38 +23,38 @@ constexpr Duration kShortestBoost = 1s;
 
 void Slots::Add(Run& run) {
   if (contenders_.empty()) charged_ = node_.now;
-  contenders_.push_back({run, node_.next_serial++});
+  contenders_.emplace(run.ticket().run, Contender{run, node_.next_serial++});
 }
 
 void Slots::Remove(const Run& run) {
   chosen_ = nullptr;
   std::erase_if(boosted_, [&](const Contender* contender) { return &contender->run == &run; });
-  contenders_.remove_if([&](const Contender& contender) { return &contender.run == &run; });
+  contenders_.erase(run.ticket().run);
 }
 
 bool Slots::Contender::HasHeadStart() const { return usage < kHeadStart && run.leading() && run.ticket().head_start; }
 
 // Lowest first. Work that costs more to bring here than it is worth is only for a slot that would otherwise idle.
 // Before that comes the user who has had least. Of that user's runs come the highest priority, then work that is here
-// already, then runs whose data is, then the smallest, then the oldest. So runs are finished one by one, and a node
-// that dies loses little.
+// already, then runs whose data is, then the smallest, then one that came by itself, then the oldest. So runs are
+// finished one by one, and a node that dies loses little.
 auto Slots::StandingOf(const Contender& contender) const {
   const RunTicket& ticket = contender.run.ticket();
   const Tasks& tasks = contender.run.tasks();
   const bool here = tasks.HasWorkHere();
   // Past usage counts too, or a run of endless small rounds would always look small.
   const Duration size = tasks.forks().BacklogTime() + contender.usage / 4;
-  return std::tuple(!contender.HasHeadStart(), !here && !tasks.invited_urgently(),
-                    shares_.Usage(ticket.user) / ticket.weight, std::string_view(ticket.user),
-                    -std::int64_t{ticket.priority}, !here, !contender.run.crew().enlisted(),
-                    std::bit_width(static_cast<std::uint64_t>(size / kSmallRun)), contender.arrival);
+  return std::tuple(
+      !contender.HasHeadStart(), !here && !tasks.invited_urgently(), shares_.Usage(ticket.user) / ticket.weight,
+      std::string_view(ticket.user), -std::int64_t{ticket.priority}, !here, !contender.run.crew().enlisted(),
+      std::bit_width(static_cast<std::uint64_t>(size / kSmallRun)), !ticket.head_start, contender.arrival);
 }
 
 template <class Predicate>
 Slots::Contender* Slots::MostDeserving(Predicate eligible) {
   Contender* best = nullptr;
   decltype(StandingOf(*best)) best_standing;
-  for (Contender& contender : contenders_) {
+  for (auto& [run, contender] : contenders_) {
     if (!contender.run.busy()) continue;
     const auto standing = StandingOf(contender);
     if ((best != nullptr && standing >= best_standing) || !eligible(contender)) continue;
@@ -67,7 +68,7 @@ Slots::Contender* Slots::Choose() {
   const auto can_use_slot = [](const Contender& contender) { return contender.run.tasks().CanUseSlot(); };
   if (chosen_ != nullptr && node_.now - chosen_at_ < kChoiceLife && can_use_slot(*chosen_)) return chosen_;
   chosen_at_ = node_.now;
-  for (const Contender& contender : contenders_) {
+  for (const auto& [run, contender] : contenders_) {
     if (contender.run.tasks().tied_here()) shares_.OnTiedHere(contender.run.ticket().user);
   }
   chosen_ = MostDeserving(can_use_slot);
@@ -93,7 +94,8 @@ void Slots::Tick() {
 
 void Slots::Charge() {
   const Duration elapsed = node_.now - std::exchange(charged_, node_.now);
-  for (Contender& contender : contenders_) {
+  for (const RunId run : node_.awake) {
+    Contender& contender = contenders_.at(run);
     const std::int64_t running = static_cast<std::int64_t>(contender.run.link().progress().running);
     if (running == 0) continue;
     contender.usage += elapsed * running;
@@ -111,14 +113,16 @@ void Slots::BoostIfStalled() {
     return !since;
   });
   const Duration stalled = node_.now - std::max(last_free_slot_, last_boost_);
-  if (stalled < kStallOfHeadStart) return;
-  const std::ptrdiff_t extras = std::ranges::count_if(
-      contenders_, [](const Contender& contender) { return contender.run.tasks().extra_running(); });
+  if (stalled < kStallOfHeadStart || node_.now - looked_for_starved_ < kStallOfHeadStart) return;
+  looked_for_starved_ = node_.now;
+  const auto all = std::views::values(contenders_);
+  const std::ptrdiff_t extras =
+      std::ranges::count_if(all, [](const Contender& contender) { return contender.run.tasks().extra_running(); });
   const bool anybody = stalled >= kStall * (1 << std::min(extras, kMostStallDoublings));
   const auto is_starved = [&](const Contender& contender) {
     return (anybody || contender.HasHeadStart()) && !contender.boosted_since && contender.run.tasks().CanStartExtra();
   };
-  if (std::ranges::none_of(contenders_, is_starved)) return;
+  if (std::ranges::none_of(all, is_starved)) return;
   Contender* starved = boosted_.emplace_back(MostDeserving(is_starved));
   starved->boosted_since = last_boost_ = node_.now;
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <list>
+#include <map>
 
 #include "schedule/run.h"
 #include "schedule/shares.h"
@@ -38,13 +38,14 @@ class Slots {
 
   Node& node_;
   Shares& shares_;
-  std::list<Contender> contenders_;
+  std::map<RunId, Contender> contenders_;
   std::vector<Contender*> boosted_;
   Contender* chosen_ = nullptr;
   Time chosen_at_{};
   Time charged_{};
   Time last_free_slot_{};
   Time last_boost_{};
+  Time looked_for_starved_{};
 };
 
 }  // namespace tine::schedule

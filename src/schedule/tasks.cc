@@ -232,6 +232,7 @@ void Tasks::Tick() {
   }
   spares_.Tick();
   offers_.Tick();
+  if (!crew_.enlisted()) offers_.LapseUnlessRenewed();
   recruiter_.Tick(forks_.ready_bytes() <= link_.options().result_bytes ? forks_.Backlog() : 0, forks_.BacklogTime());
 }
 
