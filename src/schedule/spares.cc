@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 constexpr Duration kShortestWorthCopying = 1ms;
 constexpr Duration kLeastWorkPerByte = 250ns;  // Fifty times what it takes to copy one.
 constexpr Duration kBatchTime = 1s;
+constexpr Duration kLongestGathering = 2s;  // A run may lose its slots for minutes, with a batch half full.
 constexpr std::size_t kBatchBytes = 512 << 10;
 
 std::size_t SizeOf(const Spare& spare) {
@@ -61,13 +62,16 @@ void Spares::List(const TaskId& task, const MadeBlobs& made) {
 void Spares::Queue(Finished finished) {
   const auto listed = worth_copying_.find(finished.task);
   finished.took = {};
+  if (unsent_.empty()) unsent_since_ = link_.now();
   unsent_.push_back({std::move(finished), listed != worth_copying_.end() ? listed->second : MadeBlobs()});
   unsent_bytes_ += SizeOf(unsent_.back());
 }
 
 // One at a time, so that a long queue does not hold up the node's other messages.
 void Spares::SendBatchIfDue() {
-  if (unsent_.empty() || (unsent_time_ < kBatchTime && unsent_bytes_ < kBatchBytes)) return;
+  if (unsent_.empty()) return;
+  if (unsent_time_ < kBatchTime && unsent_bytes_ < kBatchBytes && link_.now() - unsent_since_ < kLongestGathering)
+    return;
   Keep keep{*link_.ticket()};
   for (std::size_t bytes = 0; !unsent_.empty() && bytes < kBatchBytes; unsent_.pop_front()) {
     bytes += SizeOf(unsent_.front());

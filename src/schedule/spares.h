@@ -32,6 +32,7 @@ class Spares {
   std::uint64_t listed_bytes_ = 0;
   std::optional<NodeId> keeper_;
   std::deque<Spare> unsent_;
+  Time unsent_since_{};
   Duration unsent_time_{};
   std::size_t unsent_bytes_ = 0;
 };
