@@ -30,7 +30,7 @@ void Audience::Watch(WatchRun request, Respond<WatchRun> respond, Time now) {
       });
     }
   }
-  Watcher watcher{std::move(request), std::move(respond)};
+  Watcher watcher{std::move(request), std::move(respond), now};
   if (outcome_ || !NewQuestions(watcher.request).empty()) return Answer(watcher);
   watchers_.push_back(std::move(watcher));
 }
@@ -57,8 +57,14 @@ void Audience::AddText(abi::Stream stream, ByteView text) {
 }
 
 Result<> Audience::Tick(const Progress& progress, Time now) {
-  progress_ = progress;
-  for (const Watcher& watcher : std::exchange(watchers_, {})) Answer(watcher);
+  const bool progressed = std::exchange(progress_, progress) != progress;
+  std::erase_if(watchers_, [&](const Watcher& watcher) {
+    // One that is pondering a question must ask again to give its answer.
+    const bool due = progressed || HasTextFor(watcher.request) || !watcher.request.pondering.empty() ||
+                     now - watcher.since >= WatchRun::kHold;
+    if (due) Answer(watcher);
+    return due;
+  });
   if (!questions_.empty() && now - last_attended_ > kClientPatience) {
     const LogRequest& request = questions_.front().request;
     return Fail(ErrorKind::kAbort, "the job read {}, but the `tine run` that serves it is gone; run the job again",
@@ -79,8 +85,11 @@ void Audience::Close(Result<RunEntry> outcome) {
 }
 
 Bytes Audience::Tail::From(std::uint64_t wanted) const {
-  if (wanted < offset || wanted - offset >= bytes.size()) return {};
-  return ToBytes(ByteView(bytes).subspan(wanted - offset));
+  return Has(wanted) ? ToBytes(ByteView(bytes).subspan(wanted - offset)) : Bytes();
+}
+
+bool Audience::HasTextFor(const WatchRun& request) const {
+  return stdout_.Has(request.stdout_offset) || stderr_.Has(request.stderr_offset);
 }
 
 std::vector<LogRequest> Audience::NewQuestions(const WatchRun& request) const {

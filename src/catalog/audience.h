@@ -30,11 +30,13 @@ class Audience {
   struct Tail {
     std::uint64_t offset = 0;
     Bytes bytes;
+    bool Has(std::uint64_t wanted) const { return wanted >= offset && wanted - offset < bytes.size(); }
     Bytes From(std::uint64_t wanted) const;
   };
   struct Watcher {
     WatchRun request;
     Respond<WatchRun> respond;
+    Time since;
   };
   struct Question {
     LogRequest request;
@@ -44,6 +46,7 @@ class Audience {
 
   bool Attends(const WatchRun& request) const { return request.attendant == user_; }
   std::vector<LogRequest> NewQuestions(const WatchRun& request) const;
+  bool HasTextFor(const WatchRun& request) const;
   void Answer(const Watcher& watcher) const;
 
   const std::string user_;

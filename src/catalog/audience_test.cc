@@ -41,9 +41,21 @@ TEST_F(AudienceTest, AQuestionWhoseAnswerWasLostIsAskedAgain) {
 TEST_F(AudienceTest, AnotherUserNeitherHearsNorAnswersQuestions) {
   Sample();
   Watch({.attendant = "bo", .answers = {{kRead, LogValue()}}});
-  ASSERT_TRUE(audience_.Tick({}, now_));
+  ASSERT_TRUE(audience_.Tick({}, now_ + WatchRun::kHold));
   EXPECT_THAT(news_->questions, IsEmpty());
   EXPECT_FALSE(value_);
+}
+
+TEST_F(AudienceTest, AWatcherIsHeldUntilThereIsProgressOrText) {
+  Watch({});
+  ASSERT_TRUE(audience_.Tick({}, now_));
+  EXPECT_FALSE(news_);
+  ASSERT_TRUE(audience_.Tick({.done = 1}, now_));
+  EXPECT_TRUE(news_);
+  Watch({});
+  audience_.AddText(abi::Stream::kStdout, AsBytes("x"));
+  ASSERT_TRUE(audience_.Tick({.done = 1}, now_));
+  EXPECT_TRUE(news_);
 }
 
 TEST_F(AudienceTest, AClientIsMissedOnlyWhenATaskNeedsIt) {

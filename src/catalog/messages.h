@@ -202,8 +202,11 @@ struct RunNews {
   TINE_FIELDS(settled, progress, stdout_text, stderr_text, questions)
 };
 
-// Answered within a fraction of a second, and at once when the run is settled or has a new question.
+// Answered at once when the run is settled or has a new question, and within a fraction of a second if it has other
+// news.
 struct WatchRun {
+  // If there is none. Hundreds of clients may be waiting for runs that are only queued.
+  static constexpr std::chrono::milliseconds kHold{1000};
   using Reply = RunNews;
   using Answer = std::pair<LogRequest, std::variant<LogValue, Error>>;
 

@@ -39,7 +39,7 @@ std::chrono::seconds Patience(const PeerRequest& request) {
 // How long a lead may take to answer on purpose, beyond which its silence is looked into.
 std::chrono::milliseconds Hold(const PeerRequest& request) {
   if (IsOneOf<ReadChain, AppendChain, SampleWorld, ShowRun>(request)) return 2s;
-  return IsOneOf<WatchRun>(request) ? 300ms : 0ms;
+  return IsOneOf<WatchRun>(request) ? WatchRun::kHold + 100ms : 0ms;
 }
 
 }  // namespace

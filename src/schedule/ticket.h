@@ -36,6 +36,7 @@ struct Progress {
   std::uint64_t attempts = 0;
   std::chrono::nanoseconds task_cpu{};
   TINE_FIELDS(forked, done, running, retried, attempts, task_cpu)
+  bool operator==(const Progress&) const = default;
 };
 
 // What a run is doing, as its lead sees it.
