@@ -9,13 +9,14 @@ using namespace std::chrono_literals;
 
 constexpr auto kLate = 200ms;
 constexpr SilenceDetector::Time::duration kLeastPingPatience = 700ms;
+constexpr SilenceDetector::Time::duration kLeastPingPatienceInHaste = 250ms;
 constexpr auto kProbeInterval = 500ms;
 constexpr auto kLongestSilence = 20s;  // By then its lease has run out, or a request will find out again.
 
 }  // namespace
 
-SilenceDetector::Request SilenceDetector::OnSent(NodeId node, Time due) {
-  return pending_.emplace(Request{++requests_}, Pending{node, due}).first->first;
+SilenceDetector::Request SilenceDetector::OnSent(NodeId node, Time due, Temper temper) {
+  return pending_.emplace(Request{++requests_}, Pending{node, due, temper}).first->first;
 }
 
 void SilenceDetector::OnPingEnded(NodeId node, bool answered, Time now) {
@@ -33,10 +34,12 @@ SilenceDetector::Due SilenceDetector::Tick(Time now) {
   for (const auto& [request, pending] : pending_) {
     if (now - pending.due < kLate) continue;
     Pulse& pulse = pulses_[pending.node];
+    const bool hasty = pending.temper == Temper::kHasty && silent_until_.empty();
+    const Time::duration patience = hasty ? kLeastPingPatienceInHaste : kLeastPingPatience;
     if (!pulse.pinged) {
       pulse.pinged = now;
       due.pings.push_back(pending.node);
-    } else if (now - *pulse.pinged >= std::max(kLeastPingPatience, 3 * pulse.round_trip)) {
+    } else if (now - *pulse.pinged >= std::max(patience, 3 * pulse.round_trip)) {
       due.given_up.push_back(request);
       silent_until_[pending.node] = now + kLongestSilence;
     }

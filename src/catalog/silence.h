@@ -18,6 +18,9 @@ class SilenceDetector {
  public:
   using Time = std::chrono::steady_clock::time_point;
   enum class Request : std::uint64_t {};
+  // A person is waiting for a hasty request, and another node would do as well. It is given up sooner, unless some
+  // node is silent already: then the trouble may be here.
+  enum class Temper : std::uint8_t { kPatient, kHasty };
 
   struct Due {
     std::vector<NodeId> pings;  // Each is to end with OnPingEnded.
@@ -25,7 +28,7 @@ class SilenceDetector {
   };
 
   // For a request that the node may hold on purpose, `due` is when that time ends; otherwise it is now.
-  Request OnSent(NodeId node, Time due);
+  Request OnSent(NodeId node, Time due, Temper temper = Temper::kPatient);
   // It may have been given up.
   void OnReplied(Request request) { pending_.erase(request); }
   void OnPingEnded(NodeId node, bool answered, Time now);
@@ -40,6 +43,7 @@ class SilenceDetector {
   struct Pending {
     NodeId node;
     Time due;
+    Temper temper;
   };
   struct Pulse {
     std::optional<Time> pinged;

@@ -35,6 +35,15 @@ TEST(SilenceDetector, GivesUpOnASlowLinkOnlyOnce) {
   EXPECT_THAT(detector.Tick(kStart + 6s).given_up, IsEmpty());
 }
 
+TEST(SilenceDetector, GivesUpSoonerInHasteButOnOneNodeOnly) {
+  SilenceDetector detector;
+  detector.OnSent(kNode, kStart);
+  const SilenceDetector::Request hasty = detector.OnSent(kNode, kStart, SilenceDetector::Temper::kHasty);
+  detector.OnSent(NodeId{4}, kStart, SilenceDetector::Temper::kHasty);
+  detector.Tick(kStart + 200ms);
+  EXPECT_THAT(detector.Tick(kStart + 500ms).given_up, ElementsAre(hasty));
+}
+
 TEST(SilenceDetector, ANodeIsSilentUntilItAnswersAPing) {
   SilenceDetector detector;
   detector.OnSent(kNode, kStart);

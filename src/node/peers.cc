@@ -71,7 +71,7 @@ void Peers::SetView(ClusterView view) {
   view_ = std::make_shared<ClusterView>(std::move(view));
 }
 
-void Peers::Scatter(std::span<const NodeId> nodes, const PeerRequest& request, Gathered done) {
+void Peers::Scatter(std::span<const NodeId> nodes, const PeerRequest& request, Gathered done, Temper temper) {
   struct Gathering {
     std::vector<Bytes> replies;
     Gathered done;
@@ -90,14 +90,14 @@ void Peers::Scatter(std::span<const NodeId> nodes, const PeerRequest& request, G
       gathering->replies[i] = reply ? *std::move(reply) : EncodeError(reply.error());
       if (--gathering->missing == 0) gathering->done(std::move(gathering->replies));
     };
-    rpc.Call(nodes[i], bytes, After(Patience(request)), UnlessSilent(nodes[i], After(Hold(request)), gather));
+    rpc.Call(nodes[i], bytes, After(Patience(request)), UnlessSilent(nodes[i], After(Hold(request)), temper, gather));
   }
 }
 
-Rpc::Callback Peers::UnlessSilent(NodeId node, Deadline due, Rpc::Callback done) {
+Rpc::Callback Peers::UnlessSilent(NodeId node, Deadline due, Temper temper, Rpc::Callback done) {
   const std::lock_guard lock(mutex_);
   if (!std::exchange(watching_, true)) wakeup_.Ring();
-  const SilenceDetector::Request request = silence_.OnSent(node, due);
+  const SilenceDetector::Request request = silence_.OnSent(node, due, temper);
   watched_.try_emplace(request, node, std::move(done));
   return [this, request](Result<Bytes> reply) {
     std::unique_lock ending(mutex_);

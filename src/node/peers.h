@@ -18,6 +18,7 @@ class Peers {
   // Runs on a thread of the transport, and must not wait. The reply is encoded.
   using Handler = std::function<void(PeerRequest request, Rpc::Reply reply)>;
   using Gathered = std::function<void(std::vector<Bytes> replies)>;
+  using Temper = SilenceDetector::Temper;
 
   Peers(Transport& transport, ClusterView view, Handler handler);
 
@@ -27,7 +28,8 @@ class Peers {
   void SetView(ClusterView view);
 
   // Calls `done`, which must not wait, with what Courier::Exchange would return. `nodes` is not empty.
-  void Scatter(std::span<const NodeId> nodes, const PeerRequest& request, Gathered done);
+  void Scatter(std::span<const NodeId> nodes, const PeerRequest& request, Gathered done,
+               Temper temper = Temper::kPatient);
   // For a hint, whose reply does not matter.
   void Tell(std::span<const NodeId> nodes, const PeerRequest& request);
   // Fails every request, now and from now on.
@@ -36,7 +38,7 @@ class Peers {
  private:
   Rpc::Handler Decoding();
   // Gives a callback that passes on to `done` the reply or, if that comes first, the news that `node` is silent.
-  Rpc::Callback UnlessSilent(NodeId node, Deadline due, Rpc::Callback done);
+  Rpc::Callback UnlessSilent(NodeId node, Deadline due, Temper temper, Rpc::Callback done);
   void WatchForSilence(const std::stop_token& stop);
 
   const NodeId self_;

@@ -78,7 +78,10 @@ void UserService::PassOn(const std::string& user, Relay relay, const Respond<Rel
   }
   if (auto* watch = std::get_if<WatchRun>(&relay.request); watch != nullptr && watch->attendant)
     watch->attendant = user;
-  catalog_.peers.Scatter(relay.nodes, relay.request, respond);
+  const bool has_alternative =
+      std::holds_alternative<OfferFiles>(relay.request) || std::holds_alternative<GetBlobs>(relay.request);
+  catalog_.peers.Scatter(relay.nodes, relay.request, respond,
+                         has_alternative ? Peers::Temper::kHasty : Peers::Temper::kPatient);
 }
 
 Result<std::vector<Member>> UserService::Serve(const std::string& /*user*/, const PlaceFile& request) {
