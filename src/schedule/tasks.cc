@@ -149,7 +149,9 @@ void Tasks::On(NodeId from, const Report& report) {
   Receipt receipt{report.through};
   for (const TaskId& task : report.holding) {
     const Claim* parent = claims_.Find(task.Parent());
-    const bool expected = parent != nullptr && task.number() >= parent->forked;
+    // A new lead's root may still be waiting for a slot.
+    const bool expected =
+        parent != nullptr ? task.number() >= parent->forked : task.depth() == 1 && forks_.IsPending(TaskId::Root());
     if (!forks_.Confirm(task, from, expected)) receipt.unwanted.push_back(task);
   }
   for (const ReportItem& item : report.items) {
