@@ -6,6 +6,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kLongestQueueing = 100ms;
+constexpr Duration kLeaseNotice = 10ms;  // A round trip, between nodes whose cores are all busy.
 constexpr Duration kLineTime = 2ms;
 constexpr std::int64_t kLongestLine = 64;
 
@@ -73,7 +74,12 @@ std::uint64_t Claims::LineLength(const Lineage::Family& family) const {
                                                 : 1;
 }
 
-bool Claims::are_short() const { return recent_time_ > 0s && recent_time_ < kLongestQueueing / 2; }
+std::uint32_t Claims::SlotsSoonIdle() const {
+  const std::uint32_t slots = link_.options().slots;
+  if (recent_time_ == 0s || recent_time_ * std::ssize(queued_) / slots >= kLeaseNotice) return 0;
+  if (recent_time_ < kLongestQueueing / 2) return slots;
+  return queued_.empty() && recent_time_ / slots < kLongestQueueing * 3 / 4 ? 1 : 0;
+}
 
 void Claims::Count(const Claim& claim, int change) {
   if (claim.phase == Claim::Phase::kLinedUp) lined_up_ += change;

@@ -66,8 +66,8 @@ class Claims {
   // How many children of the fork are worth running in a row with no word to the scheduler in between.
   std::uint64_t LineLength(const Lineage::Family& family) const;
 
-  // Whether the last few tasks were so short that a lease can wait here for the next slot without going stale.
-  bool are_short() const;
+  // For how many slots to ask for a lease now, so that it is here in time and yet does not go stale.
+  std::uint32_t SlotsSoonIdle() const;
 
   std::size_t queued() const { return queued_.size(); }
   std::size_t started() const { return claims_.size() - queued_.size() - lined_up_; }

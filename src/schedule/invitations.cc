@@ -74,7 +74,7 @@ bool Offers::Promising() const {
 }
 
 void Offers::PullOrWait(std::uint32_t slots) {
-  if (std::ranges::any_of(pulled_, [&](const auto& entry) { return ReplyDue(entry.second); })) return;
+  if (AnyReplyDue()) return;
   // Stay with an owner while it has work: its children share a snapshot.
   auto offer = pulled_.find(last_);
   if (offer == pulled_.end() || offer->second) {
@@ -85,10 +85,6 @@ void Offers::PullOrWait(std::uint32_t slots) {
   link_.Tell(last_, Pull{slots});
 }
 
-void Offers::PullAhead() {
-  if (Promising()) PullOrWait(link_.options().slots);
-}
-
 void Offers::Tick() {
   std::erase_if(pulled_, [&](const auto& entry) {
     return link_.draining() || (entry.second && link_.now() - *entry.second > link_.peers().patience());
@@ -97,6 +93,10 @@ void Offers::Tick() {
 
 void Offers::LapseUnlessRenewed() {
   if (link_.now() - invited_ > kLapse) pulled_.clear();
+}
+
+bool Offers::AnyReplyDue() const {
+  return std::ranges::any_of(pulled_, [&](const auto& entry) { return ReplyDue(entry.second); });
 }
 
 bool Offers::ReplyDue(const std::optional<Time>& pulled) const {

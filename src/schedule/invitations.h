@@ -52,10 +52,9 @@ class Offers {
 
   // Whether there is an owner to pull from, or one whose reply is worth keeping a slot idle for.
   bool Promising() const;
+  bool CanPull() const { return Promising() && !AnyReplyDue(); }
   // Pulls, unless such a reply is due.
   void PullOrWait(std::uint32_t slots);
-  // For the slots that will come free next.
-  void PullAhead();
 
   void Tick();
   // For a node that has taken none of the run's work, and so will not be told when the run ends.
@@ -64,6 +63,7 @@ class Offers {
   bool urgent() const { return urgent_; }  // As the last invitation said.
 
  private:
+  bool AnyReplyDue() const;
   bool ReplyDue(const std::optional<Time>& pulled) const;
 
   Link& link_;

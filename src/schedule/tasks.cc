@@ -194,9 +194,10 @@ bool Tasks::UseSlot(std::uint32_t idle_slots) {
   }
   if (started != nullptr && !Throttled()) LineUpSiblings(*started);
   // Short tasks would leave the slot idle for a good share of its time, if the next lease were asked for only then.
-  if (queued != nullptr && !HasWorkHere() && claims_.are_short()) {
+  if (queued == nullptr || forks_.DeepestPending()) return true;
+  if (const std::uint32_t slots = claims_.SlotsSoonIdle(); slots > 0 && offers_.CanPull()) {
     reports_.Flush(owner);
-    offers_.PullAhead();
+    offers_.PullOrWait(slots);
   }
   return true;
 }
