@@ -73,6 +73,7 @@ Result<> Attempt::Reader::OnSlow(schedule::Duration /*waited*/) {
 }
 
 void Attempt::SetFetching(bool fetching) {
+  fetching ? CoreSeat::Leave() : CoreSeat::Take();
   driver_.Tell([&](Scheduler& scheduler) { scheduler.SetFetching(id(), fetching); });
 }
 
@@ -96,7 +97,9 @@ Result<> Attempt::Fork(std::shared_ptr<const ForkSpec> fork) {
 void Attempt::RunIfAwaited(std::shared_ptr<Lane> lane, const std::optional<TaskId>& child) {
   if (!lane) return;
   const bool awaited = child && child->depth() <= kDeepestToShareThread && lane->IsJust(id().run, *child);
-  awaited ? driver_.RunHere(*lane) : driver_.Start(std::move(lane));
+  if (awaited) return driver_.RunHere(*lane);
+  CoreSeat::Leave();
+  driver_.Start(std::move(lane));
 }
 
 std::optional<Siblings> Attempt::LookAhead(const Join& join) {
@@ -132,7 +135,9 @@ Result<Siblings> Attempt::Await(const Join& join) {
     if (held_) driver_.Start(std::exchange(started, std::move(held_)));
     RunIfAwaited(std::move(started), only_child);
     if (!taken_.empty()) break;
+    CoreSeat::Leave();
     if (!woken_.Wait(stop_.get_token())) return Stopped();
+    CoreSeat::Take();
     woken_.Clear();
   }
   Siblings next{join.index};

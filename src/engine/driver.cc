@@ -34,6 +34,7 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
     : services_(services),
       transport_(transport),
       cache_(options.memory_bytes, options.spill_folder),
+      cores_(options.slots),
       runners_(cache_.budget(), 2 * options.slots + 4, WindowBytes(options)),
       transfers_(*this, options, transport),
       scheduler_(SchedulerOptions(options,
@@ -281,7 +282,9 @@ void Driver::AbortRunsOverBudget() {
 void Driver::Start(std::shared_ptr<Lane> lane) {
   if (!lane) return;
   task_threads_.Post([this, lane = std::move(lane)]() mutable {
+    const CoreSeat seat(cores_);
     while (lane) {
+      CoreSeat::Take();
       lane->Run(runners_);
       lane = ended_lanes_.Leave(std::move(lane)) ? ReportEndedLanes() : nullptr;
     }

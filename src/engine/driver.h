@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "base/worker_pool.h"
+#include "engine/cores.h"
 #include "engine/desk.h"
 #include "engine/lane.h"
 #include "engine/leadership.h"
@@ -94,6 +95,7 @@ class Driver final : public Engine {
   RunServices& services_;
   Transport* transport_;
   Cache cache_;
+  Cores cores_;
   Runners runners_;
   Transfers transfers_;
 
