@@ -232,7 +232,12 @@ struct Alive {
   TINE_FIELDS()
 };
 
-using SlotTimes = std::map<std::string, Duration>;  // By user.
+struct SlotTime {
+  Duration all{};
+  Duration at_home{};  // The part that was had on nodes where the user had work waiting that no other node was taking.
+  TINE_FIELDS(all, at_home)
+};
+using SlotTimes = std::map<std::string, SlotTime>;  // By user.
 
 // See Shares.
 struct Spent {

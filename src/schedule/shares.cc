@@ -12,21 +12,25 @@ constexpr Duration kHalfLife = 10s;
 constexpr Duration kFadeStep = 100ms;
 constexpr Duration kForgotten = 1ms;
 
-// While these last, a user's use counts for that many times less on this node. Other nodes make up for it.
+// While it lasts, a user's use counts for that many times less on this node. Other nodes make up for it.
 constexpr Duration kStint = 2s;
 constexpr int kStintDiscount = 2;
-constexpr Duration kTieLife = 100ms;
-constexpr int kTieDiscount = 4;
 
 // A large cluster tells its accountant less often.
 constexpr Duration kTellingPeriod = 250ms;
 constexpr Duration kTellingPeriodPerNode = 2ms;
 
 // Whatever another node sends, no sum overflows.
-void Add(SlotTimes& sums, const SlotTimes& more) {
+void Add(SlotTime& sum, const SlotTime& more) {
   constexpr Duration kMost = std::chrono::years(100);
-  for (const auto& [user, used] : more)
-    sums[user] = std::min(sums[user] + std::clamp<Duration>(used, 0s, kMost), kMost);
+  const auto add = [&](Duration had, Duration used) {
+    return std::min(had + std::clamp<Duration>(used, 0s, kMost), kMost);
+  };
+  sum = {add(sum.all, more.all), add(sum.at_home, more.at_home)};
+}
+
+void Add(SlotTimes& sums, const SlotTimes& more) {
+  for (const auto& [user, used] : more) Add(sums[user], used);
 }
 
 }  // namespace
@@ -34,22 +38,23 @@ void Add(SlotTimes& sums, const SlotTimes& more) {
 void Shares::Charge(const std::string& user, Duration used) {
   if (used == 0s) return;
   if (untold_.empty()) untold_since_ = node_.now;
-  totals_[user] += used;
-  untold_[user] += used;
+  const SlotTime more{used, at_home_.contains(user) ? used : 0s};
+  Add(totals_[user], more);
+  Add(untold_[user], more);
 }
 
 void Shares::OnServed(const std::string& user) {
-  if (IsFavoured(user)) return;
+  // One who only fills a gap in the favoured user's work, as between two rounds, does not take their place.
+  if (node_.now < favoured_until_ && Usage(user) >= Usage(favoured_)) return;
   favoured_ = user;
   favoured_until_ = node_.now + kStint;
 }
 
-void Shares::OnTiedHere(const std::string& user) { tied_until_[user] = node_.now + kTieLife; }
-
 Duration Shares::Usage(const std::string& user) const {
   const auto found = totals_.find(user);
   if (found == totals_.end()) return {};
-  return found->second / (IsFavoured(user) ? kStintDiscount : 1) / (tied_until_.contains(user) ? kTieDiscount : 1);
+  return (at_home_.contains(user) ? found->second.at_home : found->second.all) /
+         (IsFavoured(user) ? kStintDiscount : 1);
 }
 
 void Shares::On(NodeId from, const Spent& spent) {
@@ -65,7 +70,6 @@ void Shares::On(NodeId /*from*/, const Totals& totals) {
 
 void Shares::Tick() {
   Fade();
-  std::erase_if(tied_until_, [&](const auto& entry) { return entry.second < node_.now; });
   const std::vector<NodeId>& live = node_.peers.live();
   const Duration period = std::max<Duration>(kTellingPeriod, kTellingPeriodPerNode * std::ssize(live));
   if (untold_.empty() || node_.now - untold_since_ < period) return;
@@ -76,8 +80,9 @@ void Shares::Tick() {
 void Shares::Fade() {
   if (node_.now - faded_ < kFadeStep) return;
   const double kept = std::exp2((std::exchange(faded_, node_.now) - node_.now) / (1.0 * kHalfLife));
-  for (auto& [user, used] : totals_) used = std::chrono::duration_cast<Duration>(used * kept);
-  std::erase_if(totals_, [](const auto& entry) { return entry.second < kForgotten; });
+  const auto fade = [&](Duration used) { return std::chrono::duration_cast<Duration>(used * kept); };
+  for (auto& [user, used] : totals_) used = {fade(used.all), fade(used.at_home)};
+  std::erase_if(totals_, [](const auto& entry) { return entry.second.all < kForgotten; });
 }
 
 }  // namespace tine::schedule

@@ -15,8 +15,9 @@ class Shares {
   void Charge(const std::string& user, Duration used);
   // A slot has gone to the user. The node then favours them for a while, since changing means cold caches.
   void OnServed(const std::string& user);
-  // The user has work that only this node can do cheaply. Their share had better be had here than elsewhere.
-  void OnTiedHere(const std::string& user);
+  // Those who have work waiting here that no other node is taking. A share is spent on such work first: here they are
+  // judged only by what they have had in the same way, and elsewhere by all, so their work that can move makes room.
+  void SetAtHome(std::set<std::string> users) { at_home_ = std::move(users); }
   // Whoever has least is next. Use fades, so nobody saves up by staying away, or pays for long for an idle cluster.
   Duration Usage(const std::string& user) const;
 
@@ -33,7 +34,7 @@ class Shares {
   SlotTimes untold_;  // Counted in `totals_` already.
   Time faded_{};
   Time untold_since_{};
-  std::map<std::string, Time> tied_until_;
+  std::set<std::string> at_home_;
   std::string favoured_;
   Time favoured_until_{};
 };

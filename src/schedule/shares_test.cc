@@ -53,6 +53,26 @@ TEST(Shares, AUserHasTheirShareWhereTheirDataIs) {
   EXPECT_GT(ShareOf(tied, cluster, 100ms), 0.9 / 8);
 }
 
+// It is never worth another node's while.
+ModelProgram SmallRounds() {
+  Script rounds;
+  for (int round = 0; round < 1000; ++round) rounds.insert(rounds.end(), {{Op::kFork, 8}, {Op::kJoin}});
+  return ByDepth({rounds, {{Op::kCompute, 100}}});
+}
+
+TEST(Shares, AreSpentOnAUsersSmallRunBeforeTheirBigOne) {
+  Simulation cluster(1, 8, 2);
+  for (const char* user : {"ann", "bob"}) cluster.Submit(FlatProgram(kEndless, 100), NodeId{7}, user);
+  const Job& small = cluster.Submit(SmallRounds(), NodeId{0}, "bob");
+  EXPECT_GT(ShareOf(small, cluster, 100ms), 0.75 / 8);  // A slot is lost at the end of each round.
+}
+
+TEST(Shares, AreNoLargerForAUserWithSmallRunsOnEveryNode) {
+  Simulation cluster(1, 8, 2);
+  for (std::uint32_t run = 0; run < 16; ++run) cluster.Submit(SmallRounds(), NodeId{run % 8}, "ann");
+  EXPECT_NEAR(ShareOf(cluster.Submit(FlatProgram(kEndless, 100), NodeId{0}, "bob"), cluster, 100ms), 0.5, 0.05);
+}
+
 TEST(Shares, AUsersRunOfHigherPriorityGoesFirstOnEveryNode) {
   Simulation cluster(1, 8, 2);
   for (std::uint32_t node = 0; node < 8; ++node) cluster.Submit(FlatProgram(kEndless, 100), NodeId{node}, "ann");

@@ -36,18 +36,19 @@ bool Slots::Contender::HasHeadStart() const { return usage < kHeadStart && run.l
 
 // Lowest first. Work that costs more to bring here than it is worth is only for a slot that would otherwise idle.
 // Before that comes the user who has had least. Of that user's runs come the highest priority, then work that is here
-// already, then runs whose data is, then the smallest, then one that came by itself, then the oldest. So runs are
-// finished one by one, and a node that dies loses little.
+// already, and of that the node's own before another's, then runs whose data is, then the smallest, then one that came
+// by itself, then the oldest. So runs are finished one by one, and a node that dies loses little.
 auto Slots::StandingOf(const Contender& contender) const {
   const RunTicket& ticket = contender.run.ticket();
   const Tasks& tasks = contender.run.tasks();
   const bool here = tasks.HasWorkHere();
   // Past usage counts too, or a run of endless small rounds would always look small.
   const Duration size = tasks.forks().BacklogTime() + contender.usage / 4;
-  return std::tuple(
-      !contender.HasHeadStart(), !here && !tasks.invited_urgently(), shares_.Usage(ticket.user) / ticket.weight,
-      std::string_view(ticket.user), -std::int64_t{ticket.priority}, !here, !contender.run.crew().enlisted(),
-      std::bit_width(static_cast<std::uint64_t>(size / kSmallRun)), !ticket.head_start, contender.arrival);
+  return std::tuple(!contender.HasHeadStart(), !here && !tasks.invited_urgently(),
+                    shares_.Usage(ticket.user) / ticket.weight, std::string_view(ticket.user),
+                    -std::int64_t{ticket.priority}, !here, tasks.HasOnlyLeasedWork(), !contender.run.crew().enlisted(),
+                    std::bit_width(static_cast<std::uint64_t>(size / kSmallRun)), !ticket.head_start,
+                    contender.arrival);
 }
 
 template <class Predicate>
@@ -68,9 +69,11 @@ Slots::Contender* Slots::Choose() {
   const auto can_use_slot = [](const Contender& contender) { return contender.run.tasks().CanUseSlot(); };
   if (chosen_ != nullptr && node_.now - chosen_at_ < kChoiceLife && can_use_slot(*chosen_)) return chosen_;
   chosen_at_ = node_.now;
+  std::set<std::string> at_home;
   for (const auto& [run, contender] : contenders_) {
-    if (contender.run.tasks().tied_here()) shares_.OnTiedHere(contender.run.ticket().user);
+    if (contender.run.tasks().unhelped()) at_home.insert(contender.run.ticket().user);
   }
+  shares_.SetAtHome(std::move(at_home));
   chosen_ = MostDeserving(can_use_slot);
   if (chosen_ != nullptr && !chosen_->HasHeadStart()) shares_.OnServed(chosen_->run.ticket().user);
   return chosen_;

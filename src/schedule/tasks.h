@@ -49,6 +49,8 @@ class Tasks {
 
   bool CanUseSlot() const;
   bool HasWorkHere() const { return claims_.NextQueued() != nullptr || forks_.DeepestPending(); }
+  // Its owner can as well lend it to another node.
+  bool HasOnlyLeasedWork() const { return claims_.queued() > 0 && !forks_.DeepestPending() && !CriticalUnstarted(); }
   // Returns false if the slot is being kept for the reply to a pull.
   bool UseSlot(std::uint32_t idle_slots);
   // For when endless tasks hold every slot. A run has at most one extra attempt running.
@@ -64,7 +66,8 @@ class Tasks {
   void Tick();
   bool working() const { return !claims_.all().empty() || !forks_.empty() || !reports_.empty(); }
   bool lined_up() const { return claims_.lined_up(); }
-  bool tied_here() const { return recruiter_.tied() && HasWorkHere(); }
+  // Children of this node's tasks are waiting, and no other node is taking any.
+  bool unhelped() const { return forks_.DeepestPending() && recruiter_.accepted() == 0; }
   bool invited() const { return !offers_.empty(); }
   bool invited_urgently() const { return offers_.urgent(); }
 
