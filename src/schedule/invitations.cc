@@ -18,6 +18,7 @@ constexpr Duration kSlotReservation = 30ms;
 // What it costs a node, in processor time at both ends, to join in a run; and how much work makes that worth while.
 constexpr Duration kSandboxWarmUp = 20ms;
 constexpr Duration kFetchTimePerByte = 5ns;
+constexpr Duration kDearFetch = 100ms;
 constexpr std::int64_t kWorkPerWarmUp = 10;
 
 }  // namespace
@@ -29,6 +30,7 @@ void Recruiter::Tick(std::uint64_t backlog, Duration work) {
   const Duration fetch_time = kFetchTimePerByte * static_cast<std::int64_t>(footprint_bytes_);
   const Duration warm_up = kSandboxWarmUp + fetch_time;
   const bool was_urgent = std::exchange(urgent_, work >= warm_up * kWorkPerWarmUp * std::int64_t{kFirstInvitations});
+  tied_ = !urgent_ && fetch_time > kDearFetch;
   std::erase_if(invited_, [&](const auto& entry) {
     if (urgent_ && !was_urgent && !entry.second.accepted) return true;
     return now - entry.second.renewed > kRenewal || link_.peers().IsSuspect(entry.first);

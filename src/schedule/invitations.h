@@ -20,6 +20,8 @@ class Recruiter {
   void OnLeased(NodeId node);
   void OnTurnedAway(NodeId node) { invited_.erase(node); }
 
+  // Its children read so much, for so little work, that a busy node will not take any.
+  bool tied() const { return tied_; }
   // How many of the invited have taken work.
   std::size_t accepted() const;
 
@@ -36,6 +38,7 @@ class Recruiter {
   std::optional<Time> backlog_since_;
   std::uint64_t footprint_bytes_ = 0;
   bool urgent_ = false;
+  bool tied_ = false;
 };
 
 // The worker's side: the owners that have invited this node to a run.

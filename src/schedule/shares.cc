@@ -12,9 +12,10 @@ constexpr Duration kHalfLife = 10s;
 constexpr Duration kFadeStep = 100ms;
 constexpr Duration kForgotten = 1ms;
 
-// While it lasts, a user's use counts for that many times less on this node. Other nodes make up for it.
+// While these last, a user's use counts for that many times less on this node. Other nodes make up for it.
 constexpr Duration kStint = 2s;
 constexpr int kStintDiscount = 2;
+constexpr int kTieDiscount = 4;
 
 // A large cluster tells its accountant less often.
 constexpr Duration kTellingPeriod = 250ms;
@@ -53,8 +54,10 @@ void Shares::OnServed(const std::string& user) {
 Duration Shares::Usage(const std::string& user) const {
   const auto found = totals_.find(user);
   if (found == totals_.end()) return {};
-  return (at_home_.contains(user) ? found->second.at_home : found->second.all) /
-         (IsFavoured(user) ? kStintDiscount : 1);
+  const int discount = IsFavoured(user) ? kStintDiscount : 1;
+  const auto at_home = at_home_.find(user);
+  if (at_home == at_home_.end()) return found->second.all / discount;
+  return found->second.at_home / discount / (at_home->second ? kTieDiscount : 1);
 }
 
 void Shares::On(NodeId from, const Spent& spent) {

@@ -17,7 +17,9 @@ class Shares {
   void OnServed(const std::string& user);
   // Those who have work waiting here that no other node is taking. A share is spent on such work first: here they are
   // judged only by what they have had in the same way, and elsewhere by all, so their work that can move makes room.
-  void SetAtHome(std::set<std::string> users) { at_home_ = std::move(users); }
+  // With each, whether some of it is *tied*: too dear to move even to an idle node. That goes first of all, or it would
+  // be left for last, with the rest of the cluster unable to help.
+  void SetAtHome(std::map<std::string, bool> users) { at_home_ = std::move(users); }
   // Whoever has least is next. Use fades, so nobody saves up by staying away, or pays for long for an idle cluster.
   Duration Usage(const std::string& user) const;
 
@@ -34,7 +36,7 @@ class Shares {
   SlotTimes untold_;  // Counted in `totals_` already.
   Time faded_{};
   Time untold_since_{};
-  std::set<std::string> at_home_;
+  std::map<std::string, bool> at_home_;
   std::string favoured_;
   Time favoured_until_{};
 };

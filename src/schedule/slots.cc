@@ -69,9 +69,10 @@ Slots::Contender* Slots::Choose() {
   const auto can_use_slot = [](const Contender& contender) { return contender.run.tasks().CanUseSlot(); };
   if (chosen_ != nullptr && node_.now - chosen_at_ < kChoiceLife && can_use_slot(*chosen_)) return chosen_;
   chosen_at_ = node_.now;
-  std::set<std::string> at_home;
+  std::map<std::string, bool> at_home;
   for (const auto& [run, contender] : contenders_) {
-    if (contender.run.tasks().unhelped()) at_home.insert(contender.run.ticket().user);
+    const Tasks& tasks = contender.run.tasks();
+    if (tasks.unhelped()) at_home[contender.run.ticket().user] |= tasks.tied();
   }
   shares_.SetAtHome(std::move(at_home));
   chosen_ = MostDeserving(can_use_slot);

@@ -68,6 +68,7 @@ class Tasks {
   bool lined_up() const { return claims_.lined_up(); }
   // Children of this node's tasks are waiting, and no other node is taking any.
   bool unhelped() const { return forks_.DeepestPending() && recruiter_.accepted() == 0; }
+  bool tied() const { return recruiter_.tied(); }
   bool invited() const { return !offers_.empty(); }
   bool invited_urgently() const { return offers_.urgent(); }
 
