@@ -217,17 +217,7 @@ Result<Bytes> Attempt::ReadStdin(std::uint64_t size) {
   return bytes;
 }
 
-Result<> Attempt::Commit() {
-  if (!std::exchange(logged_, false)) return {};
-  if (start_.lined_up) return log_->Commit();  // The slot is its lane's.
-  SetFetching(true);
-  Result<> committed = log_->Commit();
-  SetFetching(false);
-  return committed;
-}
-
 Result<TaskLog*> Attempt::OpenLog() {
-  logged_ = true;
   if (log_) return log_.get();
   // The lead may have changed since the attempt started.
   log_ticket_ = driver_.Tell([&](Scheduler& scheduler) { return scheduler.ticket(id().run); });

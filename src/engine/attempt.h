@@ -74,10 +74,10 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   TaskLog& log() override { return *this; }
   Result<TaskLog*> OpenLog();
   Result<std::chrono::nanoseconds> Now() override { return TRY(OpenLog())->Now(); }
-  // These wait for a client or for disks, so the slot is given up meanwhile.
+  // These wait for a client, so the slot is given up meanwhile.
   Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override;
   Result<Bytes> ReadStdin(std::uint64_t size) override;
-  Result<> Commit() override;
+  Result<> Commit() override { return log_ ? log_->Commit() : Result<>(); }
 
   Driver& driver_;
   std::shared_ptr<Site> site_;
@@ -92,7 +92,6 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   std::shared_ptr<Lane> held_;  // The child just forked, if it is left for this thread to run at its join.
   std::shared_ptr<const RunTicket> log_ticket_;
   std::unique_ptr<TaskLog> log_;
-  bool logged_ = false;  // Since the last commit.
   Leadership::Position published_;
   std::vector<TaskEvent> events_;
   std::future<void> publishing_;  // It has `published_` to itself.
