@@ -29,6 +29,31 @@ fails if etcd panics.
 etcd's log has checksums, but its database has none. So a member compares a hash of all keys with another's, when it
 first votes and every five minutes, and rejoins if most members agree against it. Until then it can serve a bad value.
 
+## The id of its old self
+
+Three times in runs of the checker, a learner's etcd exited at once with no fatal line, was started again, and then did nothing until the node
+started over, 25 s or more later. In one of those runs the other members' output survived, and showed them turning away the id that had just been *removed*.
+A new etcd asks the others, in the order of their URLs, for the list of members, and takes whichever id is listed for its own URL. The first
+had just restarted, and was still replaying its log. So the empty member ran as its old self, a voter. Those that knew of the removal told it to
+stop; and when it was started again it had a log, but no peer in it.
+
+That was also a hole in the argument above, though we never saw it change a value: members that lag would have counted its vote.
+
+| Option | Verdict |
+|---|---|
+| Start only when every member lists the new id | One that is replaying its log answers peers, but not clients |
+| Check the id afterwards | Too late, and it would have to be read from etcd's log or its output |
+| **A URL that no earlier member had** | A random user name, `https://3f9a@host:port`. etcd compares it, and otherwise ignores it. A stale list then fails before any log is made, and is asked for again |
+
+A test serves a stale list from the first member's port. It took 28.8 s before, and the old id was in etcd's output; it now takes about 2 s. A learner
+that finds itself removed also starts over at once. Before, it waited for a timer, which a restart of the node would have lost.
+
+## A full disk
+
+Three failures in a row meant that the log was broken, so a full disk cost a sound log as soon as there was room to say so. A failure
+now counts only if 128 MB are free and etcd did not complain of space. So a broken log on a full disk is given up only once there is room, which
+rejoining needs in any case.
+
 ## When most disks are lost
 
 Two disks of three leave no quorum to let anyone back in, for ever. An operator could only restore from the survivor, so

@@ -25,7 +25,8 @@ fewest running go first, and has a reserve, so that a user with none running nee
 A running lead used to be replaced only when its lease ran out (5 s), since each wrong guess runs a root again. But a job then
 stalled for 7 to 12 s with all its workers idle. Now it takes two witnesses: a worker whose pulse is unanswered for a third of a second
 tells another node, and that one takes over if its own ping goes unanswered for 0.9 s, and 4 ms more for each node
-(without that, a swamped lead on 1,000 nodes of one host was replaced three times in 12 s). A worker that is itself cut off can tell
+(without that, a swamped lead on 1,000 nodes of one host was replaced three times in 12 s). That was not enough, so where more than 64 nodes share a host, only a lead that refuses
+connections is replaced early. A worker that is itself cut off can tell
 nobody. After three epochs only the lease counts, so that overload cannot keep a root starting again. The price is that a
 hiccup of 1.3 s now costs the root's own work, however long that was. A lead that does not answer at submission is replaced at once, since
 nothing is lost. A lead whose own disk is full hands the run on, three times at most. One that reaches etcd but too

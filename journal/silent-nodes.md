@@ -6,7 +6,7 @@ it waits for a timeout, and it counts as live for 5 s more. By reading, a trivia
 | Who waited | For | Now |
 |---|---|---|
 | A client, connecting | 2 s | 0.4 s, then longer for each node that fails |
-| A client, outside `wait` | 8 s | 2 s |
+| A client, outside `wait` | 8 s | 1.3 s |
 | Each submit, record and settle that chose it as a holder | 1 s each | The first. Then it is *silent*, and is chosen last until it answers a ping |
 | A watcher of a run that it leads | 3 s | 1.2 s |
 | Any call to its member of etcd | 2.5 s, and then a write failed | 0.4 s, or three times the slowest recent call. A compare-and-set is then sent to the next member, since it cannot take effect twice |
@@ -32,6 +32,15 @@ lead's input log had 60 s, and was not watched for silence. If the partition beg
 reply was lost with the lead's connection, and the task's own end, which had been answered "alive", noticed nothing. Every
 request is now watched, and these have 15 s.
 
-**The member of etcd that did not vote for 85 s** is still unexplained. Reading showed one way to wait for ever: a learner
-asked one member for the list, and if that member was behind and did not list it, never asked another. It now reads
-through a quorum first, and says why when it gives up.
+**The member of etcd that did not vote for 85 s** had probably been given [the id of its old self](etcd-membership.md#the-id-of-its-old-self).
+
+## A client's own node
+
+**A job was refused while two nodes were cut off.** A client's uploads go through any node, and each of its four lanes picks its own. A node that is cut off
+from the others still answers clients, and reports that every holder is silent. The client believed it, and ran out of holders. With two of nine nodes cut off, 5 of 40 submits
+of 8 MB failed. Now, when several nodes are asked and none is reached, the client asks again through another, twice at most: 0 of 40 failed.
+
+**A stall of 2.2 s** when a worker was lost looked like two of the scheduler's seconds of patience, one after the other. But it was always 2.2, and met about one job in as many
+as there were nodes. Noting which node each client was connected to showed that it was the client's 2 s. A node now tells a waiting client that it
+is alive twice a second, and the client waits 1.3 s. A false alarm costs a new connection and a repeated request, and never a task. The figures are in
+[promises.md](../docs/promises.md#on-separate-machines).
