@@ -60,7 +60,31 @@ A later change gave up on a silent member of etcd after 400 ms, where it had bee
 "etcd is unavailable", and in the one whose logs we kept, all 1,000 nodes had failed to renew their leases. Giving up means a new connection, so we believe that a
 slow etcd got thousands of handshakes a second and never caught up; we did not profile it. The least patience is now 4 ms for
 each node, and the next run on 1,000 passed. But when it killed 100 nodes on a host with a load of over 100, etcd still lost its quorum, and nodes had to register
-again. Nodes do not yet back off, at random, when etcd fails them.
+again.
+
+## Starved on a crowded host
+
+Had the kills taken etcd's quorum, or was it starved? The benchmark kills two of five members at most; and on 16 cores, 1,000 nodes lost the quorum with no kill at all.
+Linux shares processors equally among sessions, and each node is one. So among hundreds of busy nodes a member of etcd gets less than the 0.2 to 0.4
+cores that it needs, whatever its clients do. Each row is one run of 1,000 nodes on 16 cores that others also used.
+
+| Change | Outcome |
+|---|---|
+| None; no kills | The quorum lost 33 s into the job; 3,900 broken handshakes at etcd in 10 s; no answer |
+| All nodes but etcd's in one session, and tasks at nice 19 | etcd was well, but the nodes' own threads starved: five leads, and no answer. A second try was no better. Dropped |
+| Leases of 20 s for 10, and clients that back off from a slow etcd | The quorum lost. The nodes' transport, mostly handshakes, took 41% of the processors |
+| And no probes of strangers | The quorum lost. The transport took 30% |
+| **And etcd's nodes count as thirty sessions each** | The quorum kept, in this run and three more. But living leads were replaced |
+| **And a silent lead on a crowded host is left to its lease**; cheaper handshakes | No false takeover. 51 s, and 62 s with a tenth killed |
+
+The old pause between tries at etcd came only *within* a call, and a call to a slow etcd ends after one try. So there was no pause when it mattered. Now the pause comes
+before each new connection, and grows with the failures in a row.
+
+An owner's suspects travel with its leases, and every node probed every suspect twice a second. On an overloaded host many nodes are suspects, so all dialled all. We found that by
+reading, after the profile. A node now probes on hearsay only those that it has lately heard from, and merely avoids the others for 3 s.
+
+The rule for takeovers took three tries. To tell a killed lead from a starved one, we first asked whether it counted as silent, and then whether the ping had failed slowly. With either alone a
+living lead was replaced (the first time, we did not see by which path), so it now takes both. The price is that a paused lead on such a host costs its lease, 20 s at 1,000 nodes; and the longer lease delays repair as much.
 
 ## What still grows
 

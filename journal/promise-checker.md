@@ -61,7 +61,8 @@ come on top of the seed's own, which stay as they were.
 **Jobs that check their own values** were added because one node is a poor reference for paths that it shares, and the other jobs'
 sums were too small to be folded where they ran. A planted double fold is caught. They thinned the logged jobs from 2 in 9
 to 2 in 13, which may be why a log entry used too early is now missed. Cutting off the lead of a job that prints the time did not
-show that bug either: the client heard nothing more from that lead.
+show that bug either: the client heard nothing more from that lead. Nor did drawing only logged jobs (`--kinds`). What does is to leave the lead two peers
+for half a second and then kill it: it goes on working, while its log's replicas are usually out of reach. Neither option changes what a seed draws by default.
 
 **Fault tests that were changed after they failed.** Each was checked by someone who had not changed it.
 
