@@ -3,8 +3,11 @@
 import copy
 import json
 import os
+import shutil
 import subprocess
 import sys
+
+import pytest
 
 from harness.build import REPO
 from promises import check, record
@@ -116,3 +119,9 @@ def test_the_promises_hold_and_a_doctored_record_breaks_each(tmp_path):
             doctored = copy.deepcopy(events)
             doctor(doctored)
             assert promise.__name__ in check.breaches(check.History(doctored)), doctor.__name__
+
+
+@pytest.mark.skipif(not shutil.which("git"), reason="needs git")
+def test_every_bug_can_still_be_planted():
+    for patch in (REPO / "tests/planted").glob("*.patch"):
+        subprocess.run(["git", "apply", "--check", patch], cwd=REPO, check=True)
