@@ -50,7 +50,7 @@ lead until the successor has printed something. The old lead then ends first, wi
 come on top of the seed's own, which stay as they were.
 
 **Repair lagged again, at cb9baf4**, and 44 jobs' runs were lost ([the timeline](../docs/promises.md#runs)). The nodes' logs name
-115 runs, counting reruns. These causes come from the logs and from reading the code; none has been tested.
+115 runs, counting reruns. We took these for the causes, from the logs and the code. [The real one](repair.md#the-rate) lay under the second.
 
 - All 1,701 reports of a loss are n1's. By its count of repairs it was steward of three of the eight shards, with no more lanes
   than a steward of one. It was itself paused and killed the first time, and emptied the second.

@@ -28,19 +28,60 @@ by side, on 32 cores at a load of 80. Repair starts when the lease (5 s) and a g
 | One at a time | 10.7 s | 280 |
 | Batches | 1.7 s | 1,800 |
 
-## It lagged again
+## It lagged again, and we mended the wrong thing
 
 At cb9baf4 the checker lost 44 jobs' runs on a starved host, when a third disk went 20 s after two others
-([the diagnosis](promise-checker.md)). a3b764a changes three things:
+([the diagnosis](promise-checker.md)). We read the code, and changed three things in a3b764a:
 
-- A part that many runs share counts towards the urgency of only one of them. Before, two lost copies of a common program gave
-  every run the same rank, and those whose own results had one copy left waited their turn.
+- A part that many runs share counts towards the urgency of only one of them.
 - A steward has four lanes for each of its shards, not four in all.
-- A holder fetches up to four runs of a batch at once.
+- A holder fetched up to four runs of a batch at once.
 
-Only the first has a test that shows it. On an idle host the benchmark above shows **no gain**: 0.9 s before and 1.2 s after, once
-each. We have no benchmark of repair on a starved host. A restart is still not told from an empty disk, so most repairs are proofs
-of copies that were never lost. **It was not enough:** the same check lost runs again at a3b764a.
+The benchmark showed no gain (0.9 s before, 1.2 s after), and **the same check lost runs again**. We should have believed the
+benchmark's silence: it could not show the fault, so it could not show a cure. Two more wrong guesses followed.
+
+- *A second bug*, since the first loss seemed to come before any disk was emptied. That node's clock had been set back a
+  minute by the checker. With the logs corrected, every loss followed the second pair of emptied disks.
+- *The order of repair.* The runs that were lost had been short of only **one** copy, and their other two holders went together.
+  No order saves those. All of an emptied node's runs must be repaired in time, so what matters is the rate.
+
+## The rate
+
+An emptied node of that check had held 670 MB in 16,000 files, of which 1,500 were large enough for a pack. It had 1,800 packs:
+**each file was written and synced alone**, twice over for its folder, under the index's one write lock. More threads only
+queued there. The benchmark's runs were of 10 kB, which go in the index and need no sync of their own.
+
+The benchmark now draws sizes from 400 bytes to 4 MB, can bring the nodes back empty, and can starve the host. With that it
+took 19.6 s, as the check had. Then:
+
+1. **A batch goes through each step together** (7e8eb69). It asks for 64 blobs at a time, of any of its files and from all their
+   holders at once ([pull.h](../src/node/pull.h)), and the vault takes stock of all the files in one write. A pack is 8 MB again.
+2. **The whole cluster makes up for an emptied disk** (5bf6ce8). A dead node's copies were always spread over all the others,
+   but one that came back empty fetched all of its own, through one link and onto one disk. Now it declines a run of which it lacks
+   more than 128 KiB, and another node is chosen. It is asked again if no other is as good, or if one fails, since every other disk may be full.
+   That needs no identity for a disk, which we had planned, and which an old copy of the disk would have had too.
+
+| Two of nine nodes come back empty; 4,000 runs, 1.8 GB. Seconds until the last repair | Before | Together | And spread |
+|---|---|---|---|
+| Each node on one core of its own; three runs each, in turn | 7.0 (6.7 to 7.6) | 3.9 (3.8 to 4.5) | 3.2 (3.2 to 3.6) |
+| The emptied node's processor time in those | 5.5 | 3.1 | 0.8 |
+| All nine nodes' | 19.0 | 12.2 | 15.6 |
+| Sixteen free cores | Not run | 2.6 | 2.1, 2.3 |
+| 32 hogs on those cores, which also fill the disk's bandwidth | 19.6 | 11.1, 11.1, 11.3 | 9.9, 10.1 |
+| 48 hogs that only spin, leaving the cluster about one core | Over 40 | 31 | 21, 30 |
+
+All were measured on a host that was doing other work. Spreading costs more in all and gains little on nine nodes of one host. We kept it for the second row,
+which is what limits a large cluster. In the check itself, 1.2 GB were then restored within 2 s of the two nodes being ready. The last
+row says that **no repair meets a fixed time on a host that is starved enough**.
+
+The price of the second is that the emptied node stays nearly empty until new runs fill it, as a new node does, and that every
+holder of a moved run writes a new manifest. Small runs are therefore still fetched in place.
+
+Two smaller things were found on the way. An entry did not say how large its results were, so a batch could hold 128 runs of a
+gigabyte each, and then time out; it now does. And the pause after a failure doubled, so an outage of 16 s could cost 16 s more; it now grows by a quarter.
+
+**Still weak.** After any restart a node reads all its files again, and each of its runs is written to etcd again: 2 s for 4,000 runs here, and
+minutes for a full disk. That is what finds an old or a damaged disk. A single huge input is still copied by one node.
 
 ## "A file is lost", when none was
 
