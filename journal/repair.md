@@ -80,6 +80,10 @@ holder of a moved run writes a new manifest. Small runs are therefore still fetc
 Two smaller things were found on the way. An entry did not say how large its results were, so a batch could hold 128 runs of a
 gigabyte each, and then time out; it now does. And the pause after a failure doubled, so an outage of 16 s could cost 16 s more; it now grows by a quarter.
 
+**One part held up the others.** A reader of the code noticed that a run was repaired whole or not at all. If the last copy of a common program
+was on a paused node, no run's results were restored until it woke; and after an input was lost, never. A part that two nodes cannot fetch is now left as it
+was, and the rest go ahead. Our first three tests of this passed without the fix, since stray copies happened to be found; the fourth looks at what is pinned.
+
 **Still weak.** After any restart a node reads all its files again, and each of its runs is written to etcd again: 2 s for 4,000 runs here, and
 minutes for a full disk. That is what finds an old or a damaged disk. A single huge input is still copied by one node.
 

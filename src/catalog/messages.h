@@ -81,14 +81,21 @@ struct MendRuns {
   struct Declined {
     TINE_FIELDS()
   };
-  // kNotFound means that every source and holder says that it lacks a file.
-  using Outcome = std::variant<Done, Declined, Error>;
+  // It could not fetch one of the entry's parts. kNotFound means that every source and holder says that it lacks a
+  // file.
+  struct Unobtainable {
+    std::uint32_t part = 0;
+    Error error;
+    TINE_FIELDS(part, error)
+  };
+  using Outcome = std::variant<Done, Declined, Unobtainable, Error>;
   using Reply = std::vector<Outcome>;
   struct Run {
     RunEntry entry;
     std::vector<NodeId> sources;  // Where to look, besides the entry's holders.
     bool may_decline = false;
-    TINE_FIELDS(entry, sources, may_decline)
+    std::vector<std::uint32_t> left_parts;  // Those that it is not to fetch or prove, though it may be listed for them.
+    TINE_FIELDS(entry, sources, may_decline, left_parts)
   };
   std::vector<Run> runs;
   TINE_FIELDS(runs)

@@ -77,6 +77,13 @@ bool Proposal::MayDecline(NodeId node) const {
 
 void Proposal::OnDeclined(NodeId node) { declined_.try_emplace(node); }
 
+void Proposal::OnUnobtainable(NodeId node, std::uint32_t part, Error error) {
+  // One node alone may be cut off from the sources.
+  if (error.kind != ErrorKind::kNotFound && doubted_parts_.insert(part).second)
+    return OnFailure(node, std::move(error));
+  left_parts_.insert(part);
+}
+
 Result<> Proposal::ChooseHolders(const ClusterView& view) {
   for (std::size_t i = 0; i < entry_.parts.size(); ++i) {
     std::vector<Member>& holders = entry_.parts[i].holders;
@@ -92,6 +99,7 @@ Result<> Proposal::ChooseHolders(const ClusterView& view) {
 std::vector<Member> Proposal::HoldersInRepair(std::size_t part, const ClusterView& view) const {
   const PlacementKey key = KeyOfPart(entry_, entry_.parts[part]);
   const std::vector<Member>& before = (*before_repair_)[part].holders;
+  if (left_parts_.contains(part)) return before;
   std::vector<Member> preferred = entry_.parts[part].holders;
   preferred.insert(preferred.end(), before.begin(), before.end());
   std::vector<Member> holders = Place(view, key, preferred, failures_);

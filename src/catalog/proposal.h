@@ -45,6 +45,10 @@ class Proposal {
   // if no other can take its place as well, or one that was tried has failed.
   bool MayDecline(NodeId node) const;
   void OnDeclined(NodeId node);
+  // In a repair, the node could not fetch that part. If the fault is the sources', the part is left as it was, so that
+  // the run's other parts need not wait for them.
+  void OnUnobtainable(NodeId node, std::uint32_t part, Error error);
+  std::vector<std::uint32_t> left_parts() const { return {left_parts_.begin(), left_parts_.end()}; }
 
   const RunEntry& entry() const { return entry_; }
 
@@ -57,6 +61,8 @@ class Proposal {
   std::optional<std::vector<Part>> before_repair_;
   Failures failures_;
   Failures declined_;
+  std::set<std::uint32_t> doubted_parts_;  // One node could not fetch them.
+  std::set<std::uint32_t> left_parts_;
   std::set<NodeId> kept_;  // Who has kept the entry with the nodes that it now lists.
   std::map<NodeId, std::vector<FileRef>> lacking_;
   std::map<NodeId, unsigned> copies_made_;

@@ -138,6 +138,25 @@ TEST(Proposal, AHolderThatDeclinesStaysIfItsHostHasNoOtherNode) {
   EXPECT_FALSE(repair.MayDecline(NodeId{0}));
 }
 
+TEST(Proposal, APartThatTwoNodesCannotFetchIsLeftAsItWas) {
+  ClusterView view = ViewOf(9);
+  const RunEntry before = *CarryOut(AnsweredRun(RunStage::kSettled), view);
+  for (const Part& part : before.parts) view.live.erase(part.holders[0].node);
+  Proposal repair = Proposal::ForRepair(before);
+  while (!std::holds_alternative<Proposal::Secured>(*repair.Next(view))) {
+    const bool is_left = !repair.left_parts().empty();
+    for (const NodeId node : Asked(repair, view)) {
+      const auto holds_program = [&](const RunEntry& entry) {
+        return std::ranges::count(entry.parts[0].holders, node, &Member::node) > 0;
+      };
+      const bool must_fetch = !is_left && holds_program(repair.entry()) && !holds_program(before);
+      must_fetch ? repair.OnUnobtainable(node, 0, kSilent) : repair.OnAnswer(node, {});
+    }
+  }
+  EXPECT_EQ(repair.entry().parts[0], before.parts[0]);
+  EXPECT_EQ(CopiesOf(*repair.entry().results(), view).proven, 3);
+}
+
 TEST(Proposal, TwoNodesNeverAcknowledge) {
   EXPECT_FALSE(CarryOut(AnsweredRun(RunStage::kSettled), ViewOf(2))->acknowledged());
 }

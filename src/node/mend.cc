@@ -14,11 +14,26 @@ constexpr int kFetchingRounds = 3;
 // To move a run costs each of its holders a new manifest, which is about as much work as to fetch this.
 constexpr std::uint64_t kMostBytesNotDeclined = 128 << 10;
 
-// The holders of the file's own part come first.
-std::vector<NodeId> SourcesOf(const FileRef& file, const MendRuns::Run& run, const ClusterView& view) {
-  const auto found = std::ranges::find(run.entry.parts, file, &Part::file);
-  const Part& part = found != run.entry.parts.end() ? *found : *run.entry.results();
-  return view.LiveFirst(NodesOf(part.holders), view.LiveFirst(run.sources, run.entry.Holders()));
+// The entry as if the parts that are left had no holders.
+RunEntry WithoutLeftParts(const MendRuns::Run& run) {
+  RunEntry entry = run.entry;
+  for (const std::uint32_t part : run.left_parts) {
+    if (part < entry.parts.size()) entry.parts[part].holders.clear();
+  }
+  return entry;
+}
+
+// Which part puts the file in the node's share.
+std::uint32_t PartWith(const FileRef& file, const RunEntry& entry, NodeId node) {
+  const auto found = std::ranges::find_if(entry.parts, [&](const Part& part) {
+    return part.file == file && std::ranges::count(part.holders, node, &Member::node) > 0;
+  });
+  return (found != entry.parts.end() ? &*found : entry.results()) - entry.parts.data();
+}
+
+// The holders of the part come first.
+std::vector<NodeId> SourcesOf(std::uint32_t part, const MendRuns::Run& run, const ClusterView& view) {
+  return view.LiveFirst(NodesOf(run.entry.parts[part].holders), view.LiveFirst(run.sources, run.entry.Holders()));
 }
 
 // One call of Mend. The runs go through each step together, since a step waits for the disk once however many files it
@@ -27,7 +42,7 @@ class Mending {
  public:
   Mending(const Catalog& catalog, std::span<const MendRuns::Run> runs, const std::stop_token& stop)
       : catalog_(catalog), runs_(runs), errand_(catalog.peers, stop), outcomes_(runs.size()) {
-    for (std::size_t run = 0; run < runs.size(); ++run) open_[run] = {runs[run].entry};
+    for (std::size_t run = 0; run < runs.size(); ++run) open_[run] = {WithoutLeftParts(runs[run])};
   }
 
   MendRuns::Reply Run() {
@@ -37,11 +52,10 @@ class Mending {
     }
     CloseIf([&](std::size_t /*run*/, const Holdings::Stock& stock) -> std::optional<MendRuns::Outcome> {
       if (stock.lacking.empty()) return std::nullopt;
-      return Error{ErrorKind::kUnavailable,
-                   ToString(catalog_.peers.self()) + " does not keep what it fetches; check its disk"};
+      return Error{ErrorKind::kUnavailable, ToString(self_) + " does not keep what it fetches; check its disk"};
     });
     std::vector<Holdings::Stock> whole;
-    for (auto& [run, stock] : open_) whole.push_back(std::move(stock));
+    for (auto& [run, stock] : open_) whole.push_back({runs_[run].entry, std::move(stock.files)});
     if (const Result<> pinned = catalog_.holdings.Pin(whole); !pinned) {
       for (const auto& [run, stock] : open_) outcomes_[run] = pinned.error();
     }
@@ -93,8 +107,8 @@ class Mending {
         const auto [place, is_new] = places.try_emplace(file.root, wanted.size());
         if (is_new) wanted.push_back({file});
         std::vector<NodeId>& sources = wanted[place->second].sources;
-        sources = view->LiveFirst(std::move(sources), SourcesOf(file, runs_[run], *view));
-        std::erase(sources, catalog_.peers.self());
+        sources = view->LiveFirst(std::move(sources), SourcesOf(PartWith(file, stock.entry, self_), runs_[run], *view));
+        std::erase(sources, self_);
       }
     }
     const Result<std::vector<Result<>>> pulled = PullFiles(errand_, wanted, catalog_.vault);
@@ -104,7 +118,8 @@ class Mending {
     CloseIf([&](std::size_t /*run*/, const Holdings::Stock& stock) -> std::optional<MendRuns::Outcome> {
       for (const FileRef& file : stock.lacking) {
         if (!pulled) return pulled.error();
-        if (const Result<>& outcome = (*pulled)[places.at(file.root)]; !outcome) return outcome.error();
+        const Result<>& outcome = (*pulled)[places.at(file.root)];
+        if (!outcome) return MendRuns::Unobtainable{PartWith(file, stock.entry, self_), outcome.error()};
       }
       return std::nullopt;
     });
@@ -120,6 +135,7 @@ class Mending {
   }
 
   const Catalog& catalog_;
+  const NodeId self_ = catalog_.peers.self();
   const std::span<const MendRuns::Run> runs_;
   Errand errand_;
   std::map<std::size_t, Holdings::Stock> open_;  // By their places in `runs_`.

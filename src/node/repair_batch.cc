@@ -8,8 +8,7 @@
 namespace tine {
 namespace {
 
-// Each round replaces the nodes that failed or declined in the last. If a run's sources cannot be reached, every node
-// would.
+// Each round replaces the nodes that failed or declined in the last.
 constexpr int kMostRounds = 7;
 
 struct Repair {
@@ -21,11 +20,15 @@ struct Repair {
 
   void OnOutcome(NodeId node, const MendRuns::Outcome& outcome) {
     if (std::holds_alternative<MendRuns::Declined>(outcome)) return proposal.OnDeclined(node);
-    const Error* error = std::get_if<Error>(&outcome);
-    if (error == nullptr) return proposal.OnAnswer(node, {});
-    proposal.OnFailure(node, *error);
-    file_lost |= error->kind == ErrorKind::kNotFound;
-    trouble = error->message;
+    if (std::holds_alternative<Done>(outcome)) return proposal.OnAnswer(node, {});
+    if (const Error* error = std::get_if<Error>(&outcome)) {
+      trouble = error->message;
+      return proposal.OnFailure(node, *error);
+    }
+    const auto& [part, error] = std::get<MendRuns::Unobtainable>(outcome);
+    trouble = error.message;
+    file_lost |= error.kind == ErrorKind::kNotFound;
+    proposal.OnUnobtainable(node, part, error);
   }
 };
 
@@ -34,13 +37,13 @@ bool Advance(std::vector<Repair>& repairs, const ClusterView& view, Errand& erra
   std::map<NodeId, MendRuns> requests;
   std::map<NodeId, std::vector<Repair*>> askers;
   for (Repair& repair : repairs) {
-    if (repair.secured || repair.file_lost) continue;
+    if (repair.secured) continue;
     const Proposal::Step step = repair.proposal.Next(view).value();
     repair.secured = std::holds_alternative<Proposal::Secured>(step);
     if (repair.secured) continue;
     for (const NodeId node : std::get<Proposal::AskToKeep>(step).nodes) {
-      requests[node].runs.push_back(
-          {repair.proposal.entry(), repair.before.entry.Holders(), repair.proposal.MayDecline(node)});
+      requests[node].runs.push_back({repair.proposal.entry(), repair.before.entry.Holders(),
+                                     repair.proposal.MayDecline(node), repair.proposal.left_parts()});
       askers[node].push_back(&repair);
     }
   }

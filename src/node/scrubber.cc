@@ -37,6 +37,7 @@ Result<> ScrubRun(const Catalog& catalog, RunId run, Findings& findings, const s
   const Result<StoredEntry> current = catalog.table.Read(run);
   const MendRuns request{{{current && current->revision != 0 ? current->entry : TRY(held).entry}}};
   const MendRuns::Outcome outcome = Mend(catalog, request, stop).front();
+  if (const auto* part = std::get_if<MendRuns::Unobtainable>(&outcome)) return std::unexpected(part->error);
   if (const Error* error = std::get_if<Error>(&outcome)) return std::unexpected(*error);
   spdlog::info("run {}: mended", ToString(run));
   return {};

@@ -147,6 +147,38 @@ TEST(WholeNodes, RepairKeepsUpWithNodesThatReturnEmpty) {
   });
 }
 
+// The program's last copy is out of reach. The results must be repaired without it.
+TEST(WholeNodes, APartThatIsOutOfReachHoldsUpNoOther) {
+  ForEachSeed(10, [](std::uint64_t seed) {
+    Check(seed, 9, [&](SimulatedCluster& cluster) {
+      ModelClient client(cluster, schedule::testing::RandomProgram(seed, 2));
+      bool done = false;
+      cluster.threads().Start(cluster.client_host(), [&] { client.Submit(), client.Wait(), done = true; });
+      cluster.RunUntil([&] { return done; }, 10min);
+      const RunEntry entry = cluster.entries().at(client.run());
+      const auto empty = [&](NodeId node) {
+        cluster.Crash(node, 500ms);
+        cluster.disk(node).Empty();
+      };
+      // Those that also have the results go first.
+      const std::vector<NodeId> with_results = NodesOf(entry.results()->holders);
+      std::vector<NodeId> with_program =
+          NodesOf(std::ranges::find(entry.parts, entry.spec.job.program, &Part::file)->holders);
+      std::ranges::partition(with_program, [&](NodeId node) { return std::ranges::count(with_results, node) > 0; });
+      const NodeId away = with_program[2];
+      cluster.Crash(away, 100s);
+      for (const NodeId node : std::span(with_program).first(2)) empty(node);
+      cluster.RunFor(30s);
+      const Part& results = *cluster.entries().at(client.run()).results();
+      for (const NodeId node : NodesOf(results.holders)) {
+        if (node == away) continue;
+        const Result<Holdings::Held> held = cluster.roles(node)->holdings().Find(client.run());
+        if (!held || std::ranges::count(held->pins, results.file) == 0) cluster.Breach("a copy is missing");
+      }
+    });
+  });
+}
+
 // As the administrator, until some node answers.
 template <class Request>
 Request::Reply Administer(SimulatedCluster& cluster, const Request& request) {
