@@ -6,16 +6,20 @@ JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 SOURCES = $(shell git ls-files '*.cc' '*.h')
 
-.PHONY: all install deb packages bench-packages test-packages bench-growth bench-peers peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead night test unit-test system-test fuzz format lint clean
+.PHONY: all product install deb packages bench-packages test-packages bench-growth bench-peers peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead night test unit-test system-test fuzz format lint clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
 
+# Only what is installed, without the tests.
+product: $(BUILD)/build.ninja
+	cmake --build $(BUILD) -j $(JOBS) --target product
+
 # make install PREFIX=~/.local. It also obeys DESTDIR.
-install: all
+install: product
 	cmake --install $(BUILD) --prefix $(abspath $(PREFIX:~%=$(HOME)%))
 
-deb: all
+deb: product
 	cpack --config $(BUILD)/CPackConfig.cmake -B $(BUILD)
 
 packages:
@@ -31,7 +35,7 @@ EXAMPLES := hello race regression fault_campaign
 PLAIN_CXX := clang++-19 -std=gnu++20 -march=x86-64-v3 -ffp-contract=off -static -fno-pic
 
 # Their own makefiles do not know that the compiler may change, so start afresh when it has.
-examples: all
+examples: product
 	@stale=$$(find $(BUILD)/lib/tine $(BUILD)/include $(BUILD)/bin/tine-c++ -newer $(BUILD)/examples -type f 2>&1); \
 	  [ -z "$$stale" ] || { rm -rf $(BUILD)/examples; mkdir $(BUILD)/examples; }
 	@$(MAKE) -s -j $(JOBS) $(EXAMPLES:%=example-%)
@@ -102,7 +106,7 @@ test: unit-test system-test
 unit-test: all
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress
 
-system-test: examples plain-examples | test-packages
+system-test: all examples plain-examples | test-packages
 	TINE_BUILD=$(abspath $(BUILD)) /usr/bin/python3 -m pytest tests -q -n $$(( $(JOBS) < 12 ? $(JOBS) * 2 / 3 + 1 : 9 ))
 
 # make fuzz FUZZ_SECONDS=600 FUZZERS="scheduler vault". What they learn and find is kept in build-asan/fuzz/.

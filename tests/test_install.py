@@ -32,7 +32,7 @@ def sh(*command, **options):
 
 
 def install(root):
-    sh("make", "-C", REPO, "--old-file=all", "install", f"BUILD={BUILD}", "PREFIX=/opt/tine", f"DESTDIR={root}")
+    sh("make", "-C", REPO, "--old-file=product", "install", f"BUILD={BUILD}", "PREFIX=/opt/tine", f"DESTDIR={root}")
     return root / "opt/tine"
 
 
