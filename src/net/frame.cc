@@ -6,7 +6,7 @@
 namespace tine {
 namespace {
 
-constexpr std::string_view kProtocol = "tine 2";
+constexpr std::string_view kProtocol = "tine 3";
 constexpr std::size_t kGrowthBytes = 128 << 10;
 
 }  // namespace

@@ -42,7 +42,7 @@ def dial(address, identity=None, tls=True):
 def ask(connection, *frames):
     """Says hello and sends the frames. Returns the body of the first reply, or None if it is hung up on first."""
     try:
-        connection.sendall(frame(HELLO, b"tine 2") + b"".join(frames))
+        connection.sendall(frame(HELLO, b"tine 3") + b"".join(frames))
         with connection.makefile("rb") as stream:
             while len(header := stream.read(6)) == 6:
                 kind, _, size = struct.unpack("<BBI", header)
