@@ -39,7 +39,7 @@ class TaskId {
     }
     return path_.size() <=> other.path_.size();
   }
-  bool operator==(const TaskId& other) const { return *this <=> other == 0; }
+  bool operator==(const TaskId& other) const { return (*this <=> other) == 0; }
 
   TINE_FIELDS(path_)
   bool Valid() const { return path_.size() % kStepBytes == 0 && (empty() || NumberAt(0) == 0); }

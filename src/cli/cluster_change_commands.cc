@@ -101,8 +101,9 @@ class Change {
 
   Result<std::vector<NodeId>> AddOnHosts() {
     std::vector<HostPort> addresses;
-    for (const std::string& host : flags_.hosts)
+    for (const std::string& host : flags_.hosts) {
       addresses.push_back(TRY(HostPort::Parse(host, cluster().nodes[0].port)));
+    }
     std::vector<NodeId> added = TRY(administrator_.Add(addresses, flags_.resources, flags_.data_dir));
     for (const NodeId node : added) {
       std::cerr << fmt::format("copy {} to {}, and there run `tine node --config FOLDER/node.toml`\n",

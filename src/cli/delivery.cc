@@ -31,8 +31,9 @@ Result<> WriteUserText(const fs::path& path, const std::string& text) {
 }
 
 Result<> WriteOutput(const fs::path& folder, const std::string& name, const FileRef& contents, BlobSource& blobs) {
-  if (!IsPlainRelativeName(name))
+  if (!IsPlainRelativeName(name)) {
     return Fail(ErrorKind::kBadInput, "the run has a file with the unsafe name {}", Quoted(name));
+  }
   const fs::path path = folder / name;
   TRY(MakeFolder(path.parent_path()));
   return WriteUserFile(path, [&](std::ostream& file) {

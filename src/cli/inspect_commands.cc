@@ -87,8 +87,9 @@ Result<ExitCode> PrintBlame(RunService& /*service*/, SavedRun& saved, const Flag
                        : fmt::format("{:>7}  {:12}  {}\n", blame.step, blame.task.ToString(), ToString(blame.effect));
   }
   console.Print(kStdout, text);
-  if (found.empty())
+  if (found.empty()) {
     console.Say(fmt::format("tine: no step wrote {}; task {} itself may have", flags.place, flags.task));
+  }
   return ExitCode::kOk;
 }
 

@@ -83,8 +83,9 @@ class Following {
     Show(abi::Stream::kStdout, request_.stdout_offset, news.stdout_text);
     Show(abi::Stream::kStderr, request_.stderr_offset, news.stderr_text);
     const Progress& progress = news.progress;
-    if (watcher_.on_progress)
+    if (watcher_.on_progress) {
       watcher_.on_progress({progress.forked, progress.done, progress.running, progress.retried});
+    }
     if (attendant_) attendant_->Ask(news.questions);
   }
 
@@ -159,8 +160,9 @@ class ClusterService : public RunService {
   Result<Activity> Observe(RunId run) override {
     TRY(Recollect(run));
     const std::string lead = ToString(latest_.lead.node);
-    if (latest_.status == RunStatus::kQueued)
+    if (latest_.status == RunStatus::kQueued) {
       return Activity{.waiting_for = fmt::format("its turn on {}, its lead", lead)};
+    }
     Activity activity = link_.Ask(latest_.lead.node, ObserveRun{run})
                             .value_or(Activity{.waiting_for = fmt::format("its lead, {}, or a successor", lead)});
     if (latest_.stage == RunStage::kRecorded) activity.waiting_for = "its results to be on three disks";

@@ -167,8 +167,9 @@ Result<NodeConfig> NodeConfig::Load(const fs::path& path) {
 
   NodeConfig config;
   config.listen = TRY(file.ToAddress(listen));
-  if (!IsIpAddress(config.listen.host))
+  if (!IsIpAddress(config.listen.host)) {
     return file.Complain(listen.source(), "listen at an IP address, such as 0.0.0.0");
+  }
   config.data_dir = TRY(DataDir(file));
   config.credentials = TRY(file.Path("credentials", kCredentialsFolder));
   const NodeResources given{

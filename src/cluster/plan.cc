@@ -18,8 +18,9 @@ std::size_t SeatsFor(const ClusterConfig& cluster) {
 
 Result<HostPort> TakeFreePort(HostPort address, std::set<HostPort>& taken) {
   while (!taken.insert(address).second) {
-    if (++address.port == 0)
+    if (++address.port == 0) {
       return Fail(ErrorKind::kBadInput, "no port is left for etcd on {}; use lower ones", address.host);
+    }
   }
   return address;
 }

@@ -27,8 +27,9 @@ constexpr auto kSweepTime = 30s;
 
 Result<> Await(const Fd& socket, short events, std::chrono::milliseconds patience) {
   pollfd wanted{.fd = socket.get(), .events = events};
-  if (poll(&wanted, 1, static_cast<int>(patience.count())) <= 0)
+  if (poll(&wanted, 1, static_cast<int>(patience.count())) <= 0) {
     return Fail(ErrorKind::kUnavailable, "no answer in time");
+  }
   return {};
 }
 

@@ -46,8 +46,9 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
 
 Result<schedule::Answer> Attempt::RunAndPack(PooledRunner& pooled, schedule::Cost& cost) {
   if (stop_.stop_requested()) return Stopped();
-  if (!pooled.runner || pooled.site != site_)
+  if (!pooled.runner || pooled.site != site_) {
     pooled = TRY(driver_.runners().Take(site_, start_.ticket->job, start_.spec, reader_));
+  }
   const Result<TaskResult> result = pooled.runner->Run(start_.spec, *this, stop_.get_token());
   const schedule::Duration counted = std::exchange(pooled.cpu_counted, pooled.runner->cpu_time());
   cost.cpu = std::max(pooled.cpu_counted - counted, {});

@@ -48,8 +48,9 @@ void AddToTotal(std::atomic<std::int64_t>& total, std::int64_t bytes) {
 }
 
 void AddToTag(Tag tag, std::int64_t bytes) {
-  if (tag != Tag::kNobody && bytes != 0)
+  if (tag != Tag::kNobody && bytes != 0) {
     bytes_by_tag[std::to_underlying(tag)].fetch_add(bytes, std::memory_order_relaxed);
+  }
 }
 
 [[gnu::noinline]] void Post() {

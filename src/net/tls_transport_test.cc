@@ -175,8 +175,9 @@ TEST(TlsTransport, KeepsFewConnectionsHoweverManyPeersItTalksTo) {
   const TestNodes nodes(kNodes);
   Peer hub(nodes, kA, {.max_node_connections = 2, .idle_beats = 1000});
   std::map<NodeId, Peer> peers;
-  for (std::uint32_t i = 1; i < kNodes; ++i)
+  for (std::uint32_t i = 1; i < kNodes; ++i) {
     peers.try_emplace(NodeId{i}, nodes, NodeId{i}, TransportOptions{.idle_beats = 1000});
+  }
   const int unconnected = OpenSockets();
   for (int round = 0; round < 3; ++round) {
     for (auto& [id, peer] : peers) hub.transport->Send(id, Channel::kSchedule, Encode(round));

@@ -133,8 +133,9 @@ void DescribeFlags(const ZydisDecodedInstruction& decoded, Instruction& instruct
   const std::uint64_t count = decoded.raw.imm[0].value.u & (decoded.operand_width == 64 ? 63 : 31);
   const bool known = decoded.raw.imm[0].size > 0;
   if (count == 0) instruction.flags_replaced = 0;
-  if (decoded.operand_width < 32 && (!known || count >= decoded.operand_width))
+  if (decoded.operand_width < 32 && (!known || count >= decoded.operand_width)) {
     instruction.flags_undefined |= Testable(ZYDIS_CPUFLAG_CF);
+  }
 }
 
 Flow FlowOf(const ZydisDecodedInstruction& decoded) {

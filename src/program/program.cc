@@ -141,8 +141,9 @@ Result<> Program::BuildImage() {
     const std::uint64_t lead_bytes = header.p_vaddr - segment.range.begin;
     TRY(writable.WriteAt(segment.image_offset + lead_bytes, original));
     const MutableByteView bytes = image_bytes_.bytes().subspan(segment.image_offset, lead_bytes + original.size());
-    if (segment.access == Access::kExecute)
+    if (segment.access == Access::kExecute) {
       PatchCode(original, bytes.subspan(lead_bytes), KnownStarts(elf_, header.p_vaddr));
+    }
     segment.bytes = bytes;
   }
   return {};

@@ -36,8 +36,9 @@ Result<> CheckSense(const Manifest& manifest) {
   }
   for (const auto* files : {&spec.job.inputs, &manifest.record.files}) {
     for (const auto& [name, file] : *files) {
-      if (!IsPlainRelativeName(name))
+      if (!IsPlainRelativeName(name)) {
         return Fail(ErrorKind::kBadInput, "it has a file with the unsafe name {}", Quoted(name));
+      }
     }
   }
   return {};

@@ -36,8 +36,9 @@ std::string_view Remedy(Kind kind) {
 }
 
 Crash Refuse(const Instruction& instruction, std::string_view place) {
-  if (instruction.kind == Kind::kIllegal)
+  if (instruction.kind == Kind::kIllegal) {
     return {fmt::format("illegal instruction ({}) {}", instruction.name(), place), SIGILL};
+  }
   return {fmt::format("the instruction {} {} cannot be made repeatable: {}", instruction.name(), place,
                       Remedy(instruction.kind)),
           SIGILL};
@@ -79,8 +80,9 @@ std::optional<Instruction> TrappedInstruction(const Program& program, const Faul
 Result<Stop> Diagnose(const Program& program, const Fault& fault) {
   const abi::Address at = fault.registers[REG_RIP];
   if (!program.IsCode(at) && !abi::kMonitor.Contains(at)) return BadJump(at);
-  if (const auto instruction = TrappedInstruction(program, fault))
+  if (const auto instruction = TrappedInstruction(program, fault)) {
     return Refuse(*instruction, program.DescribeCode(at));
+  }
   switch (fault.signal) {
     case SIGILL:  // The scan leaves no illegal instruction but `ud2` and its like.
       return Crash{"trap " + program.DescribeCode(at), SIGILL};

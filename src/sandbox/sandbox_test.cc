@@ -141,8 +141,9 @@ TEST_F(SandboxTest, EverySystemCallGoesToTheProgramsOwnHandler) {
     const auto call = Expect<GateCall>(Run("Syscall", number));
     ASSERT_EQ(std::pair(call.call, call.arguments), std::pair(number, SpecimenAddress("AfterSyscall")));
   }
-  for (const std::uint64_t number : {0x4000'0001UL, kOnes})
+  for (const std::uint64_t number : {0x4000'0001UL, kOnes}) {
     EXPECT_EQ(Expect<GateCall>(Run("Syscall", number)).call, number);
+  }
 }
 
 TEST_F(SandboxTest, CpuidAndXgetbvComeFromTheTable) {

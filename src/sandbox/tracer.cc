@@ -22,8 +22,9 @@ constexpr std::size_t kControlRegister = 7;
 class DebugRegisters {
  public:
   explicit DebugRegisters(pid_t pid) : pid_(pid) {
-    if (ptrace(PTRACE_SEIZE, pid, nullptr, nullptr) != 0 || ptrace(PTRACE_INTERRUPT, pid, nullptr, nullptr) != 0)
+    if (ptrace(PTRACE_SEIZE, pid, nullptr, nullptr) != 0 || ptrace(PTRACE_INTERRUPT, pid, nullptr, nullptr) != 0) {
       return;
+    }
     siginfo_t ignored;
     TEMP_FAILURE_RETRY(waitid(P_PID, pid, &ignored, WSTOPPED | WEXITED | WNOWAIT));
   }

@@ -156,8 +156,9 @@ ModelProgram RoundsOfWriters() {
 
 void ExpectNoFinishedChildRedone(const Job& before, const Job& after) {
   EXPECT_GT(before.finished_on.size(), 20);
-  for (const auto& [task, node] : before.finished_on)
+  for (const auto& [task, node] : before.finished_on) {
     EXPECT_EQ(after.starts.at(task), before.starts.at(task)) << task.ToString();
+  }
 }
 
 TEST(Cluster, OneLeadAfterAnotherDiesWithoutTakingItsChildrensBlobs) {

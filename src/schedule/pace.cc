@@ -21,8 +21,9 @@ void Pace::Observe(NodeId node, Duration took) {
   recent_ = recent_ == 0s ? took : recent_ + (took - recent_) / 4;
   longest_ = std::max(longest_, took);
   const double value = std::log(static_cast<double>(took.count()));
-  for (Sums* sums : {&all_, &by_node_[node]})
+  for (Sums* sums : {&all_, &by_node_[node]}) {
     *sums = {sums->count + 1, sums->sum + value, sums->squares + value * value};
+  }
 }
 
 Duration Pace::Typical() const {

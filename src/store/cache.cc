@@ -260,8 +260,9 @@ struct RunCache::State {
     const std::lock_guard lock(order.mutex);
     for (; size_bytes > 0 && shelf->retired.size() > kRetiredBlobsSpared; shelf->retired.pop_front()) {
       Entry* entry = shelf->Find(shelf->retired.front());
-      if (entry == nullptr || entry->worth != Worth::kNone || entry->is_spilled() || entry->body.use_count() != 1)
+      if (entry == nullptr || entry->worth != Worth::kNone || entry->is_spilled() || entry->body.use_count() != 1) {
         continue;
+      }
       size_bytes -= entry->size;
       order.Unlink(*entry);
       dropped.push_back(std::move(entry->body));

@@ -27,8 +27,9 @@ std::vector<Ref> ContributionsLeftBehind(std::span<const std::shared_ptr<const T
 
 Result<> Children::Fork(ForkSpec fork) {
   if (!fork.Valid() || fork.first_child < forked_) throw TaskFault{"the task asked for a fork that is out of order"};
-  if (fork.parent.depth() >= abi::kMaxDepth)
+  if (fork.parent.depth() >= abi::kMaxDepth) {
     throw TaskFault{fmt::format("forks nest more than {} deep", abi::kMaxDepth)};
+  }
   forked_ = fork.first_child + fork.count;
 
   TRY(memory_.Pause());

@@ -40,8 +40,9 @@ Result<> DraftFile::Write(std::uint64_t offset, ByteView bytes) {
 
 Result<Blob> DraftFile::Chunk(std::uint64_t index) const {
   if (const auto open = open_.find(index); open != open_.end()) return Blob(open->second, nullptr);
-  if (const auto stored = stored_.find(index); stored != stored_.end())
+  if (const auto stored = stored_.find(index); stored != stored_.end()) {
     return blobs_.Get({stored->second, blobs_.task()});
+  }
   return Blob(ByteView(ZeroBlock()).first(ChunkSize(index)), nullptr);
 }
 
@@ -67,8 +68,9 @@ Result<FileRef> DraftFile::Seal() {
   Hash zeros;
   for (std::uint64_t index = 0; index < chunks.size(); ++index) {
     if (!chunks[index].empty()) continue;
-    if (zeros.empty() || index + 1 == chunks.size())
+    if (zeros.empty() || index + 1 == chunks.size()) {
       zeros = TRY(blobs_.Put(ByteView(ZeroBlock()).first(ChunkSize(index))));
+    }
     chunks[index] = zeros;
   }
   sealed_ = TRY(IndexChunks(blobs_, std::move(chunks), size_));

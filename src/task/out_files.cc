@@ -78,8 +78,9 @@ Result<std::vector<std::string>> OutFiles::Names() {
 }
 
 Result<DraftFile*> OutFiles::Make(const std::string& name, std::uint64_t size) {
-  if (size > kMostFileBytes)
+  if (size > kMostFileBytes) {
     throw TaskFault{fmt::format("/out/{} would be larger than {} GiB", name, kMostFileBytes >> 30)};
+  }
   if (!drafts_.contains(name)) {
     if (name.size() > kMostNameBytes || !IsPlainRelativeName(name)) {
       throw TaskFault{Quoted(name.substr(0, 100)) + " cannot be the name of an output"};
@@ -90,8 +91,9 @@ Result<DraftFile*> OutFiles::Make(const std::string& name, std::uint64_t size) {
     if (first != nullptr && !remade_) remade_ = Conflict{.task = blobs_.task(), .other = first->maker, .file = name};
   }
   DraftFile* draft = &drafts_.try_emplace(name, blobs_).first->second;
-  if (last_written_ != nullptr && last_written_ != draft && drafts_.size() > kMostBufferedFiles)
+  if (last_written_ != nullptr && last_written_ != draft && drafts_.size() > kMostBufferedFiles) {
     TRY(last_written_->Flush());
+  }
   saved_table_.reset();
   return last_written_ = draft;
 }
@@ -114,8 +116,9 @@ Result<FileRef> OutFiles::SaveTable() {
 Result<std::optional<Conflict>> OutFiles::Check(const TaskId& child, const TaskResult& result) {
   if (result.conflict) return result.conflict;
   for (const auto& [name, file] : result.files) {
-    if (const OutputFile* first = TRY(FindRival(name)))
+    if (const OutputFile* first = TRY(FindRival(name))) {
       return Conflict{.task = child, .other = first->maker, .file = name};
+    }
     if (RivalIn(drafts_, name) != nullptr) return Conflict{.task = child, .other = blobs_.task(), .file = name};
   }
   return std::nullopt;

@@ -112,8 +112,9 @@ void Mask::Pack(const Block& from, MutableByteView packed) const {
   const auto move = [in = from.data(), out = packed.data()](std::size_t at, std::size_t used, std::size_t size = 1) {
     std::memcpy(out + used, in + at, size);
   };
-  if (!is_bitmap())
+  if (!is_bitmap()) {
     return ForEachStripe([&](const Stripe& stripe, std::size_t used) { stripe.MoveRuns(0, used, move); });
+  }
   const auto move_eight = [in = from.data(), out = packed.data()](std::size_t at, std::size_t used, std::uint8_t set) {
     _mm_storeu_si64(out + used, _mm_shuffle_epi8(_mm_loadu_si64(in + at), _mm_loadu_si64(&kPacking[set])));
   };

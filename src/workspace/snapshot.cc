@@ -104,8 +104,9 @@ Result<> SnapshotTrees::Compare(const Ref& before, const Ref& after, const Repla
     const auto other = new_head->recent.find(block);
     if (other == new_head->recent.end() || other->second != leaf) blocks.insert(block);
   }
-  for (const BlockIndex block : blocks)
+  for (const BlockIndex block : blocks) {
     TRY(visit(TRY(BothLeaves(*old_head, block)), TRY(BothLeaves(*new_head, block))));
+  }
   return {};
 }
 

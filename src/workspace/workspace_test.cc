@@ -67,8 +67,9 @@ TEST_F(WorkspaceTest, FindsAndListsTheLatestLeavesWhetherInTheHeadOrTheTree) {
 
 TEST_F(WorkspaceTest, ABlockThatChangesAtEveryForkShedsItsOldEdits) {
   const Address start = abi::kHeap.begin;
-  for (Address at = 100; at < 20000; at += at / 100)
+  for (Address at = 100; at < 20000; at += at / 100) {
     ASSERT_TRUE(workspace_.Apply(blobs_.Fill({start + at, start + at + 1}, 1)));
+  }
   for (int fork = 0; fork < 100; ++fork) {
     ASSERT_TRUE(workspace_.Apply(blobs_.Fill({start, start + 8}, 2)));
     ASSERT_TRUE(workspace_.TakeSnapshot());

@@ -38,15 +38,10 @@ class MemoryNetwork::Endpoint final : public Transport {
     changed_.wait(lock, [&] { return !handling_; });
   }
 
-  void ForgetHandlers() {
-    handlers_.clear();
-    loss_handlers_.clear();
-  }
-
   void Stop() { thread_ = {}; }
 
  private:
-  bool connected() const { return state_ == State::kUp || state_ == State::kPaused; }
+  bool connected() const { return state_ != State::kDead; }
 
   void HintLocked(NodeId peer) {
     PostLocked([this, peer] {
@@ -96,11 +91,5 @@ MemoryNetwork::~MemoryNetwork() {
 Transport& MemoryNetwork::transport(NodeId node) { return *endpoints_.at(std::to_underlying(node)); }
 
 void MemoryNetwork::Set(NodeId node, State state) { endpoints_.at(std::to_underlying(node))->Set(state); }
-
-void MemoryNetwork::Reset(NodeId node) {
-  Set(node, State::kDead);
-  endpoints_.at(std::to_underlying(node))->ForgetHandlers();
-  Set(node, State::kPaused);
-}
 
 }  // namespace tine

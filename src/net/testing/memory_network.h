@@ -15,8 +15,7 @@ class MemoryNetwork {
   enum class State {
     kUp,
     kPaused,  // What is sent to it waits. All nodes begin so, until their handlers are registered.
-    kCut,     // What it sends and is sent is lost, with no hint.
-    kDead,    // Lost likewise, but with a hint to the others. When Set returns, none of its handlers is running.
+    kDead,    // What it sends and is sent is lost, with a hint to the others. Set waits for its running handler.
   };
 
   explicit MemoryNetwork(std::size_t nodes);
@@ -24,8 +23,6 @@ class MemoryNetwork {
 
   Transport& transport(NodeId node);
   void Set(NodeId node, State state);
-  // Makes it dead, forgets its handlers, and leaves it paused: ready for a new process.
-  void Reset(NodeId node);
 
  private:
   class Endpoint;
