@@ -147,6 +147,7 @@ void Fetches::Follow(Fetch& fetch, const Hint& hint) {
   switch (hint.kind) {
     case Hint::Kind::kLocated:
       if (hint.location.task.empty() || !hint.location.task.Contains(fetch.want.ref.origin)) return;
+      if (hint.location.generation == 0) link_.peers().OnVouchedFor(hint.location.node);
       Learn(hint.location);
       return Ask(fetch);
     case Hint::Kind::kTryPeer:

@@ -76,10 +76,15 @@ void Peers::OnRumour(NodeId node) {
   avoided_until_[node] = now_ + kRumourLife;
 }
 
+void Peers::OnVouchedFor(NodeId node) {
+  if (const auto suspect = suspects_.find(node); suspect != suspects_.end()) suspect->second.vouched_for = true;
+}
+
 std::vector<NodeId> Peers::TakeDueProbes() {
   std::vector<NodeId> due;
   for (auto& [node, suspicion] : suspects_) {
-    if (now_ < suspicion.next_probe || !IsLive(node)) continue;
+    if (now_ < suspicion.next_probe || !(IsLive(node) || suspicion.vouched_for)) continue;
+    suspicion.vouched_for = false;
     suspicion.next_probe = now_ + kProbePeriod;
     due.push_back(node);
   }

@@ -35,6 +35,9 @@ class Peers {
   // Another node suspects it. A stranger is then avoided for a few seconds, but not probed: if all of a run's nodes
   // dialled each suspect, an overloaded cluster would do nothing but shake hands.
   void OnRumour(NodeId node);
+  // Another node says that it is running a task. If it is a suspect, it is probed once even if it is not live: it may
+  // have lost touch only with etcd, and its owner will wait for it as long as it reports.
+  void OnVouchedFor(NodeId node);
   // The suspects that it is time to ask for a sign of life.
   std::vector<NodeId> TakeDueProbes();
   bool HeardSince(NodeId node, Time time) const;
@@ -54,6 +57,7 @@ class Peers {
   struct Suspicion {
     Time next_probe{};
     Time premature_until = Time::min();  // If it speaks before then, there was too little patience.
+    bool vouched_for = false;
   };
 
   bool IsLive(NodeId node) const { return std::ranges::binary_search(live_, node); }

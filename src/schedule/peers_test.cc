@@ -19,6 +19,18 @@ TEST(Peers, ABlobThatWasLostIsNotWaitedForBehindLaterOnes) {
   EXPECT_FALSE(peers.MayHaveQueued(kHolder, due));
 }
 
+TEST(Peers, ASuspectThatHasLeftTheClusterIsProbedOnlyIfItIsSaidToBeWorking) {
+  constexpr NodeId kGone{1};
+  Time now = Time() + 1min;
+  Peers peers(NodeId{0}, now);
+  peers.Suspect(kGone);
+  EXPECT_TRUE(peers.TakeDueProbes().empty());
+  peers.OnVouchedFor(kGone);
+  EXPECT_EQ(peers.TakeDueProbes(), std::vector{kGone});
+  now += 1min;
+  EXPECT_TRUE(peers.TakeDueProbes().empty());
+}
+
 TEST(Peers, ARumourMakesItAvoidAStrangerForAWhileButNotDialIt) {
   constexpr NodeId kAcquaintance{1}, kStranger{2};
   Time now = Time() + 1min;
