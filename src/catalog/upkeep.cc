@@ -22,6 +22,23 @@ std::vector<unsigned> StewardedShards(const ClusterView& view, NodeId self) {
   return shards;
 }
 
+RepairDuty RepairDutyOf(const ClusterView& view, NodeId self) {
+  constexpr std::size_t kDeputies = 2;
+  RepairDuty duty;
+  std::set<NodeId> seniors;
+  for (unsigned shard = 0; shard < RunTable::kShards; ++shard) {
+    std::vector<NodeId> in_line = Rank(PlacementKey{shard}, view.LiveNodes());
+    const std::size_t place = std::ranges::find(in_line, self) - in_line.begin();
+    if (place == in_line.size() || place > kDeputies) continue;
+    in_line.resize(place);
+    seniors.insert(in_line.begin(), in_line.end());
+    if (std::ranges::all_of(in_line, [&](NodeId node) { return view.silent.contains(node); }))
+      duty.shards.push_back(shard);
+  }
+  duty.seniors = {seniors.begin(), seniors.end()};
+  return duty;
+}
+
 bool NeedsAnotherLead(const RunEntry& entry, const ClusterView& view) {
   if (entry.stage >= RunStage::kSettled) return false;
   if (!view.IsLive(entry.lead)) return true;

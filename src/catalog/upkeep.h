@@ -13,6 +13,14 @@ namespace tine {
 // costs only time.
 std::vector<unsigned> StewardedShards(const ClusterView& view, NodeId self);
 
+// Repair cannot wait for the lease of a steward that is paused or cut off. So the next two nodes in line for each shard
+// are its deputies, and one repairs the shard too while all that are ahead of it are silent.
+struct RepairDuty {
+  std::vector<unsigned> shards;
+  std::vector<NodeId> seniors;  // Those for which `self` would stand in.
+};
+RepairDuty RepairDutyOf(const ClusterView& view, NodeId self);
+
 // Its lead is gone; or is being drained, and has not begun on it.
 bool NeedsAnotherLead(const RunEntry& entry, const ClusterView& view);
 

@@ -37,7 +37,9 @@ std::chrono::nanoseconds Repairer::Round() {
   const bool changed = last.live != view->live || last.inactive != view->inactive || last.hosts != view->hosts;
   if (changed) vigilant_until_ = After(kVigilance);
   std::set<NodeId> lost = TrackAbsences(*view, After(0s));
-  const std::vector<unsigned> shards = StewardedShards(*view, catalog_.peers.self());
+  const auto [shards, seniors] = RepairDutyOf(*view, catalog_.peers.self());
+  const bool is_on_call = !seniors.empty() && !Passed(vigilant_until_);
+  if (is_on_call) catalog_.peers.Tell(seniors, Ping());  // Which is how silence is found.
   Result<std::vector<StoredEntry>> runs;
   if (!shards.empty()) runs = catalog_.table.List(shards, RunTable::Scope::kAll);
 
@@ -51,7 +53,7 @@ std::chrono::nanoseconds Repairer::Round() {
          lanes_.Post(std::bind_front(&Repairer::Work, this))) {
     ++busy_lanes_;
   }
-  if (shards.empty()) return 1h;
+  if (shards.empty() && !is_on_call) return 1h;
   return needy > 0 || !Passed(vigilant_until_) ? kBusyInterval : kQuietInterval;
 }
 

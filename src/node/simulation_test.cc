@@ -147,15 +147,39 @@ TEST(WholeNodes, RepairKeepsUpWithNodesThatReturnEmpty) {
   });
 }
 
+// Returns its entry, which follows etcd's.
+const RunEntry& SaveOneRun(SimulatedCluster& cluster, std::uint64_t seed) {
+  ModelClient client(cluster, schedule::testing::RandomProgram(seed, 2));
+  bool done = false;
+  cluster.threads().Start(cluster.client_host(), [&] { client.Submit(), client.Wait(), done = true; });
+  cluster.RunUntil([&] { return done; }, 10min);
+  return cluster.entries().at(client.run());
+}
+
+// It is paused as it hears that a holder has come back, and would keep its lease for 3.75 s at the least.
+TEST(WholeNodes, RepairDoesNotWaitForTheLeaseOfASilentSteward) {
+  ForEachSeed(10, [](std::uint64_t seed) {
+    Check(seed, 9, [&](SimulatedCluster& cluster) {
+      const RunEntry& entry = SaveOneRun(cluster, seed);
+      const NodeId steward =
+          *First(PlacementKey{std::to_underlying(entry.id) % RunTable::kShards}, cluster.config().AllNodes());
+      const Member holder =
+          *std::ranges::find_if(entry.results()->holders, [&](const Member& member) { return member.node != steward; });
+      cluster.Crash(holder.node, 1s);
+      cluster.disk(holder.node).Empty();
+      cluster.RunFor(1s);
+      cluster.Pause(steward, 1min);
+      const auto is_repaired = [&] { return std::ranges::count(entry.results()->holders, holder) == 0; };
+      if (!cluster.RunUntil(is_repaired, 3700ms)) cluster.Breach("repair waited for the steward");
+    });
+  });
+}
+
 // The program's last copy is out of reach. The results must be repaired without it.
 TEST(WholeNodes, APartThatIsOutOfReachHoldsUpNoOther) {
   ForEachSeed(10, [](std::uint64_t seed) {
     Check(seed, 9, [&](SimulatedCluster& cluster) {
-      ModelClient client(cluster, schedule::testing::RandomProgram(seed, 2));
-      bool done = false;
-      cluster.threads().Start(cluster.client_host(), [&] { client.Submit(), client.Wait(), done = true; });
-      cluster.RunUntil([&] { return done; }, 10min);
-      const RunEntry entry = cluster.entries().at(client.run());
+      const RunEntry entry = SaveOneRun(cluster, seed);
       const auto empty = [&](NodeId node) {
         cluster.Crash(node, 500ms);
         cluster.disk(node).Empty();
@@ -169,10 +193,10 @@ TEST(WholeNodes, APartThatIsOutOfReachHoldsUpNoOther) {
       cluster.Crash(away, 100s);
       for (const NodeId node : std::span(with_program).first(2)) empty(node);
       cluster.RunFor(30s);
-      const Part& results = *cluster.entries().at(client.run()).results();
+      const Part& results = *cluster.entries().at(entry.id).results();
       for (const NodeId node : NodesOf(results.holders)) {
         if (node == away) continue;
-        const Result<Holdings::Held> held = cluster.roles(node)->holdings().Find(client.run());
+        const Result<Holdings::Held> held = cluster.roles(node)->holdings().Find(entry.id);
         if (!held || std::ranges::count(held->pins, results.file) == 0) cluster.Breach("a copy is missing");
       }
     });
