@@ -78,7 +78,8 @@ MemoryBudget::Pressure MemoryBudget::pressure() const {
 
 std::int64_t MemoryBudget::Excess(std::uint64_t wanted_bytes) {
   // Memory that has been freed may still be in the heap, and must not be given to something else on trust.
-  if (std::abs(ledger::HeapBytes() - measured_heap_bytes_) > Sixteenths(1) / 8) {
+  // That is so even if as much has been allocated, since the new blobs need not lie where the old ones did.
+  if (std::abs(ledger::HeapBytes() - measured_heap_bytes_) + dropped_bytes_ > Sixteenths(1) / 8) {
     if (const std::unique_lock lock(relief_mutex_, std::try_to_lock); lock) Measure();
   }
   return EstimateExcess(wanted_bytes);
@@ -92,6 +93,11 @@ std::int64_t MemoryBudget::EstimateExcess(std::uint64_t wanted_bytes) const {
 void MemoryBudget::AddFrames(std::int64_t size_bytes) {
   frame_bytes_ += size_bytes;
   NotePeak();
+}
+
+void MemoryBudget::AddSmallBlobs(std::int64_t size_bytes) {
+  small_blob_bytes_ += size_bytes;
+  if (size_bytes < 0) dropped_bytes_ -= size_bytes;
 }
 
 bool MemoryBudget::KeepWarm(std::uint64_t size_bytes) {
@@ -169,6 +175,7 @@ void MemoryBudget::Measure() {
     // What is allocated counts even if it is not resident yet, since nobody will say when it is.
     uncounted_bytes_ = std::max<std::int64_t>(private_bytes_ - heap_bytes, 0);
   };
+  dropped_bytes_ = 0;
   read();
   NotePeak();
   least_uncounted_bytes_ = std::min(least_uncounted_bytes_, uncounted_bytes_.load());

@@ -53,7 +53,7 @@ class MemoryBudget {
 
   // The cache's memory is in frames, and in small blobs on the heap. Frames that a window maps cannot be evicted.
   void AddFrames(std::int64_t size_bytes);
-  void AddSmallBlobs(std::int64_t size_bytes) { small_blob_bytes_ += size_bytes; }
+  void AddSmallBlobs(std::int64_t size_bytes);
   void AddPinned(std::int64_t size_bytes) { pinned_bytes_ += size_bytes; }
   // Whether a frame that has been evicted may stay in memory, to be used again. Giving it back and getting another
   // costs several times as much as filling it.
@@ -91,6 +91,7 @@ class MemoryBudget {
   std::atomic<std::int64_t> measured_heap_bytes_ = 0;  // The ledger's count when that was measured.
   std::atomic<std::int64_t> frame_bytes_ = 0;
   std::atomic<std::int64_t> small_blob_bytes_ = 0;
+  std::atomic<std::int64_t> dropped_bytes_ = 0;  // Of small blobs, since the last measurement.
   std::atomic<std::int64_t> pinned_bytes_ = 0;
   std::atomic<std::uint64_t> warm_bytes_ = 0;
 
