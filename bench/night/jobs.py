@@ -13,7 +13,7 @@ from pathlib import Path
 from harness.build import REPO
 
 USERS = [f"user{number}" for number in range(20)]
-ISCAS = REPO.parent / "shared/data/iscas/s38417.bench"
+ISCAS = REPO.parent / "shared/data/iscas/s38417.bench"  # See examples/README.md.
 NETLIST = ISCAS if ISCAS.exists() else REPO / "examples/fault_campaign/accumulator.bench"
 
 
