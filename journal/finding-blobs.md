@@ -46,3 +46,20 @@ Wants' serial numbers asked twice for blobs that were only a little out of order
    children while the one that counts runs elsewhere. The simulation hung on 3 seeds of 30,000.
    A fetch that has waited a second now starts again from the lead, whose path leads only to attempts that the
    run depends on.
+
+## A holder that is alive, and out of reach
+
+With one node cut off from half of its peers, 4 of 60 small jobs with nested forks stood still for two minutes. A grandchild needed a
+blob of an ancestor that was still running, on a node that it could not reach. The ancestor's owner could reach it, and so saw no reason to run it again; the
+grandchild's node was reporting too. Everyone was well, and everyone waited. No simulation had seen it, since they demand progress only after the faults stop.
+
+| Option | Verdict, by argument |
+|---|---|
+| Give the task back | It may be lent to the same node again, and all its work is lost |
+| Run the ancestor again | It may be the root |
+| The ancestor's owner fetches the blob | Does nothing if the node that is out of reach is the lead |
+| **The reader's lenders fetch it** | Chosen. It can reach them, and their own lenders lead up to every ancestor |
+
+Only a blob that a task is waiting for is relayed, and only once a *running* task's node has been a suspect for a second. Otherwise the death of a worker would
+pull its share of the data through the lead. A new simulation demands that a job end *during* such a cut. It failed within the first 25 seeds in each of twelve
+ranges, and now passes 4,000. On real nodes, none of 120 of those jobs then took over 4 s.

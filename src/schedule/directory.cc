@@ -20,7 +20,7 @@ void Directory::OnWant(NodeId from, const Want& want) {
     return from == link_.self() ? OnStored(ref.hash) : spread_.Give(from, want);
   }
   if (want.as_peer || ref.origin.empty()) {
-    if (!want.as_peer && link_.lead() == link_.self()) fetches_.Demand(ref);
+    if (want.relay > 0 || (!want.as_peer && link_.lead() == link_.self())) fetches_.Demand(ref, want.relay);
     if (fetches_.Fetching(ref.hash)) return spread_.Park(from, want);
     return link_.Tell(from, HintFor(want, Kind::kDenied));
   }

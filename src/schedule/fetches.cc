@@ -16,13 +16,16 @@ constexpr Duration kLongestRest = 200ms;
 constexpr int kMostTimeouts = 3;
 constexpr int kMostWaits = 8;
 constexpr Duration kLongestQueueing = 10s;
+constexpr std::size_t kMostLenders = 16;
+constexpr std::uint8_t kMostRelays = 4;  // So that nodes that relay for each other come to an end.
 
 }  // namespace
 
-void Fetches::Demand(const Ref& ref) {
+void Fetches::Demand(const Ref& ref, std::uint8_t relay) {
   if (link_.options().has_blob(link_.run(), ref.hash)) return link_.Emit(FetchEnded{link_.run(), ref.hash});
   const auto fetch = active_.find({ref.hash, ref.origin});
-  if (fetch == active_.end()) return Begin(ref);
+  if (fetch == active_.end()) return Begin(ref, relay);
+  fetch->second.relay = relay;
   fetch->second.wanted_until = link_.now() + kInterest;
 }
 
@@ -34,6 +37,12 @@ void Fetches::Guess(const Ref& ref) {
 bool Fetches::Fetching(const Hash& hash) const {
   const auto fetch = active_.lower_bound({hash, {}});
   return fetch != active_.end() && fetch->first.first == hash;
+}
+
+void Fetches::OnLease(NodeId lender) {
+  std::erase(lenders_, lender);
+  lenders_.push_front(lender);
+  if (lenders_.size() > kMostLenders) lenders_.pop_back();
 }
 
 void Fetches::OnHint(const Hint& hint) {
@@ -73,9 +82,9 @@ void Fetches::Tick() {
   BeginGuesses();
 }
 
-void Fetches::Begin(const Ref& ref) {
-  Fetch& fetch =
-      active_[{ref.hash, ref.origin}] = {.want = {ref}, .begun = link_.now(), .wanted_until = link_.now() + kInterest};
+void Fetches::Begin(const Ref& ref, std::optional<std::uint8_t> relay) {
+  Fetch& fetch = active_[{ref.hash, ref.origin}] = {
+      .want = {ref}, .begun = link_.now(), .wanted_until = link_.now() + kInterest, .relay = relay};
   if (!ref.origin.empty()) return Ask(fetch);
   LoadFromOutside(fetch, /*own_disk_only=*/link_.lead() != link_.self());
 }
@@ -85,7 +94,7 @@ void Fetches::BeginGuesses() {
   if (window_ - static_cast<double>(active_.size()) < window_ / kBurstsPerWindow) return;
   for (; !guesses_.empty() && static_cast<double>(active_.size()) < window_; guesses_.pop_front()) {
     const Ref& ref = guesses_.front();
-    if (!Fetching(ref.hash) && !link_.options().has_blob(link_.run(), ref.hash)) Begin(ref);
+    if (!Fetching(ref.hash) && !link_.options().has_blob(link_.run(), ref.hash)) Begin(ref, std::nullopt);
   }
 }
 
@@ -135,6 +144,7 @@ void Fetches::SendWant(Fetch& fetch) {
   fetch.stage = Fetch::Stage::kAsking;
   fetch.deadline = link_.now() + link_.peers().patience();
   link_.Tell(fetch.asked.node, fetch.want);
+  if (fetch.want.via.empty() && !fetch.want.as_peer) RelayIfCutOff(fetch, link_.lead());
 }
 
 void Fetches::LoadFromOutside(Fetch& fetch, bool own_disk_only) {
@@ -185,6 +195,7 @@ void Fetches::OnFailure(Fetch& fetch, Trouble trouble) {
 }
 
 void Fetches::OnToldToWait(Fetch& fetch) {
+  if (fetch.want.failed && fetch.want.failed->generation == 0) RelayIfCutOff(fetch, fetch.want.failed->node);
   // Whatever was wrong is being put right, so start afresh next time.
   if (fetch.want.failed) known_.erase(fetch.want.failed->task);
   // The wait may be for a spare attempt that nothing hurries. Only the path from the lead is sure to lead to one that
@@ -193,6 +204,23 @@ void Fetches::OnToldToWait(Fetch& fetch) {
     for (TaskId task = fetch.want.via; !task.empty(); task = task.Parent()) known_.erase(task);
   }
   Rest(fetch);
+}
+
+// `node` runs a task that the fetch must ask. If it is dead, the task's owner soon says that it runs elsewhere.
+void Fetches::RelayIfCutOff(const Fetch& fetch, NodeId node) {
+  const Peers& peers = link_.peers();
+  if (!peers.IsSuspect(node) || fetch.relay.value_or(kMostRelays) >= kMostRelays) return;
+  Cut& cut = cuts_.try_emplace(node, link_.now(), link_.now()).first->second;
+  if (link_.now() - std::exchange(cut.last_met, link_.now()) > kInterest + peers.patience()) cut.since = link_.now();
+  if (link_.now() - cut.since < peers.patience()) return;
+  for (std::size_t left = lenders_.size(); left > 0; --left) {
+    std::ranges::rotate(lenders_, lenders_.begin() + 1);
+    if (peers.IsSuspect(lenders_.back())) continue;
+    const auto relay = static_cast<std::uint8_t>(*fetch.relay + 1);
+    return link_.Tell(
+        lenders_.back(),
+        Want{.ref = fetch.want.ref, .serial = link_.node().next_serial++, .as_peer = true, .relay = relay});
+  }
 }
 
 void Fetches::Rest(Fetch& fetch) {

@@ -12,17 +12,21 @@ namespace tine::schedule {
 // A blob is where its origin ran, and whoever ran a task knows where its children did. So a fetch asks the nearest
 // ancestor whose location is known, the lead at worst, and walks down. If a location fails it goes up a level and says
 // so, and the node there has the task run again. Locations are remembered, so most fetches take one round trip.
+//
+// Nobody runs a task again that is alive and well, and merely cut off from this node. Its blobs are relayed instead by
+// the nodes that have lent work to this one, since the chain of lenders leads to every ancestor.
 class Fetches {
  public:
   explicit Fetches(Link& link) : link_(link) {}
 
   // Ends in FetchEnded, provided that it is repeated every second or so. Demands go first; guesses wait their turn, and
   // are dropped if too many are waiting.
-  void Demand(const Ref& ref);
+  void Demand(const Ref& ref, std::uint8_t relay = 0);
   void Guess(const Ref& ref);
   bool Fetching(const Hash& hash) const;
 
   void Learn(const Location& location) { known_[location.task] = {location}; }
+  void OnLease(NodeId lender);
   void OnHint(const Hint& hint);
   void OnStored(const Hash& hash) { EndAll(hash, std::nullopt); }
   // Returns whether that ended the fetch.
@@ -47,16 +51,21 @@ class Fetches {
     Duration rest{};
     int timeouts = 0;
     int waits = 0;
+    std::optional<std::uint8_t> relay;  // Of the latest Demand. A guess has none.
   };
   enum class Trouble : std::uint8_t { kNone, kStuck, kDenied };  // kStuck: it talks, but the blob never comes.
   struct Known {
     Location location;
     Trouble trouble = Trouble::kNone;
   };
+  struct Cut {
+    Time since;
+    Time last_met;
+  };
   // Two tasks can make the same bytes, and remaking one may need the other's: so the origin is part of the key.
   using Key = std::pair<Hash, TaskId>;
 
-  void Begin(const Ref& ref);
+  void Begin(const Ref& ref, std::optional<std::uint8_t> relay);
   void BeginGuesses();
   void AdjustWindow(Duration took);
   void Ask(Fetch& fetch);
@@ -67,6 +76,7 @@ class Fetches {
   void CheckPromptness(Fetch& fetch);
   void OnFailure(Fetch& fetch, Trouble trouble);
   void OnToldToWait(Fetch& fetch);
+  void RelayIfCutOff(const Fetch& fetch, NodeId node);
   void Rest(Fetch& fetch);
   void EndAll(const Hash& hash, std::optional<Error> error);
 
@@ -75,6 +85,8 @@ class Fetches {
   std::deque<Ref> guesses_;
   double window_ = kFirstWindow;  // A guess begins only while fewer fetches than this are under way.
   std::map<TaskId, Known> known_;
+  std::map<NodeId, Cut> cuts_;
+  std::deque<NodeId> lenders_;  // The next to relay comes first.
 };
 
 }  // namespace tine::schedule

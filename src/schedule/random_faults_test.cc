@@ -46,6 +46,19 @@ TEST(RandomFaults, EveryJobFinishesWithTheSerialAnswerAndIsFreed) {
   simulation::ForEachSeed(400, [](std::uint64_t seed) { CheckSeed(seed); });
 }
 
+// One node, which may be the lead, cannot reach half of the others. All can still reach each other through a third.
+TEST(RandomFaults, AJobFinishesDuringAPartialCut) {
+  simulation::ForEachSeed(200, [](std::uint64_t seed) {
+    Simulation cluster(seed, 9, 1);
+    const auto is_cut = [](NodeId one, NodeId other) { return one == NodeId{8} && other >= NodeId{4} && other != one; };
+    const Job& job = cluster.Submit(RandomProgram(seed), NodeId(cluster.Below(9)));
+    cluster.RunFor(1ms * static_cast<int>(cluster.Below(300)));
+    cluster.Partition([&](NodeId from, NodeId to) { return is_cut(from, to) || is_cut(to, from); }, 200s);
+    ASSERT_TRUE(cluster.RunUntil([&] { return cluster.AllEnded(); }, 199s)) << "it waits for the cut to heal";
+    CheckOutcome(cluster, {&job});
+  });
+}
+
 TEST(RandomFaults, TheSameHoldsOnAThousandNodes) {
   simulation::ForEachSeed(1, [](std::uint64_t seed) { CheckSeed(seed, 500, 1000); });
 }

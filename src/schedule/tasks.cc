@@ -99,6 +99,7 @@ void Tasks::On(NodeId from, const Lease& lease) {
   crew_.Enlist();
   reports_.Serve(from);
   fetches_.Learn({lease.fork->parent, from});
+  fetches_.OnLease(from);
   for (const Assignment& child : lease.children) Undertake(*family, child, from, lease.remake);
   reports_.Flush(from);
 }
