@@ -32,6 +32,7 @@ Each was measured on a node of 64 or 128 MiB, on a busy host.
 |---|---|---|
 | 179 of 128 MiB | Evicted small blobs were counted as returned, and their room given to frames, while the allocator still held them | The process is measured again, and trimmed, whenever its heap has moved by a 128th of the budget |
 | 64.4 of 64 MiB in the test, and up to 76 with that job alone | Small blobs came and went at one rate, so the heap seemed still and was not measured, while the new ones took other pages than the old | Blobs that are dropped count as movement |
+| 64.2 of 64 MiB in the test; 72 in one of 32 more tries | By our reading, an endless `--live` read grew in its buffer and in the log, and room was kept for only one of them to double | It asks for room for what it has read, once more |
 | 83 of 64 MiB | Saving a run's text: five messages of 4 MiB on their way, each in several copies | A message is a 256th of the budget, at most 1 MiB |
 | 71 of 64 MiB | By our reading, a vector had doubled, and was filled after the last measurement | What is allocated counts, resident or not |
 | 85 of 64 MiB | A root that fills memory with small integers kept an 8 KiB mask for each block, which nobody needed; the trail then encoded them all at once | Such a block is kept whole, and can spill; the trail gives up first |

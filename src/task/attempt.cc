@@ -290,7 +290,7 @@ Result<std::uint64_t> Attempt::ReadLive(const abi::ReadLive& read) {
       return Fail(ErrorKind::kAbort, "a read of {} is over {} MiB; give it as an --input", name,
                   kMostLiveReadBytes >> 20);
     }
-    TRY(MakeRoom());
+    TRY(MakeRoom(all.size()));  // The log has it all too, and may grow just as `all` does.
   }
 }
 
