@@ -23,10 +23,6 @@ std::optional<std::string_view> NewValue(const Changes& changes, std::string_vie
 
 }  // namespace
 
-Unchanged IsRegistered(NodeId node, Incarnation incarnation) {
-  return {RegistrationKey(node), std::to_underlying(incarnation)};
-}
-
 Membership::Membership(KeyValueStore& store, MembershipOptions options) : store_(store), options_(options) {}
 Membership::~Membership() { Stop(); }
 

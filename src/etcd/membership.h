@@ -23,9 +23,6 @@ struct Registration {
   LeaseId lease;  // Other keys may be put under it, to go when the node does.
 };
 
-// Holds while that incarnation of the node is registered. For incarnation 0: while none is.
-Unchanged IsRegistered(NodeId node, Incarnation incarnation);
-
 // The cluster's configuration. It lies under the roster's key, so that one watch brings both.
 inline constexpr const char* kConfigKey = "nodes/roster/config";
 

@@ -3,10 +3,16 @@
 #include <algorithm>
 
 #include "etcd/memory_store.h"
+#include "etcd/roster.h"
 #include "net/testing/test_nodes.h"
 
 namespace tine::etcd {
 namespace {
+
+// Holds while that incarnation of the node is registered. For incarnation 0: while none is.
+Unchanged IsRegistered(NodeId node, Incarnation incarnation) {
+  return {RegistrationKey(node), std::to_underlying(incarnation)};
+}
 
 // Nodes 0 and 1 publish the roster.
 class MembershipTest : public testing::Test {
