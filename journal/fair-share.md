@@ -51,12 +51,32 @@ That model had the night's mix, heavy tails and the leads' queues, but no proces
 of about 1.0 says only that slots were full to the end. With a fault every 20 s it was 0.97 to 0.98. The second row also has the longer
 wait for extra tasks. The price: a user who has such work on *every* node can get up to four times their share.
 
+## Spending a share at home first
+
+On a wide cluster campaigns were still the tail, and small jobs waited 50 s while their own user's giant ran on other nodes. Measured on 36 nodes of
+2 slots at 28% of the night, one run for each figure:
+
+| Each adds to the last | Last job, s | Last small job, s | Median wait, s |
+|---|---|---|---|
+| The quarter for dear work alone | 65, 77 | 56, 59 | 18, 20 |
+| Instead, two accounts | 73 | 53 | 17 |
+| A node's own work before what it has leased | 69 | 45 | 16 |
+| The quarter again | 61, 65, 61, 66 | 49, 47, 43, 42 | 20, 17, 16, 16 |
+
+- **Two accounts.** Giving the quarter to all work that stays at home would let a flood of small jobs take four fifths of a cluster from one big job. Instead each user's use
+  *at home* is also counted by itself. On a node where they have work that no other node is taking, only that counts; elsewhere all does. So their big job makes room for their small ones,
+  and a user with nothing but small ones gains nothing. `shares_test.cc` shows both.
+- **We expected that to be enough.** But a worker cannot see a giant's backlog, so its leased tasks looked like a small run's, and with leases asked for early there always were some.
+- **Nor did it make the quarter needless.** The user with most campaigns needs their whole share for work at home, and campaigns then queue with small jobs, which could move at the end.
+
+Ordering by critical path was set aside: nothing tells a lead how many rounds a run has left.
+
 ## Measured
 
 One run of `make night ARGS="--scale 0.05 --nodes 7 --faults"`, on a machine that other work kept at a load of 60. Of 94 probes, the
 median had its first task running 0.10 s after the command began, and the slowest after 1.20 s. A whole replay took 0.26 s and at most
 1.33 s. So with a seventh of the cluster away half the time, the worst **misses 1 s**. We did not trace it; a submission that meets a node
-which has just been cut off waits about that long to find out.
+which has just been cut off waits about that long to find out. That wait has [since been halved](night.md#at-full-size-waiting-was-not-free).
 
 ## Known limits
 

@@ -51,4 +51,50 @@ The night was being lost to bytes, not to tasks. What followed: a run whose data
 [mapped together](paging.md); and a task's [fixed cost](fixed-costs.md) was halved. The programs' own share of all of Tine's
 processor time rose from about 81% to 88.5%, the latter with faults (one run each, at 11% and 22% of the night).
 
+## At full size, waiting was not free
+
+A night of 11% hides what grows with the number of jobs. A profile of half a night on ten nodes, on the overloaded Intel machine, had about 1,000 core-seconds
+outside the programs against their 4,560, and about half of it did not depend on tasks at all.
+
+| Found | Changed |
+|---|---|
+| A busy node never pulled from most runs that invited it, and so was never told that they had ended. Three passes over all of them, 100 times a second, and choosing among them, took 80 s | Invitations lapse unless renewed. Only runs that have just done something get every tick (`8ae1b46`) |
+| Each waiting client was answered five times a second, through a relay, with nothing new. Transport and clients took 190 s, with all else that they do | With no news, once a second (`202eee3`) |
+| A run could lose its slots for minutes with results that no other node had | They are sent after 2 s (`84329b6`) |
+| The first job to meet a paused holder of its program waited 1 s, and each relaying node found that out for itself | A client's request that another node could serve is given up in half the time, but for one node at a time (`2563a5d`). The 99th percentile of starts, with faults, went from 1.11 s to 0.54 |
+
+With those, a full night without faults on the quiet machine, in percent of its 32 cores:
+
+| The programs | Their kernel time | Nodes' workers: paging, hashing, joins | Transport | Nodes' other threads, and clients | etcd | Idle |
+|---|---|---|---|---|---|---|
+| 85.5 | 2.1 | 4.2 | 1.4 | 1.2 | 0.9 | 4.5 |
+
+The largest function of Tine's that we saw was the hash, at 0.5%. The programs' own code is not where to look either: with all 32 cores busy, the regression's took 1.01 and
+1.04 times plain code's (two pairs), and a campaign's 1.12.
+
+## Idle cores, with no idle slots
+
+We guessed that slots were waiting for leases. They were, but for only about 1% of the time. The rest, we infer, is Linux: on a full host it wakes a slot's new
+thread beside another task, rather than on the core that the slot has just left. So leases are asked for earlier (`18c4688`), and such a thread moves itself (`be897d0`).
+Pinning slots for good was set aside, as in [sandbox-doorbell.md](sandbox-doorbell.md).
+
+| Two regressions of short tests | Before | Earlier leases | And slots keep their cores |
+|---|---|---|---|
+| 32 cores, two runs: busy, % | 92.8, 92.7 | 94.6, 96.2 | 97.2, 97.3 |
+| The same: s | 12.9, 11.7 | 12.9, 12.1 | 12.7, 11.9 |
+| Ten 8-core machines, two runs on each: mean, s | 9.98 | 9.87 | 9.77 |
+| The same with many small jobs, s | 11.57 | 11.65 | 11.44 |
+
+Cores became four points busier, yet time fell by only 1 or 2%, which is near the noise. We suspect that these virtual cores are hyperthreads, so that an idle one
+helps its sibling; we could not check.
+
+## What failed
+
+- **Giving up the slot while a logged value is made safe** (`fbf66f0`, undone in `562f9d7`). It should have saved the slots that clock-reading tasks hold idle. But a run can have only
+  a few such waits at once, so runs of lower priority took the slots and kept pace with it. Two tests of shares failed, and small jobs took twice as long.
+- **Two old faults showed once timings changed.** A new lead whose root was waiting for a slot told its workers to stop their tasks (`a5a4f77`). And in 2 of 30,000
+  simulated seeds a reader waited for ever for a node that was out of etcd but still running a task, since only members were probed (`fc1bd86`).
+- **One plain run now serves several nights** (`--save-yardstick`, `--yardstick`). At full size it overstates useful work, by about 5% as far as we can tell; mixing its
+  jobs as the night does, on no more processes than cores, would be fairer, and is not done.
+
 Times are in [docs/performance.md](../docs/performance.md).

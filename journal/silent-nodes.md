@@ -8,7 +8,7 @@ it waits for a timeout, and it counts as live for 5 s more. By reading, a trivia
 | A client, connecting | 2 s | 0.4 s, then longer for each node that fails |
 | A client, outside `wait` | 8 s | 1.3 s |
 | Each submit, record and settle that chose it as a holder | 1 s each | The first. Then it is *silent*, and is chosen last until it answers a ping |
-| A watcher of a run that it leads | 3 s | 1.2 s |
+| A watcher of a run that it leads | 3 s | 1.2 s; about 2 s since watchers are [held for longer](night.md#at-full-size-waiting-was-not-free) |
 | Any call to its member of etcd | 2.5 s, and then a write failed | 0.4 s, or three times the slowest recent call. A compare-and-set is then sent to the next member, since it cannot take effect twice |
 
 That proved too little for 400 nodes, whose reconnections swamped etcd; it is now at least 4 ms for each node, and retries are
