@@ -55,3 +55,11 @@ without comparing versions, not telling holders of a replacement, and letting a 
 **Known limits.** Tombstones are kept for ever, and lists of runs are not paged. A part of which every copy is lost stops
 the repair of an answered run's other parts. Damage to a vault's index is dealt with only when its node starts. An abandoned
 upload keeps its space for ten minutes.
+
+## An acknowledged run that seemed to be running
+
+The promise checker saw `tine steps` print nothing, and succeed, for a run that had been acknowledged two seconds before (once in 4,983 jobs).
+The holders had settled it when a split took etcd away, and the client had heard from them. When etcd returned it still said *recorded*, and with no
+lead to ask, the run showed as running with no steps yet. A command now gives a recorded run 3 s to be settled; and if it is not, shows its whole text and steps, which
+are final. We did not have every such read ask the holders, since that would make a rare path to an acknowledgement a common one.
+So for as long as it takes a new lead to settle it, a listing can still call such a run "running".

@@ -18,6 +18,7 @@ constexpr unsigned kMaxUploads = 4;
 constexpr unsigned kReadTries = 4;
 constexpr auto kLongestPause = 500ms;
 constexpr auto kCancelPatience = 15s;
+constexpr auto kSettlingPatience = 3s;
 
 // A run's files. If none of the nodes that had them answers, it asks where they are now, and gives them
 // time to come back.
@@ -51,6 +52,17 @@ class RunBlobs : public BlobSource {
   const RunId run_;
   std::optional<RemoteBlobs> remote_;
 };
+
+// Its text and steps, which a running run shows too, but not its answer.
+RunRecord AsIfRunning(const RunRecord& record) {
+  return {.status = RunStatus::kRunning,
+          .stdout_text = record.stdout_text,
+          .stderr_text = record.stderr_text,
+          .text_spans = record.text_spans,
+          .steps = record.steps,
+          .step_count = record.step_count,
+          .failed_step_count = record.failed_step_count};
+}
 
 // New blobs, in front of those of a source.
 class Overlay : public MemoryBlobs {
@@ -136,6 +148,8 @@ class ClusterService : public RunService {
 
   Result<Manifest> Describe(RunId run) override {
     latest_ = TRY(link_.Call(FindRun{run}));
+    // While etcd was away, its holders may have told a client the result. It must not seem to have gone.
+    if (latest_.stage == RunStage::kRecorded) TRY(AwaitSettled({}, After(kSettlingPatience)));
     return ManifestOfLatest();
   }
 
@@ -275,6 +289,9 @@ class ClusterService : public RunService {
       if (entry.trail) manifest.trail = entry.trail->files;
       manifest.replicas = NodesOf(results->holders);
       std::ranges::sort(manifest.replicas);
+    } else if (results != nullptr) {
+      RunBlobs blobs(link_, entry);
+      manifest.record = AsIfRunning(TRY(SavedResults::Load(blobs, results->file)).record);
     } else if (manifest.record.status == RunStatus::kRunning) {
       // Between leads, there is nothing to show.
       manifest.record = link_.Ask(entry.lead.node, ShowRun{entry.id}).value_or(manifest.record);
