@@ -87,6 +87,10 @@ was, and the rest go ahead. Our first three tests of this passed without the fix
 **Still weak.** After any restart a node reads all its files again, and each of its runs is written to etcd again: 2 s for 4,000 runs here, and
 minutes for a full disk. That is what finds an old or a damaged disk. A single huge input is still copied by one node.
 
+**One slow disk holds everyone up.** A batch waits for all the holders that it asked, and in a small cluster every batch asks every node. On separate machines, with a third node's
+disk held to 30 operations a second, repair once took 27 s in place of 3 to 5. Nothing was lost, but this is the next thing to mend: a batch should write out the runs
+that are ready, and count a holder that is far behind the others as having failed.
+
 ## "A file is lost", when none was
 
 Both reports were seen once, and their logs are gone. These causes were found by reading, and are each enough.
