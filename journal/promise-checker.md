@@ -49,14 +49,27 @@ before the old lead woke. One fault now starts a job that prints the time for 20
 lead until the successor has printed something. The old lead then ends first, with other text. That fault and its jobs
 come on top of the seed's own, which stay as they were.
 
-**Repair lagged again, at cb9baf4**, and 44 jobs' runs were lost ([the timeline](../docs/promises.md#runs)). The nodes' logs name
-115 runs, counting reruns. We took these for the causes, from the logs and the code. [The real one](repair.md#the-rate) lay under the second.
+**Repair lagged again, at cb9baf4**, with the host's load at 70 to 120, and 44 jobs' runs were lost: 42 could not be fetched at the
+end, one lacked its input, and one could not be fetched for a time. Ten of them also failed their replay for that reason. No answer differed.
+Twice, two disks were emptied, and more were damaged after the 20 s allowed, when repair had not finished.
+
+| Emptied | Ready again | Then | Jobs lost |
+|---|---|---|---|
+| n6 and n0, at 1,064 s | 1,074 s | At 1,095 s, 200 bits flip on n7, which sets its vault aside | 5. An old copy of n0's disk later brought one back |
+| n8 and n1, at 1,365 s | 1,371 s | At 1,391 s, n0 and n4 are emptied | 39 |
+
+The nodes' logs name 115 runs, counting reruns. We took these for the causes, from the logs and the code.
+[The real one](repair.md#the-rate) lay under the second.
 
 - All 1,701 reports of a loss are n1's. By its count of repairs it was steward of three of the eight shards, with no more lanes
   than a steward of one. It was itself paused and killed the first time, and emptied the second.
 - A holder fetches the 128 runs of a batch one at a time. After n1 came back empty, its first batches took 16 s.
 - The order of repair cannot tell an empty disk from a restart, and goes by a run's worst part, which is often the program
   that nearly all share. There were some 260,000 repairs, for about 6,000 runs.
+
+**And again at a3b764a**, at a load of 30 to 75, as two pairs of disks were emptied. The audit was stopped with 1,077 jobs still to
+fetch, so the 3 jobs that it had found lost are a lower bound. The checker has since gained the straggler, so to draw the same jobs as
+in these two runs, first `git checkout cb9baf4 -- tests/promises`.
 
 **Jobs that check their own values** were added because one node is a poor reference for paths that it shares, and the other jobs'
 sums were too small to be folded where they ran. A planted double fold is caught. They thinned the logged jobs from 2 in 9
@@ -80,3 +93,12 @@ for half a second and then kill it: it goes on working, while its log's replicas
 | A result waits for its third copy; a job is taken only with three (faa26d0) | They described the old rule, by which a job was accepted with two copies | Yes |
 | A node is lost after many rounds: four nodes, not three (04ee4d3) | Yes: two survivors can neither log nor acknowledge | Yes. It also passes on three, if the victim is restarted |
 | gdb may answer an interrupted `next` with "Quit" (baa1703) | Not confirmed: that did not recur in 100 tries | Looser, for `next` only. The task must still have stopped, since a variable is read |
+
+**Changes since 89020a5** were read by someone who made none of them. No limit, timing or seed of a fault test was loosened, and the
+default check draws what it drew. Three changed what is run:
+
+| Change | Verdict |
+|---|---|
+| The simulator's large program is 128 KiB, not 64, so that an emptied holder declines it (5bf6ce8) | It hides no failure: at 915d40d, every test of whole nodes also passes with the old size |
+| The planted bug of the unsaved log entry has a new fault, and 80 of them (b885d29, 915d40d) | Tuned until the bug was caught. That shows that the checker can see it, but not that the default mix would |
+| `bench/stall/repair.py` has more runs, of up to 4 MB (7e8eb69) | Harder. Its clock now starts after the two nodes are destroyed, not before |
