@@ -49,6 +49,14 @@ before the old lead woke. One fault now starts a job that prints the time for 20
 lead until the successor has printed something. The old lead then ends first, with other text. That fault and its jobs
 come on top of the seed's own, which stay as they were.
 
+**Jobs that check their own values** were added because one node is a poor reference for paths that it shares, and the other jobs'
+sums were too small to be folded where they ran. A planted double fold is caught. They thinned the logged jobs from 2 in 9
+to 2 in 13, which may be why a log entry used too early is now missed. Cutting off the lead of a job that prints the time did not
+show that bug either: the client heard nothing more from that lead. Nor did drawing only logged jobs (`--kinds`). What does is to leave the lead two peers
+for half a second and then kill it: it goes on working, while its log's replicas are usually out of reach. Neither option changes what a seed draws by default.
+
+## Runs that were lost
+
 **Repair lagged again, at cb9baf4**, with the host's load at 70 to 120, and 44 jobs' runs were lost: 42 could not be fetched at the
 end, one lacked its input, and one could not be fetched for a time. Ten of them also failed their replay for that reason. No answer differed.
 Twice, two disks were emptied, and more were damaged after the 20 s allowed, when repair had not finished.
@@ -71,13 +79,24 @@ The nodes' logs name 115 runs, counting reruns. We took these for the causes, fr
 fetch, so the 3 jobs that it had found lost are a lower bound. The checker has since gained the straggler, so to draw the same jobs as
 in these two runs, first `git checkout cb9baf4 -- tests/promises`.
 
-**Jobs that check their own values** were added because one node is a poor reference for paths that it shares, and the other jobs'
-sums were too small to be folded where they ran. A planted double fold is caught. They thinned the logged jobs from 2 in 9
-to 2 in 13, which may be why a log entry used too early is now missed. Cutting off the lead of a job that prints the time did not
-show that bug either: the client heard nothing more from that lead. Nor did drawing only logged jobs (`--kinds`). What does is to leave the lead two peers
-for half a second and then kill it: it goes on working, while its log's replicas are usually out of reach. Neither option changes what a seed draws by default.
+## An acknowledged run with no steps
 
-**Fault tests that were changed after they failed.** Each was checked by someone who had not changed it.
+At 8345c48, one job in 4,983 had a rerun with "different steps". Its `steps_hash` was right; `tine steps` had printed nothing, and
+exited with 0. The order of events is from the record and the logs, and the cause from reading the code.
+
+| At | |
+|---|---|
+| 1,138.9 s | The cluster splits, with the run's lead and the holders of its results on the side without etcd. The lead has recorded the result in etcd, and its holders sync it as settled |
+| 1,145.5 s | The client's node cannot read etcd, and so asks the holders. The client is rightly given the acknowledged result |
+| 1,147.1 s | The split has healed. `tine steps` finds the run in etcd, recorded and not settled. It takes that for a run between leads, which has nothing to show |
+| About 1,148 s | A new lead settles it |
+
+Since 29350b8 a client gives such a run 3 s to be settled, and after that shows its saved text and steps. Two unit tests cover that.
+A long run of the checker seldom meets this moment, so a later pass says little about the cure. Until the run is settled, `tine ls` still calls it running.
+
+## Fault tests that were changed
+
+**After they failed.** Each was checked by someone who had not changed it.
 
 | Test | Was the old one wrong? | Is the new one as strict? |
 |---|---|---|
@@ -94,7 +113,7 @@ for half a second and then kill it: it goes on working, while its log's replicas
 | A node is lost after many rounds: four nodes, not three (04ee4d3) | Yes: two survivors can neither log nor acknowledge | Yes. It also passes on three, if the victim is restarted |
 | gdb may answer an interrupted `next` with "Quit" (baa1703) | Not confirmed: that did not recur in 100 tries | Looser, for `next` only. The task must still have stopped, since a variable is read |
 
-**Changes since 89020a5** were read by someone who made none of them. No limit, timing or seed of a fault test was loosened, and the
+**From 89020a5 to 29350b8**, all changes to fault tests were read by someone who made none of them. No limit, timing or seed was loosened, and the
 default check draws what it drew. Three changed what is run:
 
 | Change | Verdict |
