@@ -62,7 +62,7 @@ processor. libm's two loops repeat it to the end and stay native; any other trap
 ## Third run, at commit cb9baf4
 
 The first with those rules, and with the programs that were written to test them. The Intel Xeon against an AMD EPYC
-(family 26, 4 cores, Linux 7.3), once: **0 of 283 answers differed.**
+(family 26, 4 cores, Linux 7.3), once: **0 of 283 answers differed.** Nor did any of 287, on the same two kinds of machine, at b2ff0e6.
 
 ## Still not caught
 
