@@ -84,6 +84,11 @@ gigabyte each, and then time out; it now does. And the pause after a failure dou
 was on a paused node, no run's results were restored until it woke; and after an input was lost, never. A part that two nodes cannot fetch is now left as it
 was, and the rest go ahead. Our first three tests of this passed without the fix, since stray copies happened to be found; the fourth looks at what is pinned.
 
+**A silent steward.** Repair seemed to wait 7 to 12 s while some node was paused or cut off. The cases that we read in the logs were other faults' repairs, but a
+silent steward would indeed keep its shard until its lease ran out. A shorter lease would cost every node more false alarms, and two stewards all the time would do each repair
+twice; we built neither. Instead the next two nodes in line ping it for 13 s after any change of members, and one repairs the shard too while those ahead are silent. In the
+simulator, repair then ends within 3.7 s of the pause, and without deputies it does not. We have not timed it on real nodes.
+
 **Still weak.** After any restart a node reads all its files again, and each of its runs is written to etcd again: 2 s for 4,000 runs here, and
 minutes for a full disk. That is what finds an old or a damaged disk. A single huge input is still copied by one node.
 

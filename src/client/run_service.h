@@ -21,8 +21,8 @@ struct RunProgress {
 
 // A client that is waiting for a run. Its functions are called on the thread that waits.
 struct Watcher {
-  std::function<void(const RunProgress&)>
-      on_progress;  // At least every second or so. It may ask the service about the run.
+  // At least every second or so. It may ask the service about the run.
+  std::function<void(const RunProgress&)> on_progress;
   // Text that the root has published, at `offset` in its stream. It may repeat, and it may stop short: the client
   // takes the rest from the record.
   std::function<void(abi::Stream stream, std::uint64_t offset, ByteView text)> on_text;

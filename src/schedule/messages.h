@@ -200,7 +200,7 @@ struct Want {
   // The next task from `via` towards the origin, if asking there failed.
   std::optional<Location> failed;
   bool denied = false;  // It failed by a denial rather than by silence.
-  // If not 0, the receiver is to fetch the blob for a sender that is cut off from it: the so-manieth such in a chain.
+  // If not 0, the receiver is to fetch the blob for a sender that is cut off from it. It counts the hops so far.
   std::uint8_t relay = 0;
   TINE_FIELDS(ref, serial, via, via_ended, as_peer, failed, denied, relay)
   bool Valid() const { return via.Contains(ref.origin); }
