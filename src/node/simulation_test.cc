@@ -18,6 +18,12 @@ std::uint32_t NodesFor(std::uint64_t seed) {
   return 1 + dice.Below(dice.OneIn(50) ? 30 : 7);
 }
 
+// Mostly enough to do without two.
+std::uint32_t NodesForUnclean(std::uint64_t seed) {
+  constexpr std::array kCounts = {3U, 4U, 5U, 5U, 5U, 6U, 6U, 7U, 7U, 9U};
+  return kCounts[Dice(~seed).Below(kCounts.size())];
+}
+
 void Check(std::uint64_t seed, std::uint32_t nodes, const std::function<void(SimulatedCluster&)>& script) {
   if (const auto breach = RunTrial(seed, nodes, script).breach)
     ADD_FAILURE() << "on " << nodes << " nodes, " << *breach;
@@ -25,6 +31,10 @@ void Check(std::uint64_t seed, std::uint32_t nodes, const std::function<void(Sim
 
 TEST(WholeNodes, KeepThePromisesUnderRandomFaults) {
   ForEachSeed(1000, [](std::uint64_t seed) { Check(seed, NodesFor(seed), RunOrdeal); });
+}
+
+TEST(WholeNodes, KeepThemUnderUncleanFaults) {
+  ForEachSeed(300, [](std::uint64_t seed) { Check(seed, NodesForUnclean(seed), RunUncleanOrdeal); });
 }
 
 // A minute, and 3 GB.
@@ -268,6 +278,8 @@ TEST(WholeNodes, NoRunExpiresByTwoWrongClocks) {
 TEST(WholeNodes, ASeedRepeatsExactly) {
   ForEachSeed(20, [](std::uint64_t seed) {
     EXPECT_EQ(RunTrial(seed, NodesFor(seed), RunOrdeal).trace, RunTrial(seed, NodesFor(seed), RunOrdeal).trace);
+    const auto unclean = [&] { return RunTrial(seed, NodesForUnclean(seed), RunUncleanOrdeal).trace; };
+    EXPECT_EQ(unclean(), unclean());
   });
 }
 

@@ -1,5 +1,7 @@
 #include "simulation/disk.h"
 
+#include <sys/stat.h>
+
 #include <fstream>
 #include <utility>
 
@@ -14,54 +16,123 @@ std::string Contents(const fs::path& file) {
   return contents;
 }
 
+// 0 if there is no such file.
+ino_t InodeOf(const fs::path& path) {
+  struct stat status{};
+  return stat(path.c_str(), &status) == 0 ? status.st_ino : 0;
+}
+
+void Flip(std::string& contents, std::size_t bit) {
+  if (bit / 8 < contents.size()) contents[bit / 8] = static_cast<char>(contents[bit / 8] ^ (1 << bit % 8));
+}
+
 }  // namespace
 
 fs::path Disk::Mount() {
-  const Image image = Current();
+  const Files current = Current();
+  Files durable = Durable();
   replacement_.reset();
+  synced_files_.clear();
+  synced_folders_.clear();
+  mounted_.erase(folder_);
   folder_ = root_ / std::to_string(mounts_++);
   mounted_[folder_] = this;
-  fs::create_directories(folder_);
-  for (const auto& [name, contents] : image) {
-    fs::create_directories((folder_ / name).parent_path());
-    std::ofstream(folder_ / name) << contents;
+  WriteOut(current, folder_);
+  ino_t unused_inode = -1;
+  for (auto& [name, contents] : durable) {
+    const fs::path path = folder_ / name;
+    const ino_t inode = current.contains(name) ? InodeOf(path) : unused_inode--;
+    synced_folders_[InodeOf(path.parent_path())][name.filename()] = inode;
+    synced_files_[inode] = std::move(contents);
   }
   return folder_;
+}
+
+void Disk::WriteOut(const Files& files, const fs::path& folder) {
+  fs::create_directories(folder);
+  for (const auto& [name, contents] : files) {
+    fs::create_directories((folder / name).parent_path());
+    std::ofstream(folder / name) << contents;
+  }
 }
 
 void Disk::Sync(const fs::path& path) {
   const auto mount = std::make_reverse_iterator(mounted_.upper_bound(path));
   if (mount == mounted_.rend() || !path.native().starts_with(mount->first.native())) return;
   Disk& disk = *mount->second;
-  const fs::path name = path.lexically_relative(disk.folder_);
-  const fs::file_status status = fs::status(path);
-  if (fs::is_regular_file(status)) disk.synced_[name] = Contents(path);
-  if (!fs::is_directory(status)) return;
-  std::erase_if(disk.listed_, [&](const fs::path& file) { return file.parent_path() == name; });
+  struct stat status{};
+  if (stat(path.c_str(), &status) != 0) return;
+  if (S_ISREG(status.st_mode)) disk.synced_files_[status.st_ino] = Contents(path);
+  if (!S_ISDIR(status.st_mode)) return;
+  Listing& listing = disk.synced_folders_[status.st_ino] = {};
   for (const fs::directory_entry& file : fs::directory_iterator(path)) {
-    if (file.is_regular_file()) disk.listed_.insert(file.path().lexically_relative(disk.folder_));
+    if (file.is_regular_file()) listing[file.path().filename()] = InodeOf(file);
   }
 }
 
-void Disk::LoseUnsyncedWrites() {
-  Image durable;
-  for (const fs::path& name : listed_) durable[name] = synced_[name];
-  Replace(std::move(durable));
-}
-
-Disk::Image Disk::Current() const {
+Disk::Files Disk::Current() const {
   if (replacement_) return *replacement_;
-  Image image;
+  Files files;
+  if (!fs::exists(folder_)) return files;
   for (const fs::directory_entry& file : fs::recursive_directory_iterator(folder_)) {
-    if (file.is_regular_file()) image[file.path().lexically_relative(folder_)] = Contents(file);
+    if (file.is_regular_file()) files[file.path().lexically_relative(folder_)] = Contents(file);
   }
-  return image;
+  return files;
 }
 
-void Disk::Replace(Image image) {
-  listed_.clear();
-  for (const auto& [name, contents] : image) listed_.insert(name);
-  replacement_ = synced_ = std::move(image);
+Disk::Files Disk::Durable() const {
+  if (replacement_) return *replacement_;
+  Files files;
+  if (fs::exists(folder_)) AddDurable(folder_, files);
+  return files;
+}
+
+// Folders themselves are taken to be durable as soon as they are made, moved or removed.
+void Disk::AddDurable(const fs::path& folder, Files& files) const {
+  if (const auto listing = synced_folders_.find(InodeOf(folder)); listing != synced_folders_.end()) {
+    for (const auto& [name, inode] : listing->second) {
+      const auto synced = synced_files_.find(inode);
+      files[(folder / name).lexically_relative(folder_)] = synced != synced_files_.end() ? synced->second : "";
+    }
+  }
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    if (entry.is_directory()) AddDurable(entry, files);
+  }
+}
+
+void Disk::FlipBit(const fs::path& file, std::size_t bit) {
+  if (replacement_) return Flip(replacement_->at(file), bit);
+  std::string contents = Contents(folder_ / file);
+  Flip(contents, bit);
+  std::fstream(folder_ / file, std::ios::in | std::ios::out) << contents;
+  if (const auto synced = synced_files_.find(InodeOf(folder_ / file)); synced != synced_files_.end()) {
+    Flip(synced->second, bit);
+  }
+}
+
+void Disk::Erase(const fs::path& path) {
+  if (path.empty()) model_state_.reset();
+  if (replacement_) {
+    std::erase_if(*replacement_, [&](const auto& file) { return file.first.native().starts_with(path.native()); });
+    return;
+  }
+  fs::remove_all(folder_ / path);
+  synced_folders_[InodeOf((folder_ / path).parent_path())].erase(path.filename());
+}
+
+void Disk::RollBack() {
+  replacement_ = old_files_;
+  model_state_ = old_model_state_;
+}
+
+void Disk::Empty() {
+  replacement_ = Files();
+  model_state_.reset();
+}
+
+void Disk::TakeCopy() {
+  old_files_ = Current();
+  old_model_state_ = model_state_;
 }
 
 }  // namespace tine::simulation

@@ -63,6 +63,18 @@ int Notify(pthread_cond_t* condition, std::size_t most) {
   return 0;
 }
 
+// Waits for as long as the node's disk keeps this thread waiting. False, with errno set, if the disk then fails.
+bool AwaitDisk(bool is_sync) {
+  if (Current() == nullptr) return true;
+  const tine::simulation::World& world = TheThreads().world();
+  const tine::simulation::DiskTrouble* trouble = world.disk_trouble(Current()->node);
+  if (trouble == nullptr || !(is_sync || trouble->everywhere)) return true;
+  const bool fails = trouble->fails;
+  TheThreads().Sleep(std::min(trouble->delay, trouble->until - world.now()));
+  if (fails) errno = EIO;
+  return !fails;
+}
+
 }  // namespace
 
 // NOLINTBEGIN(readability-identifier-naming, readability-inconsistent-declaration-parameter-name)
@@ -164,10 +176,20 @@ int usleep(useconds_t time_us) {
 int fsync(int fd) {
   tine::simulation::Dice& dice = TheThreads().world().dice();
   TheThreads().Sleep(dice.Below(dice.OneIn(64) ? 300'000us : 3000us));
+  if (!AwaitDisk(/*is_sync=*/true)) return -1;
   Disk::Sync(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd)));
   return 0;
 }
 int fdatasync(int fd) { return fsync(fd); }
+
+ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
+  return AwaitDisk(/*is_sync=*/false) ? syscall(SYS_pread64, fd, bytes, size, offset) : -1;
+}
+ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
+  return AwaitDisk(/*is_sync=*/false) ? syscall(SYS_pwrite64, fd, bytes, size, offset) : -1;
+}
+ssize_t pread64(int fd, void* bytes, size_t size, off_t offset) { return pread(fd, bytes, size, offset); }
+ssize_t pwrite64(int fd, const void* bytes, size_t size, off_t offset) { return pwrite(fd, bytes, size, offset); }
 
 // A simulated disk is never full, and reserving space on it would take most of a simulation's time.
 int fallocate(int fd, int mode, off_t offset, off_t size) {

@@ -35,10 +35,8 @@ void World::AtNode(NodeId node, Duration delay, Action action) {
   });
 }
 
-bool World::Transmit(NodeId from, NodeId to, const Action& deliver) {
-  if (std::ranges::any_of(cuts_, [&](const Cut& cut) { return cut(from, to); }) || dice_.Chance(weather_.loss)) {
-    return false;
-  }
+bool World::Transmit(NodeId from, NodeId to, const Action& deliver, Line line) {
+  if (!Reaches(from, to) || !PassesFirewalls(from, to, line) || dice_.Chance(weather_.loss)) return false;
   for (int copies = 1 + dice_.Chance(weather_.duplication); copies > 0; --copies) {
     const Duration delay = 100us + dice_.Below(dice_.Chance(weather_.long_delay) ? 2'000'000us : 200us);
     At(delay, [this, to, action = deliver]() mutable { AtNode(to, {}, std::move(action)); });
@@ -46,14 +44,53 @@ bool World::Transmit(NodeId from, NodeId to, const Action& deliver) {
   return true;
 }
 
+bool World::Reaches(NodeId from, NodeId to) const {
+  return std::ranges::none_of(cuts_, [&](const Cut& cut) { return cut(from, to); });
+}
+
+bool World::PassesFirewalls(NodeId from, NodeId to, Line line) {
+  constexpr Duration kIdleTime = 60s;  // After which the transport closes a connection.
+  if (line == Line::kEtcd || from == to) return true;
+  const auto closed = [&](NodeId node) -> ClosedPort* {
+    const auto found = closed_ports_.find(node);
+    return found != closed_ports_.end() && found->second.until > now_ ? &found->second : nullptr;
+  };
+  ClosedPort* receiver = closed(to);
+  if (receiver == nullptr) {
+    if (ClosedPort* sender = closed(from); sender != nullptr && up(to)) sender->dialled[{to, line}] = now_;
+    return true;
+  }
+  const auto connection = receiver->dialled.find({from, line});
+  if (connection == receiver->dialled.end() || connection->second + kIdleTime < now_) return false;
+  connection->second = now_;
+  return true;
+}
+
+void World::ClosePort(NodeId node, Duration time) { closed_ports_[node] = {now_ + time}; }
+
+const DiskTrouble* World::disk_trouble(NodeId node) const {
+  const auto found = disk_troubles_.find(node);
+  return found != disk_troubles_.end() && found->second.until > now_ ? &found->second : nullptr;
+}
+
 void World::Crash(NodeId node, Duration down_for) {
   if (!up(node)) return;
+  for (auto& [owner, port] : closed_ports_) {
+    std::erase_if(port.dialled,
+                  [&](const auto& connection) { return owner == node || connection.first.first == node; });
+  }
   host(node) = {.up = false, .life = life(node) + 1};
   OnCrash(node);
   At(down_for, [=, this] {
+    if (gone_.contains(node)) return;
     host(node).up = true;
     OnRestart(node);
   });
+}
+
+void World::Destroy(NodeId node) {
+  gone_.insert(node);
+  Crash(node, kForever);
 }
 
 void World::Pause(NodeId node, Duration time) {

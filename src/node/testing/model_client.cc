@@ -1,6 +1,7 @@
 #include "node/testing/model_client.h"
 
 #include "catalog/transfer.h"
+#include "node/testing/census.h"
 #include "run/run_id.h"
 
 namespace tine::simulation {
@@ -22,12 +23,20 @@ ModelClient::ModelClient(SimulatedCluster& cluster, schedule::testing::ModelProg
 
 template <class Request>
 Result<typename Request::Reply> ModelClient::Call(Request request) {
-  const auto node = NodeId(cluster_.Below(cluster_.node_count()));
-  return DecodeReply<typename Request::Reply>(TRY(cluster_.Ask(node, EncodeRequest(UserRequest(std::move(request))))));
+  const NodeId node = node_.value_or(cluster_.AnyNode());
+  const Result<Bytes> bytes = cluster_.Ask(node, EncodeRequest(UserRequest(std::move(request))));
+  auto reply = bytes ? DecodeReply<typename Request::Reply>(*bytes) : std::unexpected(bytes.error());
+  node_ = reply ? std::optional(node) : std::nullopt;
+  return reply;
 }
 
 std::vector<Bytes> ModelClient::Exchange(std::span<const NodeId> nodes, PeerRequest request) {
   Result<std::vector<Bytes>> replies = Call(Relay{{nodes.begin(), nodes.end()}, std::move(request)});
+  const auto is_unreached = [](const Bytes& bytes) {
+    const Result<Done> reply = DecodeReply<Done>(bytes);
+    return !reply && reply.error().kind == ErrorKind::kUnavailable;
+  };
+  if (replies && std::ranges::any_of(*replies, is_unreached)) node_.reset();
   return replies ? *std::move(replies) : std::vector(nodes.size(), EncodeError(replies.error()));
 }
 
@@ -35,19 +44,35 @@ void ModelClient::Persist(const std::function<Result<>()>& attempt) {
   while (!attempt()) cluster_.threads().Sleep(cluster_.dice().Below(400ms));
 }
 
+// As the shipped client does.
+Result<std::vector<Member>> ModelClient::Store(const FileRef& file) {
+  constexpr int kMostPlacings = 8;
+  Failures failures;
+  for (int placing = 0; placing < kMostPlacings; ++placing) {
+    std::vector<Member> holders = TRY(Call(PlaceFile{file, failures}));
+    Failures fresh = TRY(PushFiles(*this, NodesOf(holders), {file}, files_));
+    if (fresh.empty() && !holders.empty()) return holders;
+    failures.merge(fresh);
+    if (holders.empty()) break;
+  }
+  return Fail(ErrorKind::kUnavailable, "no node takes the file");
+}
+
 void ModelClient::Submit() {
   Persist([&]() -> Result<> {
     SubmitRun submission{run_, spec_};
     for (const FileRef& file : spec_.Files()) {
-      const Part& part = submission.stored.emplace_back(file, false, TRY(Call(PlaceFile{file})));
-      TRY(PushFiles(*this, NodesOf(part.holders), {file}, files_));
+      Result<std::vector<Member>> holders;
+      Persist([&] { return (holders = Store(file)) ? Result<>() : std::unexpected(holders.error()); });
+      submission.stored.emplace_back(file, false, *holders);
     }
-    TRY(Call(std::move(submission)));
+    Hear(TRY(Call(std::move(submission))));
     return {};
   });
 }
 
 void ModelClient::Stop(bool remove) {
+  may_be_removed_ |= remove;
   Persist([&]() -> Result<> {
     const Result<Done> stopped = Call(StopRun{run_, remove});
     if (stopped || stopped.error().kind == ErrorKind::kNotFound) return {};
@@ -58,23 +83,66 @@ void ModelClient::Stop(bool remove) {
 RunEntry ModelClient::Wait() {
   RunEntry entry;
   Persist([&]() -> Result<> {
-    entry = TRY(Call(FindRun{run_}));
+    entry = TRY(Find());
     if (entry.stage != RunStage::kSettled) return Fail(ErrorKind::kUnavailable, "not yet");
     return {};
   });
-  if (IsAnswer(entry.status)) results_ = entry.results()->file;
   return entry;
 }
 
-Result<> ModelClient::Verify() {
-  const RunEntry entry = TRY(Call(FindRun{run_}));
-  if (entry.results() == nullptr || entry.results()->file != results_) {
-    cluster_.Breach(fmt::format("run {} no longer has the result that its client was told", ToString(run_)));
-    return {};
+void ModelClient::KeepAsking() {
+  while (true) {
+    cluster_.threads().Sleep(cluster_.dice().Below(3000ms));
+    cluster_.dice().OneIn(4) ? List() : void(Find());
   }
+}
+
+Result<RunEntry> ModelClient::Find() {
+  node_.reset();
+  const bool was_acknowledged = acknowledged_;
+  Result<RunEntry> entry = Call(FindRun{run_});
+  if (entry) Hear(*entry);
+  if (!entry && entry.error().kind == ErrorKind::kNotFound && was_acknowledged && !may_be_removed_) {
+    Breach("it was acknowledged, and a client was told that there is no such run");
+  }
+  return entry;
+}
+
+void ModelClient::List() {
+  node_.reset();
+  const bool was_acknowledged = acknowledged_;
+  const Result<std::vector<RunSummary>> runs = Call(ListRuns());
+  if (!runs || !was_acknowledged) return;
+  const auto listed = std::ranges::find(*runs, run_, &RunSummary::id);
+  if (listed == runs->end()) {
+    if (!may_be_removed_) Breach("it was acknowledged, and a client was given a list without it");
+  } else if (listed->status != RunStatus::kQueued && listed->status != RunStatus::kRunning &&
+             Encode(listed->status, listed->gist) != Encode(answer_->status, answer_->gist)) {
+    Breach("a client was given a list with a second answer");
+  }
+}
+
+void ModelClient::Hear(const RunEntry& entry) {
+  if (entry.stage != RunStage::kSettled) return;
+  if (!answer_ && IsAnswer(entry.status)) answer_ = entry;
+  if (!answer_) return;
+  const auto essence = [](const RunEntry& told) {
+    return Encode(told.id, told.spec, told.status, told.gist, told.results() ? told.results()->file : FileRef());
+  };
+  if (essence(entry) != essence(*answer_)) Breach("a client was told a second answer");
+  acknowledged_ |= entry.acknowledged();
+}
+
+void ModelClient::Breach(std::string_view what) { cluster_.Breach(fmt::format("run {}: {}", ToString(run_), what)); }
+
+Result<> ModelClient::Verify() {
+  Result<RunEntry> found = Find();
+  for (std::uint32_t tries = 0; !found && tries < cluster_.node_count(); ++tries) found = Find();
+  const RunEntry entry = TRY(std::move(found));
+  if (entry.results() == nullptr) return Fail(ErrorKind::kUnavailable, "it has no result any more");
   RemoteBlobs source(*this, entry.Holders());
   for (const FileRef& file : spec_.Files()) TRY(FileReader(source, file).ReadAll());
-  return Replay(TRY(SavedResults::Load(source, *results_)), source);
+  return Replay(TRY(SavedResults::Load(source, entry.results()->file)), source);
 }
 
 Result<> ModelClient::Replay(const SavedResults& results, BlobSource& source) {
@@ -85,40 +153,66 @@ Result<> ModelClient::Replay(const SavedResults& results, BlobSource& source) {
     return reading.position < chain.size() ? chain[reading.position].value.time : Duration();
   });
   if (!AsText(text).starts_with(AsText(*serial.bytes))) {
-    cluster_.Breach(
-        fmt::format("run {}: its answer is not the one that a serial run gives from its log", ToString(run_)));
+    Breach("its answer is not the one that a serial run gives from its log");
   }
   return {};
 }
 
-Result<> ModelClient::Audit() {
+Result<> ModelClient::Audit(const std::vector<NodeId>& sound, const std::set<NodeId>& useless) {
+  if (!cluster_.entries().contains(run_)) {
+    return answer_ && !may_be_removed_ ? Fail(ErrorKind::kUnavailable, "etcd does not have it") : Result<>();
+  }
   const RunEntry entry = cluster_.entries().at(run_);
   const std::vector<NodeId> keepers = entry.Keepers();
-  for (std::uint32_t id = 0; id < cluster_.node_count(); ++id) {
-    Roles& roles = *cluster_.roles(NodeId{id});
-    const std::vector<LogName> logs = roles.logs().With([](LogReplica& replica) { return replica.List(); });
-    const bool spare = std::ranges::count(keepers, NodeId{id}) == 0 && roles.holdings().Find(run_);
+  for (const NodeId node : sound) {
+    Roles* roles = cluster_.roles(node);
+    if (roles == nullptr) return Fail(ErrorKind::kUnavailable, "{} is down", ToString(node));
+    const std::vector<LogName> logs = roles->logs().With([](LogReplica& replica) { return replica.List(); });
+    const bool spare = std::ranges::count(keepers, node) == 0 && roles->holdings().Find(run_);
     if (spare || std::ranges::count(logs, run_, &LogName::run) > 0) {
-      return Fail(ErrorKind::kUnavailable, "node {} does not let go of its {}", id, spare ? "copy" : "input log");
+      return Fail(ErrorKind::kUnavailable, "{} does not let go of its {}", ToString(node),
+                  spare ? "copy" : "input log");
     }
   }
-  if (entry.stage == RunStage::kRemoved || !results_) return {};
-  TRY(Verify());
-  RemoteBlobs source(*this, entry.Holders());
-  for (const Part& part : entry.parts) TRY(CountCopies(entry, TRY(ListFiles(part, source))));
+  if (!answer_ || (entry.stage == RunStage::kRemoved && may_be_removed_)) return {};
+  TRY(CountCopies(entry, useless));
+  return Verify();
+}
+
+Result<> ModelClient::CountCopies(const RunEntry& entry, const std::set<NodeId>& useless) {
+  const std::size_t wanted = std::min(kCopies, cluster_.config().nodes.size());
+  const auto is_useless = [&](NodeId node) { return useless.contains(node); };
+  if (const auto holders = entry.Holders(); std::ranges::any_of(holders, is_useless)) {
+    return Fail(ErrorKind::kUnavailable, "it still counts on {}", ToString(*std::ranges::find_if(holders, is_useless)));
+  }
+  Census census(cluster_, entry.Holders());
+  for (const Part& part : entry.parts) {
+    if (part.holders.size() < wanted) return Fail(ErrorKind::kUnavailable, "a part of it has too few holders");
+    for (const NodeId node : NodesOf(part.holders)) {
+      if (const Result<> copy = census.CheckCopy(node, run_, part); !copy) {
+        return Fail(ErrorKind::kUnavailable, "a copy that counts is not there: on {}, {}", ToString(node),
+                    copy.error().message);
+      }
+    }
+  }
   return {};
 }
 
-Result<> ModelClient::CountCopies(const RunEntry& entry, const std::vector<FileRef>& files) {
-  const auto copies = std::ranges::count_if(entry.Holders(), [&](NodeId node) {
-    Holdings& holdings = cluster_.roles(node)->holdings();
-    const Result<Holdings::Held> held = holdings.Find(run_);
-    return held && std::ranges::all_of(files, [&](const FileRef& file) {
-             return std::ranges::count(held->pins, file) > 0 && holdings.Scrub(file);
-           });
-  });
-  if (copies >= std::min(3U, cluster_.node_count())) return {};
-  return Fail(ErrorKind::kUnavailable, "a part of it has {} copies", copies);
+void ModelClient::CheckNewCopies(Time submitted, const std::map<NodeId, Time>& damaged_at) {
+  if (cluster_.has_forgotten()) return;
+  const RunEntry entry = cluster_.entries().at(run_);
+  std::vector<NodeId> holders = entry.Holders();
+  std::erase_if(holders, [&](NodeId node) { return !damaged_at.contains(node) || damaged_at.at(node) >= submitted; });
+  Census census(cluster_, holders);
+  for (const Part& part : entry.parts) {
+    for (const NodeId node : NodesOf(part.holders)) {
+      if (std::ranges::count(holders, node) == 0) continue;
+      if (const Result<> copy = census.CheckCopy(node, run_, part); !copy) {
+        Breach(fmt::format("it was acknowledged with a copy that is not there: on {}, {}", ToString(node),
+                           copy.error().message));
+      }
+    }
+  }
 }
 
 }  // namespace tine::simulation

@@ -6,8 +6,9 @@
 
 namespace tine::simulation {
 
-// A user with one job, who takes each request to any node and never gives up. Its calls are for a thread of the
-// cluster's client host.
+// A user with one job, who never gives up. Its calls are for a thread of the
+// cluster's client host. It holds each reply up against rule 19: it is a breach if the run has a second answer, or is
+// said not to exist after it was acknowledged.
 class ModelClient : private Courier {
  public:
   ModelClient(SimulatedCluster& cluster, schedule::testing::ModelProgram program);
@@ -19,8 +20,14 @@ class ModelClient : private Courier {
   // Reads all that the run has saved, and replays it serially from its input log. A wrong answer is a breach; an error
   // means only that it could not be read just now.
   Result<> Verify();
-  // The same, and also: each part is on as many disks as it should be, and nothing else of the run is anywhere.
-  Result<> Audit();
+  // The same, and also: each part is really on as many of its holders as it should be, not counting the `useless`, and
+  // nothing else of the run is on any `sound` node.
+  Result<> Audit(const std::vector<NodeId>& sound, const std::set<NodeId>& useless);
+  // Just after the run was acknowledged, each holder must really have its copy, unless it was damaged after
+  // `submitted`.
+  void CheckNewCopies(Time submitted, const std::map<NodeId, Time>& damaged_at);
+  // Looks the run up now and then, and never returns.
+  void KeepAsking();
 
   RunId run() const { return run_; }
 
@@ -32,14 +39,22 @@ class ModelClient : private Courier {
   Result<typename Request::Reply> Call(Request request);
   void Persist(const std::function<Result<>()>& attempt);
   Result<> Replay(const SavedResults& results, BlobSource& source);
-  Result<> CountCopies(const RunEntry& entry, const std::vector<FileRef>& files);
+  Result<std::vector<Member>> Store(const FileRef& file);
+  Result<RunEntry> Find();
+  void List();
+  void Hear(const RunEntry& entry);
+  Result<> CountCopies(const RunEntry& entry, const std::set<NodeId>& useless);
+  void Breach(std::string_view what);
 
   SimulatedCluster& cluster_;
   const schedule::testing::ModelProgram program_;
   const RunId run_;
   MemoryBlobs files_;
   RunSpec spec_;
-  std::optional<FileRef> results_;  // The first that it heard of.
+  std::optional<NodeId> node_;      // It stays with one that works, but looks the run up at any.
+  std::optional<RunEntry> answer_;  // The first that it heard of.
+  bool acknowledged_ = false;
+  bool may_be_removed_ = false;
 };
 
 }  // namespace tine::simulation

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/testing/fault_injector.h"
+#include "node/testing/model_administrator.h"
 #include "node/testing/model_client.h"
 #include "run/run_id.h"
 
@@ -9,53 +11,139 @@ namespace tine::simulation {
 namespace {
 
 using namespace std::chrono_literals;
+using schedule::testing::ModelProgram;
 
 constexpr auto kPatience = 300s;
+// A fault that has lasted for the first of these should have been noticed, so that a job of a second takes under the
+// second. That is less than any one of the limits on a call to a hung disk.
+constexpr auto kTimeToNotice = 30s;
+constexpr auto kQuickEnough = 30s;
 
 class Ordeal {
  public:
-  explicit Ordeal(SimulatedCluster& cluster) : cluster_(cluster), dice_(cluster.dice()), nodes_(cluster.node_count()) {}
+  Ordeal(SimulatedCluster& cluster, std::set<Fault> faults, std::optional<std::size_t> leaving)
+      : cluster_(cluster),
+        dice_(cluster.dice()),
+        faults_(std::move(faults)),
+        leaving_(leaving.value_or(0)),
+        budget_(cluster, leaving),
+        injector_(cluster, budget_, [this] { return AddClient(AnyProgram()).run(); }) {}
 
   void Run() {
+    // The first start needs every member.
+    if (!cluster_.has_site_etcd()) Demand([&] { return AllMembersVote(); }, [] { return "etcd was never founded"; });
+    if (!faults_.empty() && !dice_.OneIn(3)) {
+      AddClient(SmallProgram());
+      AwaitClients();
+    }
     const auto chance = [&](double most) { return dice_.OneIn(2) ? 0 : most * dice_.Below(4) / 3; };
     cluster_.SetWeather({chance(0.02), chance(0.1), chance(0.02), chance(0.003)});
-    for (std::uint64_t jobs = 1 + dice_.Below(3); jobs > 0; --jobs) AddClient();
-    for (std::uint64_t faults = dice_.Below(12); faults > 0; --faults) {
-      cluster_.RunFor(dice_.Below(dice_.OneIn(4) ? 6000ms : 800ms));
-      InjectFault();
-    }
+    for (std::uint64_t jobs = 1 + dice_.Below(3); jobs > 0; --jobs) AddClient(AnyProgram());
+    if (faults_.contains(Fault::kChanges)) StartThread([this] { ChangeTheCluster(); });
+    InjectFaults();
     cluster_.SetWeather({});
-    Demand([&] { return busy_clients_ == 0; }, [&] { return "a job never finished:" + DescribeRuns(); });
-    Demand([&] { return AllUp(); }, [] { return "a node never came back"; });
-
-    Result<> audit = Fail(ErrorKind::kUnavailable, "the audit hangs");
-    cluster_.threads().Start(cluster_.client_host(), [&] {
-      while (!(audit = Audit())) cluster_.threads().Sleep(4s);
-    });
-    Demand([&] { return audit.has_value(); }, [&] { return audit.error().message + ":" + DescribeRuns(); });
+    const Time last_fault = cluster_.now();
+    AwaitRepair();
+    if (budget_.has_lasting_fault()) CheckNewJobsAreQuick(last_fault);
+    if (!faults_.empty() && dice_.OneIn(2)) LoseTwoMore();
     Demand([&] { return cluster_.AllForgotten(); }, [] { return "a scheduler never freed a run"; });
   }
 
  private:
   void Demand(const std::function<bool()>& condition, const std::function<std::string()>& complaint) {
-    if (!cluster_.RunUntil([&] { return cluster_.breach() || condition(); }, kPatience)) cluster_.Breach(complaint());
+    const Duration limit = std::max(injector_.calm_at() - cluster_.now(), Duration()) * !faults_.empty() + kPatience;
+    if (!cluster_.RunUntil([&] { return cluster_.breach() || condition(); }, limit)) cluster_.Breach(complaint());
   }
 
-  void AddClient() {
-    using namespace schedule::testing;
-    ModelProgram program = RandomProgram(dice_.Roll(), /*widest_fork=*/std::max(4U, nodes_ / 2));
-    ModelClient& client = clients_.emplace_back(cluster_, dice_.OneIn(3) ? program : WithLoggedCalls(program));
-    ++busy_clients_;
+  void InjectFaults() {
+    const std::vector<Fault> unclean(faults_.begin(), faults_.end());
+    for (std::uint64_t left = unclean.empty() ? dice_.Below(12) : 1 + dice_.Below(8); left > 0; --left) {
+      cluster_.RunFor(dice_.Below(dice_.OneIn(4) ? 6000ms : 800ms));
+      if (unclean.empty() || (left > 1 && dice_.OneIn(2))) {
+        injector_.InjectClean();
+        continue;
+      }
+      injector_.Inject(unclean[dice_.Below(unclean.size())]);
+      if (dice_.OneIn(3)) AddClient(SmallProgram());
+    }
+  }
+
+  void AwaitClients() {
+    Demand([&] { return busy_threads_ == 0; },
+           [&] {
+             const bool jobs_ended = std::ranges::all_of(
+                 cluster_.entries(), [](const auto& run) { return run.second.stage >= RunStage::kSettled; });
+             return is_changing_ && jobs_ended ? "a change of the cluster never finished: " + administrator_.obstacle()
+                                               : "a job never finished:" + DescribeRuns();
+           });
+  }
+
+  void AwaitRepair() {
+    AwaitClients();
+    Demand([&] { return AllUp(); }, [] { return "a node never came back"; });
+    audit_ = Fail(ErrorKind::kUnavailable, "the audit hangs");
     cluster_.threads().Start(cluster_.client_host(), [&] {
-      Use(client);
-      --busy_clients_;
+      while (!(audit_ = Audit())) cluster_.threads().Sleep(4s);
+    });
+    Demand([&] { return audit_.has_value(); }, [&] { return audit_.error().message + ":" + DescribeRuns(); });
+  }
+
+  void CheckNewJobsAreQuick(Time last_fault) {
+    cluster_.RunFor(std::max(std::max(last_fault + kTimeToNotice, injector_.calm_at() + 10s) - cluster_.now(), {}));
+    for (int jobs = 0; jobs < 2; ++jobs) AddClient(SmallProgram(), /*is_gentle=*/true);
+    if (!cluster_.RunUntil([&] { return cluster_.breach() || busy_threads_ == 0; }, kQuickEnough)) {
+      cluster_.Breach("a small job was slow, long after the last fault began:" + DescribeRuns());
+    }
+  }
+
+  void LoseTwoMore() {
+    Demand([&] { return cluster_.now() >= injector_.calm_at() && AllMembersVote(); },
+           [] { return "a member of etcd never voted again"; });
+    AwaitRepair();
+    budget_.OnRepaired();
+    spdlog::info("all is repaired");
+    for (int losses = 0; losses < 2; ++losses) {
+      injector_.LoseAHolder();
+      cluster_.RunFor(dice_.Below(2000ms));
+    }
+    AwaitRepair();
+  }
+
+  ModelProgram AnyProgram() {
+    using namespace schedule::testing;
+    // Long enough to outlast a change of the cluster.
+    if (faults_.contains(Fault::kChanges) && dice_.OneIn(2)) {
+      return WithLoggedCalls(ByDepth({{{Op::kFork, 2}, {Op::kJoin}, {Op::kCompute, 20'000}}, {{Op::kCompute, 10}}}));
+    }
+    ModelProgram program = RandomProgram(dice_.Roll(), /*widest_fork=*/std::max(4U, cluster_.node_count() / 2));
+    return dice_.OneIn(3) ? program : WithLoggedCalls(program);
+  }
+
+  static ModelProgram SmallProgram() {
+    using namespace schedule::testing;
+    return WithLoggedCalls(ByDepth({{{Op::kFork, 8}, {Op::kJoin}, {Op::kRead}},
+                                    {{Op::kReadSaved}, {Op::kRead}, {Op::kCompute, 100}, {Op::kWrite}}}));
+  }
+
+  void StartThread(std::function<void()> body) {
+    ++busy_threads_;
+    cluster_.threads().Start(cluster_.client_host(), [this, body = std::move(body)] {
+      body();
+      --busy_threads_;
     });
   }
 
-  void Use(ModelClient& client) {
+  ModelClient& AddClient(ModelProgram program, bool is_gentle = false) {
+    ModelClient& client = clients_.emplace_back(cluster_, std::move(program));
+    StartThread([=, this, &client] { Use(client, is_gentle); });
+    return client;
+  }
+
+  void Use(ModelClient& client, bool is_gentle) {
     cluster_.threads().Sleep(dice_.Below(2000ms));
+    const Time submitted = cluster_.now();
     client.Submit();
-    const bool stops = dice_.OneIn(8);
+    const bool stops = !is_gentle && dice_.OneIn(8);
     if (stops) {
       cluster_.threads().Sleep(dice_.Below(2000ms));
       if (dice_.OneIn(2)) return client.Stop(/*remove=*/true);
@@ -63,104 +151,72 @@ class Ordeal {
     }
     const RunEntry entry = client.Wait();
     if (!IsAnswer(entry.status)) {
-      if (!stops && lost_disks_.empty()) cluster_.Breach("a job was aborted needlessly:" + DescribeRuns());
+      if (!stops && (is_gentle || !injector_.may_abort()))
+        cluster_.Breach("a job was aborted needlessly:" + DescribeRuns());
       return;
     }
-    if (nodes_ >= 3 && !entry.acknowledged()) cluster_.Breach("an answer was not acknowledged:" + DescribeRuns());
-    if (dice_.OneIn(4)) StrikeAtAcknowledgement(entry);
-    if (dice_.OneIn(8)) client.Stop(/*remove=*/true);
-  }
-
-  void InjectFault() {
-    const NodeId node = AnyVictim();
-    const Duration time = cluster_.AnyFaultTime();
-    const std::uint64_t kind = dice_.Below(14);
-    spdlog::info("fault {} at {} for {:.3f} s", kind, ToString(node), time / 1.0s);
-    switch (kind) {
-      case 0:
-        return cluster_.Crash(node, time);
-      case 1:
-        return cluster_.Pause(node, time);
-      case 2:
-        return cluster_.Isolate(node, time);
-      case 3:
-        return CutPower(node, time);
-      case 4:
-        return CutAllPower(time);
-      case 5:
-        return LoseDisk(node, time, &Disk::Empty);
-      case 6:
-        return LoseDisk(node, time, &Disk::RollBack);
-      case 7:
-        for (std::uint32_t id = 0; id < nodes_; ++id) cluster_.disk(NodeId{id}).TakeCopy();
-        return;
-      case 8:
-        return cluster_.Pause(cluster_.etcd_host(), time);
-      case 9:
-        return cluster_.CutOneWay(node, cluster_.etcd_host(), time);
-      case 10:
-        return Split(time);
-      case 11:
-        cluster_.threads().skew(node) = dice_.Below(7200s) - 3600s;
-        return;
-      default:
-        return cluster_.InjectFault(nodes_);
+    if (cluster_.config().nodes.size() >= kCopies && !entry.acknowledged()) {
+      cluster_.Breach("an answer was not acknowledged:" + DescribeRuns());
     }
+    cluster_.threads().Start(cluster_.client_host(), [&] { client.KeepAsking(); });
+    if (!is_gentle && dice_.OneIn(4)) injector_.StrikeAtAcknowledgement(entry);
+    if (budget_.has_damaged()) client.CheckNewCopies(submitted, budget_.damaged_at());
+    if (!is_gentle && dice_.OneIn(8)) client.Stop(/*remove=*/true);
   }
 
-  // Half of the time, a lead.
-  NodeId AnyVictim() {
-    const auto entry = cluster_.entries().find(clients_[dice_.Below(clients_.size())].run());
-    return entry != cluster_.entries().end() && dice_.OneIn(2) ? entry->second.lead.node : NodeId(dice_.Below(nodes_));
+  void ChangeTheCluster() {
+    is_changing_ = true;
+    cluster_.threads().Sleep(dice_.Below(5000ms));
+    if (cluster_.config().nodes.size() < cluster_.node_count()) administrator_.Add();
+    if (leaving_ > 0) DrainSome();
+    is_changing_ = false;
   }
 
-  // Into two sides, with etcd and the clients on either or on both; and perhaps one way only.
-  void Split(Duration time) {
-    std::vector<std::uint64_t> sides(nodes_ + 2);
-    for (std::uint32_t id = 0; id < sides.size(); ++id) sides[id] = dice_.Below(id < nodes_ ? 2 : 3);
-    cluster_.Partition(
-        [sides, one_way = dice_.OneIn(2)](NodeId from, NodeId to) {
-          const auto sender = sides[std::to_underlying(from)];
-          return sender + sides[std::to_underlying(to)] == 1 && (sender == 0 || !one_way);
-        },
-        time);
-  }
-
-  void CutPower(NodeId node, Duration time) {
-    cluster_.Crash(node, time);
-    cluster_.disk(node).LoseUnsyncedWrites();
-  }
-
-  void CutAllPower(Duration time) {
-    for (std::uint32_t id = 0; id < nodes_; ++id) CutPower(NodeId{id}, time + dice_.Below(500ms));
-  }
-
-  void LoseDisk(NodeId node, Duration time, void (Disk::*lose)()) {
-    cluster_.Crash(node, time);
-    if (nodes_ < 3 || (lost_disks_.size() == 2 && !lost_disks_.contains(node))) return;
-    lost_disks_.insert(node);
-    (cluster_.disk(node).*lose)();
-  }
-
-  // Leaves one copy of a part, and of that only what was synced.
-  void StrikeAtAcknowledgement(const RunEntry& entry) {
-    std::vector<NodeId> holders = NodesOf(entry.parts[dice_.OneIn(2) ? entry.parts.size() - 1 : 0].holders);
-    holders = Rank(PlacementKey{dice_.Roll()}, std::move(holders));
-    spdlog::info("run {}: its holders lose power, and two lose their disks", ToString(entry.id));
-    for (const NodeId node : holders) CutPower(node, dice_.Below(1000ms));
-    for (const NodeId node : holders) LoseDisk(node, {}, &Disk::Empty);
-  }
-
-  bool AllUp() {
-    for (std::uint32_t id = 0; id < nodes_; ++id) {
-      if (cluster_.roles(NodeId{id}) == nullptr) return false;
+  // Those that have a log go first. Once they are idle, nothing may depend on them, so their loss is outside the
+  // budget.
+  void DrainSome() {
+    std::vector<NodeId> nodes = Rank(PlacementKey{dice_.Roll()}, cluster_.config().NodesIn(NodeState::kActive));
+    for (const auto& [run, entry] : cluster_.entries()) {
+      if (!entry.log) continue;
+      std::ranges::partition(nodes, [&, &entry = entry](NodeId node) {
+        return node != entry.lead.node && std::ranges::count(entry.log->replicas, node, &Member::node) > 0;
+      });
     }
-    return true;
+    nodes.resize(leaving_);
+    administrator_.Drain(nodes);
+    administrator_.AwaitIdle(nodes);
+    if (dice_.OneIn(4)) return administrator_.Resume(nodes);
+    if (dice_.OneIn(2)) administrator_.Remove(nodes);
+    cluster_.At({}, [=, this] {
+      spdlog::info("the drained nodes are stopped");
+      for (const NodeId node : nodes) cluster_.Destroy(node);
+      stopped_.insert(nodes.begin(), nodes.end());
+      if (dice_.OneIn(2)) injector_.RestartALead();
+    });
+  }
+
+  std::vector<NodeId> SoundNodes() const {
+    std::vector<NodeId> nodes = cluster_.config().AllNodes();
+    std::erase_if(nodes, [&](NodeId node) { return budget_.broken().contains(node) || stopped_.contains(node); });
+    return nodes;
+  }
+
+  bool AllUp() const {
+    return std::ranges::all_of(SoundNodes(), [&](NodeId node) { return cluster_.process(node) != nullptr; });
+  }
+
+  // After a lasting cut, some may be unable to.
+  bool AllMembersVote() const {
+    return budget_.is_all_taken() || std::ranges::all_of(SoundNodes(), [&](NodeId node) {
+             return cluster_.process(node) != nullptr && cluster_.process(node)->votes_if_seated();
+           });
   }
 
   Result<> Audit() {
+    std::set<NodeId> useless = budget_.useless();
+    useless.insert(stopped_.begin(), stopped_.end());
     for (ModelClient& client : clients_) {
-      const Result<> sound = client.Audit();
+      const Result<> sound = client.Audit(SoundNodes(), useless);
       if (!sound) return Fail(sound.error().kind, "run {}: {}", ToString(client.run()), sound.error().message);
     }
     return {};
@@ -178,14 +234,34 @@ class Ordeal {
 
   SimulatedCluster& cluster_;
   Dice& dice_;
-  const std::uint32_t nodes_;
+  const std::set<Fault> faults_;
+  const std::size_t leaving_;
+  FaultBudget budget_;
+  FaultInjector injector_;
+  ModelAdministrator administrator_{cluster_, budget_.broken()};
   std::deque<ModelClient> clients_;
-  int busy_clients_ = 0;
-  std::set<NodeId> lost_disks_;
+  int busy_threads_ = 0;
+  bool is_changing_ = false;
+  std::set<NodeId> stopped_;  // After they were drained.
+  Result<> audit_;
 };
 
 }  // namespace
 
-void RunOrdeal(SimulatedCluster& cluster) { Ordeal(cluster).Run(); }
+void RunOrdeal(SimulatedCluster& cluster) { Ordeal(cluster, {}, std::nullopt).Run(); }
+
+void RunUncleanOrdeal(SimulatedCluster& cluster) {
+  Dice& dice = cluster.dice();
+  const std::set<Fault> faults = ChooseFaults(dice);
+  if (faults.contains(Fault::kEtcdFlip) || faults.contains(Fault::kOldMinority) || !dice.OneIn(3)) {
+    cluster.RunEtcdOnNodes();
+  }
+  std::optional<std::size_t> leaving;
+  if (faults.contains(Fault::kChanges)) {
+    if (cluster.node_count() > kCopies && dice.OneIn(2)) cluster.KeepSpares(1);
+    leaving = std::min<std::size_t>(dice.Below(3), cluster.node_count() - kCopies);
+  }
+  Ordeal(cluster, faults, leaving).Run();
+}
 
 }  // namespace tine::simulation

@@ -1,5 +1,6 @@
 #include "node/testing/simulated_cluster.h"
 
+#include "cluster/plan.h"
 #include "node/testing/round_trip.h"
 #include "run/run_id.h"
 
@@ -8,10 +9,21 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::uint32_t kRosterPublishers = 5;
-// How long the real transport takes to give up on a connection.
-constexpr auto kConnectionPatience = 8s;
-constexpr auto kClientPatience = 10s;
+constexpr auto kClientPatience = 2s;
+constexpr auto kRestartPause = 5s;
+
+ClusterConfig PlanFor(std::uint32_t nodes) {
+  std::vector<HostPort> addresses;
+  for (std::uint32_t id = 0; id < nodes; ++id) addresses.push_back(SimulatedCluster::AddressOf(NodeId{id}));
+  ClusterConfig config = PlanCluster(std::move(addresses)).value();
+  config.lease = ClusterConfig().lease;
+  return config;
+}
+
+std::optional<RunEntry> EntryIn(const std::string& key, const std::string& value) {
+  if (!key.starts_with("/tine/runs/")) return std::nullopt;
+  return DecodeEntry(AsBytes(value)).value_or(RunEntry());
+}
 
 // What is wrong with one write of a run's entry, if anything.
 std::string_view FaultOf(NodeId writer, const RunEntry& before, const RunEntry& after) {
@@ -30,88 +42,61 @@ std::string_view FaultOf(NodeId writer, const RunEntry& before, const RunEntry& 
 
 }  // namespace
 
-// Worse than the real transport, in that it also repeats and reorders.
-class SimulatedCluster::Wire : public Transport {
- public:
-  Wire(SimulatedCluster& cluster, NodeId self) : cluster_(cluster), self_(self) {}
-
-  NodeId self() const override { return self_; }
-  void Listen(Channel channel, Handler handler) override { handlers_[channel] = std::move(handler); }
-  void OnLoss(LossHandler handler) override { loss_handlers_.push_back(std::move(handler)); }
-  void Send(NodeId to, Channel channel, Bytes message) override;
-
-  // Tells this node, before `limit` has passed, that messages to or from `peer` were lost.
-  void Hint(NodeId peer, std::chrono::microseconds limit) {
-    if (!hints_due_.emplace(peer, limit).second) return;
-    cluster_.threads_.Start(self_, [=, this] {
-      cluster_.threads_.Sleep(cluster_.dice().Below(limit));
-      hints_due_.erase({peer, limit});
-      for (const LossHandler& handler : loss_handlers_) handler(peer);
-    });
-  }
-
- private:
-  void Receive(NodeId from, Channel channel, const Bytes& message) {
-    cluster_.threads_.Start(self_, [=, this] { handlers_.at(channel)(from, message); });
-  }
-
-  SimulatedCluster& cluster_;
-  const NodeId self_;
-  std::map<Channel, Handler> handlers_;
-  std::vector<LossHandler> loss_handlers_;
-  std::set<std::pair<NodeId, std::chrono::microseconds>> hints_due_;
-};
-
-struct SimulatedCluster::Process {
-  Wire wire;
-  std::unique_ptr<etcd::KeyValueStore> store;
-  etcd::Membership membership;
-  ModelEngine* engine = nullptr;
-  std::unique_ptr<Roles> roles;
-};
-
-void SimulatedCluster::Wire::Send(NodeId to, Channel channel, Bytes message) {
-  if (to == self_) return Receive(self_, channel, message);
-  if (cluster_.process(to) == nullptr) return Hint(to, 2ms);
-  const bool sent = cluster_.Transmit(self_, to, [=, this] {
-    if (Process* receiver = cluster_.process(to)) receiver->wire.Receive(self_, channel, message);
-  });
-  if (sent) return;
-  Hint(to, kConnectionPatience);
-  cluster_.process(to)->wire.Hint(self_, kConnectionPatience);
-}
-
 SimulatedCluster::SimulatedCluster(std::uint64_t seed, std::uint32_t nodes, std::uint32_t slots,
                                    const std::filesystem::path& folder)
     : ComputeWorld(seed, nodes, slots, /*other_hosts=*/2),
-      etcd_(threads_, etcd_host(), std::bind_front(&SimulatedCluster::CheckWrite, this)),
+      folder_(folder),
+      etcd_(threads_,
+            {std::bind_front(&SimulatedCluster::disk, this), std::bind_front(&SimulatedCluster::CheckWrite, this),
+             std::bind_front(&SimulatedCluster::OnForgotten, this)}),
+      config_(PlanFor(nodes)),
       processes_(nodes) {
-  for (std::uint32_t i = 0; i < nodes; ++i) {
-    config_.nodes.push_back({.host = std::to_string(i)});
-    if (i < kRosterPublishers) config_.etcd.push_back({NodeId{i}});
-    disks_.emplace_back(folder / std::to_string(i));
-    Boot(NodeId{i});
-  }
-}
-
-Roles* SimulatedCluster::roles(NodeId node) { return process(node) != nullptr ? process(node)->roles.get() : nullptr; }
-
-Result<Bytes> SimulatedCluster::Ask(NodeId node, const Bytes& request, const std::string& user) {
-  return RoundTrip<Bytes>(threads_, node, up(node) ? kClientPatience : 0s, [=, this](const auto& reply) {
-    if (roles(node) == nullptr) return reply(Fail(ErrorKind::kUnavailable, "connection refused"));
-    threads_.Start(node, [=, this] { roles(node)->Serve({user, request, reply, [] { return true; }}); });
+  for (std::uint32_t id = 0; id <= nodes; ++id) disks_.emplace_back(folder / std::to_string(id));
+  for (std::uint32_t id = 0; id < nodes; ++id) Boot(NodeId{id});
+  At({}, [this] {
+    if (!has_site_etcd_) return;
+    etcd_.Found(etcd_host(), "the site's", {etcd_host()});
+    etcd_.Start(etcd_host());
   });
 }
 
+void SimulatedCluster::KeepSpares(std::uint32_t count) { config_ = PlanFor(node_count() - count); }
+
+NodeId SimulatedCluster::AnyNode() {
+  while (true) {
+    const auto node = NodeId(Below(config_.nodes.size()));
+    if (config_.state(node) != NodeState::kRemoved) return node;
+  }
+}
+
+Roles* SimulatedCluster::roles(NodeId node) { return process(node) != nullptr ? &process(node)->roles() : nullptr; }
+
+Result<Bytes> SimulatedCluster::Ask(NodeId node, const Bytes& request, const std::string& user) {
+  const auto served_by = std::make_shared<SimulatedProcess*>();
+  const auto serve = [=, this](const auto& reply) {
+    if (process(node) == nullptr) return reply(Fail(ErrorKind::kUnavailable, "connection refused"));
+    *served_by = process(node);
+    const auto finish = [=](Bytes bytes) {
+      *served_by = nullptr;
+      reply(std::move(bytes));
+    };
+    threads_.Start(node, [=, this] { roles(node)->Serve({user, request, finish, [] { return true; }}); });
+  };
+  const auto is_being_served = [&] {
+    return *served_by != nullptr && *served_by == process(node) && !paused(node) && Reaches(node, client_host());
+  };
+  return RoundTrip<Bytes>(threads_, node, Line::kBulk, up(node) ? kClientPatience : 0s, serve, is_being_served);
+}
+
 void SimulatedCluster::Breach(std::string what) {
-  if (!breach_) breach_ = fmt::format("at {:.3f} s, {}", now() / 1.0s, what);
+  if (!breach_) breach_ = fmt::format("at {:.3f} s, {}", now() / 1.0s, what.substr(0, 2000));
 }
 
 void SimulatedCluster::OnCrash(NodeId node) {
   ComputeWorld::OnCrash(node);
-  process(node) = nullptr;
-  for (Process* other : processes_) {
-    if (other != nullptr) other->wire.Hint(node, dice().OneIn(4) ? kConnectionPatience : 2ms);
+  processes_[std::to_underlying(node)] = nullptr;
+  for (SimulatedProcess* other : processes_) {
+    if (other != nullptr) other->wire().Hint(node, dice().OneIn(4) ? Wire::kConnectionPatience : 2ms);
   }
 }
 
@@ -122,28 +107,28 @@ void SimulatedCluster::OnRestart(NodeId node) {
 
 void SimulatedCluster::Boot(NodeId id) {
   threads_.Start(id, [=, this, folder = disk(id).Mount()] {
-    std::unique_ptr<etcd::KeyValueStore> connection = etcd_.Connect(id);
-    etcd::KeyValueStore& store = *connection;
-    auto* started = new Process{
-        {*this, id}, std::move(connection), {store, {id, config_.lease, config_.EtcdPosition(id).has_value()}}};
-    const auto start_engine = [&](const Engine::Options& /*options*/, RunServices& services, Transport* /*transport*/) {
-      auto engine = std::make_unique<ModelEngine>(threads_, node(id), services);
-      started->engine = engine.get();
-      return engine;
-    };
-    auto roles = Roles::Start({.id = id, .data_dir = folder, .slots = slots(), .cluster = config_},
-                              {started->wire, store, started->membership, start_engine});
-    if (!roles) return Breach(fmt::format("{} cannot start: {}", ToString(id), roles.error().message));
-    started->roles = *std::move(roles);
-    process(id) = started;
-    started->membership.Start();
+    while (std::to_underlying(id) >= config_.nodes.size()) threads_.Sleep(1s);
+    const NodeConfig config{.id = id,
+                            .data_dir = folder,
+                            .slots = slots(),
+                            .cluster = ClusterConfig::Load(folder / kClusterFile).value_or(config_)};
+    auto* started = new SimulatedProcess(
+        etcd_, config, has_site_etcd_ ? std::optional(etcd_host()) : std::nullopt,
+        [this](NodeId node) { return process(node) != nullptr ? &process(node)->wire() : nullptr; });
+    if (const Result<> opened = started->Open(node(id)); !opened) {
+      const DiskTrouble* trouble = disk_trouble(id);
+      if (trouble != nullptr && trouble->fails) return At({}, [=, this] { Crash(id, kRestartPause); });
+      return Breach(fmt::format("{} cannot start: {}", ToString(id), opened.error().message));
+    }
+    processes_[std::to_underlying(id)] = started;
+    started->Start();
   });
 }
 
 void SimulatedCluster::WithEngine(NodeId node, std::function<void(ModelEngine&)> use) {
   threads_.Start(node, [this, node, use = std::move(use)] {
     while (process(node) == nullptr) threads_.Sleep(10ms);
-    use(*process(node)->engine);
+    use(process(node)->engine());
   });
 }
 
@@ -163,7 +148,8 @@ void SimulatedCluster::ReadClock(NodeId node, const RunTicket& ticket, const sch
                                  std::function<void(Result<Duration>)> then) {
   WithEngine(node, [=, this](ModelEngine& engine) {
     const Result<Duration> time = engine.ReadClock(ticket, reading);
-    if (time &&
+    // A run that etcd has forgotten, and that nobody was told the answer of, may start again with another log.
+    if (time && !has_forgotten_ &&
         used_readings_.try_emplace({ticket.run, reading.task, reading.position}, *time).first->second != *time) {
       Breach(fmt::format("run {}: a logged value changed after a task had used it", ToString(ticket.run)));
     }
@@ -172,15 +158,28 @@ void SimulatedCluster::ReadClock(NodeId node, const RunTicket& ticket, const sch
 }
 
 void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
-  if (!put.key.starts_with("/tine/runs/")) return;
-  const RunEntry entry = DecodeEntry(AsBytes(put.value)).value();
+  const std::optional<RunEntry> written = EntryIn(put.key, put.value);
+  if (!written) return;
+  const RunEntry& entry = *written;
   RunEntry& known = entries_.try_emplace(entry.id, entry).first->second;
   const std::string_view fault = FaultOf(writer, std::exchange(known, entry), entry);
-  if (!fault.empty()) Breach(fmt::format("run {}: {}", ToString(entry.id), fault));
-  const auto is_short = [&](const Part& part) { return part.holders.size() < std::min(3U, node_count()); };
+  // What etcd has lost is put back by whoever has it. From then on, only what clients are told can be judged.
+  if (!fault.empty() && !has_forgotten_) Breach(fmt::format("run {}: {}", ToString(entry.id), fault));
+  const auto is_short = [&](const Part& part) {
+    return part.holders.size() < std::min(kCopies, config_.AllNodes().size());
+  };
   if ((entry.stage == RunStage::kOpen || IsAnswer(entry.status)) && std::ranges::any_of(entry.parts, is_short)) {
     Breach(fmt::format("run {}: it was written with too few copies", ToString(entry.id)));
   }
+}
+
+void SimulatedCluster::OnForgotten(const std::vector<etcd::Entry>& left) {
+  std::map<RunId, RunEntry> entries;
+  for (const etcd::Entry& stored : left) {
+    if (const std::optional<RunEntry> entry = EntryIn(stored.key, stored.value)) entries[entry->id] = *entry;
+  }
+  has_forgotten_ |= Encode(entries) != Encode(entries_);
+  entries_ = std::move(entries);
 }
 
 }  // namespace tine::simulation

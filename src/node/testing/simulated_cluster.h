@@ -1,43 +1,53 @@
 #pragma once
 
-#include "node/roles.h"
-#include "node/testing/model_engine.h"
-#include "node/testing/simulated_etcd.h"
+#include "node/testing/simulated_process.h"
 #include "schedule/testing/compute_world.h"
 #include "simulation/disk.h"
 
 namespace tine::simulation {
 
-// Whole nodes as they are shipped, threads and vaults and all, but for their sockets, their sandboxes and etcd. Like
-// Threads, it is never destroyed.
+// Whole nodes as they are shipped, threads and vaults and all, but for their sockets, their sandboxes and the etcd
+// program. Like Threads, it is never destroyed.
 class SimulatedCluster : public schedule::testing::ComputeWorld {
  public:
   SimulatedCluster(std::uint64_t seed, std::uint32_t nodes, std::uint32_t slots, const std::filesystem::path& folder);
 
+  // Both are for before time begins. Without the first, the site runs etcd, on a host that never loses anything.
+  void RunEtcdOnNodes() { has_site_etcd_ = false; }
+  // The last nodes are not in the configuration, and start when they are added to it.
+  void KeepSpares(std::uint32_t count);
+
+  static HostPort AddressOf(NodeId node) { return {ToString(node), 7000}; }
+  bool has_site_etcd() const { return has_site_etcd_; }
+  SimulatedEtcd& etcd() { return etcd_; }
   NodeId etcd_host() const { return NodeId{node_count()}; }
   NodeId client_host() const { return NodeId{node_count() + 1}; }
+  // Of those that the administrator knows of.
+  NodeId AnyNode();
   Threads& threads() { return threads_; }
   Disk& disk(NodeId node) { return disks_[std::to_underlying(node)]; }
   // Null until the node has started.
+  SimulatedProcess* process(NodeId node) { return processes_[std::to_underlying(node)]; }
   Roles* roles(NodeId node);
+  // A new, empty folder, on none of the disks.
+  std::filesystem::path ScratchFolder() { return folder_ / fmt::format("scratch-{}", scratch_folders_++); }
 
   // What the run's tasks do.
   void Define(RunId run, schedule::testing::ModelProgram program) { jobs_[run].program = std::move(program); }
-  // A UserRequest and its reply, encoded.
+  // A UserRequest and its reply, encoded. Like a real client, it waits for as long as the node shows signs of life.
   Result<Bytes> Ask(NodeId node, const Bytes& request, const std::string& user = "ann");
-  // As it was at the start.
-  const ClusterConfig& config() const { return config_; }
+  // The administrator's copy, from which a node starts unless it has saved one of its own.
+  ClusterConfig& config() { return config_; }
   // As they now are in etcd.
   const std::map<RunId, RunEntry>& entries() const { return entries_; }
+  // Whether etcd has ever lost a write to one of those.
+  bool has_forgotten() const { return has_forgotten_; }
 
   // The first broken promise ends the simulation.
   void Breach(std::string what);
   const std::optional<std::string>& breach() const { return breach_; }
 
  private:
-  class Wire;
-  struct Process;
-
   void OnCrash(NodeId node) override;
   void OnRestart(NodeId node) override;
   void OnRootEnded(NodeId lead, const schedule::RootEnded& ended) override;
@@ -50,13 +60,17 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   // On a new thread, once the node has started.
   void WithEngine(NodeId node, std::function<void(ModelEngine&)> use);
   void CheckWrite(NodeId writer, const etcd::Put& put);
-  Process*& process(NodeId node) { return processes_[std::to_underlying(node)]; }
+  void OnForgotten(const std::vector<etcd::Entry>& left);
 
+  const std::filesystem::path folder_;
+  unsigned scratch_folders_ = 0;
+  bool has_site_etcd_ = true;
+  bool has_forgotten_ = false;
   Threads threads_{*this};
   SimulatedEtcd etcd_;
   ClusterConfig config_;
   std::deque<Disk> disks_;
-  std::vector<Process*> processes_;  // Null until it has started. One that crashes is left as it was.
+  std::vector<SimulatedProcess*> processes_;  // Null until it has started. One that crashes is left as it was.
   std::map<RunId, RunEntry> entries_;
   std::map<std::tuple<RunId, TaskId, std::uint32_t>, Duration> used_readings_;
   std::optional<std::string> breach_;

@@ -24,7 +24,7 @@ class TraceSink : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
   void flush_() override {}
 };
 
-void PrepareProcess() {
+void PrepareProcess(std::uint32_t nodes) {
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<TraceSink>()));
   spdlog::set_level(std::getenv("TINE_TRACE") != nullptr ? spdlog::level::debug : spdlog::level::off);
   // All the nodes share SQLite's own locks, and one must not die holding them.
@@ -34,6 +34,9 @@ void PrepareProcess() {
   getrlimit(RLIMIT_NOFILE, &files);
   files.rlim_cur = files.rlim_max;
   setrlimit(RLIMIT_NOFILE, &files);
+  // For a thread that spins, and so lets no time pass.
+  const rlimit cpu_seconds{300 + nodes, 300 + nodes};
+  setrlimit(RLIMIT_CPU, &cpu_seconds);
 }
 
 }  // namespace
@@ -45,7 +48,7 @@ Finding RunTrial(std::uint64_t seed, std::uint32_t nodes, const std::function<vo
   const pid_t child = fork();
   CHECK(child >= 0);
   if (child == 0) {
-    PrepareProcess();
+    PrepareProcess(nodes);
     SimulatedCluster cluster(seed, nodes, /*slots=*/1 + seed % 3, folder);
     script(cluster);
     const Bytes finding = Encode(Finding{cluster.breach(), cluster.trace()});
@@ -57,7 +60,7 @@ Finding RunTrial(std::uint64_t seed, std::uint32_t nodes, const std::function<vo
   close(ends[0]);
   waitpid(child, nullptr, 0);
   std::filesystem::remove_all(folder);
-  return Decode<Finding>(finding, "finding").value_or(Finding{"a node crashed by itself"});
+  return Decode<Finding>(finding, "finding").value_or(Finding{"a node crashed by itself, or spun"});
 }
 
 }  // namespace tine::simulation

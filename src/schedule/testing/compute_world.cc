@@ -13,11 +13,15 @@ bool ComputeWorld::AllForgotten() const {
   return std::ranges::all_of(machines_, [](const Machine& machine) { return !machine.node || machine.node->empty(); });
 }
 
-void ComputeWorld::Carry(NodeId from, NodeId to, const std::function<void(SimulatedNode&)>& deliver) {
-  const bool sent = Transmit(from, to, [=, this] {
-    ++traffic(to).messages_received;
-    deliver(node(to));
-  });
+void ComputeWorld::Carry(NodeId from, NodeId to, simulation::Line line,
+                         const std::function<void(SimulatedNode&)>& deliver) {
+  const bool sent = Transmit(
+      from, to,
+      [=, this] {
+        ++traffic(to).messages_received;
+        deliver(node(to));
+      },
+      line);
   if (sent && !up(to) && dice().Chance(0.5)) {
     AtNode(from, 1ms, [=, this] { node(from).Tell([&](Scheduler& scheduler) { scheduler.OnLoss(to); }); });
   }

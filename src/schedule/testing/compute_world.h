@@ -63,7 +63,7 @@ class ComputeWorld : public simulation::World {
   virtual void ReadClock(NodeId node, const RunTicket& ticket, const ClockReading& reading,
                          std::function<void(Result<Duration>)> then) = 0;
 
-  void Carry(NodeId from, NodeId to, const std::function<void(SimulatedNode&)>& deliver);
+  void Carry(NodeId from, NodeId to, simulation::Line line, const std::function<void(SimulatedNode&)>& deliver);
   // How long until the blob has left.
   Duration QueueBlob(NodeId from);
   bool SandboxFails() { return dice().Chance(weather().sandbox_failure); }

@@ -67,9 +67,10 @@ void SimulatedNode::ContinueAfter(Duration delay, std::uint64_t serial) {
 }
 
 void SimulatedNode::Apply(const Send& send) {
-  world_.Carry(id_, send.to, [from = id_, bytes = Encode(send.message)](SimulatedNode& node) {
-    node.Tell([&](Scheduler& scheduler) { scheduler.OnMessage(from, Decode<Message>(bytes, "message").value()); });
-  });
+  world_.Carry(
+      id_, send.to, simulation::Line::kControl, [from = id_, bytes = Encode(send.message)](SimulatedNode& node) {
+        node.Tell([&](Scheduler& scheduler) { scheduler.OnMessage(from, Decode<Message>(bytes, "message").value()); });
+      });
 }
 
 void SimulatedNode::Apply(const StartAttempt& start) {
@@ -87,7 +88,7 @@ void SimulatedNode::Apply(const SendBlob& send) {
   ++world_.traffic(id_).copies_sent[send.hash];
   const Bytes& blob = blobs_.at(send.run).at(send.hash);
   Later(world_.QueueBlob(id_), [this, send, blob] {
-    world_.Carry(id_, send.to, [from = id_, run = send.run, blob](SimulatedNode& node) {
+    world_.Carry(id_, send.to, simulation::Line::kBulk, [from = id_, run = send.run, blob](SimulatedNode& node) {
       node.Tell([&](Scheduler& scheduler) { scheduler.OnCargo(from); });
       node.Store(run, blob);
     });

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "node/testing/fault_budget.h"
+#include "node/testing/fault_mix.h"
+
+namespace tine::simulation {
+
+// Does faults to a cluster, by its dice. One that the budget does not allow is done in a milder form, or not at all.
+class FaultInjector {
+ public:
+  // `start_job` has a client submit a new one.
+  FaultInjector(SimulatedCluster& cluster, FaultBudget& budget, std::function<RunId()> start_job)
+      : cluster_(cluster), dice_(cluster.dice()), budget_(budget), start_job_(std::move(start_job)) {}
+
+  void InjectClean();
+  // Not from a thread, since it may let time pass.
+  void Inject(Fault fault);
+  // Leaves one copy of a part, and of that only what was synced.
+  void StrikeAtAcknowledgement(const RunEntry& entry);
+  // Empties the disk of a holder, or destroys it.
+  void LoseAHolder();
+  void RestartALead();
+
+  // When all that is not for good will have ended.
+  Time calm_at() const { return calm_at_; }
+  // Whether a run can have lost its input log: to damage, or to a node that stayed away while others restarted.
+  bool may_abort() const { return budget_.has_damaged() || (has_kept_away_ && has_crashed_); }
+
+ private:
+  NodeId AnyVictim();
+  NodeId AnyHolder();
+  // For good if the dice and the budget say so.
+  Duration LongTime(NodeId node, bool still_holds);
+  Duration Until(Duration time);
+
+  void Crash(NodeId node, Duration time);
+  void CutPower(NodeId node, Duration time);
+  void LoseDisk(NodeId node, Duration time, void (Disk::*lose)());
+  void SplitBriefly(Duration time);
+
+  void Rot(NodeId node);
+  void Vanish(NodeId node);
+  void FlipInEtcd();
+  void ReturnOldToMinority();
+  void Afflict(NodeId node, Fault fault);
+  void CutPartly(NodeId node);
+  void SplitForGood();
+  void Destroy(NodeId node);
+
+  SimulatedCluster& cluster_;
+  Dice& dice_;
+  FaultBudget& budget_;
+  const std::function<RunId()> start_job_;
+  Time calm_at_{};
+  bool has_crashed_ = false;
+  bool has_kept_away_ = false;
+  bool has_flipped_in_etcd_ = false;
+};
+
+}  // namespace tine::simulation

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "simulation/dice.h"
+
+namespace tine::simulation {
+
+// What an ordeal may do besides its clean faults, which are crashes, power cuts, pauses, short cuts, wrong clocks, and
+// disks that are emptied or rolled back while their node is down. "Long" is for minutes or for good.
+enum class Fault : std::uint8_t {
+  kRot,           // A bit flips in a pack, the index, an input log or any other file, under a running node.
+  kVanish,        // So does a file, the packs, the vault, the logs or the whole data folder.
+  kEtcdFlip,      // One member of etcd serves a key or a value with a flipped bit.
+  kOldMinority,   // A member comes back with an old disk, to those that were away, while those that know better are
+                  // down.
+  kSlowDisk,      // Long.
+  kHungDisk,      // Long.
+  kFailingDisk,   // It gives EIO. Long.
+  kClosedPort,    // The node can dial, and cannot be dialled. Long.
+  kPartialCut,    // One node and some of the others, perhaps in one direction. Long.
+  kSplit,         // Two sides that have only a bridge of nodes in common, for good.
+  kNeverReturns,  // A node is gone for good.
+  kChanges,       // Nodes are added, drained, wiped and removed meanwhile.
+  kLast = kChanges,
+};
+
+// A few kinds, so that some seeds dwell on one and others mix several. TINE_FAULTS=NAME,NAME... chooses them instead;
+// `none` is no name but leaves the clean faults.
+std::set<Fault> ChooseFaults(Dice& dice);
+std::string_view NameOf(Fault fault);
+
+}  // namespace tine::simulation

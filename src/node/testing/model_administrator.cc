@@ -1,0 +1,114 @@
+#include "node/testing/model_administrator.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/plan.h"
+
+namespace tine::simulation {
+
+using namespace std::chrono_literals;
+
+template <class Request>
+Result<typename Request::Reply> ModelAdministrator::Call(Request request) {
+  const Bytes bytes = EncodeRequest(UserRequest(std::move(request)));
+  return DecodeReply<typename Request::Reply>(TRY(cluster_.Ask(cluster_.AnyNode(), bytes, kAdministrator)));
+}
+
+void ModelAdministrator::Persist(const std::function<Result<>()>& attempt) {
+  for (Result<> done; !(done = attempt()); cluster_.threads().Sleep(300ms)) obstacle_ = done.error().message;
+}
+
+Result<> ModelAdministrator::Change(const std::function<Result<>(ClusterConfig&)>& change) {
+  ClusterConfig& config = cluster_.config();
+  // A write that seemed to fail may have been made.
+  if (ClusterConfig latest = TRY(Call(ReadConfig())); latest.generation > config.generation) config = latest;
+  ClusterConfig next = config;
+  TRY(change(next));
+  if (next == config) return {};
+  ++next.generation;
+  TRY(Call(WriteConfig{next}));
+  config = next;
+  return {};
+}
+
+bool ModelAdministrator::IsReady(NodeId node) {
+  const SimulatedProcess* process = cluster_.process(node);
+  return process != nullptr && !cluster_.paused(node) && !broken_.contains(node) && process->ready() &&
+         process->cluster().generation >= cluster_.config().generation;
+}
+
+void ModelAdministrator::SeatEtcd() {
+  std::vector<etcd::MemberAddress> settled = cluster_.config().etcd;
+  Persist([&]() -> Result<> {
+    TRY(Change([&](ClusterConfig& next) -> Result<> {
+      const auto is_active = [&](NodeId node) { return !next.inactive.contains(node) && next.CheckHas(node); };
+      if (const auto broken = std::ranges::find_if(broken_, is_active); broken != broken_.end()) {
+        return DrainNodes(next, {&*broken, 1});
+      }
+      std::set<NodeId> ready;
+      std::ranges::copy_if(next.AllNodes(), std::inserter(ready, ready.end()), [&](NodeId id) { return IsReady(id); });
+      for (const etcd::MemberAddress& seat : next.etcd) {
+        if (std::ranges::count(settled, seat) > 0 || ready.contains(seat.node) || broken_.contains(seat.node)) continue;
+        return Fail(ErrorKind::kUnavailable, "{} is not ready yet", ToString(seat.node));
+      }
+      settled = next.etcd;
+      return IsWellSeated(next) ? Result<>() : ChangeOneSeat(next, ready);
+    }));
+    if (IsWellSeated(cluster_.config()) && settled == cluster_.config().etcd) return {};
+    return Fail(ErrorKind::kUnavailable, "etcd's seats are being moved");
+  });
+}
+
+void ModelAdministrator::Add() {
+  const auto node = NodeId(cluster_.config().nodes.size());
+  spdlog::info("adding {}", ToString(node));
+  Persist([&] {
+    return Change([&](ClusterConfig& next) -> Result<> {
+      TRY(AddNode(next, SimulatedCluster::AddressOf(node)));
+      return {};
+    });
+  });
+  while (!IsReady(node) && !broken_.contains(node)) {
+    obstacle_ = ToString(node) + " is not ready yet";
+    cluster_.threads().Sleep(300ms);
+  }
+  SeatEtcd();
+}
+
+void ModelAdministrator::Drain(const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) spdlog::info("draining {}", ToString(node));
+  Persist([&] { return Change([&](ClusterConfig& next) { return DrainNodes(next, nodes); }); });
+  SeatEtcd();
+}
+
+void ModelAdministrator::AwaitIdle(const std::vector<NodeId>& nodes) {
+  Deadline idle_enough = After(1s);
+  Persist([&]() -> Result<> {
+    const CountDuties::Reply duties = TRY(Call(CountDuties{nodes}));
+    if (Encode(duties) != Encode(CountDuties::Reply())) idle_enough = After(1s);
+    if (Passed(idle_enough)) return {};
+    return Fail(ErrorKind::kUnavailable, "{} runs have yet to end, and {} to be copied elsewhere", duties.runs_led,
+                duties.runs_held);
+  });
+}
+
+void ModelAdministrator::Resume(const std::vector<NodeId>& nodes) {
+  Persist([&] {
+    return Change([&](ClusterConfig& next) -> Result<> {
+      for (const NodeId node : nodes) next.inactive.erase(node);
+      return {};
+    });
+  });
+  SeatEtcd();
+}
+
+void ModelAdministrator::Remove(const std::vector<NodeId>& nodes) {
+  Persist([&] {
+    return Change([&](ClusterConfig& next) -> Result<> {
+      for (const NodeId node : nodes) next.inactive[node] = NodeState::kRemoved;
+      return {};
+    });
+  });
+}
+
+}  // namespace tine::simulation

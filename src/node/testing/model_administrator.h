@@ -1,0 +1,38 @@
+#pragma once
+
+#include "node/testing/simulated_cluster.h"
+
+namespace tine::simulation {
+
+// Changes a cluster in the steps that `tine cluster` takes, by the shipped plan, and never gives up. Its calls are for
+// one thread of the client host.
+class ModelAdministrator {
+ public:
+  // `broken` are the nodes that will never work again. Whenever it has to wait, it drains them too.
+  ModelAdministrator(SimulatedCluster& cluster, const std::set<NodeId>& broken) : cluster_(cluster), broken_(broken) {}
+
+  // Adds the next spare.
+  void Add();
+  void Drain(const std::vector<NodeId>& nodes);
+  // When it returns, the command has said that they can be stopped at no risk.
+  void AwaitIdle(const std::vector<NodeId>& nodes);
+  void Resume(const std::vector<NodeId>& nodes);
+  void Remove(const std::vector<NodeId>& nodes);
+
+  // Why it last had to wait.
+  const std::string& obstacle() const { return obstacle_; }
+
+ private:
+  template <class Request>
+  Result<typename Request::Reply> Call(Request request);
+  void Persist(const std::function<Result<>()>& attempt);
+  Result<> Change(const std::function<Result<>(ClusterConfig&)>& change);
+  void SeatEtcd();
+  bool IsReady(NodeId node);
+
+  SimulatedCluster& cluster_;
+  const std::set<NodeId>& broken_;
+  std::string obstacle_;
+};
+
+}  // namespace tine::simulation

@@ -1,0 +1,84 @@
+#include "node/testing/simulated_process.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/small_file.h"
+
+namespace tine::simulation {
+
+SimulatedProcess::SimulatedProcess(SimulatedEtcd& etcd, NodeConfig config, std::optional<NodeId> site_etcd,
+                                   Wire::Directory directory)
+    : etcd_(etcd),
+      config_(std::move(config)),
+      site_etcd_(site_etcd),
+      wire_(etcd.threads(), config_.id, std::move(directory)),
+      store_(etcd, config_.id),
+      membership_(store_, {config_.id, cluster().lease, cluster().EtcdPosition(config_.id).has_value()}) {}
+
+Result<> SimulatedProcess::Open(schedule::testing::SimulatedNode& scheduler) {
+  Connect(cluster());
+  wire_.Listen(Channel::kEtcd, [this](NodeId from, const Bytes& message) {
+    if (const std::shared_ptr<etcd::Member> member = member_) member->OnMessage(from, message);
+  });
+  membership_.OnConfig(std::bind_front(&SimulatedProcess::OnConfig, this));
+  TRY(TakeSeat(cluster()));
+  const auto start_engine = [&](const Engine::Options& /*options*/, RunServices& services, Transport* /*transport*/) {
+    auto engine = std::make_unique<ModelEngine>(etcd_.threads(), scheduler, services);
+    engine_ = engine.get();
+    return engine;
+  };
+  roles_ = TRY(Roles::Start(config_, {wire_, store_, membership_, start_engine}));
+  return {};
+}
+
+void SimulatedProcess::Start() {
+  if (member_) member_->Start();
+  membership_.Start();
+}
+
+bool SimulatedProcess::ready() const {
+  const std::optional<etcd::Registration> registration = membership_.registration();
+  const etcd::LiveNodes live = membership_.live();
+  return registration && live.contains(config_.id) && live.at(config_.id) == registration->incarnation &&
+         votes_if_seated();
+}
+
+void SimulatedProcess::OnConfig(std::string_view value) {
+  const std::optional<ClusterConfig> next = ConfigTable::Parse(value);
+  const std::uint64_t generation = next ? next->generation : 0;
+  if (generation < cluster().generation) std::ignore = ConfigTable(store_, {}).Write(cluster());
+  if (generation <= cluster().generation) return;
+  std::ignore = WriteSyncedFile(config_.data_dir / kClusterFile, next->ToToml());
+  Connect(*next);
+  const std::optional<std::size_t> position = next->EtcdPosition(config_.id);
+  membership_.SetPublishing(position.has_value());
+  if (member_ && position == cluster().EtcdPosition(config_.id)) {
+    if (next->etcd != cluster().etcd) member_->Reseat(next->etcd);
+  } else {
+    if (member_) std::exchange(member_, nullptr)->Stop();
+    if (const Result<> seated = TakeSeat(*next); !seated) spdlog::error("{}", seated.error().message);
+    if (member_) member_->Start();
+  }
+  spdlog::info("the cluster's configuration is at generation {}", generation);
+  config_.cluster = *next;
+}
+
+void SimulatedProcess::Connect(const ClusterConfig& cluster) {
+  std::vector<NodeId> hosts;
+  for (const etcd::MemberAddress& member : cluster.etcd) hosts.push_back(member.node);
+  store_.SetMembers(site_etcd_ ? std::vector{*site_etcd_} : hosts);
+}
+
+Result<> SimulatedProcess::TakeSeat(const ClusterConfig& cluster) {
+  if (site_etcd_) return {};
+  const std::filesystem::path folder = config_.data_dir / kEtcdFolder;
+  if (const std::optional<std::size_t> position = cluster.EtcdPosition(config_.id)) {
+    member_ = TRY(etcd::Member::Open({cluster.etcd, *position, "", folder}, wire_));
+  } else if (cluster.generation > 0) {
+    std::filesystem::remove_all(folder);
+    etcd_.DropLog(config_.id);
+  }
+  return {};
+}
+
+}  // namespace tine::simulation

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "etcd/member.h"
+#include "node/roles.h"
+#include "node/testing/etcd_connection.h"
+#include "node/testing/model_engine.h"
+#include "node/testing/wire.h"
+
+namespace tine::simulation {
+
+// One life of a node: the shipped Roles, Membership and Member, wired as Node and NodeNetwork wire them. It is never
+// destroyed.
+class SimulatedProcess {
+ public:
+  // With `site_etcd`, that host runs etcd. The seats in the configuration then only say who publishes the roster.
+  SimulatedProcess(SimulatedEtcd& etcd, NodeConfig config, std::optional<NodeId> site_etcd, Wire::Directory directory);
+
+  // On a thread of the node. Between these two, it must be entered in the directory.
+  Result<> Open(schedule::testing::SimulatedNode& scheduler);
+  void Start();
+
+  Wire& wire() { return wire_; }
+  Roles& roles() { return *roles_; }
+  ModelEngine& engine() { return *engine_; }
+  const ClusterConfig& cluster() const { return config_.cluster; }
+  // As `cluster status` means it.
+  bool ready() const;
+  bool votes_if_seated() const { return !member_ || member_->voting(); }
+
+ private:
+  void OnConfig(std::string_view value);
+  void Connect(const ClusterConfig& cluster);
+  Result<> TakeSeat(const ClusterConfig& cluster);
+
+  SimulatedEtcd& etcd_;
+  NodeConfig config_;
+  const std::optional<NodeId> site_etcd_;
+  Wire wire_;
+  EtcdConnection store_;
+  etcd::Membership membership_;
+  std::shared_ptr<etcd::Member> member_;
+  ModelEngine* engine_ = nullptr;
+  std::unique_ptr<Roles> roles_;
+};
+
+}  // namespace tine::simulation

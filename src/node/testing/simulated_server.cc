@@ -1,0 +1,152 @@
+// The simulator's own definitions of etcd::ServerProcess and etcd::Seat, which are all that etcd::Member knows of the
+// etcd program. The linker prefers them to the shipped ones, so the shipped Member and its charter run on a
+// SimulatedEtcd. If it complains of two definitions, then Member calls a function that is missing here.
+#include <unistd.h>
+
+#include "base/small_file.h"
+#include "etcd/seat.h"
+#include "node/testing/round_trip.h"
+#include "node/testing/simulated_etcd.h"
+
+namespace tine::etcd {
+namespace {
+
+using namespace std::chrono_literals;
+using simulation::EtcdSeats;
+using simulation::MemberId;
+using simulation::SimulatedEtcd;
+
+constexpr auto kPatience = 400ms;
+constexpr auto kLearnerPatience = 20s;
+
+SimulatedEtcd& Etcd() { return SimulatedEtcd::instance(); }
+
+// Tries each of the other members, or ours if it is alone.
+template <class T>
+Result<T> AskAnother(const MemberOptions& options, const std::function<Result<T>(NodeId host)>& act) {
+  Result<T> result = Fail(ErrorKind::kUnavailable, "there is no other member");
+  for (const MemberAddress& member : options.members) {
+    if (member == options.own() && options.members.size() > 1) continue;
+    result = simulation::RoundTrip<T>(Etcd().threads(), member.node, simulation::Line::kEtcd, kPatience,
+                                      [act, host = member.node](const auto& reply) { reply(act(host)); });
+    if (result) return result;
+  }
+  Etcd().threads().Sleep(kPatience);
+  return result;
+}
+
+Result<EtcdSeats> ListSeats(const MemberOptions& options) {
+  return AskAnother<EtcdSeats>(options, [](NodeId host) { return Etcd().Seats(host); });
+}
+
+Result<> RemoveSeat(const MemberOptions& options, MemberId id) {
+  return AskAnother<void>(options, [id](NodeId host) { return Etcd().RemoveSeat(host, id); });
+}
+
+}  // namespace
+
+Bootstrap Bootstrap::Of(const std::vector<MemberAddress>& members) {
+  Bootstrap bootstrap;
+  for (const MemberAddress& member : members) bootstrap.peer_urls[member.node] = "";
+  return bootstrap;
+}
+
+Result<ServerProcess> ServerProcess::Prepare(const MemberOptions& options) {
+  TRY(MakeSyncedFolder(options.folder));
+  return ServerProcess(options, "");
+}
+
+// A learner's URL is its id.
+Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
+  const NodeId self = options_.own().node;
+  if (!HasLog() && !bootstrap.founding_token.empty()) {
+    std::vector<NodeId> founders;
+    for (const auto& [node, url] : bootstrap.peer_urls) founders.push_back(node);
+    Etcd().Found(self, bootstrap.founding_token, founders);
+  } else if (const std::string& url = bootstrap.peer_urls.at(self); !HasLog() && !url.empty()) {
+    Etcd().Join(self, MemberId{std::stoull(url)});
+  }
+  Etcd().Start(self);
+  running_ = std::make_unique<Running>(Process::Find(getpid()).value(), options_.members.size() == 1);
+  return {};
+}
+
+bool ServerProcess::Reap() {
+  if (!running_ || Etcd().IsRunning(options_.own().node)) return false;
+  running_.reset();
+  return true;
+}
+
+void ServerProcess::Kill() {
+  Etcd().Kill(options_.own().node);
+  running_.reset();
+}
+
+bool ServerProcess::HasLog() const { return Etcd().HasLog(options_.own().node); }
+
+Result<> ServerProcess::SetLogAside() const {
+  Etcd().DropLog(options_.own().node);
+  return {};
+}
+
+// NOLINTBEGIN(readability-convert-member-functions-to-static): the shipped ones are not.
+Result<> ServerProcess::PrepareRestoredLog(const std::string& /*founding_token*/) const { return {}; }
+bool ServerProcess::HasRoom() const { return true; }
+std::string ServerProcess::LastComplaint() const { return "it has been removed, or its log or its disk is bad"; }
+void ServerProcess::TrimOutput() {}
+// NOLINTEND(readability-convert-member-functions-to-static)
+
+Result<> ServerProcess::UseRestoredLog() const {
+  if (!HasLog()) return Fail(ErrorKind::kUnavailable, "the log is gone");
+  Etcd().Restore(options_.own().node);
+  return {};
+}
+
+// The gateways are never called.
+Seat::Seat(const MemberOptions& options, const std::stop_token& stop)
+    : options_(options), stop_(stop), own_({options.own()}, 0, {}), others_({options.own()}, 0, {}) {}
+
+Result<Revision> Seat::CheckVoting() {
+  const NodeId self = options_.own().node;
+  const Result<Outcome> read = Etcd().Commit(self, self, {});
+  if (!read) Etcd().threads().Sleep(kPatience);
+  return TRY(read).revision;
+}
+
+bool Seat::OthersHaveQuorum() { return options_.members.size() > 1 && ListSeats(options_).has_value(); }
+
+bool Seat::IsCorrupt(Revision /*revision*/) { return Etcd().IsCorrupt(options_.own().node) && OthersHaveQuorum(); }
+
+Result<> Seat::EvictStrangers() {
+  for (const auto& [id, seat] : TRY(ListSeats(options_))) {
+    if (std::ranges::count(options_.members, seat.node, &MemberAddress::node) == 0) TRY(RemoveSeat(options_, id));
+  }
+  return {};
+}
+
+Result<Bootstrap> Seat::Vacate() {
+  const NodeId self = options_.own().node;
+  const auto is_stuck = [&](MemberId learner) {
+    const std::string id = std::to_string(std::to_underlying(learner));
+    if (std::exchange(blocking_learner_, id) != id) evict_learner_at_ = After(kLearnerPatience);
+    return Passed(evict_learner_at_);
+  };
+  TRY(EvictStrangers());
+  for (const auto& [id, seat] : TRY(ListSeats(options_))) {
+    if (seat.node == self || (seat.learner && is_stuck(id))) TRY(RemoveSeat(options_, id));
+  }
+  const MemberId id =
+      TRY(AskAnother<MemberId>(options_, [self](NodeId host) { return Etcd().AddLearner(host, self); }));
+  return Bootstrap{{{self, std::to_string(std::to_underlying(id))}}};
+}
+
+Result<> Seat::AskForPromotion() {
+  for (const auto& [id, seat] : TRY(ListSeats(options_))) {
+    if (seat.node != options_.own().node) continue;
+    if (!seat.learner) return {};
+    return AskAnother<void>(options_, [learner = id](NodeId host) { return Etcd().Promote(host, learner); });
+  }
+  return Fail(ErrorKind::kNotFound, "the others have removed it");
+}
+
+}  // namespace tine::etcd
