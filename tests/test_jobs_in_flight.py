@@ -12,6 +12,17 @@ from harness.command import Tine
 from harness.processes import descendants, wait_until
 
 NODES = 5
+LOGS_AND_WAITS = r"""
+#include <cstdio>
+#include "gate.h"
+int main() {
+  const long time = tine::io::now().time_since_epoch().count();
+  tine::parallel_for(1, [&](std::size_t) { std::printf("%ld\n", time); });
+  std::fflush(stdout);
+  WaitAtGate(1);
+  std::printf("%ld\n", time);
+}
+"""
 
 
 class GatedJob:
@@ -203,3 +214,26 @@ def test_on_a_crowded_host_a_silent_lead_is_left_until_its_lease_runs_out(start_
     os.killpg(cluster.node(cluster.lead_of(client.run_id()))["pid"], signal.SIGSTOP)
     wait_until(lambda: "leading it in epoch 2" in cluster.node_logs(), "it has a new lead")
     assert "which does not answer" not in cluster.node_logs()
+
+
+def test_a_job_outlasts_stopping_the_drained_replicas_of_its_log_and_losing_its_lead(start_cluster, compile_program):
+    cluster = start_cluster(8, "--slots", 1)
+    (gate := cluster.new_folder() / "gate").write_text("0")
+    running = cluster.start_run("--live", f"gate={gate}", compile_program(LOGS_AND_WAITS, "-I", REPO / "tests/faults"))
+    run = wait_until(running.run_id, "the run is accepted")
+
+    def replicas():
+        return {log.parents[2].name for log in cluster.dir.glob(f"nodes/*/data/input-logs/{run}-*")}
+
+    wait_until(lambda: running.text_so_far() and len(replicas()) >= 3, "the log is on three nodes")
+    lead = cluster.lead_of(run)
+    drained = sorted(replicas() - {lead})
+    cluster.check("cluster", "drain", "--node", ",".join(drained))
+    for node_id in (*drained, lead):
+        cluster.destroy(node_id)
+    with open(gate, "r+") as file:
+        file.write("1")
+    outcome = running.wait()
+    assert outcome.result["status"] == "ok" and outcome.result["acknowledged"], outcome
+    first, second = outcome.stdout.split()
+    assert first == second

@@ -5,6 +5,10 @@ namespace {
 
 constexpr std::size_t kWriteBytes = 4 << 20;
 
+std::size_t CountDrained(std::span<const Member> replicas, const ClusterView& view) {
+  return std::ranges::count_if(replicas, [&](const Member& replica) { return view.inactive.contains(replica.node); });
+}
+
 }  // namespace
 
 LogWriter::LogWriter(RunId run, Epoch epoch, const std::vector<LogAppend>& adopted) : run_(run), epoch_(epoch) {
@@ -31,8 +35,7 @@ LogWriter::Position LogWriter::PositionOf(const TaskId& task) const {
 
 Result<LogWriter::Step> LogWriter::Next(const ClusterView& view) {
   if (frames_.empty()) return Idle();
-  const auto is_live = [&](const Member& replica) { return view.IsLive(replica); };
-  if (!generation_ || !std::ranges::all_of(generation_->place.replicas, is_live)) TRY(StartGeneration(view));
+  if (NeedsNewGeneration(view)) TRY(StartGeneration(view));
   // An earlier lead may have called any of the adopted appends safe.
   const Position owed = std::max({safe_, adopted_, Position{1}});
   if (!generation_->named && generation_->written >= owed) return Name{generation_->place};
@@ -56,11 +59,18 @@ void LogWriter::OnNamed() {
   failures_.clear();
 }
 
+bool LogWriter::NeedsNewGeneration(const ClusterView& view) const {
+  if (!generation_) return true;
+  const std::vector<Member>& replicas = generation_->place.replicas;
+  return CountDrained(replicas, view) > generation_->drained ||
+         !std::ranges::all_of(replicas, [&](const Member& replica) { return view.IsLive(replica); });
+}
+
 Result<> LogWriter::StartGeneration(const ClusterView& view) {
   generation_.reset();
   std::vector<Member> replicas = Place(view, KeyOf(run_), {}, failures_);
   if (replicas.size() < view.copies()) return std::unexpected(ExplainShortage(view, std::exchange(failures_, {})));
-  generation_ = Generation{.place = {{epoch_, ++generations_}, std::move(replicas)}};
+  generation_ = Generation{.place = {{epoch_, ++generations_}, replicas}, .drained = CountDrained(replicas, view)};
   return {};
 }
 

@@ -11,9 +11,9 @@ namespace tine {
 
 // The lead's side of the input log: puts appends in order, and gets them onto every replica, many at a time.
 //
-// Nothing is ever sent to a replica twice. After any doubt about one, the whole log is copied to a new generation,
-// which counts once etcd names it. So the generation that etcd names always has every safe append on each of its
-// replicas.
+// Nothing is ever sent to a replica twice. After any doubt about one, or when one is drained, the whole log is copied
+// to a new generation, which counts once etcd names it. So the generation that etcd names always has every safe append
+// on each of its replicas.
 //
 // Call Next, do what it says, report back, and repeat. Appends may come at any time.
 class LogWriter {
@@ -51,12 +51,14 @@ class LogWriter {
  private:
   struct Generation {
     LogPlace place;
+    std::size_t drained = 0;  // How many replicas were being drained already, and were chosen for want of others.
     bool named = false;
     Position written = 0;
     Position writing = 0;
     std::uint64_t offset = 0;
   };
 
+  bool NeedsNewGeneration(const ClusterView& view) const;
   Result<> StartGeneration(const ClusterView& view);
   Write NextWrite();
 

@@ -1,5 +1,6 @@
 #include "catalog/repair_queue.h"
 
+#include "base/check.h"
 #include "catalog/run_table.h"
 
 namespace tine {
@@ -24,51 +25,119 @@ std::map<Hash, std::uint64_t> BytesInDoubt(const RunEntry& entry, const ClusterV
 
 }  // namespace
 
+// How much is in a message so far.
+class RepairQueue::Batch {
+ public:
+  bool TryAdd(const Attempt& attempt) {
+    std::uint64_t new_bytes = 0;
+    for (const auto& [root, bytes] : attempt.bytes) new_bytes += files_.contains(root) ? 0 : bytes;
+    // Runs that share one large input go together, since it is copied once.
+    const bool adds_much = new_bytes > kBatchFileBytes / kBatchRuns && file_bytes_ + new_bytes > kBatchFileBytes;
+    const bool overflows = adds_much || entry_bytes_ + attempt.entry_bytes > RunTable::kMaxEntryBytes;
+    if (runs_ == kBatchRuns || (runs_ > 0 && overflows)) return false;
+    ++runs_;
+    entry_bytes_ += attempt.entry_bytes;
+    file_bytes_ += new_bytes;
+    for (const auto& [root, bytes] : attempt.bytes) files_.insert(root);
+    return true;
+  }
+
+ private:
+  std::size_t runs_ = 0;
+  std::size_t entry_bytes_ = 0;
+  std::uint64_t file_bytes_ = 0;
+  std::set<Hash> files_;
+};
+
 std::size_t RepairQueue::Plan(std::span<const StoredEntry> runs, const ClusterView& view, const std::set<NodeId>& lost,
                               Time now) {
-  waiting_.clear();
+  std::map<RunId, Attempt> earlier = std::exchange(attempts_, {});
+  std::vector<std::pair<Urgency, RunId>> ranking;
   std::set<RunId> needy;
   std::set<std::pair<Hash, std::vector<NodeId>>> covered;
-  for (const auto& [entry, revision] : runs) {
+  for (const StoredEntry& stored : runs) {
+    const RunEntry& entry = stored.entry;
     if (!NeedsRepair(entry, view, lost)) continue;
     needy.insert(entry.id);
-    const auto failed = failed_.find(entry.id);
-    if (taken_.contains(entry.id) || (failed != failed_.end() && now < failed->second.not_before)) continue;
+    if (const auto failed = failed_.find(entry.id); failed != failed_.end() && now < failed->second.not_before)
+      continue;
+    if (auto kept = earlier.extract(entry.id); kept && kept.mapped().repair.before().revision == stored.revision) {
+      attempts_.insert(std::move(kept));
+    } else {
+      attempts_.emplace(entry.id, Attempt{RunRepair(stored), ++numbers_, EncodeEntry(entry).size()});
+    }
+    Attempt& attempt = attempts_.at(entry.id);
+    attempt.bytes = BytesInDoubt(entry, view);
+    attempt.repair.Step(view);
     Urgency urgency;
     for (const Part& part : entry.parts) {
       const Copies copies = CopiesOf(part, view);
       urgency.any = std::min(urgency.any, copies);
       if (covered.emplace(part.file.root, NodesOf(part.holders)).second) urgency.own = std::min(urgency.own, copies);
     }
-    waiting_.push_back({entry.id, urgency, EncodeEntry(entry).size(), BytesInDoubt(entry, view)});
+    ranking.emplace_back(urgency, entry.id);
   }
   std::erase_if(failed_, [&](const auto& failed) { return !needy.contains(failed.first); });
-  std::ranges::sort(waiting_, {}, &Waiting::urgency);
+  std::ranges::sort(ranking);
+  order_.clear();
+  for (const auto& [urgency, run] : ranking) order_.push_back(run);
   return needy.size();
 }
 
-std::vector<RunId> RepairQueue::TakeBatch() {
-  std::vector<RunId> batch;
-  std::set<Hash> files;
-  std::size_t entry_bytes = 0;
-  std::uint64_t file_bytes = 0;
-  for (; !waiting_.empty() && batch.size() < kBatchRuns; waiting_.pop_front()) {
-    const Waiting& next = waiting_.front();
-    std::uint64_t new_bytes = 0;
-    for (const auto& [root, bytes] : next.bytes) new_bytes += files.insert(root).second ? bytes : 0;
-    entry_bytes += next.entry_bytes;
-    // Runs that share one large input go together, since it is copied once.
-    const bool adds_much = new_bytes > kBatchFileBytes / kBatchRuns && file_bytes + new_bytes > kBatchFileBytes;
-    if (!batch.empty() && (adds_much || entry_bytes > RunTable::kMaxEntryBytes)) break;
-    file_bytes += new_bytes;
-    taken_.insert(batch.emplace_back(next.run));
+std::vector<RepairQueue::Message> RepairQueue::TakeMessages() {
+  std::vector<Message> messages;
+  std::map<NodeId, std::pair<std::size_t, Batch>> open;  // Each holder's last, by its place in `messages`.
+  for (const RunId run : order_) {
+    const auto found = attempts_.find(run);
+    if (found == attempts_.end()) continue;
+    Attempt& attempt = found->second;
+    for (const NodeId holder : attempt.repair.wanted()) {
+      if (!attempt.repair.Wants(holder)) continue;
+      if (!open.contains(holder) || !open[holder].second.TryAdd(attempt)) {
+        if (unanswered_[holder] == kMessagesPerHolder) continue;
+        ++unanswered_[holder];
+        open[holder] = {messages.size(), Batch()};
+        CHECK(open[holder].second.TryAdd(attempt));
+        messages.push_back({MessageId{++numbers_}, holder});
+        sent_[messages.back().id].holder = holder;
+      }
+      Message& message = messages[open[holder].first];
+      message.request.runs.push_back(attempt.repair.Ask(holder));
+      sent_[message.id].attempts.emplace_back(run, attempt.number);
+    }
   }
-  return batch;
+  return messages;
 }
 
-void RepairQueue::OnDone(RunId run, bool repaired, Time now) {
-  taken_.erase(run);
-  if (repaired) return;
+void RepairQueue::OnReply(MessageId message, const Result<MendRuns::Reply>& reply, const ClusterView& view) {
+  const auto sent = sent_.extract(message);
+  CHECK(sent);
+  const auto& [holder, attempts] = sent.mapped();
+  --unanswered_[holder];
+  const bool is_whole = reply && reply->size() == attempts.size();
+  const Error failure{ErrorKind::kUnavailable, reply ? "malformed reply" : reply.error().message};
+  for (std::size_t i = 0; i < attempts.size(); ++i) {
+    const auto found = attempts_.find(attempts[i].first);
+    if (found == attempts_.end() || found->second.number != attempts[i].second) continue;
+    found->second.repair.OnReply(holder, is_whole ? (*reply)[i] : failure);
+    found->second.repair.Step(view);
+  }
+}
+
+std::vector<RunRepair> RepairQueue::TakeFinished() {
+  std::vector<RunRepair> finished;
+  std::size_t entry_bytes = 0;
+  for (auto next = attempts_.begin(); next != attempts_.end() && finished.size() < kBatchRuns;) {
+    const auto attempt = next++;
+    if (!attempt->second.repair.is_over()) continue;
+    entry_bytes += attempt->second.entry_bytes;
+    if (!finished.empty() && entry_bytes > RunTable::kMaxEntryBytes) break;
+    finished.push_back(std::move(attempts_.extract(attempt).mapped().repair));
+  }
+  return finished;
+}
+
+void RepairQueue::PutOff(RunId run, Time now) {
   Failed& failed = failed_[run];
   // A quarter longer each time, so that the end of an outage is noticed within a quarter of its length.
   failed.pause = std::clamp(failed.pause + failed.pause / 4, kFirstPause, kLongestPause);

@@ -1,28 +1,41 @@
 #pragma once
 
 #include <chrono>
-#include <deque>
 #include <map>
 #include <set>
 #include <span>
 
+#include "catalog/run_repair.h"
 #include "catalog/upkeep.h"
 
 namespace tine {
 
-// Which of a steward's runs to repair next: those with the fewest copies first, many small ones together, and one whose
-// repair failed again and again, less and less often. It holds at most one place for each run. Not thread-safe.
+// The repairs of one steward's runs. Each holder is sent work at its own pace, so a slow one delays only the runs that
+// need it. A message takes the runs with the fewest copies first, and many small ones together, since it costs its
+// holder one sync. A run whose repair fails is tried again less and less often, for ever. Not thread-safe.
 class RepairQueue {
  public:
   using Time = std::chrono::steady_clock::time_point;
+  enum class MessageId : std::uint64_t {};
   static constexpr std::size_t kBatchRuns = 128;
+  static constexpr std::size_t kMessagesPerHolder = 4;
 
-  // Replaces all that is waiting with those of `runs` that need repair, and returns how many do. That includes those
-  // that are being repaired, or put off.
+  struct Message {
+    MessageId id;
+    NodeId holder;
+    MendRuns request;
+  };
+
+  // Takes on those of `runs` that need repair, drops all others, and returns how many there are. That includes those
+  // that are put off.
   std::size_t Plan(std::span<const StoredEntry> runs, const ClusterView& view, const std::set<NodeId>& lost, Time now);
-  // Empty if nothing is waiting. Each of its runs is to end with OnDone.
-  std::vector<RunId> TakeBatch();
-  void OnDone(RunId run, bool repaired, Time now);
+  // Each is to end with OnReply.
+  std::vector<Message> TakeMessages();
+  void OnReply(MessageId message, const Result<MendRuns::Reply>& reply, const ClusterView& view);
+  // As many as one write to etcd may hold. Empty if none is over.
+  std::vector<RunRepair> TakeFinished();
+  // For one of those that changed nothing, or could not be written.
+  void PutOff(RunId run, Time now);
   // A node has come or gone, so what failed may now succeed.
   void ForgetFailures() { failed_.clear(); }
 
@@ -34,20 +47,28 @@ class RepairQueue {
     Copies any{kCopies, kCopies};
     auto operator<=>(const Urgency&) const = default;
   };
-  struct Waiting {
-    RunId run;
-    Urgency urgency;
+  struct Attempt {
+    RunRepair repair;
+    std::uint64_t number;  // So that a reply to an attempt that was dropped is not taken for the next one's.
     std::size_t entry_bytes;
     std::map<Hash, std::uint64_t> bytes;  // Of the parts that may have to be read or copied, by their files' roots.
+  };
+  struct Sent {
+    NodeId holder;
+    std::vector<std::pair<RunId, std::uint64_t>> attempts;
   };
   struct Failed {
     Time not_before;
     Time::duration pause{};
   };
+  class Batch;
 
-  std::deque<Waiting> waiting_;
-  std::set<RunId> taken_;
+  std::map<RunId, Attempt> attempts_;
+  std::vector<RunId> order_;  // The most urgent first. Some may have finished.
+  std::map<MessageId, Sent> sent_;
+  std::map<NodeId, std::size_t> unanswered_;
   std::map<RunId, Failed> failed_;
+  std::uint64_t numbers_ = 0;
 };
 
 }  // namespace tine

@@ -10,7 +10,8 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxQueued = 4096;
 constexpr std::size_t kMaxQueuedUploads = 16;  // Each holds a few MiB.
-constexpr std::size_t kMaxQueuedRepairs = 64;  // Every lane of every steward.
+// All that each shard's steward and one deputy may send.
+constexpr std::size_t kMaxQueuedRepairs = 2 * RunTable::kShards * RepairQueue::kMessagesPerHolder;
 
 }  // namespace
 

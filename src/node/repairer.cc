@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/repair_batch.h"
+#include "run/run_id.h"
 
 namespace tine {
 namespace {
@@ -10,51 +10,69 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kLeastPause = 250ms;
-constexpr auto kBusyInterval = 1250ms;
+constexpr auto kBusyInterval = 1500ms;
 constexpr auto kQuietInterval = 60s;
 // After its lease has run out, a node has this long to come back before its copies are made elsewhere.
 constexpr auto kAbsenceGrace = 3s;
 // Runs that were being settled when a node went show up a little later.
 constexpr auto kVigilance = kAbsenceGrace + 10s;
-// Shards do not fall evenly, and the steward with the most must not be the last to finish.
-constexpr std::size_t kLanesPerShard = 4;
-constexpr std::size_t kMostLanes = kLanesPerShard * RunTable::kShards;
+
+// If the entry has changed meanwhile, its copies may only have moved, and the nodes that were asked have let go.
+void Complain(RunTable& table, const RunRepair& repair) {
+  const RunId run = repair.before().entry.id;
+  if (!repair.file_lost()) return spdlog::debug("run {}: cannot repair it yet: {}", ToString(run), repair.trouble());
+  const Result<StoredEntry> current = table.Read(run);
+  if (current && current->revision == repair.before().revision) {
+    spdlog::error("run {}: one of its files is lost on all its holders; run the job again", ToString(run));
+  }
+}
 
 }  // namespace
 
-Repairer::Repairer(const Catalog& catalog)
-    : catalog_(catalog), lanes_(kMostLanes, kMostLanes), thread_(std::bind_front(&Repairer::Run, this)) {}
+Repairer::Repairer(const Catalog& catalog) : catalog_(catalog), thread_(std::bind_front(&Repairer::Run, this)) {}
 
-Repairer::~Repairer() { stop_lanes_.request_stop(); }
-
-void Repairer::Run(const std::stop_token& stop) {
-  for (std::chrono::nanoseconds pause = 1h; wakeup_.Sleep(pause, stop) && Sleep(kLeastPause, stop);) pause = Round();
+void Repairer::OnViewChanged() {
+  const MutexLock lock(inbox_->mutex);
+  inbox_->view_changed = true;
+  inbox_->wakeup.Ring();
 }
 
-std::chrono::nanoseconds Repairer::Round() {
+void Repairer::Run(const std::stop_token& stop) {
+  for (Deadline next_survey = After(1h); inbox_->wakeup.Sleep(next_survey - After(0s), stop);) {
+    Replies replies;
+    {
+      const MutexLock lock(inbox_->mutex);
+      replies.swap(inbox_->replies);
+      if (std::exchange(inbox_->view_changed, false)) next_survey = std::min(next_survey, After(kLeastPause));
+    }
+    for (const auto& [message, reply] : replies) queue_.OnReply(message, reply, *catalog_.peers.view());
+    if (Passed(next_survey)) next_survey = After(Survey());
+    SendMessages();
+    // One write at a time, so that holders are kept busy in between.
+    if (const std::vector<RunRepair> finished = queue_.TakeFinished(); !finished.empty()) {
+      Commit(finished);
+      inbox_->wakeup.Ring();
+    }
+  }
+}
+
+std::chrono::nanoseconds Repairer::Survey() {
   const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
   const ClusterView last = std::exchange(last_view_, *view);
   const bool changed = last.live != view->live || last.inactive != view->inactive || last.hosts != view->hosts;
   if (changed) vigilant_until_ = After(kVigilance);
-  std::set<NodeId> lost = TrackAbsences(*view, After(0s));
+  const std::set<NodeId> lost = TrackAbsences(*view, After(0s));
   const auto [shards, seniors] = RepairDutyOf(*view, catalog_.peers.self());
   const bool is_on_call = !seniors.empty() && !Passed(vigilant_until_);
   if (is_on_call) catalog_.peers.Tell(seniors, Ping());  // Which is how silence is found.
   Result<std::vector<StoredEntry>> runs;
   if (!shards.empty()) runs = catalog_.table.List(shards, RunTable::Scope::kAll);
 
-  const std::lock_guard lock(mutex_);
-  lost_ = std::move(lost);
   if (changed) queue_.ForgetFailures();
   if (!runs) return kBusyInterval;
-  const std::size_t needy = queue_.Plan(*runs, *view, lost_, After(0s));
-  backlog_ = needy;
-  while (busy_lanes_ < std::min(kLanesPerShard * shards.size(), needy) &&
-         lanes_.Post(std::bind_front(&Repairer::Work, this))) {
-    ++busy_lanes_;
-  }
+  backlog_ = queue_.Plan(*runs, *view, lost, After(0s));
   if (shards.empty() && !is_on_call) return 1h;
-  return needy > 0 || !Passed(vigilant_until_) ? kBusyInterval : kQuietInterval;
+  return backlog_ > 0 || !Passed(vigilant_until_) ? kBusyInterval : kQuietInterval;
 }
 
 std::set<NodeId> Repairer::TrackAbsences(const ClusterView& view, Deadline now) {
@@ -70,21 +88,34 @@ std::set<NodeId> Repairer::TrackAbsences(const ClusterView& view, Deadline now) 
   return lost;
 }
 
-void Repairer::Work() {
-  while (!stop_lanes_.stop_requested()) {
-    std::unique_lock lock(mutex_);
-    const std::vector<RunId> batch = queue_.TakeBatch();
-    if (batch.empty()) {
-      --busy_lanes_;
-      return;
-    }
-    const std::set<NodeId> lost = lost_;
-    lock.unlock();
-    const Result<std::set<RunId>> sound = RepairBatch(catalog_, batch, lost, stop_lanes_.get_token());
-    if (!sound) spdlog::warn("cannot repair {} runs yet: {}", batch.size(), sound.error().message);
-    lock.lock();
-    for (const RunId run : batch) queue_.OnDone(run, sound && sound->contains(run), After(0s));
+void Repairer::SendMessages() {
+  for (RepairQueue::Message& message : queue_.TakeMessages()) {
+    const auto post = [inbox = inbox_, id = message.id](const std::vector<Bytes>& replies) {
+      const MutexLock lock(inbox->mutex);
+      inbox->replies.emplace_back(id, DecodeReply<MendRuns::Reply>(replies.front()));
+      inbox->wakeup.Ring();
+    };
+    catalog_.peers.Scatter({&message.holder, 1}, std::move(message.request), post);
   }
+}
+
+void Repairer::Commit(const std::vector<RunRepair>& finished) {
+  std::vector<StoredEntry> outcomes;
+  for (const RunRepair& repair : finished) {
+    if (auto entry = repair.Outcome()) outcomes.push_back({*std::move(entry), repair.before().revision});
+  }
+  const Result<std::set<RunId>> written = catalog_.table.Replace(std::move(outcomes));
+  for (const RunRepair& repair : finished) {
+    const RunEntry& before = repair.before().entry;
+    if (written && written->contains(before.id)) {
+      catalog_.peers.Tell(Relieved(before, *repair.Outcome()), ReviewRun{before.id});
+      continue;
+    }
+    queue_.PutOff(before.id, After(0s));
+    if (written) Complain(catalog_.table, repair);
+  }
+  if (!written) return spdlog::warn("cannot repair {} runs yet: {}", finished.size(), written.error().message);
+  spdlog::info("repaired {} runs, and put off {}", written->size(), finished.size() - written->size());
 }
 
 }  // namespace tine

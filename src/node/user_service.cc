@@ -265,7 +265,8 @@ Result<CountDuties::Reply> UserService::Serve(const std::string& /*user*/, Count
   CountDuties::Reply duties;
   for (const auto& [entry, revision] : TRY(catalog_.table.ListAll())) {
     duties.runs_led += entry.stage < RunStage::kSettled && is_named(entry.lead.node);
-    duties.runs_held += std::ranges::any_of(entry.Holders(), is_named);
+    const bool logs_there = entry.log && std::ranges::any_of(entry.log->replicas, is_named, &Member::node);
+    duties.runs_held += logs_there || std::ranges::any_of(entry.Holders(), is_named);
   }
   return duties;
 }
