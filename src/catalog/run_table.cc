@@ -19,8 +19,9 @@ std::string Key(RunTable::Scope scope, RunId run) {
   return ShardPrefix(scope, std::to_underlying(run) % RunTable::kShards) + ToString(run);
 }
 
-Result<StoredEntry> Parse(const etcd::Entry& found) {
-  return StoredEntry{TRY(DecodeEntry(AsBytes(found.value))), found.modified};
+std::optional<RunEntry> Sound(const std::optional<etcd::Entry>& found) {
+  Result<RunEntry> entry = DecodeEntry(AsBytes(found ? found->value : ""));
+  return entry ? std::optional(*std::move(entry)) : std::nullopt;
 }
 
 Result<etcd::Transaction> CompareAndSet(const RunEntry& entry, etcd::Revision basis) {
@@ -39,19 +40,46 @@ Result<etcd::Transaction> CompareAndSet(const RunEntry& entry, etcd::Revision ba
 
 }  // namespace
 
-Result<StoredEntry> RunTable::Read(RunId run) { return std::move(TRY(Read(std::span(&run, 1))).front()); }
+Result<StoredEntry> RunTable::Parse(const etcd::Entry& found, std::optional<RunId> run) {
+  Result<RunEntry> entry = DecodeEntry(AsBytes(found.value));
+  if (entry) return StoredEntry{*std::move(entry), found.modified};
+
+  // The wrong byte is in the key or in the value, so one of the two still names the run.
+  std::set<RunId> suspects;
+  if (run) suspects.insert(*run);
+  if (const std::optional<RunId> named = ParseRunId(found.key.substr(found.key.rfind('/') + 1)))
+    suspects.insert(*named);
+  if (const Result<RunEntry> unchecked = DecodeEntry(AsBytes(found.damaged.value_or(""))))
+    suspects.insert(unchecked->id);
+  const MutexLock lock(mutex_);
+  unreadable_.merge(suspects);
+  if (!found.damaged) return Fail(ErrorKind::kUnavailable, "{}", entry.error().message);
+  return Fail(ErrorKind::kUnavailable,
+              "the run's entry in etcd is damaged; it is mended once one of its holders is up");
+}
+
+Result<StoredEntry> RunTable::Read(RunId run) {
+  const std::optional<etcd::Entry> found = TRY(store_.Read(Key(kAll, run)));
+  return found ? Parse(*found, run) : StoredEntry{{.id = run}};
+}
 
 Result<std::vector<StoredEntry>> RunTable::Read(std::span<const RunId> runs) {
   std::vector<StoredEntry> entries;
-  while (entries.size() < runs.size()) {
-    const auto batch = runs.subspan(entries.size(), std::min(kReadsPerTransaction, runs.size() - entries.size()));
+  while (!runs.empty()) {
+    const auto batch = runs.first(std::min(kReadsPerTransaction, runs.size()));
+    runs = runs.subspan(batch.size());
     etcd::Transaction reads;
     for (const RunId run : batch) reads.then.emplace_back(etcd::Get{Key(kAll, run)});
     const etcd::Outcome outcome = TRY(store_.Commit(reads));
-    auto next = outcome.entries.begin();
+    const bool any_damaged =
+        std::ranges::any_of(outcome.entries, [](const auto& one) { return one.damaged.has_value(); });
     for (const RunId run : batch) {
-      const bool present = next != outcome.entries.end() && next->key == Key(kAll, run);
-      entries.push_back(present ? TRY(Parse(*next++)) : StoredEntry{{.id = run}});
+      const auto listed = std::ranges::find(outcome.entries, Key(kAll, run), &etcd::Entry::key);
+      std::optional<etcd::Entry> found = listed == outcome.entries.end() ? std::nullopt : std::optional(*listed);
+      // A damaged key does not say which of the reads found it.
+      if (any_damaged && (!found || found->damaged)) found = TRY(store_.Read(Key(kAll, run)));
+      Result<StoredEntry> entry = found ? Parse(*found, run) : StoredEntry{{.id = run}};
+      if (entry) entries.push_back(*std::move(entry));
     }
   }
   return entries;
@@ -63,7 +91,6 @@ Result<std::vector<StoredEntry>> RunTable::List(std::span<const unsigned> shards
   const etcd::Outcome outcome = TRY(store_.Commit(reads));
   std::vector<StoredEntry> entries;
   for (const etcd::Entry& found : outcome.entries) {
-    // One entry that we cannot read must not hide all the others.
     if (Result<StoredEntry> entry = Parse(found)) entries.push_back(*std::move(entry));
   }
   return entries;
@@ -83,7 +110,7 @@ Result<StoredEntry> RunTable::Update(StoredEntry known, const Change& change) {
     const etcd::Outcome outcome = TRY(store_.Commit(TRY(CompareAndSet(next, known.revision))));
     if (outcome.succeeded) return StoredEntry{std::move(next), outcome.revision};
     if (outcome.entries.empty()) return NoSuchRun(ToString(next.id));
-    known = TRY(Parse(outcome.entries.front()));
+    known = TRY(Parse(outcome.entries.front(), next.id));
   }
 }
 
@@ -106,6 +133,33 @@ Result<std::set<RunId>> RunTable::Replace(std::vector<StoredEntry> entries) {
   std::set<RunId> written;
   for (const StoredEntry& stored : entries) written.insert(stored.entry.id);
   return written;
+}
+
+std::set<RunId> RunTable::TakeUnreadable() {
+  const MutexLock lock(mutex_);
+  return std::exchange(unreadable_, {});
+}
+
+Result<std::optional<etcd::Revision>> RunTable::Mend(RunId run) {
+  // In this order, so that a write between the two reads makes the one below fail.
+  const std::optional<etcd::Entry> main = TRY(store_.Read(Key(kAll, run)));
+  const std::optional<etcd::Entry> listing = TRY(store_.Read(Key(kUnsettled, run)));
+  // With its checksum right, it is another version's, and not ours to replace.
+  if (main && !main->damaged) TRY(DecodeEntry(AsBytes(main->value)));
+  if (!(main && main->damaged) && !(listing && listing->damaged)) return std::nullopt;
+
+  std::optional<RunEntry> sound = Sound(main);
+  if (!sound) sound = Sound(listing);
+  if (sound) {
+    ++sound->version;
+    TRY(Replace({{*std::move(sound), main ? main->modified : 0}}));
+  } else if (main) {
+    return main->modified;
+  } else {
+    // There is no such run: this is another's listing, with a wrong byte in its key.
+    TRY(store_.Commit({{{Key(kUnsettled, run), listing->modified}}, {etcd::Delete{Key(kUnsettled, run)}}}));
+  }
+  return std::nullopt;
 }
 
 }  // namespace tine

@@ -4,12 +4,16 @@
 #include <set>
 #include <span>
 
+#include "base/mutex.h"
 #include "catalog/run_entry.h"
 #include "etcd/key_value_store.h"
 
 namespace tine {
 
 // The runs in etcd. Every write is a compare-and-set of one run's entry. Thread-safe; calls block.
+//
+// An entry that cannot be read is never taken for an absent one, and never hides the others. A call for that run alone
+// fails with kUnavailable. One for many leaves it out. Either way it is kept for TakeUnreadable.
 class RunTable {
  public:
   // Runs are spread over shards, each of which can be listed alone.
@@ -25,7 +29,7 @@ class RunTable {
 
   // If etcd has no such run, the revision is 0.
   Result<StoredEntry> Read(RunId run);
-  // The same, in order.
+  // The same, in order, for those that can be read.
   Result<std::vector<StoredEntry>> Read(std::span<const RunId> runs);
   Result<std::vector<StoredEntry>> List(std::span<const unsigned> shards, Scope scope);
   // Every shard, tombstones and all.
@@ -39,8 +43,18 @@ class RunTable {
   // the entries are no larger than one may be.
   Result<std::set<RunId>> Replace(std::vector<StoredEntry> entries);
 
+  // The runs whose entries could not be read since the last call.
+  std::set<RunId> TakeUnreadable();
+  // An unsettled run's entry is stored twice, and this mends either from the other. If it is still damaged, returns the
+  // revision on top of which one of the run's holders can put it back.
+  Result<std::optional<etcd::Revision>> Mend(RunId run);
+
  private:
+  Result<StoredEntry> Parse(const etcd::Entry& found, std::optional<RunId> run = {});
+
   etcd::KeyValueStore& store_;
+  Mutex mutex_;
+  std::set<RunId> unreadable_ GUARDED_BY(mutex_);
 };
 
 }  // namespace tine

@@ -2,6 +2,7 @@
 
 #include "catalog/example_cluster.h"
 #include "etcd/memory_store.h"
+#include "etcd/sealed_store.h"
 
 namespace tine {
 namespace {
@@ -65,6 +66,48 @@ TEST(RunTable, ReplacesOnlyTheEntriesThatHaveNotChanged) {
   ASSERT_TRUE(table.Update(entries[0], MoveTo(RunStage::kRemoved)));
   EXPECT_THAT(*table.Replace(entries), ElementsAre(RunId{2}));
   EXPECT_EQ(table.Read(RunId{1})->entry.stage, RunStage::kRemoved);
+}
+
+class DamagedRunTable : public testing::Test {
+ protected:
+  void Damage(const std::string& key) {
+    std::string value = (*raw_.Read(key))->value;
+    value[value.size() / 2] ^= 1;
+    ASSERT_TRUE(raw_.Commit({.then = {etcd::Put{key, value}}}));
+  }
+
+  etcd::MemoryStore raw_;
+  etcd::SealedStore store_{raw_};
+  RunTable table_{store_};
+};
+
+TEST_F(DamagedRunTable, AnUnreadableEntryIsReportedAndIsNeitherAbsentNorInTheWay) {
+  constexpr RunId kOther{17};
+  for (const RunId run : {kRun, kOther}) ASSERT_TRUE(table_.Update({{.id = run}}, MoveTo(RunStage::kSettled)));
+  Damage("/tine/runs/1/000000000009");
+
+  EXPECT_THAT(*table_.ListAll(), SizeIs(1));
+  EXPECT_THAT(table_.TakeUnreadable(), ElementsAre(kRun));
+  EXPECT_EQ(table_.Read(kRun).error().kind, ErrorKind::kUnavailable);
+  EXPECT_EQ(table_.Update({{.id = kRun}}, MoveTo(RunStage::kOpen)).error().kind, ErrorKind::kUnavailable);
+  const std::vector<StoredEntry> both = *table_.Read(std::array{kRun, kOther});
+  ASSERT_THAT(both, SizeIs(1));
+  EXPECT_EQ(both[0].entry.id, kOther);
+
+  const std::optional<etcd::Revision> damaged = *table_.Mend(kRun);
+  ASSERT_TRUE(damaged);
+  ASSERT_TRUE(table_.Update({{.id = kRun}, *damaged}, MoveTo(RunStage::kRecorded)));
+  EXPECT_THAT(*table_.ListAll(), SizeIs(2));
+}
+
+TEST_F(DamagedRunTable, EitherCopyOfAnUnsettledEntryMendsTheOther) {
+  ASSERT_TRUE(table_.Update({{.id = kRun}}, MoveTo(RunStage::kRecorded)));
+  for (const char* key : {"/tine/runs/1/000000000009", "/tine/unsettled/1/000000000009"}) {
+    Damage(key);
+    EXPECT_EQ(*table_.Mend(kRun), std::nullopt);
+    EXPECT_EQ(table_.Read(kRun)->entry.stage, RunStage::kRecorded);
+    EXPECT_THAT(*table_.List(kItsShard, RunTable::Scope::kUnsettled), SizeIs(1));
+  }
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "catalog/weight_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <charconv>
 
@@ -18,6 +20,7 @@ std::uint32_t Parse(const std::string& text) {
 
 Result<std::uint32_t> WeightTable::Of(const std::string& user) {
   const std::optional<etcd::Entry> found = TRY(store_.Read(kPrefix + user));
+  if (found && found->damaged) spdlog::error("{}'s weight in etcd is damaged, and counts as 1; set it again", user);
   return found ? Parse(found->value) : kDefault;
 }
 
@@ -30,7 +33,9 @@ Result<Weights> WeightTable::Change(const Weights& changes) {
   }
   Weights weights;
   const etcd::Outcome all = TRY(store_.List(kPrefix));
-  for (const etcd::Entry& found : all.entries) weights[found.key.substr(kPrefix.size())] = Parse(found.value);
+  for (const etcd::Entry& found : all.entries) {
+    if (!found.damaged) weights[found.key.substr(kPrefix.size())] = Parse(found.value);
+  }
   return weights;
 }
 

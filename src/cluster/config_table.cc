@@ -18,6 +18,8 @@ std::optional<ClusterConfig> ConfigTable::Parse(std::string_view value) {
 
 Result<ClusterConfig> ConfigTable::Read() {
   const etcd::Entry found = TRY(store_.Read(etcd::kConfigKey)).value_or(etcd::Entry());
+  // A node that has been told of a change puts it back as soon as its watch shows the damage.
+  if (found.damaged) return Fail(ErrorKind::kUnavailable, "etcd's copy of the configuration is damaged; try again");
   const std::optional<ClusterConfig> stored = Parse(found.value);
   return stored && stored->generation >= initial_.generation ? *stored : initial_;
 }

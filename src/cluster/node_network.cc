@@ -8,6 +8,7 @@
 #include "cluster/config_table.h"
 #include "etcd/client.h"
 #include "etcd/member.h"
+#include "etcd/sealed_store.h"
 #include "memory/budget.h"
 
 namespace tine {
@@ -46,24 +47,32 @@ Result<std::unique_ptr<NodeNetwork>> NodeNetwork::Open(const NodeConfig& config)
   options.max_queued_bytes = std::min(options.max_queued_bytes, config.memory_bytes / 4);
   network->transport_ = TRY(TlsTransport::Open(std::move(options), credentials));
   network->transport_->ServeProbes(std::bind_front(&NodeNetwork::Status, network.get()));
-  network->client_ = std::make_unique<etcd::Client>(cluster.etcd, credentials, cluster.lease, cluster.nodes.size());
+  network->client_ = std::make_unique<etcd::Client>(cluster.etcd, credentials, cluster.lease, cluster.nodes.size(),
+                                                    std::bind_front(&NodeNetwork::OnDisagreement, network.get()));
+  network->store_ = std::make_unique<etcd::SealedStore>(*network->client_);
   network->transport_->Listen(Channel::kEtcd, [self = network.get()](NodeId from, const Bytes& message) {
-    if (const std::shared_ptr<etcd::Member> member = self->member()) member->OnMessage(from, message);
+    const std::shared_ptr<etcd::Member> member = self->member();
+    if (member) message.empty() ? member->AuditSoon() : member->OnMessage(from, message);
   });
   network->membership_ = std::make_unique<etcd::Membership>(
-      *network->client_,
-      etcd::MembershipOptions{config.id, cluster.lease, cluster.EtcdPosition(config.id).has_value()});
+      *network->store_, etcd::MembershipOptions{config.id, cluster.lease, cluster.EtcdPosition(config.id).has_value()});
   network->membership_->OnConfig(std::bind_front(&NodeNetwork::OnConfig, network.get()));
   network->transport_->SetNodes(cluster.nodes, Removed(cluster));
   TRY(network->TakeSeat(cluster));
   return network;
 }
 
+// An empty message asks a member to audit itself.
+void NodeNetwork::OnDisagreement(NodeId member) {
+  spdlog::warn("the member of etcd on {} and another contradict each other", ToString(member));
+  transport_->Send(member, Channel::kEtcd, {});
+}
+
 void NodeNetwork::OnConfig(std::string_view value) {
   const std::optional<ClusterConfig> cluster = ConfigTable::Parse(value);
   const std::uint64_t generation = cluster ? cluster->generation : 0;
   // etcd has been founded afresh, or restored from a member that lagged.
-  if (generation < config_.cluster.generation) std::ignore = ConfigTable(*client_, {}).Write(config_.cluster);
+  if (generation < config_.cluster.generation) std::ignore = ConfigTable(*store_, {}).Write(config_.cluster);
   if (generation <= config_.cluster.generation) return;
   const Result<> applied = Apply(*cluster);
   if (applied) spdlog::info("the cluster's configuration is at generation {}", generation);
@@ -120,7 +129,7 @@ bool NodeNetwork::removed() const {
   return config_.cluster.state(config_.id) == NodeState::kRemoved;
 }
 
-etcd::KeyValueStore& NodeNetwork::store() { return *client_; }
+etcd::KeyValueStore& NodeNetwork::store() { return *store_; }
 
 void NodeNetwork::Start() {
   transport_->Start();

@@ -38,6 +38,7 @@ class NodeNetwork {
 
  private:
   NodeNetwork(NodeConfig config, Credentials credentials);
+  void OnDisagreement(NodeId member);
   void OnConfig(std::string_view value);
   Result<> Apply(const ClusterConfig& cluster);
   Result<> TakeSeat(const ClusterConfig& cluster);
@@ -47,6 +48,7 @@ class NodeNetwork {
   const Credentials credentials_;
   std::unique_ptr<TlsTransport> transport_;
   std::unique_ptr<etcd::Client> client_;
+  std::unique_ptr<etcd::KeyValueStore> store_;
   std::unique_ptr<etcd::Membership> membership_;
 
   mutable std::mutex mutex_;  // Only the membership's handler changes these.

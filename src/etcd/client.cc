@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "etcd/gateway.h"
+#include "etcd/cross_check.h"
 #include "etcd/gateway_json.h"
 #include "etcd/prefix_watch.h"
 
@@ -18,10 +18,11 @@ std::size_t FirstMember(const std::vector<MemberAddress>& members, NodeId self) 
 }  // namespace
 
 Client::Client(const std::vector<MemberAddress>& members, const Credentials& credentials, std::chrono::seconds lease,
-               std::size_t nodes)
+               std::size_t nodes, std::function<void(NodeId)> on_disagreement)
     : self_(std::get<NodeId>(credentials.identity())),
       renewal_patience_(std::chrono::milliseconds(lease) / 4),
-      gateway_(std::make_unique<Gateway>(members, FirstMember(members, self_), credentials, nodes)) {}
+      gateway_(std::make_unique<Gateway>(members, FirstMember(members, self_), credentials, nodes)),
+      check_(std::make_unique<CrossCheck>(*gateway_, std::move(on_disagreement))) {}
 
 void Client::SetMembers(const std::vector<MemberAddress>& members) {
   gateway_->SetMembers(members, FirstMember(members, self_));
@@ -29,15 +30,7 @@ void Client::SetMembers(const std::vector<MemberAddress>& members) {
 
 Client::~Client() = default;
 
-Result<Outcome> Client::Commit(const Transaction& transaction) {
-  const auto reads = [](const Operation& operation) { return std::holds_alternative<Get>(operation); };
-  const bool only_reads =
-      std::ranges::all_of(transaction.then, reads) && std::ranges::all_of(transaction.otherwise, reads);
-  // A compare-and-set cannot take effect twice.
-  const bool repeatable = only_reads || !transaction.conditions.empty();
-  const auto repeat = repeatable ? Gateway::Repeat::kAlways : Gateway::Repeat::kIfNoEffect;
-  return ToOutcome(TRY(gateway_->Call("kv/txn", ToJson(transaction), repeat)));
-}
+Result<Outcome> Client::Commit(const Transaction& transaction) { return TRY(check_->Commit(transaction)).outcome; }
 
 Result<LeaseId> Client::GrantLease(std::chrono::seconds time_to_live) {
   const Json response = TRY(gateway_->Call("lease/grant", {{"TTL", time_to_live.count()}}, Gateway::Repeat::kAlways));
@@ -52,7 +45,7 @@ Result<> Client::RenewLease(LeaseId lease) {
 }
 
 std::unique_ptr<Watch> Client::WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) {
-  return std::make_unique<PrefixWatch>(*gateway_, std::move(prefix), std::move(handler));
+  return std::make_unique<PrefixWatch>(*gateway_, *check_, std::move(prefix), std::move(handler));
 }
 
 void Client::Cancel() { gateway_->Cancel(); }

@@ -9,16 +9,17 @@
 
 namespace tine::etcd {
 
+class CrossCheck;
 class Gateway;
 
 // The KeyValueStore of a real node: etcd 3.4, through its JSON gateway, over mutual TLS. Nodes spread themselves over
-// the members by their ids, and move on when one fails.
+// the members by their ids, and move on when one fails. What one member answers, a second confirms: see CrossCheck.
 class Client final : public KeyValueStore {
  public:
   // `credentials` are a node's. Connects when it is first used. A renewal gives up on a silent member so soon that it
-  // can try three before a `lease` runs out.
+  // can try three before a `lease` runs out. `on_disagreement` is told of each member that another contradicts.
   Client(const std::vector<MemberAddress>& members, const Credentials& credentials, std::chrono::seconds lease,
-         std::size_t nodes = 1);
+         std::size_t nodes = 1, std::function<void(NodeId)> on_disagreement = {});
   ~Client() override;
 
   Result<Outcome> Commit(const Transaction& transaction) override;
@@ -34,6 +35,7 @@ class Client final : public KeyValueStore {
   const NodeId self_;
   const std::chrono::milliseconds renewal_patience_;
   std::unique_ptr<Gateway> gateway_;
+  std::unique_ptr<CrossCheck> check_;
 };
 
 }  // namespace tine::etcd

@@ -11,16 +11,15 @@ namespace {
 
 using std::chrono::milliseconds;
 
-constexpr milliseconds kPersistence{3500};  // After this, a call makes no new attempt.
-constexpr milliseconds kFirstPause{10};     // After each round of the members. It doubles.
+constexpr milliseconds kFirstPause{10};  // After each round of the members. It doubles.
 constexpr milliseconds kLongestPause{160};
 constexpr milliseconds kLeastPatience{400};
 // A client that gives up on a member costs another a handshake. If all do so too often, etcd does nothing else.
 constexpr milliseconds kPatiencePerClient{4};
 constexpr milliseconds kJitterPerClient{2};
 constexpr int kMostJitters = 4;
-constexpr milliseconds kMemory{10'000};  // Of a slow call.
-constexpr std::size_t kMaxIdleConnections = 4;
+constexpr milliseconds kMemory{10'000};         // Of a slow call.
+constexpr std::size_t kMaxIdleConnections = 4;  // To each member.
 
 std::vector<MemberAddress> Shuffled(std::vector<MemberAddress> members, std::size_t first) {
   std::swap(members.front(), members[first % members.size()]);
@@ -39,40 +38,50 @@ void Gateway::SetMembers(std::vector<MemberAddress> members, std::size_t first) 
   const std::lock_guard lock(mutex_);
   if (std::ranges::is_permutation(members, members_)) return;
   members_ = Shuffled(std::move(members), first);
-  current_ = 0;
   idle_.clear();
-  std::exchange(abandon_current_, {}).request_stop();
+  std::exchange(abandon_first_, {}).request_stop();
 }
 
 milliseconds Gateway::Jitter() const {
   return milliseconds(std::random_device()() % (kJitterPerClient.count() * clients_));
 }
 
-std::size_t Gateway::CountMembers() {
+std::vector<NodeId> Gateway::members() {
   const std::lock_guard lock(mutex_);
-  return members_.size();
+  std::vector<NodeId> nodes;
+  nodes.reserve(members_.size());
+  for (const MemberAddress& member : members_) nodes.push_back(member.node);
+  return nodes;
 }
 
 Result<Json> Gateway::Call(std::string_view method, const Json& request, Repeat repeat, const std::stop_token& stop,
                            milliseconds patience) {
+  return TRY(Ask(method, request, repeat, stop, {}, kPersistence, patience)).response;
+}
+
+Result<Gateway::Answer> Gateway::Ask(std::string_view method, const Json& request, Repeat repeat,
+                                     const std::stop_token& stop, std::span<const NodeId> except,
+                                     milliseconds persistence, milliseconds patience) {
   const EitherStop stopped(stop, cancel_.get_token());
-  const std::size_t members = CountMembers();
-  const Deadline give_up = After(kPersistence);
+  const std::size_t members = this->members().size();
+  const Deadline give_up = After(persistence);
   const milliseconds first_patience = repeat == Repeat::kAlways && members > 1 ? FirstPatience() : patience;
   milliseconds pause = kFirstPause;
   for (std::size_t attempts = 1; !stopped.token().stop_requested(); ++attempts) {
     // It doubles after two members, since the first two may be a paused one and one that waits for an election.
     const milliseconds allowed =
         std::min(first_patience * (1 << std::min<std::size_t>((attempts - 1) / 2, 3)), patience);
-    Result<Line> line = Open(stopped.token(), allowed);
+    Result<Line> line = Open(stopped.token(), allowed, except);
     const Deadline began = std::chrono::steady_clock::now();
     Refusal refusal{line ? Error() : line.error(), /*harmless=*/true};
     if (line) {
       Result<Json> response = line->connection->Call(method, request, allowed, stopped.token());
       const std::optional<Refusal> refused = response ? ToRefusal(*response) : Refusal{response.error()};
       if (!refused || refused->error.kind != ErrorKind::kUnavailable) {
+        const NodeId member = line->member;
         Keep(*std::move(line), std::chrono::steady_clock::now() - began);
-        return refused ? std::unexpected(refused->error) : std::move(response);
+        if (refused) return std::unexpected(refused->error);
+        return Answer{member, *std::move(response)};
       }
       if (stopped.token().stop_requested()) break;
       Abandon(line->member);
@@ -90,13 +99,17 @@ Result<Json> Gateway::Call(std::string_view method, const Json& request, Repeat 
   return Fail(ErrorKind::kCancelled, "the node is stopping");
 }
 
-Result<Gateway::Line> Gateway::Open(const std::stop_token& stop, milliseconds patience) {
+Result<Gateway::Line> Gateway::Open(const std::stop_token& stop, milliseconds patience,
+                                    std::span<const NodeId> except) {
   std::unique_lock lock(mutex_);
-  const MemberAddress member = members_[current_];
-  Line line{.member = member.node, .abandoned = abandon_current_.get_token()};
-  while (!idle_.empty()) {
-    line.connection = std::move(idle_.back());
-    idle_.pop_back();
+  const auto found = std::ranges::find_if(
+      members_, [&](const MemberAddress& one) { return std::ranges::count(except, one.node) == 0; });
+  if (found == members_.end()) return Fail(ErrorKind::kUnavailable, "it has no other member");
+  const MemberAddress member = *found;
+  Line line{.member = member.node, .abandoned = abandon_first_.get_token()};
+  for (auto& idle = idle_[member.node]; !idle.empty();) {
+    line.connection = std::move(idle.back());
+    idle.pop_back();
     if (line.connection->Reusable()) return line;
   }
   const Deadline not_before = next_dial_;
@@ -110,12 +123,14 @@ Result<Gateway::Line> Gateway::Open(const std::stop_token& stop, milliseconds pa
 
 void Gateway::Abandon(NodeId member) {
   const std::lock_guard lock(mutex_);
-  if (member != members_[current_].node) return;
-  current_ = (current_ + 1) % members_.size();
+  idle_.erase(member);
+  const auto found = std::ranges::find(members_, member, &MemberAddress::node);
+  const bool was_first = found == members_.begin();
+  if (found == members_.end() || (!was_first && found + 1 == members_.end())) return;
+  std::rotate(found, found + 1, members_.end());
   next_dial_ = After(Jitter() * failures_);
   failures_ = std::min(failures_ + 1, kMostJitters);
-  idle_.clear();
-  std::exchange(abandon_current_, {}).request_stop();
+  if (was_first) std::exchange(abandon_first_, {}).request_stop();
 }
 
 milliseconds Gateway::FirstPatience() {
@@ -127,8 +142,10 @@ void Gateway::Keep(Line line, Deadline::duration took) {
   const std::lock_guard lock(mutex_);
   failures_ = 0;
   if (took > slowest_ || Passed(slowest_until_)) slowest_ = took, slowest_until_ = After(kMemory);
-  if (line.member == members_[current_].node && idle_.size() < kMaxIdleConnections)
-    idle_.push_back(std::move(line.connection));
+  const bool is_member = std::ranges::count(members_, line.member, &MemberAddress::node) > 0;
+  if (is_member && idle_[line.member].size() < kMaxIdleConnections) {
+    idle_[line.member].push_back(std::move(line.connection));
+  }
 }
 
 }  // namespace tine::etcd

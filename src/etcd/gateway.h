@@ -1,7 +1,10 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
+#include <nlohmann/json.hpp>
+#include <span>
 #include <stop_token>
 #include <vector>
 
@@ -10,20 +13,26 @@
 namespace tine::etcd {
 
 // Calls to whichever member of etcd answers. It stays with one member, and keeps a few connections to it, until that
-// one fails. Thread-safe.
+// one fails and goes to the back of the line. Thread-safe.
 class Gateway {
  public:
   // When a request that has failed is sent to the next member.
   enum class Repeat { kAlways, kIfNoEffect, kNever };
 
-  // A connection of one's own, and a token that is stopped once the gateway gives up on that member.
+  // A connection of one's own, and a token that is stopped once the gateway gives up on its first member.
   struct Line {
     NodeId member{};
     std::unique_ptr<GatewayConnection> connection;
     std::stop_token abandoned;
   };
 
-  static constexpr std::chrono::milliseconds kPatience{2500};  // With a silent member, by default.
+  struct Answer {
+    NodeId member{};
+    nlohmann::json response;
+  };
+
+  static constexpr std::chrono::milliseconds kPersistence{3500};  // After this, a call makes no new attempt.
+  static constexpr std::chrono::milliseconds kPatience{2500};     // With a silent member, by default.
 
   // Begins with members[first], counted round. The order of the rest is random, so that a failed member's clients
   // spread over the others. `clients`: how many use these members.
@@ -36,12 +45,18 @@ class Gateway {
   // the call may always be repeated, the first members get less than `patience`: a few times what calls lately took.
   Result<nlohmann::json> Call(std::string_view method, const nlohmann::json& request, Repeat repeat,
                               const std::stop_token& stop = {}, std::chrono::milliseconds patience = kPatience);
+  // The same, of any member but those in `except`, and saying which answered.
+  Result<Answer> Ask(std::string_view method, const nlohmann::json& request, Repeat repeat, const std::stop_token& stop,
+                     std::span<const NodeId> except = {}, std::chrono::milliseconds persistence = kPersistence,
+                     std::chrono::milliseconds patience = kPatience);
 
   // For a stream. Tries one member.
-  Result<Line> Open(const std::stop_token& stop, std::chrono::milliseconds patience = kPatience);
-  // Moves on to the next member, unless someone already has. The more fail in a row, the later the next is dialled: a
-  // slow etcd would never catch up with the handshakes of clients that keep giving up on it.
+  Result<Line> Open(const std::stop_token& stop, std::chrono::milliseconds patience = kPatience,
+                    std::span<const NodeId> except = {});
+  // Puts the member last, unless someone already has. The more fail in a row, the later the next is dialled: a slow
+  // etcd would never catch up with the handshakes of clients that keep giving up on it.
   void Abandon(NodeId member);
+  std::vector<NodeId> members();
 
   // A random time to wait before trying again, so that all clients together make about a thousand connections a second.
   std::chrono::milliseconds Jitter() const;
@@ -53,7 +68,6 @@ class Gateway {
  private:
   void Keep(Line line, Deadline::duration took);
   std::chrono::milliseconds FirstPatience();
-  std::size_t CountMembers();
 
   const Credentials credentials_;
   const int clients_;
@@ -61,11 +75,10 @@ class Gateway {
 
   std::mutex mutex_;
   std::vector<MemberAddress> members_;  // In the order in which they are tried.
-  std::size_t current_ = 0;
-  std::stop_source abandon_current_;
+  std::stop_source abandon_first_;
   int failures_ = 0;  // Members abandoned since one last answered.
   Deadline next_dial_;
-  std::vector<std::unique_ptr<GatewayConnection>> idle_;
+  std::map<NodeId, std::vector<std::unique_ptr<GatewayConnection>>> idle_;
   Deadline::duration slowest_{};  // Of the calls that were answered lately.
   Deadline slowest_until_;
 };

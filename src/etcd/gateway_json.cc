@@ -14,6 +14,7 @@ namespace {
 // gRPC's status codes.
 constexpr std::uint64_t kInvalidArgument = 3;
 constexpr std::uint64_t kNotFound = 5;
+constexpr std::uint64_t kOutOfRange = 11;
 
 std::string ToBase64(std::string_view bytes) {
   std::string text((bytes.size() + 2) / 3 * 4, '\0');
@@ -84,6 +85,8 @@ Revision RevisionOf(const Json& response) {
   return static_cast<Revision>(NumberField(Field(response, "header"), "revision"));
 }
 
+std::uint64_t ClusterOf(const Json& response) { return NumberField(Field(response, "header"), "cluster_id"); }
+
 Json KeyRange(const std::string& key, bool prefix) {
   if (!prefix) return {{"key", ToBase64(key)}};
   return {{"key", ToBase64(key.empty() ? std::string{'\0'} : key)}, {"range_end", ToBase64(PrefixEnd(key))}};
@@ -95,6 +98,12 @@ Json ToJson(const Transaction& transaction) {
     conditions.push_back({{"key", ToBase64(key)}, {"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", modified}});
   }
   return {{"compare", conditions}, {"success", ToJson(transaction.then)}, {"failure", ToJson(transaction.otherwise)}};
+}
+
+Json ToJsonAt(std::span<const Get> gets, Revision revision) {
+  Json request = ToJson(Transaction{.then = {gets.begin(), gets.end()}});
+  for (Json& get : request["success"]) get["request_range"]["revision"] = revision;
+  return request;
 }
 
 Outcome ToOutcome(const Json& response) {
@@ -124,10 +133,12 @@ std::optional<Refusal> ToRefusal(const Json& response) {
   const bool of_stream = error.is_object();
   const std::string message = TextField(of_stream ? error : response, "message");
   const std::uint64_t code = of_stream ? NumberField(error, "grpc_code") : NumberField(response, "code");
-  const ErrorKind kind = code == kNotFound          ? ErrorKind::kNotFound
-                         : code == kInvalidArgument ? ErrorKind::kBadInput
-                                                    : ErrorKind::kUnavailable;
+  const ErrorKind kind = code == kNotFound                                 ? ErrorKind::kNotFound
+                         : code == kInvalidArgument || code == kOutOfRange ? ErrorKind::kBadInput
+                                                                           : ErrorKind::kUnavailable;
   return Refusal{{kind, message}, message.ends_with("no leader") || message.ends_with("not supported for learner")};
 }
+
+bool IsFutureRevision(const Error& error) { return error.message.ends_with("is a future revision"); }
 
 }  // namespace tine::etcd

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <span>
 
 #include "etcd/key_value_store.h"
 
@@ -14,10 +15,13 @@ const Json& Field(const Json& object, const char* name);  // Null if there is no
 std::uint64_t NumberField(const Json& object, const char* name);
 std::string TextField(const Json& object, const char* name);
 Revision RevisionOf(const Json& response);
+std::uint64_t ClusterOf(const Json& response);
 
 // The fields `key` and `range_end`.
 Json KeyRange(const std::string& key, bool prefix);
 Json ToJson(const Transaction& transaction);
+// A transaction that reads the keys as they were at `revision`; or, for 0, as they are.
+Json ToJsonAt(std::span<const Get> gets, Revision revision);
 Outcome ToOutcome(const Json& response);
 // The net effect of a watch's `events`, of which there is at least one.
 Changes ToChanges(const Json& events);
@@ -28,5 +32,8 @@ struct Refusal {
 };
 // If that is what `response` is.
 std::optional<Refusal> ToRefusal(const Json& response);
+// Whether a member refused a read because it has not reached the revision. Reads are linearizable, so if another member
+// has, one of the two has diverged.
+bool IsFutureRevision(const Error& error);
 
 }  // namespace tine::etcd

@@ -22,6 +22,8 @@ struct Entry {
   std::string value;
   Revision created = 0;
   Revision modified = 0;
+  // What was found, if it failed a SealedStore's checksum. Then `value` is empty, and `key` may be wrong too.
+  std::optional<std::string> damaged;
   bool operator==(const Entry&) const = default;
 };
 

@@ -20,6 +20,7 @@ constexpr milliseconds kStaleAfter{10'000};
 constexpr milliseconds kRestartPause{300};
 constexpr milliseconds kRestartPauseInTrouble{5000};
 constexpr std::chrono::minutes kAuditInterval{5};
+constexpr std::chrono::seconds kLeastAuditInterval{5};  // An audit reads all that etcd holds.
 // Long enough for the empty members to rejoin, if there is a quorum to let them. It grows each time, so that an etcd
 // which is merely slow to start is not restored for ever.
 constexpr milliseconds kWaitBeforeRestoring{5000};
@@ -244,7 +245,7 @@ Result<> Member::Attend() {
   const Result<> stamped =
       changed || Passed(next_stamp_) ? Restamp(applied ? Phase::kMember : charter_.phase) : Result<>();
   voting_ = applied.has_value();
-  if (applied && Passed(next_audit_)) return Audit();
+  if (applied && Passed(doubted_ ? earliest_audit_ : next_audit_)) return Audit();
   if (applied || !stamped) return stamped;
   const bool may_be_learner = charter_.stamps[options_.self].rejoinings > 0 && !joining_;
   const Result<> asked = may_be_learner ? seat_->AskForPromotion() : Result<>();
@@ -257,7 +258,9 @@ Result<> Member::Attend() {
 }
 
 Result<> Member::Audit() {
+  doubted_ = false;
   next_audit_ = After(kAuditInterval);
+  earliest_audit_ = After(kLeastAuditInterval);
   return seat_->IsCorrupt(revision_) ? Forget("its contents differ from those of the other members") : Result<>();
 }
 

@@ -30,6 +30,8 @@ class Member {
 
   // For what comes in on Channel::kEtcd.
   void OnMessage(NodeId from, const Bytes& message);
+  // A client has seen it contradict another member. If most members differ from it, it is rebuilt from them.
+  void AuditSoon() { doubted_ = true; }
   // One seat has gone to another node, or the last has been added or dropped. Ours is as it was.
   void Reseat(std::vector<MemberAddress> members);
 
@@ -67,6 +69,7 @@ class Member {
   Transport& transport_;
   std::atomic<bool> voting_ = false;
   std::atomic<bool> evicting_ = false;
+  std::atomic<bool> doubted_ = false;
 
   // The thread's own.
   ServerProcess server_;
@@ -74,6 +77,7 @@ class Member {
   Deadline next_start_;
   Deadline next_stamp_;
   Deadline next_audit_;
+  Deadline earliest_audit_;
   std::optional<Deadline> restore_at_;
   std::optional<Bootstrap> joining_;       // While it is a learner that has not yet made its log.
   std::optional<Deadline> promotion_due_;  // While it is a learner.

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "etcd/gateway.h"
+#include "etcd/cross_check.h"
 #include "etcd/gateway_json.h"
 #include "etcd/pause.h"
 
@@ -11,12 +11,12 @@ namespace {
 
 constexpr std::chrono::milliseconds kRetryInterval{100};
 
-std::uint64_t ClusterOf(const Json& response) { return NumberField(Field(response, "header"), "cluster_id"); }
-
 }  // namespace
 
-PrefixWatch::PrefixWatch(Gateway& gateway, std::string prefix, std::function<void(const Changes&)> handler)
+PrefixWatch::PrefixWatch(Gateway& gateway, CrossCheck& check, std::string prefix,
+                         std::function<void(const Changes&)> handler)
     : gateway_(gateway),
+      check_(check),
       prefix_(std::move(prefix)),
       handler_(std::move(handler)),
       thread_([this](const std::stop_token& stop) { Run(stop); }) {}
@@ -30,10 +30,8 @@ void PrefixWatch::Run(const std::stop_token& stop) {
 }
 
 Result<> PrefixWatch::List(const std::stop_token& stop) {
-  const Json response =
-      TRY(gateway_.Call("kv/txn", ToJson({.then = {Get{prefix_, true}}}), Gateway::Repeat::kAlways, stop));
-  Outcome outcome = ToOutcome(response);
-  position_ = {ClusterOf(response), outcome.revision};
+  auto [outcome, cluster] = TRY(check_.Commit({.then = {Get{prefix_, true}}}, stop));
+  position_ = {cluster, outcome.revision};
   handler_({.reset = true, .revision = outcome.revision, .written = std::move(outcome.entries)});
   return {};
 }

@@ -9,6 +9,7 @@
 
 namespace tine::etcd {
 
+class CrossCheck;
 class Gateway;
 
 // Members are told to say this often that a quiet watch is still alive.
@@ -18,7 +19,7 @@ inline constexpr std::chrono::seconds kWatchProgressInterval{4};
 // if the history that it needs is gone.
 class PrefixWatch final : public Watch {
  public:
-  PrefixWatch(Gateway& gateway, std::string prefix, std::function<void(const Changes&)> handler);
+  PrefixWatch(Gateway& gateway, CrossCheck& check, std::string prefix, std::function<void(const Changes&)> handler);
 
  private:
   // How far the handler has been told, and of which founding of etcd.
@@ -32,6 +33,7 @@ class PrefixWatch final : public Watch {
   Result<> Follow(const std::stop_token& stop);
 
   Gateway& gateway_;
+  CrossCheck& check_;
   const std::string prefix_;
   const std::function<void(const Changes&)> handler_;
   std::optional<Position> position_;

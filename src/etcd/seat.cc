@@ -48,7 +48,8 @@ bool Seat::IsCorrupt(Revision revision) {
   if (!ours) return false;
   std::map<Hash, std::size_t> votes;
   for (const MemberAddress& member : Others(options_)) {
-    const Result<Hash> theirs = HashContents(member, revision);
+    Result<Hash> theirs = HashContents(member, revision);
+    if (!theirs && IsFutureRevision(theirs.error())) theirs = Hash();  // Ours has counted writes that it has not.
     if (theirs == *ours) break;
     if (theirs && 2 * ++votes[*theirs] > options_.members.size()) return true;
   }

@@ -39,6 +39,7 @@ class TestEtcd {
     for (std::uint32_t i = 0; i < running_.size(); ++i) CHECK(Eventually([&] { return voting(i); }));
   }
 
+  Member& member(std::uint32_t i) { return *running_[i]->member; }
   bool voting(std::uint32_t i) const { return running_[i]->member->voting(); }
   std::filesystem::path folder(std::uint32_t i) const { return nodes_.folder() / fmt::format("etcd{}", i); }
   const TestNodes& nodes() const { return nodes_; }

@@ -13,6 +13,8 @@ constexpr auto kRoundInterval = 2s;
 constexpr auto kSweepInterval = 30s;
 constexpr auto kLeastPause = 250ms;
 constexpr std::size_t kMaxHints = 1 << 16;
+// A run's results are on the best ranked nodes that were alive at the time. Others find out at their next full review.
+constexpr std::size_t kLikelyHolders = 32;
 // A full review comes this long after the last, and later for each run, which bounds each node's load on etcd.
 constexpr auto kFullReviewInterval = 15s;
 constexpr auto kFullReviewIntervalPerRun = 1s;
@@ -59,6 +61,14 @@ Result<> Collector::ReviewDue() {
   std::set<RunId> runs = std::exchange(hinted_, {});
   const Deadline due = next_full_review_;
   lock.unlock();
+  const auto mend_entries = [&] {
+    for (const RunId run : catalog_.table.TakeUnreadable()) {
+      // A node that was itself told must not pass the word on, or it would go round for ever.
+      const Result<> mended = MendEntry(run, /*tell_others=*/!runs.contains(run));
+      if (!mended) spdlog::error("run {}: cannot read its entry in etcd: {}", ToString(run), mended.error().message);
+    }
+  };
+  mend_entries();
   if (runs.empty() && !Passed(due)) return {};
 
   const std::vector<LogName> logs = logs_.With([](LogReplica& replica) { return replica.List(); });
@@ -72,6 +82,7 @@ Result<> Collector::ReviewDue() {
       spdlog::warn("run {}: cannot review it: {}", ToString(current.entry.id), reviewed.error().message);
     }
   }
+  mend_entries();
   lock.lock();
   if (Passed(due) && next_full_review_ == due) {
     next_full_review_ = After(kFullReviewInterval + runs.size() * kFullReviewIntervalPerRun);
@@ -95,6 +106,21 @@ Result<> Collector::Review(const StoredEntry& current, std::span<const LogName> 
   const Verdict verdict = TRY(catalog_.holdings.Review(current));
   if (verdict == Verdict::kTrim || verdict == Verdict::kRelease) last_unpinned_ = After(0s);
   return verdict == Verdict::kRestore ? Restore(current) : Result<>();
+}
+
+Result<> Collector::MendEntry(RunId run, bool tell_others) {
+  const std::optional<etcd::Revision> damaged = TRY(catalog_.table.Mend(run));
+  if (!damaged) return {};
+  if (const auto held = catalog_.holdings.Find(run); held && held->entry.stage == RunStage::kSettled) {
+    spdlog::error("run {}: its entry in etcd is damaged; putting back the copy that is kept here", ToString(run));
+    return Restore({{.id = run}, *damaged});
+  }
+  if (!tell_others) return {};
+  spdlog::error("run {}: its entry in etcd is damaged; asking its holders to put it back", ToString(run));
+  std::vector<NodeId> nodes = Rank(KeyOf(run), catalog_.peers.view()->LiveNodes());
+  nodes.resize(std::min(nodes.size(), kLikelyHolders));
+  catalog_.peers.Tell(nodes, ReviewRun{run});
+  return {};
 }
 
 // As recorded, not settled: its holders must prove their shares before anyone relies on the entry to let go of one.

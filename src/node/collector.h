@@ -28,6 +28,7 @@ class Collector {
   Result<> ReviewDue();
   Result<> CollectIfDue();
   Result<> Review(const StoredEntry& current, std::span<const LogName> logs);
+  Result<> MendEntry(RunId run, bool tell_others);
   Result<> Restore(const StoredEntry& current);
 
   const Catalog& catalog_;

@@ -1,0 +1,143 @@
+#include "etcd/cross_check.h"
+
+#include <algorithm>
+
+#include "etcd/gateway_json.h"
+
+namespace tine::etcd {
+namespace {
+
+using enum Gateway::Repeat;
+
+// A member has just answered, so there is a quorum, and no election to ride out.
+constexpr std::chrono::milliseconds kSecondPersistence{1000};
+// Having found no second member, it does not look again for this long.
+constexpr std::chrono::milliseconds kTimeAlone{5000};
+static_assert(kTimeAlone >= 5 * kSecondPersistence, "or a lone member's clients would spend their time looking");
+
+bool OnlyReads(std::span<const Operation> operations) {
+  return std::ranges::all_of(operations, [](const Operation& one) { return std::holds_alternative<Get>(one); });
+}
+
+std::unexpected<Error> NoAgreement() {
+  return Fail(ErrorKind::kUnavailable,
+              "the members of etcd contradict each other; a damaged one is rebuilt once most of them are up");
+}
+
+}  // namespace
+
+CrossCheck::Reading CrossCheck::ToReading(const Gateway::Answer& answer) {
+  return {answer.member, {ToOutcome(answer.response), ClusterOf(answer.response)}};
+}
+
+Result<CrossCheck::Checked> CrossCheck::Commit(const Transaction& transaction, const std::stop_token& stop) {
+  // A compare-and-set cannot take effect twice.
+  const bool repeatable =
+      !transaction.conditions.empty() || (OnlyReads(transaction.then) && OnlyReads(transaction.otherwise));
+  Reading first = ToReading(TRY(gateway_.Ask("kv/txn", ToJson(transaction), repeatable ? kAlways : kIfNoEffect, stop)));
+  const bool succeeded = first.checked.outcome.succeeded;
+  const std::vector<Operation>& operations = succeeded ? transaction.then : transaction.otherwise;
+  if (!OnlyReads(operations)) return CheckWrites(first, operations, stop);
+
+  // A failure needs no checking: callers already allow for a transaction that fails by its own doing.
+  std::vector<Get> gets;
+  for (const Operation& operation : operations) gets.push_back(std::get<Get>(operation));
+  Checked checked = TRY(CheckReads(std::move(first), gets, stop));
+  checked.outcome.succeeded = succeeded;
+  return checked;
+}
+
+// Another member must have each value, put at the very revision that the first named.
+Result<CrossCheck::Checked> CrossCheck::CheckWrites(const Reading& first, std::span<const Operation> operations,
+                                                    const std::stop_token& stop) {
+  const Revision revision = first.checked.outcome.revision;
+  std::vector<Put> puts;
+  std::vector<Get> gets;
+  for (const Operation& operation : operations) {
+    if (const auto* put = std::get_if<Put>(&operation)) puts.push_back(*put), gets.push_back({put->key});
+  }
+  const auto is_as_put = [&](const Entry& entry, const Put& put) {
+    return entry.key == put.key && entry.value == put.value && entry.modified == revision;
+  };
+  if (puts.empty()) return first.checked;
+
+  // The latest values are asked for first, since a member that has diverged may not know the revision at all.
+  for (std::vector<NodeId> asked = {first.member}; asked.size() < 3;) {
+    const std::optional<Reading> other = TRY(AskAnother(ToJsonAt(gets, 0), asked, stop));
+    if (!other) return first.checked;
+    if (std::ranges::equal(other->checked.outcome.entries, puts, is_as_put)) return first.checked;
+    const Result<std::vector<Entry>> then = ReadAt(other->member, gets, revision, stop);
+    if (then && std::ranges::equal(*then, puts, is_as_put)) return first.checked;
+    if (!then && !IsFutureRevision(then.error())) return Fail(ErrorKind::kUnavailable, "{}", then.error().message);
+    asked.push_back(other->member);
+    Report(asked);
+  }
+  gateway_.Abandon(first.member);
+  return NoAgreement();
+}
+
+Result<CrossCheck::Checked> CrossCheck::CheckReads(Reading first, std::span<const Get> gets,
+                                                   const std::stop_token& stop) {
+  if (gets.empty()) return std::move(first.checked);
+  std::vector<NodeId> asked = {first.member};
+  std::vector<Reading> readings;
+  readings.push_back(std::move(first));
+  while (true) {
+    std::optional<Reading> next = TRY(AskAnother(ToJsonAt(gets, 0), asked, stop));
+    if (!next) return std::move(readings.front().checked);
+    for (const Reading& earlier : readings) {
+      if (!TRY(Agrees(earlier, *next, gets, stop))) continue;
+      for (const NodeId member : asked) {
+        if (member != earlier.member) gateway_.Abandon(member);
+      }
+      // The lesser revision, in case one of the two has counted a write too many: a watch starts from it.
+      Outcome& outcome = next->checked.outcome;
+      if (outcome.entries == earlier.checked.outcome.entries) {
+        outcome.revision = std::min(outcome.revision, earlier.checked.outcome.revision);
+      }
+      return std::move(next->checked);
+    }
+    asked.push_back(next->member);
+    readings.push_back(*std::move(next));
+    Report(asked);
+  }
+}
+
+// Two readings may differ only because of a write between them. Then the first member must by now have that too.
+Result<bool> CrossCheck::Agrees(const Reading& earlier, const Reading& later, std::span<const Get> gets,
+                                const std::stop_token& stop) {
+  const Outcome &before = earlier.checked.outcome, &after = later.checked.outcome;
+  if (before.entries == after.entries) return true;
+  if (after.revision <= before.revision) return false;
+  const Result<std::vector<Entry>> again = ReadAt(earlier.member, gets, after.revision, stop);
+  if (again || IsFutureRevision(again.error())) return again == after.entries;
+  return Fail(ErrorKind::kUnavailable, "{}", again.error().message);
+}
+
+Result<std::vector<Entry>> CrossCheck::ReadAt(NodeId member, std::span<const Get> gets, Revision revision,
+                                              const std::stop_token& stop) {
+  std::vector<NodeId> others = gateway_.members();
+  std::erase(others, member);
+  return ToOutcome(TRY(gateway_.Ask("kv/txn", ToJsonAt(gets, revision), kNever, stop, others)).response).entries;
+}
+
+Result<std::optional<CrossCheck::Reading>> CrossCheck::AskAnother(const Json& request, std::span<const NodeId> asked,
+                                                                  const std::stop_token& stop) {
+  const bool uncontested = asked.size() == 1;
+  if (asked.size() >= gateway_.members().size() || (uncontested && !Passed(alone_until_))) {
+    if (uncontested) return std::nullopt;
+    return NoAgreement();
+  }
+  const Result<Gateway::Answer> answer = gateway_.Ask("kv/txn", request, kAlways, stop, asked, kSecondPersistence);
+  if (answer) return ToReading(*answer);
+  if (answer.error().kind == ErrorKind::kCancelled) return std::unexpected(answer.error());
+  if (!uncontested) return NoAgreement();
+  alone_until_ = After(kTimeAlone);
+  return std::nullopt;
+}
+
+void CrossCheck::Report(std::span<const NodeId> members) {
+  if (on_disagreement_) std::ranges::for_each(members, on_disagreement_);
+}
+
+}  // namespace tine::etcd

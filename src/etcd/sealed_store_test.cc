@@ -1,0 +1,41 @@
+#include "etcd/sealed_store.h"
+
+#include <gmock/gmock.h>
+
+#include "etcd/memory_store.h"
+#include "etcd/test_etcd.h"
+
+namespace tine::etcd {
+namespace {
+
+TEST(SealedStore, NoFlippedBitInAKeyOrAValueGoesUnnoticed) {
+  MemoryStore raw;
+  SealedStore store(raw);
+  PutSurely(store, "key", "value");
+  const Entry sound = *Must(raw.Read("key"));
+  ASSERT_EQ(Must(store.Read("key"))->value, "value");
+  for (std::size_t bit = 0; bit < 8 * (sound.key.size() + sound.value.size()); ++bit) {
+    std::string both = sound.key + sound.value;
+    both[bit / 8] = static_cast<char>(both[bit / 8] ^ (1 << bit % 8));
+    const std::string key = both.substr(0, sound.key.size());
+    PutSurely(raw, key, both.substr(key.size()));
+    const Entry found = *Must(store.Read(key));
+    EXPECT_TRUE(found.damaged && found.value.empty()) << "bit " << bit;
+  }
+}
+
+TEST(SealedStore, ClustersWithDifferentPrefixesSeeNothingOfEachOther) {
+  MemoryStore raw;
+  SealedStore ours(raw, "/a/"), theirs(raw, "/b/");
+  Mirror mirror(ours, "k");
+  PutSurely(theirs, "k1", "theirs");
+  PutSurely(theirs, "k2", "theirs");
+  EXPECT_TRUE(Must(ours.Commit({{{"k1", 0}}, {Put{"k1", "ours"}}})).succeeded);
+  EXPECT_TRUE(mirror.Becomes({{"k1", "ours"}}));
+  Must(ours.Commit({.then = {Delete{"", true}}}));
+  EXPECT_TRUE(mirror.Becomes({}));
+  EXPECT_THAT(Must(theirs.List("")).entries, testing::SizeIs(2));
+}
+
+}  // namespace
+}  // namespace tine::etcd

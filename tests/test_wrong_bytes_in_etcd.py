@@ -1,0 +1,60 @@
+"""No wrong byte in etcd destroys a copy, or hides a run."""
+
+import json
+import re
+
+import pytest
+
+from harness.build import REPO
+from harness.etcd import Member, key_of
+from harness.processes import wait_until
+
+SETTLED = b"\2"  # With its lowest bit flipped, this stage says that the run was removed.
+
+
+@pytest.fixture
+def job(compile_program, tmp_path):
+    (tmp_path / "data").write_bytes(tmp_path.name.encode() * 10_000)
+    return "--input", f"data={tmp_path / 'data'}", compile_program(REPO / "tests/faults/checksum.cc")
+
+
+def listed(cluster):
+    return {entry["run"]: entry["acknowledged"] for entry in json.loads(cluster.check("ls", "--json"))}
+
+
+@pytest.mark.parametrize("where", ["stage", "key"])
+def test_a_flipped_bit_in_a_running_member_is_outvoted_and_the_member_rebuilt(start_cluster, job, where):
+    cluster = start_cluster(3, "--slots", 1)
+    before = cluster.run(*job)
+    run, member = before.result["run"], Member(cluster, "n0")
+    cluster.run(*job)  # A member serves its latest writes from memory.
+    key, value = sound = member.get(key_of(run))
+    stage = re.match(rb"(?s).([\x80-\xff]*[\0-\x7f]){2}", value).end()  # After the format, the id and the version.
+    assert value[stage:].startswith(SETTLED)
+    wait_until(lambda: member.flip(value, stage) if where == "stage" else member.flip(key, 2), "it is on the disk")
+    assert member.get(key) != sound
+
+    def is_rebuilt():
+        assert listed(cluster).get(run), "the run is hidden"
+        assert cluster.wait(run).answer == before.answer
+        cluster.check("cancel", run)  # Each holder then compares its copy with etcd.
+        return "votes" in (cluster.dir / "nodes/n0/log").read_text().partition("giving up")[2]
+
+    wait_until(is_rebuilt, "the member is rebuilt", timeout_s=60)
+    assert member.get(key) == sound
+    cluster.destroy("n1")
+    cluster.destroy("n2")
+    assert cluster.wait(run).answer == before.answer
+
+
+@pytest.mark.parametrize("nodes", [1, 4])
+def test_an_entry_that_no_member_can_read_is_reported_and_put_back_by_a_holder(start_cluster, job, nodes):
+    cluster = start_cluster(nodes, "--slots", 1)
+    before = cluster.run(*job)
+    run, member = before.result["run"], Member(cluster, "n0")
+    key, value = member.get(key_of(run))
+    member.put(key, bytes([value[0] ^ 64]) + value[1:])
+    wait_until(lambda: run in listed(cluster), "it is listed again", timeout_s=30)
+    assert f"run {run}: its entry in etcd is damaged" in cluster.node_logs()
+    after = cluster.wait(run)
+    assert after.answer == before.answer and after.result["acknowledged"] == before.result["acknowledged"]
