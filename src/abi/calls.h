@@ -27,13 +27,15 @@ enum class Call : std::uint64_t {
   kDiscard,   // An Array<Range> of whole blocks of its own heap. They become zero, and no longer count as written.
 
   kWriteText,   // WriteText.
+  kRouteText,   // RouteText.
   kFindInput,   // FindInput. Returns 1 if there is one.
   kListFiles,   // A Folder. The answer: the names in it, in order, each ending in NUL.
-  kFileSize,    // FileAccess (name). Returns the size of /out/NAME, or kNoFile.
+  kFileSize,    // FileAccess (name). Returns its size, or kNoFile.
   kResizeFile,  // FileAccess (name, offset): makes the file if need be, and sets its size to `offset`.
   kWriteFile,   // FileAccess: makes the file if need be, and writes `data` at `offset`.
   kReadFile,    // FileAccess: fills `data` from `offset`. Returns how many bytes there were.
-  kRemoveFile,  // FileAccess (name). Returns 1 if this task had made such a file.
+  kRemoveFile,  // FileAccess (name). Returns 1, or 0 if it is missing or is another task's output.
+  kRenameFile,  // FileAccess (name; data is the new name, which is replaced). Returns what kRemoveFile would.
 
   kRandom,     // Nothing. Returns the task's next random number.
   kNow,        // Nothing. Returns nanoseconds since 1970.
@@ -106,7 +108,21 @@ struct GrowHeap {
   Range grant;  // Out. Empty: refused.
 };
 
-enum class Stream : std::uint64_t { kStdout, kStderr, kLast = kStderr };
+// The first two are the job's. A child has the others if its parent had sent that descriptor to a file. They lead, at
+// the join, to wherever the parent's descriptor then does.
+enum class Stream : std::uint64_t { kStdout, kStderr, kParentStdout, kParentStderr, kLast = kParentStderr };
+constexpr Stream JobStreamOf(Stream stream) {
+  return stream == Stream::kStdout || stream == Stream::kParentStdout ? Stream::kStdout : Stream::kStderr;
+}
+
+// Where later joins put what children wrote to kParentStdout or kParentStderr. By default it is JobStreamOf that.
+struct RouteText {
+  enum Kind : std::uint64_t { kToStream, kToEndOfFile, kNowhere, kLast = kNowhere };
+  Stream from;
+  Kind kind;
+  Stream stream;
+  Buffer file;
+};
 
 struct WriteText {
   Stream stream;
@@ -126,11 +142,12 @@ struct FindInput {
   Range bytes;  // Out.
 };
 
-enum class Folder : std::uint64_t { kIn, kOut };
+enum class Folder : std::uint64_t { kIn, kStored };
 
-// A task sees the files that it made, inherited or joined. Changing one that another task made is making it again.
+// A task sees the files that it made, inherited or joined. Changing an output that another task made is making it
+// again. A scratch file is never merged, so a child may do as it likes with one that it inherited.
 struct FileAccess {
-  Buffer name;  // Without "/out/". No empty, "." or ".." parts.
+  Buffer name;  // An output's lacks "/out/", and a scratch file's starts with "/". No empty, "." or ".." parts.
   std::uint64_t offset;
   Buffer data;
 };

@@ -119,7 +119,8 @@ Result<std::optional<Pause>> Debuggee::PauseBefore(const GateCall& call) try {
   if (which == abi::Call::kWriteText) {
     const auto write = TRY(memory.Read<abi::WriteText>(call.arguments));
     const std::string text = TRY(memory.ReadText(write.text));
-    driver_.OnText(write.stream, AsBytes(text).subspan(std::min(text.size(), std::exchange(unsent_bytes_shown_, 0))));
+    driver_.OnText(JobStreamOf(write.stream),
+                   AsBytes(text).subspan(std::min(text.size(), std::exchange(unsent_bytes_shown_, 0))));
   } else if (which == abi::Call::kJoin && split_join_) {
     if (TRY(split_join_->JoinFirstPart(subject_->children, TRY(memory.Read<abi::Join>(call.arguments))))) {
       return Pause{split_join_->will_just_return() ? Why::kJoined : Why::kJoinedPart};
@@ -196,7 +197,7 @@ void Debuggee::ShowUnsentText() {
   abi::UnsentText unsent;
   if (!unsent_text_ || !reader()(*unsent_text_, {reinterpret_cast<std::uint8_t*>(&unsent), sizeof unsent})) return;
   if (unsent.size <= unsent_bytes_shown_ || unsent.size > sizeof unsent.bytes) return;
-  driver_.OnText(unsent.stream,
+  driver_.OnText(JobStreamOf(unsent.stream),
                  AsBytes({unsent.bytes, unsent.size}).subspan(std::exchange(unsent_bytes_shown_, unsent.size)));
 }
 

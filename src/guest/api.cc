@@ -28,8 +28,8 @@ void output(std::string_view name, std::span<const std::byte> bytes) {
   if (!guest::IsFileName(name)) {
     throw std::invalid_argument("tine: '" + std::string(name) + "' cannot name an output; use a plain relative path");
   }
-  guest::ResizeOutput(name, 0);
-  guest::WriteOutput(name, 0, {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+  guest::ResizeFile(name, 0);
+  guest::WriteFile(name, 0, {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
 
 std::chrono::system_clock::time_point io::now() { return std::chrono::system_clock::time_point(guest::Now()); }

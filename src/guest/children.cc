@@ -10,6 +10,7 @@
 
 #include "guest/exit.h"
 #include "guest/gate.h"
+#include "guest/linux/descriptors.h"
 #include "guest/numbers.h"
 #include "guest/options.h"
 #include "guest/streams.h"
@@ -116,6 +117,7 @@ PrivateVector<char> CallJoin(abi::Join join) {
 // Joins the children up to `end`. Returns those that failed.
 std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::byte> value) {
   FlushStreams();
+  BeforeJoiningText();
   AddressSpace& space = task.heap.space();
   std::vector<TaskFailed> failures;
   std::optional<Range> grant;
@@ -137,6 +139,7 @@ std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::b
     }
     if (stopped) grant = space.Grant(fork.loan, *reinterpret_cast<const std::uint64_t*>(reports.back().bytes.data()));
   }
+  AfterJoiningText();
   if (end == fork.count) Retire(fork);
   return failures;
 }

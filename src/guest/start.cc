@@ -13,6 +13,7 @@
 #include "guest/exit.h"
 #include "guest/gate.h"
 #include "guest/image.h"
+#include "guest/linux/descriptors.h"
 #include "guest/linux/identity.h"
 #include "guest/streams.h"
 #include "guest/task.h"
@@ -84,6 +85,7 @@ extern "C" {
 
 [[noreturn]] void __tine_run_child(const Fork& origin, std::uint64_t index) {
   BecomeChild(origin, index);
+  DetachStandardFiles();
   for (const Range place : origin.true_bools) std::fill_n(reinterpret_cast<bool*>(place.begin), place.size(), true);
   _mm_setcsr(origin.mxcsr);
   asm volatile("fldcw %0" : : "m"(origin.x87_control));

@@ -113,6 +113,9 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kWriteText:
       TRY(WriteText(TRY(guest_.Read<abi::WriteText>(arguments))));
       return 0;
+    case kRouteText:
+      TRY(RouteText(TRY(guest_.Read<abi::RouteText>(arguments))));
+      return 0;
     case kFindInput:
       return FindInput(arguments);
     case kListFiles:
@@ -122,6 +125,7 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kWriteFile:
     case kReadFile:
     case kRemoveFile:
+    case kRenameFile:
       return AccessFile(call, TRY(guest_.Read<abi::FileAccess>(arguments)));
     case kRandom:
       return std::bit_cast<std::array<std::uint64_t, 4>>(
@@ -233,6 +237,17 @@ Result<> Attempt::WriteText(const abi::WriteText& write) {
   return transcriber_.Publish();
 }
 
+Result<> Attempt::RouteText(const abi::RouteText& route) {
+  if (std::max(route.from, route.stream) > abi::Stream::kLast || route.kind > abi::RouteText::kLast) {
+    throw TaskFault{"the task sent its children's text to a stream that does not exist"};
+  }
+  Transcriber::Route to = std::monostate();
+  if (route.kind == abi::RouteText::kToStream) to = route.stream;
+  if (route.kind == abi::RouteText::kToEndOfFile) to = TRY(guest_.ReadText(route.file));
+  transcriber_.SetRoute(route.from, std::move(to));
+  return {};
+}
+
 Result<std::uint64_t> Attempt::FindInput(Address arguments) {
   const AddressMap::Input* input =
       stage_.map.FindInput(TRY(guest_.ReadText(TRY(guest_.Read<abi::FindInput>(arguments)).name)));
@@ -251,12 +266,13 @@ Result<std::uint64_t> Attempt::ListFiles(abi::Folder folder) {
 Result<std::uint64_t> Attempt::AccessFile(abi::Call call, const abi::FileAccess& access) {
   const std::string name = TRY(guest_.ReadText(access.name));
   if (call == abi::Call::kFileSize) return TRY(files_.Size(name)).value_or(abi::kNoFile);
-  if (call == abi::Call::kRemoveFile) return files_.Remove(name) ? 1 : 0;
+  if (call == abi::Call::kRemoveFile) return TRY(files_.Remove(name)) ? 1 : 0;
+  if (call == abi::Call::kRenameFile) return TRY(files_.Rename(name, TRY(guest_.ReadText(access.data)))) ? 1 : 0;
   if (call == abi::Call::kReadFile) return ReadFile(name, access.offset, access.data);
 
   std::uint64_t offset = access.offset;
   if (call == abi::Call::kResizeFile) {
-    TRY(TRY(files_.Make(name, offset))->Resize(offset));
+    TRY(TRY(files_.Make(name, offset, /*kept_bytes=*/offset))->Resize(offset));
     return 0;
   }
   DraftFile* file = TRY(files_.Make(name, std::max({offset, access.data.size, offset + access.data.size})));

@@ -57,6 +57,7 @@ class Attempt {
   Result<> GrowHeap(Address arguments);
   Result<> Discard(Range range);
   Result<> WriteText(const abi::WriteText& write);
+  Result<> RouteText(const abi::RouteText& route);
   Result<std::uint64_t> FindInput(Address arguments);
   Result<std::uint64_t> ListFiles(abi::Folder folder);
   Result<std::uint64_t> AccessFile(abi::Call call, const abi::FileAccess& access);

@@ -130,7 +130,7 @@ Result<> Children::Record(Joining& joining, const TaskId& child, const std::shar
 
   // What came before the join that conflicted is kept. If that is this join, it is only a file's first version.
   if (!conflict || result.outcome == Outcome::kConflict) {
-    transcriber_.AddChildText(result.transcript);
+    TRY(transcriber_.AddChildText(result.transcript, files_));
     files_.Join(result.files);
   } else if (child.Contains(conflict->other) && result.files.contains(conflict->file)) {
     files_.Join({*result.files.find(conflict->file)});

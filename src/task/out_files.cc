@@ -17,6 +17,9 @@ constexpr std::size_t kMostFilesOfOneTask = 1 << 18;
 // Up to this many files of a task can each keep their last chunks in memory.
 constexpr std::size_t kMostBufferedFiles = 64;
 
+bool IsScratch(const std::string& name) { return name.starts_with('/'); }
+std::string PathOf(const std::string& name) { return IsScratch(name) ? name : "/out/" + name; }
+
 template <class File>
 const File* RivalIn(const std::map<std::string, File>& files, const std::string& name) {
   const std::string folder = name + "/";
@@ -29,7 +32,7 @@ const File* RivalIn(const std::map<std::string, File>& files, const std::string&
 
 }  // namespace
 
-Result<const OutFiles::Table*> OutFiles::Inherited() {
+Result<OutFiles::Table*> OutFiles::Inherited() {
   if (!inherited_) {
     const bool any = fork_ != nullptr && fork_->files.size > 0;
     inherited_ =
@@ -40,7 +43,7 @@ Result<const OutFiles::Table*> OutFiles::Inherited() {
 }
 
 Result<const OutputFile*> OutFiles::FindOthers(const std::string& name) {
-  for (const Table* table : {static_cast<const Table*>(&joined_), TRY(Inherited())}) {
+  for (const Table* table : {&joined_, TRY(Inherited())}) {
     if (const auto found = table->find(name); found != table->end()) return &found->second;
   }
   return nullptr;
@@ -77,20 +80,35 @@ Result<std::vector<std::string>> OutFiles::Names() {
   return std::vector(names.begin(), names.end());
 }
 
-Result<DraftFile*> OutFiles::Make(const std::string& name, std::uint64_t size) {
+Result<> OutFiles::Claim(const std::string& name) {
+  if (name.size() > kMostNameBytes || !IsPlainRelativeName(name.substr(IsScratch(name) ? 1 : 0))) {
+    throw TaskFault{Quoted(name.substr(0, 100)) + " cannot be the name of an output"};
+  }
+  if (drafts_.size() == kMostFilesOfOneTask) throw TaskFault{"the task made too many files"};
+  if (IsScratch(name)) TRY(Inherited())->erase(name);
+  const OutputFile* first = TRY(FindRival(name));
+  if (RivalIn(drafts_, name) != nullptr || (first != nullptr && IsScratch(name))) {
+    throw TaskFault{fmt::format("{} mixes up a file and a folder", PathOf(name))};
+  }
+  if (first != nullptr && !remade_) remade_ = Conflict{.task = blobs_.task(), .other = first->maker, .file = name};
+  return {};
+}
+
+Result<DraftFile*> OutFiles::Make(const std::string& name, std::uint64_t size, std::uint64_t kept_bytes) {
   if (size > kMostFileBytes) {
-    throw TaskFault{fmt::format("/out/{} would be larger than {} GiB", name, kMostFileBytes >> 30)};
+    throw TaskFault{fmt::format("{} would be larger than {} GiB", PathOf(name), kMostFileBytes >> 30)};
   }
   if (!drafts_.contains(name)) {
-    if (name.size() > kMostNameBytes || !IsPlainRelativeName(name)) {
-      throw TaskFault{Quoted(name.substr(0, 100)) + " cannot be the name of an output"};
+    const OutputFile* found = TRY(FindOthers(name));
+    const OutputFile original = found != nullptr ? *found : OutputFile();
+    TRY(Claim(name));
+    DraftFile& copy = drafts_.try_emplace(name, blobs_).first->second;
+    FileReader reader(blobs_, original.contents, original.maker);
+    for (std::uint64_t at = 0; at < std::min(kept_bytes, original.contents.size); at += kChunkBytes) {
+      TRY(copy.Write(at, TRY(reader.Chunk(at / kChunkBytes)).bytes()));
     }
-    if (drafts_.size() == kMostFilesOfOneTask) throw TaskFault{"the task made too many files"};
-    if (RivalIn(drafts_, name) != nullptr) throw TaskFault{fmt::format("/out/{} mixes up a file and a folder", name)};
-    const OutputFile* first = TRY(FindRival(name));
-    if (first != nullptr && !remade_) remade_ = Conflict{.task = blobs_.task(), .other = first->maker, .file = name};
   }
-  DraftFile* draft = &drafts_.try_emplace(name, blobs_).first->second;
+  DraftFile* draft = &drafts_.at(name);
   if (last_written_ != nullptr && last_written_ != draft && drafts_.size() > kMostBufferedFiles) {
     TRY(last_written_->Flush());
   }
@@ -98,10 +116,21 @@ Result<DraftFile*> OutFiles::Make(const std::string& name, std::uint64_t size) {
   return last_written_ = draft;
 }
 
-bool OutFiles::Remove(const std::string& name) {
+Result<bool> OutFiles::Remove(const std::string& name) {
   saved_table_.reset();
   last_written_ = nullptr;
-  return drafts_.erase(name) > 0;
+  return drafts_.erase(name) > 0 || (IsScratch(name) && TRY(Inherited())->erase(name) > 0);
+}
+
+Result<bool> OutFiles::Rename(const std::string& from, const std::string& to) {
+  if (!drafts_.contains(from) && (!IsScratch(from) || TRY(FindOthers(from)) == nullptr)) return false;
+  if (from == to) return true;
+  TRY(Make(from, 0));
+  if (!TRY(Remove(to))) TRY(Claim(to));
+  auto draft = drafts_.extract(from);
+  draft.key() = to;
+  drafts_.insert(std::move(draft));
+  return true;
 }
 
 Result<FileRef> OutFiles::SaveTable() {
@@ -134,7 +163,8 @@ void OutFiles::Join(const Table& files) {
 
 Result<> OutFiles::Finish(TaskResult& result) && {
   for (auto& [name, draft] : drafts_) {
-    if (TRY(FindRival(name)) == nullptr) result.files.try_emplace(name, blobs_.task(), TRY(draft.Seal()));
+    if (!IsScratch(name) && TRY(FindRival(name)) == nullptr)
+      result.files.try_emplace(name, blobs_.task(), TRY(draft.Seal()));
   }
   result.files.merge(joined_);
   if (!result.conflict) result.conflict = std::move(remade_);

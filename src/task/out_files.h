@@ -11,6 +11,7 @@
 namespace tine {
 
 // The /out folder as one task sees it: the files that it inherited, those that it joined, and those that it is making.
+// Also its scratch files, whose names start with a slash. They are inherited too, but are no part of its result.
 // Throws TaskFault for a name or a size that no file can have.
 class OutFiles {
  public:
@@ -24,9 +25,12 @@ class OutFiles {
   Result<Blob> ReadSome(const std::string& name, std::uint64_t offset);
   Result<std::vector<std::string>> Names();
 
-  // The task's own file of this name, which is new if need be. `size` is the most that it is about to grow to.
-  Result<DraftFile*> Make(const std::string& name, std::uint64_t size);
-  bool Remove(const std::string& name);
+  // The task's own file of this name. If need be it is new, or a copy of the first `kept_bytes` of another task's.
+  // `size` is the most that it is about to grow to.
+  Result<DraftFile*> Make(const std::string& name, std::uint64_t size, std::uint64_t kept_bytes = UINT64_MAX);
+  // These change nothing, and give false, if the file is missing or is another task's output.
+  Result<bool> Remove(const std::string& name);
+  Result<bool> Rename(const std::string& from, const std::string& to);
 
   // For the children of a fork.
   Result<FileRef> SaveTable();
@@ -42,7 +46,9 @@ class OutFiles {
   Result<const OutputFile*> FindOthers(const std::string& name);
   // One that cannot exist beside `name`: it has that name, or one of the two is the other's folder.
   Result<const OutputFile*> FindRival(const std::string& name);
-  Result<const Table*> Inherited();
+  Result<Table*> Inherited();
+  // Checks a name that the task is about to give a file, and notes the conflict if another task has used it.
+  Result<> Claim(const std::string& name);
 
   const ForkSpec* fork_;
   TaskBlobs& blobs_;

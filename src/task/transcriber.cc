@@ -10,6 +10,7 @@ constexpr std::size_t kMostPieces = 1 << 22;
 }  // namespace
 
 Result<> Transcriber::AddOwnText(abi::Stream stream, ByteView text) {
+  stream = Own(stream);
   own_text_bytes_ += text.size();
   if (own_text_bytes_ > kMostTextBytes || own_pieces_ > kMostPieces) {
     return Fail(ErrorKind::kAbort, "task {} printed more than {} GiB or {} pieces of text; write to a file under /out",
@@ -29,8 +30,20 @@ Result<> Transcriber::AddOwnText(abi::Stream stream, ByteView text) {
   return {};
 }
 
-void Transcriber::AddChildText(const Transcript& child) {
-  transcript_.text.insert(transcript_.text.end(), child.text.begin(), child.text.end());
+Result<> Transcriber::AddChildText(const Transcript& child, OutFiles& files) {
+  for (const TextPiece& piece : child.text) {
+    const auto route = routes_.find(piece.stream);
+    if (route == routes_.end()) {
+      transcript_.text.push_back({piece.task, JobStreamOf(piece.stream), piece.text});
+    } else if (const auto* stream = std::get_if<abi::Stream>(&route->second)) {
+      transcript_.text.push_back({piece.task, Own(*stream), piece.text});
+    } else if (const auto* name = std::get_if<std::string>(&route->second)) {
+      const Blob text = TRY(piece.text.Read(blobs_));
+      const std::uint64_t end = TRY(files.Size(*name)).value_or(0);
+      TRY(TRY(files.Make(*name, end + text.bytes().size()))->Write(end, text.bytes()));
+    }
+  }
+  return {};
 }
 
 void Transcriber::AddChildSteps(const Transcript& child, Step join) {

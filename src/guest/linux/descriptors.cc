@@ -24,10 +24,29 @@ SharedFile Share(OpenFile file) {
 
 struct Table {
   PrivateMap<int, SharedFile> files = {{0, Share({{FileKind::kStdin, "/dev/stdin"}, O_RDONLY})},
-                                       {1, Share({{FileKind::kStdout, "/dev/stdout"}, O_WRONLY})},
-                                       {2, Share({{FileKind::kStderr, "/dev/stderr"}, O_WRONLY})}};
+                                       {1, Share({FindFile("/dev/stdout"), O_WRONLY})},
+                                       {2, Share({FindFile("/dev/stderr"), O_WRONLY})}};
 };
 constinit Lazy<Table> table;
+// Until one of them has been a file, here or in an ancestor, no child writes to the streams that need a route.
+constinit bool standard_files_redirected = false;
+
+constexpr std::pair<int, abi::Stream> kRoutedStreams[] = {{STDOUT_FILENO, abi::Stream::kParentStdout},
+                                                          {STDERR_FILENO, abi::Stream::kParentStderr}};
+
+bool IsWritableFile(const OpenFile* open) {
+  return open != nullptr && open->file().kind == FileKind::kStored && (open->flags() & O_ACCMODE) != O_RDONLY;
+}
+
+// Null closes the descriptor.
+long Assign(int descriptor, SharedFile file) {
+  standard_files_redirected |=
+      (descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO) && IsWritableFile(file.get());
+  const auto former = table->files.extract(descriptor);
+  if (file != nullptr) table->files.emplace(descriptor, std::move(file));
+  if (former) RemoveUnlessOpen(former.mapped()->file().path);
+  return descriptor;
+}
 
 // A join can bring a stream that a child left open. Its number must not be that of another task's file.
 int FirstOwnDescriptor() {
@@ -40,8 +59,7 @@ long AddFrom(int descriptor, SharedFile file) {
     if (descriptor > STDERR_FILENO) descriptor = std::max(descriptor, FirstOwnDescriptor());
     if (!table->files.contains(descriptor)) break;
   }
-  table->files.emplace(descriptor, std::move(file));
-  return descriptor;
+  return Assign(descriptor, std::move(file));
 }
 
 // The rest are called only with a descriptor that is open.
@@ -78,7 +96,7 @@ long ReadEntries(int descriptor, char* bytes, std::size_t size) {
 }
 
 long Close(int descriptor) {
-  table->files.erase(descriptor);
+  Assign(descriptor, nullptr);
   return 0;
 }
 
@@ -86,15 +104,18 @@ long Duplicate(int descriptor) { return AddFrom(0, table->files[descriptor]); }
 
 long DuplicateTo(int descriptor, int copy) {
   if (copy < 0 || (copy >= kMaxDescriptors && FileOf(copy) == nullptr)) return -EBADF;
-  table->files[copy] = table->files[descriptor];
-  return copy;
+  return Assign(copy, table->files[descriptor]);
 }
 
-long Control(int descriptor, int command, int argument) {
+long Control(int descriptor, int command, long argument) {
   if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) {
-    return argument < 0 || argument >= kMaxDescriptors ? -EINVAL : AddFrom(argument, table->files[descriptor]);
+    const int least = static_cast<int>(argument);
+    return least < 0 || least >= kMaxDescriptors ? -EINVAL : AddFrom(least, table->files[descriptor]);
   }
-  return command == F_GETFL ? FileOf(descriptor)->flags() : 0;
+  OpenFile& open = *FileOf(descriptor);
+  if (command == F_SETFL) open.SetFlags((open.flags() & ~O_APPEND) | (static_cast<int>(argument) & O_APPEND));
+  if (command == F_GETLK || command == F_OFD_GETLK) SystemCall::As<struct flock*>(argument)->l_type = F_UNLCK;
+  return command == F_GETFL ? open.flags() : 0;
 }
 
 long NotATerminal() { return -ENOTTY; }
@@ -112,6 +133,41 @@ long AddDescriptor(OpenFile file) { return AddFrom(0, Share(std::move(file))); }
 void RedirectDescriptors(const PrivateString& path, const File& file) {
   for (const auto& [descriptor, open] : table->files) {
     if (open->file().path == path) open->Redirect(file);
+  }
+}
+
+void RemoveUnlessOpen(const PrivateString& path) {
+  const auto has_it_open = [&](const auto& entry) { return entry.second->file().path == path; };
+  if (IsUnlinked(path) && std::ranges::none_of(table->files, has_it_open)) RemoveFile(StoredNameOf(path));
+}
+
+void DetachStandardFiles() {
+  if (!standard_files_redirected) return;
+  for (const auto& [descriptor, stream] : kRoutedStreams) {
+    // In place, so that the descriptor's duplicates follow.
+    OpenFile* open = FileOf(descriptor);
+    if (IsWritableFile(open)) open->Redirect({FileKind::kText, "/dev/stdout", {}, stream});
+  }
+}
+
+void BeforeJoiningText() {
+  if (!standard_files_redirected) return;
+  for (const auto& [descriptor, stream] : kRoutedStreams) {
+    const OpenFile* open = FileOf(descriptor);
+    abi::RouteText route = {.from = stream, .kind = abi::RouteText::kNowhere};
+    if (IsWritableFile(open)) {
+      route = {.from = stream, .kind = abi::RouteText::kToEndOfFile, .file = ArrayOf(StoredNameOf(open->file().path))};
+    } else if (open != nullptr && open->file().kind == FileKind::kText) {
+      route = {.from = stream, .kind = abi::RouteText::kToStream, .stream = open->file().stream};
+    }
+    CallNode(Call::kRouteText, route);
+  }
+}
+
+void AfterJoiningText() {
+  if (!standard_files_redirected) return;
+  for (const auto& [descriptor, stream] : kRoutedStreams) {
+    if (OpenFile* open = FileOf(descriptor); IsWritableFile(open)) open->Seek(0, SEEK_END);
   }
 }
 

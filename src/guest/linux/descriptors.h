@@ -13,5 +13,13 @@ long AddDescriptor(OpenFile file);
 
 // Makes all that have `path` open refer to `file` instead.
 void RedirectDescriptors(const PrivateString& path, const File& file);
+// Frees a file that is unlinked, once nobody can reach it.
+void RemoveUnlessOpen(const PrivateString& path);
+
+// A child's stdout and stderr appear in its parent's at the join, even where the parent has sent those to a file. The
+// child calls the first as it starts, and the parent the others around each join.
+void DetachStandardFiles();
+void BeforeJoiningText();
+void AfterJoiningText();
 
 }  // namespace tine::guest

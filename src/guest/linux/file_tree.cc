@@ -3,30 +3,37 @@
 #include <array>
 #include <utility>
 
+#include "guest/exit.h"
 #include "guest/gate.h"
 #include "guest/linux/identity.h"
+#include "guest/numbers.h"
 
 namespace tine::guest {
 namespace {
 
 constexpr std::string_view kInPrefix = "/in/";
 constexpr std::string_view kOutPrefix = "/out/";
+constexpr std::string_view kTmpPrefix = "/tmp/";
+constexpr std::string_view kUnlinkedPrefix = "//unlinked/";
 
 constexpr auto kFixedFiles = std::to_array<std::pair<std::string_view, FileKind>>({
     {"/", FileKind::kFolder},
     {"/dev", FileKind::kFolder},
     {"/in", FileKind::kFolder},
     {"/out", FileKind::kFolder},
+    {"/tmp", FileKind::kFolder},
     {"/dev/null", FileKind::kNull},
     {"/dev/zero", FileKind::kZero},
     {"/dev/random", FileKind::kRandom},
     {"/dev/urandom", FileKind::kRandom},
     {"/dev/stdin", FileKind::kStdin},
-    {"/dev/stdout", FileKind::kStdout},
-    {"/dev/stderr", FileKind::kStderr},
+    {"/dev/stdout", FileKind::kText},
+    {"/dev/stderr", FileKind::kText},
 });
 
 constinit Lazy<PrivateSet<PrivateString>> made_folders;
+constinit Lazy<PrivateMap<abi::Address, PrivateString>> shared_mappings;
+constinit std::uint64_t unlinked_files = 0;
 
 // Removes and returns what comes before the first `separator`, or all of `text`.
 std::string_view TakePart(std::string_view& text, char separator) {
@@ -35,22 +42,37 @@ std::string_view TakePart(std::string_view& text, char separator) {
   return part;
 }
 
-std::uint64_t OutputSize(std::string_view name) { return CallNode(Call::kFileSize, abi::FileAccess{ArrayOf(name)}); }
+std::uint64_t StoredSize(std::string_view name) { return CallNode(Call::kFileSize, abi::FileAccess{ArrayOf(name)}); }
+
+void CheckNotMapped(std::string_view name) {
+  if (!shared_mappings.made()) return;
+  for (const auto& [pages, mapped] : *shared_mappings) {
+    if (mapped == name) FailTask(mapped + " was changed while it was mapped with MAP_SHARED; unmap it first");
+  }
+}
+
+// The mappings of one file now belong to another name, or to none.
+void RenameMappings(std::string_view from, std::string_view to) {
+  if (!shared_mappings.made()) return;
+  for (auto& [pages, mapped] : *shared_mappings) {
+    if (mapped == from) mapped = to;
+  }
+}
 
 }  // namespace
 
 std::uint64_t File::Size() const {
-  if (kind != FileKind::kOutput) return input.size();
-  const std::uint64_t size_bytes = OutputSize(OutputNameOf(path));
+  if (kind != FileKind::kStored) return input.size();
+  const std::uint64_t size_bytes = StoredSize(StoredNameOf(path));
   return size_bytes == abi::kNoFile ? 0 : size_bytes;
 }
 
 struct stat File::Status() const {
-  struct stat status = {.st_dev = 1, .st_nlink = 1, .st_uid = kUserId, .st_gid = kUserId};
+  struct stat status = {.st_dev = 1, .st_nlink = IsUnlinked(path) ? 0U : 1U, .st_uid = kUserId, .st_gid = kUserId};
   status.st_ino = std::hash<std::string_view>()(path);
   status.st_mode = kind == FileKind::kFolder   ? S_IFDIR | 0755
                    : kind == FileKind::kInput  ? S_IFREG | 0444
-                   : kind == FileKind::kOutput ? S_IFREG | 0644
+                   : kind == FileKind::kStored ? S_IFREG | 0644
                    : kind >= FileKind::kStdin  ? S_IFIFO | 0600
                                                : S_IFCHR | 0666;
   status.st_size = static_cast<off_t>(Size());
@@ -74,14 +96,15 @@ PrivateString AbsolutePath(std::string_view folder, std::string_view path) {
 
 File FindFile(const PrivateString& path) {
   for (const auto& [fixed_path, kind] : kFixedFiles) {
-    if (path == fixed_path) return {kind, path};
+    if (path == fixed_path)
+      return {kind, path, {}, path == "/dev/stderr" ? abi::Stream::kStderr : abi::Stream::kStdout};
   }
   if (path.starts_with(kInPrefix)) {
     const std::optional<abi::Range> bytes = FindInput(std::string_view(path).substr(kInPrefix.size()));
     if (bytes) return {FileKind::kInput, path, *bytes};
-  } else if (const std::string_view name = OutputNameOf(path); !name.empty()) {
+  } else if (const std::string_view name = StoredNameOf(path); !name.empty()) {
     if (made_folders->contains(path)) return {FileKind::kFolder, path};
-    if (OutputSize(name) != abi::kNoFile) return {FileKind::kOutput, path};
+    if (StoredSize(name) != abi::kNoFile) return {FileKind::kStored, path};
   }
   return {FileKind::kMissing, path};
 }
@@ -103,22 +126,29 @@ FolderEntries ListFolder(const PrivateString& path) {
   };
   for (const auto& [fixed_path, kind] : kFixedFiles) consider(fixed_path, kind == FileKind::kFolder);
   for (const PrivateString& folder : *made_folders) consider(folder, true);
-  for (auto [top, folder] : {std::pair(kInPrefix, abi::Folder::kIn), std::pair(kOutPrefix, abi::Folder::kOut)}) {
-    if (!prefix.starts_with(top)) continue;
+  const auto consider_all = [&](abi::Folder folder, std::string_view top) {
     const PrivateVector<char> answer = TakeAnswer(CallNode(Call::kListFiles, folder));
     for (std::string_view names(answer.data(), answer.size()); !names.empty();) {
-      consider(PrivateString(top).append(TakePart(names, '\0')), false);
+      const std::string_view name = TakePart(names, '\0');
+      consider(PrivateString(name.starts_with('/') ? "" : top).append(name), false);
     }
-  }
+  };
+  if (prefix.starts_with(kInPrefix)) consider_all(abi::Folder::kIn, kInPrefix);
+  if (prefix.starts_with(kOutPrefix) || prefix.starts_with(kTmpPrefix)) consider_all(abi::Folder::kStored, kOutPrefix);
   return entries;
 }
 
 void MakeFolder(const PrivateString& path) { made_folders->insert(path); }
 void RemoveFolder(const PrivateString& path) { made_folders->erase(path); }
 
-std::string_view OutputNameOf(std::string_view path) {
-  return path.starts_with(kOutPrefix) ? path.substr(kOutPrefix.size()) : "";
+std::string_view StoredNameOf(std::string_view path) {
+  if (path.starts_with(kOutPrefix)) return path.substr(kOutPrefix.size());
+  if (IsUnlinked(path)) return path.substr(1);
+  return path.starts_with(kTmpPrefix) ? path : "";
 }
+
+PrivateString NewUnlinkedPath() { return PrivateString(kUnlinkedPrefix) + NumberText(++unlinked_files); }
+bool IsUnlinked(std::string_view path) { return path.starts_with(kUnlinkedPrefix); }
 
 bool IsFileName(std::string_view name) {
   return !name.empty() && !name.contains('\0') && std::string_view(AbsolutePath("/", name)).substr(1) == name;
@@ -130,18 +160,36 @@ std::optional<abi::Range> FindInput(std::string_view name) {
   return find.bytes;
 }
 
-void ResizeOutput(std::string_view name, std::uint64_t size_bytes) {
+void ResizeFile(std::string_view name, std::uint64_t size_bytes) {
+  CheckNotMapped(name);
   CallNode(Call::kResizeFile, abi::FileAccess{ArrayOf(name), size_bytes});
 }
 
-void WriteOutput(std::string_view name, std::uint64_t offset, std::span<const char> bytes) {
+void WriteFile(std::string_view name, std::uint64_t offset, std::span<const char> bytes) {
+  CheckNotMapped(name);
   if (!bytes.empty()) CallNode(Call::kWriteFile, abi::FileAccess{ArrayOf(name), offset, ArrayOf(bytes)});
 }
 
-std::uint64_t ReadOutput(std::string_view name, std::uint64_t offset, std::span<char> bytes) {
+std::uint64_t ReadFile(std::string_view name, std::uint64_t offset, std::span<char> bytes) {
   return CallNode(Call::kReadFile, abi::FileAccess{ArrayOf(name), offset, ArrayOf(bytes)});
 }
 
-bool RemoveOutput(std::string_view name) { return CallNode(Call::kRemoveFile, abi::FileAccess{ArrayOf(name)}) == 1; }
+bool RemoveFile(std::string_view name) {
+  if (CallNode(Call::kRemoveFile, abi::FileAccess{ArrayOf(name)}) != 1) return false;
+  RenameMappings(name, "");
+  return true;
+}
+
+bool RenameFile(std::string_view from, std::string_view to) {
+  if (CallNode(Call::kRenameFile, abi::FileAccess{ArrayOf(from), 0, ArrayOf(to)}) != 1) return false;
+  RenameMappings(from, to);
+  return true;
+}
+
+void NoteSharedMapping(abi::Address pages, std::string_view name) { (*shared_mappings)[pages] = name; }
+
+void ForgetMapping(abi::Address pages) {
+  if (shared_mappings.made()) shared_mappings->erase(pages);
+}
 
 }  // namespace tine::guest

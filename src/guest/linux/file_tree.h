@@ -1,4 +1,5 @@
-// The files that a task can see: /in, /out and a few devices. Paths here are absolute and have no "." or ".." parts.
+// The files that a task can see: /in, /out, /tmp and a few devices. Paths here are absolute and have no "." or ".."
+// parts.
 //
 // The node knows only files, so a folder exists if a file's name passes through it, or if this task or an ancestor made
 // it. A file can be made in a folder that does not exist.
@@ -11,19 +12,21 @@
 #include <span>
 #include <string_view>
 
-#include "abi/layout.h"
+#include "abi/calls.h"
 #include "guest/private_memory.h"
 
 namespace tine::guest {
 
-enum class FileKind { kMissing, kFolder, kInput, kOutput, kNull, kZero, kRandom, kStdin, kStdout, kStderr };
+// The node stores a task's outputs and its scratch files: those of /tmp, and those that are open but unlinked.
+enum class FileKind { kMissing, kFolder, kInput, kStored, kNull, kZero, kRandom, kStdin, kText };
 
 struct File {
   FileKind kind = FileKind::kMissing;
   PrivateString path;
-  abi::Range input;  // Where a kInput's bytes are.
+  abi::Range input;                           // Where a kInput's bytes are.
+  abi::Stream stream = abi::Stream::kStdout;  // A kText's.
 
-  bool is_regular() const { return kind == FileKind::kInput || kind == FileKind::kOutput; }
+  bool is_regular() const { return kind == FileKind::kInput || kind == FileKind::kStored; }
   std::uint64_t Size() const;
   struct stat Status() const;
 };
@@ -41,15 +44,24 @@ FolderEntries ListFolder(const PrivateString& path);
 void MakeFolder(const PrivateString& path);
 void RemoveFolder(const PrivateString& path);
 
-// NAME if the path is /out/NAME, and otherwise empty.
-std::string_view OutputNameOf(std::string_view path);
+// What the node calls the file. Empty unless the path is one at which a file can be stored.
+std::string_view StoredNameOf(std::string_view path);
+// For a file that is to have no name. It is new each time, and no path that a program gives leads to it.
+PrivateString NewUnlinkedPath();
+bool IsUnlinked(std::string_view path);
 
 // These take such names.
 bool IsFileName(std::string_view name);
 std::optional<abi::Range> FindInput(std::string_view name);
-void ResizeOutput(std::string_view name, std::uint64_t size_bytes);
-void WriteOutput(std::string_view name, std::uint64_t offset, std::span<const char> bytes);
-std::uint64_t ReadOutput(std::string_view name, std::uint64_t offset, std::span<char> bytes);
-bool RemoveOutput(std::string_view name);  // False if another task made it.
+void ResizeFile(std::string_view name, std::uint64_t size_bytes);
+void WriteFile(std::string_view name, std::uint64_t offset, std::span<const char> bytes);
+std::uint64_t ReadFile(std::string_view name, std::uint64_t offset, std::span<char> bytes);
+// False, with nothing changed, if it is an output that another task made.
+bool RemoveFile(std::string_view name);
+bool RenameFile(std::string_view from, std::string_view to);
+
+// A mapping is a copy of the file. If it is meant to be shared, changing the file fails the task until it is unmapped.
+void NoteSharedMapping(abi::Address pages, std::string_view name);
+void ForgetMapping(abi::Address pages);
 
 }  // namespace tine::guest

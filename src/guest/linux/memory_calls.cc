@@ -44,12 +44,16 @@ long Map(Address, std::size_t size_bytes, int protection, int flags, int descrip
 
   const long copy = MapZeros(size_bytes);
   if (copy > 0) open->ReadAt(offset, {reinterpret_cast<char*>(copy), size_bytes});
+  if (copy > 0 && file.kind == FileKind::kStored && (flags & MAP_SHARED) != 0) {
+    NoteSharedMapping(copy, StoredNameOf(file.path));
+  }
   return copy;
 }
 
 // Only a whole mapping is freed. Unmapping part of one leaves it as it is.
 long Unmap(void* pages, std::size_t size_bytes) {
   if (AddressOf(pages) % kPageBytes != 0 || size_bytes == 0) return -EINVAL;
+  ForgetMapping(AddressOf(pages));
   if (AllocatedBytesAt(AddressOf(pages)) == RoundUp(size_bytes, kPageBytes)) std::free(pages);
   return 0;
 }

@@ -34,8 +34,8 @@ std::uint64_t Fetch(const File& file, std::uint64_t offset, std::span<char> byte
       std::memcpy(bytes.data(), reinterpret_cast<const void*>(file.input.begin + offset), size_bytes);
       return size_bytes;
     }
-    case FileKind::kOutput:
-      return ReadOutput(OutputNameOf(file.path), offset, bytes);
+    case FileKind::kStored:
+      return ReadFile(StoredNameOf(file.path), offset, bytes);
     case FileKind::kZero:
       std::ranges::fill(bytes, 0);
       return bytes.size();
@@ -75,9 +75,8 @@ long OpenFile::Write(std::span<const char> bytes) {
 
 long OpenFile::WriteAt(std::uint64_t offset, std::span<const char> bytes) const {
   if ((flags_ & O_ACCMODE) == O_RDONLY) return -EBADF;
-  if (file_.kind == FileKind::kOutput) WriteOutput(OutputNameOf(file_.path), offset, bytes);
-  if (file_.kind == FileKind::kStdout) WriteText(abi::Stream::kStdout, {bytes.data(), bytes.size()});
-  if (file_.kind == FileKind::kStderr) WriteText(abi::Stream::kStderr, {bytes.data(), bytes.size()});
+  if (file_.kind == FileKind::kStored) WriteFile(StoredNameOf(file_.path), offset, bytes);
+  if (file_.kind == FileKind::kText) WriteText(file_.stream, {bytes.data(), bytes.size()});
   return std::ssize(bytes);
 }
 
@@ -92,8 +91,8 @@ long OpenFile::Seek(std::int64_t offset, int whence) {
 }
 
 long OpenFile::Resize(std::int64_t size_bytes) const {
-  if (file_.kind != FileKind::kOutput || (flags_ & O_ACCMODE) == O_RDONLY || size_bytes < 0) return -EINVAL;
-  ResizeOutput(OutputNameOf(file_.path), size_bytes);
+  if (file_.kind != FileKind::kStored || (flags_ & O_ACCMODE) == O_RDONLY || size_bytes < 0) return -EINVAL;
+  ResizeFile(StoredNameOf(file_.path), size_bytes);
   return 0;
 }
 

@@ -16,6 +16,7 @@ class OpenFile {
 
   const File& file() const { return file_; }
   int flags() const { return flags_; }
+  void SetFlags(int flags) { flags_ = flags; }
   // For when the file is renamed or removed.
   void Redirect(File file) { file_ = std::move(file); }
 

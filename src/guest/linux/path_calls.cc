@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstdio>
 #include <cstring>
 
 #include "guest/linux/descriptors.h"
@@ -17,12 +18,13 @@ struct WorkingFolder {
 };
 constinit Lazy<WorkingFolder> working_folder;
 
-// Empty, which names nothing, if `path` is empty or `folder` is not open.
+// Empty, which names nothing, if `path` is empty or `folder` is not an open folder.
 PrivateString Resolve(int folder, const char* path) {
   if (path == nullptr || *path == '\0') return {};
   if (folder == AT_FDCWD || *path == '/') return AbsolutePath(working_folder->path, path);
   const OpenFile* open = FileOf(folder);
-  return open == nullptr ? PrivateString() : AbsolutePath(open->file().path, path);
+  return open == nullptr || open->file().kind != FileKind::kFolder ? PrivateString()
+                                                                   : AbsolutePath(open->file().path, path);
 }
 
 File Find(int folder, const char* path) {
@@ -30,22 +32,38 @@ File Find(int folder, const char* path) {
   return absolute.empty() ? File() : FindFileOrFolder(absolute);
 }
 
+long OpenUnlinked(int folder, const char* path, int flags) {
+  if (Find(folder, path).kind != FileKind::kFolder) return -ENOENT;
+  const File file = {FileKind::kStored, NewUnlinkedPath()};
+  ResizeFile(StoredNameOf(file.path), 0);
+  return AddDescriptor({file, flags});
+}
+
+// /dev/stdout and its like are the descriptor, wherever that now leads.
+const OpenFile* StandardFileNamed(const File& file) {
+  if (file.kind == FileKind::kStdin) return FileOf(STDIN_FILENO);
+  if (file.kind != FileKind::kText) return nullptr;
+  return FileOf(file.stream == abi::Stream::kStdout ? STDOUT_FILENO : STDERR_FILENO);
+}
+
 long OpenAt(int folder, const char* path, int flags) {
+  if ((flags & O_TMPFILE) == O_TMPFILE) return OpenUnlinked(folder, path, flags);
   const bool creating = (flags & O_CREAT) != 0;
   const bool writing = (flags & O_ACCMODE) != O_RDONLY;
   File file = creating ? FindFile(Resolve(folder, path)) : Find(folder, path);
+  if (const OpenFile* standard = StandardFileNamed(file)) file = standard->file();
   const bool existed = file.kind != FileKind::kMissing;
   if (!existed) {
     if (!creating) return -ENOENT;
-    if (OutputNameOf(file.path).empty()) return -EROFS;
-    file.kind = FileKind::kOutput;
+    if (StoredNameOf(file.path).empty()) return -EROFS;
+    file.kind = FileKind::kStored;
   }
   if (existed && creating && (flags & O_EXCL) != 0) return -EEXIST;
   if (file.kind == FileKind::kFolder && writing) return -EISDIR;
   if (file.kind != FileKind::kFolder && (flags & O_DIRECTORY) != 0) return -ENOTDIR;
   if (file.kind == FileKind::kInput && writing) return -EROFS;
-  if (file.kind == FileKind::kOutput && (!existed || (writing && (flags & O_TRUNC) != 0))) {
-    ResizeOutput(OutputNameOf(file.path), 0);
+  if (file.kind == FileKind::kStored && (!existed || (writing && (flags & O_TRUNC) != 0))) {
+    ResizeFile(StoredNameOf(file.path), 0);
   }
   return AddDescriptor({std::move(file), flags});
 }
@@ -70,22 +88,24 @@ long ReadLinkAt(int folder, const char* path) {
 long MakeFolderAt(int folder, const char* path) {
   const File file = Find(folder, path);
   if (file.kind != FileKind::kMissing) return -EEXIST;
-  if (OutputNameOf(file.path).empty()) return -EROFS;
+  if (StoredNameOf(file.path).empty()) return -EROFS;
   MakeFolder(file.path);
   return 0;
 }
 
-// Removing a folder's last file must not make the folder vanish.
-bool RemoveKeepingFolder(const PrivateString& path) {
-  if (!RemoveOutput(OutputNameOf(path))) return false;
-  MakeFolder(AbsolutePath(path, ".."));
-  return true;
+// Takes a file's name away, and returns the path under which it lives on, or nothing if that is not allowed.
+std::optional<PrivateString> Unlink(const PrivateString& path) {
+  const File unlinked = {FileKind::kStored, NewUnlinkedPath()};
+  if (!RenameFile(StoredNameOf(path), StoredNameOf(unlinked.path))) return std::nullopt;
+  RedirectDescriptors(path, unlinked);
+  MakeFolder(AbsolutePath(path, ".."));  // Or it would vanish with its last file.
+  return unlinked.path;
 }
 
 long RemoveAt(int folder, const char* path, int flags) {
   const File file = Find(folder, path);
   if (file.kind == FileKind::kMissing) return -ENOENT;
-  if (OutputNameOf(file.path).empty()) return -EROFS;
+  if (StoredNameOf(file.path).empty()) return -EROFS;
   if (file.kind == FileKind::kFolder) {
     if ((flags & AT_REMOVEDIR) == 0) return -EISDIR;
     if (!ListFolder(file.path).empty()) return -ENOTEMPTY;
@@ -94,35 +114,27 @@ long RemoveAt(int folder, const char* path, int flags) {
     return 0;
   }
   if ((flags & AT_REMOVEDIR) != 0) return -ENOTDIR;
-  if (!RemoveKeepingFolder(file.path)) return -EPERM;
-  RedirectDescriptors(file.path, {FileKind::kNull});
-  return 0;
+  const std::optional<PrivateString> unlinked = Unlink(file.path);
+  if (unlinked) RemoveUnlessOpen(*unlinked);
+  return unlinked ? 0 : -EPERM;
 }
 
-void CopyOutput(std::string_view from, std::string_view to) {
-  ResizeOutput(to, 0);
-  PrivateVector<char> buffer(abi::kBlockBytes);
-  // NOLINTNEXTLINE(bugprone-infinite-loop): the condition is read anew each time.
-  for (std::uint64_t offset = 0; const std::uint64_t size_bytes = ReadOutput(from, offset, buffer);) {
-    WriteOutput(to, std::exchange(offset, offset + size_bytes), std::span(buffer).first(size_bytes));
-  }
-}
-
-long RenameAt(int from_folder, const char* from_path, int to_folder, const char* to_path) {
+long RenameAt(int from_folder, const char* from_path, int to_folder, const char* to_path, unsigned flags) {
+  if ((flags & ~RENAME_NOREPLACE) != 0) return -EINVAL;
   const File from = Find(from_folder, from_path);
-  const File to = FindFile(Resolve(to_folder, to_path));
+  const File to = Find(to_folder, to_path);
   if (from.kind == FileKind::kMissing) return -ENOENT;
-  if (OutputNameOf(from.path).empty() || OutputNameOf(to.path).empty()) return -EROFS;
+  if (StoredNameOf(from.path).empty() || StoredNameOf(to.path).empty()) return -EROFS;
+  if (to.kind != FileKind::kMissing && flags == RENAME_NOREPLACE) return -EEXIST;
   if (from.kind == FileKind::kFolder) return -EXDEV;
   if (to.kind == FileKind::kFolder) return -EISDIR;
   if (from.path == to.path) return 0;
-  CopyOutput(OutputNameOf(from.path), OutputNameOf(to.path));
-  if (!RemoveKeepingFolder(from.path)) {
-    RemoveOutput(OutputNameOf(to.path));
-    return -EPERM;
-  }
-  RedirectDescriptors(to.path, {FileKind::kNull});
-  RedirectDescriptors(from.path, {FileKind::kOutput, to.path});
+  // The step that can be refused comes first. A target that is another task's is made again, which is a conflict.
+  const std::optional<PrivateString> moving = Unlink(from.path);
+  if (!moving) return -EPERM;
+  if (const std::optional<PrivateString> replaced = Unlink(to.path)) RemoveUnlessOpen(*replaced);
+  RenameFile(StoredNameOf(*moving), StoredNameOf(to.path));
+  RedirectDescriptors(*moving, {FileKind::kStored, to.path});
   return 0;
 }
 
@@ -186,9 +198,10 @@ Answer AnswerPathCall(const SystemCall& call) {
       return here(a)(RemoveAt);
     case SYS_rmdir:
       return here(a, AT_REMOVEDIR)(RemoveAt);
-    case SYS_renameat:
     case SYS_renameat2:
       return call(RenameAt);
+    case SYS_renameat:
+      return SystemCall{0, {a, b, c, d}}(RenameAt);
     case SYS_rename:
       return here(a, AT_FDCWD, b)(RenameAt);
     case SYS_truncate:
