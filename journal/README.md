@@ -16,6 +16,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [A heap that children can allocate in](guest-heap.md)
 - [Keeping the libraries' bookkeeping out of conflicts](library-bookkeeping.md)
 - [Closures and return values](closures.md)
+- [Files that lose their names, and text that is sent to a file](files.md)
 - [The same program files on Intel and AMD](two-processors.md)
 
 **Memory and joins**
@@ -53,6 +54,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 
 - [What a saved run keeps](trail.md)
 - [gdb on one task](debugger.md)
+- [A debugger that says when it does not know](honest-peek.md)
 - [The page, the timeline and the morning report](dashboard.md)
 
 **Testing and installing**

@@ -113,3 +113,22 @@ batch reads its entries as it starts, and says "lost" only if the entry is still
 **Acceptance.** A job used to be accepted with as many copies as there were nodes up, and the repair of an unfinished
 run could shorten its list of holders. The simulator now refuses any such write. A submit waits 25 s for a third node,
 and is then refused.
+
+## Each holder at its own pace
+
+An outside test then showed that this loses runs. With one node's `fsync` at 30 s, runs that had never had a copy on it were still
+short after 60 s, and two more losses took some.
+
+| How | Verdict |
+|---|---|
+| A batch writes out the runs that are ready | Its lane still waits for the slow node, and soon all lanes do |
+| A batch gives up on a holder that is far behind the others | The plan above. It is a seventh judge of health, it has nothing to compare with when one node is asked, and it must not give up on the only node that could take a copy |
+| **No batches in step: a queue for each holder** | Chosen |
+
+Each run is now its own small state machine (`RunRepair`). Whenever a holder has fewer than four messages unanswered, it is sent
+the most urgent runs that want it. A slow holder delays only those runs, and they stop waiting as soon as the cluster's view calls it
+unwilling. Repair has no timeout of its own, and one thread where it had 33. The new hazard is a reply that comes after the run's
+holders were chosen anew, or after its entry changed; each is numbered, and such a reply does not count.
+
+**`drain` forgot input logs.** It counted only the holders of parts. Now a lead copies its log away from a drained replica, and `drain`
+waits until etcd names no log there. All else that a drained node has is a cache: trails, tasks' results, and uploads that no run has pinned.

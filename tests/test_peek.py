@@ -94,6 +94,54 @@ def test_blame_goes_down_to_the_innermost_task(tine, recorded):
     assert blame(tine, run, "total") == [(step, f"0.{step - 4}", "reduced") for step in range(13, 21) if step != 16]
 
 
+@pytest.mark.parametrize("hiding", ["only", "failure", "free"])
+def test_blame_finds_a_write_that_was_dropped_far_below(tine, compile_program, hiding):
+    code = """#include <tine/tine.h>
+    #include <cstdio>
+    #include <cstdlib>
+    int reg, *place = &reg;
+    void Write() { tine::fork([] { *place = 42; }).join(); }
+    void Hide(char how) {
+      if (how == 'o') tine::fork(Write, {.keep = tine::only()}).join();
+      if (how == 'a') tine::fork_each(1, [](size_t) { Write(), std::abort(); }).join_all();
+      if (how == 'r') place = new int, Write(), delete place;
+      std::printf("%p:4", place);
+    }
+    int main(int, char** argv) { tine::fork([&] { Hide(argv[1][argv[1][0] == 'f']); }).join(); }"""
+    outcome = tine.run(compile_program(code), "--", hiding)
+    assert [step for step, *_ in blame(tine, outcome.result["run"], outcome.stdout)] == [1]
+
+
+@pytest.mark.parametrize("debug_flag", ["-g", "-g0"])
+def test_peek_never_shows_what_the_optimiser_keeps_in_place_of_a_variable(tine, compile_program, debug_flag):
+    code = """#include <tine/tine.h>
+    #include <cstdio>
+    static int status, unread;
+    namespace other { int unread = 7; }
+    int main() {
+      tine::fork([] { status = 42, unread = 1; }).join();
+      std::printf("%d", status);
+    }"""
+    run = tine.run(compile_program(code, debug_flag)).result["run"]
+    assert story.peek(tine, run, 1, "status") == (42).to_bytes(4, "little")
+    if debug_flag == "-g":
+        refused = tine("peek", run, "--step", 1, "unread")
+        assert refused.code == 2 and "optimiser" in refused.stderr, refused
+
+
+def test_peek_and_blame_find_members_as_the_program_would(tine, compile_program):
+    code = """#include <tine/tine.h>
+    #include <array>
+    struct Base { int count = 1; };
+    struct Derived : Base { int count = 2; } derived;
+    struct Row : Base, std::array<int, 3> {} row;
+    int main() { tine::fork([] { derived.count = 42, row[0] = 10; }).join(); }"""
+    run = tine.run(compile_program(code)).result["run"]
+    for place, value in [("derived.count", 42), ("row[0]", 10)]:
+        assert int(tine.check("peek", run, "--step", 1, place)) == value
+        assert blame(tine, run, place) == [(1, "0.0", "merged")]
+
+
 def test_blame_names_both_writers_of_a_conflict(tine, compile_program):
     result = tine.run(compile_program(REPO / "tests/programs/conflict/different_bytes_of_one_int.cc")).result
     conflict = result["conflict"]

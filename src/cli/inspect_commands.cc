@@ -88,7 +88,8 @@ Result<ExitCode> PrintBlame(RunService& /*service*/, SavedRun& saved, const Flag
   }
   console.Print(kStdout, text);
   if (found.empty()) {
-    console.Say(fmt::format("tine: no step wrote {}; task {} itself may have", flags.place, flags.task));
+    console.Say(fmt::format("tine: no step wrote {} ({:#x}:{}); task {} itself may have", flags.place, place.begin,
+                            place.size(), flags.task));
   }
   return ExitCode::kOk;
 }

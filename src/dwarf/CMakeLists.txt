@@ -1,4 +1,6 @@
-tine_library(dwarf SOURCES backtrace.cc entries.cc place.cc sequence.cc type.cc value_text.cc LINKS tine_program)
+tine_library(dwarf
+  SOURCES backtrace.cc entries.cc place.cc sequence.cc type.cc value_text.cc variables.cc
+  LINKS tine_program)
 
 # The test looks at its own variables, so it is built as a program would be.
 tine_test(dwarf SOURCES place_test.cc)

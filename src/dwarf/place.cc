@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <charconv>
 
-#include "dwarf/entries.h"
 #include "dwarf/sequence.h"
+#include "dwarf/variables.h"
 #include "program/symbols.h"
 
 namespace tine {
@@ -53,32 +53,15 @@ std::string NameOf(const ElfFile::Symbol& symbol) {
   return name;
 }
 
-std::optional<abi::Address> AddressOf(Dwarf_Die variable) {
-  Dwarf_Attribute location, indexed;
-  Dwarf_Op* operations = nullptr;
-  std::size_t count = 0;
-  if (dwarf_getlocation(dwarf_attr(&variable, DW_AT_location, &location), &operations, &count) != 0 || count != 1) {
-    return std::nullopt;
+// "cache", of "Pool<a::b>::Get(int)::cache".
+std::string_view LastPartOf(std::string_view name) {
+  std::size_t start = 0;
+  int depth = 0;
+  for (std::size_t i = 0; i < name.size(); ++i) {
+    depth += (name[i] == '<' || name[i] == '(') - (name[i] == '>' || name[i] == ')');
+    if (depth <= 0 && name.substr(i).starts_with("::")) start = i + 2;
   }
-  if (operations->atom == DW_OP_addr) return operations->number;
-  Dwarf_Addr address = 0;
-  const bool found = operations->atom == DW_OP_addrx && dwarf_getlocation_attr(&location, operations, &indexed) == 0 &&
-                     dwarf_formaddr(&indexed, &address) == 0;
-  return found ? std::optional(address) : std::nullopt;
-}
-
-std::optional<Type> TypeOfVariableAt(const DwarfFile& file, abi::Address address) {
-  for (std::vector<Dwarf_Die> entries = UnitsOf(file); !entries.empty();) {
-    Dwarf_Die entry = entries.back();
-    entries.pop_back();
-    const int tag = dwarf_tag(&entry);
-    if (tag == DW_TAG_variable && AddressOf(entry) == address) return Type::Of(entry);
-    if (tag == DW_TAG_compile_unit || tag == DW_TAG_namespace || tag == DW_TAG_subprogram ||
-        tag == DW_TAG_lexical_block) {
-      std::ranges::copy(ChildrenOf(entry), std::back_inserter(entries));
-    }
-  }
-  return std::nullopt;
+  return name.substr(start);
 }
 
 Place PlaceOf(const Type& type, abi::Address address) { return {{address, address + type.size_bytes()}, type}; }
@@ -88,23 +71,40 @@ Result<Type> TypeOf(const Place& place) {
   return *place.type;
 }
 
-Result<Place> Element(const Place& place, std::uint64_t index, const ReadMemory& memory) {
+// What a reference refers to. Any other place is itself.
+Result<Place> Referent(const Place& place, const ReadMemory& memory) {
+  if (!place.type || !place.type->is_reference() || !place.type->Inner()) return place;
+  return PlaceOf(*place.type->Inner(), TRY(ReadWord(place.range.begin, memory)));
+}
+
+Result<Place> Element(const Place& given, std::uint64_t index, const ReadMemory& memory) {
+  Place place = TRY(Referent(given, memory));
   const Type type = TRY(TypeOf(place));
   if (type.kind() == Type::Kind::kPointer && type.Inner()) {
     return PlaceOf(*type.Inner(), TRY(ReadWord(place.range.begin, memory)) + index * type.Inner()->size_bytes());
   }
-  const std::optional<Sequence> elements = TRY(ElementsOf(type, place.range.begin, memory));
+  // Only the library's own operator[] is known to mean an element.
+  if (const auto owner = type.OwnerOf("operator[]"))
+    place = PlaceOf(owner->type, place.range.begin + owner->offset_bytes);
+  const std::optional<Sequence> elements = TRY(ElementsOf(*place.type, place.range.begin, memory));
   if (!elements) return Fail(kBadInput, "it is not an array, a vector or a pointer");
   if (index >= elements->count) return Fail(kBadInput, "there are only {} elements", elements->count);
   return PlaceOf(elements->element, elements->AddressOf(index));
 }
 
+// `name` may be CLASS::MEMBER, for one that is hidden or ambiguous.
 Result<Place> Member(const Place& place, std::string_view name) {
-  const std::vector<Type::Member> members = TRY(TypeOf(place)).Members();
-  const auto member = std::ranges::find(members, name, &Type::Member::name);
-  if (member == members.end()) return Fail(kBadInput, "there is no member '{}'", name);
-  if (member->bits != 0) return Fail(kBadInput, "'{}' is a bit-field; name the object that holds it", name);
-  return PlaceOf(member->type, place.range.begin + member->offset_bytes);
+  const std::string_view last = LastPartOf(name);
+  Type::Member scope = {.type = TRY(TypeOf(place))};
+  if (last == name) scope = TRY(scope.type.OwnerOf(name));
+  const std::string_view owner = last == name ? scope.type.name() : name.substr(0, name.size() - last.size() - 2);
+  std::vector<Type::Member> members = scope.type.Members();
+  std::erase_if(members,
+                [&](const Type::Member& each) { return each.opaque || each.name != last || each.owner != owner; });
+  if (members.empty()) return Fail(kBadInput, "'{}' is not a data member of each object", name);
+  if (members.size() > 1) return Fail(kBadInput, "it has more than one '{}'; give +OFFSET", name);
+  if (members[0].bits != 0) return Fail(kBadInput, "'{}' is a bit-field; name the object that holds it", name);
+  return PlaceOf(members[0].type, place.range.begin + scope.offset_bytes + members[0].offset_bytes);
 }
 
 // The element or member of a place that holds an address.
@@ -117,7 +117,7 @@ std::optional<Place> PartAt(const Place& place, abi::Address address) {
   }
   for (const Type::Member& member : place.type->Members()) {
     const Place part = PlaceOf(member.type, place.range.begin + member.offset_bytes);
-    if (member.bits == 0 && part.range.Contains(address)) return part;
+    if (member.bits == 0 && !member.opaque && part.range.Contains(address)) return part;
   }
   return std::nullopt;
 }
@@ -139,7 +139,7 @@ Result<Place> Select(Place place, std::string_view text, const ReadMemory& memor
     } else if (Take(text, "->")) {
       place = TRY(Member(TRY(Element(place, 0, memory)), TakeName(text)));
     } else if (Take(text, ".")) {
-      place = TRY(Member(place, TakeName(text)));
+      place = TRY(Member(TRY(Referent(place, memory)), TakeName(text)));
     } else if (Take(text, "+")) {
       place = TRY(Offset(place, TRY(TakeNumber(text))));
     } else if (Take(text, ":")) {
@@ -171,6 +171,16 @@ Result<Place> Places::FindVariable(std::string_view name) const {
     if (std::exchange(best_rank, its_rank) != its_rank) best.clear();
     if (best.empty() || best.front().address != symbol.address) best.push_back(symbol);
   }
+  // Or another variable of that name would stand in for the one that is gone.
+  const std::string whole = best.empty() ? std::string(name) : NameOf(best[0]);
+  const std::vector<Variable> variables = VariablesNamed(dwarf_, LastPartOf(whole));
+  for (const Variable& variable : variables) {
+    const bool is_meant = variable.has_plain_name ? name == LastPartOf(name) : best.empty();
+    const bool is_found = !best.empty() && variable.address == best[0].address;
+    if (variable.storage != Variable::Storage::kPlain && (is_meant || is_found)) {
+      return Fail(kBadInput, "'{}' is thread_local, or the optimiser has not kept it as it is; use `tine debug`", name);
+    }
+  }
   if (best.empty()) {
     return Fail(kBadInput, "the program has no global or static variable '{}'; for a local, use `tine debug`", name);
   }
@@ -178,7 +188,9 @@ Result<Place> Places::FindVariable(std::string_view name) const {
     return Fail(kBadInput, "it could be {} ({:#x}:{}) or {} ({:#x}:{})", NameOf(best[0]), best[0].address, best[0].size,
                 NameOf(best[1]), best[1].address, best[1].size);
   }
-  return Place{{best[0].address, best[0].address + best[0].size}, TypeOfVariableAt(dwarf_, best[0].address)};
+  const auto described = std::ranges::find(variables, best[0].address, &Variable::address);
+  return Place{{best[0].address, best[0].address + best[0].size},
+               described == variables.end() ? std::nullopt : described->type};
 }
 
 Result<Place> Places::Find(std::string_view text, const ReadMemory& memory) const {

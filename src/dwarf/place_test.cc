@@ -39,7 +39,32 @@ int Count() {
   return ++calls;
 }
 
+struct Left {
+  int count = 1;
+  int side = 10;
+  int limit = 5;
+};
+struct Right {
+  int side = 20;
+};
+struct Both : Left, Right {
+  static inline int limit = 6;
+  int count = 2;
+} both;
+struct Shared : virtual Right {
+  int own = 3;
+} shared;
+struct Row : Right, std::array<int, 2> {
+} row = {{}, {7, 8}};
+struct FromOne : std::array<int, 2> {
+  int operator[](int index) const { return at(index - 1); }
+} from_one = {{7, 8}};
+int spare;
+auto& second_row = grid[1];
+
 }  // namespace design
+
+thread_local int spare = 1;
 
 namespace other {
 int twin;
@@ -85,6 +110,25 @@ TEST(Places, SelectElementsMembersAndOffsets) {
   if (reinterpret_cast<abi::Address>(design::flags.data()) < abi::kMemoryLimit) EXPECT_EQ(Peek("flags[1][1]"), "true");
   EXPECT_EQ(Peek("current->name[0]"), "97 'a'");
   EXPECT_EQ(Peek("unit.width"), "8");
+}
+
+TEST(Places, MeanWhatTheyWouldInTheProgram) {
+  EXPECT_EQ(Peek("both.count"), "2");
+  EXPECT_EQ(Peek("both.Left::count"), "1");
+  EXPECT_EQ(Peek("both.Right::side"), "20");
+  EXPECT_EQ(Peek("both"), "{Left::count = 1, Left::side = 10, limit = 5, Right::side = 20, count = 2}");
+  EXPECT_EQ(Peek("row[0]"), "7");
+  EXPECT_EQ(Peek("row"), "{side = 20, _M_elems = {7, 8}}");
+  EXPECT_EQ(Peek("second_row[1]"), "5");
+}
+
+TEST(Places, ThatCannotBeKnownSaySo) {
+  EXPECT_THAT(Peek("both.side"), HasSubstr("could be Left's or Right's"));
+  EXPECT_THAT(Peek("both.limit"), HasSubstr("not a data member"));
+  EXPECT_THAT(Peek("shared.side"), HasSubstr("is not known"));
+  EXPECT_THAT(Peek("shared"), HasSubstr("<base Right, which is not shown>"));
+  EXPECT_THAT(Peek("from_one[1]"), HasSubstr("not an array"));
+  EXPECT_THAT(Peek("spare"), HasSubstr("thread_local"));
 }
 
 TEST(Places, WithoutATypeAreBytes) {

@@ -33,16 +33,23 @@ Result<std::uint64_t> ReadWord(abi::Address address, const ReadMemory& memory) {
 
 Result<std::optional<Sequence>> ElementsOf(const Type& type, abi::Address address, const ReadMemory& memory) {
   if (type.kind() == Type::Kind::kArray) return Covering(type, address, type.size_bytes());
-  if (type.kind() != Type::Kind::kRecord) return std::nullopt;
+  const auto is_named = [&](std::string_view start) { return type.name().starts_with(start); };
+  if (type.kind() != Type::Kind::kRecord || !(is_named("array<") || is_named("vector<") || is_named("basic_string<"))) {
+    return std::nullopt;
+  }
   const auto read = [&](const Type::Member& member) { return ReadWord(address + member.offset_bytes, memory); };
 
-  if (const auto elements = MemberAt(type, {"_M_elems"})) return Covering(elements->type, address, type.size_bytes());
+  if (const auto elements = MemberAt(type, {"_M_elems"})) {
+    return Covering(elements->type, address + elements->offset_bytes, elements->type.size_bytes());
+  }
 
   const auto start = MemberAt(type, {"_M_impl", "_M_start"});
   const auto finish = MemberAt(type, {"_M_impl", "_M_finish"});
   if (start && finish && start->type.kind() == Type::Kind::kPointer) {
     const abi::Address begin = TRY(read(*start));
-    return Covering(start->type, begin, TRY(read(*finish)) - begin);
+    const abi::Address end = TRY(read(*finish));
+    // One that was overwritten is only a record.
+    return begin <= end ? Covering(start->type, begin, end - begin) : std::nullopt;
   }
 
   const auto characters = MemberAt(type, {"_M_dataplus", "_M_p"});

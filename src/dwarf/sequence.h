@@ -13,7 +13,8 @@ struct Sequence {
   abi::Address AddressOf(std::uint64_t index) const { return begin + index * element.size_bytes(); }
 };
 
-// The elements of an array, or of libstdc++'s array, vector or string. Nothing for any other type.
+// The elements of an array, or of libstdc++'s array, vector or string. Nothing for any other type, even one that
+// is derived from those.
 Result<std::optional<Sequence>> ElementsOf(const Type& type, abi::Address address, const ReadMemory& memory);
 
 Result<std::uint64_t> ReadWord(abi::Address address, const ReadMemory& memory);

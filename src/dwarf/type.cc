@@ -1,5 +1,7 @@
 #include "dwarf/type.h"
 
+#include <algorithm>
+
 #include "dwarf/entries.h"
 #include "program/symbols.h"
 
@@ -97,27 +99,75 @@ std::optional<Type> Type::Inner() const {
   return Of(entry_);
 }
 
+bool Type::is_reference() const { return kind() == Kind::kPointer && dwarf_tag(&entry_) != DW_TAG_pointer_type; }
+bool Type::is_complete() const { return dwarf_hasattr(&entry_, DW_AT_declaration) == 0; }
+
 std::vector<Type::Member> Type::Members() const {
   std::vector<Member> members;
   int records_left = kMaxBases;
-  AddMembers(0, records_left, members);
+  AddMembers(name(), 0, records_left, members);
   return members;
 }
 
-void Type::AddMembers(std::uint64_t offset_bytes, int& records_left, std::vector<Member>& members) const {
+void Type::AddMembers(std::string_view owner, std::uint64_t offset_bytes, int& records_left,
+                      std::vector<Member>& members) const {
   if (--records_left < 0) return;
   for (Dwarf_Die child : ChildrenOf(entry_)) {
-    if (dwarf_tag(&child) != DW_TAG_member && dwarf_tag(&child) != DW_TAG_inheritance) continue;
-    const std::optional<Type> type = Of(child);
+    const bool is_base = dwarf_tag(&child) == DW_TAG_inheritance;
+    const std::optional<Type> type = is_base || dwarf_tag(&child) == DW_TAG_member ? Of(child) : std::nullopt;
+    if (!type) continue;
     const std::optional<std::uint64_t> bit = BitOffsetOf(child);
-    if (!type || !bit) continue;
-    if (NameOf(child).empty()) {
-      type->AddMembers(offset_bytes + *bit / 8, records_left, members);
-    } else {
+    if (is_base && (!bit || !type->is_complete())) {
+      members.push_back({.name = type->name(), .type = *type, .owner = owner, .opaque = true});
+    } else if (bit && NameOf(child).empty()) {
+      type->AddMembers(is_base ? type->name() : owner, offset_bytes + *bit / 8, records_left, members);
+    } else if (bit) {
       members.push_back({NameOf(child), *type, offset_bytes + *bit / 8, static_cast<unsigned>(*bit % 8),
-                         static_cast<unsigned>(NumberOf(child, DW_AT_bit_size).value_or(0))});
+                         static_cast<unsigned>(NumberOf(child, DW_AT_bit_size).value_or(0)), owner});
     }
   }
+}
+
+bool Type::Declares(std::string_view name, int& records_left) const {
+  return --records_left >= 0 && std::ranges::any_of(ChildrenOf(entry_), [&](Dwarf_Die child) {
+    const int tag = dwarf_tag(&child);
+    if (tag != DW_TAG_member && tag != DW_TAG_variable && tag != DW_TAG_subprogram) return false;
+    if (tag != DW_TAG_member || !NameOf(child).empty()) return NameOf(child) == name;
+    const std::optional<Type> anonymous = Of(child);
+    return anonymous && anonymous->Declares(name, records_left);
+  });
+}
+
+void Type::AddOwners(std::string_view name, const Member& self, int& records_left, std::vector<Member>& owners) const {
+  if (!is_complete() || Declares(name, records_left) || records_left < 0) {
+    owners.push_back(self);
+    owners.back().opaque |= !is_complete() || records_left < 0;
+    return;
+  }
+  for (Dwarf_Die child : ChildrenOf(entry_)) {
+    const std::optional<Type> base = dwarf_tag(&child) == DW_TAG_inheritance ? Of(child) : std::nullopt;
+    if (!base) continue;
+    const std::optional<std::uint64_t> bit = BitOffsetOf(child);
+    const Member inner = {
+        .type = *base, .offset_bytes = self.offset_bytes + bit.value_or(0) / 8, .opaque = self.opaque || !bit};
+    base->AddOwners(name, inner, records_left, owners);
+  }
+}
+
+Result<Type::Member> Type::OwnerOf(std::string_view name) const {
+  std::vector<Member> owners;
+  int records_left = kMaxBases;
+  if (kind() == Kind::kRecord) AddOwners(name, {.type = *this}, records_left, owners);
+  if (owners.empty()) return Fail(ErrorKind::kBadInput, "there is no member '{}'", name);
+  const std::string first = Printable(owners[0].type.name());
+  if (owners.size() > 1) {
+    return Fail(ErrorKind::kBadInput, "'{}' could be {}'s or {}'s; name the class, as in {}::{}", name, first,
+                Printable(owners[1].type.name()), first, name);
+  }
+  if (owners[0].opaque) {
+    return Fail(ErrorKind::kBadInput, "where {} keeps '{}' is not known; use `tine debug`", first, name);
+  }
+  return owners[0];
 }
 
 std::optional<std::string> Type::EnumeratorFor(std::uint64_t value, unsigned bits) const {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "base/quoted.h"
@@ -113,9 +114,14 @@ class ValueWriter {
   }
 
   Result<> WriteMembers(const Type& record, abi::Address address, int depth) {
+    if (!record.is_complete()) return Add(fmt::format("<{}, whose layout is not known>", Printable(record.name())));
     const std::vector<Type::Member> members = record.Members();
     return WriteList(members.size(), [&](std::uint64_t i) {
-      const auto& [name, type, offset_bytes, first_bit, bits] = members[i];
+      const auto& [name, type, offset_bytes, first_bit, bits, owner, opaque] = members[i];
+      if (opaque) return Add(fmt::format("<base {}, which is not shown>", Printable(name)));
+      if (owner != record.name() && std::ranges::count(members, name, &Type::Member::name) > 1) {
+        text_ += Printable(owner) + "::";
+      }
       text_ += Printable(name) + " = ";
       return bits == 0 ? Write(type, address + offset_bytes, depth + 1)
                        : WriteScalar(type, address + offset_bytes, first_bit, bits);

@@ -22,16 +22,10 @@ std::vector<Ref> BundlesTouching(Range place, std::span<const TaskEvent> events)
   return refs;
 }
 
-// Whether the child's result would have any write to the place that it made.
-bool ResultShows(Range place, const ForkSpec& fork, const TaskResult& result) {
-  const RangeSet dropped = RangeSet{{place}}.Without(fork.keep).Without(PlacesOf(fork.reducers));
-  return result.outcome == Outcome::kOk && dropped.ranges.empty();
-}
-
 Result<> AddBlame(PastRun& past, const TaskId& task, Range place, std::vector<Blame>& found) {
   const SavedRun& saved = past.saved();
   if (saved.JoinsOf(task).empty()) return {};
-  std::vector<TaskId> suspects;
+  std::vector<TaskId> parents;
   const std::vector<TaskEvent> events = TRY(past.EventsThroughJoinOf(saved.JoinsOf(task).back()));
   past.blobs().Prefetch(BundlesTouching(place, events));
   for (const TaskEvent& event : events) {
@@ -42,11 +36,10 @@ Result<> AddBlame(PastRun& past, const TaskId& task, Range place, std::vector<Bl
     if (!step) return Fail(ErrorKind::kAbort, "the record lacks the join of task {}", child.ToString());
     const std::optional<Blame::Effect> effect = TRY(EffectOn(place, *joined, past.blobs()));
     if (effect) found.emplace_back(*step, child, *effect);
-    if (saved.JoinsOf(child).empty()) continue;
-    if (effect || !ResultShows(place, *TRY(past.Reach(child)).fork, *joined->result)) suspects.push_back(child);
+    if (!saved.JoinsOf(child).empty()) parents.push_back(child);
   }
-  for (const TaskId& child : suspects) past.ExecuteSoon(child);
-  for (const TaskId& child : suspects) TRY(AddBlame(past, child, place, found));
+  for (const TaskId& child : parents) past.ExecuteSoon(child);
+  for (const TaskId& child : parents) TRY(AddBlame(past, child, place, found));
   return {};
 }
 

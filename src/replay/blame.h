@@ -14,9 +14,8 @@ struct Blame {
 
 std::string_view ToString(Blame::Effect effect);
 
-// In order, the steps inside `task` that brought a write to a byte of `place`. A child that has joins of its own is
-// looked into, which costs executing it, unless its result shows that it left the place alone. So what a child's
-// children wrote to memory that it then freed is found only by naming that child.
+// In order, the steps inside `task` that brought a write to a byte of `place`. Every child that has joins of its own
+// is executed, since its result says nothing of a write that was dropped, undone or freed somewhere below it.
 Result<std::vector<Blame>> FindBlame(PastRun& past, const TaskId& task, Range place);
 
 }  // namespace tine

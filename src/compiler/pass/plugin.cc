@@ -10,6 +10,7 @@
 #include "compiler/pass/shared_definitions.h"
 #include "compiler/pass/ticks.h"
 #include "compiler/pass/visible_stores.h"
+#include "compiler/pass/whole_variables.h"
 
 namespace tine {
 namespace {
@@ -22,7 +23,8 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
 
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& /*analyses*/) {
     for (llvm::Function& function : module) ExemptReferenceCounts(function);
-    return llvm::PreservedAnalyses::all();
+    KeepVariablesWhole(module);
+    return llvm::PreservedAnalyses::none();
   }
 };
 

@@ -1,7 +1,7 @@
 // A file that has lost its name, to unlink or to rename, still works through its descriptors, and is no output.
 // mkstemp reads the clock.
 //
-// logged:
+// logged: yes
 // file: name=new
 
 #include <fcntl.h>
