@@ -11,6 +11,7 @@ import pytest
 
 from harness.build import REPO
 from promises import check, record
+from promises.history import ON_THE_RUN, History
 from promises.jobs import SELF_CHECKING
 
 FAULTS = "kill,kill_lead,kill_lead_as_it_acknowledges,pause_lead,destroy_two_replicas_once_acknowledged,cut_off_lead"
@@ -21,6 +22,10 @@ def first(events, purpose, **fields):
     removed = {event["job"] for event in events if event.get("purpose") == "remove"}
     wanted = {"purpose": purpose, "code": 0, **fields}
     return next(event for event in events if wanted.items() <= event.items() and event["job"] not in removed)
+
+
+def fault(name, start, end, **fields):
+    return {"event": "fault", "number": -1, "name": name, "start": start, "end": end, "mild": True} | fields
 
 
 def change_a_hash(events):
@@ -76,7 +81,7 @@ def show_false_text_and_abort(events):
 
 def abort_everything(events):
     for event in events:
-        if event.get("purpose") in check.ON_THE_RUN:
+        if event.get("purpose") in ON_THE_RUN:
             event.update(code=4, result={"status": "aborted"}, stdout="", files={})
 
 
@@ -93,6 +98,74 @@ def crash_a_node(events):
     events.append({"event": "mishap", "end": 1, "node": "n0", "what": "ended by itself", "code": -6, "log": ""})
 
 
+def acknowledge_another_answer(events):
+    first(events, "audit")["result"]["output_hash"] = "0" * 64
+
+
+def deny_a_run_during_a_split(events):
+    command = first(events, "audit")
+    command.update(code=2, result=None, stdout="", files={})
+    events.append(fault("split_in_two", command["start"], command["end"], mild=False))
+
+
+def abort_an_acknowledged_run(events):
+    first(events, "audit").update(code=4, result={"status": "aborted"}, stdout="", files={})
+
+
+def list_no_runs(events):
+    events.append(first(events, "list") | {"purpose": "glance", "stdout": {}})
+
+
+def show_other_text(events):
+    events.append(first(events, "audit") | {"purpose": "logs", "result": None, "stdout": ""})
+
+
+def fail_to_restore(events):
+    events.append(first(events, "audit") | {"purpose": "restore", "code": 2, "result": None})
+
+
+def acknowledge_a_copy_that_is_not_there(events):
+    audit = first(events, "audit")
+    events[:] = [event for event in events if not event.get("damages")]
+    events.append({"event": "count", "end": audit["end"], "new_and_short": {audit["run"]: {"its record": ["n1", "n2"]}}})
+
+
+def leave_a_run_short(events):
+    repair = next(event for event in events if event["event"] == "repair")
+    repair.update(short=1, short_at=repair["start"] + 100, examples={"a12345678901": {"its record": ["n1"]}})
+
+
+def skip_the_last_count(events):
+    events[:] = [event for event in events if not (event["event"] == "repair" and event["fault"] is None)]
+
+
+def call_no_run_short(events):
+    leave_a_run_short(events)
+    for event in events:
+        if event["event"] == "status":
+            event["short"] = 0
+
+
+def call_a_whole_run_short(events):
+    [event for event in events if event["event"] == "status"][-1]["short"] = 1
+
+
+def stall_beside_a_hung_disk(events):
+    first(events, "rerun")["end"] += check.STALL_S
+    events.append(fault("hang_disk", 0, 1000, lasted=[0, 1000]))
+
+
+def turn_jobs_away_beside_a_hung_disk(events):
+    refused = {"purpose": "run", "run": None, "code": 4, "result": None}
+    events.extend([first(events, "rerun") | refused | {"job": -number} for number in range(1, 10)])
+    events.append(fault("hang_disk", 0, 1000, lasted=[0, 1000]))
+
+
+def abort_a_job_that_had_to_finish(events):
+    abort_everything(events)
+    events.append({"event": "demand", "job": 0})
+
+
 DOCTORINGS = {
     check.same_answer_as_on_one_node: [change_a_hash, leave_out_the_one_node_runs],
     check.merged_exactly_once: [merge_a_child_twice],
@@ -104,6 +177,19 @@ DOCTORINGS = {
     check.jobs_finish_while_at_most_two_nodes_are_down: [abort_everything],
     check.an_accepted_job_is_one_run_until_it_is_removed: [make_two_runs_of_one_submit],
     check.nothing_hangs_or_crashes: [hang, crash_a_node],
+    check.a_run_has_one_answer: [
+        acknowledge_another_answer,
+        deny_a_run_during_a_split,
+        abort_an_acknowledged_run,
+        list_no_runs,
+        show_other_text,
+    ],
+    check.removed_runs_can_be_restored: [fail_to_restore],
+    check.three_whole_copies_are_on_disk_when_a_run_is_acknowledged: [acknowledge_a_copy_that_is_not_there],
+    check.lost_copies_are_made_again: [leave_a_run_short, skip_the_last_count],
+    check.the_cluster_knows_how_many_runs_are_short: [call_no_run_short, call_a_whole_run_short],
+    check.jobs_go_on_past_a_fault_that_never_heals: [stall_beside_a_hung_disk, turn_jobs_away_beside_a_hung_disk],
+    check.a_job_outlives_one_wrong_byte_or_a_drain: [abort_a_job_that_had_to_finish],
 }
 
 
@@ -118,7 +204,7 @@ def test_the_promises_hold_and_a_doctored_record_breaks_each(tmp_path):
         for doctor in DOCTORINGS[promise]:
             doctored = copy.deepcopy(events)
             doctor(doctored)
-            assert promise.__name__ in check.breaches(check.History(doctored)), doctor.__name__
+            assert promise.__name__ in check.breaches(History(doctored)), doctor.__name__
 
 
 @pytest.mark.skipif(not shutil.which("git"), reason="needs git")

@@ -6,33 +6,41 @@ import os
 import shutil
 import signal
 import subprocess
-import threading
 import time
+import tomllib
 from pathlib import Path
 
-from harness.build import REPO, TINE
+from harness.build import TINE
 from harness.cluster import latest_lead
 from harness.processes import descendants, is_running, wait_until
+from promises import programs
 
 SMALL_DISK = "size=8g"
+PORT = 7420  # etcd has the next two.
+SCRUB_MIB_PER_SECOND = 64  # So that a pass over the gigabyte that a node comes to hold fits in the time for repair.
 
 
 class Host:
     """One node's processes and disk. Only the fault that has claimed a host may change it."""
 
-    def __init__(self, name, address, prefix, folder, clock_library):
+    def __init__(self, name, address, prefix, folder):
         self.name = name
         self.address = address
         self.disk = folder / "data"
         self.log = folder / "log"
         self.has_small_disk = False
+        self.is_unreadable = False  # Whether a fault keeps others from its copies, for good.
         self._old_disk = folder / "old-data"
         self._clock = folder / "clock"
-        wrong_clock = ["env", f"LD_PRELOAD={clock_library}", f"WRONG_CLOCK={self._clock}"]
-        self._command = [*prefix, *wrong_clock, TINE, "node", "--config", folder / "node.toml"]
+        self._disk_delay = folder / "disk-delay"
+        shims = [f"LD_PRELOAD={programs.path('faults.so')}", f"WRONG_CLOCK={self._clock}", f"BAD_DISK={folder}"]
+        shims.append(f"PATH={_stand_in_for_etcd(folder)}:{os.environ['PATH']}")
+        self._command = [*prefix, "env", *shims, TINE, "node", "--config", folder / "node.toml"]
         self._process = None
         self.disk.mkdir(exist_ok=True)
         self.set_clock(0)
+        self.set_disk_delay(0, 0)
+        _set_scrub_rate(folder / "node.toml")
 
     def start(self):
         with open(self.log, "a") as log:
@@ -55,9 +63,11 @@ class Host:
 
     def set_clock(self, offset_s):
         """Moves the node's time of day. Its etcd, which does not ask the C library, is unmoved."""
-        draft = self._clock.with_suffix(".new")
-        draft.symlink_to(str(offset_s))
-        draft.replace(self._clock)
+        _relink(self._clock, str(offset_s))
+
+    def set_disk_delay(self, sync_s, transfer_s):
+        """How long each sync waits, etcd's included; and each of the node's own reads and writes."""
+        _relink(self._disk_delay, f"{int(1000 * sync_s)} {int(1000 * transfer_s)}")
 
     def mount_small_disk(self):
         subprocess.run(["mount", "-t", "tmpfs", "-o", SMALL_DISK, "disk", self.disk], check=True)
@@ -75,11 +85,14 @@ class Host:
         subprocess.run([*remount, f"remount,{SMALL_DISK}", self.disk], check=True)
 
     def wipe(self):
-        for entry in self.disk.iterdir():
+        for entry in self.disk.iterdir() if self.disk.exists() else []:
             shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
 
     def discard_disks(self):
         self.wipe()
+        self.discard_old_disk()
+
+    def discard_old_disk(self):
         shutil.rmtree(self._old_disk, ignore_errors=True)
 
     def has_old_disk(self):
@@ -113,6 +126,27 @@ class Host:
         return f"{file.relative_to(self.disk)}+{at}"
 
 
+def _relink(link, text):
+    draft = link.with_suffix(".new")
+    draft.symlink_to(text)
+    draft.replace(link)
+
+
+def _stand_in_for_etcd(node_folder):
+    """Returns a folder for the front of PATH. See bad_disk_etcd.cc."""
+    folder = node_folder / "bin"
+    folder.mkdir()
+    (folder / "etcd").symlink_to(programs.path("bad_disk_etcd"))
+    (folder / "real-etcd").symlink_to(shutil.which("etcd"))
+    return folder
+
+
+def _set_scrub_rate(node_file):
+    if b"scrub_mib_per_second" in TINE.read_bytes():  # Earlier releases have no such setting.
+        kept = [line for line in node_file.read_text().splitlines(True) if not line.startswith("scrub_mib_per_second")]
+        node_file.write_text("".join([f"scrub_mib_per_second = {SCRUB_MIB_PER_SECOND}\n", *kept]))
+
+
 def _copy(source, target):
     subprocess.run(["cp", "-aT", "--sparse=always", source, target], check=True)
 
@@ -122,15 +156,14 @@ class Hosts(list):
 
     def __init__(self, folder, network, count, slots):
         self.folder = Path(folder)
-        self._administrator = threading.Lock()  # Of two changes at once, one is refused.
+        self.resources = ["--slots", str(slots), "--memory", "512M"]
+        self._network = network
+        self._attached = count
         places = [network.attach(index) for index in range(count)]
         addresses = ",".join(address for address, _ in places)
-        _cluster(self.folder, "init", "--hosts", addresses, "--slots", str(slots), "--memory", "512M")
-        library = self.folder / "wrong_clock.so"
-        source = REPO / "tests/promises/wrong_clock.cc"
-        subprocess.run(["clang++-19", "-O2", "-shared", "-fPIC", source, "-o", library], check=True)
+        _cluster(self.folder, "init", "--hosts", addresses, *self.resources)
         for index, place in enumerate(places):
-            self.append(Host(f"n{index}", *place, self.folder / f"nodes/n{index}", library))
+            self.append(Host(f"n{index}", *place, self.folder / f"nodes/n{index}"))
 
     def __enter__(self):
         for host in self:
@@ -144,12 +177,21 @@ class Hosts(list):
     def status(self):
         return cluster_status(self.folder)
 
-    def administer(self, verb, host):
-        with self._administrator:
-            _cluster(self.folder, verb, "--node", host.name)
+    def runs_short_of_copies(self):
+        """By the cluster's own account. None if it does not know."""
+        return json.loads(_cluster(self.folder, "status", "--json")).get("runs_short_of_copies")
+
+    def etcd_members(self):
+        names = {member["node"] for member in tomllib.loads((self.folder / "cluster.toml").read_text())["etcd"]}
+        return [host for host in list(self) if host.name in names]
+
+    def attach_machine(self):
+        """For a node that is to be added: its address, and the words that start a command there."""
+        self._attached += 1
+        return self._network.attach(self._attached - 1)
 
     def lead_of(self, run):
-        name = latest_lead("".join(_tail(host.log) for host in self), run)
+        name = latest_lead("".join(_tail(host.log) for host in list(self)), run)
         return next((host for host in self if host.name == name), None)
 
 

@@ -2,8 +2,7 @@
 
 import random
 
-from harness.build import REPO, compile_program
-from harness.examples import EXAMPLES
+from promises import programs
 
 # These also work out their answers with no fork.
 SELF_CHECKING = ["totals", "stripes", "overwrites", "chain", "straggler"]
@@ -16,7 +15,9 @@ class Job:
         self.number = number
         self.random = random.Random(f"job {seed} {number}")
         self.kind = kind or self.random.choice(kinds)
-        self.is_logged = self.kind in ("logged", "vigil")
+        self.is_attended = self.kind in ("logged", "vigil", "short_vigil")  # Its `tine run` must stay, to serve what it reads.
+        self.is_logged = self.is_attended or self.kind == "late_clock"
+        self.replicas = []  # Once it is acknowledged.
         self.seed = self.random.getrandbits(48)
         self._input = self.random.choice([self.seed, self.random.randrange(SHARED_INPUTS)])
 
@@ -24,13 +25,23 @@ class Job:
         """Those of `tine run` that make the job what it is. Its input, if it has one, is written into `folder`."""
         if self.kind == "regression":
             flags = ["--tests", 40, "--length", 10, "--seed", self.seed, "--plant-bug"]
-            return [EXAMPLES / "regression", "--", *flags]
+            return [self.program(), "--", *flags]
         inputs = []
         if self.kind == "data":
-            (folder / "data").write_bytes(random.Random(self._input).randbytes(1 << 20))
+            (folder / "data").write_bytes(input_data(self._input))
             inputs = ["--input", f"data={folder / 'data'}"]
-        return [*inputs, workload(), "--", self.kind]
+        return [*inputs, self.program(), "--", self.kind]
+
+    def program(self):
+        return programs.path("regression") if self.kind == "regression" else workload()
+
+    def inputs(self):
+        return [input_data(self._input)] if self.kind == "data" else []
+
+
+def input_data(number):
+    return random.Random(number).randbytes(1 << 20)
 
 
 def workload():
-    return compile_program(REPO / "tests/promises/workload.cc")
+    return programs.path("workload")

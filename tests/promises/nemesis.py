@@ -1,16 +1,27 @@
-"""Lets faults fall, within what the promises allow: two nodes down at a time, and two disks lost before repair."""
+"""Lets faults fall, within what the promises allow: two nodes down at a time, and two disks lost before repair.
+
+A lasting fault is a third, once the cluster has had time to work around it. Even then most members of etcd stay sound.
+"""
 
 import concurrent.futures
+import contextlib
+import itertools
+import math
 import random
 import sys
 import threading
 import time
 
-from promises.faults import Scene
+from promises import mix
+from promises.allowance import REPAIR_S, DiskAllowance
+from promises.check import STALL_S
+from promises.scene import Scene
 
-REPAIR_S = 20  # A damaged disk counts as lost until its node has been ready for this long, with a quorum.
-FIXED_EVERY = 20
 RECOVERY_S = 90  # For a node to be ready again after a fault.
+COPIES_S = 90  # For every run to have all its copies again, even if the damage has to be found first.
+NOTICE_S = 3  # For a node to notice silent damage and stop being ready, if it is going to.
+LASTING_S = 120
+_MOST_TURNS = 64  # Two at work, and the rest waiting for their repairs.
 
 
 def _raise_any_error(futures):
@@ -19,49 +30,59 @@ def _raise_any_error(futures):
             future.result()
 
 
-def _plan(faults, count, seed):
-    """Faults with their numbers. Those of no weight come on top of `count`, and leave the others as they would be."""
-    drawn, fixed = [f for f in faults if f.weight], [f for f in faults if not f.weight]
-    if not drawn:
-        return list(enumerate(fixed * count))
-    plan = list(enumerate(random.Random(f"faults {seed}").choices(drawn, [f.weight for f in drawn], k=count)))
-    for place in reversed(range(FIXED_EVERY // 2, count, FIXED_EVERY)):
-        plan[place:place] = enumerate(fixed, start=len(plan))
-    return plan
-
-
 class Nemesis:
-    def __init__(self, hosts, clients, router, recorder):
-        self._hosts = hosts
-        self._clients = clients
-        self._router = router
-        self._recorder = recorder
-        self._places = threading.Semaphore(2)
-        self._lock = threading.Lock()
-        self._claimed = set()  # Names of hosts.
-        self._repaired_at = {}  # For each fault that damaged disks, by its number: when, and how many.
-        self._outages = []  # Of the faults that have ended: a host's name, and when it went and came back.
+    def __init__(self, hosts, clients, census, router, recorder, lasting_s=LASTING_S):
+        self.hosts = hosts
+        self.clients = clients
+        self.census = census
+        self.router = router
+        self.recorder = recorder
+        self.lasting_s = lasting_s
+        self.places = threading.Semaphore(2)
+        self.administrator = threading.Lock()
+        self.disks = DiskAllowance()
+        self.lock = threading.Lock()
+        self.turns = []  # Those that have begun, and whose repair has not been judged.
+        self.calm_since = 0  # The end of the latest fault on more than two nodes.
 
     def inflict(self, faults, count, seed):
-        """The seed decides the faults and their order, except that one which would lose a third disk is put off."""
-        waiting = _plan(faults, count, seed)
-        with concurrent.futures.ThreadPoolExecutor(2) as pool:
+        """The seed decides the faults and their order, except that one which is not allowed just now is put off."""
+        waiting = mix.plan(faults, count, seed)
+        rounds = {fault: itertools.count(seed) for fault in faults}
+        with concurrent.futures.ThreadPoolExecutor(_MOST_TURNS) as pool:
             started = []
             while waiting:
-                self._places.acquire()
-                while not (chosen := next((entry for entry in waiting if self._can_lose(entry[1].disks)), None)):
+                self.places.acquire()
+                while not (chosen := self._first_allowed(waiting)):
                     _raise_any_error(started)
                     time.sleep(0.1)
                 _raise_any_error(started)
                 waiting.remove(chosen)
                 number, fault = chosen
                 for _ in range(fault.width - 1):
-                    self._places.acquire()
+                    self.places.acquire()
                 self.restart_the_dead()
-                self._repaired_at[number] = (float("inf"), fault.disks)
-                started.append(pool.submit(self._inflict_one, number, fault, random.Random(f"fault {seed} {number}")))
+                self.disks.take(number, fault.disks)
+                self.turns.append(Turn(self, number, fault, next(rounds[fault])))
+                started.append(pool.submit(self.turns[-1].play, random.Random(f"fault {seed} {number}")))
         _raise_any_error(started)
         self.restart_the_dead()
+
+    def _first_allowed(self, waiting):
+        going_on = [turn.fault for turn in list(self.turns) if not turn.is_over]
+        is_lasting, is_changing = any(f.is_lasting for f in going_on), any(f.is_change for f in going_on)
+        for number, fault in waiting:
+            clashes = (is_lasting and (fault.is_lasting or fault.needs_every_node)) or (is_changing and fault.is_change)
+            if not clashes and self.disks.can_lose(fault.disks):
+                return number, fault
+
+    def claimed(self):
+        return {host for turn in list(self.turns) for host in turn.claimed}
+
+    def unsound_members(self):
+        """How many of etcd's. A change counts as one, since a member may be moving."""
+        members = self.hosts.etcd_members()
+        return sum(turn.unsound_members(members) for turn in list(self.turns))
 
     def wait_until_ready(self, hosts, after):
         """A node that does not come back is a mishap. It is given a new disk, so that the run can go on."""
@@ -78,69 +99,181 @@ class Nemesis:
             time.sleep(0.2)
 
     def _not_ready(self, hosts):
-        status = self._hosts.status()
-        return [host for host in hosts if not status[host.name]["ready"]]
+        status = self.hosts.status()
+        return [host for host in hosts if not status.get(host.name, {}).get("ready")]
 
-    def _can_lose(self, disks):
-        now = time.monotonic()
-        return disks + sum(lost for at, lost in list(self._repaired_at.values()) if at > now) <= 2
+    def await_repair(self, number=None, meanwhile=lambda: None):
+        """Until every run has been seen with all its copies, or a count that began too late has not. Records which."""
+        start, shortage = self.recorder.now(), self.census.follow()
+        while not shortage.is_over.wait(0.2):
+            meanwhile()
+            if shortage.counted_at and shortage.counted_at > max(start, self.calm_since) + COPIES_S:
+                self.census.give_up(shortage)
+                break
+        short = shortage.runs
+        fields = {"short": len(short), "examples": dict(list(short.items())[:5]), "short_at": shortage.counted_at}
+        self.recorder.add("repair", start=start, fault=number, **fields)
+        if short:
+            print(f"{len(short)} runs are still short of copies after fault {number}", file=sys.stderr)
 
-    def _can_lose_on(self, host, number):
-        """Whether that fault may damage this host. It may have the last copy, so its outages gave repair no time."""
-        now, unrepaired = time.monotonic(), 0
-        for other, (at, lost) in list(self._repaired_at.items()):
-            since = at - REPAIR_S
-            out_s = sum(max(0, end - max(start, since)) for name, start, end in self._outages if name == host.name)
-            unrepaired += lost * (other == number or at + out_s > now)
-        return unrepaired <= 2
-
-    def _inflict_one(self, number, fault, draw):
-        victims, notes, hit_at = [], [], {}
-
-        def can_lose(host):
-            return not fault.disks or self._can_lose_on(host, number)
-
-        def claim(*wanted):
-            with self._lock:
-                anyone = draw.sample(self._hosts, len(self._hosts))
-                victims.append(next(h for h in (*wanted, *anyone) if h and h.name not in self._claimed))
-                self._claimed.add(victims[-1].name)
-            while not can_lose(victims[-1]):
-                time.sleep(0.1)
-            hit_at[victims[-1].name] = time.monotonic()
-            return victims[-1]
-
-        start = self._recorder.now()
-        try:
-            fault.inflict(Scene(self._hosts, self._clients, self._router, draw, claim, can_lose, notes))
-            undone = self._recorder.now()
-            self.wait_until_ready(victims if fault.is_mild else self._hosts, f"fault {number}, {fault.name} {notes}")
-            names = [host.name for host in victims]
-            fields = {"name": fault.name, "nodes": names, "mild": fault.is_mild, "notes": notes}
-            self._recorder.add("fault", start=start, undone=undone, number=number, **fields)
-            print(f"{start:7.1f} s  fault {number}: {fault.name} {' '.join(names + notes)}", file=sys.stderr)
-            if fault.is_outage:
-                self._outages.extend([(name, at, time.monotonic()) for name, at in hit_at.items()])
-            self._start_repair_clocks(number, fault, time.monotonic() - (self._recorder.now() - start))
-            self._claimed.difference_update(names)
-        finally:
-            self._places.release(fault.width)
-
-    def _start_repair_clocks(self, number, fault, began):
-        """This fault's own; and again, those that a severe fault has interrupted."""
-        for other, (at, lost) in list(self._repaired_at.items()):
-            if other == number or (not fault.is_mild and at > began):
-                self._repaired_at[other] = (time.monotonic() + REPAIR_S, lost)
+    def await_agreement(self):
+        """At the end: counts every run once more, and lets the cluster come to say that none is short."""
+        self.await_repair()
+        deadline = time.monotonic() + COPIES_S
+        while self.census.ask() and time.monotonic() < deadline:
+            time.sleep(0.5)
 
     def restart_the_dead(self):
-        with self._lock:
-            for host in self._hosts:
-                if host.name not in self._claimed and host.exit_code() is not None:
+        with self.lock:
+            for host in set(self.hosts) - self.claimed():
+                if host.exit_code() is not None:
                     self._mishap(host, "ended by itself")
                     host.kill()
                     host.start()
 
     def _mishap(self, host, what):
         log = host.log.read_text(errors="replace")[-1500:]
-        self._recorder.add("mishap", node=host.name, what=what, code=host.exit_code(), log=log)
+        self.recorder.add("mishap", node=host.name, what=what, code=host.exit_code(), log=log)
         print(f"{host.name} {what}", file=sys.stderr)
+
+
+class Turn:
+    """One fault, from when it is allowed to fall until the copies that it cost are back."""
+
+    def __init__(self, nemesis, number, fault, round):
+        self.fault = fault
+        self.round = round  # One more than that of the last fault of this kind.
+        self.notes = []
+        self.claimed = []
+        self.is_over = False
+        self.is_judged = threading.Event()
+        self._nemesis = nemesis
+        self._number = number
+        self._places = fault.width
+        self._hit_at = {}  # By host.
+        self._lasted = None  # For a lasting fault: from when until when, in the record's time.
+
+    def play(self, draw):
+        nemesis, fault = self._nemesis, self.fault
+        if fault.is_silent or fault.is_lasting:
+            nemesis.census.await_something_to_lose()
+        start, began = nemesis.recorder.now(), time.monotonic()
+        try:
+            if not fault.is_mild:
+                nemesis.calm_since = math.inf
+            with self.as_administrator() if fault.is_change else contextlib.nullcontext():
+                fault.inflict(Scene(nemesis.hosts, nemesis.clients, nemesis.census, nemesis.router, draw, self))
+            undone = nemesis.recorder.now()
+            time.sleep(NOTICE_S * fault.is_silent)
+            nemesis.wait_until_ready(self.claimed if fault.is_mild else nemesis.hosts, str(self))
+            self._record(start, undone)
+            for host, at in self._hit_at.items() if fault.is_outage else []:
+                nemesis.disks.add_outage(host.name, at)
+            if not fault.is_mild:
+                nemesis.disks.restart_clocks(began)
+        finally:
+            if not fault.is_mild:
+                nemesis.calm_since = nemesis.recorder.now()
+            self.claimed, self.is_over = [], True
+            self._give_back_places()
+        if (fault.disks or fault.is_change) and not fault.is_lasting:
+            self._await_repair()
+        nemesis.turns.remove(self)
+        self.is_judged.set()
+
+    def __str__(self):
+        return f"fault {self._number}, {self.fault.name} {self.notes}"
+
+    def claim(self, wanted, draw):
+        with self._nemesis.lock:
+            taken, anyone = self._nemesis.claimed(), draw.sample(self._nemesis.hosts, len(self._nemesis.hosts))
+            free = [host for host in (*wanted, *anyone) if host in anyone and host not in taken]
+            host = next(filter(self._keeps_quorum, free), free[0])
+            self.claimed.append(host)
+        while not self._can_lose_disk(host):
+            time.sleep(0.1)
+        self._hit_at[host] = time.monotonic()
+        return host
+
+    def can_lose(self, host):
+        return host not in self._nemesis.claimed() and self._can_lose_disk(host) and self._keeps_quorum(host)
+
+    def _can_lose_disk(self, host):
+        return not self.fault.disks or self._nemesis.disks.can_lose_on(host, self._number)
+
+    def _keeps_quorum(self, host):
+        members = self._nemesis.hosts.etcd_members()
+        return self.fault.needs_every_node or host not in members or self._nemesis.unsound_members() < 2
+
+    def unsound_members(self, members):
+        """A member with silent damage may start over at any moment."""
+        hosts = list(self._hit_at) if self.fault.is_silent else self.claimed
+        return max(sum(host in members for host in hosts), self.fault.is_change and bool(self.claimed))
+
+    def admit(self, host):
+        with self._nemesis.lock:
+            self.claimed.append(host)
+            self._nemesis.hosts.append(host)
+        self._hit_at[host] = time.monotonic()
+
+    def release_when_ready(self, host):
+        self._nemesis.wait_until_ready([host], str(self))
+        self.claimed.remove(host)
+
+    def dismiss(self, host):
+        with self._nemesis.lock:
+            self._nemesis.hosts.remove(host)
+            self.claimed.remove(host)
+
+    def as_administrator(self):
+        return self._nemesis.administrator
+
+    def last(self):
+        """Holds a lasting fault. It stays until the commands and repairs that began in its time are done, or late."""
+        nemesis, began = self._nemesis, time.monotonic()
+        start = nemesis.recorder.now()
+        if self.fault.is_mild:
+            nemesis.await_repair(self._number) if self.fault.disks else time.sleep(min(REPAIR_S, nemesis.lasting_s))
+            nemesis.disks.give_back_at(self._number, time.monotonic())
+            self._give_back_places()
+        # One that leaves no place for another fault is all that happens, so less of it will do.
+        time.sleep(max(0, began + nemesis.lasting_s / (1 if self.fault.is_mild else 4) - time.monotonic()))
+        repairing = [turn for turn in list(nemesis.turns) if turn.is_over and self.fault.is_mild]
+        nemesis.clients.await_present_commands(STALL_S + 1)
+        for turn in repairing:
+            turn.is_judged.wait(2 * COPIES_S)
+        self._lasted = (start, nemesis.recorder.now())
+
+    def _await_repair(self):
+        """The next disk may go after REPAIR_S, repaired or not. But silent damage must be found first; and beside a
+        lasting fault whose node still counts as a holder, repair may take twice as long."""
+        disks, now = self._nemesis.disks, time.monotonic()
+        is_hindered = any(t.fault.is_lasting and not t.fault.disks and not t.is_over for t in list(self._nemesis.turns))
+        latest = math.inf if self.fault.is_silent else now + REPAIR_S * (1 + is_hindered)
+        disks.give_back_at(self._number, latest)
+        self._nemesis.await_repair(self._number)
+        if self.fault.is_silent or (is_hindered and time.monotonic() < latest):
+            disks.give_back_at(self._number, max(now + REPAIR_S, time.monotonic()))
+
+    def _give_back_places(self):
+        places, self._places = self._places, 0
+        for _ in range(places):
+            self._nemesis.places.release()
+
+    def _record(self, start, undone):
+        fault, names = self.fault, [host.name for host in self._hit_at]
+        self._nemesis.recorder.add(
+            "fault",
+            start=start,
+            undone=undone,
+            number=self._number,
+            name=fault.name,
+            nodes=names,
+            notes=self.notes,
+            mild=fault.is_mild,
+            damages=bool(fault.disks),
+            silent=fault.is_silent,
+            forgets=fault.forgets,
+            lasted=self._lasted,
+        )
+        print(f"{start:7.1f} s  fault {self._number}: {fault.name} {' '.join(names + self.notes)}", file=sys.stderr)

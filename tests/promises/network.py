@@ -1,5 +1,6 @@
 """Where the nodes live: each in a network namespace behind a router that can drop packets, or all on loopback."""
 
+import contextlib
 import os
 import random
 import subprocess
@@ -11,7 +12,11 @@ _INSIDE = "TINE_PROMISES_ISOLATED"
 _RULES = """
 table ip faults {
   set cuts { type ipv4_addr . ipv4_addr; }
-  chain forward { type filter hook forward priority 0; ip saddr . ip daddr @cuts drop; }
+  set closed { type ipv4_addr . inet_service; }
+  chain forward {
+    type filter hook forward priority 0; ip saddr . ip daddr @cuts drop; ip daddr . tcp dport @closed drop;
+  }
+  chain clients { type filter hook output priority 0; ip daddr . tcp dport @closed drop; }
 }"""
 _ENV = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin"}
 
@@ -75,6 +80,14 @@ class Router:
             for link in links:
                 self._cuts.remove(link)
             self._apply()
+
+    @contextlib.contextmanager
+    def closing(self, address, ports):
+        """Drops all that is sent to those ports, by clients too. Connections that the node makes are untouched."""
+        elements = ", ".join(f"{address} . {port}" for port in ports)
+        _shell("nft -f -", input=f"add element ip faults closed {{ {elements} }}", check=True)
+        yield
+        _shell("nft -f -", input=f"delete element ip faults closed {{ {elements} }}", check=True)
 
     def _apply(self):
         adds = "".join(f"add element ip faults cuts {{ {a} . {b} }}\n" for a, b in set(self._cuts))

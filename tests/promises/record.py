@@ -3,7 +3,13 @@
 command   A client ran `tine`: its purpose, job, run and arguments, when, and all that came back.
 fault     Its name, its nodes, from when until they were ready again, and whether it is `mild`: one of those that
           together keep at most two nodes down, and leave the rest connected.
+          A lasting one says for when it `lasted`.
 mishap    A node ended by itself, or did not come back after a fault.
+demand    A fault was aimed at this job, which must finish all the same.
+count     The disks were read. It lists the runs that were acknowledged since the last count, and are short of copies.
+repair    After a fault, or at the end, all runs were counted until they were whole or it was too late.
+status    How many runs the cluster said were short of copies.
+left out  Faults that were wanted, and that cannot be had here.
 """
 
 import json

@@ -307,13 +307,14 @@ std::size_t Straggler() {
   return pieces;
 }
 
-// Prints the time, over and over, for 20 s less the longest that it was stopped for. So a lead that was paused until
-// its successor had printed something ends before that successor, with other text.
+// Prints the time, over and over, for that long less the longest that it was stopped for. So a lead that was paused
+// until its successor had printed something ends before that successor, with other text.
+template <int kSeconds>
 std::size_t Vigil() {
   using namespace std::chrono_literals;
   std::chrono::nanoseconds elapsed{}, longest_gap{};
   std::size_t pieces = 0;
-  for (auto last = tine::io::now(); elapsed < 20s - longest_gap && pieces < 2000; ++pieces) {
+  for (auto last = tine::io::now(); elapsed < kSeconds * 1s - longest_gap && pieces < 2000; ++pieces) {
     const auto before = std::exchange(last, tine::io::now());
     const std::chrono::nanoseconds gap = std::chrono::abs(last - before);  // The next lead's clock may be behind.
     elapsed += gap;
@@ -325,11 +326,29 @@ std::size_t Vigil() {
   return pieces;
 }
 
+// Works for some seconds before its first logged call. So if it is ever run again from the start, its answer differs.
+std::size_t LateClock() {
+  constexpr std::size_t kPieces = 200;
+  for (std::size_t piece = 0; piece < kPieces; ++piece) Work(piece);
+  std::printf("%ld\n", tine::io::now().time_since_epoch().count());
+  return kPieces;
+}
+
 int main(int, char** argv) {
-  const std::map<std::string, std::size_t (*)()> kinds = {
-      {"sums", Sums},       {"nested", Nested},         {"failures", Failures}, {"conflict", Conflict},
-      {"data", Data},       {"logged", Logged},         {"vigil", Vigil},       {"totals", Totals},
-      {"stripes", Stripes}, {"overwrites", Overwrites}, {"chain", Chain},       {"straggler", Straggler}};
+  const std::map<std::string, std::size_t (*)()> kinds = {{"sums", Sums},
+                                                          {"nested", Nested},
+                                                          {"failures", Failures},
+                                                          {"conflict", Conflict},
+                                                          {"data", Data},
+                                                          {"logged", Logged},
+                                                          {"vigil", Vigil<20>},
+                                                          {"totals", Totals},
+                                                          {"stripes", Stripes},
+                                                          {"overwrites", Overwrites},
+                                                          {"chain", Chain},
+                                                          {"straggler", Straggler},
+                                                          {"late_clock", LateClock},
+                                                          {"short_vigil", Vigil<2>}};
   const std::size_t expected = kinds.at(argv[1])();
   std::printf("merged %lu of %zu, %a, %lu wrong\n", merged, expected, inexact_sum, wrong);
 }
