@@ -47,7 +47,18 @@ Result<T> EtcdConnection::Call(const std::function<Result<T>(NodeId host)>& act)
 }
 
 Result<Outcome> EtcdConnection::Commit(const Transaction& transaction) {
-  return Call<Outcome>([this, transaction](NodeId host) { return etcd_.Commit(host, node_, transaction); });
+  using Answer = std::pair<NodeId, Outcome>;
+  auto [member, outcome] = TRY(Call<Answer>([this, transaction](NodeId host) -> Result<Answer> {
+    return Answer(host, TRY(etcd_.Commit(host, node_, transaction)));
+  }));
+  const std::vector<Entry> served = etcd_.AsServedBy(member, outcome.entries);
+  if (served == outcome.entries) return outcome;
+  if (threads_.world().dice().OneIn(2)) {
+    outcome.entries = served;
+  } else {
+    on_disagreement_(member);
+  }
+  return outcome;
 }
 
 Result<LeaseId> EtcdConnection::GrantLease(std::chrono::seconds time_to_live) {

@@ -6,9 +6,13 @@ namespace tine::simulation {
 
 // In place of etcd::Client, for the threads of one life of a node. Like that, it stays with one member until that
 // fails, beginning with its node's own, and tries the others for a few seconds.
+//
+// CrossCheck is not run. Instead, half of the answers that a flipped bit has spoilt are noticed, as if a second member
+// had contradicted them, and the rest get through, as if none had answered.
 class EtcdConnection : public etcd::KeyValueStore {
  public:
-  EtcdConnection(SimulatedEtcd& etcd, NodeId node) : etcd_(etcd), threads_(etcd.threads()), node_(node) {}
+  EtcdConnection(SimulatedEtcd& etcd, NodeId node, std::function<void(NodeId member)> on_disagreement)
+      : etcd_(etcd), threads_(etcd.threads()), node_(node), on_disagreement_(std::move(on_disagreement)) {}
   void SetMembers(std::vector<NodeId> hosts);
 
   Result<etcd::Outcome> Commit(const etcd::Transaction& transaction) override;
@@ -25,6 +29,7 @@ class EtcdConnection : public etcd::KeyValueStore {
   SimulatedEtcd& etcd_;
   Threads& threads_;
   const NodeId node_;
+  const std::function<void(NodeId member)> on_disagreement_;
   std::vector<NodeId> hosts_;  // In the order in which they are tried.
 };
 

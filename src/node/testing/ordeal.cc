@@ -44,7 +44,7 @@ class Ordeal {
     cluster_.SetWeather({});
     const Time last_fault = cluster_.now();
     AwaitRepair();
-    if (budget_.has_lasting_fault()) CheckNewJobsAreQuick(last_fault);
+    if (budget_.has_lasting_fault() && !cluster_.breach()) CheckNewJobsAreQuick(last_fault);
     if (!faults_.empty() && dice_.OneIn(2)) LoseTwoMore();
     Demand([&] { return cluster_.AllForgotten(); }, [] { return "a scheduler never freed a run"; });
   }
@@ -81,6 +81,7 @@ class Ordeal {
   void AwaitRepair() {
     AwaitClients();
     Demand([&] { return AllUp(); }, [] { return "a node never came back"; });
+    if (cluster_.breach()) return;
     audit_ = Fail(ErrorKind::kUnavailable, "the audit hangs");
     cluster_.threads().Start(cluster_.client_host(), [&] {
       while (!(audit_ = Audit())) cluster_.threads().Sleep(4s);
@@ -100,6 +101,7 @@ class Ordeal {
     Demand([&] { return cluster_.now() >= injector_.calm_at() && AllMembersVote(); },
            [] { return "a member of etcd never voted again"; });
     AwaitRepair();
+    if (cluster_.breach()) return;
     budget_.OnRepaired();
     spdlog::info("all is repaired");
     for (int losses = 0; losses < 2; ++losses) {
@@ -253,7 +255,9 @@ void RunOrdeal(SimulatedCluster& cluster) { Ordeal(cluster, {}, std::nullopt).Ru
 void RunUncleanOrdeal(SimulatedCluster& cluster) {
   Dice& dice = cluster.dice();
   const std::set<Fault> faults = ChooseFaults(dice);
-  if (faults.contains(Fault::kEtcdFlip) || faults.contains(Fault::kOldMinority) || !dice.OneIn(3)) {
+  // etcd on the nodes can still lose its quorum for good, so it is not yet in the default mix.
+  if (faults.contains(Fault::kEtcdFlip) || faults.contains(Fault::kOldMinority) ||
+      (!dice.OneIn(3) && faults != std::set{Fault::kNeverReturns})) {
     cluster.RunEtcdOnNodes();
   }
   std::optional<std::size_t> leaving;

@@ -22,7 +22,8 @@ ClusterConfig PlanFor(std::uint32_t nodes) {
 
 std::optional<RunEntry> EntryIn(const std::string& key, const std::string& value) {
   if (!key.starts_with("/tine/runs/")) return std::nullopt;
-  return DecodeEntry(AsBytes(value)).value_or(RunEntry());
+  constexpr std::size_t kSealBytes = 16;
+  return DecodeEntry(AsBytes(value).first(value.size() - kSealBytes)).value();
 }
 
 // What is wrong with one write of a run's entry, if anything.

@@ -194,9 +194,6 @@ Result<Outcome> SimulatedEtcd::Commit(NodeId host, NodeId writer, const Transact
       std::visit([&](const auto& write) { OnChanged(write.key); }, operation);
   }
   if (writes) Append(leader, transaction);
-  if (const std::optional<Flip>& flip = servers_.at(host).log.flip) {
-    std::ranges::replace(outcome.entries, flip->sound, flip->served);
-  }
   return outcome;
 }
 
@@ -258,6 +255,12 @@ void SimulatedEtcd::FlipBit(NodeId host, const Entry& entry, std::size_t bit) {
   char& byte = bit / 8 < entry.value.size() ? served.value[bit / 8] : served.key[bit / 8 - entry.value.size()];
   byte = static_cast<char>(byte ^ (1 << bit % 8));
   Save(server);
+}
+
+std::vector<Entry> SimulatedEtcd::AsServedBy(NodeId host, std::vector<Entry> entries) const {
+  if (!IsRunning(host)) return entries;
+  if (const auto& flip = servers_.at(host).log.flip) std::ranges::replace(entries, flip->sound, flip->served);
+  return entries;
 }
 
 bool SimulatedEtcd::IsCorrupt(NodeId host) {

@@ -51,6 +51,7 @@ class SimulatedEtcd {
   // Flips a bit of a key or of its value in that member's database, until the key is next written. `bit` counts through
   // the value, and then through the key.
   void FlipBit(NodeId host, const etcd::Entry& entry, std::size_t bit);
+  std::vector<etcd::Entry> AsServedBy(NodeId host, std::vector<etcd::Entry> entries) const;
   bool IsCorrupt(NodeId host);
   // All that the latest leader has.
   std::vector<etcd::Entry> Contents();

@@ -12,13 +12,14 @@ SimulatedProcess::SimulatedProcess(SimulatedEtcd& etcd, NodeConfig config, std::
       config_(std::move(config)),
       site_etcd_(site_etcd),
       wire_(etcd.threads(), config_.id, std::move(directory)),
-      store_(etcd, config_.id),
+      connection_(etcd, config_.id, [this](NodeId member) { wire_.Send(member, Channel::kEtcd, {}); }),
       membership_(store_, {config_.id, cluster().lease, cluster().EtcdPosition(config_.id).has_value()}) {}
 
 Result<> SimulatedProcess::Open(schedule::testing::SimulatedNode& scheduler) {
   Connect(cluster());
   wire_.Listen(Channel::kEtcd, [this](NodeId from, const Bytes& message) {
-    if (const std::shared_ptr<etcd::Member> member = member_) member->OnMessage(from, message);
+    const std::shared_ptr<etcd::Member> member = member_;
+    if (member) message.empty() ? member->AuditSoon() : member->OnMessage(from, message);
   });
   membership_.OnConfig(std::bind_front(&SimulatedProcess::OnConfig, this));
   TRY(TakeSeat(cluster()));
@@ -66,7 +67,7 @@ void SimulatedProcess::OnConfig(std::string_view value) {
 void SimulatedProcess::Connect(const ClusterConfig& cluster) {
   std::vector<NodeId> hosts;
   for (const etcd::MemberAddress& member : cluster.etcd) hosts.push_back(member.node);
-  store_.SetMembers(site_etcd_ ? std::vector{*site_etcd_} : hosts);
+  connection_.SetMembers(site_etcd_ ? std::vector{*site_etcd_} : hosts);
 }
 
 Result<> SimulatedProcess::TakeSeat(const ClusterConfig& cluster) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "etcd/member.h"
+#include "etcd/sealed_store.h"
 #include "node/roles.h"
 #include "node/testing/etcd_connection.h"
 #include "node/testing/model_engine.h"
@@ -36,7 +37,8 @@ class SimulatedProcess {
   NodeConfig config_;
   const std::optional<NodeId> site_etcd_;
   Wire wire_;
-  EtcdConnection store_;
+  EtcdConnection connection_;
+  etcd::SealedStore store_{connection_};
   etcd::Membership membership_;
   std::shared_ptr<etcd::Member> member_;
   ModelEngine* engine_ = nullptr;
