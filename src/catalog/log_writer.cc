@@ -5,8 +5,10 @@ namespace {
 
 constexpr std::size_t kWriteBytes = 4 << 20;
 
-std::size_t CountDrained(std::span<const Member> replicas, const ClusterView& view) {
-  return std::ranges::count_if(replicas, [&](const Member& replica) { return view.inactive.contains(replica.node); });
+std::size_t CountUnwanted(std::span<const Member> replicas, const ClusterView& view) {
+  return std::ranges::count_if(replicas, [&](const Member& replica) {
+    return view.inactive.contains(replica.node) || view.slow.contains(replica.node);
+  });
 }
 
 }  // namespace
@@ -62,7 +64,7 @@ void LogWriter::OnNamed() {
 bool LogWriter::NeedsNewGeneration(const ClusterView& view) const {
   if (!generation_) return true;
   const std::vector<Member>& replicas = generation_->place.replicas;
-  return CountDrained(replicas, view) > generation_->drained ||
+  return CountUnwanted(replicas, view) > generation_->unwanted ||
          !std::ranges::all_of(replicas, [&](const Member& replica) { return view.IsLive(replica); });
 }
 
@@ -70,7 +72,7 @@ Result<> LogWriter::StartGeneration(const ClusterView& view) {
   generation_.reset();
   std::vector<Member> replicas = Place(view, KeyOf(run_), {}, failures_);
   if (replicas.size() < view.copies()) return std::unexpected(ExplainShortage(view, std::exchange(failures_, {})));
-  generation_ = Generation{.place = {{epoch_, ++generations_}, replicas}, .drained = CountDrained(replicas, view)};
+  generation_ = Generation{.place = {{epoch_, ++generations_}, replicas}, .unwanted = CountUnwanted(replicas, view)};
   return {};
 }
 

@@ -51,7 +51,7 @@ class LogWriter {
  private:
   struct Generation {
     LogPlace place;
-    std::size_t drained = 0;  // How many replicas were being drained already, and were chosen for want of others.
+    std::size_t unwanted = 0;  // How many replicas were being drained already, and were chosen for want of others.
     bool named = false;
     Position written = 0;
     Position writing = 0;

@@ -19,7 +19,7 @@ struct Done {
   TINE_FIELDS()
 };
 
-// Answered without waiting for anything. See SilenceDetector.
+// Answered without waiting for anything.
 struct Ping {
   using Reply = Done;
   TINE_FIELDS()
@@ -238,7 +238,8 @@ struct Relay {
   using Reply = std::vector<Bytes>;
   std::vector<NodeId> nodes;
   PeerRequest request;
-  TINE_FIELDS(nodes, request)
+  bool insist = false;  // Ask even a node that is slow or has failed for its blobs: the others have been tried.
+  TINE_FIELDS(nodes, request, insist)
   bool Valid() const { return nodes.size() <= kMaxNodes; }
 };
 

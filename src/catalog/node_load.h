@@ -18,8 +18,11 @@ struct NodeLoad {
   std::uint64_t memory_budget_bytes = 0;
   std::uint64_t resident_bytes = 0;
   std::uint64_t free_disk_bytes = 0;
+  std::chrono::nanoseconds disk_wait{};  // See health::DiskProbe.
+  std::uint64_t slow_nodes = 0;
+  std::uint64_t failed_nodes = 0;
   TINE_FIELDS(host, work, runs_led, runs_queued, runs_to_repair, live_nodes, memory_budget_bytes, resident_bytes,
-              free_disk_bytes)
+              free_disk_bytes, disk_wait, slow_nodes, failed_nodes)
 };
 
 struct SurveyedNode {

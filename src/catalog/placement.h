@@ -32,13 +32,14 @@ std::vector<NodeId> NodesOf(std::span<const Member> members);
 // The cluster as one node sees it, which may be out of date.
 struct ClusterView {
   std::vector<std::uint32_t> hosts;  // By node id. Nodes with equal numbers fail together.
-  etcd::LiveNodes live;
-  std::set<NodeId> silent;    // To this node. They are chosen only for want of others.
-  std::set<NodeId> inactive;  // Those that are being drained, of which the same is true; or have been removed.
+  etcd::LiveNodes live;              // Without those that are registered but have failed: see health/verdict.h.
+  std::set<NodeId> silent;           // To this node. They are chosen only for want of others.
+  std::set<NodeId> slow;             // By the cluster's verdict. Likewise.
+  std::set<NodeId> inactive;         // Those that are being drained, of which the same is true; or have been removed.
 
   std::size_t copies() const { return std::min(kCopies, hosts.size() - inactive.size()); }
   bool IsWilling(NodeId node) const {
-    return live.contains(node) && !silent.contains(node) && !inactive.contains(node);
+    return live.contains(node) && !silent.contains(node) && !slow.contains(node) && !inactive.contains(node);
   }
   bool IsLive(const Member& member) const;
   std::vector<NodeId> LiveNodes() const;

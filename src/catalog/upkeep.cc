@@ -42,7 +42,7 @@ RepairDuty RepairDutyOf(const ClusterView& view, NodeId self) {
 bool NeedsAnotherLead(const RunEntry& entry, const ClusterView& view) {
   if (entry.stage >= RunStage::kSettled) return false;
   if (!view.IsLive(entry.lead)) return true;
-  return entry.status == RunStatus::kQueued && view.inactive.contains(entry.lead.node) &&
+  return entry.status == RunStatus::kQueued && !view.IsWilling(entry.lead.node) &&
          view.IsWilling(PickOne(view, KeyOf(entry.id))->node);
 }
 

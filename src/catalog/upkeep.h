@@ -21,7 +21,7 @@ struct RepairDuty {
 };
 RepairDuty RepairDutyOf(const ClusterView& view, NodeId self);
 
-// Its lead is gone; or is being drained, and has not begun on it.
+// Its lead is gone; or is not willing, and has not begun on it.
 bool NeedsAnotherLead(const RunEntry& entry, const ClusterView& view);
 
 // Whether a Proposal would give some part more proven copies. A holder that has restarted must prove its share again.

@@ -15,7 +15,7 @@ add_executable(tine
   job.cc
   job_commands.cc
   json_log.cc
-  list_command.cc
+  list_command.cc log_sink.cc
   main.cc
   memory_text.cc
   node_command.cc

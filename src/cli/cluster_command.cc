@@ -54,6 +54,8 @@ void PrintJson(const ClusterFolder& folder, const ClusterConfig& cluster, const 
     nodes.push_back({{"id", ToString(report.id)},
                      {"state", Name(report.state)},
                      {"ready", report.status.ready},
+                     {"health", report.state == NodeReport::State::kUp ? Json(report.status.health) : Json()},
+                     {"health_reason", report.status.health_reason},
                      {"draining", cluster.state(report.id) == NodeState::kDraining},
                      {"pid", report.pid ? Json(*report.pid) : Json()},
                      {"address", cluster.address(report.id).ToString()},
@@ -81,6 +83,9 @@ void PrintTable(const ClusterConfig& cluster, const std::vector<NodeReport>& rep
               report.pid ? std::to_string(*report.pid) : "-", cluster.address(report.id).ToString(),
               cluster.EtcdPosition(report.id) ? "yes" : "", report.status.bytes_sent, report.status.bytes_received);
     if (cluster.state(report.id) == NodeState::kDraining) std::cout << "      draining\n";
+    if (!report.status.health_reason.empty()) {
+      std::cout << fmt::format("      {}: {}\n", report.status.health, report.status.health_reason);
+    }
     if (!report.status.trouble.empty()) std::cout << fmt::format("      {}\n", report.status.trouble);
   }
 }

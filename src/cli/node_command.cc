@@ -1,12 +1,12 @@
 // `tine node`.
 #include <malloc.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include "base/wakeup.h"
 #include "cli/command_line.h"
 #include "cli/interruption.h"
 #include "cli/json_log.h"
+#include "cli/log_sink.h"
 #include "dashboard/node_site.h"
 #include "node/node.h"
 
@@ -20,9 +20,9 @@ struct Flags {
 
 Result<ExitCode> RunNode(const Flags& flags) {
   const NodeConfig config = TRY(NodeConfig::Load(flags.config_file));
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(ToString(config.id)));
-  if (flags.log_format == "json") spdlog::set_formatter(std::make_unique<JsonLogFormatter>());
   const Interruption interruption;
+  spdlog::set_default_logger(spdlog::create<LogSink>(ToString(config.id)));
+  if (flags.log_format == "json") spdlog::set_formatter(std::make_unique<JsonLogFormatter>());
   const std::unique_ptr<Node> node = TRY(Node::Start(config, NodeSite(config.id)));
   spdlog::info("listening on {}, with {} slots", config.listen.ToString(), config.slots);
   // Each thread's heap would otherwise keep all that it ever had.

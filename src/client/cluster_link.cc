@@ -1,7 +1,10 @@
 #include "client/cluster_link.h"
 
 #include <random>
+#include <ranges>
 #include <thread>
+
+#include "net/socket.h"
 
 namespace tine {
 namespace {
@@ -11,6 +14,9 @@ using namespace std::chrono_literals;
 // A node that is paused or cut off never says no, and any other will do. So the first is given little time.
 constexpr std::chrono::milliseconds kFirstConnectTime = 400ms;
 constexpr std::chrono::milliseconds kLongestConnectTime = 3s;
+// A host that is off, or whose port is closed, says nothing at all. Dialling another as well costs next to nothing.
+constexpr std::chrono::milliseconds kDialStagger = 15ms;
+constexpr std::size_t kMostDialsAtOnce = 3;
 constexpr auto kSweepTime = 10s;
 // Long enough for etcd to elect a leader; and for a client that has a run to lose, for a whole cluster to restart.
 constexpr auto kPatience = 6s;
@@ -64,7 +70,7 @@ void ClusterLink::Switch() {
 }
 
 std::vector<Bytes> ClusterLink::Exchange(std::span<const NodeId> nodes, PeerRequest request) {
-  const Relay relay{{nodes.begin(), nodes.end()}, std::move(request)};
+  const Relay relay{{nodes.begin(), nodes.end()}, std::move(request), insists_};
   for (unsigned detours = 0;; ++detours, Switch()) {
     Result<std::vector<Bytes>> replies = Call(relay);
     if (!replies || replies->size() != nodes.size()) {
@@ -87,8 +93,12 @@ Result<> ClusterLink::Connect() {
   std::chrono::milliseconds time = kFirstConnectTime;
   for (std::size_t left = nodes_.size(); left > 0 && !Passed(end) && !stop_.stop_requested(); --left) {
     const Deadline deadline = After(time);
-    Result<ClientConnection> opened =
-        ClientConnection::Open(node(), config_.cluster.address(node()), config_.credentials, deadline);
+    Result<ClientConnection> opened = Dial(deadline);
+    if (opened && PassesOver(*opened, deadline)) {
+      left = nodes_.size() + 1;  // It comes round to this node again, if no other will do.
+      std::ranges::rotate(nodes_, nodes_.begin() + 1);
+      continue;
+    }
     if (opened) {
       connection_ = *std::move(opened);
       ever_connected_ = true;
@@ -103,6 +113,25 @@ Result<> ClusterLink::Connect() {
     std::ranges::rotate(nodes_, nodes_.begin() + 1);
   }
   return Fail(ErrorKind::kUnavailable, "cannot reach the cluster ({}); start it with `tine cluster up`", last.message);
+}
+
+Result<ClientConnection> ClusterLink::Dial(Deadline deadline) {
+  std::vector<HostPort> addresses;
+  for (const NodeId next : nodes_ | std::views::take(kMostDialsAtOnce))
+    addresses.push_back(config_.cluster.address(next));
+  auto dialled = ConnectToAny(addresses, kDialStagger, deadline);
+  const std::size_t position = dialled ? dialled->first : 0;
+  // One that has refused does not take the turn of those before it, which may only be far away.
+  std::rotate(nodes_.begin(), nodes_.begin() + position, nodes_.begin() + position + 1);
+  Result<Fd> socket = std::move(dialled).transform([](auto made) { return std::move(made.second); });
+  return ClientConnection::Open(node(), addresses[position], std::move(socket), config_.credentials, deadline);
+}
+
+// Each node once at most.
+bool ClusterLink::PassesOver(ClientConnection& connection, Deadline deadline) {
+  if (nodes_.size() == 1 || passed_over_.contains(node())) return false;
+  const Result<NodeStatus> status = connection.Probe(deadline);
+  return (!status || status->health != "ok") && passed_over_.insert(node()).second;
 }
 
 Result<> ClusterLink::MoveOn(const Error& error, std::optional<Deadline>& give_up) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 #include <stop_token>
 
 #include "catalog/courier.h"
@@ -39,6 +40,8 @@ class ClusterLink : public Courier {
   void Switch();
   // Switches after a failed try, or returns its error if it is time to give up. `give_up` starts out empty.
   Result<> MoveOn(const Error& error, std::optional<Deadline>& give_up);
+  // See Relay::insist. It does, unless told otherwise.
+  void SetInsisting(bool insists) { insists_ = insists; }
   // Between these two, calls are tried for longer, but give kCancelled rather than try again once `stop` is requested.
   void BeginWait(std::stop_token stop);
   void EndWait();
@@ -49,11 +52,15 @@ class ClusterLink : public Courier {
   std::vector<Bytes> Exchange(std::span<const NodeId> nodes, PeerRequest request) override;
   Result<Bytes> CallOnce(ByteView request, bool first_try);
   Result<> Connect();
+  Result<ClientConnection> Dial(Deadline deadline);
+  bool PassesOver(ClientConnection& connection, Deadline deadline);
 
   const ClientConfig config_;
   const Door door_;
   std::vector<NodeId> nodes_;  // In the order in which they are tried.
   std::optional<ClientConnection> connection_;
+  std::set<NodeId> passed_over_;
+  bool insists_ = true;
   bool ever_connected_ = false;
   std::optional<Error> lost_;  // Once it has given up, it does so at once.
   std::chrono::seconds patience_;

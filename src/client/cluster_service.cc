@@ -29,7 +29,10 @@ class RunBlobs : public BlobSource {
   Result<Blob> Get(const Ref& ref) override {
     std::optional<Deadline> give_up;
     for (unsigned tries = 1;; ++tries) {
+      insists_ |= tries > 1;
+      link_.SetInsisting(insists_);
       Result<Blob> blob = remote_->Get(ref);
+      link_.SetInsisting(true);
       if (blob || (tries >= kReadTries && blob.error().kind != ErrorKind::kUnavailable)) return blob;
       TRY(link_.MoveOn(blob.error(), give_up));
       Locate(TRY(link_.Call(FindRun{run_})));
@@ -51,6 +54,7 @@ class RunBlobs : public BlobSource {
   ClusterLink& link_;
   const RunId run_;
   std::optional<RemoteBlobs> remote_;
+  bool insists_ = false;
 };
 
 // Its text and steps, which a running run shows too, but not its answer.

@@ -46,7 +46,6 @@ Result<std::unique_ptr<NodeNetwork>> NodeNetwork::Open(const NodeConfig& config)
   options.max_queued_bytes_per_connection = std::min(options.max_queued_bytes_per_connection, config.memory_bytes / 8);
   options.max_queued_bytes = std::min(options.max_queued_bytes, config.memory_bytes / 4);
   network->transport_ = TRY(TlsTransport::Open(std::move(options), credentials));
-  network->transport_->ServeProbes(std::bind_front(&NodeNetwork::Status, network.get()));
   network->client_ = std::make_unique<etcd::Client>(cluster.etcd, credentials, cluster.lease, cluster.nodes.size(),
                                                     std::bind_front(&NodeNetwork::OnDisagreement, network.get()));
   network->store_ = std::make_unique<etcd::SealedStore>(*network->client_);

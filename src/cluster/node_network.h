@@ -16,7 +16,7 @@ class Member;
 }  // namespace etcd
 
 // All that ties one node to its cluster: its port, its etcd member if it has one, its client of etcd, and its
-// registration. It follows changes of the configuration, and answers the probes of `tine cluster` by itself.
+// registration. It follows changes of the configuration.
 //
 // Open it, register handlers with its parts, and Start it once the node can take jobs. Nothing here waits for etcd.
 class NodeNetwork {
@@ -31,6 +31,8 @@ class NodeNetwork {
 
   // Whether the cluster has removed this node, which should then stop.
   bool removed() const;
+  // As far as it knows it.
+  NodeStatus Status() const;
 
   void Start();
   // Once it returns no handler of the transport or the membership runs, and calls to the store fail at once.
@@ -43,7 +45,6 @@ class NodeNetwork {
   Result<> Apply(const ClusterConfig& cluster);
   Result<> TakeSeat(const ClusterConfig& cluster);
   std::shared_ptr<etcd::Member> member() const;
-  NodeStatus Status() const;
 
   const Credentials credentials_;
   std::unique_ptr<TlsTransport> transport_;

@@ -10,6 +10,11 @@ HttpResponse Metrics(const NodeStatus& status, const NodeLoad& load) {
   };
   add("ready", int{status.ready}, "1 if the node is registered, and its member of etcd, if it has one, votes.");
   add("live_nodes", load.live_nodes, "Nodes that this one believes to be alive.");
+  add("healthy", int{status.health == "ok"}, "0 if the node's disk or links are slow or have failed.");
+  add("slow_nodes", load.slow_nodes, "Nodes that the cluster judges slow, and gives no new copies or runs.");
+  add("failed_nodes", load.failed_nodes, "Nodes that are running, but that the cluster treats as dead.");
+  add("disk_wait_seconds", std::chrono::duration<double>(load.disk_wait).count(),
+      "How long a small synced write takes.");
   add("slots", load.work.slots, "How many tasks the node runs at once.");
   add("busy_slots", load.work.busy_slots, "Slots that are running a task.");
   add("attempts_total", load.work.attempts, "Attempts at tasks that have ended here.");

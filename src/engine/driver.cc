@@ -70,8 +70,8 @@ Driver::~Driver() {
   task_threads_.Stop();
 }
 
-void Driver::SetPeers(std::vector<NodeId> live) {
-  if (!alone()) Tell([&](Scheduler& scheduler) { scheduler.SetPeers(std::move(live)); });
+void Driver::SetPeers(std::vector<NodeId> live, std::set<NodeId> failed) {
+  if (!alone()) Tell([&](Scheduler& scheduler) { scheduler.SetPeers(std::move(live), std::move(failed)); });
 }
 
 void Driver::SetDraining(bool draining) {

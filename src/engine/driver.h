@@ -22,7 +22,7 @@ class Driver final : public Engine {
   Driver(const Options& options, RunServices& services, Transport* transport);
   ~Driver() override;
 
-  void SetPeers(std::vector<NodeId> live) override;
+  void SetPeers(std::vector<NodeId> live, std::set<NodeId> failed) override;
   void SetDraining(bool draining) override;
   Result<std::unique_ptr<LedRun>> Lead(RunTicket ticket) override;
   Workload workload() override;

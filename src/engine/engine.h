@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <set>
 #include <stop_token>
 #include <vector>
 
@@ -90,7 +91,8 @@ class Engine {
   virtual ~Engine() = default;
 
   // The nodes believed to be alive, this one included or not. Only a hint: a wrong list costs time, never an answer.
-  virtual void SetPeers(std::vector<NodeId> live) = 0;
+  // The `failed` may still speak, but nothing is to wait for them.
+  virtual void SetPeers(std::vector<NodeId> live, std::set<NodeId> failed) = 0;
   // While it is draining, the node takes no tasks from others.
   virtual void SetDraining(bool draining) = 0;
 

@@ -13,6 +13,12 @@ namespace {
 constexpr int kRenewalsPerLease = 4;
 constexpr std::chrono::milliseconds kRetryInterval{100};
 
+constexpr std::string_view kHealthPrefix = "nodes/roster/health/";
+
+std::optional<NodeId> ReporterOf(std::string_view key) {
+  return key.starts_with(kHealthPrefix) ? ParseNodeId(key.substr(kHealthPrefix.size())) : std::nullopt;
+}
+
 // Nothing if the key is as it was; and empty if it is not there.
 std::optional<std::string_view> NewValue(const Changes& changes, std::string_view key) {
   const auto written = std::ranges::find(changes.written, key, &Entry::key);
@@ -23,6 +29,8 @@ std::optional<std::string_view> NewValue(const Changes& changes, std::string_vie
 
 }  // namespace
 
+std::string HealthReportKey(NodeId reporter) { return std::string(kHealthPrefix) + ToString(reporter); }
+
 Membership::Membership(KeyValueStore& store, MembershipOptions options) : store_(store), options_(options) {}
 Membership::~Membership() { Stop(); }
 
@@ -30,6 +38,10 @@ void Membership::OnChange(std::function<void(const LiveNodes&)> handler) { handl
 
 void Membership::OnConfig(std::function<void(std::string_view)> handler) {
   config_handlers_.push_back(std::move(handler));
+}
+
+void Membership::OnHealthReports(std::function<void(const HealthReports&)> handler) {
+  report_handler_ = std::move(handler);
 }
 
 void Membership::SetPublishing(bool publishes) {
@@ -72,7 +84,6 @@ void Membership::StayRegistered(const std::stop_token& stop) {
 }
 
 Result<> Membership::RegisterOrRenew() {
-  if (withdrawn_) return Fail(ErrorKind::kCancelled, "withdrawn");
   if (const std::optional<Registration> current = registration()) {
     Result<> renewed = store_.RenewLease(current->lease);
     if (renewed || renewed.error().kind != ErrorKind::kNotFound) return renewed;
@@ -94,7 +105,19 @@ Result<> Membership::RegisterOrRenew() {
   return {};
 }
 
+void Membership::NoteHealthReports(const Changes& changes) {
+  HealthReports reports = changes.reset ? HealthReports() : reports_;
+  for (const std::string& key : changes.deleted) {
+    if (const auto reporter = ReporterOf(key)) reports.erase(*reporter);
+  }
+  for (const Entry& entry : changes.written) {
+    if (const auto reporter = ReporterOf(entry.key)) reports[*reporter] = entry.value;
+  }
+  if (std::exchange(reports_, std::move(reports)) != reports_ && report_handler_) report_handler_(reports_);
+}
+
 void Membership::OnRoster(const Changes& changes) {
+  NoteHealthReports(changes);
   if (const std::optional<std::string_view> config = NewValue(changes, kConfigKey)) {
     for (const auto& handler : config_handlers_) handler(*config);
   }

@@ -26,6 +26,10 @@ struct Registration {
 // The cluster's configuration. It lies under the roster's key, so that one watch brings both.
 inline constexpr const char* kConfigKey = "nodes/roster/config";
 
+// What nodes say of each other's health, by reporter. These lie under the roster's key too.
+using HealthReports = std::map<NodeId, std::string>;
+std::string HealthReportKey(NodeId reporter);
+
 struct MembershipOptions {
   NodeId self{};
   std::chrono::seconds lease{5};
@@ -46,13 +50,13 @@ class Membership {
   void OnChange(std::function<void(const LiveNodes&)> handler);
   // Likewise, and on the same thread, with the value of kConfigKey: empty if there is none. It may come more than once.
   void OnConfig(std::function<void(std::string_view value)> handler);
+  // Likewise, with all of them.
+  void OnHealthReports(std::function<void(const HealthReports&)> handler);
   void Start();
   // Changes MembershipOptions::publishes_roster. From a handler.
   void SetPublishing(bool publishes);
   // Once it returns no handler is running or will run.
   void Stop();
-  // While it is withdrawn, the node lets its lease run out.
-  void SetWithdrawn(bool withdrawn) { withdrawn_ = withdrawn; }
 
   LiveNodes live() const;  // Empty until etcd has answered.
   std::optional<Registration> registration() const;
@@ -61,13 +65,15 @@ class Membership {
   void StayRegistered(const std::stop_token& stop);
   Result<> RegisterOrRenew();
   void OnRoster(const Changes& changes);
+  void NoteHealthReports(const Changes& changes);
 
   KeyValueStore& store_;
   const MembershipOptions options_;
   std::vector<std::function<void(const LiveNodes&)>> handlers_;
   std::vector<std::function<void(std::string_view)>> config_handlers_;
+  std::function<void(const HealthReports&)> report_handler_;
+  HealthReports reports_;  // It belongs to the watch's thread.
 
-  std::atomic<bool> withdrawn_ = false;
   mutable std::mutex mutex_;
   LiveNodes live_;
   std::optional<Registration> registration_;

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "net/blocking_stream.h"
 #include "net/frame.h"
+#include "net/socket.h"
 
 namespace tine {
 namespace {
@@ -18,9 +19,10 @@ Result<WireFrame> Exchange(BlockingStream& stream, FrameKind kind, ByteView body
   }
 }
 
-Result<std::unique_ptr<BlockingStream>> Connect(NodeId node, const HostPort& address, const Credentials& credentials,
+Result<std::unique_ptr<BlockingStream>> Connect(NodeId node, Result<Fd> socket, const Credentials& credentials,
                                                 Deadline deadline) {
-  std::unique_ptr<BlockingStream> stream = TRY(BlockingStream::Dial(node, address, credentials));
+  auto stream =
+      std::make_unique<BlockingStream>(std::make_unique<TlsStream>(TRY(std::move(socket)), credentials, node));
   stream->Limit(deadline, ClientConnection::kPatience);
   TRY(stream->Handshake());
   // In TLS 1.3 a client learns that its certificate was rejected only when it first reads.
@@ -44,9 +46,14 @@ ClientConnection::~ClientConnection() = default;
 
 Result<ClientConnection> ClientConnection::Open(NodeId node, const HostPort& address, const Credentials& credentials,
                                                 Deadline deadline) {
+  return Open(node, address, BeginConnect(address), credentials, deadline);
+}
+
+Result<ClientConnection> ClientConnection::Open(NodeId node, const HostPort& address, Result<Fd> socket,
+                                                const Credentials& credentials, Deadline deadline) {
   ClientConnection connection;
   connection.where_ = fmt::format("node {} at {}", ToString(node), address.ToString());
-  auto stream = Connect(node, address, credentials, deadline);
+  auto stream = Connect(node, std::move(socket), credentials, deadline);
   if (!stream) return Fail(stream.error().kind, "cannot connect to {}: {}", connection.where_, stream.error().message);
   connection.stream_ = *std::move(stream);
   return connection;

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/error.h"
+#include "base/fd.h"
 #include "net/credentials.h"
 #include "net/deadline.h"
 #include "net/host_port.h"
@@ -23,6 +24,9 @@ class ClientConnection {
   // kUnavailable if the node cannot be reached.
   static Result<ClientConnection> Open(NodeId node, const HostPort& address, const Credentials& credentials,
                                        Deadline deadline);
+  // The same, on a socket that has been dialled.
+  static Result<ClientConnection> Open(NodeId node, const HostPort& address, Result<Fd> socket,
+                                       const Credentials& credentials, Deadline deadline);
   ClientConnection(ClientConnection&&) noexcept;
   ClientConnection& operator=(ClientConnection&&) noexcept;
   ~ClientConnection();

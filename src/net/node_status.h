@@ -20,8 +20,10 @@ struct NodeStatus {
   std::uint64_t memory_bytes = 0;       // Its budget.
   std::uint64_t peak_memory_bytes = 0;  // The most that it has used.
   std::string trouble;                  // Why it will not become ready until someone helps; or empty.
+  std::string health = "ok";            // Or "slow" or "failed": see health/report.h.
+  std::string health_reason;
   TINE_FIELDS(ready, newest_incarnation, generation, bytes_sent, bytes_received, messages_sent, messages_received,
-              connections, memory_bytes, peak_memory_bytes, trouble)
+              connections, memory_bytes, peak_memory_bytes, trouble, health, health_reason)
 };
 
 }  // namespace tine

@@ -3,11 +3,13 @@
 #include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <cerrno>
 #include <cstring>
 #include <memory>
+#include <vector>
 
 namespace tine {
 namespace {
@@ -71,6 +73,22 @@ Result<Fd> Accept(const Fd& listener) {
   return socket;
 }
 
+Result<std::string> LookUpHost(const std::string& host) {
+  const Resolved resolved = TRY(Resolve({host}));
+  char ip[NI_MAXHOST];
+  const int error = getnameinfo(resolved->ai_addr, resolved->ai_addrlen, ip, sizeof ip, nullptr, 0, NI_NUMERICHOST);
+  if (error != 0) return Fail(ErrorKind::kUnavailable, "cannot look up the host {}: {}", host, gai_strerror(error));
+  return ip;
+}
+
+Result<> CheckConnected(const Fd& socket) {
+  int error = 0;
+  socklen_t size = sizeof error;
+  if (getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size) != 0) error = errno;
+  if (error != 0) return Fail(ErrorKind::kUnavailable, "{}", std::strerror(error));
+  return {};
+}
+
 Result<Fd> BeginConnect(const HostPort& address) {
   const Resolved resolved = TRY(Resolve(address));
   Fd socket = TRY(SocketFor(*resolved));
@@ -79,6 +97,25 @@ Result<Fd> BeginConnect(const HostPort& address) {
     return Fail(ErrorKind::kUnavailable, "{}", std::strerror(errno));
   }
   return socket;
+}
+
+Result<std::pair<std::size_t, Fd>> ConnectToAny(std::span<const HostPort> addresses, std::chrono::milliseconds stagger,
+                                                Deadline deadline) {
+  std::vector<Fd> sockets;
+  std::vector<pollfd> waits;
+  do {
+    if (sockets.size() < addresses.size()) {
+      Result<Fd> socket = BeginConnect(addresses[sockets.size()]);
+      if (!socket && sockets.empty()) return std::unexpected(socket.error());
+      sockets.push_back(socket ? *std::move(socket) : Fd());
+      waits.push_back({.fd = sockets.back().get(), .events = POLLOUT});
+    }
+    poll(waits.data(), waits.size(), static_cast<int>(stagger.count()));
+    for (std::size_t i = 0; i < waits.size(); ++i) {
+      if (waits[i].revents != 0) return std::pair(i, std::move(sockets[i]));
+    }
+  } while (!Passed(deadline));
+  return Fail(ErrorKind::kUnavailable, "no answer in time");
 }
 
 }  // namespace tine

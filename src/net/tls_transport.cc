@@ -13,6 +13,7 @@
 #include "net/handshake.h"
 #include "net/link.h"
 #include "net/listener.h"
+#include "net/resolver.h"
 #include "net/socket.h"
 
 namespace tine {
@@ -22,6 +23,40 @@ namespace {
 constexpr std::chrono::milliseconds kRedialPause{50};
 constexpr std::size_t kMaxIncomingHandshakes = 2048;
 constexpr std::size_t kFewConnections = 16;
+
+// A connection that is closed as soon as it is made. It lives on one loop.
+class TrialDial {
+ public:
+  using Done = std::function<void(Result<>)>;
+
+  TrialDial(EventLoop& loop, Done done) : loop_(loop), done_(std::move(done)), alarm_(loop) {}
+
+  static void Limit(const std::shared_ptr<TrialDial>& dial, Deadline deadline) {
+    dial->alarm_.Set(deadline, [dial] { dial->End(Fail(ErrorKind::kUnavailable, "no answer in time")); });
+  }
+
+  static void Connect(const std::shared_ptr<TrialDial>& dial, const Result<HostPort>& address) {
+    if (!dial->done_) return;
+    Result<Fd> socket = address.and_then(BeginConnect);
+    if (!socket) return dial->End(std::unexpected(socket.error()));
+    dial->socket_ = *std::move(socket);
+    dial->waiter_.emplace(dial->loop_, dial->socket_.get());
+    dial->waiter_->WhenWritable([dial] { dial->End(CheckConnected(dial->socket_)); });
+  }
+
+ private:
+  void End(const Result<>& how) {
+    alarm_.Cancel();
+    waiter_.reset();
+    if (done_) std::exchange(done_, nullptr)(how);
+  }
+
+  EventLoop& loop_;
+  Done done_;
+  Alarm alarm_;
+  Fd socket_;
+  std::optional<SocketWaiter> waiter_;
+};
 
 // Chooses a link for each message, makes links as they are needed, and hands what comes in to the handlers.
 class LinkedTransport final : public TlsTransport {
@@ -60,6 +95,7 @@ class LinkedTransport final : public TlsTransport {
   }
 
   void Stop() override {
+    resolver_.Stop();
     dial_loop_.Stop();
     control_loop_.Stop();
     for (EventLoop& loop : bulk_loops_) loop.Stop();
@@ -83,6 +119,25 @@ class LinkedTransport final : public TlsTransport {
     if (!IsKnownLocked(to) || EnqueueLocked(to, frame) != Link::Queued::kYes) {
       control_loop_.Post([this, to] { HintLoss(to); });
     }
+  }
+
+  // Not on the loop of the handshakes, where a queue would make sound nodes seem deaf.
+  void TestDial(NodeId node, Deadline deadline, std::function<void(Result<>)> done) override {
+    std::unique_lock lock(mutex_);
+    if (stopped_) return;
+    const std::optional address = IsKnownLocked(node) ? std::optional(nodes_[std::to_underlying(node)]) : std::nullopt;
+    lock.unlock();
+    if (node == self()) return done({});
+    if (!address) return done(Fail(ErrorKind::kUnavailable, "{} is not in the cluster", ToString(node)));
+    control_loop_.Post([=, this] {
+      const auto dial = std::make_shared<TrialDial>(control_loop_, done);
+      TrialDial::Limit(dial, deadline);
+      resolver_.Resolve(*address, [this, weak = std::weak_ptr(dial)](const Result<HostPort>& numeric) {
+        control_loop_.Post([=] {
+          if (const auto waiting = weak.lock()) TrialDial::Connect(waiting, numeric);
+        });
+      });
+    });
   }
 
  private:
@@ -110,7 +165,11 @@ class LinkedTransport final : public TlsTransport {
     dial_loop_.Post(
         [this, link, address = nodes_[std::to_underlying(to)], channel = frame.channel, when = redial_after_[to]] {
           const auto alarm = std::make_shared<Alarm>(dial_loop_);
-          alarm->Set(when, [this, alarm, link, address, channel] { Dial(link, address, channel); });
+          alarm->Set(when, [this, alarm, link, address, channel] {
+            resolver_.Resolve(address, [=, this](const Result<HostPort>& numeric) {
+              dial_loop_.Post([=, this] { Dial(link, numeric, channel); });
+            });
+          });
         });
     return queued;
   }
@@ -131,9 +190,9 @@ class LinkedTransport final : public TlsTransport {
     routes_.erase(oldest);
   }
 
-  void Dial(const std::shared_ptr<Link>& link, const HostPort& address, Channel channel) {
+  void Dial(const std::shared_ptr<Link>& link, const Result<HostPort>& address, Channel channel) {
     const NodeId node = std::get<NodeId>(link->peer());
-    Result<Fd> socket = BeginConnect(address);
+    Result<Fd> socket = address.and_then(BeginConnect);
     if (!socket) return link->Abort(std::move(socket).error());
     Handshake(
         dial_loop_, options_, std::make_unique<TlsStream>(*std::move(socket), credentials_, node, &traffic_), channel,
@@ -254,9 +313,10 @@ class LinkedTransport final : public TlsTransport {
 
   EventLoop control_loop_;
   std::vector<EventLoop> bulk_loops_;  // Clients are served here too.
-  // Handshakes and the looking up of names are slow, so they have a thread to themselves. What waits here may hold
+  // Handshakes are slow, so they have a thread to themselves. What waits here may hold
   // links of the other loops, so it is destroyed first.
   EventLoop dial_loop_;
+  Resolver resolver_{LookUpHost};
   std::optional<Listener> listener_;
   std::size_t incoming_handshakes_ = 0;
 

@@ -4,7 +4,9 @@
 #include <functional>
 
 #include "base/bytes.h"
+#include "base/error.h"
 #include "base/ids.h"
+#include "net/deadline.h"
 
 namespace tine {
 
@@ -15,6 +17,7 @@ enum class Channel : std::uint8_t {
   kEtcd,         // Between the nodes that run etcd members.
   kSchedule,     // Tasks, results, and requests for blobs.
   kCatalog,      // Runs and their logs.
+  kHealth,       // Probes.
   kBlobs,        // Bulk: blobs for running tasks.
   kCatalogBulk,  // Bulk: copies of what is saved.
   kLast = kCatalogBulk,
@@ -38,6 +41,10 @@ class Transport {
 
   // From any thread, to any node, this one included. Never blocks.
   virtual void Send(NodeId to, Channel channel, Bytes message) = 0;
+
+  // Finds out whether a new connection to `node` could be made, and leaves those that there are alone. Calls `done`,
+  // which must not wait, once by the deadline; unless the transport stops first.
+  virtual void TestDial(NodeId /*node*/, Deadline /*deadline*/, std::function<void(Result<>)> done) { done({}); }
 
   // A channel has one handler.
   virtual void Listen(Channel channel, Handler handler) = 0;

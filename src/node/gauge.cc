@@ -25,6 +25,10 @@ std::uint64_t ResidentBytes() {
 
 NodeLoad Gauge::Read() const {
   const auto [led, queued] = leads.Count();
+  const health::Verdicts verdicts = catalog.peers.health().verdicts();
+  const auto count = [&](health::Standing standing) -> std::uint64_t {
+    return std::ranges::count(verdicts, standing, [](const auto& entry) { return entry.second.standing; });
+  };
   return {.host = HostName(),
           .work = engine.workload(),
           .runs_led = led,
@@ -33,7 +37,10 @@ NodeLoad Gauge::Read() const {
           .live_nodes = catalog.peers.view()->live.size(),
           .memory_budget_bytes = memory_budget_bytes,
           .resident_bytes = ResidentBytes(),
-          .free_disk_bytes = catalog.vault.FreeBytes()};
+          .free_disk_bytes = catalog.vault.FreeBytes(),
+          .disk_wait = catalog.peers.health().disk_wait(),
+          .slow_nodes = count(health::Standing::kSlow),
+          .failed_nodes = count(health::Standing::kFailed)};
 }
 
 }  // namespace tine

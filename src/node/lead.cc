@@ -248,6 +248,8 @@ void Lead::Learn(const StoredEntry& news) {
   const bool finished = entry.stage >= RunStage::kSettled;
   if (!finished && (entry.lead.node != catalog_.peers.self() || entry.epoch > epoch_)) superseded_ = true;
   lock.unlock();
+  // Its own thread would see to this, but may be stuck on the disk, and the clients must look for the next lead.
+  if (superseded_) Close();
   if (finished || superseded_) return Quit();
   if (entry.cancelled) Abort({ErrorKind::kAbort, "cancelled"});
 }

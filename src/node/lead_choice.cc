@@ -2,6 +2,8 @@
 
 #include <condition_variable>
 
+#include "base/check.h"
+
 namespace tine {
 namespace {
 
@@ -22,6 +24,7 @@ struct Poll {
 
 Member ChooseLead(Peers& peers, const ClusterView& view, RunId run) {
   std::vector<NodeId> candidates = view.LiveFirst(Rank(KeyOf(run), view.LiveNodes()));
+  CHECK(!candidates.empty());
   const std::size_t willing = std::ranges::count_if(candidates, [&](NodeId node) { return view.IsWilling(node); });
   candidates.resize(std::clamp<std::size_t>(willing, 1, kCandidates));
   const auto poll = std::make_shared<Poll>();

@@ -25,8 +25,16 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, Web web) {
   // The port comes first: it keeps a second process of the same node away from the folder.
   std::unique_ptr<NodeNetwork> network = TRY(NodeNetwork::Open(config));
   std::unique_ptr<Roles> roles =
-      TRY(Roles::Start(config, {network->transport(), network->store(), network->membership(), Engine::Start}));
+      TRY(Roles::Start(config, {network->transport(), network->store(), network->membership(), Engine::Start,
+                                health::DiskProbe::ProcessTraffic}));
   network->transport().ServeClients(std::bind_front(&Roles::Serve, roles.get()));
+  network->transport().ServeProbes([&network = *network, &health = roles->health()] {
+    NodeStatus status = network.Status();
+    const health::Verdict verdict = health.own_verdict();
+    status.health = ToString(verdict.standing);
+    status.health_reason = verdict.reason;
+    return status;
+  });
   std::unique_ptr<Node> node(new Node(std::move(network), std::move(roles), std::move(web)));
   node->network_->transport().ServeHttp(std::bind_front(&Node::Accept, node.get()));
   node->network_->Start();

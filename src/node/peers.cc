@@ -8,14 +8,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::chrono::milliseconds kSilenceTick = 100ms;
-
 template <class... Requests>
 bool IsOneOf(const PeerRequest& request) {
   return (std::holds_alternative<Requests>(request) || ...);
 }
 
-// The transport notices a dead or silent node sooner than the long limits here, which are for a disk that hangs. The
+// The judge gives up on a node sooner than the long limits here, which are for one that nobody can stand in for. The
 // short ones are for requests that another node could answer as well, or that will be made again: a reply that is lost
 // in a partition leaves no trace at this end.
 std::chrono::seconds Patience(const PeerRequest& request) {
@@ -44,13 +42,13 @@ std::chrono::milliseconds Hold(const PeerRequest& request) {
 
 }  // namespace
 
-Peers::Peers(Transport& transport, ClusterView view, Handler handler)
+Peers::Peers(Transport& transport, health::Monitor& health, ClusterView view, Handler handler)
     : self_(transport.self()),
       handler_(std::move(handler)),
+      health_(health),
       view_(std::make_shared<ClusterView>(std::move(view))),
       control_(transport, Channel::kCatalog, Decoding()),
-      bulk_(transport, Channel::kCatalogBulk, Decoding()),
-      watcher_(std::bind_front(&Peers::WatchForSilence, this)) {}
+      bulk_(transport, Channel::kCatalogBulk, Decoding()) {}
 
 Rpc::Handler Peers::Decoding() {
   return [this](NodeId /*from*/, const Bytes& bytes, Rpc::Reply reply) {
@@ -61,13 +59,20 @@ Rpc::Handler Peers::Decoding() {
 }
 
 std::shared_ptr<const ClusterView> Peers::view() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return view_;
 }
 
 void Peers::SetView(ClusterView view) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   view.silent = view_->silent;
+  view_ = std::make_shared<ClusterView>(std::move(view));
+}
+
+void Peers::SetSilent(std::set<NodeId> silent) {
+  const MutexLock lock(mutex_);
+  ClusterView view = *view_;
+  view.silent = std::move(silent);
   view_ = std::make_shared<ClusterView>(std::move(view));
 }
 
@@ -90,44 +95,7 @@ void Peers::Scatter(std::span<const NodeId> nodes, const PeerRequest& request, G
       gathering->replies[i] = reply ? *std::move(reply) : EncodeError(reply.error());
       if (--gathering->missing == 0) gathering->done(std::move(gathering->replies));
     };
-    rpc.Call(nodes[i], bytes, After(Patience(request)), UnlessSilent(nodes[i], After(Hold(request)), temper, gather));
-  }
-}
-
-Rpc::Callback Peers::UnlessSilent(NodeId node, Deadline due, Temper temper, Rpc::Callback done) {
-  const std::lock_guard lock(mutex_);
-  if (!std::exchange(watching_, true)) wakeup_.Ring();
-  const SilenceDetector::Request request = silence_.OnSent(node, due, temper);
-  watched_.try_emplace(request, node, std::move(done));
-  return [this, request](Result<Bytes> reply) {
-    std::unique_lock ending(mutex_);
-    silence_.OnReplied(request);
-    const auto call = watched_.extract(request);
-    ending.unlock();
-    if (call) call.mapped().second(std::move(reply));
-  };
-}
-
-void Peers::WatchForSilence(const std::stop_token& stop) {
-  for (bool watching = false; wakeup_.Sleep(watching ? kSilenceTick : 1h, stop);) {
-    std::unique_lock lock(mutex_);
-    const SilenceDetector::Due due = silence_.Tick(After(0s));
-    std::vector<std::pair<NodeId, Rpc::Callback>> given_up;
-    for (const auto request : due.given_up) given_up.push_back(std::move(watched_.extract(request).mapped()));
-    watching = watching_ = !silence_.idle();
-    if (std::set<NodeId> silent = silence_.silent(); silent != view_->silent) {
-      ClusterView view = *view_;
-      view.silent = std::move(silent);
-      view_ = std::make_shared<ClusterView>(std::move(view));
-    }
-    lock.unlock();
-    for (const auto& [node, done] : given_up) done(Fail(ErrorKind::kUnavailable, "{} does not answer", ToString(node)));
-    for (const NodeId node : due.pings) {
-      control_.Call(node, EncodeRequest(PeerRequest(Ping())), After(Patience(Ping())), [this, node](const auto& reply) {
-        const std::lock_guard ending(mutex_);
-        silence_.OnPingEnded(node, reply.has_value(), After(0s));
-      });
-    }
+    rpc.Call(nodes[i], bytes, After(Patience(request)), health_.Watch(nodes[i], After(Hold(request)), temper, gather));
   }
 }
 

@@ -2,12 +2,10 @@
 
 #include <functional>
 #include <memory>
-#include <mutex>
-#include <thread>
 
-#include "base/wakeup.h"
+#include "base/mutex.h"
 #include "catalog/courier.h"
-#include "catalog/silence.h"
+#include "health/monitor.h"
 #include "net/rpc.h"
 
 namespace tine {
@@ -18,14 +16,16 @@ class Peers {
   // Runs on a thread of the transport, and must not wait. The reply is encoded.
   using Handler = std::function<void(PeerRequest request, Rpc::Reply reply)>;
   using Gathered = std::function<void(std::vector<Bytes> replies)>;
-  using Temper = SilenceDetector::Temper;
+  using Temper = health::Judge::Temper;
 
-  Peers(Transport& transport, ClusterView view, Handler handler);
+  Peers(Transport& transport, health::Monitor& health, ClusterView view, Handler handler);
 
   NodeId self() const { return self_; }
   std::shared_ptr<const ClusterView> view() const;
-  // All but who is silent, which it finds out by itself.
+  // All but who is silent.
   void SetView(ClusterView view);
+  void SetSilent(std::set<NodeId> silent);
+  health::Monitor& health() const { return health_; }
 
   // Calls `done`, which must not wait, with what Courier::Exchange would return. `nodes` is not empty.
   void Scatter(std::span<const NodeId> nodes, const PeerRequest& request, Gathered done,
@@ -37,22 +37,15 @@ class Peers {
 
  private:
   Rpc::Handler Decoding();
-  // Gives a callback that passes on to `done` the reply or, if that comes first, the news that `node` is silent.
-  Rpc::Callback UnlessSilent(NodeId node, Deadline due, Temper temper, Rpc::Callback done);
-  void WatchForSilence(const std::stop_token& stop);
 
   const NodeId self_;
   const Handler handler_;
-  mutable std::mutex mutex_;
-  std::shared_ptr<const ClusterView> view_;
-  SilenceDetector silence_;
-  std::map<SilenceDetector::Request, std::pair<NodeId, Rpc::Callback>> watched_;
-  bool watching_ = false;
-  Wakeup wakeup_;
+  health::Monitor& health_;
+  mutable Mutex mutex_;
+  std::shared_ptr<const ClusterView> view_ GUARDED_BY(mutex_);
 
   Rpc control_;
   Rpc bulk_;
-  std::jthread watcher_;
 };
 
 // A node's Courier. Once `stop` is requested, every reply is kCancelled.

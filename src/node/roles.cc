@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/small_file.h"
-#include "node/lookout.h"
 #include "node/scrubber.h"
 
 namespace tine {
@@ -13,13 +12,18 @@ constexpr const char* kVaultFolder = "vault";
 constexpr const char* kLogFolder = "input-logs";
 constexpr const char* kSpillFolder = "spill";
 
-ClusterView ViewOf(const ClusterConfig& cluster, const etcd::LiveNodes& registered) {
+ClusterView ViewOf(const ClusterConfig& cluster, const etcd::LiveNodes& registered,
+                   const health::Verdicts& verdicts = {}) {
   ClusterView view{.live = registered};
   std::erase_if(view.live, [&](const auto& node) { return !cluster.CheckHas(node.first); });
   std::map<std::string, std::uint32_t> numbers;
   for (const HostPort& node : cluster.nodes)
     view.hosts.push_back(numbers.try_emplace(node.host, numbers.size()).first->second);
   for (const auto& [node, state] : cluster.inactive) view.inactive.insert(node);
+  for (const auto& [node, verdict] : verdicts) {
+    if (verdict.standing == health::Standing::kSlow) view.slow.insert(node);
+    if (verdict.standing == health::Standing::kFailed) view.live.erase(node);
+  }
   return view;
 }
 
@@ -41,6 +45,8 @@ Result<std::unique_ptr<Roles>> Roles::Start(const NodeConfig& config, const Surr
   std::unique_ptr<Roles> roles(new Roles(config, surroundings, std::move(vault)));
   surroundings.membership.OnChange(std::bind_front(&Roles::OnMembership, roles.get()));
   surroundings.membership.OnConfig(std::bind_front(&Roles::OnConfig, roles.get()));
+  surroundings.membership.OnHealthReports(std::bind_front(&Roles::OnHealthReports, roles.get()));
+  roles->health_.Start(std::bind_front(&Peers::SetSilent, &roles->peers_));
   return roles;
 }
 
@@ -52,15 +58,20 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       table_(surroundings.store),
       weights_(surroundings.store),
       configs_(surroundings.store, config.cluster),
-      peers_(surroundings.transport, ViewOf(config.cluster, {}), std::bind_front(&PeerService::Handle, &peer_service_)),
+      health_({config.data_dir, config.cluster.lease, surroundings.disk_traffic}, surroundings.transport,
+              surroundings.store, surroundings.membership),
+      peers_(surroundings.transport, health_, ViewOf(config.cluster, {}),
+             std::bind_front(&PeerService::Handle, &peer_service_)),
       engine_(surroundings.start_engine({config.id, config.slots, config.memory_bytes, config.data_dir / kSpillFolder},
                                         task_services_, &surroundings.transport)),
       leads_(catalog_, *engine_, config.slots),
       scrubber_([this](const std::stop_token& stop) { Scrub(catalog_, stop); }),
-      lookout_(std::bind_front(WithdrawWhileCutOff, std::ref(peers_), std::ref(surroundings.membership))),
       gauge_{catalog_, *engine_, leads_, repairer_, config.memory_bytes} {}
 
-Roles::~Roles() { peers_.Cancel(); }
+Roles::~Roles() {
+  health_.Stop();
+  peers_.Cancel();
+}
 
 void Roles::OnConfig(std::string_view value) {
   std::optional<ClusterConfig> cluster = ConfigTable::Parse(value);
@@ -72,14 +83,37 @@ void Roles::OnConfig(std::string_view value) {
 
 void Roles::OnMembership(const etcd::LiveNodes& live) {
   registered_ = live;
+  WeighHealth();
+  ApplyView();
+}
+
+void Roles::OnHealthReports(const etcd::HealthReports& reports) {
+  reports_ = reports;
+  if (WeighHealth()) ApplyView();
+}
+
+bool Roles::WeighHealth() {
+  const ClusterView all = ViewOf(cluster_, registered_);
+  const std::size_t active = std::ranges::count_if(all.LiveNodes(), [&](NodeId node) { return all.IsWilling(node); });
+  const health::Verdicts verdicts = health_.Update(all.live, reports_, active - std::min(active, kCopies));
+  const auto standing = [](const auto& entry) { return std::pair(entry.first, entry.second.standing); };
+  return !std::ranges::equal(std::exchange(verdicts_, verdicts), verdicts, {}, standing, standing);
+}
+
+void Roles::ApplyView() {
+  const NodeId self = peers_.self();
   const std::shared_ptr<const ClusterView> before = peers_.view();
-  peers_.SetView(ViewOf(cluster_, live));
-  engine_->SetPeers(peers_.view()->LiveNodes());
-  engine_->SetDraining(cluster_.inactive.contains(peers_.self()));
+  const ClusterView view = ViewOf(cluster_, registered_, verdicts_);
+  peers_.SetView(view);
+  std::set<NodeId> failed;
+  for (const auto& [node, verdict] : verdicts_) {
+    if (verdict.standing == health::Standing::kFailed) failed.insert(node);
+  }
+  engine_->SetDraining(view.inactive.contains(self) || failed.contains(self));
+  engine_->SetPeers(view.LiveNodes(), std::move(failed));
   steward_.OnViewChanged();
   repairer_.OnViewChanged();
-  const auto self = live.find(peers_.self());
-  if (self != live.end() && !before->IsLive({self->first, self->second})) collector_.ReviewAll();
+  if (view.live.contains(self) && !before->IsLive({self, view.live.at(self)})) collector_.ReviewAll();
 }
 
 }  // namespace tine

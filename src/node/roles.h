@@ -18,6 +18,7 @@ class Roles {
     etcd::KeyValueStore& store;
     etcd::Membership& membership;
     std::function<decltype(Engine::Start)> start_engine;
+    health::DiskProbe::Traffic disk_traffic;
   };
 
   static Result<std::unique_ptr<Roles>> Start(const NodeConfig& config, const Surroundings& surroundings);
@@ -26,6 +27,7 @@ class Roles {
   void Serve(const ClientRequest& client) { user_service_.Handle(client); }
 
   const Gauge& gauge() const { return gauge_; }
+  const health::Monitor& health() const { return health_; }
   Holdings& holdings() { return holdings_; }
   SharedLogReplica& logs() { return logs_; }
 
@@ -33,9 +35,15 @@ class Roles {
   Roles(const NodeConfig& config, const Surroundings& surroundings, std::unique_ptr<Vault> vault);
   void OnConfig(std::string_view value);
   void OnMembership(const etcd::LiveNodes& live);
+  void OnHealthReports(const etcd::HealthReports& reports);
+  // False if the verdicts are as they were.
+  bool WeighHealth();
+  void ApplyView();
 
-  ClusterConfig cluster_;  // These two belong to those handlers.
+  ClusterConfig cluster_;  // These belong to those handlers.
   etcd::LiveNodes registered_;
+  etcd::HealthReports reports_;
+  health::Verdicts verdicts_;
 
   // Each uses only those above it, but for the handlers, which run only while the network does.
   std::unique_ptr<Vault> vault_;
@@ -44,6 +52,7 @@ class Roles {
   RunTable table_;
   WeightTable weights_;
   ConfigTable configs_;
+  health::Monitor health_;
   Peers peers_;
   const Catalog catalog_{table_, peers_, *vault_, holdings_};
   TaskServices task_services_{catalog_};
@@ -53,7 +62,6 @@ class Roles {
   Repairer repairer_{catalog_};
   Collector collector_{catalog_, logs_, leads_};
   std::jthread scrubber_;
-  std::jthread lookout_;
   const Gauge gauge_;
   PeerService peer_service_{catalog_, logs_, leads_, collector_, gauge_};
   UserService user_service_{catalog_, weights_, configs_};

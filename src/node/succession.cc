@@ -30,6 +30,7 @@ Succession::Succession(const Catalog& catalog, Leads& leads)
 Succession::~Succession() { stop_.request_stop(); }
 
 void Succession::Raise(Peers& peers, const DoubtLead& doubt) {
+  peers.health().Suspect(doubt.lead);
   std::vector<NodeId> others = peers.view()->LiveNodes();
   std::erase_if(others, [&](NodeId node) { return node == peers.self() || node == doubt.lead; });
   if (others.empty() || doubt.epoch > kLastHastyEpoch) return;

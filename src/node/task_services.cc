@@ -101,6 +101,9 @@ RunTicket TicketFor(const RunEntry& entry, bool head_start) {
 }
 
 Result<Blob> TaskServices::FindSaved(const RunTicket& /*ticket*/, const Hash& hash) {
+  if (catalog_.peers.health().StandingOf(catalog_.peers.self()) != health::Standing::kOk) {
+    return Fail(ErrorKind::kNotFound, "this node is not healthy, so its own disk is the last place to look");
+  }
   return catalog_.vault.Get({hash});
 }
 

@@ -78,6 +78,10 @@ void UserService::PassOn(const std::string& user, Relay relay, const Respond<Rel
   }
   if (auto* watch = std::get_if<WatchRun>(&relay.request); watch != nullptr && watch->attendant)
     watch->attendant = user;
+  if (std::holds_alternative<GetBlobs>(relay.request) && relay.nodes.size() == 1 && !relay.insist &&
+      catalog_.peers.health().StandingOf(relay.nodes[0]) != health::Standing::kOk) {
+    return respond(std::vector{EncodeError({ErrorKind::kUnavailable, ToString(relay.nodes[0]) + " is not healthy"})});
+  }
   const bool has_alternative =
       std::holds_alternative<OfferFiles>(relay.request) || std::holds_alternative<GetBlobs>(relay.request);
   catalog_.peers.Scatter(relay.nodes, relay.request, respond,
@@ -112,7 +116,9 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
       entry.gist = imported->gist;
     }
     TRY(catalog_.Secure(entry, {}));
-    entry.lead = ChooseLead(catalog_.peers, *view, request.run);
+    // Securing may have taken long, and shown some node to be unfit.
+    const std::shared_ptr<const ClusterView> later = catalog_.peers.view();
+    entry.lead = ChooseLead(catalog_.peers, later->live.empty() ? *view : *later, request.run);
     return true;
   });
   if (!accepted) {

@@ -16,7 +16,9 @@ constexpr Duration kReordering = 500ms;  // Blobs that are asked for within this
 
 }  // namespace
 
-void Peers::SetLive(std::vector<NodeId> live) {
+void Peers::SetLive(std::vector<NodeId> live, std::set<NodeId> failed) {
+  failed_ = std::move(failed);
+  failed_.erase(self_);
   std::erase(live, self_);
   std::ranges::sort(live);
   for (const NodeId node : live_) {
@@ -59,7 +61,8 @@ void Peers::Suspect(NodeId node) {
 
 bool Peers::IsSuspect(NodeId node) const {
   const auto avoided = avoided_until_.find(node);
-  return suspects_.contains(node) || (avoided != avoided_until_.end() && now_ < avoided->second);
+  return suspects_.contains(node) || failed_.contains(node) ||
+         (avoided != avoided_until_.end() && now_ < avoided->second);
 }
 
 std::vector<NodeId> Peers::Suspects() const {

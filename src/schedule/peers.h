@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -14,7 +15,8 @@ class Peers {
  public:
   Peers(NodeId self, const Time& now) : self_(self), now_(now) {}
 
-  void SetLive(std::vector<NodeId> live);
+  // The cluster has judged the `failed` by more than their messages, so they are suspects whatever they say.
+  void SetLive(std::vector<NodeId> live, std::set<NodeId> failed = {});
   // Sorted, and without this node.
   const std::vector<NodeId>& live() const { return live_; }
   // Those of them that are not suspects.
@@ -65,6 +67,7 @@ class Peers {
   NodeId self_;
   const Time& now_;
   std::vector<NodeId> live_;
+  std::set<NodeId> failed_;
   std::map<NodeId, Peer> peers_;
   std::map<NodeId, Suspicion> suspects_;
   std::map<NodeId, Time> avoided_until_;

@@ -27,7 +27,9 @@ class Scheduler {
   // Hands out idle slots, and appends all that is to be done.
   void TakeEffects(std::vector<Effect>& effects);
 
-  void SetPeers(std::vector<NodeId> live) { node_.peers.SetLive(std::move(live)); }
+  void SetPeers(std::vector<NodeId> live, std::set<NodeId> failed = {}) {
+    node_.peers.SetLive(std::move(live), std::move(failed));
+  }
   void SetDraining(bool draining) { node_.draining = draining; }
   void OnMessage(NodeId from, const Message& message);
   void OnCargo(NodeId from) { node_.peers.OnCargo(from); }

@@ -71,8 +71,8 @@ class ModelEngine::Led : public LedRun {
   engine::Leadership& leadership_;
 };
 
-void ModelEngine::SetPeers(std::vector<NodeId> live) {
-  node_.Tell([&](Scheduler& scheduler) { scheduler.SetPeers(std::move(live)); });
+void ModelEngine::SetPeers(std::vector<NodeId> live, std::set<NodeId> failed) {
+  node_.Tell([&](Scheduler& scheduler) { scheduler.SetPeers(std::move(live), std::move(failed)); });
 }
 
 void ModelEngine::SetDraining(bool draining) {

@@ -14,7 +14,7 @@ class ModelEngine : public Engine {
   ModelEngine(Threads& threads, schedule::testing::SimulatedNode& node, RunServices& services)
       : threads_(threads), node_(node), services_(services) {}
 
-  void SetPeers(std::vector<NodeId> live) override;
+  void SetPeers(std::vector<NodeId> live, std::set<NodeId> failed) override;
   void SetDraining(bool draining) override;
   Result<std::unique_ptr<LedRun>> Lead(RunTicket ticket) override;
   Workload workload() override { return {}; }

@@ -1,0 +1,3 @@
+find_package(spdlog REQUIRED)
+
+tine_library(health SOURCES disk_probe.cc judge.cc monitor.cc record.cc report.cc verdict.cc LINKS tine_etcd spdlog::spdlog)

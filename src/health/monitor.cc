@@ -1,0 +1,178 @@
+#include "health/monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/codec.h"
+
+namespace tine::health {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kLongestProbe = 4s;
+constexpr Duration kFreshDiskReading = 150ms;
+// A thousand quiet nodes on one host must not keep its disk busy.
+constexpr Duration kRoutineDiskReading = 3s;
+constexpr Duration kRoutineDiskReadingPerNode = 20ms;
+// With no peer's word for it, and even if the cluster cannot do without this node.
+constexpr Duration kHungDisk = 20s;
+constexpr Duration kPublicationPause = 300ms;
+
+Duration RoutineDiskAge(std::size_t nodes) {
+  return std::max(kRoutineDiskReading, static_cast<int>(nodes) * kRoutineDiskReadingPerNode);
+}
+
+std::string DiskFailure(const DiskProbe::Reading& disk) {
+  return disk.unexplained >= kHungDisk ? "its disk hangs; check the disk" : disk.failure;
+}
+
+void LogChange(NodeId self, const Verdict& before, const Verdict& now) {
+  if (now.standing == before.standing) return;
+  if (now.standing == Standing::kOk) return spdlog::info("{} is healthy again", tine::ToString(self));
+  spdlog::warn("{} {}: {}", tine::ToString(self), now.standing == Standing::kSlow ? "is slow" : "has failed",
+               now.reason);
+}
+
+}  // namespace
+
+Monitor::Monitor(Options options, Transport& transport, etcd::KeyValueStore& store, etcd::Membership& membership)
+    : transport_(transport),
+      store_(store),
+      membership_(membership),
+      disk_(options.data_dir, std::move(options.disk_traffic)),
+      judge_(transport.self(), options.lease),
+      rpc_(transport, Channel::kHealth,
+           [this](NodeId /*from*/, const Bytes& request, const Rpc::Reply& reply) { Answer(request, reply); }) {}
+
+void Monitor::Start(SilenceHandler handler) {
+  thread_ = std::jthread(std::bind_front(&Monitor::Run, this, std::move(handler)));
+}
+
+void Monitor::Stop() {
+  thread_ = {};
+  rpc_.Cancel();
+}
+
+Verdicts Monitor::Update(const etcd::LiveNodes& live, const etcd::HealthReports& reports, std::size_t spare) {
+  Reports decoded = DecodeReports(reports);
+  Verdicts verdicts = Weigh(live, decoded, spare);
+  const MutexLock lock(mutex_);
+  judge_.SetCluster(live, std::move(decoded), verdicts, After(0s));
+  live_nodes_ = live.size();
+  WakeIfDozing();
+  return verdicts;
+}
+
+Rpc::Callback Monitor::Watch(NodeId node, Deadline due, Judge::Temper temper, Rpc::Callback done) {
+  const MutexLock lock(mutex_);
+  WakeIfDozing();
+  const Judge::Request request = judge_.OnSent(node, due, temper);
+  watched_.try_emplace(request, node, std::move(done));
+  return [this, request](Result<Bytes> reply) {
+    decltype(watched_)::node_type call;
+    {
+      const MutexLock ending(mutex_);
+      judge_.OnReplied(request);
+      call = watched_.extract(request);
+    }
+    if (call) call.mapped().second(std::move(reply));
+  };
+}
+
+void Monitor::Suspect(NodeId node) {
+  const MutexLock lock(mutex_);
+  judge_.Suspect(node, After(0s));
+  WakeIfDozing();
+}
+
+Verdict Monitor::own_verdict() const {
+  const DiskProbe::Reading disk = disk_.Read();
+  const MutexLock lock(mutex_);
+  if (std::string failure = DiskFailure(disk); !failure.empty()) return {Standing::kFailed, std::move(failure)};
+  if (judge_.verdicts().contains(transport_.self())) return judge_.verdicts().at(transport_.self());
+  if (disk.unexplained < Judge::kDiskStall) return {};
+  return {Standing::kSlow, fmt::format("its disk takes {} s or more to sync; check the disk", disk.wait / 1s)};
+}
+
+Standing Monitor::StandingOf(NodeId node) const {
+  const MutexLock lock(mutex_);
+  return judge_.StandingOf(node);
+}
+
+Verdicts Monitor::verdicts() const {
+  const MutexLock lock(mutex_);
+  return judge_.verdicts();
+}
+
+void Monitor::Run(const SilenceHandler& on_silence, const std::stop_token& stop) {
+  std::set<NodeId> last_silent;
+  Verdict last_verdict;
+  for (Judge::Due due; wakeup_.Sleep(due.sleep, stop);) {
+    const DiskProbe::Reading disk = disk_.Read();
+    std::vector<std::pair<Rpc::Callback, Result<Bytes>>> given_up;
+    std::set<NodeId> silent;
+    {
+      const MutexLock lock(mutex_);
+      const Time now = After(0s);
+      due = judge_.Tick(now);
+      for (const auto& [request, resource] : due.given_up) {
+        auto [node, done] = std::move(watched_.extract(request).mapped());
+        given_up.emplace_back(std::move(done),
+                              Fail(ErrorKind::kUnavailable, "{}{}", tine::ToString(node),
+                                   resource == Resource::kLink ? " does not answer" : "'s disk hangs"));
+      }
+      dozing_ = due.sleep > Judge::kTick;
+      silent = judge_.silent();
+      PublishIfChanged({judge_.Complaints(now), DiskFailure(disk)}, now);
+      disk_.Refresh(RoutineDiskAge(live_nodes_));
+    }
+    if (silent != last_silent) on_silence(last_silent = silent);
+    for (auto& [done, error] : given_up) done(std::move(error));
+    for (const Judge::Probe& probe : due.probes) Send(probe);
+    const Verdict verdict = own_verdict();
+    LogChange(transport_.self(), std::exchange(last_verdict, verdict), verdict);
+  }
+}
+
+// The dial comes first: a node whose port is closed goes on answering over the connections that it made itself.
+void Monitor::Send(const Judge::Probe& probe) {
+  const auto end = [this, node = probe.node](const Result<Bytes>& reply) {
+    std::optional<Judge::Answer> answer;
+    const auto microseconds = reply ? Decode<std::uint32_t>(*reply, "probe") : std::unexpected(reply.error());
+    if (microseconds) answer = {std::chrono::microseconds(*microseconds), disk_.Read().wait};
+    const MutexLock lock(mutex_);
+    judge_.OnProbeEnded(node, answer, After(0s));
+  };
+  if (!probe.routine) disk_.Refresh(kFreshDiskReading);
+  const Deadline deadline = After(kLongestProbe);
+  transport_.TestDial(probe.node, deadline, [=, this](const Result<>& dialled) {
+    dialled ? rpc_.Call(probe.node, Encode(probe.routine), deadline, end) : end(std::unexpected(dialled.error()));
+  });
+}
+
+void Monitor::Answer(const Bytes& request, const Rpc::Reply& reply) {
+  if (!Decode<bool>(request, "probe").value_or(true)) disk_.Refresh(kFreshDiskReading);
+  reply(Encode(static_cast<std::uint32_t>(std::min<Duration>(disk_.Read().unexplained, 1h) / 1us)));
+}
+
+// It is compared with what etcd has, so a write that was lost, or that landed late, is put right.
+void Monitor::PublishIfChanged(Report report, Time now) {
+  const auto published = judge_.reports().find(transport_.self());
+  if (now < next_publication_ || report == (published == judge_.reports().end() ? Report() : published->second)) return;
+  const std::optional<etcd::Registration> registration = membership_.registration();
+  if (!registration) return;
+  next_publication_ = Time::max();
+  publisher_.Post([this, report = std::move(report), lease = registration->lease] {
+    const std::string key = etcd::HealthReportKey(transport_.self());
+    std::ignore = store_.Commit({.then = {report == Report() ? etcd::Operation(etcd::Delete{key})
+                                                             : etcd::Put{key, EncodeReport(report), lease}}});
+    const MutexLock lock(mutex_);
+    next_publication_ = After(kPublicationPause);
+  });
+}
+
+void Monitor::WakeIfDozing() {
+  if (std::exchange(dozing_, false)) wakeup_.Ring();
+}
+
+}  // namespace tine::health

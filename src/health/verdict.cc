@@ -1,0 +1,92 @@
+#include "health/verdict.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+namespace tine::health {
+namespace {
+
+constexpr std::size_t kDiskWitnesses = 2;
+
+using Graph = std::map<NodeId, std::set<NodeId>>;
+
+std::string Names(const std::set<NodeId>& nodes) {
+  std::vector<std::string> names;
+  for (const NodeId node : nodes) names.push_back(tine::ToString(node));
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+// For each node, those that find `resource` of it at least that bad. Nodes that have failed have no say.
+Graph Accusers(const etcd::LiveNodes& live, const Reports& reports, const Verdicts& so_far, Resource resource,
+               Standing least) {
+  const auto counts = [&](NodeId node) {
+    const auto verdict = so_far.find(node);
+    return live.contains(node) && (verdict == so_far.end() || verdict->second.standing < least);
+  };
+  Graph accusers;
+  for (const auto& [reporter, report] : reports) {
+    for (const Complaint& complaint : report.complaints) {
+      if (complaint.resource == resource && complaint.standing >= least && complaint.node != reporter &&
+          counts(reporter) && counts(complaint.node) && live.at(complaint.node) == complaint.incarnation) {
+        accusers[complaint.node].insert(reporter);
+      }
+    }
+  }
+  return accusers;
+}
+
+Verdicts BlameDisks(const Graph& accusers, Standing standing) {
+  Verdicts blamed;
+  for (const auto& [node, peers] : accusers) {
+    if (peers.size() < kDiskWitnesses) continue;
+    blamed[node] = {standing, fmt::format("its disk {}, as seen by {}; check the disk",
+                                          standing == Standing::kFailed ? "hangs" : "is slow", Names(peers))};
+  }
+  return blamed;
+}
+
+// A greedy vertex cover. Between equals, the accused goes and the accuser stays.
+Verdicts BlameLinks(Graph accusers, Standing standing) {
+  Graph links = accusers;
+  for (const auto& [node, peers] : accusers) {
+    for (const NodeId peer : peers) links[peer].insert(node);
+  }
+  Verdicts blamed;
+  while (!links.empty()) {
+    const auto worst = links.extract(std::ranges::max_element(links, {}, [&](const auto& entry) {
+      return std::tuple(entry.second.size(), accusers[entry.first].size(), entry.first);
+    }));
+    for (const NodeId peer : worst.mapped()) {
+      links.at(peer).erase(worst.key());
+      if (links.at(peer).empty()) links.erase(peer);
+    }
+    blamed[worst.key()] = {
+        standing, fmt::format("its links with {} are {}; check its port and the network", Names(worst.mapped()),
+                              standing == Standing::kFailed ? "cut" : "slow or cut")};
+  }
+  return blamed;
+}
+
+}  // namespace
+
+Verdicts Weigh(const etcd::LiveNodes& live, const Reports& reports, std::size_t spare) {
+  Verdicts verdicts;
+  for (const auto& [node, report] : reports) {
+    if (live.contains(node) && !report.disk_failure.empty()) verdicts[node] = {Standing::kFailed, report.disk_failure};
+  }
+  const auto accept = [&](Verdicts blamed, std::size_t most) {
+    if (blamed.size() <= most && verdicts.size() + blamed.size() <= spare) verdicts.merge(blamed);
+  };
+  for (const Standing standing : {Standing::kFailed, Standing::kSlow}) {
+    // Load makes nodes slow, but does not stop them for the length of a lease.
+    const std::size_t most = standing == Standing::kFailed ? spare : live.size() / 2;
+    accept(BlameDisks(Accusers(live, reports, verdicts, Resource::kDisk, standing), standing), most);
+    accept(BlameLinks(Accusers(live, reports, verdicts, Resource::kLink, standing), standing), most);
+  }
+  return verdicts;
+}
+
+}  // namespace tine::health
