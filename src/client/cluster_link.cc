@@ -123,7 +123,7 @@ Result<ClientConnection> ClusterLink::Dial(Deadline deadline) {
   const std::size_t position = dialled ? dialled->first : 0;
   // One that has refused does not take the turn of those before it, which may only be far away.
   std::rotate(nodes_.begin(), nodes_.begin() + position, nodes_.begin() + position + 1);
-  Result<Fd> socket = std::move(dialled).transform([](auto made) { return std::move(made.second); });
+  Result<Fd> socket = dialled ? Result<Fd>(std::move(dialled->second)) : std::unexpected(dialled.error());
   return ClientConnection::Open(node(), addresses[position], std::move(socket), config_.credentials, deadline);
 }
 

@@ -38,8 +38,7 @@ void Resolver::Refresh(const std::string& host) {
     name.stale_at = name.ip ? After(kFreshness) : Deadline();
     waiters.swap(name.waiters);
   }
-  for (const auto& [port, done] : waiters)
-    done(ip.transform([port](const auto& found) { return HostPort{found, port}; }));
+  for (const auto& [port, done] : waiters) ip ? done(HostPort{*ip, port}) : done(std::unexpected(ip.error()));
 }
 
 }  // namespace tine

@@ -24,6 +24,8 @@ constexpr std::chrono::milliseconds kRedialPause{50};
 constexpr std::size_t kMaxIncomingHandshakes = 2048;
 constexpr std::size_t kFewConnections = 16;
 
+Result<Fd> ConnectTo(const Result<HostPort>& address) { return BeginConnect(TRY(address)); }
+
 // A connection that is closed as soon as it is made. It lives on one loop.
 class TrialDial {
  public:
@@ -37,7 +39,7 @@ class TrialDial {
 
   static void Connect(const std::shared_ptr<TrialDial>& dial, const Result<HostPort>& address) {
     if (!dial->done_) return;
-    Result<Fd> socket = address.and_then(BeginConnect);
+    Result<Fd> socket = ConnectTo(address);
     if (!socket) return dial->End(std::unexpected(socket.error()));
     dial->socket_ = *std::move(socket);
     dial->waiter_.emplace(dial->loop_, dial->socket_.get());
@@ -192,7 +194,7 @@ class LinkedTransport final : public TlsTransport {
 
   void Dial(const std::shared_ptr<Link>& link, const Result<HostPort>& address, Channel channel) {
     const NodeId node = std::get<NodeId>(link->peer());
-    Result<Fd> socket = address.and_then(BeginConnect);
+    Result<Fd> socket = ConnectTo(address);
     if (!socket) return link->Abort(std::move(socket).error());
     Handshake(
         dial_loop_, options_, std::make_unique<TlsStream>(*std::move(socket), credentials_, node, &traffic_), channel,

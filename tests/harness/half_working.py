@@ -1,0 +1,116 @@
+"""A cluster on this host whose nodes can be made to half work: a disk that is slow or hangs, a closed port, a cut."""
+
+import concurrent.futures
+import functools
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+from harness.build import BUILD, TINE, _digest, _exclusively
+from harness.cluster import Cluster
+from harness.processes import wait_until
+
+FOR_EVER_MS = 10**9
+_HERE = Path(__file__).parent
+_ENV = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin"}
+_FIRST_GROUP = 6000  # Each node runs in a group of its own, by which the firewall knows who is dialling.
+_RULES = "table ip faults { chain out { type filter hook output priority 0; }; }"
+
+
+@functools.cache
+def can_cut():
+    """It takes root, to give each node its group."""
+    trial = subprocess.run(["unshare", "-n", "nft", _RULES], env=_ENV, capture_output=True)
+    return os.geteuid() == 0 and trial.returncode == 0
+
+
+@functools.cache
+def _native(name, *flags):
+    source = _HERE / name
+    folder = BUILD / "test-tools" / _digest(source.read_text(), (_HERE / "bad_disk.h").read_text(), flags)
+    folder.parent.mkdir(exist_ok=True)
+    with _exclusively(folder):
+        if not (folder / "built").exists():
+            subprocess.run(["clang++-19", "-std=c++20", "-O1", source, *flags, "-o", folder / "partial"], check=True)
+            (folder / "partial").rename(folder / "built")
+    return folder / "built"
+
+
+class HalfWorkingCluster(Cluster):
+    """With `own_network`, which needs can_cut(), it and its clients live in a network namespace."""
+
+    def __init__(self, folder, own_network=False):
+        super().__init__(folder)
+        self._network = None
+        self._ports = {}
+        if own_network:
+            script = f"ip link set lo up && nft '{_RULES}' && echo && exec cat"
+            self._network = subprocess.Popen(
+                ["unshare", "-n", "sh", "-c", script], env=_ENV, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+            )
+            assert self._network.stdout.readline()
+            self._enter = ["nsenter", f"--net=/proc/{self._network.pid}/ns/net"]
+            self._executable = self.folder / "tine"
+            self._executable.write_text(f'#!/bin/sh\nexec {" ".join(self._enter)} {TINE} "$@"\n')
+            self._executable.chmod(0o755)
+
+    def __exit__(self, *_):
+        for link in self.dir.glob("nodes/*/disk-delay"):
+            link.unlink()
+        super().__exit__()
+        if self._network:
+            self._network.communicate()
+
+    def up(self, nodes, *flags, bad_disks=()):
+        """`bad_disks`: the nodes whose disks set_disk may be used on. Watching them slows them a little."""
+        super().up(nodes, *flags)
+        self._ports = {node["id"]: node["address"].rpartition(":")[2] for node in self.nodes()}
+        self.down()
+
+        def start(node_id):
+            options = {"group": _FIRST_GROUP + int(node_id[1:])} if self._network else {}
+            env = self._watch_disk(node_id) if node_id in bad_disks else {}
+            self.check("cluster", "restart", "--cluster", self.dir, "--node", node_id, env=env, **options)
+
+        with concurrent.futures.ThreadPoolExecutor(nodes) as pool:
+            list(pool.map(start, self._ports))
+        wait_until(lambda: all(node["ready"] for node in self.nodes()), "every node is ready")
+        return self
+
+    def set_disk(self, node_id, sync_ms=0, transfer_ms=0):
+        """Delays each sync, by the node or its etcd, and each read or write of the node's data. With no times, mends it."""
+        link = self.dir / "nodes" / node_id / "disk-delay"
+        link.with_name("next-delay").symlink_to(f"{sync_ms} {transfer_ms}")
+        link.with_name("next-delay").rename(link)
+
+    def hang_disk(self, node_id):
+        self.set_disk(node_id, FOR_EVER_MS, FOR_EVER_MS)
+
+    def close_port(self, node_id):
+        """Nobody can dial the node, clients included, and what was dialled is cut. It can still dial out."""
+        self._nft(f"add rule ip faults out tcp dport {self._ports[node_id]} drop")
+
+    def cut(self, diallers, listeners):
+        """None of the first can dial any of the second, and what they had dialled is cut. All still reach etcd."""
+        groups = ", ".join(str(_FIRST_GROUP + int(node_id[1:])) for node_id in diallers)
+        ports = ", ".join(self._ports[node_id] for node_id in listeners)
+        self._nft(f"add rule ip faults out meta skgid {{ {groups} }} tcp dport {{ {ports} }} drop")
+
+    def mend_network(self):
+        self._nft("flush chain ip faults out")
+
+    def health(self):
+        """By node: "ok", "slow" or "failed"; or None if it cannot be asked."""
+        return {node["id"]: node.get("health") for node in self.nodes()}
+
+    def _nft(self, command):
+        subprocess.run([*self._enter, "nft", command], env=_ENV, check=True)
+
+    def _watch_disk(self, node_id):
+        folder = self.dir / "nodes" / node_id
+        (folder / "bin").mkdir()
+        (folder / "bin/etcd").symlink_to(_native("bad_disk_etcd.cc"))
+        (folder / "bin/real-etcd").symlink_to(shutil.which("etcd"))
+        preload = _native("bad_disk.cc", "-shared", "-fPIC")
+        return {"LD_PRELOAD": str(preload), "BAD_DISK": str(folder), "PATH": f"{folder}/bin:{os.environ['PATH']}"}

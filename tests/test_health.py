@@ -1,0 +1,204 @@
+"""A node that half works, for good, stops no job: the cluster finds it out, says so, and does without it."""
+
+import concurrent.futures
+import contextlib
+import os
+
+import pytest
+
+from harness.build import REPO
+from harness.cluster import latest_lead
+from harness.half_working import FOR_EVER_MS, HalfWorkingCluster, can_cut
+from harness.processes import wait_until
+
+STUCK_S = 40  # A job of a second or two that takes this long is waiting for the bad node.
+SMALL, WIDE = ("--", 1, 2, 1), ("--", 20, 8, 200)
+needs_firewall = pytest.mark.skipif(not can_cut(), reason="needs root, and nftables")
+
+
+def names(count):
+    return [f"n{index}" for index in range(count)]
+
+
+@pytest.fixture
+def program(compile_program):
+    return compile_program(REPO / "tests/faults/neighbours.cc")
+
+
+@pytest.fixture
+def with_bad_disks(tmp_path):
+    """with_bad_disks(nodes) -> a cluster in which any node's disk can be made bad."""
+    with HalfWorkingCluster(tmp_path / "c") as cluster:
+        yield lambda nodes, memory="256M": cluster.up(nodes, "--slots", 1, "--memory", memory, bad_disks=names(nodes))
+
+
+@pytest.fixture
+def seven_behind_firewalls(tmp_path):
+    with HalfWorkingCluster(tmp_path / "c", own_network=True) as cluster:
+        yield cluster.up(7, "--slots", 1, "--memory", "256M")
+
+
+def run_many(cluster, count, like, *job):
+    """Runs the job `count` times, a few at once. Each must give the answer of `like`."""
+    with concurrent.futures.ThreadPoolExecutor(4) as pool:
+        outcomes = list(pool.map(lambda _: cluster.run(*job, timeout_s=STUCK_S), range(count)))
+    for outcome in outcomes:
+        assert outcome.code == 0 and outcome.result["acknowledged"] and outcome.stdout == like.stdout, outcome
+    return outcomes
+
+
+def await_health(cluster, **expected):
+    """Until the nodes that are named are like that, and the rest are ok."""
+    wanted = dict.fromkeys(cluster.health(), "ok") | expected
+    wait_until(lambda: cluster.health() == wanted, f"the nodes' health is {wanted}", STUCK_S)
+
+
+def replicas_of(cluster, outcome):
+    return cluster.wait(outcome.result["run"], timeout_s=STUCK_S).result["replicas"]
+
+
+def holders_of(cluster, program):
+    """By what is in their vaults."""
+    size = program.stat().st_size
+    packs = {node_id: (cluster.dir / "nodes" / node_id / "data/vault/packs") for node_id in cluster.health()}
+    return [node_id for node_id, folder in packs.items() if sum(file.stat().st_size for file in folder.rglob("*")) > size // 2]
+
+
+@pytest.mark.parametrize("transfer_ms", [0, FOR_EVER_MS], ids=["syncs", "reads and writes too"])
+def test_jobs_go_on_when_the_disk_of_a_holder_of_their_program_hangs(with_bad_disks, program, transfer_ms):
+    cluster = with_bad_disks(7)
+    first = cluster.run(program, *SMALL)
+    hung = holders_of(cluster, program)[0]
+    cluster.set_disk(hung, FOR_EVER_MS, transfer_ms)
+    for outcome in run_many(cluster, 24, first, program, *SMALL):
+        assert hung not in outcome.result["replicas"]
+
+
+def test_a_node_whose_disk_hangs_says_so_is_repaired_around_and_comes_back(with_bad_disks, program):
+    cluster = with_bad_disks(5)
+    before = cluster.run(program, *SMALL)
+    hung = before.result["replicas"][0]
+    cluster.hang_disk(hung)  # With no job to notice it.
+    wait_until(lambda: hung not in replicas_of(cluster, before), "the run is repaired", STUCK_S)
+    await_health(cluster, **{hung: "failed"})
+    assert "failed: its disk hangs" in cluster.check("cluster", "status", "--cluster", cluster.dir)
+    assert f"{hung} has failed: its disk hangs" in cluster.node_logs()
+
+    cluster.set_disk(hung)
+    await_health(cluster)
+    wait_until(lambda: hung in cluster.run(program, *SMALL).result["replicas"], "it is given copies again")
+
+
+@pytest.mark.parametrize("role", ["lead", "log replica"])
+def test_a_job_outlasts_a_hung_disk_on_its(with_bad_disks, tine, program, role):
+    cluster, job = with_bad_disks(5), (program, "--", 150, 4, 16, "clock")
+    running = cluster.start_run(*job)
+    wait_until(lambda: "round 0" in running.text_so_far(), "the job has begun")
+    lead = cluster.lead_of(running.run_id())
+    replicas = [log.parents[2].name for log in cluster.dir.glob("nodes/*/data/input-logs/*")]
+    cluster.hang_disk(lead if role == "lead" else next(node_id for node_id in replicas if node_id != lead))
+    outcome = running.wait(STUCK_S)
+    assert outcome.code == 0 and outcome.stdout == tine.run(*job).stdout, outcome
+    assert (latest_lead(cluster.node_logs(), running.run_id()) != lead) == (role == "lead")
+
+
+def test_a_job_outlasts_a_worker_whose_spill_file_hangs(with_bad_disks, tine, program):
+    cluster, job = with_bad_disks(5, "128M"), (program, "--", 6, 40, 4096)
+    running = cluster.start_run(*job)
+    wait_until(lambda: "round 1" in running.text_so_far(), "the job has filled the nodes' memory")
+    lead = cluster.lead_of(running.run_id())
+    cluster.hang_disk(next(node_id for node_id in reversed(names(5)) if node_id != lead))
+    outcome = running.wait(2 * STUCK_S)
+    assert outcome.code == 0 and outcome.stdout == tine.run(*job).stdout, outcome
+
+
+def test_the_last_copy_is_still_read_from_a_node_that_has_failed(with_bad_disks, program):
+    cluster = with_bad_disks(7)
+    before = cluster.run(program, *SMALL)
+    # The highest two, so that etcd keeps its quorum.
+    hung, *lost = before.result["replicas"]
+    if all(cluster.node(node_id)["etcd"] for node_id in before.result["replicas"]):
+        before = wait_until(
+            lambda: (one := cluster.run(program, *SMALL)) and not cluster.node(one.result["replicas"][-1])["etcd"] and one,
+            "a run has a copy on a node without etcd",
+        )
+        hung, *lost = before.result["replicas"]
+    cluster.set_disk(hung, sync_ms=FOR_EVER_MS)
+    for node_id in lost:
+        cluster.destroy(node_id)
+    wait_until(lambda: cluster.health()[hung] == "failed", "the last holder has failed", STUCK_S)
+    assert cluster.wait(before.result["run"], timeout_s=STUCK_S).answer == before.answer
+    wait_until(lambda: not {hung, *lost} & set(replicas_of(cluster, before)), "the run is repaired", STUCK_S)
+
+
+def test_a_slow_disk_gets_no_new_copies_and_does_not_lead_etcd(with_bad_disks, program):
+    cluster = with_bad_disks(5)
+    first, slow = cluster.run(program, *SMALL), cluster.etcd_leader()
+    cluster.set_disk(slow, sync_ms=400)
+    wait_until(lambda: cluster.etcd_leader() not in (slow, None), "another member leads etcd", STUCK_S)
+    await_health(cluster, **{slow: "slow"})
+    for outcome in run_many(cluster, 12, first, program, *SMALL):
+        assert slow not in outcome.result["replicas"] and cluster.lead_of(outcome.result["run"]) != slow
+
+
+def test_nobody_is_blamed_when_every_disk_is_slow(with_bad_disks, program):
+    cluster = with_bad_disks(5)
+    first = cluster.run(program, *SMALL)
+    for node_id in names(5):
+        cluster.set_disk(node_id, sync_ms=250)
+    run_many(cluster, 4, first, program, *SMALL)
+    assert "has failed" not in cluster.node_logs() and set(cluster.health().values()) == {"ok"}
+
+
+def test_a_node_whose_log_cannot_be_written_goes_on_working(start_cluster, program):
+    cluster = start_cluster(3, "--slots", 1)
+    first, log = cluster.run(program, *SMALL), cluster.dir / "nodes/n2/log"
+    cluster.kill("n2")
+    log.unlink()
+    os.mkfifo(log)
+    with contextlib.ExitStack() as stack:
+        stack.callback(log.unlink)
+        stack.callback(os.close, pipe := os.open(log, os.O_RDWR | os.O_NONBLOCK))
+        cluster.restart("n2")
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                os.write(pipe, b"\n")
+        run_many(cluster, 16, first, program, *SMALL)
+
+
+@needs_firewall
+def test_jobs_go_on_when_a_node_cannot_be_dialled(seven_behind_firewalls, program):
+    cluster = seven_behind_firewalls
+    first = cluster.run(program, *WIDE)
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        jobs = pool.submit(run_many, cluster, 16, first, program, *WIDE)
+        wait_until(lambda: cluster.node_logs().count("leading it") > 3, "jobs are running")
+        cluster.close_port("n6")
+        jobs.result()
+    wait_until(lambda: "n6 has failed: its links" in cluster.node_logs(), "the node says what is wrong", STUCK_S)
+    await_health(cluster, n6=None)
+    cluster.mend_network()
+    await_health(cluster)
+
+
+@needs_firewall
+def test_a_node_that_cannot_dial_is_blamed_and_not_those_it_accuses(seven_behind_firewalls, program):
+    cluster = seven_behind_firewalls
+    first = cluster.run(program, *WIDE)
+    cluster.cut(["n1"], names(7))
+    run_many(cluster, 12, first, program, *WIDE)
+    await_health(cluster, n1="failed")
+
+
+@needs_firewall
+@pytest.mark.parametrize("both_ways", [True, False], ids=["both ways", "one way"])
+def test_every_run_finds_a_lead_across_a_partial_cut(seven_behind_firewalls, program, both_ways):
+    cluster, sides = seven_behind_firewalls, (["n0", "n1", "n5"], ["n3", "n4", "n6"])
+    job = program, "--", 10, 8, 1
+    first = cluster.run(*job)
+    cluster.cut(*sides)
+    if both_ways:
+        cluster.cut(*reversed(sides))
+    run_many(cluster, 60, first, *job)
+    failed = lambda: sorted(node_id for node_id, health in cluster.health().items() if health == "failed")
+    wait_until(lambda: failed() in sides, "the cluster does without one side", STUCK_S)
