@@ -9,6 +9,7 @@
 #include "etcd/client.h"
 #include "etcd/member.h"
 #include "etcd/sealed_store.h"
+#include "etcd/unfit_members.h"
 #include "memory/budget.h"
 
 namespace tine {
@@ -130,6 +131,12 @@ bool NodeNetwork::removed() const {
 
 etcd::KeyValueStore& NodeNetwork::store() { return *store_; }
 
+void NodeNetwork::Avoid(std::set<NodeId> unfit) {
+  if (std::exchange(unfit_, std::move(unfit)) == unfit_) return;
+  avoider_ = std::jthread(std::bind_front(etcd::AvoidUnfitMembers, std::ref(*client_), config_.id, config_.cluster.etcd,
+                                          unfit_, credentials_));
+}
+
 void NodeNetwork::Start() {
   transport_->Start();
   if (member_) member_->Start();
@@ -139,6 +146,7 @@ void NodeNetwork::Start() {
 void NodeNetwork::Stop() {
   client_->Cancel();
   membership_->Stop();
+  avoider_ = {};
   if (member_) member_->Stop();
   transport_->Stop();
 }

@@ -2,6 +2,8 @@
 
 #include <memory>
 #include <mutex>
+#include <set>
+#include <thread>
 
 #include "cluster/config.h"
 #include "etcd/key_value_store.h"
@@ -34,6 +36,9 @@ class NodeNetwork {
   // As far as it knows it.
   NodeStatus Status() const;
 
+  // Keeps etcd from depending on the members that these nodes run, as far as it can. From a handler of the membership.
+  void Avoid(std::set<NodeId> unfit);
+
   void Start();
   // Once it returns no handler of the transport or the membership runs, and calls to the store fail at once.
   void Stop();
@@ -56,6 +61,9 @@ class NodeNetwork {
   NodeConfig config_;
   std::shared_ptr<etcd::Member> member_;
   std::string trouble_;
+
+  std::set<NodeId> unfit_;  // These belong to the membership's handlers.
+  std::jthread avoider_;
 };
 
 }  // namespace tine

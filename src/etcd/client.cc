@@ -48,6 +48,8 @@ std::unique_ptr<Watch> Client::WatchPrefix(std::string prefix, std::function<voi
   return std::make_unique<PrefixWatch>(*gateway_, *check_, std::move(prefix), std::move(handler));
 }
 
+void Client::TryLast(const std::set<NodeId>& nodes) { gateway_->TryLast(nodes); }
+
 void Client::Cancel() { gateway_->Cancel(); }
 
 }  // namespace tine::etcd

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "etcd/key_value_store.h"
@@ -28,6 +29,8 @@ class Client final : public KeyValueStore {
   std::unique_ptr<Watch> WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) override;
 
   void SetMembers(const std::vector<MemberAddress>& members);
+  // See Gateway::TryLast.
+  void TryLast(const std::set<NodeId>& nodes);
   // Fails every call, now and from now on, with kCancelled.
   void Cancel();
 

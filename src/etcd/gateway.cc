@@ -133,6 +133,16 @@ void Gateway::Abandon(NodeId member) {
   if (was_first) std::exchange(abandon_first_, {}).request_stop();
 }
 
+void Gateway::TryLast(const std::set<NodeId>& nodes) {
+  const std::lock_guard lock(mutex_);
+  const NodeId first = members_.front().node;
+  for (const NodeId node : nodes) {
+    const auto found = std::ranges::find(members_, node, &MemberAddress::node);
+    if (found != members_.end()) std::rotate(found, found + 1, members_.end());
+  }
+  if (members_.front().node != first) std::exchange(abandon_first_, {}).request_stop();
+}
+
 milliseconds Gateway::FirstPatience() {
   const std::lock_guard lock(mutex_);
   return std::max({kLeastPatience, kPatiencePerClient * clients_, std::chrono::ceil<milliseconds>(3 * slowest_)});

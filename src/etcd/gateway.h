@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <span>
 #include <stop_token>
 #include <vector>
@@ -57,6 +58,9 @@ class Gateway {
   // etcd would never catch up with the handshakes of clients that keep giving up on it.
   void Abandon(NodeId member);
   std::vector<NodeId> members();
+
+  // Moves the members on these nodes to the back of the line.
+  void TryLast(const std::set<NodeId>& nodes);
 
   // A random time to wait before trying again, so that all clients together make about a thousand connections a second.
   std::chrono::milliseconds Jitter() const;

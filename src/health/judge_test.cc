@@ -209,7 +209,9 @@ TEST(Judge, LeavesNodesThatAllReachEachOtherAfterAnyPartialCut) {
   constexpr std::uint32_t kNodes = 7;
   // n0 reaches all. Each of the others is on one side or the other.
   for (unsigned sides = 2; sides < 1 << kNodes; sides += 2) {
-    const auto is_cut = [=](std::uint32_t a, std::uint32_t b) { return a != 0 && b != 0 && (sides >> a ^ sides >> b) & 1; };
+    const auto is_cut = [=](std::uint32_t a, std::uint32_t b) {
+      return a != 0 && b != 0 && (sides >> a ^ sides >> b) & 1;
+    };
     Cluster cluster(kNodes);
     cluster.round_trip = Cut(is_cut);
     cluster.Run(20s);

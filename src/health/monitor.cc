@@ -11,16 +11,14 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLongestProbe = 4s;
 constexpr Duration kFreshDiskReading = 150ms;
-// A thousand quiet nodes on one host must not keep its disk busy.
-constexpr Duration kRoutineDiskReading = 3s;
-constexpr Duration kRoutineDiskReadingPerNode = 20ms;
+// A thousand quiet nodes must not keep etcd busy; nor the disk of their host, if they share one.
+constexpr Duration kRoutineAge = 3s;
+constexpr Duration kRoutineAgePerNode = 20ms;
 // With no peer's word for it, and even if the cluster cannot do without this node.
 constexpr Duration kHungDisk = 20s;
 constexpr Duration kPublicationPause = 300ms;
 
-Duration RoutineDiskAge(std::size_t nodes) {
-  return std::max(kRoutineDiskReading, static_cast<int>(nodes) * kRoutineDiskReadingPerNode);
-}
+Duration RoutineAge(std::size_t nodes) { return std::max(kRoutineAge, static_cast<int>(nodes) * kRoutineAgePerNode); }
 
 std::string DiskFailure(const DiskProbe::Reading& disk) {
   return disk.unexplained >= kHungDisk ? "its disk hangs; check the disk" : disk.failure;
@@ -124,7 +122,8 @@ void Monitor::Run(const SilenceHandler& on_silence, const std::stop_token& stop)
       dozing_ = due.sleep > Judge::kTick;
       silent = judge_.silent();
       PublishIfChanged({judge_.Complaints(now), DiskFailure(disk)}, now);
-      disk_.Refresh(RoutineDiskAge(live_nodes_));
+      CheckEtcdIfDue(now);
+      disk_.Refresh(RoutineAge(live_nodes_));
     }
     if (silent != last_silent) on_silence(last_silent = silent);
     for (auto& [done, error] : given_up) done(std::move(error));
@@ -162,12 +161,24 @@ void Monitor::PublishIfChanged(Report report, Time now) {
   const std::optional<etcd::Registration> registration = membership_.registration();
   if (!registration) return;
   next_publication_ = Time::max();
-  publisher_.Post([this, report = std::move(report), lease = registration->lease] {
+  etcd_calls_.Post([this, report = std::move(report), lease = registration->lease] {
     const std::string key = etcd::HealthReportKey(transport_.self());
     std::ignore = store_.Commit({.then = {report == Report() ? etcd::Operation(etcd::Delete{key})
                                                              : etcd::Put{key, EncodeReport(report), lease}}});
     const MutexLock lock(mutex_);
     next_publication_ = After(kPublicationPause);
+  });
+}
+
+// A member whose disk hangs goes on passing leases to its leader, but tells its watchers nothing more. A read waits for
+// it to catch up, so the store moves to another member, and takes the watch along.
+void Monitor::CheckEtcdIfDue(Time now) {
+  if (now < next_etcd_check_ || live_nodes_ == 0) return;
+  next_etcd_check_ = Time::max();
+  etcd_calls_.Post([this] {
+    std::ignore = store_.Read(etcd::HealthReportKey(transport_.self()));
+    const MutexLock lock(mutex_);
+    next_etcd_check_ = After(RoutineAge(live_nodes_));
   });
 }
 

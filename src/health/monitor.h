@@ -46,6 +46,7 @@ class Monitor {
   void Send(const Judge::Probe& probe);
   void Answer(const Bytes& request, const Rpc::Reply& reply);
   void PublishIfChanged(Report report, Time now) REQUIRES(mutex_);
+  void CheckEtcdIfDue(Time now) REQUIRES(mutex_);
   void WakeIfDozing() REQUIRES(mutex_);
 
   Transport& transport_;
@@ -59,10 +60,11 @@ class Monitor {
   std::size_t live_nodes_ GUARDED_BY(mutex_) = 0;
   bool dozing_ GUARDED_BY(mutex_) = false;
   Time next_publication_ GUARDED_BY(mutex_);
+  Time next_etcd_check_ GUARDED_BY(mutex_);
 
   Wakeup wakeup_;
   Rpc rpc_;
-  WorkerPool publisher_{1};
+  WorkerPool etcd_calls_{2};
   std::jthread thread_;
 };
 

@@ -2,12 +2,32 @@
 
 #include <gmock/gmock.h>
 
+#include <dlfcn.h>
+#include <netdb.h>
+
 #include <future>
 #include <map>
 #include <mutex>
 
 #include "base/codec.h"
 #include "net/testing/test_nodes.h"
+
+namespace {
+
+constexpr std::string_view kUnansweredName = "unanswered.invalid";
+std::atomic<bool> name_server_is_asked = false;
+std::atomic<bool> name_server_hangs = true;
+
+}  // namespace
+
+// In place of the C library's.
+extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* hints, addrinfo** found) {
+  static const auto kReal = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (name != kUnansweredName) return kReal(name, service, hints, found);
+  name_server_is_asked = true;
+  name_server_hangs.wait(true);
+  return EAI_AGAIN;
+}
 
 namespace tine {
 namespace {
@@ -198,6 +218,20 @@ TEST(TlsTransport, TalksOnlyToTheNodeThatItMeant) {
   a->Send(NodeId{2}, Channel::kSchedule, {1});
   ASSERT_TRUE(Eventually([&] { return lost.load(); }));
   EXPECT_EQ(b.Count(kA, Channel::kSchedule), 0);
+}
+
+TEST(TlsTransport, ANameThatCannotBeLookedUpHoldsUpNoOtherConnection) {
+  const TestNodes nodes(3);
+  Peer a(nodes, kA), b(nodes, kB);
+  a.transport->SetNodes({nodes.address(kA), nodes.address(kB), {std::string(kUnansweredName), 1}}, {});
+  a.transport->Send(NodeId{2}, Channel::kSchedule, {1});
+  EXPECT_TRUE(Eventually([] { return name_server_is_asked.load(); }));
+  b.transport->Send(kA, Channel::kSchedule, {2});
+  a.transport->Send(kB, Channel::kBlobs, {3});
+  EXPECT_TRUE(Eventually([&] { return a.Count(kB, Channel::kSchedule) + b.Count(kA, Channel::kBlobs) == 2; }));
+  name_server_hangs = false;
+  name_server_hangs.notify_all();
+  EXPECT_TRUE(Eventually([&] { return a.Losses(NodeId{2}) > 0; }));
 }
 
 TEST(TlsTransport, SaysWhenItsPortIsInUse) {

@@ -51,7 +51,8 @@ Result<std::unique_ptr<Roles>> Roles::Start(const NodeConfig& config, const Surr
 }
 
 Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::unique_ptr<Vault> vault)
-    : cluster_(config.cluster),
+    : on_unfit_(surroundings.on_unfit),
+      cluster_(config.cluster),
       vault_(std::move(vault)),
       holdings_(config.id, *vault_),
       logs_(config.data_dir / kLogFolder),
@@ -109,6 +110,9 @@ void Roles::ApplyView() {
   for (const auto& [node, verdict] : verdicts_) {
     if (verdict.standing == health::Standing::kFailed) failed.insert(node);
   }
+  std::set<NodeId> unfit = failed;
+  unfit.insert(view.slow.begin(), view.slow.end());
+  if (on_unfit_) on_unfit_(std::move(unfit));
   engine_->SetDraining(view.inactive.contains(self) || failed.contains(self));
   engine_->SetPeers(view.LiveNodes(), std::move(failed));
   steward_.OnViewChanged();

@@ -19,6 +19,7 @@ class Roles {
     etcd::Membership& membership;
     std::function<decltype(Engine::Start)> start_engine;
     health::DiskProbe::Traffic disk_traffic;
+    std::function<void(std::set<NodeId>)> on_unfit;  // May be null. It is told which nodes are slow or have failed.
   };
 
   static Result<std::unique_ptr<Roles>> Start(const NodeConfig& config, const Surroundings& surroundings);
@@ -40,6 +41,7 @@ class Roles {
   bool WeighHealth();
   void ApplyView();
 
+  const std::function<void(std::set<NodeId>)> on_unfit_;
   ClusterConfig cluster_;  // These belong to those handlers.
   etcd::LiveNodes registered_;
   etcd::HealthReports reports_;

@@ -80,7 +80,8 @@ void UserService::PassOn(const std::string& user, Relay relay, const Respond<Rel
     watch->attendant = user;
   if (std::holds_alternative<GetBlobs>(relay.request) && relay.nodes.size() == 1 && !relay.insist &&
       catalog_.peers.health().StandingOf(relay.nodes[0]) != health::Standing::kOk) {
-    return respond(std::vector<Bytes>{EncodeError({ErrorKind::kUnavailable, ToString(relay.nodes[0]) + " is not healthy"})});
+    return respond(
+        std::vector<Bytes>{EncodeError({ErrorKind::kUnavailable, ToString(relay.nodes[0]) + " is not healthy"})});
   }
   const bool has_alternative =
       std::holds_alternative<OfferFiles>(relay.request) || std::holds_alternative<GetBlobs>(relay.request);

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from harness.build import BUILD, TINE, _digest, _exclusively
 from harness.cluster import Cluster
+from harness.etcd import Member
 from harness.processes import wait_until
 
 FOR_EVER_MS = 10**9
@@ -103,6 +104,14 @@ class HalfWorkingCluster(Cluster):
     def health(self):
         """By node: "ok", "slow" or "failed"; or None if it cannot be asked."""
         return {node["id"]: node.get("health") for node in self.nodes()}
+
+    def etcd_leader(self):
+        """The node whose member says that it leads etcd, if any does. Not for a cluster with its own network."""
+        for node in self.nodes():
+            status = node["etcd"] and Member(self, node["id"]).call("maintenance/status")
+            if status and status.get("leader") == status["header"]["member_id"]:
+                return node["id"]
+        return None
 
     def _nft(self, command):
         subprocess.run([*self._enter, "nft", command], env=_ENV, check=True)

@@ -1,0 +1,51 @@
+#include "etcd/unfit_members.h"
+
+#include <spdlog/spdlog.h>
+
+#include "etcd/client.h"
+#include "etcd/gateway.h"
+#include "etcd/gateway_json.h"
+#include "etcd/pause.h"
+
+namespace tine::etcd {
+namespace {
+
+constexpr std::chrono::seconds kInterval{1};
+// The client comes back to an unfit member when others fail it, and may have good reason to.
+constexpr std::size_t kIntervalsPerReordering = 4;
+
+Result<Json> StatusOf(Gateway& member, const std::stop_token& stop) {
+  return member.Call("maintenance/status", Json::object(), Gateway::Repeat::kNever, stop);
+}
+
+std::string IdIn(const Json& status) { return TextField(Field(status, "header"), "member_id"); }
+
+Result<> HandOverIfLeading(Gateway& own, const MemberAddress& successor, const Credentials& credentials,
+                           const std::stop_token& stop) {
+  const Json status = TRY(StatusOf(own, stop));
+  if (TextField(status, "leader") != IdIn(status)) return {};
+  Gateway next({successor}, 0, credentials);
+  const Json request = {{"targetID", IdIn(TRY(StatusOf(next, stop)))}};
+  TRY(own.Call("maintenance/transfer-leadership", request, Gateway::Repeat::kNever, stop));
+  spdlog::info("{} leads etcd in place of this node, which is not healthy", ToString(successor.node));
+  return {};
+}
+
+}  // namespace
+
+void AvoidUnfitMembers(Client& client, NodeId self, const std::vector<MemberAddress>& members,
+                       const std::set<NodeId>& unfit, const Credentials& credentials, const std::stop_token& stop) {
+  std::vector<MemberAddress> fit = members;
+  if (std::erase_if(fit, [&](const auto& member) { return unfit.contains(member.node); }) == 0 || fit.empty()) return;
+  const auto seat = std::ranges::find(members, self, &MemberAddress::node);
+  std::optional<Gateway> own;
+  if (seat != members.end() && unfit.contains(self)) own.emplace(std::vector{*seat}, 0, credentials);
+  for (std::size_t round = 0; round == 0 || PauseUntil(After(kInterval), stop); ++round) {
+    if (round % kIntervalsPerReordering == 0) client.TryLast(unfit);
+    // To each in turn, since some may be dead.
+    const Result<> done = own ? HandOverIfLeading(*own, fit[round % fit.size()], credentials, stop) : Result<>();
+    if (!done) spdlog::debug("cannot hand over the leadership of etcd: {}", done.error().message);
+  }
+}
+
+}  // namespace tine::etcd

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <set>
+#include <stop_token>
+#include <vector>
+
+#include "etcd/member_address.h"
+#include "net/credentials.h"
+
+namespace tine::etcd {
+
+class Client;
+
+// Keeps etcd from waiting for the members on `unfit` nodes. The client uses others if it can. And since every write
+// waits for the leader's disk, and etcd replaces only a leader that stops altogether, such a member on `self` hands
+// over whenever it leads. Returns when `stop` is requested, or at once if there is nothing to do.
+void AvoidUnfitMembers(Client& client, NodeId self, const std::vector<MemberAddress>& members,
+                       const std::set<NodeId>& unfit, const Credentials& credentials, const std::stop_token& stop);
+
+}  // namespace tine::etcd
