@@ -74,8 +74,8 @@ bench-%: all
 	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/scale/$(subst -,_,$*).py $(ARGS)
 
 # What a lost or paused node costs.
-bench-losses bench-repair bench-waits: bench-%: all
-	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/stall/$*.py $(ARGS)
+bench-half-working bench-losses bench-repair bench-waits: bench-%: all
+	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/stall/$(subst -,_,$*).py $(ARGS)
 
 bench-long-tasks: $(BUILD)/plain/long_tasks
 $(BUILD)/plain/long_tasks: bench/scale/long_tasks.cc | packages

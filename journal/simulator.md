@@ -34,7 +34,7 @@ SQLite. One seed on 1,000 whole nodes took 52 s and 3 GB, so it is left out of `
 | 21212 | That fix dropped the name of an aborted run's record, and a result must never change | It drops only the holders |
 | A scenario | After 10 s, two restarted copies of a log were believed without the third. If both disks were old, values that tasks had used were lost, while results that rested on them could be reused | All three must answer, or the run is aborted after 60 s |
 | 106520 | A lead that had been cut off named its log after another had ended the run. The write did nothing and succeeded, so it took its values to be safe. The saved result was not affected | Naming fails unless the run is open |
-| A scenario | A lead that reached etcd but fewer than two other nodes kept its runs until the partition healed | It lets its lease run out (`lookout.h`) |
+| A scenario | A lead that reached etcd but fewer than two other nodes kept its runs until the partition healed | It lets its lease run out; now [the judge](health.md) sees to it |
 
 The third was found by reading, and only then written as a scenario: 21,000 random seeds had not shown it. It needs two
 old disks and a third replica away, all of one log.

@@ -57,18 +57,11 @@ def replicas_of(cluster, outcome):
     return cluster.wait(outcome.result["run"], timeout_s=STUCK_S).result["replicas"]
 
 
-def holders_of(cluster, program):
-    """By what is in their vaults."""
-    size = program.stat().st_size
-    packs = {node_id: (cluster.dir / "nodes" / node_id / "data/vault/packs") for node_id in cluster.health()}
-    return [node_id for node_id, folder in packs.items() if sum(file.stat().st_size for file in folder.rglob("*")) > size // 2]
-
-
 @pytest.mark.parametrize("transfer_ms", [0, FOR_EVER_MS], ids=["syncs", "reads and writes too"])
 def test_jobs_go_on_when_the_disk_of_a_holder_of_their_program_hangs(with_bad_disks, program, transfer_ms):
     cluster = with_bad_disks(7)
     first = cluster.run(program, *SMALL)
-    hung = holders_of(cluster, program)[0]
+    hung = cluster.holders_of(program)[0]
     cluster.set_disk(hung, FOR_EVER_MS, transfer_ms)
     for outcome in run_many(cluster, 24, first, program, *SMALL):
         assert hung not in outcome.result["replicas"]
@@ -114,15 +107,10 @@ def test_a_job_outlasts_a_worker_whose_spill_file_hangs(with_bad_disks, tine, pr
 
 def test_the_last_copy_is_still_read_from_a_node_that_has_failed(with_bad_disks, program):
     cluster = with_bad_disks(7)
-    before = cluster.run(program, *SMALL)
-    # The highest two, so that etcd keeps its quorum.
+    # One of its holders is to have no member, so that etcd keeps its quorum.
+    while cluster.node((before := cluster.run(program, *SMALL)).result["replicas"][-1])["etcd"]:
+        pass
     hung, *lost = before.result["replicas"]
-    if all(cluster.node(node_id)["etcd"] for node_id in before.result["replicas"]):
-        before = wait_until(
-            lambda: (one := cluster.run(program, *SMALL)) and not cluster.node(one.result["replicas"][-1])["etcd"] and one,
-            "a run has a copy on a node without etcd",
-        )
-        hung, *lost = before.result["replicas"]
     cluster.set_disk(hung, sync_ms=FOR_EVER_MS)
     for node_id in lost:
         cluster.destroy(node_id)

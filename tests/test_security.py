@@ -79,7 +79,7 @@ def test_each_port_answers_only_those_whom_it_is_for(cluster, tmp_path):
 def test_a_user_cannot_speak_as_a_node(cluster):
     listing = wire.request(wire.LIST_RUNS)
     assert ask_as(cluster, "alice", listing) is not None
-    for channel in range(5):
+    for channel in range(6):
         assert ask_as(cluster, "alice", wire.frame(wire.MESSAGE, b"x", channel), listing) is None
     for request in REVIEW_RUN + b"\x01", SEAL_LOG + b"\x01\x01\x00\x00":
         assert b"may not" in ask_as(cluster, "alice", wire.request(wire.RELAY, TO_N0 + request))

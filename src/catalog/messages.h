@@ -64,7 +64,8 @@ struct GetBlobs {
   static constexpr std::size_t kMaxBlobs = 64;
   using Reply = std::vector<Bytes>;
   std::vector<Hash> hashes;
-  TINE_FIELDS(hashes)
+  bool only_if_healthy = false;  // For the node that relays it: the client has other holders to try.
+  TINE_FIELDS(hashes, only_if_healthy)
   bool Valid() const { return hashes.size() <= kMaxBlobs; }
 };
 
@@ -238,8 +239,7 @@ struct Relay {
   using Reply = std::vector<Bytes>;
   std::vector<NodeId> nodes;
   PeerRequest request;
-  bool insist = false;  // Ask even a node that is slow or has failed for its blobs: the others have been tried.
-  TINE_FIELDS(nodes, request, insist)
+  TINE_FIELDS(nodes, request)
   bool Valid() const { return nodes.size() <= kMaxNodes; }
 };
 

@@ -70,7 +70,8 @@ void ClusterLink::Switch() {
 }
 
 std::vector<Bytes> ClusterLink::Exchange(std::span<const NodeId> nodes, PeerRequest request) {
-  const Relay relay{{nodes.begin(), nodes.end()}, std::move(request), insists_};
+  if (auto* get = std::get_if<GetBlobs>(&request)) get->only_if_healthy = !insists_;
+  const Relay relay{{nodes.begin(), nodes.end()}, std::move(request)};
   for (unsigned detours = 0;; ++detours, Switch()) {
     Result<std::vector<Bytes>> replies = Call(relay);
     if (!replies || replies->size() != nodes.size()) {

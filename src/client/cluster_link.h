@@ -40,7 +40,7 @@ class ClusterLink : public Courier {
   void Switch();
   // Switches after a failed try, or returns its error if it is time to give up. `give_up` starts out empty.
   Result<> MoveOn(const Error& error, std::optional<Deadline>& give_up);
-  // See Relay::insist. It does, unless told otherwise.
+  // Whether blobs are asked even of a node that is slow or has failed. At first they are.
   void SetInsisting(bool insists) { insists_ = insists; }
   // Between these two, calls are tried for longer, but give kCancelled rather than try again once `stop` is requested.
   void BeginWait(std::stop_token stop);

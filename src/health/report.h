@@ -1,4 +1,4 @@
-// What a node tells the whole cluster about its peers, through etcd. docs/formats/health.md describes how it is stored.
+// What a node tells the whole cluster about its peers, through etcd. docs/formats/etcd.md describes how it is stored.
 #pragma once
 
 #include <map>

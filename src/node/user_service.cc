@@ -78,7 +78,8 @@ void UserService::PassOn(const std::string& user, Relay relay, const Respond<Rel
   }
   if (auto* watch = std::get_if<WatchRun>(&relay.request); watch != nullptr && watch->attendant)
     watch->attendant = user;
-  if (std::holds_alternative<GetBlobs>(relay.request) && relay.nodes.size() == 1 && !relay.insist &&
+  const auto* get = std::get_if<GetBlobs>(&relay.request);
+  if (get != nullptr && get->only_if_healthy && relay.nodes.size() == 1 &&
       catalog_.peers.health().StandingOf(relay.nodes[0]) != health::Standing::kOk) {
     return respond(
         std::vector<Bytes>{EncodeError({ErrorKind::kUnavailable, ToString(relay.nodes[0]) + " is not healthy"})});

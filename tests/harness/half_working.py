@@ -105,6 +105,14 @@ class HalfWorkingCluster(Cluster):
         """By node: "ok", "slow" or "failed"; or None if it cannot be asked."""
         return {node["id"]: node.get("health") for node in self.nodes()}
 
+    def holders_of(self, program):
+        """By how much is in their vaults, so only while nothing else that is large has been saved."""
+        stored = {
+            node_id: sum(pack.stat().st_size for pack in (self.dir / "nodes" / node_id / "data/vault/packs").rglob("*"))
+            for node_id in self._ports
+        }
+        return [node_id for node_id, size in stored.items() if size > program.stat().st_size // 2]
+
     def etcd_leader(self):
         """The node whose member says that it leads etcd, if any does. Not for a cluster with its own network."""
         for node in self.nodes():
