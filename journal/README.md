@@ -15,6 +15,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Ticks](ticks.md)
 - [A heap that children can allocate in](guest-heap.md)
 - [Keeping the libraries' bookkeeping out of conflicts](library-bookkeeping.md)
+- [What is never merged, and why the default is to merge](never-merged.md)
 - [Closures and return values](closures.md)
 - [Files that lose their names, and text that is sent to a file](files.md)
 - [The same program files on Intel and AMD](two-processors.md)

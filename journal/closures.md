@@ -12,11 +12,26 @@ captures, and costs 60,000 copies of a large one. So it depends on the type (`in
 |---|---|---|
 | Trivially copyable | Where it is, on the parent's stack | Left out of the merge |
 | Any other, in `fork` | On the heap, until the parent destroys it after the join | Merged, so that the parent destroys what the child left. Nothing else can see them |
-| Any other, in `fork_each`, callable as const | On the heap, until the last join | Left out |
+| Any other, in `fork_each`, callable as const | On the heap, until the last join | Left out, unless a child changes what it owns: see below |
 | Mutable, or a `std::function`, in `fork_each` | A copy of the child's own | Freed before the child ends |
 
 `std::function` is singled out because its const call runs a mutable target. A mutable closure that cannot be copied
 runs in place, and its children conflict if two change what it owns.
+
+## A const closure can still change
+
+We took "callable as const" to mean "does not change what it owns". A `mutable` cache does: one child grew it, its free of the old
+buffer was passed up, and the parent destroyed the closure as it had been. That was a double free.
+
+| Option | Why not |
+|---|---|
+| Copy it in every child | No trait finds a `mutable` member, so all would pay. And `vector<unique_ptr>` claims to be copyable, so a lambda that holds one would stop compiling |
+| Merge its bytes | A counter or a random engine that every child advances would conflict |
+| Never destroy it | A captured `shared_ptr` would keep its object for good |
+| **Send its bytes with the will, if they changed along with a free or a pointer to the heap** | Chosen (`src/guest/closures.h`). The parent destroys it as that child left it |
+
+If two children change it so, it is never destroyed. If they change the same buffer, they conflict, and the cure is to mark
+the lambda `mutable`, which gives each a copy.
 
 Keeping the closure until the join also keeps a captured `shared_ptr`'s count level in every child.
 

@@ -1,8 +1,8 @@
 # Keeping the libraries' bookkeeping out of conflicts
 
 Two children that each print a number both change stdio's and iostreams' state, and the contract says that this never
-conflicts. We use Debian's libraries as they are. Their static data is easy: the linker gathers it, and it is left out of
-what a fork keeps. The problem is the state that they put on the heap or inside the program's objects. The cases below
+conflicts. We use Debian's libraries as they are. Their static data is the subject of [what is never merged](never-merged.md).
+This page is about the state that they put on the heap or inside the program's objects. The cases below
 came from reading the libraries' headers and symbols, and nothing here was timed. Most have a program in
 `tests/programs/bookkeeping` or `tests/programs/files`.
 
@@ -19,9 +19,9 @@ keeps the object's first byte.
 | The environment, time zone, `strerror`'s text and the like | Wrap the calls, note what they allocate, and leave that out | See below |
 | The first list of the environment | Move it from the root's stack to the runtime's data | `setenv` and `unsetenv` change it in place |
 | Locales and facets | Note each as it is made. At a fork, leave out its counts and caches, and make it last for ever | Counts that miss a child's references cannot be trusted to free anything |
-| Statics that `<regex>` and `atomic::wait` keep in headers | The linker puts those of `std::__detail` with the libraries' data | All of `std` would take in a static of the program's own `std::hash` |
-| `iword` and callbacks of `cout`, `cerr` and `clog` | Leave out their arrays | The streams themselves are the library's variables |
-| Exit handlers | A child neither adds nor runs any | Beyond 32 the list is on the heap |
+| Statics that `<regex>` and `atomic::wait` keep in headers | The linker puts those two with the libraries' data | All of `std` would take in a static of the program's own `std::hash` |
+| `iword` and callbacks of the standard streams and file streams | Leave out their arrays | The streams themselves are left out |
+| Exit handlers | A child runs none, and those that it adds travel in its will | Beyond 32 the list is on the heap |
 | `shared_ptr` counts | Tell libc that there are threads | It would count with plain stores; atomics are judged by net change |
 | Exceptions in flight | A child starts with none | Rethrowing writes to the parent's exception object |
 
@@ -50,5 +50,5 @@ dropped with the stream's. What a fork keeps is fixed when it is made, so they n
   `regex_t` that two children match with, a `DIR`, a `shared_mutex` or a `condition_variable`.
 - A facet that exists at a fork is never destroyed.
 - A file that a child opened cannot be used by its parent: descriptors are private.
-- In a class derived from `ofstream` with members of its own, only the `filebuf` is found, so `setw` on it in two children
-  conflicts.
+- A child that frees what only private state points to, such as the buffer that its parent gave to `cout.rdbuf` or the
+  string that it gave to `putenv`, leaves its parent a dangling pointer.

@@ -18,7 +18,9 @@ set_target_properties(tine_pass PROPERTIES PREFIX "" OUTPUT_NAME pass LIBRARY_OU
 add_executable(tine-ld linker_main.cc)
 target_link_libraries(tine-ld PRIVATE tine_compiler tine_program)
 set_target_properties(tine-ld PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${SUPPORT_DIR})
-foreach(file program.ld run-program toolchain.cmake)
+include(library_state.cmake)
+configure_file(program.ld ${SUPPORT_DIR}/program.ld @ONLY)
+foreach(file run-program toolchain.cmake)
   configure_file(${file} ${SUPPORT_DIR}/${file} COPYONLY)
 endforeach()
 

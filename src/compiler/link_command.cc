@@ -18,6 +18,15 @@ std::string OutputOf(const Arguments& given) {
   return output;
 }
 
+// program.ld knows the system's libraries by their real paths, and lld matches a path as it was spelt.
+std::string WithRealPath(const std::string& argument) {
+  const std::string flag = argument.starts_with("-L") ? "-L" : "";
+  if (flag.empty() && (argument.starts_with('-') || !argument.ends_with(".a"))) return argument;
+  std::error_code error;
+  const std::string path = std::filesystem::canonical(argument.substr(flag.size()), error);
+  return !error && path.starts_with("/usr/lib/") ? flag + path : argument;
+}
+
 }  // namespace
 
 LinkCommand MakeLinkCommand(const Toolchain& toolchain, const Arguments& given) {
@@ -32,7 +41,7 @@ LinkCommand MakeLinkCommand(const Toolchain& toolchain, const Arguments& given) 
   // lld takes a symbol from the first archive that has it. Ours replace parts of libc and libm, so they come first.
   add({"--whole-archive", toolchain.SupportFile("libtine_guest.a"), "--no-whole-archive",
        toolchain.SupportFile("libtine_support.a")});
-  add(given);
+  std::ranges::transform(given, std::back_inserter(command.arguments), WithRealPath);
   add({"-lstdc++", "-lm"});  // Our runtime needs them, even in a program that is all C.
   // Configure scripts link to /dev/null to see whether they can.
   if (const std::string output = OutputOf(given); output != "/dev/null") command.program = output;

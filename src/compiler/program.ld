@@ -1,6 +1,8 @@
 /* The layout of a Tine program: four segments, each starting on a block (abi/layout.h).
 
-   The third holds the libraries' and the runtime's own variables. A child inherits them, but a join never merges them. */
+   The third holds the runtime's own variables, and those of the libraries that library_state.txt calls private. A child
+   inherits them, but a join never merges them. The build fills in that list, and each library's full path: a file of the
+   program's may have any name. */
 
 ENTRY(__tine_start_root)
 
@@ -23,8 +25,8 @@ SECTIONS {
   .rela.dyn : { *(.rela.dyn .rela.iplt) }
   .rodata : { *(.rodata .rodata.*) }
   /* Nothing is relocated at run time, so these are constant. Only libc writes to its own, while it starts. */
-  .data.rel.ro : { *(EXCLUDE_FILE(*/libc.a:*) .data.rel.ro .data.rel.ro.*) }
-  .preinit_array : { KEEP(*(.preinit_array)) }
+  .data.rel.ro : { *(EXCLUDE_FILE(@libc@:*) .data.rel.ro .data.rel.ro.*) }
+  .preinit_array : { KEEP(*(.preinit_array)) *(.tine.preinit_if_used) }
   .init_array : { KEEP(*(SORT_BY_INIT_PRIORITY(.init_array.*))) KEEP(*(.init_array)) }
   .fini_array : { KEEP(*(SORT_BY_INIT_PRIORITY(.fini_array.*))) KEEP(*(.fini_array)) }
   __libc_IO_vtables : { KEEP(*(__libc_IO_vtables)) }
@@ -33,9 +35,16 @@ SECTIONS {
   .gcc_except_table : { *(.gcc_except_table .gcc_except_table.*) }
   .eh_frame_hdr : { *(.eh_frame_hdr) } :constants :unwind
   .eh_frame : { KEEP(*(.eh_frame)) } :constants
+  __tine_constants_end = .;
 
   . = ALIGN(64K);
-  .text : { *(.text .text.* __libc_freeres_fn) } :code
+  .text : {
+    __tine_library_delete_begin = .;
+    @libstdcxx@:del_op.o(.text .text.*)
+    @libstdcxx@:del_ops.o(.text .text.*)
+    __tine_library_delete_end = .;
+    *(.text .text.* __libc_freeres_fn)
+  } :code
   .init : { KEEP(*(SORT_NONE(.init))) }
   .fini : { KEEP(*(SORT_NONE(.fini))) }
   .iplt : { *(.iplt) }
@@ -45,57 +54,44 @@ SECTIONS {
   /* The program's own thread_local variables lie together between the libraries', because only they are merged.
      They come first because libc misplaces them all unless .tdata is aligned for those in .tbss too. */
   .tdata : {
-    */libc.a:*(.tdata .tdata.*)
+    @libc@:*(.tdata .tdata.*)
     __tine_thread_locals_begin = ABSOLUTE(.);
     *(.tdata .tdata.*)
   } :private :tls
   .tbss : {
-    *(EXCLUDE_FILE(*/libc.a:* */libstdc++.a:*) .tbss)
-    *(EXCLUDE_FILE(*/libc.a:* */libstdc++.a:*) .tbss.*)
+    *(EXCLUDE_FILE(@libc@:* @libstdcxx@:*) .tbss)
+    *(EXCLUDE_FILE(@libc@:* @libstdcxx@:*) .tbss.*)
     __tine_thread_locals_end = ABSOLUTE(.);
     *(.tbss .tbss.*)
   } :private :tls
   .private.data : {
-    */libc.a:*(.data.rel.ro .data.rel.ro.*)
-    */libc.a:*(.data .data.*)
-    */libm-*.a:*(.data .data.*)
-    */libmvec.a:*(.data .data.*)
-    */libstdc++.a:*(.data .data.*)
-    */libgcc.a:*(.data .data.*)
-    */libgcc_eh.a:*(.data .data.*)
-    */libatomic.a:*(.data .data.*)
-    */libtine_guest.a:*(.data .data.*)
-    */libtine_support.a:*(.data .data.*)
-    */crt*.o(.data .data.*)
-  } :private
+    @libc@:*(.data.rel.ro .data.rel.ro.*)
+    */lib/tine/libtine_guest.a:*(.data .data.*)
+    */lib/tine/libtine_support.a:*(.data .data.*)
+@private_data@  } :private
   .got : { *(.got) }
   .got.plt : { *(.got.plt) }
-  __libc_freeres_ptrs : { *(__libc_freeres_ptrs) }
   .private.bss : {
-    */libc.a:*(.bss .bss.* COMMON)
-    */libm-*.a:*(.bss .bss.* COMMON)
-    */libmvec.a:*(.bss .bss.* COMMON)
-    */libstdc++.a:*(.bss .bss.* COMMON)
-    */libgcc.a:*(.bss .bss.* COMMON)
-    */libgcc_eh.a:*(.bss .bss.* COMMON)
-    */libatomic.a:*(.bss .bss.* COMMON)
-    */libtine_guest.a:*(.bss .bss.* COMMON)
-    */libtine_support.a:*(.bss .bss.* COMMON)
-    */crt*.o(.bss .bss.* COMMON)
-    /* The function-local statics of std::__detail, and their guards, which headers put in the program's own files. */
-    *(.bss._ZZNSt8__detail* .bss._ZZNKSt8__detail* .bss._ZGVZNSt8__detail* .bss._ZGVZNKSt8__detail*)
+    */lib/tine/libtine_guest.a:*(.bss .bss.* COMMON)
+    */lib/tine/libtine_support.a:*(.bss .bss.* COMMON)
+@private_bss@    /* Two function-local statics, and their guards, which <regex> and <atomic> put in the program's own files. */
+    *(.bss._ZZNKSt8__detail11_AnyMatcher* .bss._ZGVZNKSt8__detail11_AnyMatcher*)
+    *(.bss._ZZNSt8__detail18__waiter_pool_base* .bss._ZGVZNSt8__detail18__waiter_pool_base*)
   }
   . = ALIGN(64K);
   __tine_private_end = .;
 
-  .data : { *(.data .data.* .tm_clone_table) } :variables
-  .bss : { *(.bss .bss.* COMMON) }
+  .data : { *(.data .data.* .tm_clone_table .tine.merged) } :variables
+  .bss : { *(.bss .bss.* COMMON __libc_freeres_ptrs) }
   /* With -mcmodel=medium, what is too large to be within 2 GiB of the code. */
   .lrodata : { *(.lrodata .lrodata.*) }
   .ldata : { *(.ldata .ldata.*) }
   .lbss : { *(.lbss .lbss.*) }
   _end = .;
   PROVIDE(end = .);
+
+  ASSERT(_IO_list_all < __tine_private_end && _ZNSt6locale9_S_globalE < __tine_private_end,
+         "a Tine program must use the system's own libc.a and libstdc++.a")
 
   /DISCARD/ : { *(.note.gnu.property .note.stapsdt .stapsdt.base .gnu.warning.*) }
 }

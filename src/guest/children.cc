@@ -8,7 +8,9 @@
 #include <cstring>
 #include <optional>
 
+#include "guest/closures.h"
 #include "guest/exit.h"
+#include "guest/freed_places.h"
 #include "guest/gate.h"
 #include "guest/linux/descriptors.h"
 #include "guest/numbers.h"
@@ -66,6 +68,9 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
                   .mxcsr = _mm_getcsr(),
                   .x87_control = X87Control(),
                   .loan = task.heap.space().BeginFork(options.keep.all ? count : 0)};
+  for (const abi::Reducer& reducer : reducers) planned.reduced_places.push_back(reducer.place.begin);
+  RememberClosure(planned);
+  WatchReducedPlaces(planned);
   const Fork& fork = task.forks->emplace(first_child, std::move(planned)).first->second;
   CallNode(Call::kFork, abi::Fork{first_child, count, AddressOf(&fork), ArrayOf(fork.keep), ArrayOf(reducers)});
 }
@@ -73,6 +78,7 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
 void Retire(Fork& fork) {
   const detail::Body body = fork.body;
   const ForkNumber number = fork.loan.fork;
+  UnwatchReducedPlaces(fork);
   task.forks->erase(std::uint64_t{fork.first_child});
   task.heap.space().EndFork(number);
   DestroyClosure(body);
@@ -116,6 +122,7 @@ PrivateVector<char> CallJoin(abi::Join join) {
 
 // Joins the children up to `end`. Returns those that failed.
 std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::byte> value) {
+  CheckReducedPlacesExist(fork);
   FlushStreams();
   BeforeJoiningText();
   AddressSpace& space = task.heap.space();
@@ -132,8 +139,9 @@ std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::b
     // Nothing may be allocated until all that the children kept is known.
     for (const Report& report : reports) {
       if (report.kind != JoinReport::kMessage) continue;
-      std::ranges::copy(std::as_bytes(ExecuteWill(report.bytes)).first(value.size()), value.begin());
+      std::ranges::copy(std::as_bytes(ExecuteWill(fork, report.bytes)).first(value.size()), value.begin());
     }
+    RegisterJoinedExitHandlers();
     for (const Report& report : reports) {
       if (report.kind == JoinReport::kFailed) AddFailure(failures, fork, report);
     }

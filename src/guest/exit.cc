@@ -88,7 +88,7 @@ extern "C" {
 
 [[noreturn]] void __wrap___stack_chk_fail() { FailTask("stack smashing detected"); }
 
-// Exit handlers and static destructors belong to the root. A child neither runs nor adds any.
+// Exit handlers and static destructors belong to the root. A child runs none.
 [[noreturn]] void __real_exit(int status);
 [[noreturn]] void __wrap_exit(int status) {
   if (task.is_root()) __real_exit(status);
@@ -100,16 +100,6 @@ extern "C" {
 [[noreturn]] void __wrap_pthread_exit(void* value) {
   if (task.is_root()) __real_pthread_exit(value);
   ExitWithStatus(0);
-}
-
-int __real___cxa_atexit(void (*handler)(void*), void* argument, void* module);
-int __wrap___cxa_atexit(void (*handler)(void*), void* argument, void* module) {
-  return task.is_root() ? __real___cxa_atexit(handler, argument, module) : 0;
-}
-
-int __real___cxa_thread_atexit(void (*handler)(void*), void* argument, void* module);
-int __wrap___cxa_thread_atexit(void (*handler)(void*), void* argument, void* module) {
-  return task.is_root() ? __real___cxa_thread_atexit(handler, argument, module) : 0;
 }
 
 // The library's fallback is a pool on the root's heap, in which siblings would conflict.

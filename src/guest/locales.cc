@@ -55,6 +55,11 @@ void NoteInstalled(const std::locale& locale) {
   std::__use_cache<std::__numpunct_cache<char>>()(locale);
 }
 
+// The classic locale is private, so one that a child made would not exist for the streams that its join brought. It is
+// made before main instead, but only if the program links it: nothing else keeps this section. That saves 0.6 MB.
+void MakeClassicLocale() { std::locale::classic(); }
+[[gnu::section(".tine.preinit_if_used")]] constexpr auto kMakeClassicLocale = MakeClassicLocale;
+
 }  // namespace
 
 void RemoveLocales(RangeSet& kept) {
@@ -73,7 +78,19 @@ void RemoveLocales(RangeSet& kept) {
 
 extern "C" {
 
-// locale::_Impl's constructors, from another and from a name.
+// locale::_Impl's constructor for the classic locale. Its facets' counts miss what children keep, and they are static.
+void __real__ZNSt6locale5_ImplC1Em(Locale* locale, std::size_t count);
+void __wrap__ZNSt6locale5_ImplC1Em(Locale* locale, std::size_t count) {
+  asm("" : : "r"(&kMakeClassicLocale));
+  __real__ZNSt6locale5_ImplC1Em(locale, count);
+  for (const Facet** table : {locale->_M_facets, locale->_M_caches}) {
+    for (const Facet* facet : std::span(table, locale->_M_facets_size)) {
+      if (facet != nullptr) facet->_M_refcount = kForEver;
+    }
+  }
+}
+
+// Its constructors from another and from a name.
 void __real__ZNSt6locale5_ImplC1ERKS0_m(Locale* locale, const Locale* from, std::size_t count);
 void __wrap__ZNSt6locale5_ImplC1ERKS0_m(Locale* locale, const Locale* from, std::size_t count) {
   __real__ZNSt6locale5_ImplC1ERKS0_m(locale, from, count);

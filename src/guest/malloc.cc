@@ -10,7 +10,9 @@
 #include <new>
 
 #include "guest/exit.h"
+#include "guest/freed_places.h"
 #include "guest/gate.h"
+#include "guest/image.h"
 #include "guest/library_objects.h"
 #include "guest/linux/identity.h"
 #include "guest/marked/mark.h"
@@ -43,6 +45,7 @@ void PassFreeUp(Address object) {
 
 [[gnu::noinline]] void FreeShared(Address object) {
   if (AllocatedBytesAt(object) == 0) FailBadFree(object);
+  NoteFreeOfPlaces(object);
   const bool owned = task.heap.Owns(object);
   if (task.heap.has_children() || task.Keeps(object)) StoreFirstByte(object);
   if (!owned) return PassFreeUp(object);
@@ -51,11 +54,20 @@ void PassFreeUp(Address object) {
 
 bool IsThisTasksAlone(Address object) { return !task.heap.has_children() && task.heap.Owns(object); }
 
+extern "C" [[gnu::weak]] void __wrap_free(void* pointer);  // A program's leak checker.
+
+bool DeleteIsPlainFree(void (*sized)(void*, std::size_t)) {
+  void (*const unsized)(void*) = ::operator delete;
+  return IsLibraryDelete(reinterpret_cast<Address>(sized)) && IsLibraryDelete(reinterpret_cast<Address>(unsized)) &&
+         __wrap_free == nullptr;
+}
+
 }  // namespace
 
 std::uint64_t AllocatedBytesAt(Address object) { return kProgramHeap.Contains(object - 1) ? Heap::SizeOf(object) : 0; }
 
 void FreeForChild(Address object) {
+  NoteFreeOfPlaces(object);
   if (!task.heap.Owns(object)) return PassFreeUp(object);
   if (!task.heap.Free(object)) FailBadFree(object);
 }
@@ -110,7 +122,7 @@ int posix_memalign(void** result, std::size_t alignment, std::size_t size) noexc
   if (!std::has_single_bit(alignment) || alignment < sizeof(void*)) return EINVAL;
   const Address object = task.heap.AllocateAligned(size, alignment);
   if (object == 0) return ENOMEM;
-  *result = reinterpret_cast<void*>(object);
+  *result = PointerOrError(object);
   marked::Mark(result);
   return 0;
 }
@@ -121,14 +133,21 @@ std::size_t malloc_usable_size(void* pointer) noexcept { return AllocatedBytesAt
 int mallopt(int, int) noexcept { return 1; }
 int malloc_trim(std::size_t) noexcept { return 0; }
 struct mallinfo2 mallinfo2() noexcept { return {}; }
+struct mallinfo mallinfo() noexcept { return {}; }
+void malloc_stats() noexcept {}
+int malloc_info(int, FILE*) noexcept { return 0; }
 
 }  // extern "C"
-}  // namespace tine::guest
 
-// The C++ library's other operators call the functions above. A program may replace this one too.
-[[gnu::weak]] void operator delete(void* pointer, std::size_t size) noexcept {
-  using namespace tine::guest;
-  const Address object = AddressOf(pointer);
-  if (size > kMaxSmallBytes && IsThisTasksAlone(object) && task.heap.FreeUnseen(object, size)) return;
-  ::operator delete(pointer);
+// Every operator new and delete is the C++ library's or the program's own. This is only a short cut through the sized
+// one, for when it would certainly end in the free above: that reads the object's header, which may be on another node.
+extern "C" void __real__ZdlPvm(void* pointer, std::size_t size) noexcept;
+extern "C" void __wrap__ZdlPvm(void* pointer, std::size_t size) noexcept {
+  if (size > kMaxSmallBytes && DeleteIsPlainFree(__real__ZdlPvm)) {
+    const Address object = AddressOf(pointer);
+    if (IsThisTasksAlone(object) && task.heap.FreeUnseen(object, size)) return;
+  }
+  __real__ZdlPvm(pointer, size);
 }
+
+}  // namespace tine::guest

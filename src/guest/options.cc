@@ -37,6 +37,8 @@ Ranges KeptRanges(const Keep& keep, detail::Bytes closure) {
     kept.Add({abi::StackAt(0).begin, abi::StackAt(task.depth).end});
     kept.Add(kProgramHeap);
     kept.Add(ProgramThreadLocals());
+    kept.Add(ThreadSpecificValues());
+    kept.Add(ProgramBreakArea());
   }
   for (const detail::Bytes place : keep.places) kept.Add(RangeOf(place));
   kept.Remove(LibraryData());

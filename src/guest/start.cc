@@ -48,6 +48,7 @@ void PrepareLibraries() {
   std::ranges::copy(environment, environment_list.begin());
   environ = environment_list.data();
   SetStandardBuffers();
+  NoteLibrarysBreak();
 }
 [[gnu::used, gnu::section(".preinit_array")]] constexpr auto kPrepareLibraries = PrepareLibraries;
 

@@ -20,6 +20,11 @@ extern "C" void _IO_doallocbuf(std::FILE* file);
 [[gnu::weak]] extern std::ostream standard_output asm("_ZSt4cout");
 [[gnu::weak]] extern std::ostream standard_error asm("_ZSt4cerr");
 [[gnu::weak]] extern std::ostream standard_log asm("_ZSt4clog");
+[[gnu::weak]] extern std::istream standard_input asm("_ZSt3cin");
+[[gnu::weak]] extern std::wostream wide_output asm("_ZSt5wcout");
+[[gnu::weak]] extern std::wostream wide_error asm("_ZSt5wcerr");
+[[gnu::weak]] extern std::wostream wide_log asm("_ZSt5wclog");
+[[gnu::weak]] extern std::wistream wide_input asm("_ZSt4wcin");
 
 namespace tine::guest {
 namespace {
@@ -29,9 +34,13 @@ constexpr int kClosed = -1;  // A stream from fmemopen or fopencookie has -2.
 constinit std::array<char, 1024> stdin_buffer{};
 constinit std::array<char, 4096> stdout_buffer{};
 
-// Every basic_filebuf, open or not. A wide one differs only in members that are not used here. With each is
-// the depth of the task that made it.
-constinit Lazy<PrivateMap<std::filebuf*, std::uint32_t>> filebufs;
+struct Listing {
+  std::uint32_t depth;   // Of the task that made it.
+  StreamParts left_out;  // By the last fork.
+};
+
+// Every basic_filebuf, open or not. A wide one differs only in members that are not used here.
+constinit Lazy<PrivateMap<std::filebuf*, Listing>> filebufs;
 constinit const void* plain_filebuf_vtable = nullptr;
 
 const std::ptrdiff_t* VtableOf(const void* object) { return *static_cast<const std::ptrdiff_t* const*>(object); }
@@ -48,16 +57,6 @@ bool StillExists(const std::filebuf* buffer) {
   }
   return false;
 }
-
-// With its enclosing ifstream, ofstream or fstream, whose basic_ios comes straight after it and points back to it.
-// NOLINTBEGIN(bugprone-pointer-arithmetic-on-polymorphic-object)
-Range StreamAround(const std::filebuf* buffer) {
-  const auto* ios = reinterpret_cast<const std::ios*>(buffer + 1);
-  if (ios->_M_streambuf != buffer) return {AddressOf(buffer), AddressOf(buffer + 1)};
-  const std::ptrdiff_t offset_to_top = VtableOf(ios)[-2];
-  return {AddressOf(ios) + offset_to_top, AddressOf(ios + 1)};
-}
-// NOLINTEND(bugprone-pointer-arithmetic-on-polymorphic-object)
 
 Range Between(const void* begin, const void* end) { return {AddressOf(begin), AddressOf(end)}; }
 
@@ -82,16 +81,22 @@ void RemoveExtensions(const std::ios_base& stream, RangeSet& kept) {
 }
 
 void OnMade(std::filebuf* buffer) {
+  Listing listing = {.depth = task.depth};
   // One that is made in the place of an inherited stream is as private as that was.
-  const auto is_here = [&](const FormerStream& former) { return former.filebuf == AddressOf(buffer); };
-  const bool replaces = task.former_streams.made() && std::erase_if(*task.former_streams, is_here) != 0;
-  filebufs->emplace(buffer, replaces ? 0 : task.depth);
+  if (task.former_streams.made()) {
+    PrivateVector<FormerStream>& former = *task.former_streams;
+    if (const auto old = std::ranges::find(former, AddressOf(buffer), &FormerStream::filebuf); old != former.end()) {
+      listing = {.depth = 0, .left_out = old->parts};
+      former.erase(old);
+    }
+  }
+  filebufs->emplace(buffer, listing);
 }
 
-void OnDestroyed(std::filebuf* buffer, Range place) {
+void OnDestroyed(std::filebuf* buffer) {
   const auto entry = filebufs->extract(buffer);
-  if (entry && entry.mapped() < task.depth && task.origin->keeps_heap) {
-    task.former_streams->push_back({AddressOf(buffer), place});
+  if (entry && entry.mapped().depth < task.depth && task.origin->keeps_heap) {
+    task.former_streams->push_back({AddressOf(buffer), entry.mapped().left_out});
   }
 }
 
@@ -104,7 +109,7 @@ void SetStandardBuffers() {
 
 void FlushStreams() {
   if (filebufs.made()) {
-    for (const auto& [buffer, depth] : *filebufs) {
+    for (const auto& [buffer, listing] : *filebufs) {
       if (buffer->pptr() > buffer->pbase() && StillExists(buffer)) buffer->pubsync();
     }
   }
@@ -127,13 +132,21 @@ void RemoveStreams(RangeSet& kept) {
     const auto* wide = reinterpret_cast<const WideData*>(file->_wide_data);
     kept.Remove(Between(wide->buffer_begin, wide->buffer_end));
   }
-  for (const std::ostream* stream : {&standard_output, &standard_error, &standard_log}) {
+  const auto remove_extensions = [&](const auto* stream) {
     if (stream != nullptr && VtableOf(stream) != nullptr) RemoveExtensions(*stream, kept);
-  }
+  };
+  remove_extensions(&standard_input);
+  remove_extensions(&wide_input);
+  std::ranges::for_each(std::array{&standard_output, &standard_error, &standard_log}, remove_extensions);
+  std::ranges::for_each(std::array{&wide_output, &wide_error, &wide_log}, remove_extensions);
   if (!filebufs.made()) return;
   std::erase_if(*filebufs, [](const auto& entry) { return !StillExists(entry.first); });
-  for (const auto& [buffer, depth] : *filebufs) {
-    kept.Remove(StreamAround(buffer));
+  for (auto& [buffer, listing] : *filebufs) {
+    listing.left_out = PartsOfStream(buffer);
+    for (const Range part : listing.left_out) kept.Remove(part);
+    if (const Range ios = listing.left_out[kIosPart]; !ios.empty()) {
+      RemoveExtensions(*reinterpret_cast<const std::ios_base*>(ios.begin), kept);
+    }
     kept.Remove(Allocation(buffer->_M_ext_buf));
     const Address bytes = AddressOf(buffer->_M_buf);
     if (bytes == 0 || !buffer->is_open()) continue;  // Once closed, a buffer is the program's again.
@@ -144,8 +157,11 @@ void RemoveStreams(RangeSet& kept) {
 void ReplaceStream(const FormerStream& stream, std::span<const char> bytes) {
   auto* buffer = reinterpret_cast<std::filebuf*>(stream.filebuf);
   if (!filebufs->contains(buffer)) return;
-  OnDestroyed(buffer, stream.place);
-  std::ranges::copy(bytes, reinterpret_cast<char*>(stream.place.begin));
+  OnDestroyed(buffer);
+  for (const Range part : stream.parts) {
+    std::ranges::copy(bytes.first(part.size()), reinterpret_cast<char*>(part.begin));
+    bytes = bytes.subspan(part.size());
+  }
 }
 
 extern "C" {
@@ -177,7 +193,7 @@ void* __wrap__ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei(std::__basic_file
 // __basic_file's destructor.
 void __real__ZNSt12__basic_fileIcED1Ev(std::__basic_file<char>* file);
 void __wrap__ZNSt12__basic_fileIcED1Ev(std::__basic_file<char>* file) {
-  OnDestroyed(FilebufHolding(file), StreamAround(FilebufHolding(file)));
+  OnDestroyed(FilebufHolding(file));
   __real__ZNSt12__basic_fileIcED1Ev(file);
 }
 

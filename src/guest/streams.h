@@ -4,6 +4,7 @@
 #include <span>
 
 #include "guest/heap/range_set.h"
+#include "guest/stream_parts.h"
 
 namespace tine::guest {
 
@@ -20,7 +21,9 @@ void RemoveStreams(RangeSet& kept);
 // else, as in a variant. But the fork does not keep that place, so the child's will must carry its bytes.
 struct FormerStream {
   Address filebuf;
-  Range place;
+  StreamParts parts;
+
+  std::size_t size_bytes() const { return parts[0].size() + parts[1].size() + parts[2].size(); }
 };
 
 // In the parent. Does nothing if it has destroyed that stream itself.

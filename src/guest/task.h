@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <span>
 
+#include "guest/exit_handlers.h"
 #include "guest/heap/heap.h"
 #include "guest/private_memory.h"
 #include "guest/streams.h"
@@ -30,6 +31,11 @@ struct Fork {
   std::uint32_t mxcsr;
   std::uint16_t x87_control;
   Loan loan;
+
+  PrivateVector<Address> reduced_places;  // Where each begins, in order.
+  Address freed_place = 0;                // One of those that the parent has freed since.
+  PrivateVector<char> closure_at_fork;    // Empty unless the closure owns something, yet is not merged.
+  bool closure_was_changed = false;
 };
 
 struct ThisTask {
@@ -43,6 +49,8 @@ struct ThisTask {
   Lazy<PrivateMap<std::uint64_t, Fork>> forks;   // By Fork::first_child.
   Lazy<PrivateVector<Address>> freed_inherited;  // For the parent to free.
   Lazy<PrivateVector<FormerStream>> former_streams;
+  Lazy<PrivateVector<ExitHandler>> exit_handlers;                      // On their way to the root.
+  Lazy<PrivateSet<std::pair<Address, std::uint64_t>>> reduced_places;  // Of `forks`, each with its key there.
 
   bool is_root() const { return origin == nullptr; }
   // Whether a write there reaches the parent. Not for the root.

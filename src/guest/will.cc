@@ -2,19 +2,22 @@
 
 #include <algorithm>
 
+#include "guest/closures.h"
 #include "guest/malloc.h"
 #include "guest/task.h"
 
 namespace tine::guest {
 namespace {
 
-// Followed by those four lists, the bytes of each former stream, and then the value.
+// Followed by those five lists, the bytes of each former stream and of the closure, and then the value.
 struct Header {
   std::int64_t allocated_bytes = 0;
   std::uint64_t kept_blocks = 0;
   std::uint64_t scraps = 0;
   std::uint64_t freed = 0;
+  std::uint64_t exit_handlers = 0;
   std::uint64_t former_streams = 0;
+  std::uint64_t closure_bytes = 0;
 };
 
 template <class T>
@@ -53,44 +56,58 @@ std::span<const Address> SortedFrees() {
 }  // namespace
 
 bool HasAnythingToLeave() {
-  return task.origin->keeps_heap && (task.heap.used() || task.freed_inherited.made() || task.former_streams.made());
+  return task.origin->keeps_heap && (task.heap.used() || task.freed_inherited.made() || task.former_streams.made() ||
+                                     task.exit_handlers.made() || !ChangedClosure().empty());
 }
 
 WrittenWill WriteWill(std::span<const char> value) {
   const std::span<const Address> freed = SortedFrees();
   std::span<const FormerStream> streams;
   if (task.former_streams.made()) streams = *task.former_streams;
+  std::span<const ExitHandler> handlers;
+  if (task.origin->keeps_heap && task.exit_handlers.made()) handlers = *task.exit_handlers;
+  const std::span<const char> closure = ChangedClosure();
   Legacy legacy = FinishHeap();
   WrittenWill will = {.unused = std::move(legacy.unused)};
-  if (value.empty() && freed.empty() && streams.empty() && legacy.kept_blocks.empty()) return will;
+  if (value.empty() && freed.empty() && streams.empty() && handlers.empty() && closure.empty() &&
+      legacy.kept_blocks.empty())
+    return will;
 
   const Header header = {
       .allocated_bytes = legacy.kept_blocks.empty() ? 0 : task.origin->heap_budget_bytes - task.heap.budget_bytes(),
       .kept_blocks = legacy.kept_blocks.size(),
       .scraps = legacy.scraps.size(),
       .freed = freed.size(),
-      .former_streams = streams.size()};
+      .exit_handlers = handlers.size(),
+      .former_streams = streams.size(),
+      .closure_bytes = closure.size()};
   Append(will.message, std::span(&header, 1));
   Append<Range>(will.message, legacy.kept_blocks);
   Append<Range>(will.message, legacy.scraps);
   Append(will.message, freed);
+  Append(will.message, handlers);
   Append(will.message, streams);
-  for (const auto& [filebuf, place] : streams) {
-    Append(will.message, std::span(reinterpret_cast<const char*>(place.begin), place.size()));
+  for (const FormerStream& stream : streams) {
+    for (const Range part : stream.parts)
+      Append(will.message, std::span(reinterpret_cast<const char*>(part.begin), part.size()));
   }
+  Append(will.message, closure);
   Append(will.message, value);
   return will;
 }
 
-std::span<const char> ExecuteWill(std::span<const char> message) {
+std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message) {
   const Header header = Consume<Header>(message, 1).front();
   const auto kept_blocks = Consume<Range>(message, header.kept_blocks);
   task.heap.space().Adopt(kept_blocks, Consume<Range>(message, header.scraps));
   task.heap.Charge(header.allocated_bytes);
   const auto freed = Consume<Address>(message, header.freed);
+  for (const ExitHandler& handler : Consume<ExitHandler>(message, header.exit_handlers))
+    task.exit_handlers->push_back(handler);
   for (const FormerStream& stream : Consume<FormerStream>(message, header.former_streams)) {
-    ReplaceStream(stream, Consume<char>(message, stream.place.size()));
+    ReplaceStream(stream, Consume<char>(message, stream.size_bytes()));
   }
+  if (header.closure_bytes != 0) AdoptClosure(fork, Consume<char>(message, header.closure_bytes));
   for (const Address object : freed) FreeForChild(object);
   return message;
 }

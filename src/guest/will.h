@@ -6,6 +6,7 @@
 
 #include "guest/heap/range_set.h"
 #include "guest/private_memory.h"
+#include "guest/task.h"
 
 namespace tine::guest {
 
@@ -19,6 +20,6 @@ bool HasAnythingToLeave();
 WrittenWill WriteWill(std::span<const char> value);
 
 // In the parent, once it has taken back the child's addresses. `message` is aligned to 8. Returns the value.
-std::span<const char> ExecuteWill(std::span<const char> message);
+std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message);
 
 }  // namespace tine::guest

@@ -168,6 +168,7 @@ Result<> Attempt::Exit(const abi::Exit& exit) {
     result_.message = ToBytes(AsBytes(TRY(guest_.ReadText(exit.message))));
     Delta delta = TRY(memory_.Finish(dropped));
     result_.edits = std::move(delta.edits);
+    result_.net_changes = std::move(delta.net_changes);
     result_.contributions = std::move(delta.contributions);
   }
   ended_ = true;

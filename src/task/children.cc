@@ -115,9 +115,7 @@ Result<> Children::JoinOne(Joining& joining, const std::shared_ptr<const TaskRes
   if (joining.staged && joining.staged->MayClashWith(child, result)) DropStaged(joining);
   joining.joined.conflict = TRY(FindConflict(joining, child, result));
   const bool conflicted = joining.joined.conflict.has_value();
-  if (!conflicted && result.outcome == Outcome::kOk) {
-    for (const Edit& edit : result.edits) TRY(memory_.Merge(child, edit));
-  }
+  if (!conflicted && result.outcome == Outcome::kOk) TRY(memory_.Merge(child, result));
   return Record(joining, child, shared, HashOfJoin(child, conflicted, result));
 }
 
@@ -207,7 +205,7 @@ Result<> Children::JoinStaged(Joining& joining) {
           ContributionsLeftBehind(results.subspan(i, std::min(kChildrenPrefetchedAtOnce, results.size() - i))));
     }
     const TaskId child = fork.spec->ChildId(fork.next);
-    memory_.NoteMerged(child, results[i]->edits, /*ends_fork=*/staged.end() == fork.spec->count);
+    memory_.NoteMerged(child, *results[i], /*ends_fork=*/staged.end() == fork.spec->count);
     TRY(Record(joining, child, results[i], staged.hashes()[i]));
   }
   DropStaged(joining);

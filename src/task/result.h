@@ -69,13 +69,15 @@ struct TaskResult {
   std::optional<Conflict> conflict;
   std::uint64_t wanted_heap_bytes = 0;  // kNeedsHeap.
 
-  Bytes message;                // kOk: for the parent's guest runtime.
-  std::vector<Edit> edits;      // kOk: its writes, in block order.
-  Contributions contributions;  // kOk.
+  Bytes message;                       // kOk: for the parent's guest runtime.
+  std::vector<Edit> edits;             // kOk: its writes, in block order.
+  std::vector<NetChange> net_changes;  // kOk: parts of those, in the same order.
+  Contributions contributions;         // kOk.
 
   Transcript transcript;
   std::map<std::string, OutputFile> files;  // Made by it or its descendants.
-  TINE_FIELDS(outcome, exit_code, reason, conflict, wanted_heap_bytes, message, edits, contributions, transcript, files)
+  TINE_FIELDS(outcome, exit_code, reason, conflict, wanted_heap_bytes, message, edits, net_changes, contributions,
+              transcript, files)
 };
 
 }  // namespace tine

@@ -39,12 +39,15 @@ Result<> TaskMemory::Absorb(std::vector<OwnWrite> writes) {
   return {};
 }
 
-Result<> TaskMemory::Merge(const TaskId& child, const Edit& edit) {
-  TRY(MakeRoom());
-  history_.Merged(child, edit);
-  if (writes_) writes_->Merged(edit);
-  TRY(pager_.Show(edit));
-  return workspace_.Apply(edit);
+Result<> TaskMemory::Merge(const TaskId& child, const TaskResult& result) {
+  for (const Edit& edit : result.edits) {
+    TRY(MakeRoom());
+    history_.Merged(child, edit);
+    if (writes_) writes_->Merged(edit, result.net_changes);
+    TRY(pager_.Show(edit));
+    TRY(workspace_.Apply(edit));
+  }
+  return {};
 }
 
 Result<> TaskMemory::Merge(StagedEdits& edits) {
@@ -52,12 +55,12 @@ Result<> TaskMemory::Merge(StagedEdits& edits) {
   return edits.Apply();
 }
 
-void TaskMemory::NoteMerged(const TaskId& child, std::span<const Edit> edits, bool ends_fork) {
+void TaskMemory::NoteMerged(const TaskId& child, const TaskResult& result, bool ends_fork) {
   if (!ends_fork || history_.open_forks() > 1) {
-    for (const Edit& edit : edits) history_.Merged(child, edit);
+    for (const Edit& edit : result.edits) history_.Merged(child, edit);
   }
   if (!writes_) return;
-  for (const Edit& edit : edits) writes_->Merged(edit);
+  for (const Edit& edit : result.edits) writes_->Merged(edit, result.net_changes);
 }
 
 Result<> TaskMemory::MergeReduction(const TaskId& child, const RangeSet& places, std::vector<Edit> totals) {

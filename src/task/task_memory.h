@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "task/pager.h"
+#include "task/result.h"
 #include "task/spec.h"
 #include "workspace/history.h"
 #include "workspace/write_set.h"
@@ -22,11 +23,11 @@ class TaskMemory {
   Result<> Pause();
   void Resume() { pager_.set_masks_matter(writes_ || history_.open_forks() > 0); }
 
-  Result<> Merge(const TaskId& child, const Edit& edit);
+  Result<> Merge(const TaskId& child, const TaskResult& result);
   // The same in two parts: first all the edits, and then each child that made some. The history need not hear of them
   // if their fork is about to be closed, and no other is open.
   Result<> Merge(StagedEdits& edits);
-  void NoteMerged(const TaskId& child, std::span<const Edit> edits, bool ends_fork);
+  void NoteMerged(const TaskId& child, const TaskResult& result, bool ends_fork);
   // `child` is the last whose contribution is in `totals`.
   Result<> MergeReduction(const TaskId& child, const RangeSet& places, std::vector<Edit> totals);
   Result<> Discard(Range range);

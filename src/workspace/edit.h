@@ -73,6 +73,14 @@ struct Edit {
   Result<> ApplyTo(Block& contents, BlobSource& source) const;
 };
 
+// The bytes of one of a child's edits that no marked code stored. They count as its parent's writes only if they still
+// differ at the parent's end.
+struct NetChange {
+  BlockIndex block{};
+  Mask mask;
+  TINE_FIELDS(block, mask)
+};
+
 // Of edits in block order: those to the blocks of `range`, and whether one has a byte of it.
 std::span<const Edit> EditsIn(std::span<const Edit> edits, Range range);
 bool Touches(std::span<const Edit> edits, Range range);

@@ -30,7 +30,8 @@ WriteSet::WriteSet(const Workspace& workspace, Ref start, const RangeSet& keep, 
     : workspace_(workspace),
       start_(workspace.At(std::move(start))),
       keep_(keep.Without(PlacesOf(reducers))),
-      siblings_(siblings) {
+      siblings_(siblings),
+      parent_has_a_parent_(workspace.blobs().task().depth() > 1) {
   for (const Reducer& reducer : reducers) {
     (reducer.is_floating() ? floating_ : integer_).ranges.push_back(reducer.place);
   }
@@ -43,6 +44,13 @@ void WriteSet::Add(BlockIndex block, const Mask& stored, const Mask& changed, co
   AddToUnion(written.stored, stored);
   AddToUnion(written.changed, changed);
   written.only_edit = first && edit != nullptr ? std::optional(*edit) : std::nullopt;
+}
+
+void WriteSet::Merged(const Edit& edit, std::span<const NetChange> net_changes) {
+  const auto net = std::ranges::lower_bound(net_changes, edit.block, {}, &NetChange::block);
+  if (net == net_changes.end() || net->block != edit.block) return Add(edit.block, edit.mask, {}, &edit);
+  if (net->mask == edit.mask) return Add(edit.block, {}, edit.mask, &edit);
+  Add(edit.block, Mask(edit.mask.ToBitmap() -= net->mask.ToBitmap()), net->mask, &edit);
 }
 
 void WriteSet::Reduced(const RangeSet& places) {
@@ -74,6 +82,10 @@ Result<> WriteSet::MakeEdits(BlockIndex block, const BlockChanges& changes, cons
       changed &= Bitmap::OfDifferences(start.data(), contents.data());
     }
   }
+  if (parent_has_a_parent_ && !changed.empty()) {
+    Mask net((keep_.In(block) &= changed) -= all);
+    if (!net.empty()) delta_.net_changes.push_back({block, std::move(net)});
+  }
   all |= changed;
 
   const auto add = [&](const RangeSet& places, std::vector<Edit>& edits, std::size_t most_inline_bytes) -> Result<> {
@@ -88,9 +100,13 @@ Result<> WriteSet::MakeEdits(BlockIndex block, const BlockChanges& changes, cons
   return add(integer_, delta_.contributions.integer, kMostInlineContributionBytes);
 }
 
-bool WriteSet::PassOn(const Edit& edit) {
+bool WriteSet::PassOn(const Written& written) {
+  const Edit& edit = *written.only_edit;
   if (!edit.mask.IsWithin(keep_.In(edit.block))) return false;
   delta_.edits.push_back(edit);
+  if (parent_has_a_parent_ && !written.changed.empty()) {
+    delta_.net_changes.push_back({edit.block, written.changed.front()});
+  }
   return true;
 }
 
@@ -99,8 +115,8 @@ Result<Delta> WriteSet::Finish() && {
   Block contents;
   while (!written_.empty()) {
     const BlockIndex block = written_.begin()->first;
-    const std::optional<Edit>& only_edit = written_.begin()->second.only_edit;
-    if (!Wanted(block) || (only_edit && PassOn(*only_edit))) {
+    const Written& written = written_.begin()->second;
+    if (!Wanted(block) || (written.only_edit && PassOn(written))) {
       written_.erase(written_.begin());
       continue;
     }
@@ -110,6 +126,7 @@ Result<Delta> WriteSet::Finish() && {
   for (auto* edits : {&delta_.edits, &delta_.contributions.floating, &delta_.contributions.integer}) {
     std::ranges::sort(*edits, {}, &Edit::block);
   }
+  std::ranges::sort(delta_.net_changes, {}, &NetChange::block);
   TRY(PutInPacks(delta_.edits, workspace_.blobs()));
   std::uint64_t place_bytes = 0;
   for (const Range& place : integer_.ranges) place_bytes += place.size();

@@ -13,6 +13,7 @@ namespace tine {
 // What a child hands to its parent, in block order.
 struct Delta {
   std::vector<Edit> edits;
+  std::vector<NetChange> net_changes;  // None for the root, whose writes go nowhere.
   Contributions contributions;
 };
 
@@ -26,7 +27,8 @@ class WriteSet {
 
   // Each follows the same change to the workspace.
   void Wrote(const OwnWrite& write) { Add(write.edit.block, write.stored, write.changed, &write.edit); }
-  void Merged(const Edit& edit) { Add(edit.block, edit.mask, {}, &edit); }
+  // `net_changes` are all those of the child that made the edit.
+  void Merged(const Edit& edit, std::span<const NetChange> net_changes);
   void Reduced(const RangeSet& places);
   Result<> Zeroed(BlockIndex block);
 
@@ -48,7 +50,7 @@ class WriteSet {
   }
   void Add(BlockIndex block, const Mask& stored, const Mask& changed, const Edit* edit);
   Result<> MakeEdits(BlockIndex block, const BlockChanges& changes, const Block& contents, std::size_t most_held_bytes);
-  bool PassOn(const Edit& edit);
+  bool PassOn(const Written& written);
 
   const Workspace& workspace_;
   const Workspace start_;
@@ -56,6 +58,7 @@ class WriteSet {
   RangeSet floating_;  // The reducers' places.
   RangeSet integer_;
   std::uint32_t siblings_;
+  bool parent_has_a_parent_;
   std::map<BlockIndex, Written> written_;
   Delta delta_;
 };

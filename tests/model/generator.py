@@ -30,6 +30,15 @@ def choose_window(random):
     return random.choices([64, 256, 1024, LARGE_WINDOW], [42, 42, 13, 3])[0]
 
 
+def _nudges_in(body):
+    """Its descendants' too, so that a task may undo what it merged."""
+    for operation in body:
+        if isinstance(operation, Nudge):
+            yield operation
+        for child in operation.bodies if isinstance(operation, Fork) else []:
+            yield from _nudges_in(child)
+
+
 class Generator:
     """Each task mostly keeps to a lane, a set of stripes. So neighbouring writes are common, and overlaps happen."""
 
@@ -107,7 +116,7 @@ class Generator:
         for _ in range(random.randint(8, 18) if depth == 0 else random.randint(0, 6)):
             outstanding = [fork for fork, count in enumerate(unjoined) if count]
             action = random.choices(["write", "undo", "resize", "say", "fork", "join"], [8, 3, 1, 1, 5 - depth, 3])[0]
-            nudges = [operation for operation in body if isinstance(operation, Nudge)]
+            nudges = list(_nudges_in(body))
             if action == "fork" and self._tasks_left > 0:
                 body.append(self._fork(depth))
                 unjoined.append(len(body[-1].bodies))

@@ -75,6 +75,7 @@ class Task:
         self._time = 0  # Rises at each fork.
         self._last = {}  # By offset, the last store or merge.
         self._last_plain_merge = {}
+        self._stored = {}  # By offset, whether it is certain that it or a descendant stored there, or only possible.
         self._before_nudges = {}  # By offset, its value before the atomic arithmetic since its last store or merge.
 
     @classmethod
@@ -108,6 +109,7 @@ class Task:
 
     def store(self, offsets, values):
         self.memory[offsets.start : offsets.stop] = values
+        self._stored.update(dict.fromkeys(offsets, True))
         self._note(offsets, _Write(self._time, self.name))
 
     def _do_store(self, store):
@@ -125,6 +127,7 @@ class Task:
 
     def _do_resize(self, resize):
         self.blocks[resize.slot] = self.blocks[resize.slot][: resize.size].ljust(resize.size, bytes([resize.value]))
+        self._stored.update(dict.fromkeys(self._slot(resize.slot), True))
         self._note(self._slot(resize.slot), _Write(self._time, self.name))
 
     def _do_say(self, say):
@@ -170,8 +173,7 @@ class Task:
 
     def written(self):
         """By offset, whether it is certain that this task wrote there."""
-        offsets = {offset: write.certain or self._changed(offset) for offset, write in self._last.items()}
-        return offsets | {offset: True for offset in self._before_nudges if self._changed(offset)}
+        return self._stored | {offset: True for offset in [*self._last, *self._before_nudges] if self._changed(offset)}
 
     def _changed(self, offset):
         return self.memory[offset] != self._start[offset]
@@ -196,6 +198,8 @@ class Task:
         for reducer in fork.reducers:
             place = slice(reducer.place.start, reducer.place.stop)
             self.memory[place] = _combine(reducer, self.memory[place], child.memory[place])
+        for offset, certain in ({at: child._stored[at] for at in plain if at in child._stored} | reduced).items():
+            self._stored[offset] = certain or self._stored.get(offset, False)
         for certain in (False, True):
             write = _Write(self._time, child.name, certain)
             stores = {offset: write for offset in plain if plain[offset] == certain}

@@ -16,7 +16,8 @@
 namespace tine::guest {
 namespace {
 
-constinit Address program_break = kBreakArea.begin;
+// Merged, as the memory below it is.
+[[gnu::section(".tine.merged")]] constinit Address program_break = kBreakArea.begin;
 
 long SetBreak(Address wanted) {
   if (kBreakArea.Contains(wanted)) program_break = wanted;

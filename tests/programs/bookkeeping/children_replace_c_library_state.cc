@@ -2,7 +2,6 @@
 //
 // input: word=abc
 
-#include <search.h>
 #include <tine/tine.h>
 
 #include <cassert>
@@ -21,8 +20,6 @@ std::tm Replace(int i) {
   for (int more = 0; more < 40; ++more) assert(setenv(("MORE" + std::to_string(more * i)).c_str(), "x", 1) == 0);
   assert(setenv("TZ", (std::string(3, 'A' + i) + "-" + number).c_str(), 1) == 0);
   assert(strerror(1000 + i) && strsignal(100 + i) && setlocale(LC_ALL, "POSIX"));
-  hdestroy();
-  assert(hcreate(10));
   const time_t start = 0;
   return *localtime(&start);
 }

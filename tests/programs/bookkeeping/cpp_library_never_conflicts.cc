@@ -25,6 +25,5 @@ int main() {
     const tm date = {};
     std::wostringstream wide;
     wide << i << 0.5 << std::put_time(&date, L"%c") << std::put_money(100);
-    std::ios::xalloc();
   });
 }

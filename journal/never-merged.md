@@ -1,0 +1,61 @@
+# What is never merged
+
+Outside tests found eight programs that ended `ok` with a wrong value, or failed for no fault of their own. Four had one
+cause: we left memory out of merging by a guess. The guesses were "a path with `/crt` in it is the C runtime's", "all of a
+library's data is bookkeeping", and "a stream begins where its whole object does".
+
+The two mistakes are not alike. Merging what should be private gives a conflict, which names the variable. Leaving out
+what should be merged gives a wrong answer in silence. So the default is now to merge.
+
+## The libraries' variables
+
+We listed every writable symbol of libc, libm, libmvec, libstdc++, libgcc, libgcc_eh and libatomic: 1,056, in 278 members.
+`src/compiler/library_state.txt` judges each: 599 merged, 423 private and 34 thread-local. The build makes the linker
+script from it, and a test fails when an archive has a symbol that the list lacks. The judging was by member and by what each
+function is documented to do. We did not read all of glibc.
+
+The question for each was whether merged memory can depend on its value. That found more than had been reported:
+
+| State | What went wrong |
+|---|---|
+| `__pool_alloc`, `__mt_alloc`, `bitmap_allocator` | One node was handed out twice |
+| `xalloc`, facet ids, `pthread_key_create` | One number was handed out twice |
+| `hsearch`'s table, `pthread_setspecific`, memory from `sbrk`, the new handler, the default memory resource | The program's own data was dropped |
+| The classic locale | If a child was the first to need it, the stream that it returned pointed to one that its parent had never made |
+| Exit handlers | A static that a child made was marked as made, and never destroyed |
+
+| Option for knowing a library | Against |
+|---|---|
+| A pattern on its name, as before | `libm-core.a` and `crtsim/main.o` are the program's |
+| Ship copies with renamed sections | We would be distributing glibc, and its security fixes |
+| **Its full path under `/usr/lib`** | Chosen. lld matches paths as they were spelt, so `tine-ld` resolves them first. The script asserts that it found the two main libraries |
+
+The price is that two children which both call `xalloc` now conflict, though neither may keep the number. An index sizes an array,
+so there is no room to give each of 60,000 children a range of its own. The environment, the global locale and `rand` stay
+private, since the contract lets every child set them.
+
+## Streams
+
+A file stream's private parts were one range, from the top of the object to the end of its `basic_ios`. They are now three:
+the `filebuf`, the `basic_ios` that the vtable names, and the `basic_istream` that `dynamic_cast` finds. What cannot be proved
+is merged.
+
+## A place that is freed
+
+A reducer or `only(...)` names addresses. A child that grew the vector counted into a new buffer, and the others into a freed one.
+We first let a child under `only()` delete a model that has its counters inside it, since that free is dropped. The test
+for that failed: the compiler may remove a store to memory that is about to be freed. So any free of a named place
+fails the task.
+
+## Sized delete
+
+Our sized `operator delete` frees a large object without reading its header, and so skipped the program's own unsized one. Removing
+the short cut would make freeing a child's vector fetch a block. It is now a wrapper, taken only when the linker
+chose the library's two operators and our `free`.
+
+## Net change through joins
+
+An edit did not say which of its bytes were stored and which had only changed, so a grandchild's `shared_ptr` count became
+a store in the child. A result now lists the second kind beside its edits. A field in `Edit` would have gone into every
+recipe. The root's children send none, so a flat job pays nothing. Within one task, a byte that was merged since a fork still conflicts
+with that fork's child, as rule 4 says.

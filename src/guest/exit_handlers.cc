@@ -1,0 +1,39 @@
+#include "guest/exit_handlers.h"
+
+#include "guest/task.h"
+
+extern "C" int __real___cxa_atexit(void (*run)(void*), void* argument, void* module);
+extern "C" int __real___cxa_thread_atexit(void (*run)(void*), void* argument, void* module);
+
+namespace tine::guest {
+namespace {
+
+int Add(const ExitHandler& handler) {
+  if (!task.is_root()) {
+    task.exit_handlers->push_back(handler);
+    return 0;
+  }
+  const auto add = handler.kind == ExitHandler::Kind::kProcess ? __real___cxa_atexit : __real___cxa_thread_atexit;
+  return add(handler.run, handler.argument, handler.module);
+}
+
+}  // namespace
+
+void RegisterJoinedExitHandlers() {
+  if (!task.is_root() || !task.exit_handlers.made()) return;
+  for (const ExitHandler& handler : *task.exit_handlers) Add(handler);
+  task.exit_handlers->clear();
+}
+
+extern "C" {
+
+int __wrap___cxa_atexit(void (*run)(void*), void* argument, void* module) {
+  return Add({ExitHandler::Kind::kProcess, run, argument, module});
+}
+
+int __wrap___cxa_thread_atexit(void (*run)(void*), void* argument, void* module) {
+  return Add({ExitHandler::Kind::kThread, run, argument, module});
+}
+
+}  // extern "C"
+}  // namespace tine::guest
