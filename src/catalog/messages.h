@@ -19,7 +19,7 @@ struct Done {
   TINE_FIELDS()
 };
 
-// Answered without waiting for anything. See SilenceDetector.
+// Answered without waiting for anything.
 struct Ping {
   using Reply = Done;
   TINE_FIELDS()
@@ -64,7 +64,8 @@ struct GetBlobs {
   static constexpr std::size_t kMaxBlobs = 64;
   using Reply = std::vector<Bytes>;
   std::vector<Hash> hashes;
-  TINE_FIELDS(hashes)
+  bool only_if_healthy = false;  // For the node that relays it: the client has other holders to try.
+  TINE_FIELDS(hashes, only_if_healthy)
   bool Valid() const { return hashes.size() <= kMaxBlobs; }
 };
 

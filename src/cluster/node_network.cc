@@ -9,6 +9,7 @@
 #include "etcd/client.h"
 #include "etcd/member.h"
 #include "etcd/sealed_store.h"
+#include "etcd/unfit_members.h"
 #include "memory/budget.h"
 
 namespace tine {
@@ -46,7 +47,6 @@ Result<std::unique_ptr<NodeNetwork>> NodeNetwork::Open(const NodeConfig& config)
   options.max_queued_bytes_per_connection = std::min(options.max_queued_bytes_per_connection, config.memory_bytes / 8);
   options.max_queued_bytes = std::min(options.max_queued_bytes, config.memory_bytes / 4);
   network->transport_ = TRY(TlsTransport::Open(std::move(options), credentials));
-  network->transport_->ServeProbes(std::bind_front(&NodeNetwork::Status, network.get()));
   network->client_ = std::make_unique<etcd::Client>(cluster.etcd, credentials, cluster.lease, cluster.nodes.size(),
                                                     std::bind_front(&NodeNetwork::OnDisagreement, network.get()));
   network->store_ = std::make_unique<etcd::SealedStore>(*network->client_);
@@ -131,6 +131,12 @@ bool NodeNetwork::removed() const {
 
 etcd::KeyValueStore& NodeNetwork::store() { return *store_; }
 
+void NodeNetwork::Avoid(std::set<NodeId> unfit) {
+  if (std::exchange(unfit_, std::move(unfit)) == unfit_) return;
+  avoider_ = std::jthread(std::bind_front(etcd::AvoidUnfitMembers, std::ref(*client_), config_.id, config_.cluster.etcd,
+                                          unfit_, credentials_));
+}
+
 void NodeNetwork::Start() {
   transport_->Start();
   if (member_) member_->Start();
@@ -140,6 +146,7 @@ void NodeNetwork::Start() {
 void NodeNetwork::Stop() {
   client_->Cancel();
   membership_->Stop();
+  avoider_ = {};
   if (member_) member_->Stop();
   transport_->Stop();
 }

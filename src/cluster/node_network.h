@@ -2,6 +2,8 @@
 
 #include <memory>
 #include <mutex>
+#include <set>
+#include <thread>
 
 #include "cluster/config.h"
 #include "etcd/key_value_store.h"
@@ -16,7 +18,7 @@ class Member;
 }  // namespace etcd
 
 // All that ties one node to its cluster: its port, its etcd member if it has one, its client of etcd, and its
-// registration. It follows changes of the configuration, and answers the probes of `tine cluster` by itself.
+// registration. It follows changes of the configuration.
 //
 // Open it, register handlers with its parts, and Start it once the node can take jobs. Nothing here waits for etcd.
 class NodeNetwork {
@@ -31,6 +33,11 @@ class NodeNetwork {
 
   // Whether the cluster has removed this node, which should then stop.
   bool removed() const;
+  // As far as it knows it.
+  NodeStatus Status() const;
+
+  // Keeps etcd from depending on the members that these nodes run, as far as it can. From a handler of the membership.
+  void Avoid(std::set<NodeId> unfit);
 
   void Start();
   // Once it returns no handler of the transport or the membership runs, and calls to the store fail at once.
@@ -43,7 +50,6 @@ class NodeNetwork {
   Result<> Apply(const ClusterConfig& cluster);
   Result<> TakeSeat(const ClusterConfig& cluster);
   std::shared_ptr<etcd::Member> member() const;
-  NodeStatus Status() const;
 
   const Credentials credentials_;
   std::unique_ptr<TlsTransport> transport_;
@@ -55,6 +61,9 @@ class NodeNetwork {
   NodeConfig config_;
   std::shared_ptr<etcd::Member> member_;
   std::string trouble_;
+
+  std::set<NodeId> unfit_;  // These belong to the membership's handlers.
+  std::jthread avoider_;
 };
 
 }  // namespace tine

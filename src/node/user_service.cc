@@ -78,6 +78,12 @@ void UserService::PassOn(const std::string& user, Relay relay, const Respond<Rel
   }
   if (auto* watch = std::get_if<WatchRun>(&relay.request); watch != nullptr && watch->attendant)
     watch->attendant = user;
+  const auto* get = std::get_if<GetBlobs>(&relay.request);
+  if (get != nullptr && get->only_if_healthy && relay.nodes.size() == 1 &&
+      catalog_.peers.health().StandingOf(relay.nodes[0]) != health::Standing::kOk) {
+    return respond(
+        std::vector<Bytes>{EncodeError({ErrorKind::kUnavailable, ToString(relay.nodes[0]) + " is not healthy"})});
+  }
   const bool has_alternative =
       std::holds_alternative<OfferFiles>(relay.request) || std::holds_alternative<GetBlobs>(relay.request);
   catalog_.peers.Scatter(relay.nodes, relay.request, respond,
@@ -112,7 +118,9 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
       entry.gist = imported->gist;
     }
     TRY(catalog_.Secure(entry, {}));
-    entry.lead = ChooseLead(catalog_.peers, *view, request.run);
+    // Securing may have taken long, and shown some node to be unfit.
+    const std::shared_ptr<const ClusterView> later = catalog_.peers.view();
+    entry.lead = ChooseLead(catalog_.peers, later->live.empty() ? *view : *later, request.run);
     return true;
   });
   if (!accepted) {
