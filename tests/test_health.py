@@ -82,6 +82,26 @@ def test_a_node_whose_disk_hangs_says_so_is_repaired_around_and_comes_back(with_
     wait_until(lambda: hung in cluster.run(program, *SMALL).result["replicas"], "it is given copies again")
 
 
+def test_repair_does_not_wait_for_a_node_whose_syncs_take_a_minute(with_bad_disks, program):
+    cluster, slow, lost = with_bad_disks(9), "n8", {"n6", "n7"}
+    outcomes = run_many(cluster, 32, cluster.run(program, *SMALL), program, *SMALL)
+    cluster.set_disk(slow, sync_ms=55_000)
+    for node_id in lost:
+        cluster.destroy(node_id)
+    short = list(outcomes)
+
+    def is_repaired():
+        while short and not lost & set(replicas_of(cluster, short[-1])):
+            short.pop()
+        return not short
+
+    wait_until(is_repaired, "every run is repaired", STUCK_S)
+    for node_id in ("n4", "n5"):
+        cluster.destroy(node_id)
+    for outcome in outcomes:
+        assert cluster.wait(outcome.result["run"], timeout_s=STUCK_S).answer == outcome.answer
+
+
 @pytest.mark.parametrize("role", ["lead", "log replica"])
 def test_a_job_outlasts_a_hung_disk_on_its(with_bad_disks, tine, program, role):
     cluster, job = with_bad_disks(5), (program, "--", 150, 4, 16, "clock")
