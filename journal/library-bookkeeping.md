@@ -49,6 +49,7 @@ dropped with the stream's. What a fork keeps is fixed when it is made, so they n
 - An object of the program's own that a library changes for good is judged by net change, as the contract says: a
   `regex_t` that two children match with, a `DIR`, a `shared_mutex` or a `condition_variable`.
 - A facet that exists at a fork is never destroyed.
-- A file that a child opened cannot be used by its parent: descriptors are private.
+- A file that a child opened cannot be used by its parent: descriptors are private. Trying to fails the task. But if the
+  child opened an `ofstream` that it inherited, the parent's is still closed, and only its `failbit` says so.
 - A child that frees what only private state points to, such as the buffer that its parent gave to `cout.rdbuf` or the
   string that it gave to `putenv`, leaves its parent a dangling pointer.

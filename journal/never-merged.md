@@ -40,6 +40,15 @@ A file stream's private parts were one range, from the top of the object to the 
 the `filebuf`, the `basic_ios` that the vtable names, and the `basic_istream` that `dynamic_cast` finds. What cannot be proved
 is merged.
 
+## Found by attacking the fixes
+
+- A zero-filled section that the script does not name, such as `.sram`, was placed by lld among the private data. The private
+  range now ends inside its last section.
+- A log that a child opened on first use arrived with the join, and the parent's lines vanished with `EBADF`, or stayed in a buffer
+  that nobody flushed. Now that fails the task.
+- Not changed: one child grows a vector while its siblings store to its elements, other than the first. Their stores go to the
+  freed buffer and nothing conflicts, because rule 4 says that a free writes only the first byte.
+
 ## A place that is freed
 
 A reducer or `only(...)` names addresses. A child that grew the vector counted into a new buffer, and the others into a freed one.

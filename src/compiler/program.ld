@@ -64,22 +64,24 @@ SECTIONS {
     __tine_thread_locals_end = ABSOLUTE(.);
     *(.tbss .tbss.*)
   } :private :tls
-  .private.data : {
+  .tine.private.data : {
     @libc@:*(.data.rel.ro .data.rel.ro.*)
     */lib/tine/libtine_guest.a:*(.data .data.*)
     */lib/tine/libtine_support.a:*(.data .data.*)
 @private_data@  } :private
   .got : { *(.got) }
   .got.plt : { *(.got.plt) }
-  .private.bss : {
+  .tine.private.bss : {
     */lib/tine/libtine_guest.a:*(.bss .bss.* COMMON)
     */lib/tine/libtine_support.a:*(.bss .bss.* COMMON)
 @private_bss@    /* Two function-local statics, and their guards, which <regex> and <atomic> put in the program's own files. */
     *(.bss._ZZNKSt8__detail11_AnyMatcher* .bss._ZGVZNKSt8__detail11_AnyMatcher*)
     *(.bss._ZZNSt8__detail18__waiter_pool_base* .bss._ZGVZNSt8__detail18__waiter_pool_base*)
+    /* Inside, because lld may put a section that this script does not name straight after this one. */
+    . = ALIGN(64K);
+    __tine_private_end = .;
   }
   . = ALIGN(64K);
-  __tine_private_end = .;
 
   .data : { *(.data .data.* .tm_clone_table .tine.merged) } :variables
   .bss : { *(.bss .bss.* COMMON __libc_freeres_ptrs) }

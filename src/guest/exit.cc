@@ -70,6 +70,7 @@ void ExitWithStatus(int status) {
 
 void FinishChild(std::span<const char> value) {
   FlushStreams();
+  if (task.origin->keeps_heap) UnbufferOwnFiles();
   const Range slice = task.heap.slice();
   if (value.empty() && !HasAnythingToLeave()) Exit({.drop = {AddressOf(&slice), slice.empty() ? 0U : 1U}});
   const WrittenWill will = WriteWill(value);

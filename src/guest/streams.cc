@@ -1,6 +1,8 @@
 // Built with -fno-access-control: it reads the insides of libstdc++'s streams.
 #include "guest/streams.h"
 
+#include <stdio_ext.h>
+
 #include <algorithm>
 #include <array>
 #include <cstddef>
@@ -118,6 +120,14 @@ void FlushStreams() {
     if (file->_fileno != kClosed && (wide || file->_IO_write_ptr > file->_IO_write_base)) fflush_unlocked(file);
   }
   SendText();
+}
+
+void UnbufferOwnFiles() {
+  for (std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
+    if (file->_fileno >= 0 && __fwritable(file) != 0 && task.heap.Owns(AddressOf(file))) {
+      std::setvbuf(file, nullptr, _IONBF, 0);
+    }
+  }
 }
 
 void RemoveStreams(RangeSet& kept) {

@@ -14,6 +14,10 @@ void SetStandardBuffers();
 // Hands the node all text and file contents that are still in a buffer. If there are none, it writes to no memory.
 void FlushStreams();
 
+// At the end of a child. The parent would never flush a FILE that the join brings it, so a write to one must go
+// straight to its descriptor, which says what is wrong.
+void UnbufferOwnFiles();
+
 // Removes every FILE, every file stream and their buffers, so that each child has its own.
 void RemoveStreams(RangeSet& kept);
 

@@ -9,12 +9,15 @@
 #include <cerrno>
 #include <memory>
 
+#include "guest/exit.h"
 #include "guest/linux/identity.h"
 #include "guest/linux/system_call.h"
 #include "guest/task.h"
 
 namespace tine::guest {
 namespace {
+
+constexpr int kDescriptorRanges = 500'000;
 
 using SharedFile = std::shared_ptr<OpenFile>;
 
@@ -26,6 +29,7 @@ struct Table {
   PrivateMap<int, SharedFile> files = {{0, Share({{FileKind::kStdin, "/dev/stdin"}, O_RDONLY})},
                                        {1, Share({FindFile("/dev/stdout"), O_WRONLY})},
                                        {2, Share({FindFile("/dev/stderr"), O_WRONLY})}};
+  PrivateSet<int> ranges_used;  // Of kMaxDescriptors numbers each, by this task and its ancestors.
 };
 constinit Lazy<Table> table;
 // Until one of them has been a file, here or in an ancestor, no child writes to the streams that need a route.
@@ -50,7 +54,14 @@ long Assign(int descriptor, SharedFile file) {
 
 // A join can bring a stream that a child left open. Its number must not be that of another task's file.
 int FirstOwnDescriptor() {
-  return task.is_root() ? 0 : static_cast<int>(1 + task.identity % 500'000) * kMaxDescriptors;
+  return task.is_root() ? 0 : static_cast<int>(1 + task.identity % kDescriptorRanges) * kMaxDescriptors;
+}
+
+// Otherwise the stream would only set an error flag, which few programs look at.
+void FailIfAChildOpened(int descriptor) {
+  if (descriptor < kMaxDescriptors || descriptor >= (kDescriptorRanges + 1) * kMaxDescriptors) return;
+  if (table->ranges_used.contains(descriptor / kMaxDescriptors)) return;
+  FailTask("a file that a child opened cannot be used after its join: open it before the fork, or open it again");
 }
 
 long AddFrom(int descriptor, SharedFile file) {
@@ -59,6 +70,7 @@ long AddFrom(int descriptor, SharedFile file) {
     if (descriptor > STDERR_FILENO) descriptor = std::max(descriptor, FirstOwnDescriptor());
     if (!table->files.contains(descriptor)) break;
   }
+  table->ranges_used.insert(descriptor / kMaxDescriptors);
   return Assign(descriptor, std::move(file));
 }
 
@@ -175,19 +187,24 @@ Answer AnswerDescriptorCall(const SystemCall& call) {
   const auto if_open = [&](auto answer) {
     return FileOf(static_cast<int>(call.arguments[0])) == nullptr ? -EBADF : call(answer);
   };
+  const auto transfer = [&](auto answer) {
+    const int descriptor = static_cast<int>(call.arguments[0]);
+    if (FileOf(descriptor) == nullptr) FailIfAChildOpened(descriptor);
+    return if_open(answer);
+  };
   switch (call.number) {
     case SYS_read:
-      return if_open(Read);
+      return transfer(Read);
     case SYS_write:
-      return if_open(Write);
+      return transfer(Write);
     case SYS_pread64:
-      return if_open(ReadAt);
+      return transfer(ReadAt);
     case SYS_pwrite64:
-      return if_open(WriteAt);
+      return transfer(WriteAt);
     case SYS_readv:
-      return if_open(TransferPieces<Read>);
+      return transfer(TransferPieces<Read>);
     case SYS_writev:
-      return if_open(TransferPieces<Write>);
+      return transfer(TransferPieces<Write>);
     case SYS_lseek:
       return if_open(Seek);
     case SYS_ftruncate:
@@ -195,7 +212,7 @@ Answer AnswerDescriptorCall(const SystemCall& call) {
     case SYS_fstat:
       return if_open(Status);
     case SYS_getdents64:
-      return if_open(ReadEntries);
+      return transfer(ReadEntries);
     case SYS_close:
       return if_open(Close);
     case SYS_dup:
