@@ -51,10 +51,7 @@ bool World::Reaches(NodeId from, NodeId to) const {
 bool World::PassesFirewalls(NodeId from, NodeId to, Line line) {
   constexpr Duration kIdleTime = 60s;  // After which the transport closes a connection.
   if (line == Line::kEtcd || from == to) return true;
-  const auto closed = [&](NodeId node) -> ClosedPort* {
-    const auto found = closed_ports_.find(node);
-    return found != closed_ports_.end() && found->second.until > now_ ? &found->second : nullptr;
-  };
+  const auto closed = [&](NodeId node) { return is_closed(node) ? &closed_ports_.at(node) : nullptr; };
   ClosedPort* receiver = closed(to);
   if (receiver == nullptr) {
     if (ClosedPort* sender = closed(from); sender != nullptr && up(to)) sender->dialled[{to, line}] = now_;

@@ -79,6 +79,7 @@ class World {
   const Weather& weather() const { return weather_; }
   bool up(NodeId node) const { return host(node).up; }
   bool paused(NodeId node) const { return host(node).paused_until > now_; }
+  bool is_closed(NodeId node) const { return closed_ports_.contains(node) && closed_ports_.at(node).until > now_; }
   // Null while its disk is well.
   const DiskTrouble* disk_trouble(NodeId node) const;
   // Rises at each crash.

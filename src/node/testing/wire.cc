@@ -15,6 +15,19 @@ void Wire::Send(NodeId to, Channel channel, Bytes message) {
   directory_(to)->Hint(self_, kConnectionPatience);
 }
 
+// Like TCP, it tries again each second.
+void Wire::TestDial(NodeId node, Deadline deadline, std::function<void(Result<>)> done) {
+  threads_.Start(self_, [=, this] {
+    const World& world = threads_.world();
+    for (threads_.Sleep(1ms); !Passed(deadline); threads_.Sleep(std::min<Duration>(1s, deadline - After(0s)))) {
+      if (world.is_closed(node) || !world.Reaches(self_, node) || !world.Reaches(node, self_)) continue;
+      if (directory_(node) == nullptr) break;
+      if (!world.paused(node)) return done({});
+    }
+    done(Fail(ErrorKind::kUnavailable, "{} cannot be dialled", ToString(node)));
+  });
+}
+
 void Wire::Hint(NodeId peer, std::chrono::microseconds limit) {
   if (!hints_due_.emplace(peer, limit).second) return;
   threads_.Start(self_, [=, this] {

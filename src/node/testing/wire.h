@@ -20,6 +20,7 @@ class Wire : public Transport {
   void Listen(Channel channel, Handler handler) override { handlers_[channel] = std::move(handler); }
   void OnLoss(LossHandler handler) override { loss_handlers_.push_back(std::move(handler)); }
   void Send(NodeId to, Channel channel, Bytes message) override;
+  void TestDial(NodeId node, Deadline deadline, std::function<void(Result<>)> done) override;
 
   // Tells this node, before `limit` has passed, that messages to or from `peer` were lost.
   void Hint(NodeId peer, std::chrono::microseconds limit);
