@@ -48,6 +48,8 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [The vault: packs under an SQLite index](vault.md)
 - [Acknowledgement, repair and collection](acknowledgement.md)
 - [Repair](repair.md)
+- [Believing etcd: two members, and a checksum](believing-etcd.md)
+- [The bin, and what it takes to delete](bin.md)
 - [Adding, draining and replacing nodes](changing-a-cluster.md)
 - [Overload, intruders and fuzzing](security.md)
 

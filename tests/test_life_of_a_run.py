@@ -212,8 +212,10 @@ def test_an_input_is_stored_once_and_freed_with_its_last_run(start_cluster, comp
     for outcome in outcomes[1:]:
         cluster.check("rm", outcome.result["run"])
         assert cluster.wait(outcome.result["run"]).code == 2
+    cluster.check("bin", "purge", "--all")
     assert cluster.wait(outcomes[0].result["run"]).answer == outcomes[0].answer
     cluster.check("rm", outcomes[0].result["run"])
+    cluster.check("bin", "purge", "--all")
     wait_until(lambda: not packs(cluster), "the space is freed")
 
 

@@ -30,9 +30,13 @@ struct ShowLoad {
   TINE_FIELDS()
 };
 
-// Its time of day, since 1970.
+// What it would go by, in deciding whether a run's time has come.
 struct ReadClock {
-  using Reply = std::chrono::milliseconds;
+  struct Reply {
+    std::chrono::milliseconds now{};  // Since 1970.
+    Retention retention;
+    TINE_FIELDS(now, retention)
+  };
   TINE_FIELDS()
 };
 
@@ -281,11 +285,41 @@ struct ListRuns {
   TINE_FIELDS()
 };
 
+// Cancels a run; and, with `remove`, puts it in the bin.
 struct StopRun {
   using Reply = Done;
   RunId run{};
   bool remove = false;
   TINE_FIELDS(run, remove)
+};
+
+// These three are only for the administrator.
+struct ListBin {
+  struct Item {
+    RunSummary run;
+    Binning binned;
+    std::optional<std::chrono::milliseconds> purge_time;
+    std::uint64_t bytes = 0;  // Of one copy. Other runs may share its files.
+    TINE_FIELDS(run, binned, purge_time, bytes)
+  };
+  using Reply = std::vector<Item>;
+  TINE_FIELDS()
+};
+
+// It is no error if the run is already out of the bin.
+struct RestoreRun {
+  using Reply = Done;
+  RunId run{};
+  TINE_FIELDS(run)
+};
+
+// Deletes those of the runs that are in the bin. Answered with those that are now gone.
+struct PurgeRuns {
+  static constexpr std::size_t kMaxRuns = 128;
+  using Reply = std::vector<RunId>;
+  std::vector<RunId> runs;
+  TINE_FIELDS(runs)
+  bool Valid() const { return runs.size() <= kMaxRuns; }
 };
 
 // Sets users' weights, which only the administrator may. Answered with all those that are not 1.
@@ -326,6 +360,6 @@ struct CountDuties {
 };
 
 using UserRequest = std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes,
-                                 ReadConfig, WriteConfig, CountDuties>;
+                                 ReadConfig, WriteConfig, CountDuties, ListBin, RestoreRun, PurgeRuns>;
 
 }  // namespace tine

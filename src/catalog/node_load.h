@@ -21,8 +21,11 @@ struct NodeLoad {
   std::chrono::nanoseconds disk_wait{};  // See health::DiskProbe.
   std::uint64_t slow_nodes = 0;
   std::uint64_t failed_nodes = 0;
+  std::uint64_t runs_in_bin = 0;  // In its shards.
+  std::uint64_t bytes_in_bin = 0;
+  std::uint64_t unreadable_entries = 0;  // How often it has met one in etcd.
   TINE_FIELDS(host, work, runs_led, runs_queued, runs_to_repair, live_nodes, memory_budget_bytes, resident_bytes,
-              free_disk_bytes, disk_wait, slow_nodes, failed_nodes)
+              free_disk_bytes, disk_wait, slow_nodes, failed_nodes, runs_in_bin, bytes_in_bin, unreadable_entries)
 };
 
 struct SurveyedNode {

@@ -18,7 +18,7 @@ enum class RunStage : std::uint8_t {
   kOpen,      // Queued or running.
   kRecorded,  // Its result is on its holders' disks and chosen for good, but they have not all been told so.
   kSettled,   // They have. Only now may a client hear of the result.
-  kRemoved,   // A tombstone, so that a removed run is never mistaken for one that etcd has lost.
+  kRemoved,   // Purged. A tombstone, so that the run is never mistaken for one that etcd has lost.
   kLast = kRemoved,
 };
 
@@ -66,6 +66,13 @@ struct TrailPlace {
   TINE_FIELDS(files, node)
 };
 
+// A run in the bin is hidden from users, and otherwise looked after like any other.
+struct Binning {
+  std::chrono::milliseconds time{};  // Since 1970.
+  bool expired = false;              // Or else somebody removed it.
+  TINE_FIELDS(time, expired)
+};
+
 struct RunEntry {
   RunId id{};
   std::uint64_t version = 0;  // Rises with each write. Unlike etcd's revisions, it outlives the loss of etcd.
@@ -86,9 +93,13 @@ struct RunEntry {
   Gist gist;
   std::optional<TrailPlace> trail;
   std::optional<RunId> excerpt;  // The latest that was submitted. It may since have been removed.
+  std::optional<Binning> binned;
+  std::chrono::milliseconds restore_time{};  // When it last came out of the bin.
   TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, end_time, log, status,
-              reason, gist, trail, excerpt)
+              reason, gist, trail, excerpt, binned, restore_time)
 
+  // To a user, there is no such run.
+  bool removed() const { return stage == RunStage::kRemoved || binned; }
   const Part* results() const;
   bool acknowledged() const;
   // Each once: those of the results, then those of larger files before those of smaller ones.

@@ -51,6 +51,7 @@ Result<StoredEntry> RunTable::Parse(const etcd::Entry& found, std::optional<RunI
     suspects.insert(*named);
   if (const Result<RunEntry> unchecked = DecodeEntry(AsBytes(found.damaged.value_or(""))))
     suspects.insert(unchecked->id);
+  ++unreadable_count_;
   const MutexLock lock(mutex_);
   unreadable_.merge(suspects);
   if (!found.damaged) return Fail(ErrorKind::kUnavailable, "{}", entry.error().message);

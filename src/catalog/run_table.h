@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <set>
 #include <span>
@@ -45,6 +46,7 @@ class RunTable {
 
   // The runs whose entries could not be read since the last call.
   std::set<RunId> TakeUnreadable();
+  std::uint64_t unreadable_count() const { return unreadable_count_; }
   // An unsettled run's entry is stored twice, and this mends either from the other. If it is still damaged, returns the
   // revision on top of which one of the run's holders can put it back.
   Result<std::optional<etcd::Revision>> Mend(RunId run);
@@ -53,6 +55,7 @@ class RunTable {
   Result<StoredEntry> Parse(const etcd::Entry& found, std::optional<RunId> run = {});
 
   etcd::KeyValueStore& store_;
+  std::atomic<std::uint64_t> unreadable_count_ = 0;
   Mutex mutex_;
   std::set<RunId> unreadable_ GUARDED_BY(mutex_);
 };

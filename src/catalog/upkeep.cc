@@ -74,9 +74,22 @@ bool GiveUpParts(RunEntry& entry) {
 bool HasExpired(const RunEntry& entry, const Retention& retention, std::chrono::milliseconds now) {
   const std::chrono::seconds kept =
       entry.status == RunStatus::kOk || entry.spec.excerpt ? retention.ok : retention.not_ok;
-  // These are by up to three clocks, of which any may have been behind.
-  const std::chrono::milliseconds ended = std::max({entry.spec.submit_time, entry.start_time, entry.end_time});
-  return entry.stage == RunStage::kSettled && kept.count() > 0 && ended <= now - kept;
+  // These are by up to four clocks, of which any may have been behind.
+  const std::chrono::milliseconds ended =
+      std::max({entry.spec.submit_time, entry.start_time, entry.end_time, entry.restore_time});
+  return entry.stage == RunStage::kSettled && !entry.binned && kept.count() > 0 && ended <= now - kept;
+}
+
+std::optional<std::chrono::milliseconds> PurgeTime(const RunEntry& entry, const Retention& retention) {
+  if (!entry.binned || retention.bin.count() == 0) return std::nullopt;
+  return entry.binned->time + retention.bin;
+}
+
+Retention Longer(const Retention& a, const Retention& b) {
+  const auto longer = [](std::chrono::seconds x, std::chrono::seconds y) {
+    return std::min(x, y).count() == 0 ? std::chrono::seconds(0) : std::max(x, y);
+  };
+  return {longer(a.ok, b.ok), longer(a.not_ok, b.not_ok), longer(a.bin, b.bin)};
 }
 
 bool Supersedes(const RunEntry& offered, const RunEntry& held) {
@@ -88,7 +101,11 @@ bool Supersedes(const RunEntry& offered, const RunEntry& held) {
 
 Verdict Judge(NodeId self, const RunEntry& held, const StoredEntry& current) {
   const RunEntry& entry = current.entry;
-  if (entry.stage == RunStage::kRemoved) return Verdict::kRelease;
+  if (entry.stage == RunStage::kRemoved) {
+    // An etcd that has gone back to when the run was in the bin purges it, not knowing that it was taken out again.
+    const bool outdated = entry.version < held.version && held.stage == RunStage::kSettled && !held.binned;
+    return outdated ? Verdict::kRestore : Verdict::kRelease;
+  }
   const bool forgotten = current.revision == 0 || (IsAnswer(held.status) && !IsAnswer(entry.status));
   if (held.stage == RunStage::kSettled && forgotten) return Verdict::kRestore;
   // `held` was proposed as that version. Until etcd has reached it, the proposal may yet succeed.

@@ -41,8 +41,12 @@ Copies CopiesOf(const Part& part, const ClusterView& view);
 // is left as it was.
 bool GiveUpParts(RunEntry& entry);
 
-// Whether the run has been kept for long enough. `now` is since 1970.
+// Whether the run has been kept for long enough, and should go to the bin. `now` is since 1970.
 bool HasExpired(const RunEntry& entry, const Retention& retention, std::chrono::milliseconds now);
+// When it is to be purged from there, if ever.
+std::optional<std::chrono::milliseconds> PurgeTime(const RunEntry& entry, const Retention& retention);
+// Keeps each kind of run for as long as either does.
+Retention Longer(const Retention& a, const Retention& b);
 
 // Whether a holder should store `offered` in place of `held`. A fenced lead's late word never undoes a later one.
 bool Supersedes(const RunEntry& offered, const RunEntry& held);
@@ -55,7 +59,8 @@ enum class Verdict : std::uint8_t {
 };
 
 // What `self`, which keeps `held`, does on reading `current` from etcd. It gives up a file only if no Proposal that
-// counted on it can still be written, and if the copies that etcd names have been proved since.
+// counted on it can still be written, and if the copies that etcd names have been proved since. Its evidence
+// is always an entry, no older than `held`, that is a tombstone or names other holders: never the lack of one.
 Verdict Judge(NodeId self, const RunEntry& held, const StoredEntry& current);
 
 // Whether no lead will ever look for this generation of the run's log.

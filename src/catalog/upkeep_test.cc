@@ -86,6 +86,32 @@ TEST(Upkeep, OnlyATombstoneMeansThatARunWasRemoved) {
   EXPECT_EQ(Judge(kHolder, HeldRun(kRecorded, 3), StoredEntry()), kLeave);
 }
 
+TEST(Upkeep, ATombstoneThatIsOlderThanTheCopyDoesNotDeleteIt) {
+  RunEntry held = HeldRun(kSettled, 7);
+  EXPECT_EQ(Judge(kHolder, held, InEtcd(kRemoved, 6)), kRestore);
+  held.binned.emplace();
+  EXPECT_EQ(Judge(kHolder, held, InEtcd(kRemoved, 6)), kRelease);
+}
+
+TEST(Upkeep, ARunInTheBinIsKeptAndRepairedUntilItsTimeAndStartsAfreshIfRestored) {
+  using namespace std::chrono_literals;
+  StoredEntry current = InEtcd(kSettled, 5);
+  RunEntry& entry = current.entry;
+  entry.binned = {100s};
+  EXPECT_EQ(Judge(kHolder, HeldRun(kSettled, 4), current), kTrim);
+  ClusterView view = ViewOf(5);
+  view.live.erase(kHolder);
+  EXPECT_TRUE(NeedsRepair(entry, view, {kHolder}));
+  EXPECT_FALSE(HasExpired(entry, {10s, 10s}, 24h));
+  EXPECT_EQ(PurgeTime(entry, {.bin = 10s}), 110s);
+  EXPECT_EQ(PurgeTime(entry, Longer({.bin = 10s}, {.bin = 0s})), std::nullopt);
+
+  entry.binned.reset();
+  entry.restore_time = 200s;
+  EXPECT_FALSE(HasExpired(entry, {10s, 10s}, 209s));
+  EXPECT_TRUE(HasExpired(entry, {10s, 10s}, 210s));
+}
+
 TEST(Upkeep, ALogIsKeptUntilEtcdNamesALaterOne) {
   StoredEntry current = InEtcd(kOpen, 2);
   EXPECT_FALSE(IsObsolete({Epoch{1}, 2}, current));

@@ -22,6 +22,7 @@ struct Flags {
   NodeResources resources;
   std::optional<double> days;
   std::optional<double> not_ok_days;
+  std::optional<double> bin_days;
   bool json = false;
 };
 
@@ -63,15 +64,20 @@ class Change {
 
   Result<> Retain() {
     const auto seconds = [](double days) { return std::chrono::ceil<std::chrono::seconds>(Days(days)); };
+    Retention retention = cluster().retention;
     if (flags_.days) {
-      TRY(administrator_.Retain({seconds(*flags_.days), seconds(flags_.not_ok_days.value_or(*flags_.days))}));
+      retention.ok = seconds(*flags_.days);
+      retention.not_ok = seconds(flags_.not_ok_days.value_or(*flags_.days));
     }
-    const double ok = Days(cluster().retention.ok).count();
-    const double not_ok = Days(cluster().retention.not_ok).count();
+    if (flags_.bin_days) retention.bin = seconds(*flags_.bin_days);
+    TRY(administrator_.Retain(retention));
+    const double ok = Days(retention.ok).count();
+    const double not_ok = Days(retention.not_ok).count();
+    const double bin = Days(retention.bin).count();
     const auto in_words = [](double days) { return days == 0 ? "ever" : fmt::format("{:g} days", days); };
-    std::cout << (flags_.json
-                      ? Dump({{"days", ok}, {"not_ok_days", not_ok}})
-                      : fmt::format("ok runs are kept for {}, and others for {}\n", in_words(ok), in_words(not_ok)));
+    std::cout << (flags_.json ? Dump({{"days", ok}, {"not_ok_days", not_ok}, {"bin_days", bin}})
+                              : fmt::format("ok runs are kept for {}, and others for {}; the bin keeps a run for {}\n",
+                                            in_words(ok), in_words(not_ok), in_words(bin)));
     return {};
   }
 
@@ -135,6 +141,7 @@ void AddRetentionOptions(CLI::App& command, Flags& flags) {
   command.add_option("--not-ok-days", flags.not_ok_days, "For a run that was not ok, if that is to differ")
       ->check(range)
       ->needs(days);
+  command.add_option("--bin-days", flags.bin_days, "In the bin, once removed or expired; 0 is for ever")->check(range);
   command.add_flag("--json", flags.json, "Write JSON");
 }
 

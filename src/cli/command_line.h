@@ -53,6 +53,7 @@ void AddResourceOptions(CLI::App& command, NodeResources& resources);
 // Adds --nodes N, for a cluster on this host.
 CLI::Option* AddNodesOption(CLI::App& command, std::optional<unsigned>& nodes, const std::string& description);
 
+void AddBinCommands(CommandLine& command_line);
 void AddClusterCommands(CommandLine& command_line);
 void AddClusterChangeCommands(CommandLine& command_line);  // After those.
 void AddCompletionCommands(CommandLine& command_line);

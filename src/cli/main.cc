@@ -52,6 +52,7 @@ ExitCode Main(int argc, char** argv) {
   AddListCommand(command_line);
   AddDashboardCommand(command_line);
   AddSavedRunCommands(command_line);
+  AddBinCommands(command_line);
   AddReplayCommand(command_line);
   AddInspectCommands(command_line);
   AddExportCommands(command_line);

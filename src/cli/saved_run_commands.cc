@@ -86,7 +86,8 @@ void AddSavedRunCommands(CommandLine& command_line) {
   steps.add_flag("--json", flags->json, "One JSON object a line");
 
   AddRunArgument(add("cancel", "Abort a run, unless it has finished", Cancel), flags->run);
-  AddRunArgument(add("rm", "Cancel a run, and delete all that only it needs", Remove), flags->run);
+  AddRunArgument(add("rm", "Cancel a run, and put it in the cluster's bin; with no cluster, delete it", Remove),
+                 flags->run);
 }
 
 }  // namespace tine

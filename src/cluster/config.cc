@@ -16,6 +16,7 @@ namespace tine {
 namespace {
 
 namespace fs = std::filesystem;
+using namespace std::chrono_literals;
 
 constexpr std::uint64_t kMebibyte = 1 << 20;
 constexpr std::uint64_t kMinDefaultMemoryBytes = 128 * kMebibyte;
@@ -76,12 +77,16 @@ std::string TextWithResources(toml::table table, const NodeResources& resources)
 Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
   const TomlFile file = TRY(TomlFile::Parse(path));
   TRY(file.CheckKeys(file.root(), {"nodes", "etcd", "lease_seconds", "generation", "draining", "removed",
-                                   "keep_ok_seconds", "keep_not_ok_seconds"}));
+                                   "keep_ok_seconds", "keep_not_ok_seconds", "keep_bin_seconds"}));
   ClusterConfig config;
   config.generation = TRY(file.Count("generation", INT64_MAX)).value_or(0);
   config.lease = TRY(Seconds(file, "lease_seconds", kLongestLease, config.lease));
   config.retention = {TRY(Seconds(file, "keep_ok_seconds", Retention::kLongest)),
                       TRY(Seconds(file, "keep_not_ok_seconds", Retention::kLongest))};
+  // A count is never 0, and here leaving it out means the default.
+  const bool bin_is_for_ever = file.root()["keep_bin_seconds"].value<std::int64_t>() == 0;
+  config.retention.bin =
+      bin_is_for_ever ? 0s : TRY(Seconds(file, "keep_bin_seconds", Retention::kLongest, config.retention.bin));
 
   const toml::array& nodes = *TRY(List(file, "nodes"));
   config.inactive = TRY(InactiveNodes(file, nodes.size()));
@@ -117,6 +122,7 @@ std::string ClusterConfig::ToToml() const {
   };
   add_count("keep_ok_seconds", retention.ok.count());
   add_count("keep_not_ok_seconds", retention.not_ok.count());
+  if (retention.bin != Retention().bin) text += fmt::format("keep_bin_seconds = {}\n", retention.bin.count());
   add_count("generation", generation);
   for (const auto& [node, client, peer] : etcd) {
     text += fmt::format("\n[[etcd]]\nnode = \"{}\"\nclient = \"{}\"\npeer = \"{}\"\n", ToString(node),

@@ -1,6 +1,7 @@
 // The two configuration files. docs/operations.md describes them for people.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <filesystem>
 #include <map>
@@ -31,13 +32,14 @@ enum class NodeState : std::uint8_t {
   kLast = kRemoved,
 };
 
-// For how long after its end a run is kept. 0: for ever.
+// For how long after its end a run is kept, and then for how long it waits in the bin. 0: for ever.
 struct Retention {
   static constexpr std::chrono::seconds kLongest = std::chrono::days(36'500);
   std::chrono::seconds ok{};
   std::chrono::seconds not_ok{};
-  TINE_FIELDS(ok, not_ok)
-  bool Valid() const { return std::min(ok, not_ok).count() >= 0 && std::max(ok, not_ok) <= kLongest; }
+  std::chrono::seconds bin = std::chrono::days(7);
+  TINE_FIELDS(ok, not_ok, bin)
+  bool Valid() const { return std::min({ok, not_ok, bin}).count() >= 0 && std::max({ok, not_ok, bin}) <= kLongest; }
   bool operator==(const Retention&) const = default;
 };
 

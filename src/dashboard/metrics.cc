@@ -23,6 +23,9 @@ HttpResponse Metrics(const NodeStatus& status, const NodeLoad& load) {
   add("runs_led", load.runs_led, "Runs that the node is leading.");
   add("runs_queued", load.runs_queued, "Runs that wait for the node to lead them.");
   add("runs_to_repair", load.runs_to_repair, "Runs in the node's care that have too few proven copies.");
+  add("runs_in_bin", load.runs_in_bin, "Runs in the node's care that are in the bin, as of the last minute.");
+  add("bin_bytes", load.bytes_in_bin, "The size of one copy of each, though they may share files with other runs.");
+  add("unreadable_entries_total", load.unreadable_entries, "Times that it could not read a run's entry in etcd.");
   add("memory_budget_bytes", load.memory_budget_bytes, "The node's --memory.");
   add("peak_memory_bytes", status.peak_memory_bytes, "The most of that which it has used.");
   add("resident_bytes", load.resident_bytes, "Resident memory of the node's own process.");

@@ -4,6 +4,7 @@
 
 #include "catalog/holdings.h"
 #include "catalog/run_table.h"
+#include "node/bin.h"
 #include "node/peers.h"
 
 namespace tine {
@@ -14,6 +15,7 @@ struct Catalog {
   Peers& peers;
   Vault& vault;
   Holdings& holdings;
+  Bin& bin;
 
   // Carries out a Proposal, and leaves its holders in `entry`. Files are copied from this node's vault or from the
   // holders. kAbort if disks refuse, and kNotFound if none of them has a file. `failures` are nodes known not to be

@@ -132,6 +132,8 @@ Result<> Collector::Restore(const StoredEntry& current) {
     entry = held;
     entry.version = version;
     entry.stage = RunStage::kRecorded;
+    // Our copy may be from before it came out of the bin, so its time there starts again.
+    if (entry.binned) entry.binned->time = std::max(entry.binned->time, WallClock());
     return true;
   }));
   catalog_.TellLeadOf(restored);

@@ -40,7 +40,10 @@ NodeLoad Gauge::Read() const {
           .free_disk_bytes = catalog.vault.FreeBytes(),
           .disk_wait = catalog.peers.health().disk_wait(),
           .slow_nodes = count(health::Standing::kSlow),
-          .failed_nodes = count(health::Standing::kFailed)};
+          .failed_nodes = count(health::Standing::kFailed),
+          .runs_in_bin = catalog.bin.size().runs,
+          .bytes_in_bin = catalog.bin.size().bytes,
+          .unreadable_entries = catalog.table.unreadable_count()};
 }
 
 }  // namespace tine

@@ -33,6 +33,10 @@ void PeerService::Handle(PeerRequest request, Rpc::Reply reply) {
            [this](auto typed, auto respond) { this->Serve(std::move(typed), std::move(respond)); });
 }
 
+void PeerService::Serve(ReadClock /*request*/, const Respond<ReadClock>& respond) {
+  respond(ReadClock::Reply{WallClock(), catalog_.bin.retention()});
+}
+
 void PeerService::Serve(ShowLoad /*request*/, Respond<ShowLoad> respond) {
   RespondFrom(reads_, std::move(respond), [this] { return gauge_.Read(); });
 }

@@ -20,7 +20,7 @@ class PeerService {
 
  private:
   static void Serve(Ping /*request*/, const Respond<Ping>& respond) { respond(Done()); }
-  static void Serve(ReadClock /*request*/, const Respond<ReadClock>& respond) { respond(WallClock()); }
+  void Serve(ReadClock request, const Respond<ReadClock>& respond);
   void Serve(ShowLoad request, Respond<ShowLoad> respond);
   void Serve(OfferFiles request, Respond<OfferFiles> respond);
   void Serve(OfferBlobs request, Respond<OfferBlobs> respond);

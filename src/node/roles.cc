@@ -78,7 +78,7 @@ void Roles::OnConfig(std::string_view value) {
   std::optional<ClusterConfig> cluster = ConfigTable::Parse(value);
   if (!cluster || cluster->generation <= cluster_.generation) return;
   cluster_ = *std::move(cluster);
-  steward_.SetRetention(cluster_.retention);
+  bin_.SetRetention(cluster_.retention);
   OnMembership(registered_);
 }
 

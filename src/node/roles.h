@@ -56,11 +56,12 @@ class Roles {
   ConfigTable configs_;
   health::Monitor health_;
   Peers peers_;
-  const Catalog catalog_{table_, peers_, *vault_, holdings_};
+  Bin bin_{table_, peers_, cluster_.retention};
+  const Catalog catalog_{table_, peers_, *vault_, holdings_, bin_};
   TaskServices task_services_{catalog_};
   std::unique_ptr<Engine> engine_;
   Leads leads_;
-  Steward steward_{catalog_, cluster_.retention};
+  Steward steward_{catalog_};
   Repairer repairer_{catalog_};
   Collector collector_{catalog_, logs_, leads_};
   std::jthread scrubber_;

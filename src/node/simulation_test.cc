@@ -266,8 +266,7 @@ TEST(WholeNodes, NoRunExpiresByTwoWrongClocks) {
         for (const std::size_t id : {first, first + 1}) cluster.threads().skew(NodeId(id)) = 24h;
       });
       const auto expired = [&] {
-        return cluster.entries().contains(client.run()) &&
-               cluster.entries().at(client.run()).stage == RunStage::kRemoved;
+        return cluster.entries().contains(client.run()) && cluster.entries().at(client.run()).removed();
       };
       if (cluster.RunUntil(expired, 200s)) cluster.Breach("it expired early");
       if (!cluster.RunUntil(expired, 200s)) cluster.Breach("it never expired");

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "node/expiry.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -11,26 +10,20 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kRoundInterval = 2s;
-constexpr std::chrono::seconds kLongestExpiryInterval = 10min;
+constexpr std::chrono::seconds kLongestSweepInterval = 1min;
 constexpr auto kRetryInterval = 400ms;
 constexpr auto kLeastPause = 100ms;
 
 }  // namespace
 
-Steward::Steward(const Catalog& catalog, const Retention& retention)
-    : catalog_(catalog), retention_(retention), thread_(std::bind_front(&Steward::Run, this)) {}
-
-void Steward::SetRetention(const Retention& retention) {
-  const std::lock_guard lock(mutex_);
-  retention_ = retention;
-}
+Steward::Steward(const Catalog& catalog) : catalog_(catalog), thread_(std::bind_front(&Steward::Run, this)) {}
 
 void Steward::Run(const std::stop_token& stop) {
   for (std::chrono::milliseconds pause = 1h; Sleep(kLeastPause, stop) && wakeup_.Sleep(pause, stop);) {
     const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
     const std::vector<unsigned> shards = StewardedShards(*view, catalog_.peers.self());
     Result<> tended = shards.empty() ? Result<>() : Tend(shards, *view);
-    if (tended && !shards.empty()) tended = ExpireIfDue(shards, stop);
+    if (tended) tended = SweepIfDue(shards, stop);
     if (!tended) spdlog::warn("cannot look after runs: {}", tended.error().message);
     // With no shard there is nothing to do until the view changes.
     pause = shards.empty() ? std::chrono::milliseconds(1h) : tended ? kRoundInterval : kRetryInterval;
@@ -64,16 +57,16 @@ Result<> Steward::Reassign(const StoredEntry& stored, const ClusterView& view) {
   return {};
 }
 
-Result<> Steward::ExpireIfDue(std::span<const unsigned> shards, const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  const Retention retention = retention_;
-  lock.unlock();
-  const auto is_due = [&](std::chrono::seconds kept) {
-    return kept > 0s && Passed(last_expiry_ + std::min(kept / 10, kLongestExpiryInterval));
-  };
-  if (!is_due(retention.ok) && !is_due(retention.not_ok)) return {};
-  last_expiry_ = After(0s);
-  return RemoveExpired(catalog_, shards, retention, stop);
+Result<> Steward::SweepIfDue(std::span<const unsigned> shards, const std::stop_token& stop) {
+  const Retention retention = catalog_.bin.retention();
+  std::chrono::seconds interval = kLongestSweepInterval;
+  for (const std::chrono::seconds kept : {retention.ok, retention.not_ok, retention.bin}) {
+    if (kept > 0s) interval = std::min(interval, kept / 10);
+  }
+  if (std::ranges::equal(shards, swept_shards_) && !Passed(last_sweep_ + interval)) return {};
+  last_sweep_ = After(0s);
+  swept_shards_.assign(shards.begin(), shards.end());
+  return catalog_.bin.Sweep(shards, stop);
 }
 
 }  // namespace tine

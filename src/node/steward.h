@@ -1,6 +1,5 @@
 #pragma once
 
-#include <mutex>
 #include <thread>
 
 #include "base/wakeup.h"
@@ -10,25 +9,22 @@
 namespace tine {
 
 // Looks after the runs in the shards that fall to this node: gives a run whose lead has died another, reminds leads of
-// their runs, and removes those that have expired. Most nodes of a large cluster have no shard, and ask etcd nothing.
+// their runs, and sweeps the bin. Most nodes of a large cluster have no shard, and ask etcd nothing.
 class Steward {
  public:
-  Steward(const Catalog& catalog, const Retention& retention);
+  explicit Steward(const Catalog& catalog);
 
   void OnViewChanged() { wakeup_.Ring(); }
-  void SetRetention(const Retention& retention);
 
  private:
   void Run(const std::stop_token& stop);
   Result<> Tend(std::span<const unsigned> shards, const ClusterView& view);
   Result<> Reassign(const StoredEntry& stored, const ClusterView& view);
-  Result<> ExpireIfDue(std::span<const unsigned> shards, const std::stop_token& stop);
+  Result<> SweepIfDue(std::span<const unsigned> shards, const std::stop_token& stop);
 
   const Catalog& catalog_;
-  Deadline last_expiry_;  // It belongs to `thread_`.
-
-  std::mutex mutex_;
-  Retention retention_;
+  Deadline last_sweep_;  // These two belong to `thread_`.
+  std::vector<unsigned> swept_shards_;
 
   Wakeup wakeup_;
   std::jthread thread_;

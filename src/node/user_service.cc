@@ -19,6 +19,12 @@ std::unexpected<Error> NotJoined() {
   return Fail(ErrorKind::kUnavailable, "the node has not joined the cluster; see `tine cluster status`");
 }
 
+Result<> CheckMayUseBin(const std::string& user) {
+  if (user == kAdministrator) return {};
+  return Fail(ErrorKind::kBadInput,
+              "only the administrator can use the bin; ask them, or use the cluster's own folder");
+}
+
 // A user may read, and add blobs that nothing pins. All that pins, seals or leads is between nodes.
 bool MayRelay(const PeerRequest& request) {
   return std::holds_alternative<OfferFiles>(request) || std::holds_alternative<OfferBlobs>(request) ||
@@ -129,14 +135,14 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
     if (earlier && earlier->revision != 0) accepted = std::move(earlier);
   }
   const StoredEntry stored = TRY(std::move(accepted));
-  if (stored.entry.stage == RunStage::kRemoved) return NoSuchRun(ToString(request.run));
+  if (stored.entry.removed()) return NoSuchRun(ToString(request.run));
   return Assign(stored).entry;
 }
 
 // Before the excerpt exists, so that there is none that nothing names.
 Result<> UserService::NameExcerpt(RunId run, RunId excerpt) {
   TRY(catalog_.table.Update(TRY(catalog_.table.Read(run)), [&](RunEntry& entry) -> Result<bool> {
-    if (entry.stage != RunStage::kSettled || entry.spec.excerpt) return NoSuchRun(ToString(run));
+    if (entry.stage != RunStage::kSettled || entry.binned || entry.spec.excerpt) return NoSuchRun(ToString(run));
     if (entry.excerpt == excerpt) return false;
     TRY(RemoveExcerptOf(entry));
     entry.excerpt = excerpt;
@@ -171,9 +177,12 @@ StoredEntry UserService::Assign(const StoredEntry& stored) {
 Result<RunEntry> UserService::Serve(const std::string& /*user*/, FindRun request) {
   Result<StoredEntry> stored = catalog_.table.Read(request.run);
   if (!stored || stored->revision == 0) {
-    if (std::optional<RunEntry> recalled = Recall(request.run)) return *std::move(recalled);
+    if (std::optional<RunEntry> recalled = Recall(request.run)) {
+      if (recalled->removed()) return NoSuchRun(ToString(request.run));
+      return *std::move(recalled);
+    }
   }
-  if (TRY(stored).revision == 0 || stored->entry.stage == RunStage::kRemoved) return NoSuchRun(ToString(request.run));
+  if (TRY(stored).revision == 0 || stored->entry.removed()) return NoSuchRun(ToString(request.run));
   return std::move(stored->entry);
 }
 
@@ -201,7 +210,7 @@ std::optional<RunEntry> UserService::Recall(RunId run) {
 Result<std::vector<RunSummary>> UserService::Serve(const std::string& /*user*/, ListRuns /*request*/) {
   std::vector<RunSummary> runs;
   for (const StoredEntry& stored : TRY(catalog_.table.ListAll())) {
-    if (stored.entry.stage != RunStage::kRemoved && !stored.entry.spec.excerpt) runs.push_back(stored.entry.Summary());
+    if (!stored.entry.removed() && !stored.entry.spec.excerpt) runs.push_back(stored.entry.Summary());
   }
   return runs;
 }
@@ -239,18 +248,21 @@ Result<Done> UserService::Serve(const std::string& user, StopRun request) {
   if (before.revision == 0) return NoSuchRun(ToString(request.run));
   std::vector<NodeId> holders;
   const StoredEntry after = TRY(catalog_.table.Update(before, [&](RunEntry& entry) -> Result<bool> {
-    if (entry.stage == RunStage::kRemoved) return NoSuchRun(ToString(entry.id));
+    if (entry.removed()) return NoSuchRun(ToString(entry.id));
     if (entry.spec.user != user && user != kAdministrator) {
       return Fail(ErrorKind::kBadInput, "run {} is {}'s; only they and the administrator can cancel or remove it",
                   ToString(entry.id), entry.spec.user);
     }
     holders = entry.Keepers();
-    if (request.remove) {
-      TRY(RemoveExcerptOf(entry));
-      entry = entry.Tombstone();
+    if (request.remove && entry.spec.excerpt) {
+      entry = entry.Tombstone();  // It is only a cache.
       return true;
     }
-    if (entry.stage != RunStage::kOpen) return false;
+    if (request.remove) {
+      TRY(RemoveExcerptOf(entry));
+      entry.binned = {catalog_.bin.LatestClock()};
+    }
+    if (entry.stage != RunStage::kOpen) return request.remove;
     entry.cancelled = true;
     if (entry.status == RunStatus::kQueued) entry.EndWithoutResults(RunStatus::kAborted, "cancelled");
     return true;
@@ -258,6 +270,22 @@ Result<Done> UserService::Serve(const std::string& user, StopRun request) {
   catalog_.TellLeadOf(after);
   catalog_.peers.Tell(holders, ReviewRun{request.run});
   return Done();
+}
+
+Result<ListBin::Reply> UserService::Serve(const std::string& user, ListBin /*request*/) {
+  TRY(CheckMayUseBin(user));
+  return catalog_.bin.List();
+}
+
+Result<Done> UserService::Serve(const std::string& user, RestoreRun request) {
+  TRY(CheckMayUseBin(user));
+  return AsDone(catalog_.bin.Restore(request.run));
+}
+
+Result<PurgeRuns::Reply> UserService::Serve(const std::string& user, const PurgeRuns& request) {
+  TRY(CheckMayUseBin(user));
+  const std::set<RunId> distinct(request.runs.begin(), request.runs.end());
+  return catalog_.bin.Purge(std::vector(distinct.begin(), distinct.end()));
 }
 
 Result<Done> UserService::Serve(const std::string& user, const WriteConfig& request) {

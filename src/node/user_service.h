@@ -24,6 +24,9 @@ class UserService {
   Result<std::vector<RunSummary>> Serve(const std::string& user, ListRuns request);
   Result<SurveyNodes::Reply> Serve(const std::string& user, SurveyNodes request);
   Result<Done> Serve(const std::string& user, StopRun request);
+  Result<ListBin::Reply> Serve(const std::string& user, ListBin request);
+  Result<Done> Serve(const std::string& user, RestoreRun request);
+  Result<PurgeRuns::Reply> Serve(const std::string& user, const PurgeRuns& request);
   Result<Weights> Serve(const std::string& user, const WeighUsers& request);
   Result<ClusterConfig> Serve(const std::string& /*user*/, ReadConfig /*request*/) { return configs_.Read(); }
   Result<Done> Serve(const std::string& user, const WriteConfig& request);

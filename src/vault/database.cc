@@ -62,8 +62,10 @@ Result<bool> Database::Step(sqlite3_stmt* statement) {
 std::unexpected<Error> Database::LastError() const {
   const int code = sqlite3_errcode(connection_.get());
   if (code == SQLITE_FULL || (code == SQLITE_IOERR && sqlite3_system_errno(connection_.get()) == ENOSPC)) {
-    return Fail(ErrorKind::kUnavailable, "{}: the disk is full; free some space, or remove runs with `tine rm`",
-                file_.parent_path().native());
+    return Fail(
+        ErrorKind::kUnavailable,
+        "{}: the disk is full; free some space, or remove runs with `tine rm` and, on a cluster, `tine bin purge`",
+        file_.parent_path().native());
   }
   const bool damaged = code == SQLITE_CORRUPT || code == SQLITE_NOTADB;
   return Fail(damaged ? ErrorKind::kBadInput : ErrorKind::kUnavailable, "{}: {}", file_.native(),

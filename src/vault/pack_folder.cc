@@ -28,8 +28,10 @@ Result<std::uint64_t> PackFolder::Write(std::span<const ByteView> chunks) const 
   const Result<> written = WritePack(PathOf(pack), chunks);
   if (written) return pack;
   Remove(pack);
-  return Fail(ErrorKind::kUnavailable, "{}: {}; if the disk is full, free some space or remove runs with `tine rm`",
-              folder_.native(), written.error().message);
+  return Fail(
+      ErrorKind::kUnavailable,
+      "{}: {}; if the disk is full, free some space, or remove runs with `tine rm` and, on a cluster, `tine bin purge`",
+      folder_.native(), written.error().message);
 }
 
 Result<Bytes> PackFolder::Read(PackSlot slot) const {

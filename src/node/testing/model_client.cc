@@ -78,6 +78,14 @@ void ModelClient::Stop(bool remove) {
     if (stopped || stopped.error().kind == ErrorKind::kNotFound) return {};
     return std::unexpected(stopped.error());
   });
+  // Half of the removed runs are purged. The rest stay in the bin, where they must keep their copies.
+  if (!remove || std::to_underlying(run_) % 2 != 0) return;
+  Persist([&]() -> Result<> {
+    const auto node = NodeId(cluster_.Below(cluster_.node_count()));
+    const Bytes request = EncodeRequest(UserRequest(PurgeRuns{{run_}}));
+    TRY(DecodeReply<PurgeRuns::Reply>(TRY(cluster_.Ask(node, request, kAdministrator))));
+    return {};
+  });
 }
 
 RunEntry ModelClient::Wait() {
@@ -176,7 +184,7 @@ Result<> ModelClient::Audit(const std::vector<NodeId>& sound, const std::set<Nod
   }
   if (!answer_ || (entry.stage == RunStage::kRemoved && may_be_removed_)) return {};
   TRY(CountCopies(entry, useless));
-  return Verify();
+  return entry.binned && may_be_removed_ ? Result<>() : Verify();
 }
 
 Result<> ModelClient::CountCopies(const RunEntry& entry, const std::set<NodeId>& useless) {

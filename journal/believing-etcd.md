@@ -1,0 +1,48 @@
+# Believing etcd: two members, and a checksum
+
+**The problem.** One flipped bit in one running member turned a run's stage from *settled* (2) into *removed* (3). Its three
+holders all read from that member, and each deleted its copy. The member's audit would have noticed within five minutes.
+
+etcd checks its log, but not its database, and each member works out a transaction's outcome from its own. What one wrong
+byte there can do:
+
+| Where | While the member runs | After it restarts |
+|---|---|---|
+| A value | It serves the wrong value | The same |
+| A key | A read of the right key returns an entry with the wrong one | The key shows its previous value, or is absent, and a stray key appears |
+| `mod_revision` | A compare-and-set succeeds on this member alone, **and it tells its client so**. Its revisions are off by one from then on | The same |
+| A tombstone | Nothing | A deleted key is back |
+
+The first column was reproduced, in `cross_check_test.cc`. The second comes from how etcd builds its index, and was not run.
+
+**Options.**
+
+1. *A checksum of each value and its key, and another member if that fails.* This was the first plan. It catches the first
+   cell of the first two rows and the stray key. An old value has a good checksum, an absence has none, and a write that
+   only one member made looks like any other. A lead could then be told that its result was chosen when it was not.
+2. *Audit more often.* It reads everything, and shortens the window without closing it.
+3. *A hash tree over all keys.* It proves absence, but every write would contend for its root.
+4. *Have a second member confirm every answer.* It needs no knowledge of what the bytes mean.
+
+We took 4, and kept the checksum of 1 for where there is no second member (one or two nodes, or a site's etcd with one
+endpoint), and for a byte that goes wrong before Raft copies it to all.
+
+**How.** A read goes to two members. If they differ, a write may have come between, so the first is asked again at the
+second's revision; if they still differ, a third decides. A write is believed once another member shows the value at the very
+revision that the first reported. A failed compare-and-set needs no check, since callers already had to allow for one that
+fails by its own doing. Both sides of a disagreement are asked to audit themselves, and the one that differs from the majority
+is rebuilt: in the unit test, 6 to 7 s from start to finish. The audit had a hole of its own: a member that had counted a write
+too many asked the others for a revision that they did not have, and took their refusals for silence.
+
+If no second member answers within a second, the first is believed alone. Refusing would be safer, but etcd really has one
+member while it grows from one or is restored, and a node that reaches only one would keep its lease and do no work.
+
+**An entry that nobody can read** used to be left out of listings without a word, which hid it from repair. Now it is counted,
+logged and mended: from its twin in the index of unsettled runs, or else by a holder. It is never taken for an absent one. One
+with a good checksum and an unknown format is another release's, and is reported but left alone.
+
+**A wrong guess.** The first tests flipped a bit and saw nothing. etcd serves its latest writes from a buffer until later ones
+displace them.
+
+**What is left.** With only one member, a flipped key followed by a restart shows an old entry or none. That deletes nothing, and
+is handled as an etcd that has gone back in time. A damaged weight counts as 1 until it is set again.

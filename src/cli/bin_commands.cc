@@ -1,0 +1,140 @@
+// `tine bin list`, `restore` and `purge`.
+#include <fmt/chrono.h>
+
+#include "cli/command_line.h"
+#include "cli/console.h"
+#include "client/cluster_link.h"
+#include "report/json.h"
+#include "report/outcome_text.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+using abi::Stream::kStdout;
+using Items = std::span<const ListBin::Item>;
+
+struct Flags {
+  std::string cluster;
+  std::vector<std::string> runs;
+  bool all = false;
+  bool json = false;
+};
+
+const char* ReasonOf(const ListBin::Item& item) { return item.binned.expired ? "expired" : "removed"; }
+
+Json ToJson(Items items) {
+  const auto text = [](std::chrono::milliseconds time) { return fmt::format("{:%FT%TZ}", fmt::gmtime(time / 1s)); };
+  Json list = Json::array();
+  for (const ListBin::Item& item : items) {
+    Json& json = list.emplace_back(RunJson(item.run));
+    json["reason"] = ReasonOf(item);
+    json["binned_at"] = text(item.binned.time);
+    json["purge_at"] = item.purge_time ? Json(text(*item.purge_time)) : Json();
+    json["bytes"] = item.bytes;
+  }
+  return list;
+}
+
+std::string Table(Items items) {
+  const auto row = [](const auto&... cells) {
+    return fmt::format("{:12}  {:8}  {:7}  {:16}  {:16}  {:>10}  {:10}  {}\n", cells...);
+  };
+  const auto when = [](std::chrono::milliseconds time) { return fmt::format("{:%F %R}", fmt::localtime(time / 1s)); };
+  std::string text = row("RUN", "STATUS", "WHY", "SINCE", "UNTIL", "MIB", "USER", "NAME");
+  for (const ListBin::Item& item : items) {
+    text += row(ToString(item.run.id), ToString(item.run.status), ReasonOf(item), when(item.binned.time),
+                item.purge_time ? when(*item.purge_time) : "purged",
+                fmt::format("{:.1f}", static_cast<double>(item.bytes) / (1 << 20)), OneLine(item.run.user),
+                OneLine(item.run.name));
+  }
+  return text;
+}
+
+// Fails, before anything is done, unless each name is that of a run in the bin.
+Result<std::vector<RunId>> Chosen(const Flags& flags, Items items) {
+  std::vector<RunId> binned, chosen;
+  for (const ListBin::Item& item : items) binned.push_back(item.run.id);
+  if (flags.all) return binned;
+  for (const std::string& name : flags.runs) {
+    const Result<RunId> run = FindRunId(name, binned);
+    if (!run && run.error().kind == ErrorKind::kNotFound) {
+      return Fail(ErrorKind::kNotFound, "there is no run '{}' in the bin; see `tine bin list`", name);
+    }
+    chosen.push_back(TRY(run));
+  }
+  return chosen;
+}
+
+// With --json, `tine bin restore` and `purge` print the runs that they acted on.
+void PrintDone(std::span<const RunId> runs, const Flags& flags, const char* verb, Console& console) {
+  Json list = Json::array();
+  for (const RunId run : runs) list.push_back(ToString(run));
+  if (flags.json) console.Print(kStdout, Dump({{verb, list}}));
+  console.Say(fmt::format("tine: {} {} run{}", verb, runs.size(), runs.size() == 1 ? "" : "s"));
+}
+
+Result<> List(ClusterLink& /*link*/, const Flags& flags, Items items, Console& console) {
+  console.Print(kStdout, flags.json ? Dump(ToJson(items), 2) : Table(items));
+  return {};
+}
+
+Result<> Restore(ClusterLink& link, const Flags& flags, Items items, Console& console) {
+  const std::vector<RunId> runs = TRY(Chosen(flags, items));
+  for (const RunId run : runs) TRY(link.Call(RestoreRun{run}));
+  PrintDone(runs, flags, "restored", console);
+  return {};
+}
+
+// It names each run, so that --all never takes one that arrived after the listing.
+Result<> Purge(ClusterLink& link, const Flags& flags, Items items, Console& console) {
+  const std::vector<RunId> runs = TRY(Chosen(flags, items));
+  std::vector<RunId> purged;
+  for (std::span<const RunId> rest = runs; !rest.empty();) {
+    const std::span<const RunId> some = rest.first(std::min(rest.size(), PurgeRuns::kMaxRuns));
+    std::ranges::copy(TRY(link.Call(PurgeRuns{{some.begin(), some.end()}})), std::back_inserter(purged));
+    rest = rest.subspan(some.size());
+  }
+  PrintDone(purged, flags, "purged", console);
+  return {};
+}
+
+Result<ExitCode> Run(decltype(&List) act, const Flags& flags) {
+  if (flags.cluster.empty()) {
+    return Fail(ErrorKind::kBadInput, "only a cluster has a bin; give --cluster DIR. Without one, `tine rm` is final");
+  }
+  ClusterLink link(TRY(ClientConfig::Load(flags.cluster)));
+  ListBin::Reply items = TRY(link.Call(ListBin()));
+  std::ranges::sort(items, {}, [](const ListBin::Item& item) { return std::pair(item.binned.time, item.run.id); });
+  Console console;
+  TRY(act(link, flags, items, console));
+  TRY(console.status());
+  return ExitCode::kOk;
+}
+
+}  // namespace
+
+void AddBinCommands(CommandLine& command_line) {
+  CLI::App& group = *command_line.root().add_subcommand(
+      "bin", "List, restore or purge a cluster's removed and expired runs; for its administrator");
+  group.require_subcommand(1);
+  const auto flags = std::make_shared<Flags>();
+  const auto add = [&](const char* name, const char* description, decltype(&List) act) -> CLI::App& {
+    CLI::App& command = command_line.Add(group, name, description, [flags, act] { return Run(act, *flags); });
+    AddClusterOption(command, flags->cluster);
+    command.add_flag("--json", flags->json, "Write JSON");
+    return command;
+  };
+  const auto of_runs = [&](CLI::App& command) {
+    CLI::App& which = *command.add_option_group("Which");
+    which.add_option("RUN", flags->runs, "Ids from `tine bin list`, or enough of the start of each");
+    which.add_flag("--all", flags->all, "Every run in the bin");
+    which.require_option(1);
+  };
+  add("list", "List the runs in the bin, and when each will be purged", List);
+  of_runs(add("restore", "Bring runs back as they were", Restore));
+  of_runs(add("purge", "Delete runs for good, and free all that only they need", Purge));
+}
+
+}  // namespace tine

@@ -1,0 +1,153 @@
+#include "node/bin.h"
+
+#include <spdlog/spdlog.h>
+
+#include "catalog/upkeep.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+constexpr std::size_t kRunsPerWrite = 128;
+
+std::uint64_t BytesOf(const RunEntry& entry) {
+  std::uint64_t bytes = 0;
+  for (const Part& part : entry.parts) bytes += part.bytes();
+  return bytes;
+}
+
+void MakeTombstone(RunEntry& entry) { entry = entry.Tombstone(); }
+
+}  // namespace
+
+void Bin::SetRetention(const Retention& retention) {
+  const MutexLock lock(mutex_);
+  retention_ = retention;
+}
+
+Retention Bin::retention() const {
+  const MutexLock lock(mutex_);
+  return retention_;
+}
+
+Bin::Size Bin::size() const {
+  const MutexLock lock(mutex_);
+  return size_;
+}
+
+std::vector<NodeId> Bin::Witnesses() const {
+  return NodesOf(Place(*peers_.view(), KeyFor(PlacementKey(), peers_.self())));
+}
+
+std::chrono::milliseconds Bin::LatestClock() {
+  std::chrono::milliseconds latest = WallClock();
+  for (const auto& reply : Errand(peers_).AskAll(Witnesses(), ReadClock())) {
+    if (reply) latest = std::max(latest, reply->now);
+  }
+  return latest;
+}
+
+Result<ListBin::Reply> Bin::List() {
+  ListBin::Reply items;
+  for (const auto& [entry, revision] : TRY(table_.ListAll())) {
+    if (entry.binned) items.push_back({entry.Summary(), *entry.binned, PurgeTime(entry, retention()), BytesOf(entry)});
+  }
+  return items;
+}
+
+Result<> Bin::Restore(RunId run) {
+  const std::chrono::milliseconds now = LatestClock();
+  const StoredEntry before = TRY(table_.Read(run));
+  const StoredEntry after = TRY(table_.Update(before, [&](RunEntry& entry) -> Result<bool> {
+    if (before.revision == 0 || entry.stage == RunStage::kRemoved) return NoSuchRun(ToString(run));
+    entry.restore_time = now;
+    return std::exchange(entry.binned, std::nullopt).has_value();
+  }));
+  spdlog::info("run {}: restored from the bin", ToString(run));
+  peers_.Tell(after.entry.Keepers(), ReviewRun{run});
+  return {};
+}
+
+Result<std::vector<RunId>> Bin::Purge(std::span<const RunId> runs) {
+  while (true) {
+    std::vector<RunId> gone;
+    std::vector<StoredEntry> binned;
+    for (StoredEntry& stored : TRY(table_.Read(runs))) {
+      if (stored.entry.removed()) gone.push_back(stored.entry.id);
+      if (stored.entry.binned) binned.push_back(std::move(stored));
+    }
+    const std::set<RunId> purged = TRY(Rewrite(binned, MakeTombstone));
+    for (const RunId run : purged) spdlog::info("run {}: purged by the administrator", ToString(run));
+    // Otherwise one was being repaired or settled just then.
+    if (purged.size() == binned.size()) return gone;
+  }
+}
+
+Result<> Bin::Sweep(std::span<const unsigned> shards, const std::stop_token& stop) {
+  std::vector<StoredEntry> runs;
+  if (!shards.empty()) runs = TRY(table_.List(shards, RunTable::Scope::kAll));
+  Size size;
+  for (const auto& [entry, revision] : runs) {
+    if (entry.binned) ++size.runs, size.bytes += BytesOf(entry);
+  }
+  Retention agreed;
+  {
+    const MutexLock lock(mutex_);
+    size_ = size;
+    agreed = retention_;
+  }
+  std::chrono::milliseconds earliest = WallClock(), latest = earliest;
+  const auto is_not_due = [&](const StoredEntry& stored) {
+    const std::optional<std::chrono::milliseconds> purge_time = PurgeTime(stored.entry, agreed);
+    return !HasExpired(stored.entry, agreed, earliest) && !(purge_time && *purge_time <= earliest);
+  };
+  std::erase_if(runs, is_not_due);
+  if (runs.empty()) return {};
+
+  const std::vector<NodeId> witnesses = Witnesses();
+  if (witnesses.size() < peers_.view()->copies()) return std::unexpected(ExplainShortage(*peers_.view(), {}));
+  for (const auto& reply : Errand(peers_, stop).AskAll(witnesses, ReadClock())) {
+    const auto [now, retention] = TRY(reply);
+    earliest = std::min(earliest, now);
+    latest = std::max(latest, now);
+    agreed = Longer(agreed, retention);
+  }
+  if (const std::size_t spared = std::erase_if(runs, is_not_due)) {
+    spdlog::info("{} runs are due to go by this node, but not by the clock or the configuration of another", spared);
+  }
+  const std::set<RunId> moved = TRY(Rewrite(runs, [&](RunEntry& entry) {
+    // An excerpt is only a cache.
+    if (entry.binned || entry.spec.excerpt) return MakeTombstone(entry);
+    entry.binned = {latest, /*expired=*/true};
+  }));
+  for (const auto& [entry, revision] : runs) {
+    if (!moved.contains(entry.id)) continue;
+    spdlog::info("run {}: {}", ToString(entry.id), entry.binned ? "purged after its time in the bin" : "expired");
+  }
+  return {};
+}
+
+Result<std::set<RunId>> Bin::Rewrite(std::span<const StoredEntry> runs, const std::function<void(RunEntry&)>& change) {
+  std::set<RunId> written;
+  std::vector<StoredEntry> batch;
+  std::size_t batch_bytes = 0;
+  for (const StoredEntry& stored : runs) {
+    StoredEntry next = stored;
+    ++next.entry.version;
+    change(next.entry);
+    const std::size_t bytes = EncodeEntry(next.entry).size();
+    if (batch.size() == kRunsPerWrite || batch_bytes + bytes > RunTable::kMaxEntryBytes) {
+      written.merge(TRY(table_.Replace(std::exchange(batch, {}))));
+      batch_bytes = 0;
+    }
+    batch.push_back(std::move(next));
+    batch_bytes += bytes;
+  }
+  written.merge(TRY(table_.Replace(std::move(batch))));
+  for (const auto& [entry, revision] : runs) {
+    if (written.contains(entry.id)) peers_.Tell(entry.Keepers(), ReviewRun{entry.id});
+  }
+  return written;
+}
+
+}  // namespace tine

@@ -1,0 +1,57 @@
+// Removed and expired runs wait in the bin, from which they are restored or purged. Purging is the only way in which a
+// finished run's last copies are ever let go. journal/bin.md has the reasoning.
+#pragma once
+
+#include <span>
+#include <stop_token>
+
+#include "base/mutex.h"
+#include "catalog/run_table.h"
+#include "node/peers.h"
+
+namespace tine {
+
+// The bin is a mark on a run's entry, so this holds no runs. Thread-safe; calls block.
+class Bin {
+ public:
+  struct Size {
+    std::uint64_t runs = 0;
+    std::uint64_t bytes = 0;
+  };
+
+  Bin(RunTable& table, Peers& peers, const Retention& retention)
+      : table_(table), peers_(peers), retention_(retention) {}
+
+  void SetRetention(const Retention& retention);
+  Retention retention() const;
+
+  // The time at which a run goes in or comes out. It is the latest of a few clocks: one that is behind would shorten
+  // the wait that follows.
+  std::chrono::milliseconds LatestClock();
+
+  Result<ListBin::Reply> List();
+  Result<> Restore(RunId run);
+  // See PurgeRuns.
+  Result<std::vector<RunId>> Purge(std::span<const RunId> runs);
+
+  // Bins those of the shards' runs that have expired, and purges those that have waited for long enough. One wrong
+  // clock or configuration must not cost a run, so three nodes must each find that its time has come.
+  Result<> Sweep(std::span<const unsigned> shards, const std::stop_token& stop);
+  // Of the shards' part of the bin, at the last Sweep.
+  Size size() const;
+
+ private:
+  std::vector<NodeId> Witnesses() const;
+  // Each of `runs` is replaced by what `change` makes of it, unless etcd's has changed meanwhile. Returns those that
+  // were.
+  Result<std::set<RunId>> Rewrite(std::span<const StoredEntry> runs, const std::function<void(RunEntry&)>& change);
+
+  RunTable& table_;
+  Peers& peers_;
+
+  mutable Mutex mutex_;
+  Retention retention_ GUARDED_BY(mutex_);
+  Size size_ GUARDED_BY(mutex_);
+};
+
+}  // namespace tine
