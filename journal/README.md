@@ -49,6 +49,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Acknowledgement, repair and collection](acknowledgement.md)
 - [Repair](repair.md)
 - [Believing etcd: two members, and a checksum](believing-etcd.md)
+- [An etcd that the site already runs](site-etcd.md)
 - [The bin, and what it takes to delete](bin.md)
 - [Adding, draining and replacing nodes](changing-a-cluster.md)
 - [Overload, intruders and fuzzing](security.md)

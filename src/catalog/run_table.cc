@@ -9,7 +9,10 @@ namespace {
 
 using enum RunTable::Scope;
 
-constexpr std::size_t kReadsPerTransaction = 128;
+// An entry is written under two keys. The rest is left for the layers below, which may add conditions of their own.
+constexpr std::size_t kEntriesPerWrite = 60;
+constexpr std::size_t kReadsPerTransaction = 2 * kEntriesPerWrite;
+static_assert(kReadsPerTransaction < etcd::Transaction::kMaxOperations);
 
 std::string ShardPrefix(RunTable::Scope scope, unsigned shard) {
   return fmt::format("/tine/{}/{}/", scope == kAll ? "runs" : "unsettled", shard);
@@ -116,6 +119,11 @@ Result<StoredEntry> RunTable::Update(StoredEntry known, const Change& change) {
 }
 
 Result<std::set<RunId>> RunTable::Replace(std::vector<StoredEntry> entries) {
+  std::set<RunId> written;
+  while (entries.size() > kEntriesPerWrite) {
+    written.merge(TRY(Replace({entries.end() - kEntriesPerWrite, entries.end()})));
+    entries.resize(entries.size() - kEntriesPerWrite);
+  }
   while (!entries.empty()) {
     etcd::Transaction all;
     for (const auto& [entry, basis] : entries) {
@@ -131,7 +139,6 @@ Result<std::set<RunId>> RunTable::Replace(std::vector<StoredEntry> entries) {
       return found == outcome.entries.end() || found->modified != stored.revision;
     });
   }
-  std::set<RunId> written;
   for (const StoredEntry& stored : entries) written.insert(stored.entry.id);
   return written;
 }

@@ -40,7 +40,7 @@ class RunTable {
   // current one. Returns the entry afterwards. kNotFound if it has vanished. After kUnavailable it may have been
   // written.
   Result<StoredEntry> Update(StoredEntry known, const Change& change);
-  // Writes each entry whose `revision` is still etcd's, in one transaction as a rule, and returns those runs. Together
+  // Writes each entry whose `revision` is still etcd's, many in each transaction, and returns those runs. Together
   // the entries are no larger than one may be.
   Result<std::set<RunId>> Replace(std::vector<StoredEntry> entries);
 

@@ -68,6 +68,16 @@ TEST(RunTable, ReplacesOnlyTheEntriesThatHaveNotChanged) {
   EXPECT_EQ(table.Read(RunId{1})->entry.stage, RunStage::kRemoved);
 }
 
+TEST(RunTable, NoTransactionIsTooLongForAnEtcdWithTheDefaultLimit) {
+  etcd::MemoryStore store;
+  RunTable table(store);
+  std::vector<StoredEntry> entries;
+  std::vector<RunId> runs;
+  for (std::uint64_t id = 0; id < 500; ++id) entries.push_back({{.id = runs.emplace_back(RunId{id})}});
+  EXPECT_THAT(table.Replace(entries).value(), SizeIs(500));
+  EXPECT_THAT(table.Read(runs).value(), SizeIs(500));
+}
+
 class DamagedRunTable : public testing::Test {
  protected:
   void Damage(const std::string& key) {

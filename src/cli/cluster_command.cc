@@ -1,4 +1,5 @@
 #include <iostream>
+#include <random>
 
 #include "cli/command_line.h"
 #include "client/administrator.h"
@@ -26,10 +27,59 @@ struct Flags {
   std::string data_dir;
   std::vector<std::string> users;
   std::uint32_t weight = 0;
+  std::vector<std::string> etcd_urls;
+  etcd::SiteEtcd site{.prefix = "/tine/"};
 };
 
+Result<std::optional<etcd::SiteEtcd>> SiteEtcdOf(const Flags& flags) {
+  if (flags.etcd_urls.empty()) return std::nullopt;
+  etcd::SiteEtcd site = flags.site;
+  TRY(site.SetEndpoints(flags.etcd_urls));
+  for (std::string* file : {&site.ca_file, &site.cert_file, &site.key_file}) {
+    if (!file->empty()) *file = std::filesystem::absolute(*file);
+  }
+  // Two clusters that shared keys would take each other's nodes for their own, so no choice of prefixes can cause that.
+  std::random_device entropy;
+  site.prefix += fmt::format("{}{:08x}{:08x}/", site.prefix.ends_with('/') ? "" : "/", entropy(), entropy());
+  return site;
+}
+
+void AddSiteEtcdOptions(CLI::App& command, Flags& flags) {
+  CLI::Option* urls = command.add_option("--etcd", flags.etcd_urls, "Use the site's etcd, and run no members of one")
+                          ->delimiter(',')
+                          ->type_name("URL,...");
+  const auto add = [&](const char* name, std::string& value, const char* type, const char* description) {
+    command.add_option(name, value, description)->type_name(type)->needs(urls);
+  };
+  add("--etcd-prefix", flags.site.prefix, "TEXT",
+      "The cluster's keys go in a new folder below this; by default /tine/");
+  add("--etcd-cacert", flags.site.ca_file, "FILE", "Who certifies that etcd; by default, the host's authorities");
+  add("--etcd-cert", flags.site.cert_file, "FILE",
+      "The nodes' certificate for it. Each file must be there on every host");
+  add("--etcd-key", flags.site.key_file, "FILE", "The key of that certificate");
+}
+
+// As seen from this host, which may lack the nodes' TLS files.
+Json SiteEtcdJson(const etcd::SiteEtcd& site) {
+  Json endpoints = Json::array();
+  for (const Result<>& probe : site.Probe()) {
+    endpoints.push_back(
+        {{"url", site.Urls()[endpoints.size()]}, {"problem", probe ? Json() : Json(probe.error().message)}});
+  }
+  return {{"prefix", site.prefix}, {"endpoints", endpoints}};
+}
+
+void PrintSiteEtcd(const etcd::SiteEtcd& site) {
+  std::cout << fmt::format("\netcd is the site's, under {}\n", site.prefix);
+  for (std::size_t i = 0; const Result<>& probe : site.Probe()) {
+    std::cout << fmt::format("      {}: {}\n", site.Urls()[i++],
+                             probe ? "answers" : "from here, " + probe.error().message);
+  }
+}
+
 Result<> Up(const Flags& flags) {
-  TRY(StartLocalCluster(flags.folder, {flags.nodes, flags.resources}));
+  TRY(StartLocalCluster(flags.folder,
+                        {.nodes = flags.nodes, .resources = flags.resources, .site_etcd = TRY(SiteEtcdOf(flags))}));
   std::cerr << fmt::format("the cluster is up; use it with --cluster {}\n", flags.folder);
   return {};
 }
@@ -69,7 +119,7 @@ void PrintJson(const ClusterFolder& folder, const ClusterConfig& cluster, const 
                      {"peak_memory_bytes", report.status.peak_memory_bytes},
                      {"etcd", cluster.EtcdPosition(report.id).has_value()}});
   }
-  std::cout << Dump({{"nodes", nodes}});
+  std::cout << Dump({{"nodes", nodes}, {"site_etcd", cluster.site_etcd ? SiteEtcdJson(*cluster.site_etcd) : Json()}});
 }
 
 void PrintTable(const ClusterConfig& cluster, const std::vector<NodeReport>& reports) {
@@ -88,6 +138,7 @@ void PrintTable(const ClusterConfig& cluster, const std::vector<NodeReport>& rep
     }
     if (!report.status.trouble.empty()) std::cout << fmt::format("      {}\n", report.status.trouble);
   }
+  if (cluster.site_etcd) PrintSiteEtcd(*cluster.site_etcd);
 }
 
 Result<> Status(const Flags& flags) {
@@ -137,7 +188,7 @@ Result<> Init(const Flags& flags) {
   for (const std::string& user : flags.users) TRY(Authority::CheckUserName(user));
   const ClusterFolder folder(flags.folder);
   TRY(flags.resources.OnThisHost());
-  TRY(folder.Create(TRY(PlanCluster(nodes)), flags.resources, flags.data_dir));
+  TRY(folder.Create(TRY(PlanCluster(nodes, TRY(SiteEtcdOf(flags)))), flags.resources, flags.data_dir));
   std::cerr << fmt::format("copy {} to {}, and so on, and on each host run `tine node --config FOLDER/node.toml`\n",
                            folder.node_folder(NodeId{0}).string(), nodes[0].host);
   return AddUsers(flags);
@@ -163,6 +214,7 @@ void AddClusterCommands(CommandLine& command_line) {
   CLI::App& up = add("up", "Start a cluster on this host, or resume one", Up);
   AddNodesOption(up, flags->nodes, "How many nodes; needed for a new cluster");
   AddResourceOptions(up, flags->resources);
+  AddSiteEtcdOptions(up, *flags);
 
   add("status", "Show each node's state", Status).add_flag("--json", flags->json, "Write JSON");
   add("restart", "Start a local node again, killing it if it is there", Restart)
@@ -182,6 +234,7 @@ void AddClusterCommands(CommandLine& command_line) {
   init.add_option("--data-dir", flags->data_dir, "Node n3 keeps its data in DIR/n3; by default, beside its node.toml")
       ->type_name("DIR");
   AddResourceOptions(init, flags->resources);
+  AddSiteEtcdOptions(init, *flags);
   add_users(init);
 
   add_users(add("add-user", "Issue a credential for another user", AddUsers))->required();

@@ -24,7 +24,9 @@ std::string Name(Finding::Verdict verdict) {
 }
 
 Result<doctor::Needs> NeedsOf(const std::optional<NodeConfig>& config) {
-  if (config) return doctor::Needs{config->slots, config->memory_bytes, config->data_dir, /*in_cluster=*/true};
+  if (config)
+    return doctor::Needs{config->slots, config->memory_bytes, config->data_dir, /*in_cluster=*/true,
+                         config->cluster.site_etcd.has_value()};
   const NodeResources resources = TRY(NodeResources().OnThisHost());
   return doctor::Needs{*resources.slots, *resources.memory_bytes, TRY(Home::DefaultFolder())};
 }

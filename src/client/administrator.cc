@@ -20,7 +20,7 @@ constexpr auto kQuietTime = 2s;  // Between two reports, and before the first.
 Result<> RefreshConfig(const ClusterFolder& folder, ClientConfig& client) {
   ClusterConfig latest = TRY(ClusterLink(client).Call(ReadConfig()));
   if (latest.generation <= client.cluster.generation) return {};
-  client.cluster = std::move(latest);
+  client.cluster.Adopt(std::move(latest));
   return folder.Update(client.cluster);
 }
 

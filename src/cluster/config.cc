@@ -62,6 +62,35 @@ Result<std::chrono::seconds> Seconds(const TomlFile& file, std::string_view key,
   return std::chrono::seconds(TRY(file.Count(key, longest.count())).value_or(otherwise.count()));
 }
 
+constexpr std::pair<const char*, std::string etcd::SiteEtcd::*> kSiteFiles[] = {
+    {"cacert", &etcd::SiteEtcd::ca_file}, {"cert", &etcd::SiteEtcd::cert_file}, {"key", &etcd::SiteEtcd::key_file}};
+
+Result<etcd::SiteEtcd> ReadSiteEtcd(const TomlFile& file, const toml::node& value) {
+  const toml::table* table = value.as_table();
+  if (!table) return file.Complain(value.source(), "'site_etcd' must be a table");
+  TRY(file.CheckKeys(*table, {"endpoints", "prefix", "cacert", "cert", "key"}));
+  etcd::SiteEtcd site{.prefix = TRY(file.Text(*table, "prefix"))};
+  for (const auto& [key, field] : kSiteFiles) {
+    if (table->contains(key)) site.*field = TRY(file.Text(*table, key));
+  }
+  const toml::array* list = TRY(file.Require(*table, "endpoints"))->as_array();
+  if (!list || list->empty()) return file.Complain(value.source(), "'endpoints' must be a list that is not empty");
+  std::vector<std::string> urls;
+  for (const toml::node& url : *list) urls.push_back(url.value_or(std::string()));
+  if (const Result<> set = site.SetEndpoints(urls); !set) return file.Complain(list->source(), set.error().message);
+  return site;
+}
+
+std::string SiteEtcdToml(const etcd::SiteEtcd& site) {
+  toml::array urls;
+  for (const std::string& url : site.Urls()) urls.push_back(url);
+  toml::table table{{"endpoints", urls}, {"prefix", site.prefix}};
+  for (const auto& [key, field] : kSiteFiles) {
+    if (!(site.*field).empty()) table.insert(key, site.*field);
+  }
+  return (std::ostringstream() << "\n[site_etcd]\n" << table << "\n").str();
+}
+
 Result<fs::path> DataDir(const TomlFile& file) { return file.Path("data_dir", "data"); }
 
 std::string TextWithResources(toml::table table, const NodeResources& resources) {
@@ -76,7 +105,7 @@ std::string TextWithResources(toml::table table, const NodeResources& resources)
 
 Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
   const TomlFile file = TRY(TomlFile::Parse(path));
-  TRY(file.CheckKeys(file.root(), {"nodes", "etcd", "lease_seconds", "generation", "draining", "removed",
+  TRY(file.CheckKeys(file.root(), {"nodes", "etcd", "site_etcd", "lease_seconds", "generation", "draining", "removed",
                                    "keep_ok_seconds", "keep_not_ok_seconds", "keep_bin_seconds"}));
   ClusterConfig config;
   config.generation = TRY(file.Count("generation", INT64_MAX)).value_or(0);
@@ -94,6 +123,11 @@ Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
   for (const toml::node& value : nodes) {
     const bool removed = config.state(NodeId(config.nodes.size())) == NodeState::kRemoved;
     config.nodes.push_back(TRY(removed ? file.ToAddress(value) : addresses.Read(value)));
+  }
+  if (const toml::node* site = file.root().get("site_etcd")) {
+    if (file.root().contains("etcd")) return file.Complain(site->source(), "give 'etcd' or 'site_etcd', but not both");
+    config.site_etcd = TRY(ReadSiteEtcd(file, *site));
+    return config;
   }
   for (const toml::node& value : *TRY(List(file, "etcd"))) {
     const toml::table* member = value.as_table();
@@ -124,6 +158,7 @@ std::string ClusterConfig::ToToml() const {
   add_count("keep_not_ok_seconds", retention.not_ok.count());
   if (retention.bin != Retention().bin) text += fmt::format("keep_bin_seconds = {}\n", retention.bin.count());
   add_count("generation", generation);
+  if (site_etcd) text += SiteEtcdToml(*site_etcd);
   for (const auto& [node, client, peer] : etcd) {
     text += fmt::format("\n[[etcd]]\nnode = \"{}\"\nclient = \"{}\"\npeer = \"{}\"\n", ToString(node),
                         client.ToString(), peer.ToString());
@@ -131,10 +166,24 @@ std::string ClusterConfig::ToToml() const {
   return text;
 }
 
+void ClusterConfig::Adopt(ClusterConfig later) {
+  later.site_etcd = std::move(site_etcd);
+  *this = std::move(later);
+}
+
 std::optional<std::size_t> ClusterConfig::EtcdPosition(NodeId node) const {
   const auto member = std::ranges::find(etcd, node, &etcd::MemberAddress::node);
   if (member == etcd.end()) return std::nullopt;
   return member - etcd.begin();
+}
+
+bool ClusterConfig::PublishesRoster(NodeId node) const {
+  if (!etcd.empty()) return EtcdPosition(node).has_value();
+  // If they are all down, nobody learns who else is. So they are spread out, since neighbours tend to share a rack.
+  constexpr std::size_t kPublishers = 8;
+  const std::vector<NodeId> active = NodesIn(NodeState::kActive);
+  const std::size_t place = std::ranges::find(active, node) - active.begin();
+  return place < active.size() && place * kPublishers % active.size() < kPublishers;
 }
 
 std::vector<NodeId> ClusterConfig::NodesIn(NodeState wanted) const {
@@ -161,7 +210,7 @@ bool ClusterConfig::Valid() const {
   const auto is_inactive = [&](const auto& node) {
     return std::to_underlying(node.first) < nodes.size() && node.second != NodeState::kActive;
   };
-  return !etcd.empty() && std::ranges::all_of(etcd, is_seated) && std::ranges::all_of(inactive, is_inactive) &&
+  return std::ranges::all_of(etcd, is_seated) && std::ranges::all_of(inactive, is_inactive) &&
          inactive.size() < nodes.size() && lease.count() > 0 && lease <= kLongestLease;
 }
 
@@ -187,7 +236,7 @@ Result<NodeConfig> NodeConfig::Load(const fs::path& path) {
   config.memory_bytes = *resources->memory_bytes;
   config.cluster = TRY(ClusterConfig::Load(TRY(file.Path("cluster", kClusterFile))));
   const Result<ClusterConfig> saved = ClusterConfig::Load(config.data_dir / kClusterFile);
-  if (saved && saved->generation > config.cluster.generation) config.cluster = *saved;
+  if (saved && saved->generation > config.cluster.generation) config.cluster.Adopt(*saved);
   config.id = TRY(file.Node(root, "id", config.cluster.nodes.size()));
   return config;
 }

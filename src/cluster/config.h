@@ -11,7 +11,7 @@
 
 #include "base/error.h"
 #include "base/ids.h"
-#include "etcd/member_address.h"
+#include "etcd/site_etcd.h"
 #include "net/credentials.h"
 #include "net/host_port.h"
 
@@ -45,21 +45,28 @@ struct Retention {
 
 // cluster.toml: the same for every node and client. Once it has been changed on a running cluster, etcd has the latest.
 struct ClusterConfig {
-  std::vector<HostPort> nodes;  // By id. Nodes with equal `host`s are taken to fail together.
-  std::vector<etcd::MemberAddress> etcd;
-  std::chrono::seconds lease{5};  // How long a silent node counts as live.
+  std::vector<HostPort> nodes;            // By id. Nodes with equal `host`s are taken to fail together.
+  std::vector<etcd::MemberAddress> etcd;  // Empty if there is a `site_etcd`.
+  std::chrono::seconds lease{5};          // How long a silent node counts as live.
   std::map<NodeId, NodeState> inactive;
   Retention retention;
   std::uint64_t generation = 0;  // How often it has been changed.
+  // Each folder goes by its own file for this, and it is never sent: it must be possible to change it when etcd has
+  // moved.
+  std::optional<etcd::SiteEtcd> site_etcd;
   TINE_FIELDS(nodes, etcd, lease, inactive, retention, generation)
   bool Valid() const;
   bool operator==(const ClusterConfig&) const = default;
 
   static Result<ClusterConfig> Load(const std::filesystem::path& file);
   std::string ToToml() const;
+  // Becomes `later`, but keeps its `site_etcd`.
+  void Adopt(ClusterConfig later);
 
   // Which member of etcd the node runs, if any.
   std::optional<std::size_t> EtcdPosition(NodeId node) const;
+  // Whether it is one of the few nodes that keep the roster of live nodes.
+  bool PublishesRoster(NodeId node) const;
   const HostPort& address(NodeId node) const { return nodes[std::to_underlying(node)]; }
   NodeState state(NodeId node) const { return inactive.contains(node) ? inactive.at(node) : NodeState::kActive; }
   std::vector<NodeId> NodesIn(NodeState state) const;

@@ -43,7 +43,7 @@ Result<> CheckPortsAreFree(const ClusterConfig& cluster) {
 }
 
 // With an address of its own, a cluster loses no port to another, even if both start at once or it is down for a while.
-Result<ClusterConfig> PlanOnLoopback(unsigned nodes) {
+Result<ClusterConfig> PlanOnLoopback(unsigned nodes, const std::optional<etcd::SiteEtcd>& site_etcd) {
   std::random_device entropy;
   for (int attempt = 1;; ++attempt) {
     const std::string host = RandomLoopbackHost();
@@ -51,11 +51,19 @@ Result<ClusterConfig> PlanOnLoopback(unsigned nodes) {
     std::vector<HostPort> addresses;
     addresses.reserve(nodes);
     for (unsigned i = 0; i < nodes; ++i) addresses.push_back({host, static_cast<std::uint16_t>(first_port + i)});
-    ClusterConfig cluster = TRY(PlanCluster(std::move(addresses)));
+    ClusterConfig cluster = TRY(PlanCluster(std::move(addresses), site_etcd));
     const Result<> free = CheckPortsAreFree(cluster);
     if (free) return cluster;
     if (attempt == kPlacementAttempts) return std::unexpected(free.error());
   }
+}
+
+// Otherwise the nodes would start, and wait for it in vain.
+Result<> CheckReaches(const etcd::SiteEtcd& site) {
+  const std::vector<Result<>> probes = site.Probe();
+  if (std::ranges::any_of(probes, [](const Result<>& probe) { return probe.has_value(); })) return {};
+  return Fail(ErrorKind::kUnavailable, "cannot use etcd at {}: {}; check its endpoints and TLS files",
+              site.Urls().front(), probes.front().error().message);
 }
 
 Result<> Create(const ClusterFolder& folder, const LocalClusterOptions& options) {
@@ -63,7 +71,8 @@ Result<> Create(const ClusterFolder& folder, const LocalClusterOptions& options)
     return Fail(ErrorKind::kBadInput, "a local cluster has from 1 to {} nodes", kMaxLocalNodes);
   }
   const NodeResources each = TRY(options.resources.OnThisHost(*options.nodes));
-  return folder.Create(TRY(PlanOnLoopback(*options.nodes)), each);
+  if (options.site_etcd) TRY(CheckReaches(*options.site_etcd));
+  return folder.Create(TRY(PlanOnLoopback(*options.nodes, options.site_etcd)), each);
 }
 
 std::vector<NodeId> EtcdNodes(const ClusterConfig& cluster) {
@@ -133,6 +142,7 @@ class Launcher {
 
  private:
   bool MostOfEtcdIsRunning() const {
+    if (client_.cluster.site_etcd) return true;  // For all that we know.
     const auto running = [&](const etcd::MemberAddress& member) {
       return FindNodeProcess(folder_, member.node).value_or(NodeProcess()).state == NodeProcess::State::kRunning;
     };
@@ -198,6 +208,12 @@ Result<> StartLocalCluster(const fs::path& path, const LocalClusterOptions& opti
     return Fail(ErrorKind::kBadInput, "the cluster in {0} has {1} nodes; use --nodes {1}, or another folder",
                 path.string(), nodes);
   }
+  const std::optional<etcd::SiteEtcd>& site = client.cluster.site_etcd;
+  if (options.site_etcd && (!site || site->Urls() != options.site_etcd->Urls())) {
+    return Fail(ErrorKind::kBadInput, "the cluster in {} has another etcd; leave out --etcd, or use another folder",
+                path.string());
+  }
+  if (site) TRY(CheckReaches(*site));
   Launcher launcher(folder, client, options);
   const Result<> started = StartAll(launcher, client.cluster);
   if (!started) launcher.KillStarted();

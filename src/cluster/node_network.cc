@@ -47,29 +47,40 @@ Result<std::unique_ptr<NodeNetwork>> NodeNetwork::Open(const NodeConfig& config)
   options.max_queued_bytes_per_connection = std::min(options.max_queued_bytes_per_connection, config.memory_bytes / 8);
   options.max_queued_bytes = std::min(options.max_queued_bytes, config.memory_bytes / 4);
   network->transport_ = TRY(TlsTransport::Open(std::move(options), credentials));
-  network->client_ = std::make_unique<etcd::Client>(cluster.etcd, credentials, cluster.lease, cluster.nodes.size(),
-                                                    std::bind_front(&NodeNetwork::OnDisagreement, network.get()));
-  network->store_ = std::make_unique<etcd::SealedStore>(*network->client_);
+  network->Connect(cluster);
   network->transport_->Listen(Channel::kEtcd, [self = network.get()](NodeId from, const Bytes& message) {
     const std::shared_ptr<etcd::Member> member = self->member();
     if (member) message.empty() ? member->AuditSoon() : member->OnMessage(from, message);
   });
   network->membership_ = std::make_unique<etcd::Membership>(
-      *network->store_, etcd::MembershipOptions{config.id, cluster.lease, cluster.EtcdPosition(config.id).has_value()});
+      *network->store_, etcd::MembershipOptions{config.id, cluster.lease, cluster.PublishesRoster(config.id)});
   network->membership_->OnConfig(std::bind_front(&NodeNetwork::OnConfig, network.get()));
   network->transport_->SetNodes(cluster.nodes, Removed(cluster));
   TRY(network->TakeSeat(cluster));
   return network;
 }
 
-// An empty message asks a member to audit itself.
-void NodeNetwork::OnDisagreement(NodeId member) {
-  spdlog::warn("the member of etcd on {} and another contradict each other", ToString(member));
-  transport_->Send(member, Channel::kEtcd, {});
+void NodeNetwork::Connect(const ClusterConfig& cluster) {
+  if (const std::optional<etcd::SiteEtcd>& site = cluster.site_etcd) {
+    const auto complain = [urls = site->Urls()](NodeId member) {
+      spdlog::error("etcd's member at {} and another contradict each other; have the damaged one replaced",
+                    urls.at(std::to_underlying(member)));
+    };
+    client_ = std::make_unique<etcd::Client>(*site, config_.id, cluster.lease, cluster.nodes.size(), complain);
+  } else {
+    const auto ask_for_audit = [this](NodeId member) {
+      spdlog::warn("the member of etcd on {} and another contradict each other", ToString(member));
+      transport_->Send(member, Channel::kEtcd, {});  // That is what an empty message means.
+    };
+    client_ =
+        std::make_unique<etcd::Client>(cluster.etcd, credentials_, cluster.lease, cluster.nodes.size(), ask_for_audit);
+  }
+  store_ = std::make_unique<etcd::SealedStore>(*client_, cluster.site_etcd ? cluster.site_etcd->prefix : "");
 }
 
 void NodeNetwork::OnConfig(std::string_view value) {
-  const std::optional<ClusterConfig> cluster = ConfigTable::Parse(value);
+  std::optional<ClusterConfig> cluster = ConfigTable::Parse(value);
+  if (cluster) cluster->site_etcd = config_.cluster.site_etcd;
   const std::uint64_t generation = cluster ? cluster->generation : 0;
   // etcd has been founded afresh, or restored from a member that lagged.
   if (generation < config_.cluster.generation) std::ignore = ConfigTable(*store_, {}).Write(config_.cluster);
@@ -86,9 +97,9 @@ Result<> NodeNetwork::Apply(const ClusterConfig& cluster) {
   const Result<> saved = WriteSyncedFile(config_.data_dir / kClusterFile, cluster.ToToml());
   if (!saved) spdlog::warn("cannot save the cluster's configuration: {}", saved.error().message);
   transport_->SetNodes(cluster.nodes, Removed(cluster));
-  client_->SetMembers(cluster.etcd);
+  if (!cluster.site_etcd) client_->SetMembers(cluster.etcd);
   const std::optional<std::size_t> position = cluster.EtcdPosition(config_.id);
-  membership_->SetPublishing(position.has_value());
+  membership_->SetPublishing(cluster.PublishesRoster(config_.id));
   if (member_ && position == config_.cluster.EtcdPosition(config_.id)) {
     if (cluster.etcd != config_.cluster.etcd) member_->Reseat(cluster.etcd);
     return {};

@@ -45,7 +45,7 @@ class NodeNetwork {
 
  private:
   NodeNetwork(NodeConfig config, Credentials credentials);
-  void OnDisagreement(NodeId member);
+  void Connect(const ClusterConfig& cluster);
   void OnConfig(std::string_view value);
   Result<> Apply(const ClusterConfig& cluster);
   Result<> TakeSeat(const ClusterConfig& cluster);

@@ -12,6 +12,7 @@ constexpr std::size_t kNodesPerLeaseSecond = 50;  // Beyond that, so that etcd's
 constexpr std::size_t kFewestToAcknowledge = 3;
 
 std::size_t SeatsFor(const ClusterConfig& cluster) {
+  if (cluster.site_etcd) return 0;
   const std::size_t active = cluster.NodesIn(NodeState::kActive).size();
   return active >= 5 ? 5 : active >= 3 ? 3 : 1;
 }
@@ -41,14 +42,14 @@ Result<etcd::MemberAddress> NewSeat(const ClusterConfig& cluster, std::vector<No
 
 }  // namespace
 
-Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes) {
+Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes, std::optional<etcd::SiteEtcd> site_etcd) {
   std::set<HostPort> taken;
   for (const HostPort& node : nodes) {
     if (taken.insert(node).second) continue;
     return Fail(ErrorKind::kBadInput, "{} is listed twice; give each node of a host a port of its own",
                 node.ToString());
   }
-  ClusterConfig cluster{.nodes = std::move(nodes)};
+  ClusterConfig cluster{.nodes = std::move(nodes), .site_etcd = std::move(site_etcd)};
   if (cluster.nodes.size() > kLargeCluster) {
     cluster.lease = std::max(kLeaseInLargeCluster, std::chrono::seconds(cluster.nodes.size() / kNodesPerLeaseSecond));
   }

@@ -9,8 +9,9 @@
 namespace tine {
 
 // etcd has five members from five active nodes up, three for three or four, and otherwise one. They go on different
-// hosts where there are enough, at the first ports above their nodes' that the cluster leaves free.
-Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes);
+// hosts where there are enough, at the first ports above their nodes' that the cluster leaves free. With a
+// `site_etcd` it has none.
+Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes, std::optional<etcd::SiteEtcd> site_etcd = {});
 
 // Every port of the cluster's nodes and of its etcd.
 std::set<HostPort> AddressesOf(const ClusterConfig& cluster);

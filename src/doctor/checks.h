@@ -28,6 +28,7 @@ struct Needs {
   std::uint64_t memory_bytes = 0;
   std::filesystem::path data_dir;  // It need not exist yet.
   bool in_cluster = false;
+  bool uses_site_etcd = false;
 };
 
 Findings CheckKernel();
@@ -35,7 +36,7 @@ Findings CheckKernel();
 Findings CheckLimits(const Needs& needs);
 Findings CheckDisk(const Needs& needs);
 Findings CheckTools(const Needs& needs);
-// Its credentials and its ports.
+// Its credentials, its ports, and the site's etcd if it uses that.
 Findings CheckNodeSetup(const NodeConfig& config);
 
 }  // namespace tine::doctor

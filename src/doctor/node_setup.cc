@@ -44,8 +44,30 @@ Finding CheckPorts(const NodeConfig& config) {
   return {"ports", kOk, fmt::format("{} free on {}", fmt::join(ports, ", "), config.listen.host)};
 }
 
+Finding CheckSiteEtcd(const etcd::SiteEtcd& site) {
+  const std::vector<std::string> urls = site.Urls();
+  std::vector<std::string> problems;
+  for (std::size_t i = 0; const Result<>& probe : site.Probe()) {
+    if (!probe) problems.push_back(fmt::format("{}: {}", urls[i], probe.error().message));
+    ++i;
+  }
+  if (!problems.empty()) {
+    return {"etcd", problems.size() == urls.size() ? kFailed : kWarning, fmt::to_string(fmt::join(problems, "; ")),
+            "start it, or correct [site_etcd] in cluster.toml"};
+  }
+  if (urls.size() == 1) {
+    return {"etcd", kWarning, "the site's answers, but with one endpoint no second member can confirm what it says",
+            "list each of its members under [site_etcd] in cluster.toml"};
+  }
+  return {"etcd", kOk, fmt::format("the site's answers at all {} endpoints", urls.size())};
+}
+
 }  // namespace
 
-Findings CheckNodeSetup(const NodeConfig& config) { return {CheckCredentials(config), CheckPorts(config)}; }
+Findings CheckNodeSetup(const NodeConfig& config) {
+  Findings findings = {CheckCredentials(config), CheckPorts(config)};
+  if (config.cluster.site_etcd) findings.push_back(CheckSiteEtcd(*config.cluster.site_etcd));
+  return findings;
+}
 
 }  // namespace tine::doctor

@@ -23,10 +23,11 @@ Finding CheckTool(const std::string& name, const std::string& package, Finding::
 }  // namespace
 
 Findings CheckTools(const Needs& needs) {
+  const Finding gdb = CheckTool("gdb", "gdb", kWarning, "`tine debug`");
+  if (needs.uses_site_etcd) return {CheckCompiler(), gdb};
   const Finding::Verdict without_etcd = needs.in_cluster ? kFailed : kWarning;
   return {CheckCompiler(), CheckTool("etcd", "etcd-server", without_etcd, "a cluster"),
-          CheckTool("etcdctl", "etcd-client", without_etcd, "rebuilding a cluster's etcd"),
-          CheckTool("gdb", "gdb", kWarning, "`tine debug`")};
+          CheckTool("etcdctl", "etcd-client", without_etcd, "rebuilding a cluster's etcd"), gdb};
 }
 
 }  // namespace tine::doctor

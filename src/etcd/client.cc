@@ -24,6 +24,13 @@ Client::Client(const std::vector<MemberAddress>& members, const Credentials& cre
       gateway_(std::make_unique<Gateway>(members, FirstMember(members, self_), credentials, nodes)),
       check_(std::make_unique<CrossCheck>(*gateway_, std::move(on_disagreement))) {}
 
+Client::Client(const SiteEtcd& site, NodeId self, std::chrono::seconds lease, std::size_t nodes,
+               std::function<void(NodeId)> on_disagreement)
+    : self_(self),
+      renewal_patience_(std::chrono::milliseconds(lease) / 4),
+      gateway_(std::make_unique<Gateway>(site.Members(), std::to_underlying(self), site, nodes)),
+      check_(std::make_unique<CrossCheck>(*gateway_, std::move(on_disagreement))) {}
+
 void Client::SetMembers(const std::vector<MemberAddress>& members) {
   gateway_->SetMembers(members, FirstMember(members, self_));
 }

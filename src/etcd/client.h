@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "etcd/key_value_store.h"
-#include "etcd/member_address.h"
+#include "etcd/site_etcd.h"
 #include "net/credentials.h"
 
 namespace tine::etcd {
@@ -21,6 +21,9 @@ class Client final : public KeyValueStore {
   // can try three before a `lease` runs out. `on_disagreement` is told of each member that another contradicts.
   Client(const std::vector<MemberAddress>& members, const Credentials& credentials, std::chrono::seconds lease,
          std::size_t nodes = 1, std::function<void(NodeId)> on_disagreement = {});
+  // The same for a site's etcd, whose members `on_disagreement` names by their places among its endpoints.
+  Client(const SiteEtcd& site, NodeId self, std::chrono::seconds lease, std::size_t nodes,
+         std::function<void(NodeId)> on_disagreement);
   ~Client() override;
 
   Result<Outcome> Commit(const Transaction& transaction) override;

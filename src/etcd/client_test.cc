@@ -5,6 +5,7 @@
 #include "etcd/gateway.h"
 #include "etcd/gateway_json.h"
 #include "etcd/test_etcd.h"
+#include "net/blocking_stream.h"
 
 namespace tine::etcd {
 namespace {

@@ -29,10 +29,8 @@ std::vector<MemberAddress> Shuffled(std::vector<MemberAddress> members, std::siz
 
 }  // namespace
 
-Gateway::Gateway(std::vector<MemberAddress> members, std::size_t first, Credentials credentials, std::size_t clients)
-    : credentials_(std::move(credentials)),
-      clients_(static_cast<int>(clients)),
-      members_(Shuffled(std::move(members), first)) {}
+Gateway::Gateway(std::vector<MemberAddress> members, std::size_t first, Access access, std::size_t clients)
+    : access_(std::move(access)), clients_(static_cast<int>(clients)), members_(Shuffled(std::move(members), first)) {}
 
 void Gateway::SetMembers(std::vector<MemberAddress> members, std::size_t first) {
   const std::lock_guard lock(mutex_);
@@ -115,7 +113,7 @@ Result<Gateway::Line> Gateway::Open(const std::stop_token& stop, milliseconds pa
   const Deadline not_before = next_dial_;
   lock.unlock();
   if (!PauseUntil(not_before, stop)) return Fail(ErrorKind::kCancelled, "the node is stopping");
-  auto connection = GatewayConnection::Open(member, credentials_, patience, stop);
+  auto connection = GatewayConnection::Open(member, access_, patience, stop);
   if (!connection && !stop.stop_requested()) Abandon(line.member);
   line.connection = TRY(std::move(connection));
   return line;

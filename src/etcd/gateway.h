@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "etcd/gateway_connection.h"
+#include "net/deadline.h"
 
 namespace tine::etcd {
 
@@ -37,7 +38,7 @@ class Gateway {
 
   // Begins with members[first], counted round. The order of the rest is random, so that a failed member's clients
   // spread over the others. `clients`: how many use these members.
-  Gateway(std::vector<MemberAddress> members, std::size_t first, Credentials credentials, std::size_t clients = 1);
+  Gateway(std::vector<MemberAddress> members, std::size_t first, Access access, std::size_t clients = 1);
 
   // As in the constructor. Calls that are under way go on.
   void SetMembers(std::vector<MemberAddress> members, std::size_t first);
@@ -58,6 +59,7 @@ class Gateway {
   // etcd would never catch up with the handshakes of clients that keep giving up on it.
   void Abandon(NodeId member);
   std::vector<NodeId> members();
+  bool is_sites() const { return std::holds_alternative<SiteEtcd>(access_); }
 
   // Moves the members on these nodes to the back of the line.
   void TryLast(const std::set<NodeId>& nodes);
@@ -73,7 +75,7 @@ class Gateway {
   void Keep(Line line, Deadline::duration took);
   std::chrono::milliseconds FirstPatience();
 
-  const Credentials credentials_;
+  const Access access_;
   const int clients_;
   std::stop_source cancel_;
 

@@ -14,7 +14,8 @@ constexpr std::size_t kReadBytes = 16 << 10;
 
 Result<nlohmann::json> ParseMessage(std::string_view text) {
   nlohmann::json message = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
-  if (!message.is_object()) return Fail(ErrorKind::kUnavailable, "its answer is not JSON");
+  if (!message.is_object())
+    return Fail(ErrorKind::kUnavailable, "its answer is not JSON: {:.80}", text.substr(0, text.find('\n')));
   return message;
 }
 
@@ -31,15 +32,14 @@ struct GatewayConnection::Response {
   std::string unparsed;
 };
 
-GatewayConnection::GatewayConnection(std::unique_ptr<BlockingStream> stream) : stream_(std::move(stream)) {}
+GatewayConnection::GatewayConnection(std::unique_ptr<MemberStream> stream) : stream_(std::move(stream)) {}
 GatewayConnection::~GatewayConnection() = default;
 
-Result<std::unique_ptr<GatewayConnection>> GatewayConnection::Open(const MemberAddress& member,
-                                                                   const Credentials& credentials,
+Result<std::unique_ptr<GatewayConnection>> GatewayConnection::Open(const MemberAddress& member, const Access& access,
                                                                    std::chrono::milliseconds patience,
                                                                    const std::stop_token& stop) {
-  std::unique_ptr<BlockingStream> stream = TRY(BlockingStream::Dial(member.node, member.client, credentials));
-  stream->Limit(Deadline::max(), patience);
+  std::unique_ptr<MemberStream> stream = TRY(MemberStream::Dial(member, access));
+  stream->Limit(patience);
   {
     const std::stop_callback interrupt(stop, [&] { stream->Interrupt(); });
     TRY(stream->Handshake());
@@ -58,7 +58,7 @@ Result<nlohmann::json> GatewayConnection::Call(std::string_view method, const nl
 Result<> GatewayConnection::Begin(std::string_view method, const nlohmann::json& request,
                                   std::chrono::milliseconds patience) {
   response_ = std::make_unique<Response>();
-  stream_->Limit(Deadline::max(), patience);
+  stream_->Limit(patience);
   const std::string body = request.dump();
   // With `hasleader`, a member that is cut off says so at once, and ends its streams.
   TRY(stream_->Write(AsBytes(

@@ -4,8 +4,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <stop_token>
 
-#include "etcd/member_address.h"
-#include "net/blocking_stream.h"
+#include "etcd/member_stream.h"
 
 namespace tine::etcd {
 
@@ -13,10 +12,10 @@ namespace tine::etcd {
 class GatewayConnection {
  public:
   // Here and below, a call fails when the member has been silent for `patience`, or when `stop` is requested.
-  static Result<std::unique_ptr<GatewayConnection>> Open(const MemberAddress& member, const Credentials& credentials,
+  static Result<std::unique_ptr<GatewayConnection>> Open(const MemberAddress& member, const Access& access,
                                                          std::chrono::milliseconds patience,
                                                          const std::stop_token& stop);
-  explicit GatewayConnection(std::unique_ptr<BlockingStream> stream);
+  explicit GatewayConnection(std::unique_ptr<MemberStream> stream);
   ~GatewayConnection();
 
   // Returns the answer, which may be etcd's report of an error.
@@ -35,7 +34,7 @@ class GatewayConnection {
 
   Result<> ReadMore();
 
-  std::unique_ptr<BlockingStream> stream_;
+  std::unique_ptr<MemberStream> stream_;
   std::unique_ptr<Response> response_;
 };
 

@@ -50,7 +50,7 @@ using Operation = std::variant<Get, Put, Delete>;
 
 // Atomic and linearizable. It may write a key only once, and each list holds at most kMaxOperations.
 struct Transaction {
-  static constexpr std::size_t kMaxOperations = 1024;
+  static constexpr std::size_t kMaxOperations = 128;  // etcd's default, which a site's may have.
 
   std::vector<Unchanged> conditions;
   std::vector<Operation> then;

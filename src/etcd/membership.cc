@@ -73,14 +73,31 @@ std::optional<Registration> Membership::registration() const {
 
 void Membership::StayRegistered(const std::stop_token& stop) {
   bool was_fine = true;
+  Deadline next_check = After(2 * options_.lease);  // Seldom, since a slow read holds up the next renewal.
   for (Deadline next; PauseUntil(next, stop);) {
     const Deadline began = std::chrono::steady_clock::now();
     const Result<> fine = RegisterOrRenew();
+    if (const std::optional<Registration> current = registration(); fine && current && Passed(next_check)) {
+      next_check = After(2 * options_.lease);
+      if (IsRegistrationDamaged(*current)) {
+        const std::lock_guard lock(mutex_);
+        registration_.reset();
+      }
+    }
     next = began + (fine ? std::chrono::milliseconds(options_.lease) / kRenewalsPerLease : kRetryInterval);
     if (std::exchange(was_fine, fine.has_value()) && !fine && fine.error().kind != ErrorKind::kCancelled) {
       spdlog::warn("cannot stay registered: {}", fine.error().message);
     }
   }
+}
+
+// etcd is asked only if the roster lacks us, so that a large idle cluster reads nothing.
+bool Membership::IsRegistrationDamaged(const Registration& current) {
+  const LiveNodes roster = live();
+  if (const auto own = roster.find(options_.self); own != roster.end() && own->second == current.incarnation)
+    return false;
+  const Result<std::optional<Entry>> found = store_.Read(RegistrationKey(options_.self));
+  return found && (!*found || (*found)->damaged);
 }
 
 Result<> Membership::RegisterOrRenew() {

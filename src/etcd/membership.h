@@ -64,6 +64,7 @@ class Membership {
  private:
   void StayRegistered(const std::stop_token& stop);
   Result<> RegisterOrRenew();
+  bool IsRegistrationDamaged(const Registration& current);
   void OnRoster(const Changes& changes);
   void NoteHealthReports(const Changes& changes);
 

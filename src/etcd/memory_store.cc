@@ -27,6 +27,10 @@ Changes Difference(const std::vector<Entry>& before, const std::vector<Entry>& a
 Result<Outcome> MemoryStore::Commit(const Transaction& transaction) {
   const std::lock_guard lock(mutex_);
   TRY(CheckLocked(LeaseId::kNone));
+  if (std::max({transaction.conditions.size(), transaction.then.size(), transaction.otherwise.size()}) >
+      Transaction::kMaxOperations) {
+    return Fail(ErrorKind::kBadInput, "too many operations in one transaction");
+  }
   Outcome outcome{.revision = revision_};
   outcome.succeeded = std::ranges::all_of(transaction.conditions, [&](const Unchanged& condition) {
     const auto found = keys_.find(condition.key);

@@ -10,6 +10,9 @@ namespace tine::etcd {
 namespace {
 
 constexpr std::chrono::milliseconds kRetryInterval{100};
+// A site's etcd speaks on a quiet watch only every ten minutes, by default. If its member fails, the renewals of the
+// lease find that out, and the gateway gives up on it.
+constexpr std::chrono::seconds kSitePatience = std::chrono::minutes(12);
 
 }  // namespace
 
@@ -44,7 +47,8 @@ Result<> PrefixWatch::Follow(const std::stop_token& stop) {
   Json request = KeyRange(prefix_, true);
   request["start_revision"] = position_->revision + 1;
   request["progress_notify"] = true;
-  TRY(line.connection->Begin("watch", {{"create_request", request}}, 3 * kWatchProgressInterval));
+  TRY(line.connection->Begin("watch", {{"create_request", request}},
+                             gateway_.is_sites() ? kSitePatience : 3 * kWatchProgressInterval));
 
   while (true) {
     const Result<Json> message = line.connection->Next(stopped.token());

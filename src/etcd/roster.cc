@@ -37,7 +37,8 @@ void RosterPublisher::OnChanges(const Changes& changes) {
     if (const auto node = NodeOf(key)) registered_.erase(*node);
   }
   for (const Entry& entry : changes.written) {
-    if (const auto node = NodeOf(entry.key)) registered_[*node] = Incarnation{entry.modified};
+    // A damaged registration may name the wrong node. Its own node misses itself, and registers again.
+    if (const auto node = NodeOf(entry.key); node && !entry.damaged) registered_[*node] = Incarnation{entry.modified};
     if (entry.key != kRosterKey) continue;
     published_ = DecodeRoster(entry.value);
     published_at_ = entry.modified;
@@ -54,11 +55,14 @@ void RosterPublisher::Publish(const std::stop_token& stop) {
       continue;
     }
     const Transaction update{{{kRosterKey, published_at_}},
-                             {Put{kRosterKey, std::string(AsText(Encode(kRosterVersion, registered_)))}}};
+                             {Put{kRosterKey, std::string(AsText(Encode(kRosterVersion, registered_)))}},
+                             {Get{kRosterKey}}};
     not_before_ = After(kRetryInterval);  // Whoever wins, the watch brings the outcome, and a new time.
     lock.unlock();
-    std::ignore = store_.Commit(update);
+    const std::vector<Entry> found = store_.Commit(update).value_or(Outcome()).entries;
     lock.lock();
+    // If its key is damaged, the watch did not recognize it.
+    if (!found.empty() && found[0].damaged) published_at_ = std::max(published_at_, found[0].modified);
   }
 }
 

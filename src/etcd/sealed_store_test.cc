@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "etcd/memory_store.h"
+#include "etcd/roster.h"
 #include "etcd/test_etcd.h"
 
 namespace tine::etcd {
@@ -35,6 +36,23 @@ TEST(SealedStore, ClustersWithDifferentPrefixesSeeNothingOfEachOther) {
   Must(ours.Commit({.then = {Delete{"", true}}}));
   EXPECT_TRUE(mirror.Becomes({}));
   EXPECT_THAT(Must(theirs.List("")).entries, testing::SizeIs(2));
+}
+
+TEST(SealedStore, ADamagedRegistrationOrRosterIsWrittenAgain) {
+  MemoryStore raw;
+  SealedStore store(raw);
+  Membership membership(store, {NodeId{3}, std::chrono::seconds(1), /*publishes_roster=*/true});
+  membership.Start();
+  const auto is_sound = [&](const std::string& key) {
+    const std::optional<Entry> found = Must(store.Read(key));
+    return found && !found->damaged;
+  };
+  const auto is_live = [&] { return membership.live().contains(NodeId{3}); };
+  for (const std::string& key : {RegistrationKey(NodeId{3}), std::string(kRosterKey)}) {
+    ASSERT_TRUE(Eventually(is_live));
+    PutSurely(raw, key, "not what was written");
+    EXPECT_TRUE(Eventually([&] { return is_sound(key) && is_live(); })) << key;
+  }
 }
 
 }  // namespace

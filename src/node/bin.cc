@@ -8,8 +8,6 @@
 namespace tine {
 namespace {
 
-constexpr std::size_t kRunsPerWrite = 128;
-
 std::uint64_t BytesOf(const RunEntry& entry) {
   std::uint64_t bytes = 0;
   for (const Part& part : entry.parts) bytes += part.bytes();
@@ -136,7 +134,7 @@ Result<std::set<RunId>> Bin::Rewrite(std::span<const StoredEntry> runs, const st
     ++next.entry.version;
     change(next.entry);
     const std::size_t bytes = EncodeEntry(next.entry).size();
-    if (batch.size() == kRunsPerWrite || batch_bytes + bytes > RunTable::kMaxEntryBytes) {
+    if (batch_bytes + bytes > RunTable::kMaxEntryBytes) {
       written.merge(TRY(table_.Replace(std::exchange(batch, {}))));
       batch_bytes = 0;
     }

@@ -1,11 +1,16 @@
-"""Looking into a cluster's etcd, and damaging it."""
+"""Looking into a cluster's etcd, and damaging it; and an etcd such as a site might run."""
 
 import base64
 import contextlib
 import http.client
 import json
+import random
+import shutil
 import ssl
+import subprocess
 import tomllib
+
+from harness.processes import wait_until
 
 
 class Member:
@@ -47,3 +52,57 @@ class Member:
 
 def key_of(run):
     return f"/tine/runs/{int(run, 16) % 8}/{run}".encode()
+
+
+class SiteEtcd:
+    """Members with etcd's default settings, on an address of their own. `flags` tells `tine cluster` of them."""
+
+    def __init__(self, folder, members=1, tls=False):
+        self._folder, self._processes = folder, {}
+        folder.mkdir()
+        self._host = "127.{}.{}.{}".format(*(random.SystemRandom().randint(1, 254) for _ in range(3)))
+        self.urls = [f"{'https' if tls else 'http'}://{self._host}:{21000 + i}" for i in range(members)]
+        self._peers = [f"http://{self._host}:{22000 + i}" for i in range(members)]
+        self._tls_files = {}
+        if tls:
+            self._tls_files = {"cacert": folder / "ca.pem", "cert": folder / "client.pem", "key": folder / "client.key"}
+            self._certify("ca")
+            for name in "server", "client":
+                self._certify(name, "-CA", "ca.pem", "-CAkey", "ca.key", "-addext", f"subjectAltName=IP:{self._host}")
+        self.flags = ["--etcd", ",".join(self.urls), *(f"--etcd-{name}={file}" for name, file in self._tls_files.items())]
+
+    def __enter__(self):
+        self.start()
+        return self
+
+    def __exit__(self, *_):
+        for member in list(self._processes):
+            self.kill(member)
+        shutil.rmtree(self._folder)
+
+    def start(self):
+        """Those that are not running."""
+        founders = ",".join(f"m{i}={peer}" for i, peer in enumerate(self._peers))
+        tls = "--cert-file server.pem --key-file server.key --trusted-ca-file ca.pem --client-cert-auth"
+        for i in set(range(len(self.urls))) - set(self._processes):
+            flags = f"""--name m{i} --listen-client-urls {self.urls[i]} --advertise-client-urls {self.urls[i]}
+                --listen-peer-urls {self._peers[i]} --initial-advertise-peer-urls {self._peers[i]}
+                --initial-cluster {founders} {tls if self._tls_files else ""}"""
+            with open(self._folder / f"m{i}.log", "a") as log:
+                self._processes[i] = subprocess.Popen(["etcd", *flags.split()], cwd=self._folder, stdout=log, stderr=log)
+        wait_until(lambda: self._control("endpoint", "health").returncode == 0, "the site's etcd is up")
+
+    def kill(self, member):
+        self._processes[member].kill()
+        self._processes.pop(member).wait()
+
+    def keys(self):
+        return self._control("get", "", "--prefix", "--keys-only").stdout.split()
+
+    def _control(self, *words):
+        files = (f"--{name}={file}" for name, file in self._tls_files.items())
+        return subprocess.run(["etcdctl", "--endpoints", ",".join(self.urls), *files, *words], capture_output=True, text=True)
+
+    def _certify(self, name, *flags):
+        command = f"openssl req -x509 -newkey rsa:2048 -nodes -subj /O={name} -keyout {name}.key -out {name}.pem"
+        subprocess.run([*command.split(), *flags], cwd=self._folder, check=True, capture_output=True)

@@ -1,0 +1,94 @@
+"""A cluster can use an etcd that the site already runs, and share it with another."""
+
+import json
+import re
+
+import pytest
+
+from harness.build import REPO
+from harness.etcd import SiteEtcd
+from harness.processes import descendants, wait_until
+
+
+@pytest.fixture
+def job(compile_program, tmp_path):
+    (tmp_path / "data").write_bytes(bytes(range(256)) * 1000)
+    return "--input", f"data={tmp_path / 'data'}", compile_program(REPO / "tests/faults/checksum.cc")
+
+
+def runs(cluster):
+    return {entry["run"] for entry in json.loads(cluster.check("ls", "--json"))}
+
+
+def doctor(tine, cluster_dir):
+    findings = json.loads(tine("doctor", "--json", "--config", cluster_dir / "nodes/n0/node.toml").stdout)
+    (finding,) = (finding for finding in findings if finding["check"].startswith("etcd"))
+    return "{verdict}: {found}".format(**finding)
+
+
+def test_two_clusters_share_one_and_see_nothing_of_each_other(start_cluster, job, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        ours, theirs = (start_cluster(3, "--slots", 1, *site.flags, "--etcd-prefix", "/farm") for _ in range(2))
+        first, second = ours.run(*job), theirs.run(*job)
+        assert first.result["acknowledged"] and second.result["acknowledged"]
+        assert (runs(ours), runs(theirs)) == ({first.result["run"]}, {second.result["run"]})
+        assert all(key.startswith("/farm/") for key in site.keys())
+        for node in ours.nodes():
+            assert not node["etcd"] and not any("etcd" in open(f"/proc/{pid}/comm").read() for pid in descendants(node["pid"]))
+
+        theirs.down()
+        site.kill(0)
+        assert ours.wait(first.result["run"]).answer == first.answer
+        assert re.search(rf"{site.urls[0]}: from here, .*refused", ours.check("cluster", "status"))
+        assert theirs("cluster", "up").code == 4
+        site.start()
+        assert ours.run(*job).result["acknowledged"]
+        assert runs(theirs.up(3)) == {second.result["run"]}
+
+
+def test_nodes_come_and_go_and_a_member_dies_under_mutual_tls(start_cluster, job, tine, tmp_path):
+    with SiteEtcd(tmp_path / "etcd", members=3, tls=True) as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        before = cluster.run(*job)
+        assert doctor(tine, cluster.dir).startswith("ok")
+        site.kill(0)
+        assert doctor(tine, cluster.dir).startswith(f"warning: {site.urls[0]}")
+        status = json.loads(cluster.check("cluster", "status", "--json"))["site_etcd"]
+        assert [endpoint["problem"] is None for endpoint in status["endpoints"]] == [False, True, True]
+
+        assert cluster.check("cluster", "add", "--nodes", 3).split() == ["n3", "n4", "n5"]
+        cluster.check("cluster", "drain", "--node", "n0")
+        cluster.check("cluster", "remove", "--node", "n0,n1,n2")
+        assert [(node["id"], node["etcd"]) for node in cluster.nodes()] == [("n3", False), ("n4", False), ("n5", False)]
+        assert cluster.run(*job).result["acknowledged"]
+
+        # The site retires that member. Each file says where etcd is, whatever etcd itself has.
+        cluster.down()
+        for file in cluster.dir.glob("**/cluster.toml"):
+            if file.parent.name != "data":
+                file.write_text(re.sub(rf"['\"]{site.urls[0]}['\"],", "", file.read_text()))
+        cluster.up(3)
+        cluster.check("cluster", "retain", "--bin-days", 1)
+        wait_until(lambda: site.urls[0] not in (cluster.dir / "nodes/n3/data/cluster.toml").read_text(), "n3 has saved it")
+        after = cluster.wait(before.result["run"])
+        assert after.answer == before.answer and after.result["acknowledged"]
+
+
+def test_a_wrong_setting_is_named(tine, tmp_path):
+    with SiteEtcd(tmp_path / "etcd", tls=True) as site:
+        endpoints, (cacert, cert, key) = site.flags[:2], site.flags[2:]
+        for number, (flags, words) in enumerate(
+            [
+                ([*endpoints, cert, key], "its certificate is not trusted"),
+                ([*endpoints, cacert], "TLS failed|closed"),
+                ([*endpoints, cacert, cert, "--etcd-key=/nowhere"], "cannot use /nowhere"),
+                (["--etcd", site.urls[0].replace("https", "http")], ""),
+            ]
+        ):
+            farm = tmp_path / f"farm{number}"
+            refused = tine("cluster", "up", "--cluster", farm, "--nodes", 1, *flags)
+            assert refused.code == 4 and re.search(f"cannot use etcd at .*({words})", refused.stderr), refused
+        tine.check("cluster", "init", "--cluster", tmp_path / "farm", "--hosts", "127.0.0.1", *endpoints, cert, key)
+        assert re.match("failed: .*not trusted", doctor(tine, tmp_path / "farm"))
+        for flags in ["--etcd", "h0:2379"], [*endpoints, cert], ["--etcd", "http://h0", cacert], [cacert]:
+            assert tine("cluster", "init", "--cluster", tmp_path / "other", "--hosts", "h0", *flags).code == 2
