@@ -70,7 +70,12 @@ void UserService::Handle(const ClientRequest& client) {
                   [this, user = client.user, connected = client.connected,
                    request = std::move(request)]() mutable -> Result<typename Request::Reply> {
                     if (!connected()) return Fail(ErrorKind::kCancelled, "the client has gone");
-                    return this->Serve(user, std::move(request));
+                    Result<typename Request::Reply> reply = this->Serve(user, std::move(request));
+                    // This node is stopping, perhaps because this very request removed it. The client should ask
+                    // another.
+                    if (!reply && reply.error().kind == ErrorKind::kCancelled)
+                      reply.error().kind = ErrorKind::kUnavailable;
+                    return reply;
                   });
     }
   });
