@@ -6,6 +6,7 @@ copies without them. The aim is at most twice the figures of `dead`.
 """
 
 import argparse
+import collections
 import concurrent.futures
 import datetime
 import itertools
@@ -40,6 +41,8 @@ int main(int, char** argv) {
 SMALL_BYTES = 4096
 RESOURCES = "--slots", 1, "--memory", "512M"
 QUIET_S = 4  # With no repair for this long, it may be over.
+ONSET_S = 10  # The percentile is also given without the jobs that began this soon after the fault.
+Job = collections.namedtuple("Job", "began_s took_s result")
 FAULTS = {
     "dead": lambda cluster, node_id, _: cluster.kill(node_id),
     "hung": lambda cluster, node_id, _: cluster.hang_disk(node_id),
@@ -62,13 +65,17 @@ def parse_options():
     return parser.parse_args()
 
 
+def p99(times):
+    return times[math.ceil(0.99 * len(times)) - 1] if times else float("inf")
+
+
 def time_small_jobs(cluster, program, options):
-    """Each job's time and result. One that fails takes for ever."""
-    end = time.monotonic() + options.seconds
+    """A job that fails takes for ever."""
+    start = time.monotonic()
 
     def client(_):
         jobs = []
-        while (began := time.monotonic()) < end:
+        while (began := time.monotonic()) < start + options.seconds:
             running = cluster.start_run(program, "--", SMALL_BYTES)
             # Popen.wait with a limit polls, which would blur the times.
             with open(os.pidfd_open(running.pid)) as ended:
@@ -76,7 +83,7 @@ def time_small_jobs(cluster, program, options):
             took = time.monotonic() - began
             running.kill()
             outcome = running.wait()
-            jobs.append((took if outcome.code == 0 else float("inf"), outcome.result))
+            jobs.append(Job(began - start, took if outcome.code == 0 else float("inf"), outcome.result))
         return jobs
 
     with concurrent.futures.ThreadPoolExecutor(options.clients) as pool:
@@ -126,13 +133,15 @@ def measure(folder, fault, program, bad, lost, options):
             results = list(pool.map(lambda size: cluster.run(program, "--", size).result, saving))
         FAULTS[fault](cluster, bad, options)
         jobs = time_small_jobs(cluster, program, options)
-        times = sorted(took for took, _ in jobs)
-        results += [result for _, result in jobs if result]
+        times = sorted(job.took_s for job in jobs)
+        later = sorted(job.took_s for job in jobs if job.began_s > ONSET_S)
+        results += [job.result for job in jobs if job.result]
         runs = [result["run"] for result in results if {bad, *lost} & set(result["replicas"])]
         return {
             "jobs": len(times),
             "median_s": statistics.median(times),
-            "p99_s": times[math.ceil(0.99 * len(times)) - 1],
+            "p99_s": p99(times),
+            "p99_after_onset_s": p99(later),
             "slowest_s": times[-1],
             "repair_s": time_repair(cluster, runs, lost, options.limit),
             "load": os.getloadavg()[0],

@@ -3,6 +3,19 @@
 #include "catalog/run_table.h"
 
 namespace tine {
+namespace {
+
+// Starting such a run again costs less than waiting to see whether its lead has failed.
+constexpr std::chrono::seconds kYoungRun{10};
+
+// Not by who is silent, on which nodes do not agree.
+std::vector<NodeId> FitForDuty(const ClusterView& view) {
+  std::vector<NodeId> nodes = view.LiveNodes();
+  std::erase_if(nodes, [&](NodeId node) { return view.slow.contains(node); });
+  return nodes;
+}
+
+}  // namespace
 
 Copies CopiesOf(const Part& part, const ClusterView& view) {
   Copies copies;
@@ -14,7 +27,7 @@ Copies CopiesOf(const Part& part, const ClusterView& view) {
 }
 
 std::vector<unsigned> StewardedShards(const ClusterView& view, NodeId self) {
-  const std::vector<NodeId> live = view.LiveNodes();
+  const std::vector<NodeId> live = FitForDuty(view);
   std::vector<unsigned> shards;
   for (unsigned shard = 0; shard < RunTable::kShards; ++shard) {
     if (First(PlacementKey{shard}, live) == self) shards.push_back(shard);
@@ -27,7 +40,7 @@ RepairDuty RepairDutyOf(const ClusterView& view, NodeId self) {
   RepairDuty duty;
   std::set<NodeId> seniors;
   for (unsigned shard = 0; shard < RunTable::kShards; ++shard) {
-    std::vector<NodeId> in_line = Rank(PlacementKey{shard}, view.LiveNodes());
+    std::vector<NodeId> in_line = Rank(PlacementKey{shard}, FitForDuty(view));
     const std::size_t place = std::ranges::find(in_line, self) - in_line.begin();
     if (place == in_line.size() || place > kDeputies) continue;
     in_line.resize(place);
@@ -39,11 +52,13 @@ RepairDuty RepairDutyOf(const ClusterView& view, NodeId self) {
   return duty;
 }
 
-bool NeedsAnotherLead(const RunEntry& entry, const ClusterView& view) {
+bool NeedsAnotherLead(const RunEntry& entry, const ClusterView& view, std::chrono::milliseconds now) {
   if (entry.stage >= RunStage::kSettled) return false;
   if (!view.IsLive(entry.lead)) return true;
-  return entry.status == RunStatus::kQueued && !view.IsWilling(entry.lead.node) &&
-         view.IsWilling(PickOne(view, KeyOf(entry.id))->node);
+  const bool little_to_lose = entry.stage == RunStage::kRecorded || entry.start_time > now - kYoungRun;
+  const bool should_move = entry.status == RunStatus::kQueued ? !view.IsWilling(entry.lead.node)
+                                                              : view.slow.contains(entry.lead.node) && little_to_lose;
+  return should_move && view.IsWilling(PickOne(view, KeyOf(entry.id))->node);
 }
 
 bool NeedsRepair(const RunEntry& entry, const ClusterView& view, const std::set<NodeId>& lost) {

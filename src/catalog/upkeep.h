@@ -21,8 +21,9 @@ struct RepairDuty {
 };
 RepairDuty RepairDutyOf(const ClusterView& view, NodeId self);
 
-// Its lead is gone; or is not willing, and has not begun on it.
-bool NeedsAnotherLead(const RunEntry& entry, const ClusterView& view);
+// Its lead is gone; or is not willing, and has not begun on it; or is slow, and has done little that another would have
+// to do again. `now` is since 1970.
+bool NeedsAnotherLead(const RunEntry& entry, const ClusterView& view, std::chrono::milliseconds now);
 
 // Whether a Proposal would give some part more proven copies. A holder that has restarted must prove its share again.
 // One that is merely down is replaced only once it is among the `lost`; one that is inactive, at once.

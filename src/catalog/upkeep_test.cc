@@ -30,6 +30,22 @@ TEST(Upkeep, EachShardHasOneSteward) {
   EXPECT_EQ(shards, RunTable::kShards);
 }
 
+TEST(Upkeep, ASlowNodeIsNoStewardAndKeepsOnlyRunsThatHaveComeFar) {
+  using namespace std::chrono_literals;
+  ClusterView view = ViewOf(4);
+  const NodeId slow = *First(PlacementKey{0}, view.LiveNodes());
+  RunEntry entry = HeldRun(kOpen, 2);
+  entry.lead = {slow, view.live.at(slow)};
+  entry.start_time = 1h;
+  EXPECT_FALSE(NeedsAnotherLead(entry, view, 1h + 1s));
+  view.slow = {slow};
+  EXPECT_TRUE(StewardedShards(view, slow).empty());
+  EXPECT_TRUE(NeedsAnotherLead(entry, view, 1h + 1s));
+  EXPECT_FALSE(NeedsAnotherLead(entry, view, 2h));
+  entry.stage = kRecorded;
+  EXPECT_TRUE(NeedsAnotherLead(entry, view, 2h));
+}
+
 TEST(Upkeep, AHolderIsReplacedWhenLostAndProvedAgainWhenRestarted) {
   const RunEntry entry = HeldRun(kSettled, 4);
   ClusterView view = ViewOf(5);

@@ -39,7 +39,7 @@ void Steward::Run(const std::stop_token& stop) {
 
 Result<> Steward::Tend(std::span<const unsigned> shards, const ClusterView& view) {
   for (const StoredEntry& stored : TRY(catalog_.table.List(shards, RunTable::Scope::kUnsettled))) {
-    if (NeedsAnotherLead(stored.entry, view)) {
+    if (NeedsAnotherLead(stored.entry, view, WallClock())) {
       TRY(Reassign(stored, view));
       continue;
     }
@@ -55,7 +55,7 @@ Result<> Steward::Reassign(const StoredEntry& stored, const ClusterView& view) {
   const Member next =
       is_back ? Member{earlier.node, view.live.at(earlier.node)} : *PickOne(view, KeyOf(stored.entry.id));
   const StoredEntry after = TRY(catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
-    return NeedsAnotherLead(entry, view) && std::exchange(entry.lead, next) == earlier;
+    return NeedsAnotherLead(entry, view, WallClock()) && std::exchange(entry.lead, next) == earlier;
   }));
   spdlog::info("run {}: {} leads it after {}", ToString(after.entry.id), ToString(after.entry.lead.node),
                ToString(earlier.node));

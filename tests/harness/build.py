@@ -40,10 +40,10 @@ def _exclusively(folder):
         yield
 
 
-def _compile_once(source, flags, output):
+def _compile_once(source, flags, output, compiler=COMPILER):
     if not output.exists():
         # A relative name keeps this checkout's path out of __FILE__.
-        command = [COMPILER, "-O2", source.name, *flags, "-o", output.with_name("partial")]
+        command = [compiler, "-O2", source.name, *flags, "-o", output.with_name("partial")]
         done = subprocess.run(command, cwd=source.parent, capture_output=True, text=True, timeout=600)
         assert done.returncode == 0, f"{source} does not compile:\n{done.stderr}"
         output.with_name("partial").rename(output)
@@ -65,6 +65,14 @@ def compile_program(source, *flags):
             source = folder / "program.cc"
             source.write_text(texts[0])
         return _compile_once(source, flags, folder / name)
+
+
+def compile_tool(source, *flags):
+    """Likewise for a file of plain C++ that is to run on the host."""
+    texts = [file.read_text() for file in [source, *sorted(source.parent.glob("*.h"))]]
+    folder = _cache_folder() / _digest("tool", texts, flags)
+    with _exclusively(folder):
+        return _compile_once(source, ("-std=c++20", *flags), folder / source.stem, "clang++-19")
 
 
 @functools.cache

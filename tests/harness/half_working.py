@@ -7,7 +7,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from harness.build import BUILD, TINE, _digest, _exclusively
+from harness.build import TINE, compile_tool
 from harness.cluster import Cluster
 from harness.etcd import Member
 from harness.processes import wait_until
@@ -24,18 +24,6 @@ def can_cut():
     """It takes root, to give each node its group."""
     trial = subprocess.run(["unshare", "-n", "nft", _RULES], env=_ENV, capture_output=True)
     return os.geteuid() == 0 and trial.returncode == 0
-
-
-@functools.cache
-def _native(name, *flags):
-    source = _HERE / name
-    folder = BUILD / "test-tools" / _digest(source.read_text(), (_HERE / "bad_disk.h").read_text(), flags)
-    folder.parent.mkdir(exist_ok=True)
-    with _exclusively(folder):
-        if not (folder / "built").exists():
-            subprocess.run(["clang++-19", "-std=c++20", "-O1", source, *flags, "-o", folder / "partial"], check=True)
-            (folder / "partial").rename(folder / "built")
-    return folder / "built"
 
 
 class HalfWorkingCluster(Cluster):
@@ -127,7 +115,7 @@ class HalfWorkingCluster(Cluster):
     def _watch_disk(self, node_id):
         folder = self.dir / "nodes" / node_id
         (folder / "bin").mkdir()
-        (folder / "bin/etcd").symlink_to(_native("bad_disk_etcd.cc"))
+        (folder / "bin/etcd").symlink_to(compile_tool(_HERE / "bad_disk_etcd.cc"))
         (folder / "bin/real-etcd").symlink_to(shutil.which("etcd"))
-        preload = _native("bad_disk.cc", "-shared", "-fPIC")
+        preload = compile_tool(_HERE / "bad_disk.cc", "-shared", "-fPIC")
         return {"LD_PRELOAD": str(preload), "BAD_DISK": str(folder), "PATH": f"{folder}/bin:{os.environ['PATH']}"}

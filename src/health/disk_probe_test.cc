@@ -1,0 +1,35 @@
+#include "health/disk_probe.h"
+
+#include <gmock/gmock.h>
+
+#include <atomic>
+
+#include "net/testing/test_nodes.h"
+
+namespace tine::health {
+namespace {
+
+TEST(DiskProbe, SaysWhileItsFolderIsGone) {
+  const TestNodes scratch(0);
+  const std::filesystem::path folder = scratch.folder() / "data";
+  DiskProbe probe(folder, nullptr);
+  const auto failure = [&] { return probe.Refresh({}), probe.Read().failure; };
+  EXPECT_TRUE(Eventually([&] { return failure().contains(folder.native()); }));
+  std::filesystem::create_directories(folder);
+  EXPECT_TRUE(Eventually([&] { return failure().empty(); }));
+}
+
+TEST(DiskProbe, ExcusesAsMuchOfAWaitAsTheNodesOwnTrafficExplains) {
+  const TestNodes scratch(0);
+  for (const std::uint64_t bytes_per_look : {0ULL, 1ULL << 32}) {
+    std::atomic<std::uint64_t> traffic = 0;
+    DiskProbe probe(scratch.folder(), [&] { return traffic += bytes_per_look; });
+    probe.Refresh({});
+    ASSERT_TRUE(Eventually([&] { return probe.Read().wait > Duration(); }));
+    const DiskProbe::Reading reading = probe.Read();
+    EXPECT_EQ(reading.unexplained, bytes_per_look == 0 ? reading.wait : Duration());
+  }
+}
+
+}  // namespace
+}  // namespace tine::health
