@@ -13,6 +13,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [The compiler driver](compiler-driver.md)
 - [Marks](marks.md)
 - [Ticks](ticks.md)
+- [Wild addresses above the task's memory](wild-addresses.md)
 - [A heap that children can allocate in](guest-heap.md)
 - [Keeping the libraries' bookkeeping out of conflicts](library-bookkeeping.md)
 - [What is never merged, and why the default is to merge](never-merged.md)
@@ -28,6 +29,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Reducers: fold integers where they were made](reducers.md)
 - [Retiring old snapshots](retiring.md)
 - [Making `--memory` a bound](memory-budget.md)
+- [Children that are never joined, and other ways past the budget](unjoined-children.md)
 
 **Spreading work over nodes**
 

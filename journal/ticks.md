@@ -1,6 +1,8 @@
 # Ticks
 
-A hung test must fail the same way on every run, so no execution may go on for ever without passing a tick.
+A hung test must fail the same way on every run, so no execution may go on for long without counting.
+
+## First: only what might never end
 
 | Way to go on for ever | Where it ticks |
 |---|---|
@@ -11,8 +13,8 @@ A hung test must fail the same way on every run, so no execution may go on for e
 | Other recursion | Nowhere: it overflows the stack |
 
 `-fno-finite-loops` stops the optimiser from deleting an endless loop, or assuming that it ends. (On the regression's
-model it changed no instruction.) A loop that calls nothing counts in a register. A loop bounded by a variable does not
-tick, however large that is at run time. At `-O0` nothing can be proved, so every loop ticks.
+model it changed no instruction.) A loop that calls nothing counts in a register. A loop bounded by a variable did not
+tick, however large that was at run time. At `-O0` nothing can be proved, so every loop ticks.
 
 **The cost** was larger than we guessed. Verilator's `eval` is three nested loops that settle the logic, and each usually
 turns once or twice: the regression takes 5 ticks a simulated cycle. Measured outside a sandbox, as ratios to plain code,
@@ -33,3 +35,40 @@ Wrong guesses:
   a loop that does not turn does not count.
 - That turning tail calls into plain calls would be free, and tidier, since then only loops would tick. It cost more than
   ticking them.
+
+## Then: everything that can be long
+
+"Finite" was the wrong test. `i < size - 1` on an empty list is finite, and so is `memset(p, 0, -1)`. We wrote 42 such bugs
+([long_runs.h](../tests/programs/ticks/long_runs.h)), and at `-O2` the first design caught 5. The counter now holds 64ths of a tick.
+
+| Code | What it pays | Why |
+|---|---|---|
+| A loop with one exit, no calls and a length known at its start | A 64th for each turn, all before it starts | Nothing is added inside, so vector loops are as they were |
+| The same, innermost, with at most 64 turns | Nothing | It is no worse than straight code |
+| Any other loop | A tick at each turn | With a second way out, its bound says nothing: `i < limit && !done` is often given no real limit |
+| A recursive call within a file | A tick | The stack bounds depth, not the number of calls |
+| A function that can make two calls to unknown code, or 128 to known, with nothing counted | A 64th for each | Recursion through pointers or other files cannot be seen |
+| `memcpy`, `memset`, `qsort` and the like | A 64th for 64 bytes, before; searches pay after | Wrapped at the link, so `std::string` and unmarked code pay too |
+| A system call | A tick, and its bytes | The loop may be a library's, as in `cin.ignore` |
+
+Considered and not built: cutting loops into strips, and a second copy of each loop for large bounds. Both would spare loops with an
+early exit their tick, but those are not vectorised, and the tick is two instructions on a register.
+
+Instructions executed, counted by cachegrind outside a sandbox, without marks or the library's wrappers, on shortened runs of
+`bench/stores.cc` and one test of the regression. The host was too busy for timings.
+
+| Millions | Before | Testing for a borrow | **Testing the sign** |
+|---|---|---|---|
+| sweep | 26.21 | 26.21 | 26.21 |
+| histogram | 40.42 | 40.42 | 40.42 |
+| sort | 86.54 | 94.71 | 86.70 |
+| tree | 135.42 | 140.49 | 136.93 |
+| collatz | 141.58 | 152.23 | 141.58 |
+| regression | 135.48 | | 136.14 |
+
+A program of the regression went from about 4,050 ticks to 4,550.
+
+Wrong guesses:
+- That scalar evolution's count can be believed. It assumes that nothing overflows, so `for (int i = 0; i != n; i += 2)` "ends" for
+  an odd `n`. Unless the test cannot be missed, the loop's preheader now checks that the last turn really meets it.
+- That only loops and recursion are exponential. `-O3` unrolled nine nested loops of 50 calls into straight code, and the test hung.

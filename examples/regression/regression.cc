@@ -10,7 +10,7 @@
 #include "random_test.h"
 #include "waveform.h"
 
-// A bound on the ticks for one random program. On a CPU that works, a build with -O2 takes about 4,000.
+// A bound on the ticks for one random program. On a CPU that works, a build with -O2 takes about 4,500.
 constexpr std::uint64_t kTicksPerProgram = 6'000;
 
 Coverage coverage;

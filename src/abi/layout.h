@@ -44,12 +44,17 @@ constexpr Range StackAt(std::uint64_t depth) {
 // All of a task's memory lies below this, and all of its marks above.
 inline constexpr Address kMemoryLimit = 64 * kTiB;
 
-// After storing to address A, marked code stores 0xFF to A + kMarksOffset, which is the base of %gs. It is not a round
-// number, because some AMD processors are many times slower at two addresses that differ only in their high bits.
-inline constexpr std::uint64_t kMarksOffset = kMemoryLimit - kBlockBytes;
+// After storing to address A, marked code stores 0xFF to %gs:A, which is A + kMarksOffset. Any access up here without
+// %gs is a bad one, but is noticed only if it faults. So this address and the monitor's are ones that no bug is likely
+// to make: they are not round, and are not text (journal/wild-addresses.md).
+//
+// The block less is for some AMD processors, which are many times slower at two addresses that differ only in their
+// high bits.
+inline constexpr std::uint64_t kMarksOffset = 0x4085'd000'0000 - kBlockBytes;
 static_assert(kImage.begin + kMarksOffset >= kMemoryLimit);
 
 // The monitor: the node's agent in the sandbox. Nothing here is part of a snapshot.
-inline constexpr Range kMonitor = {124 * kTiB, 125 * kTiB};
+inline constexpr Range kMonitor = {0x7dc9'96b5'0000, 0x7dca'0000'0000};
+static_assert(kHeap.end + kMarksOffset <= kMonitor.begin);
 
 }  // namespace tine::abi

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <system_error>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -12,6 +13,17 @@ namespace tine {
 namespace {
 
 constexpr std::chrono::seconds kIdleTime{10};
+constexpr std::chrono::milliseconds kPauseWithoutThreads{10};
+
+// False if the host is out of threads just now, as it may be at a control group's limit.
+bool TryToStart(auto start_thread) {
+  try {
+    start_thread();
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
 
 }  // namespace
 
@@ -19,9 +31,13 @@ bool WorkerPool::Post(std::function<void()> job) {
   std::unique_lock lock(mutex_);
   if (stopped_ || queue_.size() >= max_queued_) return false;
   queue_.push_back(std::move(job));
-  if (queue_.size() > idle_ && threads_ < max_threads_) {
-    ++threads_;
-    std::thread(&WorkerPool::Work, this).detach();
+  // The threads that there are may all be waiting for this job, so it cannot just be left in the queue.
+  while (!stopped_ && queue_.size() > idle_ && threads_ < max_threads_) {
+    if (TryToStart([&] { std::thread(&WorkerPool::Work, this).detach(); })) {
+      ++threads_;
+      break;
+    }
+    ended_.wait_for(lock, kPauseWithoutThreads);
   }
   lock.unlock();
   wake_.notify_one();
@@ -61,7 +77,8 @@ void ForEachInParallel(std::size_t count, std::size_t max_threads, const std::fu
     for (std::size_t index = next++; index < count; index = next++) work(index);
   };
   std::vector<std::jthread> others;
-  while (others.size() + 1 < std::min(count, max_threads)) others.emplace_back(take_turns);
+  while (others.size() + 1 < std::min(count, max_threads) && TryToStart([&] { others.emplace_back(take_turns); }))
+    continue;
   take_turns();
 }
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/wakeup.h"
 #include "engine/answer.h"
 #include "engine/driver.h"
 #include "engine/site_folds.h"
@@ -17,6 +18,10 @@ constexpr std::uint64_t kShareOfMemoryForLookingAhead = 4;  // A run that holds 
 constexpr std::size_t kMostStepsPublishedInLine = 4096;
 constexpr std::size_t kDeepestToShareThread = 16;  // Each takes more of its stack.
 constexpr std::size_t kMostRefsRetiredAtOnce = 2048;
+constexpr std::uint64_t kShareOfMemoryNeverAborted = 8;  // See MemoryBudget::StopLargest.
+constexpr std::uint64_t kShareOfMemoryForLog = 16;       // Of the lead's. Saving the log takes a few times its size.
+constexpr std::uint32_t kTurnsBetweenLooksAtDisk = 16;
+constexpr std::chrono::milliseconds kPauseWhileShort{10};
 
 std::unexpected<Error> Stopped() { return Fail(ErrorKind::kCancelled, "the attempt has been stopped"); }
 
@@ -163,6 +168,31 @@ void Attempt::Abandon(std::uint32_t first_child) {
   driver_.Tell([&](Scheduler& scheduler) { scheduler.Abandon(id(), first_child); });
 }
 
+bool Attempt::IsRunShort() {
+  const Account& account = site_->cache->account();
+  const MemoryBudget& budget = account.budget();
+  const bool is_crowded = budget.pressure() != MemoryBudget::Pressure::kNone;
+  const std::uint64_t share = is_crowded ? kShareOfMemoryNeverAborted : kShareOfMemoryForLookingAhead;
+  if (std::cmp_greater(account.bytes(), budget.limit_bytes() / share)) return true;
+  if (site_->logged_bytes > budget.limit_bytes() / kShareOfMemoryForLog / driver_.node_count()) return true;
+  return ++turns_ % kTurnsBetweenLooksAtDisk == 0 && site_->cache->IsCramped();
+}
+
+// Nobody can know that a child will never be joined. So every task that no join is waiting for yet is held back.
+Result<> Attempt::AwaitTurn() {
+  if (is_awaited_ || !IsRunShort()) return {};
+  const auto ask = [&] {
+    return is_awaited_ = driver_.Tell([&](Scheduler& scheduler) { return scheduler.IsAwaited(id()); });
+  };
+  if (ask()) return {};
+  driver_.Start(std::move(held_));
+  SetFetching(true);
+  while (Sleep(kPauseWhileShort, stop_.get_token()) && !ask() && (IsRunShort() || site_->cache->IsCramped())) continue;
+  SetFetching(false);
+  if (stop_.stop_requested()) return Stopped();
+  return {};
+}
+
 void Attempt::Publish(Transcript addition) {
   auto leadership = driver_.FindLeadership(id().run, start_.ticket->epoch);
   if (!leadership) return;
@@ -202,11 +232,17 @@ void Attempt::ReleaseEvents() {
   if (!events_.empty()) Publish({});
 }
 
+Result<std::chrono::nanoseconds> Attempt::Now() {
+  CountLogged(0);
+  return TRY(OpenLog())->Now();
+}
+
 Result<std::optional<Bytes>> Attempt::ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) {
   TaskLog* log = TRY(OpenLog());
   SetFetching(true);
   auto bytes = log->ReadLive(name, offset, size);
   SetFetching(false);
+  if (bytes) CountLogged(name.size() + (*bytes ? (*bytes)->size() : 0));
   return bytes;
 }
 

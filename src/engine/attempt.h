@@ -6,6 +6,7 @@
 #include "engine/quick_joins.h"
 #include "engine/runners.h"
 #include "engine/site_reader.h"
+#include "run/input_log.h"
 #include "schedule/effects.h"
 
 namespace tine::engine {
@@ -51,6 +52,10 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   // Nothing, if there is nothing to show yet.
   std::optional<Siblings> LookAhead(const Join& join);
   void FinishPublishing();
+  // Whether the run has used so much of this node's memory or disk, or of its share of the input log, that what is left
+  // must be kept for the tasks that it is waiting for.
+  bool IsRunShort();
+  void CountLogged(std::uint64_t value_bytes) { site_->logged_bytes += sizeof(LogEntry) + value_bytes; }
 
   Result<Blob> Get(const Ref& ref) override { return reader_.Get(ref); }
   void Prefetch(std::span<const Ref> refs) override { reader_.Prefetch(refs); }
@@ -64,6 +69,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   void Skip(const Join& join) override;
   Result<> Grant(std::uint32_t first_child, std::uint32_t index, Range grant) override;
   void Abandon(std::uint32_t first_child) override;
+  Result<> AwaitTurn() override;
   void Publish(Transcript addition) override;
   void Retire(std::vector<Ref> refs, bool are_lineage) override;
   Result<> Witness(TaskEvent event) override;
@@ -73,7 +79,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   // The real log is opened at the first logged call.
   TaskLog& log() override { return *this; }
   Result<TaskLog*> OpenLog();
-  Result<std::chrono::nanoseconds> Now() override { return TRY(OpenLog())->Now(); }
+  Result<std::chrono::nanoseconds> Now() override;
   // These wait for a client, so the slot is given up meanwhile.
   Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override;
   Result<Bytes> ReadStdin(std::uint64_t size) override;
@@ -87,6 +93,8 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   Mailbox<std::monostate> woken_;
   std::vector<schedule::Ending> taken_;  // From the scheduler, for the join that is under way. The next is last.
   bool is_behind_ = false;               // The last look ahead was long, so there may be more to see at once.
+  bool is_awaited_ = false;
+  std::uint32_t turns_ = 0;
   schedule::MadeBlobs made_;
   QuickJoins quick_joins_;
   std::shared_ptr<Lane> held_;  // The child just forked, if it is left for this thread to run at its join.

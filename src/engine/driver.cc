@@ -1,5 +1,7 @@
 #include "engine/driver.h"
 
+#include <spdlog/spdlog.h>
+
 #include "engine/attempt.h"
 #include "engine/led_run.h"
 #include "engine/wire.h"
@@ -48,7 +50,8 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
     const auto site = FindSite(RunOnWire(bytes));
     const Account::Scope scope(site ? &site->cache->account() : nullptr);
     const auto mail = FromWire<Mail>(bytes);
-    if (!mail) return;
+    // The scheduler sends again whatever it needs an answer to, so this costs only time.
+    if (!mail) return spdlog::warn("dropped a message from {}: {}", ToString(from), mail.error().message);
     Tell([&](Scheduler& scheduler) {
       for (const schedule::Message& message : mail->messages) scheduler.OnMessage(from, message);
     });
@@ -71,6 +74,7 @@ Driver::~Driver() {
 }
 
 void Driver::SetPeers(std::vector<NodeId> live, std::set<NodeId> failed) {
+  node_count_ = std::max<std::size_t>(live.size(), 1);
   if (!alone()) Tell([&](Scheduler& scheduler) { scheduler.SetPeers(std::move(live), std::move(failed)); });
 }
 

@@ -47,6 +47,7 @@ class Driver final : public Engine {
   std::shared_ptr<Leadership> FindLeadership(RunId run, Epoch epoch);
 
   bool alone() const { return transport_ == nullptr; }
+  std::size_t node_count() const { return node_count_; }  // Those that are live.
   RunServices& services() const { return services_; }
   Runners& runners() { return runners_; }
   Transfers& transfers() { return transfers_; }
@@ -94,6 +95,7 @@ class Driver final : public Engine {
 
   RunServices& services_;
   Transport* transport_;
+  std::atomic<std::size_t> node_count_ = 1;
   Cache cache_;
   Cores cores_;
   Runners runners_;

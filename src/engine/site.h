@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <stop_token>
@@ -18,7 +19,8 @@ struct Site {
   std::unique_ptr<RunCache> cache;
   std::stop_source ended;
   Arrivals<Result<>> blobs;
-  Arrivals<FoldReply> folds;  // By the request's name.
+  Arrivals<FoldReply> folds;                    // By the request's name.
+  std::atomic<std::uint64_t> logged_bytes = 0;  // By this node's attempts. The lead keeps them all in memory.
 
   std::mutex context_mutex;
   std::unique_ptr<const RunContext> context;  // Made by the first attempt.

@@ -15,8 +15,12 @@ constexpr Duration kReminder = 1s;
 }  // namespace
 
 Result<Blob> SiteReader::Get(const Ref& ref) {
-  while (true) {
+  for (bool was_here = false;; was_here = site_->cache->Contains(ref.hash)) {
     if (auto blob = site_->cache->Find(ref.hash)) return *std::move(blob);
+    // Fetching it would succeed at once, for ever.
+    if (was_here && site_->cache->Contains(ref.hash) && !site_->cache->IsInMemory(ref.hash)) {
+      return Fail(ErrorKind::kUnavailable, "the host has no memory to read a block back from disk");
+    }
     TRY(Fetch(ref, *site_->blobs.Expect(ref.hash)));
   }
 }

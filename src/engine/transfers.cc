@@ -1,5 +1,7 @@
 #include "engine/transfers.h"
 
+#include <spdlog/spdlog.h>
+
 #include "engine/driver.h"
 #include "engine/site_folds.h"
 #include "engine/site_reader.h"
@@ -112,7 +114,7 @@ void Transfers::Retire(const Site& site, const Retirement& retirement) {
 
 void Transfers::OnCargo(NodeId from, ByteView bytes) {
   const Result<Cargo> cargo = FromWire<Cargo>(bytes);
-  if (!cargo) return;
+  if (!cargo) return spdlog::warn("dropped a message from {}: {}", ToString(from), cargo.error().message);
   if (const auto site = driver_.FindSite(cargo->run)) {
     std::visit([&](const auto& body) { On(from, site, body); }, cargo->body);
   }

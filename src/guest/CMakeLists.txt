@@ -2,7 +2,7 @@
 # tables, so that gdb steps over it.
 set(heap_sources heap/address_space.cc heap/heap.cc heap/open_forks.cc heap/range_set.cc)
 add_library(tine_guest STATIC ${heap_sources} api.cc children.cc closures.cc entry.S exit.cc exit_handlers.cc freed_places.cc image.cc library_calls.cc
-            library_objects.cc locales.cc malloc.cc options.cc
+            library_loops.cc library_objects.cc locales.cc malloc.cc options.cc
             private_memory.cc start.cc stream_parts.cc streams.cc task.cc text.cc will.cc linux/clock.cc linux/descriptors.cc
             linux/file_tree.cc linux/memory_calls.cc linux/open_file.cc linux/path_calls.cc linux/process_calls.cc
             linux/system_call.cc)

@@ -13,7 +13,7 @@ using guest::CallNode;
 
 std::string task_id() { return std::string(guest::TaskName()); }
 
-std::uint64_t ticks() { return guest::task.tick_cap - __tine_ticks_left; }
+std::uint64_t ticks() { return guest::task.tick_cap - __tine_work_left / abi::kWorkPerTick; }
 
 std::span<const std::byte> input(std::string_view name) {
   const std::optional<abi::Range> bytes = guest::FindInput(name);
@@ -28,6 +28,7 @@ void output(std::string_view name, std::span<const std::byte> bytes) {
   if (!guest::IsFileName(name)) {
     throw std::invalid_argument("tine: '" + std::string(name) + "' cannot name an output; use a plain relative path");
   }
+  guest::SpendOnBytes(bytes.size());
   guest::ResizeFile(name, 0);
   guest::WriteFile(name, 0, {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }

@@ -2,6 +2,7 @@
 
 #include <cxxabi.h>
 
+#include <algorithm>
 #include <exception>
 #include <typeinfo>
 
@@ -21,14 +22,18 @@ namespace {
   __builtin_trap();
 }
 
+// Describing a failure and flushing the task's text are work too, and must not be cut short by a small cap.
+void AllowTicksToFail() {
+  constexpr std::int64_t kFewestTicks = 1 << 20;
+  __tine_work_left = WorkWithin(std::max(task.tick_cap, kFewestTicks));
+}
+
 [[noreturn]] void Fail(std::string_view reason, int exit_code) {
   // Flushing can run the program's own stream buffers, and they can fail in turn.
   constinit static bool flushing = false;
+  AllowTicksToFail();
   SendText();
-  if (!std::exchange(flushing, true)) {
-    __tine_ticks_left = task.tick_cap;
-    FlushStreams();
-  }
+  if (!std::exchange(flushing, true)) FlushStreams();
   Exit({.failed = 1, .exit_code = exit_code, .reason = ArrayOf(reason)});
 }
 
@@ -80,6 +85,9 @@ void FinishChild(std::span<const char> value) {
 extern "C" {
 
 [[noreturn]] void __tine_out_of_ticks() {
+  AllowTicksToFail();
+  if (task.tick_cap == kNoTickCap)
+    FailTask("a loop or a string function would never end: is its length negative?", SIGXCPU);
   FailTask("passed max_ticks (" + NumberText(task.tick_cap) + "): a loop may never end", SIGXCPU);
 }
 

@@ -6,7 +6,7 @@
 #include "guest/gate.h"
 #include "guest/numbers.h"
 
-constinit std::int64_t __tine_ticks_left = tine::guest::kNoTickCap;
+constinit std::uint64_t __tine_work_left = tine::guest::WorkWithin(tine::guest::kNoTickCap);
 
 namespace tine::guest {
 namespace {
@@ -38,6 +38,7 @@ bool ThisTask::Keeps(Address address) const {
 }
 
 void BecomeChild(const Fork& origin, std::uint64_t index) {
+  __tine_work_left = WorkWithin(origin.tick_cap);
   const std::uint64_t number = origin.first_child + index;
   path[task.depth] = number;
   AddressSpace* borrowed = origin.keeps_heap ? nullptr : &task.heap.space();
@@ -46,7 +47,6 @@ void BecomeChild(const Fork& origin, std::uint64_t index) {
           .identity = Scramble(Scramble(task.identity) + number),
           .tick_cap = origin.tick_cap,
           .heap = Heap(heap_host, origin.loan.SliceOf(index), borrowed, origin.heap_budget_bytes)};
-  __tine_ticks_left = origin.tick_cap;
 }
 
 PrivateString TaskName() {

@@ -8,14 +8,12 @@
 #include "guest/heap/heap.h"
 #include "guest/private_memory.h"
 #include "guest/streams.h"
+#include "guest/ticks.h"
 #include "tine/detail/children.h"
-
-// Compiled code counts this down, and calls __tine_out_of_ticks when it is negative.
-extern "C" std::int64_t __tine_ticks_left;
 
 namespace tine::guest {
 
-inline constexpr std::int64_t kNoTickCap = std::numeric_limits<std::int64_t>::max();
+inline constexpr std::int64_t kNoTickCap = INT64_MAX / abi::kWorkPerTick;
 
 // A fork with children still to be joined. They read it in their snapshot.
 struct Fork {

@@ -212,7 +212,8 @@ Result<> Lead::Settle() {
       entry.end_time = WallClock();
       entry.log.reset();
       const Result<> secured = catalog_.Secure(entry, life_.get_token());
-      if (secured || --tries == 0) return {};
+      if (secured || tries == 1) return {};  // The write may yet fail, and the next try must give up too.
+      --tries;
       // The result has been chosen, so even a full disk can only delay it.
       return Fail(ErrorKind::kUnavailable, "{}", secured.error().message);
     });

@@ -212,6 +212,13 @@ Instruction Instruction::Decode(ByteView code) {
 
 std::string_view Instruction::name() const { return ZydisMnemonicGetString(static_cast<ZydisMnemonic>(mnemonic)); }
 
+bool IsMark(ByteView code) {
+  const ZydisDecoder decoder = MakeDecoder();
+  ZydisDecodedInstruction decoded;
+  return ZYAN_SUCCESS(ZydisDecoderDecodeInstruction(&decoder, nullptr, code.data(), code.size(), &decoded)) &&
+         (decoded.attributes & ZYDIS_ATTRIB_HAS_SEGMENT_GS) != 0;
+}
+
 std::optional<abi::Address> OperandAddress(ByteView code, const AddressRegisters& registers) {
   const ZydisDecoder decoder = MakeDecoder();
   ZydisDecodedInstruction decoded;

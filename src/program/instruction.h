@@ -65,6 +65,9 @@ struct Instruction {
   std::optional<std::int64_t> target_distance;  // From its end to where it branches, or to the address that it takes.
 };
 
+// Whether the instruction at the start of `code` takes its address through %gs, as only marks do.
+bool IsMark(ByteView code);
+
 // What an instruction can form an address from.
 struct AddressRegisters {
   std::array<std::uint64_t, 16> general;  // In the processor's order: rax, rcx, rdx, rbx, rsp, rbp, rsi, rdi, r8...

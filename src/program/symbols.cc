@@ -1,11 +1,13 @@
 #include "program/symbols.h"
 
-#include <cxxabi.h>
-
 #include <algorithm>
-#include <cstdlib>
-#include <memory>
+#include <array>
+#include <csetjmp>
 #include <tuple>
+
+// __cxa_demangle, but it hands over the text a piece at a time. It is in libsupc++.
+extern "C" int __gcclibcxx_demangle_callback(const char* mangled, void (*add)(const char*, std::size_t, void*),
+                                             void* context);
 
 namespace tine {
 namespace {
@@ -13,7 +15,9 @@ namespace {
 constexpr std::size_t kMaxPrintableBytes = 200;
 
 // A mangled name can refer back to its own parts, as in "S1_" and "T_", and so can grow exponentially when spelt out.
+// Looking for a parameter pack walks all of that without giving any text, so it cannot be cut short.
 constexpr std::size_t kMaxBackReferences = 30;
+constexpr std::size_t kMaxBackReferencesWithPacks = 20;
 
 std::size_t CountBackReferences(std::string_view mangled) {
   std::size_t count = 0;
@@ -25,15 +29,37 @@ std::size_t CountBackReferences(std::string_view mangled) {
   return count;
 }
 
+bool IsTooIntricate(std::string_view mangled) {
+  const bool may_have_packs =
+      std::ranges::any_of(std::array{"Dp", "sp", "sZ", "sP"}, [&](const char* code) { return mangled.contains(code); });
+  return CountBackReferences(mangled) > (may_have_packs ? kMaxBackReferencesWithPacks : kMaxBackReferences);
+}
+
+struct Spelling {
+  std::string text;
+  std::jmp_buf enough;
+};
+
+// The demangler keeps all its state on the stack, so it can be left by a jump.
+void AddToSpelling(const char* piece, std::size_t size, void* context) {
+  auto& spelling = *static_cast<Spelling*>(context);
+  spelling.text.append(piece, size);
+  if (spelling.text.size() > kMaxPrintableBytes) std::longjmp(spelling.enough, 1);  // NOLINT(cert-err52-cpp)
+}
+
+// Stops once there is more than can be printed.
+bool Spell(const char* mangled, Spelling& spelling) {
+  if (setjmp(spelling.enough) != 0) return true;  // NOLINT(cert-err52-cpp)
+  return __gcclibcxx_demangle_callback(mangled, AddToSpelling, &spelling) == 0;
+}
+
 }  // namespace
 
 std::string Demangle(std::string_view name) {
   name = name.substr(0, name.find('.', 1));  // The compiler adds suffixes such as ".cold" and ".marked".
-  if (!name.starts_with("_Z") || CountBackReferences(name) > kMaxBackReferences) return Printable(name);
-  const std::string mangled(name);
-  const std::unique_ptr<char, decltype(&std::free)> plain(
-      __cxxabiv1::__cxa_demangle(mangled.c_str(), nullptr, nullptr, nullptr), &std::free);
-  return Printable(plain ? plain.get() : name);
+  Spelling spelling;
+  const bool spelt = name.starts_with("_Z") && !IsTooIntricate(name) && Spell(std::string(name).c_str(), spelling);
+  return Printable(spelt ? spelling.text : name);
 }
 
 SymbolTable::SymbolTable(const ElfFile& elf) : symbols_(elf.symbols) {

@@ -115,7 +115,8 @@ struct Receipt {
   std::uint64_t through = 0;
   std::vector<TaskId> unwanted;
   std::vector<TaskId> critical;  // The run cannot end until these do.
-  TINE_FIELDS(through, unwanted, critical)
+  std::vector<TaskId> awaited;   // See Tasks::IsAwaited.
+  TINE_FIELDS(through, unwanted, critical, awaited)
 };
 
 // "I am running this task again: report its children to me from now on, those that you have finished too."

@@ -182,6 +182,11 @@ void Scheduler::Abandon(const AttemptId& id, std::uint32_t first_child) {
   if (Run* run = Find(id.run)) run->tasks().Abandon(id, first_child);
 }
 
+bool Scheduler::IsAwaited(const AttemptId& id) const {
+  const Run* run = Find(id.run);
+  return run != nullptr && run->tasks().IsAwaited(id.task);
+}
+
 void Scheduler::SetFetching(const AttemptId& id, bool fetching) {
   if (Run* run = Find(id.run)) run->tasks().SetFetching(id, fetching);
 }

@@ -58,6 +58,7 @@ class Scheduler {
   void Skip(const AttemptId& id, const Join& join);
   void Grant(const AttemptId& id, std::uint32_t first_child, std::uint32_t index, Range grant);
   void Abandon(const AttemptId& id, std::uint32_t first_child);
+  bool IsAwaited(const AttemptId& id) const;  // See Tasks::IsAwaited.
   // An attempt holds no slot while it waits for a slow fetch.
   void SetFetching(const AttemptId& id, bool fetching);
   void Finish(const AttemptId& id, Ending ending, const Cost& cost);

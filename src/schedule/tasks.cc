@@ -69,6 +69,18 @@ void Tasks::Abandon(const AttemptId& id, std::uint32_t first_child) {
   if (claims_.Find(id) != nullptr) CloseForks(id.task, first_child, first_child);
 }
 
+bool Tasks::IsAwaited(TaskId task) const {
+  for (; !task.is_root(); task = task.Parent()) {
+    const Claim* claim = FindClaim(task);
+    if (claim != nullptr && (claim->awaited || claims_.critical().contains(task))) return true;
+    const Claim* parent = FindClaim(task.Parent());
+    if (parent == nullptr) return false;
+    const Join& join = parent->join;
+    if (task.number() < join.first_child + join.index || task.number() >= join.first_child + join.end) return false;
+  }
+  return true;
+}
+
 void Tasks::SetFetching(const AttemptId& id, bool fetching) {
   if (Claim* claim = claims_.Find(id)) claims_.SetPhase(*claim, fetching ? Phase::kFetching : Phase::kRunning);
 }
@@ -115,6 +127,9 @@ void Tasks::On(NodeId from, const Receipt& receipt) {
   for (const TaskId& task : receipt.critical) {
     if (owed(task)) claims_.MarkCritical(task);
   }
+  for (const TaskId& task : receipt.awaited) {
+    if (owed(task)) claims_.Find(task)->awaited = true;
+  }
   reports_.OnReceipt(from, receipt.through);
 }
 
@@ -154,6 +169,7 @@ void Tasks::On(NodeId from, const Report& report) {
     const bool expected =
         parent != nullptr ? task.number() >= parent->forked : task.depth() == 1 && forks_.IsPending(TaskId::Root());
     if (!forks_.Confirm(task, from, expected)) receipt.unwanted.push_back(task);
+    if (IsAwaited(task)) receipt.awaited.push_back(task);
   }
   for (const ReportItem& item : report.items) {
     if (const auto* finished = std::get_if<Finished>(&item)) {

@@ -31,6 +31,9 @@ class Tasks {
   void Skip(const AttemptId& id, const Join& join);
   void Grant(const AttemptId& id, std::uint32_t first_child, std::uint32_t index, Range grant);
   void Abandon(const AttemptId& id, std::uint32_t first_child);
+  // Whether the task is the root, a remake, or part of a join that an awaited task has begun. Any other may never be
+  // joined. A task that is on loan learns it within a heartbeat.
+  bool IsAwaited(TaskId task) const;
   void SetFetching(const AttemptId& id, bool fetching);
   void Finish(const AttemptId& id, Ending ending, const Cost& cost);
   void Promote(const AttemptId& id);

@@ -58,7 +58,9 @@ Result<std::uint64_t> Arena::Take() {
   budget_.AddFrames(kFrameBytes);
   // One call instead of sixteen faults, and an error instead of SIGBUS. pwrite would take the whole file's lock.
   if (madvise(At(offset).data(), kFrameBytes, MADV_POPULATE_WRITE) == 0) return offset;
-  return FailWithErrno("the host has no memory for a block");
+  const auto failure = FailWithErrno("the host has no memory for a block");
+  Empty(offset);
+  return failure;
 }
 
 void Arena::Release(std::uint64_t offset) {
@@ -66,9 +68,13 @@ void Arena::Release(std::uint64_t offset) {
   std::unique_lock lock(mutex_);
   if (warm_.size() < kMostWarmFrames && budget_.KeepWarm(kFrameBytes)) return warm_.push_back(offset);
   lock.unlock();
+  Empty(offset);
+}
+
+void Arena::Empty(std::uint64_t offset) {
   madvise(At(offset).data(), kFrameBytes, MADV_REMOVE);
   budget_.AddFrames(-std::int64_t{kFrameBytes});
-  lock.lock();
+  const std::lock_guard lock(mutex_);
   resident_bytes_ -= kFrameBytes;
   empty_.push_back(offset);
 }

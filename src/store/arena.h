@@ -34,6 +34,7 @@ class Arena {
 
  private:
   // With the mutex held.
+  void Empty(std::uint64_t offset);
   Result<std::uint64_t> TakeEmpty();
 
   MemoryBudget& budget_;

@@ -394,6 +394,8 @@ void RunCache::RetireInTime(std::span<const Hash> hashes) {
   state_->TrimPast();
 }
 
+bool RunCache::IsCramped() const { return state_->shelf->spill->IsCramped(); }
+
 const Fd& RunCache::arena() const { return state_->shelf->arena->read_only_file(); }
 
 Account& RunCache::account() const { return state_->account; }

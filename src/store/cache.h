@@ -49,7 +49,8 @@ class RunCache : public BlobSink {
   Result<Hash> PutCopy(ByteView bytes);
   bool Contains(const Hash& hash) const;
   bool IsInMemory(const Hash& hash) const;
-  // From memory or the spill file. A spilled blob that no longer matches its hash is forgotten.
+  // From memory or the spill file. A spilled blob that no longer matches its hash is forgotten. One that there is no
+  // memory to read back just now is not found, and is still contained.
   std::optional<Blob> Find(const Hash& hash);
   // The same, for a blob of exactly 64 KiB.
   std::optional<Frame> FindFrame(const Hash& hash);
@@ -65,6 +66,9 @@ class RunCache : public BlobSink {
   void RetireInTime(std::span<const Hash> hashes);
   // The same, for those that were not made here.
   void RetireCopies(std::span<const Hash> hashes);
+
+  // Whether its spill file takes more than a third of what that disk has left.
+  bool IsCramped() const;
 
   // Read-only.
   const Fd& arena() const;

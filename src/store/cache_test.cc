@@ -1,10 +1,12 @@
 #include "store/cache.h"
 
 #include <gtest/gtest.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <thread>
 
+#include "base/testing/refused_calls.h"
 #include "store/arena.h"
 
 namespace tine {
@@ -117,6 +119,24 @@ TEST_F(CacheTest, KeepsOnlyTheRecentPast) {
   run_->RetireInTime(past);
   EXPECT_FALSE(run_->Contains(past.front()));
   EXPECT_TRUE(run_->Find(past.back()));
+}
+
+TEST(Arena, IsNotChargedForAFrameThatTheHostRefused) {
+  constexpr std::int64_t kTries = 1000;
+  MemoryBudget budget(1 << 30);
+  const std::shared_ptr<Arena> arena = Arena::Create(budget).value();
+  const std::int64_t before = budget.Excess(0);
+  WithCallsRefused({SYS_madvise}, ENOMEM, [&] {
+    for (int i = 0; i < kTries; ++i) EXPECT_FALSE(arena->Take());
+  }).join();
+  EXPECT_LT(budget.Excess(0) - before, kTries / 4 * std::int64_t{kFrameBytes});
+}
+
+TEST_F(CacheTest, KeepsASpilledBlobThatThereIsNoMemoryToReadBack) {
+  const Hash hash = run_->Put(Numbered(1)).value();
+  Flood();
+  WithCallsRefused({SYS_madvise}, ENOMEM, [&] { EXPECT_FALSE(run_->Find(hash)); }).join();
+  EXPECT_TRUE(run_->Contains(hash) && run_->Find(hash));
 }
 
 }  // namespace

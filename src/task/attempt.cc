@@ -2,6 +2,8 @@
 
 #include <csignal>
 
+#include "program/instruction.h"
+
 namespace tine {
 namespace {
 
@@ -46,6 +48,7 @@ Result<TaskResult> Attempt::Run() && {
 }
 
 Result<std::optional<Stop>> Attempt::Dispatch(const Stop& stop) {
+  TRY(host_.AwaitTurn());
   if (inspector_ != nullptr) {
     if (std::optional<Stop> next = TRY(inspector_->Intercept(stop))) return next;
   }
@@ -53,7 +56,11 @@ Result<std::optional<Stop>> Attempt::Dispatch(const Stop& stop) {
 }
 
 Result<std::optional<Stop>> Attempt::Handle(const PageFault& fault) {
-  if (TRY(stage_.pager.Fault(fault.address, fault.write))) return Next(stage_.sandbox->Continue());
+  // A mark can fault, if its block was evicted just after the store. Anything else up there is a wild access.
+  const Program& program = *stage_.context.program;
+  const bool is_wild = fault.address >= abi::kMemoryLimit &&
+                       !(program.IsCode(fault.instruction) && IsMark(program.OriginalAt(fault.instruction)));
+  if (!is_wild && TRY(stage_.pager.Fault(fault.address, fault.write))) return Next(stage_.sandbox->Continue());
   return Dispatch(Crash{stage_.map.DescribeBadAccess(fault.address, fault.instruction, id_.depth()), SIGSEGV});
 }
 
@@ -307,6 +314,7 @@ Result<std::uint64_t> Attempt::ReadLive(const abi::ReadLive& read) {
       return Fail(ErrorKind::kAbort, "a read of {} is over {} MiB; give it as an --input", name,
                   kMostLiveReadBytes >> 20);
     }
+    TRY(host_.AwaitTurn());
     TRY(MakeRoom(all.size()));  // The log has it all too, and may grow just as `all` does.
   }
 }

@@ -12,6 +12,7 @@ void AttemptBlobs::Begin(TaskId task, TaskHost& host) {
 }
 
 Result<Hash> AttemptBlobs::Put(ByteView bytes) {
+  TRY(host_->AwaitTurn());
   TRY(MakeRoom());
   const Hash hash = TRY(cache_.Put(bytes));
   host_->OnMade(hash, bytes.size());

@@ -62,6 +62,10 @@ class TaskHost : public BlobSource {
   // with nothing, it ends as kNeedsHeap.
   virtual Result<std::optional<Range>> AwaitGrant(std::uint64_t /*wanted_bytes*/) { return std::nullopt; }
 
+  // Called whenever the task stops, and for each blob that it makes. A task that may never be joined waits here rather
+  // than use up what the rest of its run needs.
+  virtual Result<> AwaitTurn() { return {}; }
+
   // Told of each blob that the task puts in the cache.
   virtual void OnMade(const Hash& /*hash*/, std::size_t /*size_bytes*/) {}
 

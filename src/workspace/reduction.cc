@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "memory/account.h"
 #include "workspace/contributions.h"
 
 namespace tine {
@@ -36,6 +37,7 @@ Result<Ref> WithIdentities(Workspace parent, std::span<const Reducer> reducers) 
   Block contents{};
   for (const Reducer& reducer : reducers) {
     for (BlockIndex block = reducer.place.first_block(); block < reducer.place.end_block(); ++block) {
+      TRY(MakeRoom());
       const auto [begin, end] = reducer.place.OffsetsIn(block);
       reducer.FillWithIdentity(MutableByteView(contents).subspan(begin, end - begin));
       TRY(parent.Apply(TRY(Edit::Of(block, Mask::Span(begin, end), contents, parent.blobs()))));
@@ -83,6 +85,7 @@ Result<std::vector<Hash>> Reduction::AddBundles(std::span<const Ref> bundles) {
 }
 
 Result<> Reduction::Combine(bool floating, Range range, const Edit* edit) {
+  TRY(MakeRoom());
   std::unique_ptr<Block>& total = totals_[range.first_block()];
   if (!total) {
     total = std::make_unique_for_overwrite<Block>();

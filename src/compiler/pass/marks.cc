@@ -3,6 +3,7 @@
 #include <llvm/ADT/MapVector.h>
 #include <llvm/Analysis/ValueTracking.h>
 #include <llvm/IR/IRBuilder.h>
+#include <llvm/IR/InlineAsm.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/IntrinsicInst.h>
 #include <llvm/IR/Module.h>
@@ -10,7 +11,6 @@
 
 #include <bit>
 
-#include "abi/layout.h"
 #include "compiler/pass/visible_stores.h"
 
 namespace tine {
@@ -73,13 +73,14 @@ class Marker {
   std::uint64_t SizeOf(llvm::Type* type) const { return layout_.getTypeStoreSize(type); }
 
   // The same address in the %gs segment, computed the same way, so that the mark can share the store's registers.
+  // It may be a vector of addresses.
   Value* InGs(Value* address) {
     if (auto* element = dyn_cast<llvm::GetElementPtrInst>(address)) {
       const llvm::SmallVector<Value*> indices(element->indices());
       return builder_.CreateGEP(element->getSourceElementType(), InGs(element->getPointerOperand()), indices);
     }
-    return builder_.CreateIntToPtr(builder_.CreatePtrToInt(address, builder_.getInt64Ty()),
-                                   builder_.getPtrTy(kGsAddressSpace));
+    return builder_.CreateIntToPtr(builder_.CreatePtrToInt(address, layout_.getIntPtrType(address->getType())),
+                                   address->getType()->getWithNewType(builder_.getPtrTy(kGsAddressSpace)));
   }
 
   void PutOff(Value* address, std::uint64_t size) {
@@ -119,14 +120,6 @@ class Marker {
     builder_.SetInsertPoint(next);
   }
 
-  // The marks as ordinary memory, for instructions that cannot take a segment. `address` may be a vector of addresses.
-  Value* WithoutSegment(Value* address) {
-    llvm::Type* number = layout_.getIntPtrType(address->getType());
-    Value* offset = llvm::ConstantInt::get(number, abi::kMarksOffset);
-    return builder_.CreateIntToPtr(builder_.CreateAdd(builder_.CreatePtrToInt(address, number), offset),
-                                   address->getType());
-  }
-
   // A fill that may be long becomes a call of the C function, which RedirectLibraryCalls then sends to its wrapper.
   void MarkFill(llvm::MemIntrinsic& fill) {
     const auto* size = dyn_cast<llvm::ConstantInt>(fill.getLength());
@@ -144,17 +137,42 @@ class Marker {
     fill.eraseFromParent();
   }
 
-  // Repeats a masked store with the same mask, all ones for its values, and the marks for its target.
+  // Repeats a masked store in %gs, with the same mask and all ones for its values. Only the generic forms take a
+  // segment.
   void MarkLanes(llvm::IntrinsicInst& store, Value* target) {
-    const unsigned values = store.getArgOperand(0) == target ? 2 : 0;
-    llvm::Type* type = store.getArgOperand(values)->getType();
-    llvm::Constant* ones =
-        llvm::Constant::getAllOnesValue(type->isPtrOrPtrVectorTy() ? layout_.getIntPtrType(type) : type);
-    auto* mark = llvm::cast<llvm::IntrinsicInst>(store.clone());
-    mark->dropUnknownNonDebugMetadata();
-    mark->setArgOperand(values, builder_.CreateBitOrPointerCast(ones, type));
-    mark->replaceUsesOfWith(target, WithoutSegment(target));
-    builder_.Insert(mark);
+    const auto ones_like = [&](unsigned operand) {
+      auto* type = llvm::cast<llvm::VectorType>(store.getArgOperand(operand)->getType());
+      const unsigned bits = layout_.getTypeSizeInBits(type->getElementType());
+      return llvm::Constant::getAllOnesValue(type->getWithNewType(builder_.getIntNTy(bits)));
+    };
+    // These cannot be volatile. If the code generator saw one address, it would drop the store as overwritten.
+    Value* marks = builder_.CreateGEP(builder_.getInt8Ty(), InGs(target), OpaqueZero());
+    switch (store.getIntrinsicID()) {
+      case llvm::Intrinsic::masked_store:
+        builder_.CreateMaskedStore(ones_like(0), marks, llvm::Align(1), store.getArgOperand(3));
+        break;
+      case llvm::Intrinsic::masked_scatter:
+        builder_.CreateMaskedScatter(ones_like(0), marks, llvm::Align(1), store.getArgOperand(3));
+        break;
+      case llvm::Intrinsic::masked_compressstore:
+        builder_.CreateMaskedStore(ones_like(0), marks, llvm::Align(1), AsManyFirstLanes(store.getArgOperand(2)));
+        break;
+      default:  // In x86's own, the second operand is as wide as the values, and its sign bits are the mask.
+        builder_.CreateMaskedStore(ones_like(1), marks, llvm::Align(1), builder_.CreateIsNeg(store.getArgOperand(1)));
+    }
+  }
+
+  Value* OpaqueZero() {
+    auto* type = llvm::FunctionType::get(builder_.getInt64Ty(), {builder_.getInt64Ty()}, /*isVarArg=*/false);
+    return builder_.CreateCall(llvm::InlineAsm::get(type, "", "=r,0", /*hasSideEffects=*/false), builder_.getInt64(0));
+  }
+
+  // The mask with its set lanes moved to the front.
+  Value* AsManyFirstLanes(Value* mask) {
+    auto* numbers = llvm::cast<llvm::VectorType>(mask->getType()->getWithNewBitWidth(32));
+    Value* count = builder_.CreateAddReduce(builder_.CreateZExt(mask, numbers));
+    return builder_.CreateICmpULT(builder_.CreateStepVector(numbers),
+                                  builder_.CreateVectorSplat(numbers->getElementCount(), count));
   }
 
   const llvm::DataLayout& layout_;

@@ -80,6 +80,15 @@ TEST(Marks, CoverEachLaneOfAMaskedStore) {
             "XXXX....XXXX....");
 }
 
+TEST(Marks, LeaveTheValuesOfAMaskedStoreAlone) {
+  static int lanes[4];
+  static char bytes[16];
+  const __m128i mask = _mm_set_epi32(0, 0, 0, Opaque(-1));
+  _mm_maskstore_epi32(lanes, _mm_cmpgt_epi32(_mm_setzero_si128(), mask), _mm_set1_epi32(7));
+  _mm_maskmoveu_si128(_mm_set1_epi8(7), mask, bytes);
+  EXPECT_EQ(Opaque(lanes)[0] + Opaque(lanes)[1] + Opaque(bytes)[0] + Opaque(bytes)[4], 14);
+}
+
 TEST(Marks, CoverAtomicStoresAndExchangesButNotArithmetic) {
   std::atomic<short> number = 0;
   EXPECT_EQ(MarksOf(number, [&] { number.store(0); }), "XX");

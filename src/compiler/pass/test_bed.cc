@@ -13,10 +13,11 @@
 #include <utility>
 
 #include "abi/layout.h"
+#include "abi/ticks.h"
 
 namespace {
 
-constexpr std::int64_t kMostTicks = 1'000'000;
+constexpr std::uint64_t kMostWork = 1'000'000 * tine::abi::kWorkPerTick;
 constexpr std::uint64_t kMarkedBytes = 16ULL << 30;  // The image and the heap that follows it.
 
 std::jmp_buf out_of_ticks;
@@ -33,7 +34,7 @@ struct {
 
 extern "C" {
 
-std::int64_t __tine_ticks_left = INT64_MAX;
+std::uint64_t __tine_work_left = INT64_MAX;
 [[noreturn]] void __tine_out_of_ticks() { std::longjmp(out_of_ticks, 1); }
 
 int __real___libc_start_main(Main, int, char**, void (*)(), void (*)(), void (*)(), void*);
@@ -68,13 +69,13 @@ std::string MarksOf(const void* object, std::size_t size_bytes, const std::funct
 }
 
 std::int64_t TicksOf(void (*action)()) {
-  __tine_ticks_left = kMostTicks;
+  __tine_work_left = kMostWork;
   if (setjmp(out_of_ticks) != 0) {
-    __tine_ticks_left = INT64_MAX;
+    __tine_work_left = INT64_MAX;
     return kOutOfTicks;
   }
   action();
-  return kMostTicks - std::exchange(__tine_ticks_left, INT64_MAX);
+  return static_cast<std::int64_t>((kMostWork - std::exchange(__tine_work_left, INT64_MAX)) / abi::kWorkPerTick);
 }
 
 }  // namespace tine

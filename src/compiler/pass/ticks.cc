@@ -6,7 +6,6 @@
 #include <llvm/Analysis/CallGraph.h>
 #include <llvm/Analysis/LoopInfo.h>
 #include <llvm/Analysis/ScalarEvolution.h>
-#include <llvm/Analysis/ScalarEvolutionExpressions.h>
 #include <llvm/Analysis/TargetLibraryInfo.h>
 #include <llvm/IR/Dominators.h>
 #include <llvm/IR/IRBuilder.h>
@@ -17,22 +16,43 @@
 #include <llvm/Transforms/Utils/LoopUtils.h>
 #include <llvm/Transforms/Utils/PromoteMemToReg.h>
 
+#include "abi/ticks.h"
+#include "compiler/pass/loop_length.h"
+
 namespace tine {
 namespace {
 
 using llvm::dyn_cast;
-using Places = llvm::SmallSetVector<llvm::Instruction*, 8>;
 
-// A loop whose only bound is a constant beyond this, such as the wrapping of a 64-bit counter, is as good as endless.
-constexpr unsigned kMostBoundBits = 40;
+void Charge(Charges& charges, llvm::Instruction* place, std::uint64_t work = abi::kWorkPerTick) {
+  charges.insert({place, llvm::ConstantInt::get(llvm::Type::getInt64Ty(place->getContext()), work)});
+}
 
-bool IsFinite(const llvm::Loop& loop, llvm::ScalarEvolution& evolution) {
-  const llvm::SCEV* bound = evolution.getSymbolicMaxBackedgeTakenCount(&loop);
-  if (llvm::isa<llvm::SCEVCouldNotCompute>(bound)) bound = evolution.getConstantMaxBackedgeTakenCount(&loop);
-  if (const auto* constant = dyn_cast<llvm::SCEVConstant>(bound)) {
-    return constant->getAPInt().getActiveBits() <= kMostBoundBits;
+// Returns the loops that need nothing more.
+llvm::SmallPtrSet<const llvm::Loop*, 8> ChargeInAdvance(llvm::Function& function,
+                                                        llvm::FunctionAnalysisManager& analyses, Charges& charges) {
+  auto& loops = analyses.getResult<llvm::LoopAnalysis>(function);
+  auto& dominators = analyses.getResult<llvm::DominatorTreeAnalysis>(function);
+  auto candidates = loops.getLoopsInPreorder();
+  llvm::erase_if(candidates, [&](llvm::Loop* loop) {
+    return !CallsNothing(*loop) || (loop->getLoopPreheader() == nullptr &&
+                                    llvm::InsertPreheaderForLoop(loop, &dominators, &loops, nullptr, false) == nullptr);
+  });
+  auto& evolution = analyses.getResult<llvm::ScalarEvolutionAnalysis>(function);
+  evolution.forgetAllLoops();
+  llvm::SmallPtrSet<const llvm::Loop*, 8> paid;
+  for (const llvm::Loop* loop : candidates) {
+    if (IsShort(*loop, evolution, dominators)) {
+      paid.insert(loop);
+    } else if (llvm::Value* turns = ComputeTurns(*loop, evolution, dominators)) {
+      llvm::Instruction* place = loop->getLoopPreheader()->getTerminator();
+      // So that a failure can say which loop would have hung.
+      if (const llvm::DebugLoc line = loop->getStartLoc()) place->setDebugLoc(line);
+      charges.insert({place, turns});
+      paid.insert(loop);
+    }
   }
-  return !llvm::isa<llvm::SCEVCouldNotCompute>(bound);
+  return paid;
 }
 
 using Blocks = llvm::SmallSetVector<llvm::BasicBlock*, 2>;
@@ -52,17 +72,18 @@ llvm::Instruction* PlaceOnEdges(const Blocks& sources, llvm::BasicBlock* top) {
 }
 
 // Every cycle has an edge that a depth-first search finds going back, even one made with goto that is not a loop.
-void PlanLoops(llvm::Function& function, llvm::FunctionAnalysisManager& analyses, Places& places) {
+void PlanLoops(llvm::Function& function, llvm::FunctionAnalysisManager& analyses, Charges& charges) {
+  const auto paid = ChargeInAdvance(function, analyses, charges);
   llvm::SmallVector<std::pair<const llvm::BasicBlock*, const llvm::BasicBlock*>> back_edges;
   llvm::FindFunctionBackedges(function, back_edges);
   llvm::MapVector<llvm::BasicBlock*, Blocks> sources;
   for (const auto& [from, to] : back_edges) {
     const llvm::Loop* loop = analyses.getResult<llvm::LoopAnalysis>(function).getLoopFor(to);
     const bool is_turn = loop != nullptr && loop->getHeader() == to && loop->contains(from);
-    if (is_turn && IsFinite(*loop, analyses.getResult<llvm::ScalarEvolutionAnalysis>(function))) continue;
+    if (is_turn && paid.contains(loop)) continue;
     sources[const_cast<llvm::BasicBlock*>(to)].insert(const_cast<llvm::BasicBlock*>(from));
   }
-  for (const auto& [top, blocks] : sources) places.insert(PlaceOnEdges(blocks, top));
+  for (const auto& [top, blocks] : sources) Charge(charges, PlaceOnEdges(blocks, top));
 }
 
 // Whether nothing that makes code comes between an instruction and the return.
@@ -81,32 +102,73 @@ bool IsLastAction(const llvm::Instruction& instruction) {
   return true;
 }
 
-// A function, and those in its file that it calls and is called by, directly or not.
-using Cycle = llvm::SmallPtrSet<llvm::Function*, 4>;
+using Functions = llvm::SmallPtrSet<const llvm::Function*, 4>;
 
-// Whether a chain of jumps from this call might come back to it with no other tick on the way.
-bool MayLeadBack(const llvm::CallInst& call, const Cycle& cycle, const llvm::TargetLibraryInfo& library) {
-  llvm::Function* callee = call.getCalledFunction();
+// Whether the call goes to code that this file cannot see, and that may call anything.
+bool IsOpaque(const llvm::CallBase& call, const llvm::TargetLibraryInfo& library) {
+  if (call.isInlineAsm() || llvm::isa<llvm::IntrinsicInst>(call)) return false;
+  const llvm::Function* callee = call.getCalledFunction();
   if (callee == nullptr || callee->isInterposable()) return true;
   llvm::LibFunc known{};
-  return callee->isDeclaration() ? !library.getLibFunc(*callee, known) : cycle.contains(callee);
+  return callee->isDeclarationForLinker() && !library.getLibFunc(*callee, known);
 }
 
-void PlanCalls(llvm::Function& function, const Cycle& cycle, const llvm::TargetLibraryInfo& library, Places& places) {
+// `cycle` is the function, and those in its file that it calls and is called by, directly or not.
+void PlanCalls(llvm::Function& function, const Functions& cycle, const llvm::TargetLibraryInfo& library,
+               Charges& charges) {
   for (llvm::Instruction& instruction : llvm::instructions(function)) {
     auto* call = dyn_cast<llvm::CallInst>(&instruction);
     if (call == nullptr || call->isInlineAsm()) continue;
     if (call->canReturnTwice() || call->getIntrinsicID() == llvm::Intrinsic::eh_sjlj_setjmp) {
-      places.insert(call->getNextNode());
+      Charge(charges, call->getNextNode());
     }
     if (!call->isTailCall() || llvm::isa<llvm::IntrinsicInst>(call)) continue;
-    if (!MayLeadBack(*call, cycle, library)) continue;
+    if (!IsOpaque(*call, library) && !cycle.contains(call->getCalledFunction())) continue;
     if (call->isMustTailCall() || IsLastAction(*call)) {
-      places.insert(call);
+      Charge(charges, call);
     } else {
       call->setTailCallKind(llvm::CallInst::TCK_None);  // So that the code generator cannot think otherwise.
     }
   }
+}
+
+// What a call of a function may lead to before any work is counted.
+struct Uncounted {
+  std::uint64_t calls = 0;
+  std::uint64_t opaque_calls = 0;
+};
+using UncountedByFunction = llvm::DenseMap<const llvm::Function*, Uncounted>;
+
+// The stack bounds the depth of calls but not their number, which can grow exponentially: in a recursion, or in a nest
+// of loops that were unrolled. A recursion through other files or through pointers cannot be seen, so a function counts
+// if it has two opaque calls. With only one, the calls form a chain.
+Uncounted PlanBranching(llvm::Function& function, const Functions& cycle, const llvm::TargetLibraryInfo& library,
+                        const UncountedByFunction& callees, Charges& charges) {
+  constexpr std::uint64_t kMostUncountedCalls = 2 * abi::kWorkPerTick;
+  Uncounted total;
+  llvm::SmallVector<llvm::CallBase*> calls;
+  for (llvm::Instruction& instruction : llvm::instructions(function)) {
+    auto* call = dyn_cast<llvm::CallBase>(&instruction);
+    if (call == nullptr) continue;
+    if (cycle.contains(call->getCalledFunction())) Charge(charges, call);
+    const bool is_opaque = IsOpaque(*call, library);
+    if (charges.contains(call) || call->doesNotReturn()) continue;
+    if (!is_opaque && !callees.contains(call->getCalledFunction())) continue;
+    const Uncounted below = is_opaque ? Uncounted{.opaque_calls = 1} : callees.lookup(call->getCalledFunction());
+    total.calls += 1 + below.calls;
+    total.opaque_calls += below.opaque_calls;
+    calls.push_back(call);
+  }
+  if (total.calls <= kMostUncountedCalls && total.opaque_calls <= 1) return total;
+
+  const llvm::DominatorTree dominators(function);
+  llvm::Instruction* before_all = calls.front();
+  for (llvm::CallBase* call : calls) before_all = dominators.findNearestCommonDominator(before_all, call);
+  llvm::IRBuilder<> builder(before_all);
+  llvm::Value* work = builder.getInt64(total.calls);
+  llvm::Value*& charge = charges[before_all];  // A loop that follows may have one there.
+  charge = charge == nullptr ? work : builder.CreateBinaryIntrinsic(llvm::Intrinsic::uadd_sat, charge, work);
+  return {};
 }
 
 // Whether code outside the loop cannot run, and so cannot see the counter, before the loop is left by a plain branch.
@@ -114,6 +176,10 @@ bool IsSelfContained(const llvm::Loop& loop) {
   return llvm::all_of(loop.blocks(), [](const llvm::BasicBlock* block) {
     return llvm::isa<llvm::BranchInst, llvm::SwitchInst>(block->getTerminator()) &&
            llvm::none_of(*block, [](const llvm::Instruction& instruction) {
+             if (const auto* fill = dyn_cast<llvm::MemIntrinsic>(&instruction)) {  // It may become a call that counts.
+               const auto* size = dyn_cast<llvm::ConstantInt>(fill->getLength());
+               return size == nullptr || size->getZExtValue() >= abi::kBytesPerWork;
+             }
              return llvm::isa<llvm::CallBase>(instruction) && !llvm::isa<llvm::IntrinsicInst>(instruction);
            });
   });
@@ -129,10 +195,10 @@ class Ticker {
         dominators_(function),
         loops_(dominators_) {}
 
-  void TickBefore(llvm::ArrayRef<llvm::Instruction*> places) {
+  void Add(const Charges& charges) {
     llvm::SmallVector<llvm::Value*> counters;
-    for (llvm::Instruction* place : places) counters.push_back(CounterFor(place->getParent()));
-    for (const auto [place, counter] : llvm::zip(places, counters)) Tick(place, counter);
+    for (const auto& [place, work] : charges) counters.push_back(CounterFor(place->getParent()));
+    for (const auto [charge, counter] : llvm::zip(charges, counters)) Spend(charge.first, charge.second, counter);
 
     llvm::SmallVector<llvm::AllocaInst*> copies;
     for (const auto& [loop, copy] : copies_) copies.push_back(copy);
@@ -149,10 +215,8 @@ class Ticker {
     }
     if (outermost == nullptr || function_.hasOptNone()) return counter_;
     if (llvm::AllocaInst* copy = copies_.lookup(outermost)) return copy;
-    if (outermost->getLoopPreheader() == nullptr &&
-        llvm::InsertPreheaderForLoop(outermost, &dominators_, &loops_, nullptr, false) == nullptr) {
-      return counter_;
-    }
+    // Always a new one, since there may be a charge at the end of the old.
+    if (llvm::InsertPreheaderForLoop(outermost, &dominators_, &loops_, nullptr, false) == nullptr) return counter_;
     llvm::formDedicatedExitBlocks(outermost, &dominators_, &loops_, nullptr, false);
     return copies_[outermost] = CopyCounterAround(*outermost);
   }
@@ -171,12 +235,17 @@ class Ticker {
     return copy;
   }
 
-  void Tick(llvm::Instruction* place, llvm::Value* counter) {
+  void Spend(llvm::Instruction* place, llvm::Value* work, llvm::Value* counter) {
     llvm::IRBuilder<> builder(place);
-    llvm::Value* left = builder.CreateSub(builder.CreateLoad(builder.getInt64Ty(), counter), builder.getInt64(1));
-    builder.CreateStore(left, counter);
+    llvm::Value* before = builder.CreateLoad(builder.getInt64Ty(), counter);
+    llvm::Value* after = builder.CreateSub(before, work);
+    builder.CreateStore(after, counter);
+    // The counter is below 2^63. Testing the sign, where that will do, saves an instruction.
+    const auto* constant = dyn_cast<llvm::ConstantInt>(work);
+    llvm::Value* ran_out = constant != nullptr && !constant->isNegative() ? builder.CreateIsNeg(after)
+                                                                          : builder.CreateICmpULT(before, work);
     llvm::MDNode* unlikely = llvm::MDBuilder(builder.getContext()).createUnlikelyBranchWeights();
-    builder.SetInsertPoint(llvm::SplitBlockAndInsertIfThen(builder.CreateIsNeg(left), place, true, unlikely));
+    builder.SetInsertPoint(llvm::SplitBlockAndInsertIfThen(ran_out, place, true, unlikely));
     builder.SetCurrentDebugLocation(place->getDebugLoc());
     builder.CreateCall(out_of_ticks_)->addFnAttr(llvm::Attribute::NoMerge);
   }
@@ -193,17 +262,22 @@ class Ticker {
 
 TickPlan PlanTicks(llvm::Module& module, llvm::FunctionAnalysisManager& analyses) {
   TickPlan plan;
+  UncountedByFunction uncounted;
   llvm::CallGraph calls(module);
   for (auto group = llvm::scc_begin(&calls); !group.isAtEnd(); ++group) {
-    Cycle cycle;
+    Functions cycle;
     for (const llvm::CallGraphNode* node : *group) cycle.insert(node->getFunction());
+    cycle.erase(nullptr);
     for (const llvm::CallGraphNode* node : *group) {
       llvm::Function* function = node->getFunction();
       if (function == nullptr || function->isDeclaration()) continue;
-      Places places;
-      PlanLoops(*function, analyses, places);
-      PlanCalls(*function, cycle, analyses.getResult<llvm::TargetLibraryAnalysis>(*function), places);
-      if (!places.empty()) plan[function].assign(places.begin(), places.end());
+      const auto& library = analyses.getResult<llvm::TargetLibraryAnalysis>(*function);
+      Charges charges;
+      PlanLoops(*function, analyses, charges);
+      PlanCalls(*function, cycle, library, charges);
+      const Uncounted below = PlanBranching(*function, cycle, library, uncounted, charges);
+      uncounted[function] = below;
+      if (!charges.empty()) plan[function] = std::move(charges);
     }
   }
   return plan;
@@ -213,14 +287,14 @@ void AddTicks(llvm::Module& module, const TickPlan& plan) {
   if (plan.empty()) return;
   llvm::LLVMContext& context = module.getContext();
   auto* counter =
-      llvm::cast<llvm::GlobalValue>(module.getOrInsertGlobal("__tine_ticks_left", llvm::Type::getInt64Ty(context)));
+      llvm::cast<llvm::GlobalValue>(module.getOrInsertGlobal("__tine_work_left", llvm::Type::getInt64Ty(context)));
   counter->setDSOLocal(true);
   const auto attributes =
       llvm::AttributeList::get(context, llvm::AttributeList::FunctionIndex,
                                {llvm::Attribute::NoReturn, llvm::Attribute::NoUnwind, llvm::Attribute::Cold});
   const llvm::FunctionCallee out_of_ticks =
       module.getOrInsertFunction("__tine_out_of_ticks", attributes, llvm::Type::getVoidTy(context));
-  for (const auto& [function, places] : plan) Ticker(*function, counter, out_of_ticks).TickBefore(places);
+  for (const auto& [function, charges] : plan) Ticker(*function, counter, out_of_ticks).Add(charges);
 }
 
 }  // namespace tine

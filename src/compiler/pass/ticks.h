@@ -1,5 +1,5 @@
-// Ticks make a hang a repeatable failure. No execution can go on for ever without passing a tick, which decrements
-// __tine_ticks_left and, if that made it negative, calls __tine_out_of_ticks. (Endless recursion overflows the stack.)
+// Ticks make a hang a repeatable failure. No loop or recursion can go on for long without counting its work, in the way
+// that abi/ticks.h describes.
 #pragma once
 
 #include <llvm/ADT/MapVector.h>
@@ -8,11 +8,12 @@
 
 namespace tine {
 
-// For each function, the instructions before which to tick.
-using TickPlan = llvm::MapVector<llvm::Function*, llvm::SmallVector<llvm::Instruction*>>;
+// The instructions before which to count, and how many units of work.
+using Charges = llvm::MapVector<llvm::Instruction*, llvm::Value*>;
+using TickPlan = llvm::MapVector<llvm::Function*, Charges>;
 
-// Plans a tick for each turn of a loop that is not provably finite, each return from setjmp, and each tail call that
-// may be part of a cycle.
+// A loop whose length is known when it starts pays for all its turns then, and any other as it goes. So does each
+// return from setjmp, each tail call that may be part of a cycle, and each function whose calls might multiply.
 TickPlan PlanTicks(llvm::Module& module, llvm::FunctionAnalysisManager& analyses);
 
 void AddTicks(llvm::Module& module, const TickPlan& plan);

@@ -76,11 +76,19 @@ TEST(Ticks, CountTurnsAcrossLoopsAndExceptions) {
 
 #ifdef __OPTIMIZE__
 
-TEST(Ticks, SpareALoopThatMustEnd) {
-  EXPECT_EQ(TicksOf([] {
-              for (int i = 0, end = Opaque(5'000'000); i < end; ++i) sink = i;
-            }),
-            0);
+TEST(Ticks, ChargeLittleForALoopWhoseLengthIsKnown) {
+  const std::int64_t ticks = TicksOf([] {
+    for (int i = 0, end = Opaque(5'000'000); i < end; ++i) sink = i;
+  });
+  EXPECT_GT(ticks, 0);
+  EXPECT_LE(ticks, 5'000'000 / 64);
+}
+
+TEST(Ticks, DoNotChargeForTurnsThatAnEarlyExitSaves) {
+  EXPECT_NEAR(TicksOf([] {
+                for (std::uint64_t i = 0, end = Opaque(~0ULL); i < end && i != seed; ++i) sink = 1;
+              }),
+              0, 27);
 }
 
 [[gnu::noinline]] void Pong();

@@ -12,12 +12,14 @@
 #include "guest/heap/range_set.h"
 #include "guest/numbers.h"
 #include "guest/text.h"
+#include "guest/ticks.h"
 
 namespace tine::guest {
 namespace {
 
 // One logged number is stretched over the whole read, or filling a stream's buffer would take a thousand calls.
 std::uint64_t FillRandomly(std::span<char> bytes) {
+  SpendOnBytes(bytes.size());
   const std::uint64_t seed = CallNode(Call::kRandom);
   for (std::size_t offset = 0; offset < bytes.size(); offset += sizeof(seed)) {
     const std::uint64_t word = offset == 0 ? seed : Scramble(seed + offset);
@@ -34,8 +36,12 @@ std::uint64_t Fetch(const File& file, std::uint64_t offset, std::span<char> byte
       std::memcpy(bytes.data(), reinterpret_cast<const void*>(file.input.begin + offset), size_bytes);
       return size_bytes;
     }
-    case FileKind::kStored:
-      return ReadFile(StoredNameOf(file.path), offset, bytes);
+    case FileKind::kStored: {
+      const std::span<char> some = bytes.first(Affordable<char>(bytes.size()));
+      const std::uint64_t size_bytes = ReadFile(StoredNameOf(file.path), offset, some);
+      SpendOnBytes(size_bytes);
+      return size_bytes;
+    }
     case FileKind::kZero:
       std::ranges::fill(bytes, 0);
       return bytes.size();
@@ -75,6 +81,7 @@ long OpenFile::Write(std::span<const char> bytes) {
 
 long OpenFile::WriteAt(std::uint64_t offset, std::span<const char> bytes) const {
   if ((flags_ & O_ACCMODE) == O_RDONLY) return -EBADF;
+  SpendOnBytes(bytes.size());
   if (file_.kind == FileKind::kStored) WriteFile(StoredNameOf(file_.path), offset, bytes);
   if (file_.kind == FileKind::kText) WriteText(file_.stream, {bytes.data(), bytes.size()});
   return std::ssize(bytes);

@@ -2,9 +2,12 @@
 
 #include <cerrno>
 
+#include "guest/ticks.h"
+
 namespace tine::guest {
 
 extern "C" long __tine_answer_syscall(const SystemCall& call) {
+  SpendWork(abi::kWorkPerTick);  // The loop that makes it may be a library's.
   for (const auto answerer :
        {AnswerDescriptorCall, AnswerClockCall, AnswerPathCall, AnswerMemoryCall, AnswerProcessCall}) {
     if (const Answer answer = answerer(call)) return *answer;

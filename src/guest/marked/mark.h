@@ -12,11 +12,31 @@
 
 namespace tine::marked {
 
+// Marks at least `kWidth` bytes, with stores of that width.
+template <std::size_t kWidth>
+void MarkWith(abi::Address begin, std::size_t size_bytes) {
+  using Ones [[gnu::vector_size(kWidth), gnu::aligned(1)]] = signed char;
+  const auto mark = [](abi::Address at) { *reinterpret_cast<volatile __seg_gs Ones*>(at) = Ones{} - 1; };
+  const abi::Address last = begin + size_bytes - kWidth;
+  mark(begin);
+  for (abi::Address at = (begin + kWidth) / kWidth * kWidth; at < last; at += kWidth) mark(at);
+  if (last != begin) mark(last);
+}
+
+// Not memset: the node tells a mark from a wild store by its use of %gs.
+inline void MarkBytes(abi::Address begin, std::size_t size_bytes) {
+  asm("" : "+r"(begin));  // The compiler must not take a mark and its store for one place.
+  if (size_bytes >= 32) return MarkWith<32>(begin, size_bytes);
+  if (size_bytes >= 16) return MarkWith<16>(begin, size_bytes);
+  if (size_bytes >= 8) return MarkWith<8>(begin, size_bytes);
+  if (size_bytes >= 4) return MarkWith<4>(begin, size_bytes);
+  if (size_bytes >= 1) return MarkWith<1>(begin, size_bytes);
+}
+
 // Marks `count` objects. Returns `first`.
 template <class T>
 T* Mark(T* first, std::size_t count = 1) {
-  std::memset(reinterpret_cast<void*>(reinterpret_cast<abi::Address>(first) + abi::kMarksOffset), 0xFF,
-              count * sizeof(T));
+  MarkBytes(reinterpret_cast<abi::Address>(first), count * sizeof(T));
   return first;
 }
 inline void* Mark(void* first, std::size_t size_bytes) { return Mark(static_cast<char*>(first), size_bytes); }

@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "guest/marked/mark.h"
+#include "guest/ticks.h"
 
 // How _FORTIFY_SOURCE reports an overflow.
 extern "C" [[noreturn]] void __chk_fail();
@@ -24,6 +25,8 @@ Char* MarkThrough(Char* begin, Char* end) {
 // A sandbox maps only so much at a time. Marking a long fill after all of it would bring each block in twice.
 void* FillInPieces(void* to, size_t size, auto fill) {
   constexpr size_t kPieceBytes = 4 * abi::kBlockBytes;
+  // Each piece pays for itself. A fill that cannot end should not take all that memory first.
+  if (size > kPieceBytes) guest::RequireWork(guest::WorkOfBytes(size));
   for (size_t offset = 0; offset < size; offset += kPieceBytes) {
     char* piece = static_cast<char*>(to) + offset;
     const size_t count = std::min(kPieceBytes, size - offset);

@@ -1,6 +1,6 @@
 // The specimen's functions. Each takes up to two arguments, and tells what it found by calling the gate.
 
-#define GATE 0x7c0000000000
+#define GATE 0x7dc996b50000
 #define HEAP 0x40000000000
 
   .section .tine.checksum, "a", @progbits
@@ -55,7 +55,7 @@ function Cpuid
 
 function StoreX87Environment
   fldpi
-  fadds gate(%rip)
+  fadds zero(%rip)
   fnstenv 4(%rdi,%rsi,2)
   tell %rax, %rdx
 
@@ -135,5 +135,7 @@ function Dump
   tell $0, $0
 
   .section .rodata
+zero:
+  .quad 0
 gate:
   .quad GATE

@@ -49,6 +49,8 @@ struct Filter {
   std::uint16_t size = 0;
 };
 
+static_assert(abi::kMonitor.begin >> 32 == (abi::kMonitor.end - 1) >> 32, "the filter tests only the high half");
+
 constexpr Filter kFilter = [] {
   Filter filter;
   filter.Require({offsetof(seccomp_data, arch), AUDIT_ARCH_X86_64}, SECCOMP_RET_KILL_PROCESS);

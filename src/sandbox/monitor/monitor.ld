@@ -5,7 +5,7 @@ PHDRS {
   stack PT_GNU_STACK FLAGS(6);
 }
 SECTIONS {
-  . = 0x7c0000000000; /* abi::kGate */
+  . = 0x7dc996b50000; /* abi::kGate */
   .text : { KEEP(*(.text.gate)) *(.text .text.*) } :code
   .rodata : { *(.rodata .rodata.*) }
   .data ALIGN(4096) : { *(.data .data.* .got) } :data

@@ -1,0 +1,26 @@
+# Wild addresses above the task's memory
+
+Six letters of a name overflowed into a pointer, and made an address in the marks. The pager took any fault there for a mark, and
+mapped it. An eviction keeps at most one bit of a mark, so an unmarked store there lasted or not according to `--memory`.
+That was no rarity: the marks took 56 TiB of the 128, and all of the addresses whose sixth byte is a letter from `D` to `z`.
+
+| Option | Verdict |
+|---|---|
+| Keep marks exactly, through evictions, so that they act as memory | Repeatable, but a wild store would silently succeed, and every faster design of marks would have to keep the promise |
+| Put the marks below 32 TiB, where no text points | The heap would shrink to a quarter, and deep trees already run out of addresses |
+| Protection keys | Not on every x86-64-v3 processor |
+| **A fault in the marks is a bad access unless the instruction uses `%gs`** | One test in the node, and none in the pager |
+
+So every mark must use `%gs`. The wrappers' `memset` and the masked stores did not. That had also left marks' addresses lying in
+registers and on the stack, for an uninitialised pointer to pick up.
+
+**What is left.** An access that does not fault is not seen. That takes the marks of a block that is mapped for writing: 2^20 of the
+2^47 addresses for each MiB. We moved them away from what bugs make. With the old offset of 64 TiB less a block, flipping bit 46 of a
+good pointer found the marks of the next block, and the monitor began at `0x7c00 << 32`. Now the fifth byte of the marks of the
+globals, the stacks and the first 480 GiB of the heap is above 0x7f, which is no ASCII text and no small number. The low 28 bits of
+the offset are as they were, for [AMD's sake](overhead.md); we did not measure that again. The kernel's vsyscall page, which a few
+hosts let a process read, is still a way for hosts to differ.
+
+**A wrong turn.** A masked store cannot be volatile. Given the same address in `%gs`, the code generator took the mark for a
+later store to the same place, and deleted the program's own store. An existing test caught it. The address now passes through an
+empty `asm`.

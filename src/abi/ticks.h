@@ -1,0 +1,15 @@
+// How compiled code and the guest runtime count a task's work towards max_ticks.
+//
+// Both subtract units of work from `__tine_work_left`, and call `__tine_out_of_ticks` if there were not that many.
+#pragma once
+
+#include <cstdint>
+
+namespace tine::abi {
+
+// A turn of a loop is a tick. If the number of turns is known when the loop starts, each is only one unit.
+inline constexpr std::uint64_t kWorkPerTick = 64;
+// That a string function or a system call passes over.
+inline constexpr std::uint64_t kBytesPerWork = 64;
+
+}  // namespace tine::abi

@@ -1,0 +1,158 @@
+// The libraries' functions that can run for long without calling the program, made to count their work. Each has a
+// line in link_flags.txt, so that the libraries' calls of each other count too.
+#include <algorithm>
+#include <bit>
+#include <cstddef>
+#include <list>
+#include <set>
+
+#include "guest/ticks.h"
+
+namespace tine::guest {
+namespace {
+
+using std::size_t;
+using TreeNode = std::_Rb_tree_node_base;
+
+// A search may be given any length if it is sure to find something, so it pays afterwards.
+template <class Element>
+const Element* Search(const Element* first, size_t count, auto search) {
+  const Element* found = search(Affordable<Element>(count));
+  SpendOnBytes(found != nullptr ? found - first : count, sizeof(Element));
+  return found;
+}
+
+// The result does not say how far a comparison got, so a long one is made in pieces.
+template <class Element>
+int Compare(const Element* a, const Element* b, size_t count, int (*compare)(const Element*, const Element*, size_t)) {
+  constexpr size_t kPiece = abi::kWorkPerTick * abi::kBytesPerWork / sizeof(Element);
+  for (; count > kPiece; a += kPiece, b += kPiece, count -= kPiece) {
+    if (const int order = compare(a, b, kPiece); order != 0) return order;
+    SpendWork(abi::kWorkPerTick);
+  }
+  SpendOnBytes(count, sizeof(Element));
+  return compare(a, b, count);
+}
+
+void SpendOnSorting(size_t count, size_t bytes_each) {
+  RequireWork(WorkOfBytes(count, std::max<size_t>(bytes_each, 1)));
+  SpendWork(count * std::bit_width(count));
+}
+
+// The next node in order on the side of `kOnward`. A tree that a bug has damaged may have a cycle.
+template <TreeNode* TreeNode::* kOnward, TreeNode* TreeNode::* kBack>
+TreeNode* Neighbour(TreeNode* node) {
+  if (node->*kOnward != nullptr) {
+    for (node = node->*kOnward; node->*kBack != nullptr; node = node->*kBack) SpendWork(1);
+    return node;
+  }
+  TreeNode* above = node->_M_parent;
+  for (; node == above->*kOnward; above = above->_M_parent) {
+    SpendWork(1);
+    node = above;
+  }
+  // The header and the root are each other's parents, so a climb from the last node may have gone past the header.
+  return node->*kOnward == above ? node : above;
+}
+
+TreeNode* Next(TreeNode* node) { return Neighbour<&TreeNode::_M_right, &TreeNode::_M_left>(node); }
+
+TreeNode* Previous(TreeNode* node) {
+  const bool is_header = node->_M_color == std::_S_red && node->_M_parent->_M_parent == node;
+  return is_header ? node->_M_right : Neighbour<&TreeNode::_M_left, &TreeNode::_M_right>(node);
+}
+
+}  // namespace
+
+// Declares the real function, and starts to define its wrapper.
+#define WRAP(Result, name, ...)                 \
+  extern "C" Result __real_##name(__VA_ARGS__); \
+  extern "C" Result __wrap_##name(__VA_ARGS__)
+
+#define FILLS(name, Element, Source)                             \
+  WRAP(Element*, name, Element* to, Source from, size_t count) { \
+    SpendOnBytes(count, sizeof(Element));                        \
+    return __real_##name(to, from, count);                       \
+  }
+FILLS(memcpy, char, const char*)
+FILLS(mempcpy, char, const char*)
+FILLS(memmove, char, const char*)
+FILLS(memset, char, int)
+FILLS(strncpy, char, const char*)
+FILLS(stpncpy, char, const char*)
+FILLS(wmemset, wchar_t, wchar_t)
+FILLS(wcsncpy, wchar_t, const wchar_t*)
+FILLS(wcpncpy, wchar_t, const wchar_t*)
+
+#define COMPARES(name, Element) \
+  WRAP(int, name, const Element* a, const Element* b, size_t count) { return Compare(a, b, count, __real_##name); }
+COMPARES(memcmp, char)
+COMPARES(bcmp, char)
+COMPARES(wmemcmp, wchar_t)
+
+#define SEARCHES(name, Element)                                                                   \
+  WRAP(const Element*, name, const Element* first, int wanted, size_t count) {                    \
+    return Search(first, count, [=](size_t some) { return __real_##name(first, wanted, some); }); \
+  }
+SEARCHES(memchr, char)
+SEARCHES(wmemchr, wchar_t)
+
+extern "C" const char* __wrap_rawmemchr(const char* first, int wanted) {
+  return __wrap_memchr(first, wanted, SIZE_MAX);
+}
+
+WRAP(const char*, memmem, const char* first, size_t count, const char* wanted, size_t wanted_count) {
+  return Search(first, count, [=](size_t some) {
+    return __real_memmem(first, some + std::min(count - some, wanted_count), wanted, wanted_count);
+  });
+}
+
+WRAP(const char*, memrchr, const char* first, int wanted, size_t count) {
+  const size_t some = Affordable<char>(count);
+  const char* found = __real_memrchr(first + (count - some), wanted, some);
+  SpendOnBytes(found != nullptr ? first + count - found : count);
+  return found;
+}
+
+// It stops at the end of what has been written, which was paid for. But a loop may call it again and again.
+WRAP(size_t, strlen, const char* text) {
+  const size_t length = __real_strlen(text);
+  SpendOnBytes(length);
+  return length;
+}
+
+WRAP(void, qsort, void* first, size_t count, size_t bytes_each, void* compare) {
+  SpendOnSorting(count, bytes_each);
+  __real_qsort(first, count, bytes_each, compare);
+}
+
+WRAP(void, qsort_r, void* first, size_t count, size_t bytes_each, void* compare, void* argument) {
+  SpendOnSorting(count, bytes_each);
+  __real_qsort_r(first, count, bytes_each, compare, argument);
+}
+
+// How printf fills a field, even one that snprintf then throws away. It does so 16 bytes at a time.
+extern "C" [[gnu::weak]] std::ptrdiff_t __real__IO_padn(void* file, int padding, std::ptrdiff_t count);
+extern "C" std::ptrdiff_t __wrap__IO_padn(void* file, int padding, std::ptrdiff_t count) {
+  if (count > 0) SpendWork(count);
+  return __real__IO_padn(file, padding, count);
+}
+
+// The iterators of std::map and std::set, and std::list::reverse.
+extern "C" {
+TreeNode* __wrap__ZSt18_Rb_tree_incrementPSt18_Rb_tree_node_base(TreeNode* node) { return Next(node); }
+TreeNode* __wrap__ZSt18_Rb_tree_incrementPKSt18_Rb_tree_node_base(TreeNode* node) { return Next(node); }
+TreeNode* __wrap__ZSt18_Rb_tree_decrementPSt18_Rb_tree_node_base(TreeNode* node) { return Previous(node); }
+TreeNode* __wrap__ZSt18_Rb_tree_decrementPKSt18_Rb_tree_node_base(TreeNode* node) { return Previous(node); }
+
+void __wrap__ZNSt8__detail15_List_node_base10_M_reverseEv(std::__detail::_List_node_base* header) {
+  auto* node = header;
+  do {
+    SpendWork(1);
+    std::swap(node->_M_next, node->_M_prev);
+    node = node->_M_prev;
+  } while (node != header);
+}
+}
+
+}  // namespace tine::guest

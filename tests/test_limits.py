@@ -1,0 +1,57 @@
+"""What a program can make a node do is bounded, and what a child does that is never joined does not count."""
+
+from pathlib import Path
+
+import pytest
+
+from harness.processes import peak_memory_bytes
+
+UNJOINED_HOG = Path(__file__).parent / "hostile/unjoined_hog.cc"
+
+# The name of `crash` doubles with each level, and is a gigabyte long when spelt out.
+LONG_NAME = (
+    "using T0 = int;"
+    + "".join(f"template <class, class> struct P{i} {{}}; using T{i} = P{i}<T{i - 1}, T{i - 1}>;" for i in range(1, 28))
+    + """
+[[gnu::noinline]] void crash(T27*, volatile int* p) { *p = 1; }
+int main(int argc, char**) { crash(nullptr, reinterpret_cast<int*>(8L * argc)); }"""
+)
+
+WIDE_REDUCER = """
+#include <tine/tine.h>
+#include <cstdlib>
+int main() {
+  const std::span sums(static_cast<ELEMENT*>(calloc(1 << 27, 8)), 1 << 27);
+  const auto add = [&](size_t) { for (size_t i = 0; i < sums.size(); i += STRIDE) sums[i] += 1; };
+  tine::parallel_for(2, add, {.reduce = {tine::sum(sums)}});
+}"""
+
+
+@pytest.mark.parametrize("resource", ["log", "loggers", "memory", "files", "forks", "joins", "tree"])
+def test_a_child_that_is_never_joined_cannot_abort_the_job(resource, tine, compile_program):
+    outcome = tine.run("--memory", "64M", "--slots", 3, compile_program(UNJOINED_HOG), "--", resource, 3000)
+    assert outcome.code == 0 and outcome.stdout == "7", outcome
+
+
+@pytest.mark.parametrize("resource", ["log", "disk", "text"])
+def test_nor_can_it_from_another_node_or_by_filling_a_disk(resource, small_disks, compile_program):
+    outcome = small_disks.run(compile_program(UNJOINED_HOG), "--", resource, 4000)
+    assert outcome.code == 0 and outcome.stdout == "7" and outcome.result["acknowledged"], outcome
+
+
+def run_on_a_small_node(start_cluster, program):
+    cluster = start_cluster(1, "--slots", 1, "--memory", "128M")
+    outcome = cluster.run(program)
+    assert peak_memory_bytes(cluster.node("n0")["pid"]) < 256 << 20  # This counts shared code too.
+    return outcome
+
+
+def test_a_name_that_is_huge_when_spelt_out_is_cut_short(start_cluster, compile_program):
+    outcome = run_on_a_small_node(start_cluster, compile_program(LONG_NAME, "-g0"))
+    assert outcome.code == 1 and "in crash(P27<P26<" in outcome.result["failure"]["reason"], outcome
+
+
+@pytest.mark.parametrize("element, stride", [("double", 1 << 27), ("long", 1 << 13)])
+def test_a_reducer_wider_than_the_node_keeps_to_its_budget(element, stride, start_cluster, compile_program):
+    outcome = run_on_a_small_node(start_cluster, compile_program(WIDE_REDUCER, f"-DELEMENT={element}", f"-DSTRIDE={stride}"))
+    assert outcome.code == 0 or (outcome.code == 4 and "raise --memory" in outcome.stderr), outcome
