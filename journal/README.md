@@ -45,6 +45,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 **Keeping results**
 
 - [etcd's members, and who is alive](etcd-membership.md)
+- [Old disks, lost quorums, and one answer for each run](forgetting.md)
 - [Who leads a run, and who notices when it dies](leads.md)
 - [The input log on a cluster](input-log.md)
 - [The vault: packs under an SQLite index](vault.md)

@@ -62,4 +62,4 @@ The promise checker saw `tine steps` print nothing, and succeed, for a run that 
 The holders had settled it when a split took etcd away, and the client had heard from them. When etcd returned it still said *recorded*, and with no
 lead to ask, the run showed as running with no steps yet. A command now gives a recorded run 3 s to be settled; and if it is not, shows its whole text and steps, which
 are final. We did not have every such read ask the holders, since that would make a rare path to an acknowledgement a common one.
-So for as long as it takes a new lead to settle it, a listing can still call such a run "running".
+That left a listing able to call such a run "running", which [forgetting.md](forgetting.md) puts right.

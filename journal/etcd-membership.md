@@ -22,7 +22,7 @@ others remove its old self, and comes back as a learner. The price is that the f
 
 For old disks, each member syncs a counter every second and then tells the others. One that is behind what another has
 seen of it is old. This is detection, not proof: it misses a copy under a second old, or one whose witnesses are all
-down. Our first version passed its test for the wrong reason. A witness did not pass a counter on until its own next
+down; [forgetting.md](forgetting.md) has the proof. Our first version passed its test for the wrong reason. A witness did not pass a counter on until its own next
 beat, so etcd ran on the old log and crashed three times, which is another way into rejoining. The test now
 fails if etcd panics.
 
@@ -56,9 +56,8 @@ rejoining needs in any case.
 
 ## When most disks are lost
 
-Two disks of three leave no quorum to let anyone back in, for ever. An operator could only restore from the survivor, so
-the nodes do that themselves, once every member has answered and most have said that they are empty. The survivor may
-lack the last writes; there is no better copy.
+Two disks of three leave no quorum to let anyone back in, for ever. All that can be done is to restore from the survivor, which
+may lack the last writes. At first the nodes did that by themselves; it is now [the administrator's command](forgetting.md).
 
 We first used `--force-new-cluster`. In its first test the cluster came back, but the test never saw, through the
 members that rejoined, a key written just before the loss. Our explanation, which we did not confirm: that flag cuts the

@@ -58,6 +58,8 @@ def test_repair_makes_three_whole_copies_again(start_cluster, new_job, nodes):
         cluster.destroy(node_id)
     for node_id in lost:
         cluster.restart(node_id)
+    if nodes == 3:  # Two of etcd's three logs are gone too.
+        cluster.check("cluster", "recover")
 
     def holders():
         """The nodes that have the first block of the output on their disks."""

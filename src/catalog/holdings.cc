@@ -124,6 +124,9 @@ Result<Manifest> Holdings::WithHeld(const Stock& stock) {
   const Result<Held> held = Find(stock.entry.id);
   if (!held && held.error().kind == ErrorKind::kUnavailable) return std::unexpected(held.error());
   if (!held) return ManifestOf(stock.entry, std::move(files));
+  if (Contradicts(stock.entry, held->entry)) {
+    return Fail(ErrorKind::kCancelled, "{} already keeps another answer of the run", ToString(self_));
+  }
   std::ranges::copy_if(held->pins, std::back_inserter(files),
                        [&](const FileRef& file) { return vault_.HasFile(file).value_or(true); });
   SortAndDeduplicate(files);

@@ -70,6 +70,7 @@ struct GetBlobs {
 };
 
 // Prove, sync and pin its share of the run. Answered with the files that it lacks; if there are any, it has not.
+// kCancelled if it keeps another answer of the run, and then no other node may be asked in its place.
 struct KeepRun {
   using Reply = std::vector<FileRef>;
   RunEntry entry;
@@ -314,6 +315,12 @@ struct WriteConfig {
   TINE_FIELDS(config)
 };
 
+// Only for the administrator, and to a node that runs a member of etcd. See etcd::Member::Recover.
+struct RecoverEtcd {
+  using Reply = NodeId;
+  TINE_FIELDS()
+};
+
 // What still depends on these nodes.
 struct CountDuties {
   struct Reply {
@@ -326,6 +333,6 @@ struct CountDuties {
 };
 
 using UserRequest = std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes,
-                                 ReadConfig, WriteConfig, CountDuties>;
+                                 ReadConfig, WriteConfig, RecoverEtcd, CountDuties>;
 
 }  // namespace tine

@@ -34,6 +34,11 @@ const Part* RunEntry::results() const {
   return found == parts.end() ? nullptr : &*found;
 }
 
+bool RunEntry::HasResultsOf(const RunEntry& other) const {
+  const auto file = [](const Part* results) { return results == nullptr ? FileRef() : results->file; };
+  return file(results()) == file(other.results());
+}
+
 bool RunEntry::acknowledged() const {
   return stage == RunStage::kSettled && IsAnswer(status) &&
          std::ranges::all_of(parts, [](const Part& part) { return part.holders.size() >= kCopies; });
@@ -68,6 +73,12 @@ RunSummary RunEntry::Summary() const {
           stage == RunStage::kRecorded ? RunStatus::kRunning : status,
           acknowledged(),
           stage == RunStage::kSettled ? gist : Gist()};
+}
+
+void RunEntry::MarkSettled(std::chrono::milliseconds now) {
+  stage = RunStage::kSettled;
+  if (end_time.count() == 0) end_time = now;  // It may have been settled before, and put back.
+  log.reset();
 }
 
 void RunEntry::EndWithoutResults(RunStatus final_status, std::string why) {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "catalog/placement.h"
-#include "etcd/key_value_store.h"
+#include "etcd/era_store.h"
 #include "run/manifest.h"
 
 namespace tine {
@@ -68,7 +68,7 @@ struct TrailPlace {
 
 struct RunEntry {
   RunId id{};
-  std::uint64_t version = 0;  // Rises with each write. Unlike etcd's revisions, it outlives the loss of etcd.
+  std::uint64_t version = 0;  // Rises with each write, and outlives the loss of etcd. Its top half is era().
   RunStage stage = RunStage::kOpen;
   RunSpec spec;
   std::vector<Part> parts;
@@ -89,7 +89,13 @@ struct RunEntry {
   TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, end_time, log, status,
               reason, gist, trail, excerpt)
 
+  // In which it was submitted, or last put back. So no version is ever one that etcd has forgotten.
+  etcd::Era era() const { return static_cast<etcd::Era>(version >> 32); }
+  static std::uint64_t FirstVersionOf(etcd::Era era) { return std::uint64_t{std::to_underlying(era)} << 32 | 1; }
+
   const Part* results() const;
+  // Also if neither has any.
+  bool HasResultsOf(const RunEntry& other) const;
   bool acknowledged() const;
   // Each once: those of the results, then those of larger files before those of smaller ones.
   std::vector<NodeId> Holders() const;
@@ -98,6 +104,8 @@ struct RunEntry {
   RunSummary Summary() const;
 
   RunEntry Tombstone() const { return {.id = id, .version = version, .stage = RunStage::kRemoved, .lead = lead}; }
+  // For a recorded run. `now` is since 1970.
+  void MarkSettled(std::chrono::milliseconds now);
   // Ends an open run with nothing to show, which needs no disk but etcd's.
   void EndWithoutResults(RunStatus final_status, std::string why);
 };

@@ -101,11 +101,18 @@ bool Supersedes(const RunEntry& offered, const RunEntry& held) {
   return standing(offered) >= standing(held);
 }
 
+bool Contradicts(const RunEntry& offered, const RunEntry& held) {
+  return held.stage == RunStage::kSettled && IsAnswer(held.status) && offered.results() != nullptr &&
+         !offered.HasResultsOf(held);
+}
+
 Verdict Judge(NodeId self, const RunEntry& held, const StoredEntry& current) {
   const RunEntry& entry = current.entry;
   if (entry.stage == RunStage::kRemoved) return Verdict::kRelease;
   const bool forgotten = current.revision == 0 || (IsAnswer(held.status) && !IsAnswer(entry.status));
   if (held.stage == RunStage::kSettled && forgotten) return Verdict::kRestore;
+  // The last copies of an answer are never given up for another.
+  if (Contradicts(entry, held)) return entry.stage == RunStage::kSettled ? Verdict::kLeave : Verdict::kRestore;
   // `held` was proposed as that version. Until etcd has reached it, the proposal may yet succeed.
   if (entry.stage != RunStage::kSettled || entry.version < held.version) return Verdict::kLeave;
   return std::ranges::count(entry.Keepers(), self) > 0 ? Verdict::kTrim : Verdict::kRelease;

@@ -48,6 +48,10 @@ bool HasExpired(const RunEntry& entry, const Retention& retention, std::chrono::
 // Whether a holder should store `offered` in place of `held`. A fenced lead's late word never undoes a later one.
 bool Supersedes(const RunEntry& offered, const RunEntry& held);
 
+// Whether `offered` has other results than those of `held`, of which a client may have been told. It comes from a lead
+// that was deposed, or from one that has been misled by an etcd which has gone back.
+bool Contradicts(const RunEntry& offered, const RunEntry& held);
+
 enum class Verdict : std::uint8_t {
   kLeave,    // Keep all that is pinned.
   kTrim,     // Keep the share that etcd's entry gives this node, and no more.

@@ -41,6 +41,20 @@ Result<> Restart(const Flags& flags) {
   return {};
 }
 
+Result<> Recover(const Flags& flags) {
+  const std::optional<NodeId> survivor = TRY(RecoverCluster(ClusterFolder(flags.folder)));
+  if (!survivor) {
+    std::cerr << "etcd has a quorum, so there is nothing to recover\n";
+    return {};
+  }
+  std::cerr << fmt::format(
+      "etcd has started over from the log of {}, and takes new jobs. Runs that were under way are not run again: once "
+      "every node is up or removed, each has its result put back, or is aborted\n"
+      "start the nodes that are down, or use `tine cluster remove --force` or `replace` on them\n",
+      ToString(*survivor));
+  return {};
+}
+
 Result<> Down(const Flags& flags) { return StopLocalCluster(flags.folder); }
 
 std::string_view Name(NodeReport::State state) {
@@ -56,6 +70,7 @@ void PrintJson(const ClusterFolder& folder, const ClusterConfig& cluster, const 
                      {"ready", report.status.ready},
                      {"health", report.state == NodeReport::State::kUp ? Json(report.status.health) : Json()},
                      {"health_reason", report.status.health_reason},
+                     {"waiting", report.status.waiting.empty() ? Json() : Json(report.status.waiting)},
                      {"draining", cluster.state(report.id) == NodeState::kDraining},
                      {"pid", report.pid ? Json(*report.pid) : Json()},
                      {"address", cluster.address(report.id).ToString()},
@@ -86,6 +101,7 @@ void PrintTable(const ClusterConfig& cluster, const std::vector<NodeReport>& rep
     if (!report.status.health_reason.empty()) {
       std::cout << fmt::format("      {}: {}\n", report.status.health, report.status.health_reason);
     }
+    if (!report.status.waiting.empty()) std::cout << fmt::format("      {}\n", report.status.waiting);
     if (!report.status.trouble.empty()) std::cout << fmt::format("      {}\n", report.status.trouble);
   }
 }
@@ -169,6 +185,7 @@ void AddClusterCommands(CommandLine& command_line) {
       .add_option("--node", flags->node, "Which, such as n3")
       ->type_name("ID")
       ->required();
+  add("recover", "Go on without proof that etcd has forgotten nothing, when members are lost for good", Recover);
   add("down", "Stop a local cluster, and keep its data", Down);
 
   CLI::App& init = add("init", "Write the configuration and credentials for real hosts", Init);

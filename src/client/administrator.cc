@@ -14,8 +14,58 @@ using namespace std::chrono_literals;
 
 constexpr auto kPollInterval = 300ms;
 constexpr auto kQuietTime = 2s;  // Between two reports, and before the first.
+constexpr auto kRecoveryPatience = 90s;
+
+Result<NodeId> AskToRecover(const ClientConfig& client, NodeId node) {
+  const Deadline deadline = After(3s);
+  ClientConnection connection =
+      TRY(ClientConnection::Open(node, client.cluster.address(node), client.credentials, deadline));
+  return DecodeReply<NodeId>(TRY(connection.Call(EncodeRequest(UserRequest(RecoverEtcd())), deadline)));
+}
+
+// The first member that answers names the best, which must agree.
+Result<NodeId> OrderRecovery(const ClientConfig& client, std::span<const NodeReport> members) {
+  const auto first = std::ranges::find(members, NodeReport::State::kUp, &NodeReport::state);
+  if (first == members.end()) {
+    return Fail(ErrorKind::kAbort,
+                "no node that runs a member of etcd answers; start at least one, or if all are lost, "
+                "start them all on machines that can take their addresses");
+  }
+  const NodeId best = TRY(AskToRecover(client, first->id));
+  if (best == first->id || TRY(AskToRecover(client, best)) == best) return best;
+  return Fail(ErrorKind::kUnavailable, "the members of etcd do not agree on which has the best log");
+}
 
 }  // namespace
+
+Result<std::optional<NodeId>> RecoverCluster(const ClusterFolder& folder) {
+  const ClientConfig client = TRY(ClientConfig::Load(folder.path()));
+  if (client.cluster.etcd.empty()) {
+    return Fail(ErrorKind::kBadInput,
+                "this cluster uses the site's etcd; restore that, and the nodes will do the rest");
+  }
+  // This also gives members that have only just started the time to prove themselves.
+  const Result<ClusterConfig> read = ClusterLink(client).Call(ReadConfig());
+  if (read) return std::nullopt;
+  if (read.error().kind != ErrorKind::kUnavailable) return std::unexpected(read.error());
+
+  std::vector<NodeId> members;
+  for (const etcd::MemberAddress& member : client.cluster.etcd) members.push_back(member.node);
+  Result<NodeId> survivor = std::unexpected(read.error());
+  for (const Deadline give_up = After(kRecoveryPatience); !Passed(give_up);
+       std::this_thread::sleep_for(kPollInterval)) {
+    const std::vector<NodeReport> reports = Survey(folder, client, members);
+    const auto is_ready = [&](const NodeReport& report) { return report.status.ready; };
+    if (survivor ? is_ready(*std::ranges::find(reports, *survivor, &NodeReport::id))
+                 : std::ranges::any_of(reports, is_ready)) {
+      return survivor ? std::optional(*survivor) : std::nullopt;
+    }
+    if (!survivor) survivor = OrderRecovery(client, reports);
+    if (!survivor && survivor.error().kind != ErrorKind::kUnavailable) break;
+  }
+  return Fail(ErrorKind::kUnavailable, "etcd has not started over from the log of {}; see that node's own log",
+              ToString(TRY(survivor)));
+}
 
 Result<> RefreshConfig(const ClusterFolder& folder, ClientConfig& client) {
   ClusterConfig latest = TRY(ClusterLink(client).Call(ReadConfig()));
@@ -61,7 +111,7 @@ Result<> Administrator::SeatEtcd() {
       TRY(RefreshConfig(folder_, client_));
       if (cluster().generation != before.generation) return {};
       const std::set<NodeId> ready = TRY(Ready(cluster().AllNodes()));
-      return Change([&](ClusterConfig& next) { return ChangeOneSeat(next, ready); });
+      return Change([&](ClusterConfig& next) { return ChangeOneSeat(next, ready, vacant_seats_); });
     }));
     std::vector<NodeId> seated;
     for (const etcd::MemberAddress& member : cluster().etcd) {
@@ -138,12 +188,17 @@ Result<> Administrator::Persist(const std::function<Result<>()>& attempt) {
 
 Result<std::set<NodeId>> Administrator::Ready(std::span<const NodeId> nodes) {
   std::set<NodeId> ready;
+  std::optional<std::size_t> vacant;
   for (const NodeReport& report : Survey(folder_, client_, nodes)) {
     if (report.status.ready && report.status.generation >= cluster().generation) ready.insert(report.id);
+    if (ready.contains(report.id) && cluster().EtcdPosition(report.id)) {
+      vacant = std::min(vacant.value_or(SIZE_MAX), report.status.vacant_seats);
+    }
     if (!report.status.trouble.empty() && !cluster().inactive.contains(report.id)) {
       return Fail(ErrorKind::kAbort, "node {}: {}", ToString(report.id), report.status.trouble);
     }
   }
+  vacant_seats_ = vacant.value_or(0);
   return ready;
 }
 

@@ -11,6 +11,10 @@ namespace tine {
 // Gets the cluster's latest configuration into `client`, and into the files of its folder.
 Result<> RefreshConfig(const ClusterFolder& folder, ClientConfig& client);
 
+// Starts etcd over from the best log among the members that answer, and returns that one's node once it votes. Nothing
+// if etcd has a quorum as it is.
+Result<std::optional<NodeId>> RecoverCluster(const ClusterFolder& folder);
+
 // Changes a running cluster. Every call may be interrupted and made again. Those that wait do so without end.
 class Administrator {
  public:
@@ -50,6 +54,7 @@ class Administrator {
   Result<std::set<NodeId>> Ready(std::span<const NodeId> nodes);
 
   ClusterFolder folder_;
+  std::size_t vacant_seats_ = 0;  // As of the last Ready.
   ClientConfig client_;
   Report report_;
 };

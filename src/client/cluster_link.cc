@@ -135,12 +135,24 @@ bool ClusterLink::PassesOver(ClientConnection& connection, Deadline deadline) {
   return (!status || status->health != "ok") && passed_over_.insert(node()).second;
 }
 
+Error ClusterLink::Explained(Error error) const {
+  for (const etcd::MemberAddress& member : config_.cluster.etcd) {
+    const Deadline deadline = After(kFirstSilence);
+    Result<ClientConnection> opened =
+        ClientConnection::Open(member.node, config_.cluster.address(member.node), config_.credentials, deadline);
+    const Result<NodeStatus> status = opened ? opened->Probe(deadline) : std::unexpected(opened.error());
+    if (status && status->ready) break;
+    if (status && !status->waiting.empty()) return {error.kind, "the cluster cannot tell: " + status->waiting};
+  }
+  return error;
+}
+
 Result<> ClusterLink::MoveOn(const Error& error, std::optional<Deadline>& give_up) {
   Switch();
   if (stop_.stop_requested()) return Fail(ErrorKind::kCancelled, "interrupted");
   if (lost_ || !ever_connected_ || (give_up && Passed(*give_up))) {
-    lost_ = error;
-    return std::unexpected(error);
+    if (!lost_) lost_ = ever_connected_ ? Explained(error) : error;
+    return std::unexpected(*lost_);
   }
   if (give_up) std::this_thread::sleep_for(kRetryPause);
   if (!give_up) give_up = After(patience_);

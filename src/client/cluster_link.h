@@ -54,6 +54,8 @@ class ClusterLink : public Courier {
   Result<> Connect();
   Result<ClientConnection> Dial(Deadline deadline);
   bool PassesOver(ClientConnection& connection, Deadline deadline);
+  // Adds for whom etcd is waiting, if one of its members says.
+  Error Explained(Error error) const;
 
   const ClientConfig config_;
   const Door door_;

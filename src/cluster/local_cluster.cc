@@ -94,7 +94,7 @@ class Launcher {
     return {};
   }
 
-  // Until all are ready, and know of each other.
+  // Until all are ready, and know of each other. kAbort if etcd needs `tine cluster recover`.
   Result<> AwaitReady(const std::vector<NodeId>& nodes) const {
     std::map<NodeId, std::int64_t> ready;  // With the newest incarnation that each knew of.
     std::int64_t newest = 0;
@@ -103,6 +103,7 @@ class Launcher {
     for (Deadline give_up = After(kWaitForProgress);; std::this_thread::sleep_for(kPollInterval)) {
       const std::vector<NodeReport> reports = TRY(Ask(pending));
       for (const NodeReport& report : reports) {
+        if (report.status.needs_recover) return Fail(ErrorKind::kAbort, "{}", report.status.waiting);
         if (!report.status.ready) continue;
         // A node that restarts meanwhile must not set the others back, or we might never finish.
         if (ready.insert_or_assign(report.id, report.status.newest_incarnation).second) {
@@ -124,7 +125,9 @@ class Launcher {
          std::this_thread::sleep_for(kPollInterval)) {
       const NodeReport report = TRY(Ask({node}))[0];
       if (report.status.ready) return true;
-      if (report.state == NodeReport::State::kUp && (Passed(enough) || !MostOfEtcdIsRunning())) return false;
+      if (report.state == NodeReport::State::kUp &&
+          (Passed(enough) || !MostOfEtcdIsRunning() || report.status.needs_recover))
+        return false;
     }
     return NotReady(node);
   }
@@ -200,7 +203,10 @@ Result<> StartLocalCluster(const fs::path& path, const LocalClusterOptions& opti
   }
   Launcher launcher(folder, client, options);
   const Result<> started = StartAll(launcher, client.cluster);
-  if (!started) launcher.KillStarted();
+  // Then the nodes still give out what they keep, and `tine cluster recover` needs them.
+  const bool needs_recover = !started && started.error().kind == ErrorKind::kAbort;
+  if (needs_recover) TRY(launcher.Start(client.cluster.AllNodes()));
+  if (!started && !needs_recover) launcher.KillStarted();
   return started;
 }
 

@@ -22,7 +22,8 @@ struct LocalClusterOptions {
 };
 
 // Makes the cluster if `folder` has none, starts the nodes that are not running, and returns when all take jobs. If
-// that fails, it stops those that it started. Nodes are run as `tine node --config FILE`, from this executable.
+// that fails, it stops those that it started, unless they need `tine cluster recover`. Nodes are run as `tine node
+// --config FILE`, from this executable.
 Result<> StartLocalCluster(const std::filesystem::path& folder, const LocalClusterOptions& options);
 
 // Kills the node if it is there, and starts it. Returns true once it takes jobs; or false, if it answers but waits for

@@ -124,6 +124,11 @@ std::shared_ptr<etcd::Member> NodeNetwork::member() const {
   return member_;
 }
 
+Result<NodeId> NodeNetwork::RecoverEtcd() {
+  if (const std::shared_ptr<etcd::Member> own = member()) return own->Recover();
+  return Fail(ErrorKind::kUnavailable, "{} runs no member of etcd", ToString(transport_->self()));
+}
+
 bool NodeNetwork::removed() const {
   const std::lock_guard lock(mutex_);
   return config_.cluster.state(config_.id) == NodeState::kRemoved;
@@ -158,6 +163,12 @@ NodeStatus NodeNetwork::Status() const {
                     .memory_bytes = config_.memory_bytes,
                     .peak_memory_bytes = PeakMemoryBytes(),
                     .trouble = member_ ? member_->trouble() : trouble_};
+  if (member_) {
+    etcd::Member::Wait wait = member_->wait();
+    status.waiting = std::move(wait.reason);
+    status.needs_recover = wait.needs_recover;
+    status.vacant_seats = member_->vacant_seats();
+  }
   for (const auto& [node, incarnation] : membership_->live()) {
     status.newest_incarnation = std::max(status.newest_incarnation, std::to_underlying(incarnation));
     if (node == transport_->self() && registration && incarnation == registration->incarnation) {

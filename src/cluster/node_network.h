@@ -39,6 +39,9 @@ class NodeNetwork {
   // Keeps etcd from depending on the members that these nodes run, as far as it can. From a handler of the membership.
   void Avoid(std::set<NodeId> unfit);
 
+  // See etcd::Member::Recover.
+  Result<NodeId> RecoverEtcd();
+
   void Start();
   // Once it returns no handler of the transport or the membership runs, and calls to the store fail at once.
   void Stop();

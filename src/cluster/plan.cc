@@ -89,11 +89,16 @@ bool IsWellSeated(const ClusterConfig& cluster) {
   return cluster.etcd.size() == SeatsFor(cluster) && std::ranges::none_of(cluster.etcd, is_leaving);
 }
 
-Result<> ChangeOneSeat(ClusterConfig& cluster, const std::set<NodeId>& ready) {
+Result<> ChangeOneSeat(ClusterConfig& cluster, const std::set<NodeId>& ready, std::size_t vacant) {
   std::vector<etcd::MemberAddress>& seats = cluster.etcd;
   const std::size_t voting =
       std::ranges::count_if(seats, [&](const auto& member) { return ready.contains(member.node); });
-  const auto can_spare = [&](NodeId node) { return 2 * (voting - ready.contains(node)) > seats.size(); };
+  // The node of any other vacant seat may be getting its vote back at this moment.
+  const auto is_gone = [&](const auto& seat) {
+    return cluster.inactive.contains(seat.node) && !ready.contains(seat.node);
+  };
+  vacant = std::min<std::size_t>(vacant, std::ranges::count_if(seats, is_gone));
+  const auto can_spare = [&](NodeId node) { return 2 * (voting - ready.contains(node)) + vacant > seats.size(); };
   const Result<etcd::MemberAddress> fresh = NewSeat(cluster, {ready.begin(), ready.end()});
   for (etcd::MemberAddress& seat : seats) {
     if (!fresh || !cluster.inactive.contains(seat.node) || !can_spare(seat.node)) continue;

@@ -23,7 +23,8 @@ Result<> DrainNodes(ClusterConfig& cluster, std::span<const NodeId> nodes);
 // Whether etcd has as many members as it should, all on active nodes.
 bool IsWellSeated(const ClusterConfig& cluster);
 // One step towards that: a seat is moved, or the last is added or dropped. Most members are always among the `ready`
-// nodes and untouched, so that etcd keeps its quorum. kUnavailable if there is no such step.
-Result<> ChangeOneSeat(ClusterConfig& cluster, const std::set<NodeId>& ready);
+// nodes and untouched, so that etcd keeps its quorum. kUnavailable if there is no such step. After a recovery, etcd
+// does not count the `vacant` seats of those that have not come back.
+Result<> ChangeOneSeat(ClusterConfig& cluster, const std::set<NodeId>& ready, std::size_t vacant = 0);
 
 }  // namespace tine

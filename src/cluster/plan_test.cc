@@ -20,12 +20,13 @@ std::vector<std::string> EtcdPeers(const ClusterConfig& cluster) {
 }
 
 // The hosts of the seats after each step, until there is none to take.
-std::vector<std::string> Reseat(ClusterConfig& cluster, std::initializer_list<std::uint32_t> down = {}) {
+std::vector<std::string> Reseat(ClusterConfig& cluster, std::initializer_list<std::uint32_t> down = {},
+                                std::size_t vacant = 0) {
   std::set<NodeId> ready;
   for (const NodeId node : cluster.AllNodes()) ready.insert(node);
   for (const std::uint32_t node : down) ready.erase(NodeId{node});
   std::vector<std::string> steps;
-  while (!IsWellSeated(cluster) && ChangeOneSeat(cluster, ready)) {
+  while (!IsWellSeated(cluster) && ChangeOneSeat(cluster, ready, vacant)) {
     std::string& hosts = steps.emplace_back();
     for (const etcd::MemberAddress& member : cluster.etcd) hosts += member.peer.host;
   }
@@ -67,6 +68,14 @@ TEST(Plan, NoSeatIsMovedAtTheCostOfTheQuorum) {
   ASSERT_TRUE(DrainNodes(cluster, std::array{NodeId{1}}));
   EXPECT_THAT(Reseat(cluster, /*down=*/{0}), ElementsAre());
   EXPECT_THAT(Reseat(cluster, /*down=*/{1}), ElementsAre("adc"));
+}
+
+TEST(Plan, AfterARecoveryOnlyTheSeatsOfNodesThatAreLeavingCountAsVacant) {
+  ClusterConfig cluster = Plan({"a", "b", "c", "d", "e"});
+  ASSERT_TRUE(DrainNodes(cluster, std::array{NodeId{1}, NodeId{2}}));
+  EXPECT_THAT(Reseat(cluster, /*down=*/{1, 2}), ElementsAre());
+  EXPECT_THAT(Reseat(cluster, /*down=*/{1, 2, 3, 4}, /*vacant=*/4), ElementsAre());
+  EXPECT_THAT(Reseat(cluster, /*down=*/{1, 2}, /*vacant=*/2), ElementsAre("abcd", "aecd", "aec", "aed"));
 }
 
 TEST(Plan, ThreeNodesMustStay) {

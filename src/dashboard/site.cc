@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string/split.hpp>
 #include <filesystem>
+#include <thread>
 
 #include "dashboard/run_views.h"
 #include "report/morning.h"
@@ -73,6 +74,19 @@ Result<T> Site::Shared<T>::Get(const std::function<Result<T>()>& make) {
   return value_;
 }
 
+template <class T>
+Result<T> Site::Shared<T>::GetCurrent(const std::function<Result<T>()>& make) {
+  const Deadline asked = After(0s);
+  const std::lock_guard lock(mutex_);
+  if (begun_ > asked) return value_;
+  std::this_thread::sleep_until(stale_);
+  const Deadline start = After(0s);
+  value_ = TRY(make());
+  begun_ = start;
+  stale_ = After(std::min<Deadline::duration>(9 * (After(0s) - start), 2s));
+  return value_;
+}
+
 HttpResponse Site::Get(std::string_view path, const Viewer& viewer, RunService& service) {
   constexpr std::string_view kApi = "/api/";
   if (!path.starts_with(kApi)) return PageFile(path.size() > 1 ? path.substr(1) : "index.html");
@@ -92,8 +106,9 @@ Result<Json> Site::Api(std::span<const std::string> words, const Viewer& viewer,
 }
 
 Result<Json> Site::Night(std::string_view age, RunService& service) {
+  // An older list might call a run that has been acknowledged running.
   const std::vector<RunSummary> runs =
-      RunFilter{TRY(ParseSince(age))}.Apply(TRY(runs_.Get([&] { return service.List(); })));
+      RunFilter{TRY(ParseSince(age))}.Apply(TRY(runs_.GetCurrent([&] { return service.List(); })));
   Json groups = Json::array();
   for (const FailureGroup& group : GroupFailures(runs)) {
     Json& ids = groups.emplace_back(Json::array());

@@ -29,14 +29,17 @@ class Site {
   HttpResponse Get(std::string_view path, const Viewer& viewer, RunService& service);
 
  private:
-  // An answer that troubles etcd or every node. However many are looking, it is being made at most a tenth of the time.
+  // An answer that troubles etcd or every node. However many are looking, it is made about a tenth of the time.
   template <class T>
   class Shared {
    public:
     Result<T> Get(const std::function<Result<T>()>& make);
+    // One that was begun after this call, even if that means waiting a little.
+    Result<T> GetCurrent(const std::function<Result<T>()>& make);
 
    private:
     std::mutex mutex_;
+    Deadline begun_;
     Deadline stale_;
     T value_;
   };

@@ -1,8 +1,10 @@
 find_package(nlohmann_json REQUIRED)
 
 tine_library(etcd
-  SOURCES charter.cc client.cc cross_check.cc gateway.cc gateway_connection.cc gateway_json.cc member.cc membership.cc memory_store.cc
-          prefix_watch.cc roster.cc sealed_store.cc seat.cc server_process.cc unfit_members.cc
+  SOURCES charter.cc client.cc cross_check.cc era_store.cc gateway.cc gateway_connection.cc gateway_json.cc
+          log_position.cc member.cc membership.cc memory_store.cc prefix_watch.cc restart_rule.cc roster.cc
+          sealed_store.cc seat.cc server_process.cc unfit_members.cc
   LINKS tine_net nlohmann_json::nlohmann_json)
-tine_test(etcd SOURCES charter_test.cc client_test.cc cross_check_test.cc key_value_store_test.cc member_test.cc membership_test.cc
-          sealed_store_test.cc)
+tine_test(etcd
+  SOURCES charter_test.cc client_test.cc cross_check_test.cc era_store_test.cc key_value_store_test.cc member_test.cc
+          membership_test.cc restart_rule_test.cc sealed_store_test.cc)

@@ -59,14 +59,18 @@ Charter Council::Informed() const {
   return charter;
 }
 
-std::optional<Charter> Council::Restoring() const {
-  if (!own().has_log() || Count(IsHeard) < charters_.size() || !Most(IsEmpty)) return std::nullopt;
-  const auto best = std::ranges::max_element(charters_, {}, [](const auto& charter) {
-    return std::tuple(charter->has_log(), charter->lineage.restorations, charter->revision);
-  });
-  if (&**best != &own()) return std::nullopt;
+std::optional<std::size_t> Council::BestSurvivor() const {
+  const auto merit = [](const std::optional<Charter>& charter) {
+    if (!charter || !charter->has_log()) return std::tuple(false, std::uint64_t{0}, Revision{0});
+    return std::tuple(true, charter->lineage.restorations, charter->revision);
+  };
+  const auto best = std::ranges::max_element(charters_, {}, merit);
+  return std::get<bool>(merit(*best)) ? std::optional<std::size_t>(best - charters_.begin()) : std::nullopt;
+}
+
+Charter Council::Restoring(std::uint64_t now_seconds) const {
   Charter charter = own();
-  ++charter.lineage.restorations;
+  charter.lineage.restorations = std::max(charter.lineage.restorations + 1, now_seconds);
   return charter;
 }
 

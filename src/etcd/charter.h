@@ -24,7 +24,7 @@ struct Stamp {
 // Which history a log belongs to.
 struct Lineage {
   std::vector<std::uint64_t> founders;  // The nonce of each member, when all were empty.
-  std::uint64_t restorations = 0;
+  std::uint64_t restorations = 0;       // Rises with each. 0: there has been none.
   TINE_FIELDS(founders, restorations)
   bool operator==(const Lineage&) const = default;
 };
@@ -41,7 +41,7 @@ struct Charter {
   std::uint64_t nonce = 0;  // Drawn afresh each time it becomes empty, so that no founder can be a founder twice.
   Lineage lineage;
   std::vector<Stamp> stamps;  // The latest that it knows of for each member, itself included.
-  Revision revision = 0;      // The latest that it is known to have applied.
+  Revision revision = 0;      // The latest that it is known to have applied. 0: it has not voted with this log.
   TINE_FIELDS(phase, nonce, lineage, stamps, revision)
   bool operator==(const Charter&) const = default;
 
@@ -59,7 +59,7 @@ class Council {
     kForget,  // Stop, and become empty: our log is old, or of another history.
     kFound,   // Take Founding().
     kRejoin,  // Have the others replace our old self with a learner, then take Rejoined().
-    kRun,     // Run etcd.
+    kRun,     // Run etcd, once it is cleared to. See restart_rule.h.
   };
 
   Council(std::size_t self, std::vector<std::optional<Charter>> charters)
@@ -71,9 +71,10 @@ class Council {
   Charter Rejoined() const;
   // Ours, with the latest stamps that we have heard of for the others.
   Charter Informed() const;
-  // If most members have lost their logs, no quorum is left to let them back in. Then, for the member with the best
-  // log: its charter for starting over from that.
-  std::optional<Charter> Restoring() const;
+  // Of those that have been heard from, the one to start over from if the administrator says to.
+  std::optional<std::size_t> BestSurvivor() const;
+  // Ours, for doing that. Of two that do so unknown to each other, the one with the later `now_seconds` prevails.
+  Charter Restoring(std::uint64_t now_seconds) const;
 
  private:
   const Charter& own() const { return *charters_[self_]; }

@@ -60,10 +60,9 @@ TEST(Council, ADiskFromAnEarlierFoundingYieldsAndMisleadsNobody) {
   EXPECT_EQ(Council(1, {ancient, Settled(), Settled()}).Informed().stamps, Settled().stamps);
 }
 
-TEST(Council, RestoresOnlyWhenMostLogsAreKnownToBeLost) {
-  EXPECT_FALSE(Council(0, {Settled(), Empty(98), kUnheard}).Restoring());
-  EXPECT_FALSE(Council(0, {Settled(), Empty(98), Settled()}).Restoring());
-  EXPECT_TRUE(Council(0, {Settled(), Empty(98), Empty(99)}).Restoring());
+TEST(Council, OnlyAMemberWithALogIsASurvivor) {
+  EXPECT_EQ(Council(0, {Empty(98), kUnheard, Settled()}).BestSurvivor(), 2);
+  EXPECT_FALSE(Council(0, {Empty(98), kUnheard, Empty(99)}).BestSurvivor());
 }
 
 TEST(Council, TheBestSurvivorRestoresAndTheOthersFollowIt) {
@@ -72,8 +71,8 @@ TEST(Council, TheBestSurvivorRestoresAndTheOthersFollowIt) {
   behind.lineage = ahead.lineage = {{1, 2, 3, 4, 5}};
   ahead.revision = 7;
   const Charter lost = Charter::Empty(5, 99);
-  EXPECT_FALSE(Council(0, {behind, ahead, lost, lost, lost}).Restoring());
-  const Charter restoring = Council(1, {behind, ahead, lost, lost, lost}).Restoring().value();
+  EXPECT_EQ(Council(0, {behind, ahead, lost, lost, lost}).BestSurvivor(), 1);
+  const Charter restoring = Council(1, {behind, ahead, lost, lost, lost}).Restoring(1000);
   EXPECT_EQ(Council(0, {behind, restoring, lost, lost, lost}).NextStep(), Step::kForget);
   EXPECT_EQ(Council(2, {behind, restoring, lost, lost, lost}).Rejoined().lineage, restoring.lineage);
 }

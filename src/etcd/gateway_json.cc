@@ -108,6 +108,7 @@ Json ToJsonAt(std::span<const Get> gets, Revision revision) {
 
 Outcome ToOutcome(const Json& response) {
   Outcome outcome{.succeeded = Field(response, "succeeded") == true, .revision = RevisionOf(response)};
+  outcome.cluster = NumberField(Field(response, "header"), "cluster_id");
   for (const Json& part : Field(response, "responses")) {
     for (const Json& pair : Field(Field(part, "response_range"), "kvs")) outcome.entries.push_back(ToEntry(pair));
   }

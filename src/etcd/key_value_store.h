@@ -61,6 +61,7 @@ struct Outcome {
   bool succeeded = false;      // Every condition held.
   Revision revision = 0;       // The store's afterwards; so `modified` of whatever was put.
   std::vector<Entry> entries;  // What the Gets found, one after another, each in key order.
+  std::uint64_t cluster = 0;   // etcd's own id.
 };
 
 // News of the keys under a watched prefix. No key is named twice.

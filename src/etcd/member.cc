@@ -1,5 +1,6 @@
 #include "etcd/member.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <random>
@@ -21,9 +22,9 @@ constexpr milliseconds kRestartPause{300};
 constexpr milliseconds kRestartPauseInTrouble{5000};
 constexpr std::chrono::minutes kAuditInterval{5};
 constexpr std::chrono::seconds kLeastAuditInterval{5};  // An audit reads all that etcd holds.
-// Long enough for the empty members to rejoin, if there is a quorum to let them. It grows each time, so that an etcd
-// which is merely slow to start is not restored for ever.
-constexpr milliseconds kWaitBeforeRestoring{5000};
+// A member that is silent for this long is named as missing, if there has been no quorum for as long.
+constexpr milliseconds kMissedAfter{4000};
+static_assert(kMissedAfter > 2 * kBeat && kMissedAfter < kStaleAfter);
 // A learner that is still not promoted after this long starts over. It too grows each time.
 constexpr std::chrono::seconds kWaitForPromotion{25};
 constexpr unsigned kFailuresBeforeRejoining = 3;
@@ -43,9 +44,19 @@ struct Sealed {
 
 struct Announcement {
   Sealed sealed;
+  LogReport report;
+  Life life{};
+  bool voting = false;
   bool asks = false;  // For the receiver's in return.
-  TINE_FIELDS(sealed, asks)
+  Hash checksum = HashValues("announcement", report, life, voting);
+  TINE_FIELDS(sealed, report, life, voting, asks, checksum)
+  bool Valid() const { return checksum == HashValues("announcement", report, life, voting); }
 };
+
+Life NewLife() {
+  std::random_device entropy;
+  return Life{std::uniform_int_distribution<std::uint64_t>(1)(entropy)};
+}
 
 Charter NewEmptyCharter(const MemberOptions& options) {
   std::random_device entropy;
@@ -72,6 +83,8 @@ Member::Member(MemberOptions options, Transport& transport, ServerProcess server
     : transport_(transport),
       server_(std::move(server)),
       options_(std::move(options)),
+      life_(NewLife()),
+      last_quorum_(std::chrono::steady_clock::now()),
       heard_(options_.members.size()) {}
 
 Member::~Member() { Stop(); }
@@ -94,24 +107,73 @@ std::string Member::trouble() const {
   return trouble_;
 }
 
+Member::Wait Member::wait() const {
+  const std::lock_guard lock(mutex_);
+  if (voting_ || !Passed(last_quorum_ + kMissedAfter)) return {};
+  std::vector<std::string> missing;
+  std::vector<std::string> emptied;
+  for (std::size_t seat = 0; seat < heard_.size(); ++seat) {
+    const std::optional<Heard>& heard = heard_[seat];
+    const std::string name = ToString(options_.members[seat].node);
+    const bool is_own = seat == options_.self;
+    const LogReport& report = is_own || !heard ? report_ : heard->report;
+    if (!is_own && (!heard || Passed(heard->at + kMissedAfter))) {
+      missing.push_back(name);
+    } else if (!(is_own ? charter_ : heard->charter).has_log() || (!report.lives.empty() && !report.log)) {
+      emptied.push_back(name);
+    }
+  }
+  if (!missing.empty()) {
+    return {
+        fmt::format("etcd cannot prove that it has forgotten nothing, and waits for {}; start them, or if they are "
+                    "lost for good, use `tine cluster recover`",
+                    fmt::join(missing, ", "))};
+  }
+  if (heard_.size() - emptied.size() >= QuorumOf(heard_.size()) || emptied.size() == heard_.size()) return {};
+  return {fmt::format("etcd cannot prove that it has forgotten nothing, since {} have lost their logs; put their disks "
+                      "back, or use `tine cluster recover`",
+                      fmt::join(emptied, ", ")),
+          /*needs_recover=*/true};
+}
+
+Result<NodeId> Member::Recover() {
+  const std::lock_guard lock(mutex_);
+  if (voting_ || OthersVoteLocked()) return Fail(ErrorKind::kUnavailable, "etcd seems to have a quorum");
+  // Or a better log might be passed over, only because its member has not spoken yet.
+  if (!Passed(last_quorum_ + kMissedAfter)) return Fail(ErrorKind::kUnavailable, "etcd may yet find a quorum");
+  const std::optional<std::size_t> best = CouncilLocked().BestSurvivor();
+  if (!best) {
+    return Fail(ErrorKind::kAbort,
+                "no member of etcd that answers has a log; start all its nodes, on any machines that "
+                "can take their addresses");
+  }
+  restore_ordered_ |= best == options_.self;
+  news_.notify_one();
+  return options_.members[*best].node;
+}
+
 void Member::Run(const std::stop_token& stop) {
   seat_ = std::make_unique<Seat>(options_, stop);
   std::string last_problem;
   Deadline last_voted = std::chrono::steady_clock::now();
   while (!stop.stop_requested()) {
     TakeNewSeats(stop);
+    Report();
     const Result<> stepped = Step();
-    const std::string problem = stepped ? "" : stepped.error().message;
-    if (std::exchange(last_problem, problem) != problem && !stepped && !stop.stop_requested()) {
+    std::string problem = wait().reason;
+    if (problem.empty() && !stepped) problem = stepped.error().message;
+    if (std::exchange(last_problem, problem) != problem && !problem.empty() && !stop.stop_requested()) {
       spdlog::warn("etcd's member: {}", problem);
     }
-    if (!server_.started() || !stepped) Announce(/*ask=*/true);
+    if (!voting_ || !stepped) Announce(/*ask=*/true);
 
     const Deadline now = std::chrono::steady_clock::now();
     if (voting_) last_voted = now;
     const auto pause = voting_ ? kBeat : std::clamp<Deadline::duration>((now - last_voted) / 20, kQuickBeat, kBeat / 4);
     std::unique_lock lock(mutex_);
+    if (voting_ || OthersVoteLocked()) last_quorum_ = now;
     news_.wait_for(lock, stop, pause, [&, step = CouncilLocked().NextStep()] {
+      if (restore_ordered_ || IsReportDueLocked()) return true;
       const Council::Step next = CouncilLocked().NextStep();
       return new_seats_ || next != step || (next == Council::Step::kForget && server_.started());
     });
@@ -142,7 +204,31 @@ void Member::TakeNewSeats(const std::stop_token& stop) {
   seat_ = std::make_unique<Seat>(options_, stop);
 }
 
+// Reads our log if somebody needs to know of it, and tells the others.
+void Member::Report() {
+  std::unique_lock lock(mutex_);
+  if (!IsReportDueLocked()) return;
+  // A founder needs no clearance, so the others must reckon with its vote.
+  LogReport report{.lives = LivesLocked(),
+                   .cleared = report_.cleared || CouncilLocked().NextStep() == Council::Step::kFound};
+  lock.unlock();
+  if (charter_.phase != Phase::kEmpty && server_.HasLog() && failures_with_log_ < kFailuresBeforeRejoining) {
+    report.log = server_.ReadPosition();
+  }
+  const bool may_be_learner = charter_.stamps[options_.self].rejoinings > 0 && charter_.revision == 0;
+  report.dependable = !may_be_learner && failures_ < kFailuresBeforeRejoining;
+  lock.lock();
+  report_ = std::move(report);
+  lock.unlock();
+  Announce(/*ask=*/false);
+}
+
 Result<> Member::Step() {
+  if (std::unique_lock lock(mutex_); std::exchange(restore_ordered_, false)) {
+    last_quorum_ = std::chrono::steady_clock::now();  // So that an order which is repeated finds it under way.
+    lock.unlock();
+    TRY(Restore());
+  }
   const Council now = council();
   switch (now.NextStep()) {
     case Council::Step::kForget:
@@ -150,19 +236,40 @@ Result<> Member::Step() {
     case Council::Step::kFound:
       TRY(server_.SetLogAside());
       TRY(Adopt(now.Founding()));
+      SetCleared(true);
       return KeepRunning();
     case Council::Step::kRejoin:
       return Rejoin();
     case Council::Step::kWait:
-      return server_.started() ? KeepRunning() : Result<>();
+      return report_.cleared ? KeepRunning() : Result<>();
     case Council::Step::kRun:
-      return KeepRunning();
+      return report_.cleared || SeekClearance() ? KeepRunning() : Result<>();
   }
+}
+
+bool Member::SeekClearance() {
+  std::unique_lock lock(mutex_);
+  const bool by_reports = options_.members.size() == 1 || IsClearedByReportsLocked();
+  const bool others_vote = OthersVoteLocked();
+  lock.unlock();
+  if (!by_reports && !(others_vote && seat_->OthersCommit())) return false;
+  SetCleared(true);
+  return true;
+}
+
+void Member::SetCleared(bool cleared) {
+  const std::lock_guard lock(mutex_);
+  report_.cleared = cleared;
+  if (cleared) return;
+  // Others may have been cleared, or not, because of our last report. All must report again.
+  life_ = NewLife();
+  report_ = {};
 }
 
 Result<> Member::Forget(std::string_view why) {
   server_.Kill();
   voting_ = false;
+  SetCleared(false);
   TRY(Adopt(NewEmptyCharter(options_)));
   spdlog::warn("giving up this node's log of etcd, because {}", why);
   failures_with_log_ = 0;
@@ -179,6 +286,7 @@ Result<> Member::Rejoin() {
   const Council now = council();  // That may have taken seconds.
   if (now.NextStep() != Council::Step::kRejoin) return {};
   TRY(Adopt(now.Rejoined()));
+  SetCleared(true);
   spdlog::info("rejoining etcd as a learner");
   promotion_due_ = After(kWaitForPromotion * ++rejoinings_);
   return server_.Start(joining_.emplace(std::move(bootstrap)));
@@ -186,6 +294,7 @@ Result<> Member::Rejoin() {
 
 Result<> Member::KeepRunning() {
   if (server_.Reap()) NoteFailure();
+  if (!report_.cleared) return {};
   if (server_.HasLog()) joining_.reset();
   if (server_.started()) return Attend();
   // The member that it asked may not have heard of it yet.
@@ -212,6 +321,8 @@ void Member::NoteFailure() {
   if (has_room && !complaint.contains("no space left")) ++failures_with_log_;
   spdlog::warn("etcd has ended: {}", complaint);
   if (++failures_ >= kFailuresBeforeTrouble) SetTrouble("etcd cannot run: " + complaint);
+  // The others must not go on counting on it for a quorum.
+  if (failures_ >= kFailuresBeforeRejoining) SetCleared(false);
   next_start_ = After(failures_ >= kFailuresBeforeTrouble ? kRestartPauseInTrouble : kRestartPause);
 }
 
@@ -239,12 +350,15 @@ Result<> Member::Attend() {
     revision_ = *applied;
     failures_ = failures_with_log_ = rejoinings_ = 0;
     promotion_due_.reset();
-    restore_at_.reset();
     SetTrouble("");
+    if (const auto voters = charter_.lineage.restorations > 0 ? seat_->CountVoters() : options_.members.size()) {
+      vacant_seats_ = options_.members.size() - std::min(*voters, options_.members.size());
+    }
   }
   const Result<> stamped =
       changed || Passed(next_stamp_) ? Restamp(applied ? Phase::kMember : charter_.phase) : Result<>();
   voting_ = applied.has_value();
+  if (changed) Announce(/*ask=*/false);
   if (applied && Passed(doubted_ ? earliest_audit_ : next_audit_)) return Audit();
   if (applied || !stamped) return stamped;
   const bool may_be_learner = charter_.stamps[options_.self].rejoinings > 0 && !joining_;
@@ -254,7 +368,7 @@ Result<> Member::Attend() {
   if (promotion_due_ && Passed(*promotion_due_) && seat_->OthersHaveQuorum()) {
     return Forget("it does not catch up: " + (asked ? applied.error() : asked.error()).message);
   }
-  return ConsiderRestoring();
+  return {};
 }
 
 Result<> Member::Audit() {
@@ -273,17 +387,20 @@ Result<> Member::Restamp(Phase phase) {
   return Adopt(charter);
 }
 
-Result<> Member::ConsiderRestoring() {
-  const std::optional<Charter> restoring = council().Restoring();
-  if (!restoring) restore_at_.reset();
-  if (restoring && !restore_at_) restore_at_ = After(kWaitBeforeRestoring * restoring->lineage.restorations);
-  if (!restore_at_ || !Passed(*restore_at_)) return {};
-  restore_at_.reset();
+Result<> Member::Restore() {
+  const Charter restoring = council().Restoring(std::chrono::floor<std::chrono::seconds>(WallClock()).count());
   server_.Kill();
-  TRY(server_.PrepareRestoredLog(HashValues("restored", restoring->lineage).Hex()));
-  spdlog::warn("most members of etcd have lost their logs; starting over from ours, which may lack the last writes");
-  TRY(Adopt(*restoring));
-  return server_.UseRestoredLog();
+  voting_ = false;
+  SetCleared(false);
+  TRY(server_.PrepareRestoredLog(HashValues("restored", restoring.lineage).Hex()));
+  spdlog::warn("as the administrator has asked, etcd starts over from this node's log, which may lack the last writes");
+  // In this order, so that the new log, which is a quorum by itself, is never run under the old lineage.
+  TRY(Adopt(restoring));
+  TRY(server_.UseRestoredLog());
+  failures_ = failures_with_log_ = 0;
+  promotion_due_.reset();
+  SetCleared(true);
+  return {};
 }
 
 Result<> Member::Adopt(const Charter& charter) {
@@ -313,25 +430,61 @@ void Member::OnMessage(NodeId from, const Bytes& message) {
 
   std::optional<Heard>& heard = heard_[sender - options_.members.begin()];
   if (heard) charter.LearnStamps(heard->charter);  // If its disk is old, we may be the only witness.
-  heard = {std::move(charter), After(kStaleAfter)};
-  if (announcement->asks) {
-    transport_.Send(from, Channel::kEtcd, Encode(Announcement{{.charter = CouncilLocked().Informed()}}));
-  }
+  heard = {std::move(charter), announcement->report, announcement->life, announcement->voting,
+           std::chrono::steady_clock::now()};
+  if (announcement->asks) transport_.Send(from, Channel::kEtcd, AnnouncementLocked(CouncilLocked().Informed(), false));
   news_.notify_one();
 }
 
 void Member::Announce(bool ask) {
+  std::unique_lock lock(mutex_);
+  const Bytes announcement = AnnouncementLocked(charter_, ask);
+  lock.unlock();
   for (const MemberAddress& member : options_.members) {
     if (member.node == options_.own().node) continue;
-    transport_.Send(member.node, Channel::kEtcd, Encode(Announcement{{.charter = charter_}, ask}));
+    transport_.Send(member.node, Channel::kEtcd, announcement);
   }
+}
+
+Bytes Member::AnnouncementLocked(const Charter& charter, bool ask) const {
+  return Encode(Announcement{{.charter = charter}, report_, life_, voting_, ask});
+}
+
+std::vector<Life> Member::LivesLocked() const {
+  std::vector<Life> lives;
+  for (const std::optional<Heard>& heard : heard_) lives.push_back(heard ? heard->life : Life::kUnknown);
+  lives[options_.self] = life_;
+  return lives;
+}
+
+bool Member::IsReportDueLocked() const {
+  const std::vector<Life> lives = LivesLocked();
+  if (lives == report_.lives || std::ranges::count(lives, Life::kUnknown) > 0) return false;
+  return !report_.cleared || std::ranges::any_of(heard_, [](const auto& one) { return one && !one->report.cleared; });
+}
+
+bool Member::IsClearedByReportsLocked() const {
+  if (report_.lives != LivesLocked()) return false;
+  std::vector<LogReport> reports;
+  for (const std::optional<Heard>& heard : heard_) {
+    reports.push_back(heard ? heard->report : LogReport());
+    // A log of another history says nothing of ours.
+    if (heard && heard->charter.lineage != charter_.lineage) reports.back().log.reset();
+  }
+  reports[options_.self] = report_;
+  return IsClearedByReports(options_.self, reports);
+}
+
+bool Member::OthersVoteLocked() const {
+  return std::ranges::any_of(heard_,
+                             [](const auto& one) { return one && one->voting && !Passed(one->at + kMissedAfter); });
 }
 
 Council Member::CouncilLocked() const {
   std::vector<std::optional<Charter>> charters;
   charters.reserve(heard_.size());
   for (const std::optional<Heard>& heard : heard_) {
-    charters.push_back(heard && !Passed(heard->stale_at) ? std::optional(heard->charter) : std::nullopt);
+    charters.push_back(heard && !Passed(heard->at + kStaleAfter) ? std::optional(heard->charter) : std::nullopt);
   }
   charters[options_.self] = charter_;
   return {options_.self, std::move(charters)};

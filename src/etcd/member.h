@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "etcd/charter.h"
+#include "etcd/restart_rule.h"
 #include "etcd/server_process.h"
 #include "net/deadline.h"
 #include "net/transport.h"
@@ -16,7 +17,8 @@ namespace tine::etcd {
 class Seat;
 
 // Runs this node's member of etcd, and restarts it if it ends. It founds etcd if no member has a log. If our log is
-// missing, old or broken, it rejoins as a learner, which does not vote until it has caught up. See charter.h.
+// missing, old or broken, it rejoins as a learner, which does not vote until it has caught up. See charter.h. After a
+// restart it runs only once that is proved harmless. See restart_rule.h.
 class Member {
  public:
   // It sends on the transport's Channel::kEtcd. Fails if etcd is not installed, or its ports or its folder cannot be
@@ -40,17 +42,35 @@ class Member {
   // What keeps it from running, if that is a fault of this node which will not pass by itself; else empty.
   std::string trouble() const;
 
+  struct Wait {
+    std::string reason;          // For whom etcd is waiting, and what to do. Empty if it is not, or only for a moment.
+    bool needs_recover = false;  // Nobody is left to wait for.
+  };
+  Wait wait() const;
+  // How many seats have not been taken since etcd was started over, and so do not count towards its quorum.
+  std::size_t vacant_seats() const { return vacant_seats_; }
+
+  // For the administrator: goes on without proof that nothing is forgotten. Returns the node with the best log among
+  // those that answer. If that is this one, it starts etcd over from it, and the others then rejoin.
+  Result<NodeId> Recover();
+
  private:
   struct Heard {
     Charter charter;
-    Deadline stale_at;
+    LogReport report;
+    Life life{};
+    bool voting = false;
+    Deadline at;
   };
 
   Member(MemberOptions options, Transport& transport, ServerProcess server);
 
   void Run(const std::stop_token& stop);
   void TakeNewSeats(const std::stop_token& stop);
+  void Report();
   Result<> Step();
+  bool SeekClearance();
+  void SetCleared(bool cleared);
   Result<> Forget(std::string_view why);
   Result<> Rejoin();
   Result<> KeepRunning();
@@ -58,11 +78,16 @@ class Member {
   Result<> Attend();
   Result<> Audit();
   Result<> Restamp(Charter::Phase phase);
-  Result<> ConsiderRestoring();
+  Result<> Restore();
 
   Result<> Adopt(const Charter& charter);
   void SetTrouble(std::string trouble);
   void Announce(bool ask);
+  Bytes AnnouncementLocked(const Charter& charter, bool ask) const;
+  std::vector<Life> LivesLocked() const;
+  bool IsReportDueLocked() const;
+  bool IsClearedByReportsLocked() const;
+  bool OthersVoteLocked() const;
   Council CouncilLocked() const;
   Council council() const;
 
@@ -70,6 +95,7 @@ class Member {
   std::atomic<bool> voting_ = false;
   std::atomic<bool> evicting_ = false;
   std::atomic<bool> doubted_ = false;
+  std::atomic<std::size_t> vacant_seats_ = 0;
 
   // The thread's own.
   ServerProcess server_;
@@ -78,7 +104,6 @@ class Member {
   Deadline next_stamp_;
   Deadline next_audit_;
   Deadline earliest_audit_;
-  std::optional<Deadline> restore_at_;
   std::optional<Bootstrap> joining_;       // While it is a learner that has not yet made its log.
   std::optional<Deadline> promotion_due_;  // While it is a learner.
   unsigned rejoinings_ = 0;                // Since it last voted.
@@ -88,8 +113,12 @@ class Member {
 
   mutable std::mutex mutex_;
   std::condition_variable_any news_;
-  MemberOptions options_;  // Only the thread changes this and the next.
+  MemberOptions options_;  // Only the thread changes this and the next four.
   Charter charter_;        // As on the disk.
+  Life life_;
+  LogReport report_;
+  Deadline last_quorum_;  // When it last knew of one, or else started.
+  bool restore_ordered_ = false;
   std::optional<std::vector<MemberAddress>> new_seats_;
   std::vector<std::optional<Heard>> heard_;
   std::string trouble_;

@@ -34,10 +34,8 @@ class FiveMemberTest : public MemberTest {
 
 TEST_F(MemberTest, ResumesFromItsDiskAfterAllHaveStopped) {
   for (const std::uint32_t member : {0, 1, 2}) etcd_.Stop(member);
-  etcd_.Start(1);
-  etcd_.Start(2);
-  EXPECT_TRUE(Mirror(client_, "k").Becomes({{"k", "kept"}}));
   etcd_.StartAll();
+  EXPECT_TRUE(Mirror(client_, "k").Becomes({{"k", "kept"}}));
   for (const std::uint32_t member : {0, 1, 2}) EXPECT_FALSE(GaveUpItsLog(member));
 }
 
@@ -62,6 +60,47 @@ TEST_F(MemberTest, AnEmptyMemberMakesNoQuorumWithOneThatLags) {
   EXPECT_FALSE(client_.Read("k"));
   etcd_.StartAll();
   EXPECT_TRUE(Mirror(client_, "k").Becomes({{"k", "on 0 and 1 alone"}}));
+}
+
+// No witness is left to say that member 0's disk is old.
+TEST_F(MemberTest, AnOldMemberMakesNoQuorumWithOneThatLags) {
+  const fs::path copy = etcd_.folder(0).native() + ".old";
+  for (const std::uint32_t member : {2, 0}) etcd_.Stop(member);
+  fs::copy(etcd_.folder(0), copy, fs::copy_options::recursive);
+  etcd_.Stop(1);
+  fs::copy(etcd_.folder(2), etcd_.folder(2).native() + ".old", fs::copy_options::recursive);
+  etcd_.StartAll();
+  PutSurely(client_, "k", "later");
+  for (const std::uint32_t member : {2, 0, 1}) etcd_.Stop(member);
+  for (const std::uint32_t member : {0, 2}) {
+    fs::remove_all(etcd_.folder(member));
+    fs::rename(etcd_.folder(member).native() + ".old", etcd_.folder(member));
+    etcd_.Start(member);
+  }
+  EXPECT_TRUE(Eventually([&] { return etcd_.member(0).wait().reason.contains("waits for n1;"); }));
+  EXPECT_FALSE(client_.Read("k"));
+}
+
+TEST_F(MemberTest, ItsLogIsReadAsFarAsItIsSound) {
+  const fs::path folder = etcd_.folder(0) / "data/member/wal";
+  const auto applied = [&] {
+    return Client({etcd_.addresses()[0]}, etcd_.ClientCredentials(), kTestPatience).Read("k");
+  };
+  ASSERT_TRUE(Eventually([&] { return applied().has_value(); }));
+  const LogPosition before = ReadLogPosition(folder);
+  for (const char* value : {"damaged", "last"}) PutSurely(client_, "k", value);
+  ASSERT_TRUE(Eventually([&] { return applied().has_value(); }));
+  etcd_.Stop(0);
+  const LogPosition after = ReadLogPosition(folder);
+  EXPECT_GT(before, LogPosition(1, 0));
+  EXPECT_GE(after.index, before.index + 2);
+
+  const fs::path file = folder / "0000000000000000-0000000000000000.wal";
+  std::string bytes = Must(ReadSmallFile(file));
+  bytes[bytes.find("damaged")] ^= 1;
+  Must(WriteSmallFile(file, bytes));
+  EXPECT_GE(ReadLogPosition(folder), before);
+  EXPECT_LE(ReadLogPosition(folder).index, after.index - 2);
 }
 
 TEST_F(MemberTest, AnOldDiskIsGivenUp) {
@@ -117,11 +156,16 @@ TEST(ServerProcess, DoesNotQuoteTheComplaintOfAnEarlierEtcd) {
   EXPECT_TRUE(server.LastComplaint().starts_with("see ")) << server.LastComplaint();
 }
 
-TEST_F(MemberTest, StartsOverFromTheSurvivorWhenMostDisksAreLost) {
+TEST_F(MemberTest, StartsOverFromTheSurvivorOnlyWhenToldTo) {
   ASSERT_TRUE(Eventually(
       [&] { return Client({etcd_.addresses()[2]}, etcd_.ClientCredentials(), kTestPatience).Read("k").has_value(); }));
   Wipe(0);
   Wipe(1);
+  etcd_.Start(0);
+  etcd_.Start(1);
+  ASSERT_TRUE(Eventually([&] { return etcd_.member(2).wait().needs_recover; }));
+  EXPECT_FALSE(client_.Read("k"));
+  ASSERT_TRUE(Eventually([&] { return etcd_.member(2).Recover() == NodeId{2}; }));
   etcd_.StartAll();
   etcd_.Stop(2);
   EXPECT_TRUE(Mirror(client_, "k").Becomes({{"k", "kept"}}));

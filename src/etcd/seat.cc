@@ -42,6 +42,16 @@ bool Seat::OthersHaveQuorum() {
   return options_.members.size() > 1 && ReadThroughQuorum(others_, Gateway::Repeat::kAlways).has_value();
 }
 
+// A deletion goes through the log even if there is no such key.
+bool Seat::OthersCommit() {
+  return AskOthers("kv/txn", ToJson({.then = {Delete{"quorum"}}}), Gateway::Repeat::kAlways).has_value();
+}
+
+Result<std::size_t> Seat::CountVoters() {
+  const Json response = TRY(own_.Call("cluster/member/list", Json::object(), Gateway::Repeat::kNever, stop_));
+  return std::ranges::count(ToListed(response), false, &Listed::learner);
+}
+
 bool Seat::IsCorrupt(Revision revision) {
   if (options_.members.size() == 1) return false;
   const Result<Hash> ours = HashContents(options_.own(), revision);

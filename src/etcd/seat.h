@@ -21,6 +21,10 @@ class Seat {
   Result<Revision> CheckVoting();
   // Whether there is a quorum without our member, which must not be running.
   bool OthersHaveQuorum();
+  // Likewise, and it has committed a write. So each member of that quorum has all that was committed before.
+  bool OthersCommit();
+  // How many members etcd counts its quorum among.
+  Result<std::size_t> CountVoters();
 
   // Whether most members agree on other contents at `revision` than ours has. etcd's database has no checksums.
   bool IsCorrupt(Revision revision);

@@ -113,6 +113,8 @@ void ServerProcess::Kill() {
 
 bool ServerProcess::HasLog() const { return access((data_folder() / kLogFolder).c_str(), F_OK) == 0; }
 
+LogPosition ServerProcess::ReadPosition() const { return ReadLogPosition(data_folder() / kLogFolder); }
+
 Result<> ServerProcess::SetLogAside() const {
   std::error_code error;
   if (!fs::exists(data_folder(), error)) return {};

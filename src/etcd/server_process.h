@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/process.h"
+#include "etcd/log_position.h"
 #include "etcd/member_address.h"
 #include "net/credentials.h"
 
@@ -60,6 +61,7 @@ class ServerProcess {
   void Kill();
 
   bool HasLog() const;
+  LogPosition ReadPosition() const;
   // Moves the log and the database aside, in place of those that were moved last time.
   Result<> SetLogAside() const;
 

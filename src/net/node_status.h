@@ -20,10 +20,14 @@ struct NodeStatus {
   std::uint64_t memory_bytes = 0;       // Its budget.
   std::uint64_t peak_memory_bytes = 0;  // The most that it has used.
   std::string trouble;                  // Why it will not become ready until someone helps; or empty.
+  std::string waiting;                  // For whom its member of etcd is waiting; or empty.
+  bool needs_recover = false;           // Nobody is left to wait for.
+  std::uint64_t vacant_seats = 0;       // See etcd::Member.
   std::string health = "ok";            // Or "slow" or "failed": see health/report.h.
   std::string health_reason;
   TINE_FIELDS(ready, newest_incarnation, generation, bytes_sent, bytes_received, messages_sent, messages_received,
-              connections, memory_bytes, peak_memory_bytes, trouble, health, health_reason)
+              connections, memory_bytes, peak_memory_bytes, trouble, waiting, needs_recover, vacant_seats, health,
+              health_reason)
 };
 
 }  // namespace tine

@@ -6,12 +6,14 @@
 namespace tine {
 namespace {
 
-void Perform(const Proposal::AskToKeep& ask, Proposal& proposal, Courier& courier) {
+Result<> Perform(const Proposal::AskToKeep& ask, Proposal& proposal, Courier& courier) {
   auto replies = courier.AskAll(ask.nodes, KeepRun{proposal.entry()});
   for (std::size_t i = 0; i < replies.size(); ++i) {
+    if (!replies[i] && replies[i].error().kind == ErrorKind::kCancelled) return std::unexpected(replies[i].error());
     if (replies[i]) proposal.OnAnswer(ask.nodes[i], *std::move(replies[i]));
     if (!replies[i]) proposal.OnFailure(ask.nodes[i], replies[i].error());
   }
+  return {};
 }
 
 Result<> Perform(const Proposal::Copy& copy, Proposal& proposal, Courier& courier, BlobSource& source) {
@@ -32,7 +34,7 @@ Result<> Catalog::Secure(RunEntry& entry, const std::stop_token& stop, const Fai
   while (!stop.stop_requested()) {
     const Proposal::Step step = TRY(proposal.Next(*peers.view()));
     if (const auto* ask = std::get_if<Proposal::AskToKeep>(&step)) {
-      Perform(*ask, proposal, errand);
+      TRY(Perform(*ask, proposal, errand));
     } else if (const auto* copy = std::get_if<Proposal::Copy>(&step)) {
       RemoteBlobs source(errand, peers.view()->LiveFirst(entry.Holders(), proposal.entry().Holders()), &vault);
       TRY(Perform(*copy, proposal, errand, source));

@@ -2,6 +2,7 @@
 
 #include <stop_token>
 
+#include "catalog/census.h"
 #include "catalog/holdings.h"
 #include "catalog/run_table.h"
 #include "node/peers.h"
@@ -14,10 +15,11 @@ struct Catalog {
   Peers& peers;
   Vault& vault;
   Holdings& holdings;
+  CensusTable& census;
 
   // Carries out a Proposal, and leaves its holders in `entry`. Files are copied from this node's vault or from the
   // holders. kAbort if disks refuse, and kNotFound if none of them has a file. `failures` are nodes known not to be
-  // worth asking.
+  // worth asking. kCancelled if a holder keeps another answer.
   Result<> Secure(RunEntry& entry, const std::stop_token& stop, const Failures& failures = {}) const;
 
   // Sends the entry to the node that it names as lead.

@@ -23,8 +23,12 @@ constexpr auto kSubmitTime = 10min;
 
 }  // namespace
 
-Collector::Collector(const Catalog& catalog, SharedLogReplica& logs, const Leads& leads)
-    : catalog_(catalog), logs_(logs), leads_(leads), thread_(std::bind_front(&Collector::Run, this)) {}
+Collector::Collector(const Catalog& catalog, SharedLogReplica& logs, const Leads& leads, CensusTaker& census_taker)
+    : catalog_(catalog),
+      logs_(logs),
+      leads_(leads),
+      census_taker_(census_taker),
+      thread_(std::bind_front(&Collector::Run, this)) {}
 
 void Collector::Hint(RunId run) {
   const std::lock_guard lock(mutex_);
@@ -77,6 +81,11 @@ Result<> Collector::ReviewDue() {
     for (const LogName& log : logs) runs.insert(log.run);
   }
   for (const StoredEntry& current : TRY(catalog_.table.Read(std::vector(runs.begin(), runs.end())))) {
+    if (!census_taker_.has_reported()) {
+      lock.lock();
+      next_full_review_ = {};
+      return {};
+    }
     const Result<> reviewed = Review(current, logs);
     if (!reviewed && reviewed.error().kind != ErrorKind::kNotFound) {
       spdlog::warn("run {}: cannot review it: {}", ToString(current.entry.id), reviewed.error().message);
@@ -105,7 +114,8 @@ Result<> Collector::Review(const StoredEntry& current, std::span<const LogName> 
   }
   const Verdict verdict = TRY(catalog_.holdings.Review(current));
   if (verdict == Verdict::kTrim || verdict == Verdict::kRelease) last_unpinned_ = After(0s);
-  return verdict == Verdict::kRestore ? Restore(current) : Result<>();
+  if (verdict != Verdict::kRestore || TRY(census_taker_.DetectLoss(TRY(catalog_.holdings.Find(run)).entry))) return {};
+  return Restore(current);
 }
 
 Result<> Collector::MendEntry(RunId run, bool tell_others) {
@@ -123,15 +133,11 @@ Result<> Collector::MendEntry(RunId run, bool tell_others) {
   return {};
 }
 
-// As recorded, not settled: its holders must prove their shares before anyone relies on the entry to let go of one.
 Result<> Collector::Restore(const StoredEntry& current) {
   const RunEntry held = TRY(catalog_.holdings.Find(current.entry.id)).entry;
   const StoredEntry restored = TRY(catalog_.table.Update(current, [&](RunEntry& entry) -> Result<bool> {
     if (entry.version != current.entry.version + 1) return false;
-    const std::uint64_t version = std::max(entry.version, held.version + 1);
-    entry = held;
-    entry.version = version;
-    entry.stage = RunStage::kRecorded;
+    entry = Restored(held, current.entry, catalog_.census.era());
     return true;
   }));
   catalog_.TellLeadOf(restored);

@@ -7,6 +7,7 @@
 
 #include "base/wakeup.h"
 #include "node/catalog.h"
+#include "node/census_taker.h"
 #include "node/leads.h"
 #include "node/log_folder.h"
 
@@ -16,7 +17,7 @@ namespace tine {
 // runs that it has lost.
 class Collector {
  public:
-  Collector(const Catalog& catalog, SharedLogReplica& logs, const Leads& leads);
+  Collector(const Catalog& catalog, SharedLogReplica& logs, const Leads& leads, CensusTaker& census_taker);
 
   // Looks at this run soon. Without a hint, each is looked at now and then.
   void Hint(RunId run);
@@ -34,6 +35,7 @@ class Collector {
   const Catalog& catalog_;
   SharedLogReplica& logs_;
   const Leads& leads_;
+  CensusTaker& census_taker_;
 
   // These belong to `thread_`.
   std::map<RunId, Deadline> unknown_since_;  // Runs that etcd does not have.

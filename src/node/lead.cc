@@ -208,9 +208,7 @@ Result<> Lead::Settle() {
   unsigned tries = TriesFor(recorded.status);
   TRY(Persist(run_, life_.get_token(), UINT_MAX, [&] {
     return Write(RunStage::kRecorded, [&](RunEntry& entry) -> Result<> {
-      entry.stage = RunStage::kSettled;
-      entry.end_time = WallClock();
-      entry.log.reset();
+      entry.MarkSettled(WallClock());
       const Result<> secured = catalog_.Secure(entry, life_.get_token());
       if (secured || tries == 1) return {};  // The write may yet fail, and the next try must give up too.
       --tries;
@@ -226,6 +224,7 @@ Result<> Lead::Settle() {
 Result<> Lead::Write(RunStage stage, const std::function<Result<>(RunEntry&)>& change) {
   Learn(TRY(catalog_.table.Update(known(), [&](RunEntry& entry) -> Result<bool> {
     if (entry.stage != stage) return false;
+    if (catalog_.census.IsInDoubt(entry)) return Fail(ErrorKind::kCancelled, "etcd has gone back");
     {
       const std::lock_guard lock(mutex_);
       // Before the claim, any epoch will do: the claim raises it.
@@ -270,6 +269,10 @@ void Lead::Tick(Deadline now) {
     progress = (*running)->run().progress();
   }
   std::unique_lock lock(mutex_);
+  if (catalog_.census.IsInDoubt(known_.entry)) {
+    lock.unlock();
+    return Quit();
+  }
   Result<> going = audience_.Tick(progress, now);
   if (const auto& timeout = known_.entry.spec.timeout;
       timeout && now > start_ && (now - start_) / 1ms >= *timeout / 1ms) {

@@ -24,9 +24,10 @@ Node::Node(std::unique_ptr<NodeNetwork> network, std::unique_ptr<Roles> roles, W
 Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, Web web) {
   // The port comes first: it keeps a second process of the same node away from the folder.
   std::unique_ptr<NodeNetwork> network = TRY(NodeNetwork::Open(config));
-  std::unique_ptr<Roles> roles = TRY(
-      Roles::Start(config, {network->transport(), network->store(), network->membership(), Engine::Start,
-                            health::DiskProbe::ProcessTraffic, std::bind_front(&NodeNetwork::Avoid, network.get())}));
+  std::unique_ptr<Roles> roles =
+      TRY(Roles::Start(config, {network->transport(), network->store(), network->membership(), Engine::Start,
+                                health::DiskProbe::ProcessTraffic, std::bind_front(&NodeNetwork::Avoid, network.get()),
+                                std::bind_front(&NodeNetwork::RecoverEtcd, network.get())}));
   network->transport().ServeClients(std::bind_front(&Roles::Serve, roles.get()));
   network->transport().ServeProbes([&network = *network, &health = roles->health()] {
     NodeStatus status = network.Status();

@@ -72,8 +72,11 @@ void PeerService::Serve(GetBlobs request, Respond<GetBlobs> respond) {
 }
 
 void PeerService::Serve(KeepRun request, Respond<KeepRun> respond) {
-  RespondFrom(writes_, std::move(respond),
-              [this, entry = std::move(request.entry)] { return catalog_.holdings.Keep(entry); });
+  RespondFrom(writes_, std::move(respond), [this, entry = std::move(request.entry)] {
+    Result<std::vector<FileRef>> lacking = catalog_.holdings.Keep(entry);
+    if (!lacking && lacking.error().kind == ErrorKind::kCancelled) collector_.Hint(entry.id);
+    return lacking;
+  });
 }
 
 void PeerService::Serve(MendRuns request, Respond<MendRuns> respond) {

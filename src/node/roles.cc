@@ -10,6 +10,7 @@ namespace {
 
 constexpr const char* kVaultFolder = "vault";
 constexpr const char* kLogFolder = "input-logs";
+constexpr const char* kEraFile = "era";
 constexpr const char* kSpillFolder = "spill";
 
 ClusterView ViewOf(const ClusterConfig& cluster, const etcd::LiveNodes& registered,
@@ -56,8 +57,9 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       vault_(std::move(vault)),
       holdings_(config.id, *vault_),
       logs_(config.data_dir / kLogFolder),
-      table_(surroundings.store),
-      weights_(surroundings.store),
+      eras_(surroundings.store, config.data_dir / kEraFile),
+      table_(eras_),
+      weights_(eras_),
       configs_(surroundings.store, config.cluster),
       health_({config.data_dir, config.cluster.lease, surroundings.disk_traffic}, surroundings.transport,
               surroundings.store, surroundings.membership),
@@ -67,7 +69,8 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
                                         task_services_, &surroundings.transport)),
       leads_(catalog_, *engine_, config.slots),
       scrubber_([this](const std::stop_token& stop) { Scrub(catalog_, stop); }),
-      gauge_{catalog_, *engine_, leads_, repairer_, config.memory_bytes} {}
+      gauge_{catalog_, *engine_, leads_, repairer_, config.memory_bytes},
+      user_service_(catalog_, weights_, configs_, surroundings.recover) {}
 
 Roles::~Roles() {
   health_.Stop();
@@ -79,6 +82,7 @@ void Roles::OnConfig(std::string_view value) {
   if (!cluster || cluster->generation <= cluster_.generation) return;
   cluster_ = *std::move(cluster);
   steward_.SetRetention(cluster_.retention);
+  census_taker_.SetConfig(cluster_);
   OnMembership(registered_);
 }
 
@@ -117,7 +121,9 @@ void Roles::ApplyView() {
   engine_->SetPeers(view.LiveNodes(), std::move(failed));
   steward_.OnViewChanged();
   repairer_.OnViewChanged();
-  if (view.live.contains(self) && !before->IsLive({self, view.live.at(self)})) collector_.ReviewAll();
+  if (!view.live.contains(self) || before->IsLive({self, view.live.at(self)})) return;
+  census_taker_.CheckSoon();
+  collector_.ReviewAll();
 }
 
 }  // namespace tine

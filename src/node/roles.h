@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/config_table.h"
+#include "node/census_taker.h"
 #include "node/peer_service.h"
 #include "node/repairer.h"
 #include "node/steward.h"
@@ -20,6 +21,7 @@ class Roles {
     std::function<decltype(Engine::Start)> start_engine;
     health::DiskProbe::Traffic disk_traffic;
     std::function<void(std::set<NodeId>)> on_unfit;  // May be null. It is told which nodes are slow or have failed.
+    UserService::Recover recover;                    // May be empty.
   };
 
   static Result<std::unique_ptr<Roles>> Start(const NodeConfig& config, const Surroundings& surroundings);
@@ -51,22 +53,25 @@ class Roles {
   std::unique_ptr<Vault> vault_;
   Holdings holdings_;
   SharedLogReplica logs_;
+  etcd::EraStore eras_;
+  CensusTable census_{eras_};
   RunTable table_;
   WeightTable weights_;
   ConfigTable configs_;
   health::Monitor health_;
   Peers peers_;
-  const Catalog catalog_{table_, peers_, *vault_, holdings_};
+  const Catalog catalog_{table_, peers_, *vault_, holdings_, census_};
   TaskServices task_services_{catalog_};
   std::unique_ptr<Engine> engine_;
   Leads leads_;
   Steward steward_{catalog_, cluster_.retention};
   Repairer repairer_{catalog_};
-  Collector collector_{catalog_, logs_, leads_};
+  CensusTaker census_taker_{catalog_, eras_, cluster_};
+  Collector collector_{catalog_, logs_, leads_, census_taker_};
   std::jthread scrubber_;
   const Gauge gauge_;
   PeerService peer_service_{catalog_, logs_, leads_, collector_, gauge_};
-  UserService user_service_{catalog_, weights_, configs_};
+  UserService user_service_;
 };
 
 }  // namespace tine

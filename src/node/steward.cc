@@ -38,13 +38,31 @@ void Steward::Run(const std::stop_token& stop) {
 }
 
 Result<> Steward::Tend(std::span<const unsigned> shards, const ClusterView& view) {
+  std::optional<Result<Census>> census;
   for (const StoredEntry& stored : TRY(catalog_.table.List(shards, RunTable::Scope::kUnsettled))) {
+    if (catalog_.census.IsInDoubt(stored.entry)) {
+      if (!census) census = catalog_.census.ReadComplete();
+      if (*census) TRY(Resolve(stored, **census));
+      continue;
+    }
     if (NeedsAnotherLead(stored.entry, view, WallClock())) {
       TRY(Reassign(stored, view));
       continue;
     }
     catalog_.TellLeadOf(stored);
   }
+  return {};
+}
+
+Result<> Steward::Resolve(const StoredEntry& stored, const Census& census) {
+  const StoredEntry after = TRY(catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
+    if (!catalog_.census.IsInDoubt(entry) || census.era != catalog_.census.era()) return false;
+    ResolveDoubt(entry, census);
+    entry.end_time = WallClock();
+    return true;
+  }));
+  if (after.entry.status == RunStatus::kAborted)
+    spdlog::warn("run {}: {}", ToString(after.entry.id), after.entry.reason);
   return {};
 }
 

@@ -21,6 +21,7 @@ class Steward {
  private:
   void Run(const std::stop_token& stop);
   Result<> Tend(std::span<const unsigned> shards, const ClusterView& view);
+  Result<> Resolve(const StoredEntry& stored, const Census& census);
   Result<> Reassign(const StoredEntry& stored, const ClusterView& view);
   Result<> ExpireIfDue(std::span<const unsigned> shards, const std::stop_token& stop);
 

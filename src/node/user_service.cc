@@ -3,6 +3,7 @@
 #include "net/authority.h"
 #include "node/dispatch.h"
 #include "node/lead_choice.h"
+#include "node/run_finder.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -10,8 +11,6 @@ namespace {
 
 constexpr std::size_t kThreads = 16;
 constexpr std::size_t kMaxQueued = 4096;
-// A run's results are on the best ranked nodes that were alive at the time.
-constexpr std::size_t kNodesToRecallFrom = 32;
 // A thousand new connections at once take so long that all their nodes would seem silent.
 constexpr std::size_t kNodesSurveyedAtOnce = 32;
 
@@ -50,8 +49,12 @@ std::vector<Part> PartsOf(const SubmitRun& request, const ClusterView& view) {
 
 }  // namespace
 
-UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs)
-    : catalog_(catalog), weights_(weights), configs_(configs), workers_(kThreads, kMaxQueued) {}
+UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover)
+    : catalog_(catalog),
+      weights_(weights),
+      configs_(configs),
+      recover_(std::move(recover)),
+      workers_(kThreads, kMaxQueued) {}
 
 void UserService::Handle(const ClientRequest& client) {
   Result<UserRequest> any = DecodeRequest<UserRequest>(client.bytes);
@@ -110,6 +113,7 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
     if (entry.version > 1) return false;  // This is a retry.
     const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
     if (view->live.empty()) return NotJoined();
+    entry.version = RunEntry::FirstVersionOf(catalog_.census.era());  // As of reading the weight.
     entry.spec = request.spec;
     entry.parts = PartsOf(request, *view);
     if (const auto& imported = request.imported) {
@@ -135,7 +139,7 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
 
 // Before the excerpt exists, so that there is none that nothing names.
 Result<> UserService::NameExcerpt(RunId run, RunId excerpt) {
-  TRY(catalog_.table.Update(TRY(catalog_.table.Read(run)), [&](RunEntry& entry) -> Result<bool> {
+  TRY(catalog_.table.Update(TRY(FindEntryToChange(catalog_, run)), [&](RunEntry& entry) -> Result<bool> {
     if (entry.stage != RunStage::kSettled || entry.spec.excerpt) return NoSuchRun(ToString(run));
     if (entry.excerpt == excerpt) return false;
     TRY(RemoveExcerptOf(entry));
@@ -169,39 +173,13 @@ StoredEntry UserService::Assign(const StoredEntry& stored) {
 }
 
 Result<RunEntry> UserService::Serve(const std::string& /*user*/, FindRun request) {
-  Result<StoredEntry> stored = catalog_.table.Read(request.run);
-  if (!stored || stored->revision == 0) {
-    if (std::optional<RunEntry> recalled = Recall(request.run)) return *std::move(recalled);
-  }
-  if (TRY(stored).revision == 0 || stored->entry.stage == RunStage::kRemoved) return NoSuchRun(ToString(request.run));
-  return std::move(stored->entry);
-}
-
-std::optional<RunEntry> UserService::Recall(RunId run) {
-  std::vector<NodeId> nodes;
-  for (std::uint32_t id = 0; id < catalog_.peers.view()->hosts.size(); ++id) nodes.push_back(NodeId{id});
-  nodes = Rank(KeyOf(run), std::move(nodes));
-  nodes.resize(std::min(nodes.size(), kNodesToRecallFrom));
-
-  Errand errand(catalog_.peers);
-  auto replies = errand.AskAll(nodes, RecallRun{run});
-  std::optional<RunEntry> best;
-  std::vector<NodeId> unaware;
-  for (std::size_t i = 0; i < nodes.size(); ++i) {
-    if (replies[i] && (!best || Supersedes(*replies[i], *best))) best = *replies[i];
-    if (!replies[i] && replies[i].error().kind == ErrorKind::kNotFound) unaware.push_back(nodes[i]);
-  }
-  if (!best) return std::nullopt;
-  // The lead may have died while it was telling the holders. Those that can be reached hear before the client does.
-  std::erase_if(unaware, [holders = best->Holders()](NodeId node) { return std::ranges::count(holders, node) == 0; });
-  errand.AskAll(unaware, KeepRun{*best});
-  return best;
+  return FindEntry(catalog_, request.run);
 }
 
 Result<std::vector<RunSummary>> UserService::Serve(const std::string& /*user*/, ListRuns /*request*/) {
   std::vector<RunSummary> runs;
-  for (const StoredEntry& stored : TRY(catalog_.table.ListAll())) {
-    if (stored.entry.stage != RunStage::kRemoved && !stored.entry.spec.excerpt) runs.push_back(stored.entry.Summary());
+  for (const RunEntry& entry : TRY(ListEntries(catalog_))) {
+    if (entry.stage != RunStage::kRemoved && !entry.spec.excerpt) runs.push_back(entry.Summary());
   }
   return runs;
 }
@@ -235,8 +213,7 @@ Result<SurveyNodes::Reply> UserService::Serve(const std::string& /*user*/, Surve
 }
 
 Result<Done> UserService::Serve(const std::string& user, StopRun request) {
-  const StoredEntry before = TRY(catalog_.table.Read(request.run));
-  if (before.revision == 0) return NoSuchRun(ToString(request.run));
+  const StoredEntry before = TRY(FindEntryToChange(catalog_, request.run));
   std::vector<NodeId> holders;
   const StoredEntry after = TRY(catalog_.table.Update(before, [&](RunEntry& entry) -> Result<bool> {
     if (entry.stage == RunStage::kRemoved) return NoSuchRun(ToString(entry.id));
@@ -267,7 +244,16 @@ Result<Done> UserService::Serve(const std::string& user, const WriteConfig& requ
   return AsDone(configs_.Write(request.config));
 }
 
+Result<NodeId> UserService::Serve(const std::string& user, RecoverEtcd /*request*/) {
+  if (user != kAdministrator || !recover_) {
+    return Fail(ErrorKind::kBadInput, "only the administrator can recover the cluster; use the cluster's own folder");
+  }
+  return recover_();
+}
+
 Result<CountDuties::Reply> UserService::Serve(const std::string& /*user*/, CountDuties request) {
+  // A node that is being drained may keep runs that etcd does not know of yet.
+  TRY(catalog_.census.ReadComplete());
   std::ranges::sort(request.nodes);
   const auto is_named = [&](NodeId node) { return std::ranges::binary_search(request.nodes, node); };
   CountDuties::Reply duties;

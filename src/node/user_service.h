@@ -10,7 +10,9 @@ namespace tine {
 // Answers clients. It remembers nothing of them, so a client may take any request to any node.
 class UserService {
  public:
-  UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs);
+  using Recover = std::function<Result<NodeId>()>;  // See RecoverEtcd.
+
+  UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover);
 
   // For TlsTransport::ServeClients.
   void Handle(const ClientRequest& client);
@@ -27,16 +29,17 @@ class UserService {
   Result<Weights> Serve(const std::string& user, const WeighUsers& request);
   Result<ClusterConfig> Serve(const std::string& /*user*/, ReadConfig /*request*/) { return configs_.Read(); }
   Result<Done> Serve(const std::string& user, const WriteConfig& request);
+  Result<NodeId> Serve(const std::string& user, RecoverEtcd request);
   Result<CountDuties::Reply> Serve(const std::string& user, CountDuties request);
 
   Result<> NameExcerpt(RunId run, RunId excerpt);
   Result<> RemoveExcerptOf(const RunEntry& entry);
   StoredEntry Assign(const StoredEntry& stored);
-  std::optional<RunEntry> Recall(RunId run);
 
   const Catalog& catalog_;
   WeightTable& weights_;
   ConfigTable& configs_;
+  const Recover recover_;
   WorkerPool workers_;
 };
 

@@ -21,7 +21,7 @@ class Member:
         context.check_hostname = False
         context.load_verify_locations(self._folder / "credentials/node-authority.pem")
         context.load_cert_chain(self._folder / "credentials/identity.pem")
-        request = {name: base64.b64encode(value).decode() for name, value in fields.items()}
+        request = {name: base64.b64encode(v).decode() if isinstance(v, bytes) else v for name, v in fields.items()}
         with contextlib.closing(http.client.HTTPSConnection(self._address, context=context)) as connection:
             connection.request("POST", f"/v3/{method}", json.dumps(request))
             return json.load(connection.getresponse())

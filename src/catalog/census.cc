@@ -1,0 +1,132 @@
+#include "catalog/census.h"
+
+#include <fmt/ranges.h>
+
+namespace tine {
+namespace {
+
+constexpr const char* kKey = "/tine/census";
+constexpr std::uint8_t kVersion = 1;
+constexpr std::size_t kMostNodesNamed = 10;
+
+std::string Names(std::span<const NodeId> nodes) {
+  std::vector<std::string> names;
+  for (const NodeId node : nodes) {
+    if (names.size() < kMostNodesNamed) names.push_back(ToString(node));
+  }
+  if (nodes.size() > names.size()) names.push_back(fmt::format("{} more", nodes.size() - names.size()));
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+// Either list of holders may be the later one, so both are kept, as places to look. True if that adds any.
+bool AddHolders(RunEntry& entry, const RunEntry& other) {
+  bool added = false;
+  for (Part& part : entry.parts) {
+    const auto same = std::ranges::find(other.parts, part.file, &Part::file);
+    if (same == other.parts.end()) continue;
+    for (const Member& holder : same->holders) {
+      if (std::ranges::count(part.holders, holder.node, &Member::node) > 0) continue;
+      part.holders.push_back(holder);
+      added = true;
+    }
+  }
+  return added;
+}
+
+void DropResults(RunEntry& entry) {
+  std::erase_if(entry.parts, [](const Part& part) { return part.is_results; });
+  entry.trail.reset();
+}
+
+}  // namespace
+
+void Census::Follow(const ClusterConfig& cluster) {
+  for (; listed < cluster.nodes.size(); ++listed) {
+    if (cluster.state(NodeId{listed}) != NodeState::kRemoved) unheard.push_back(NodeId{listed});
+  }
+  // The run's other two disks may be old ones, which nobody can know.
+  for (const NodeId node : cluster.NodesIn(NodeState::kRemoved)) lost_disks += kCopies * std::erase(unheard, node);
+}
+
+void Census::Hear(NodeId node, bool disk_is_blank) { lost_disks += std::erase(unheard, node) > 0 && disk_is_blank; }
+
+Result<CensusTable::Stored> CensusTable::Read() {
+  const std::optional<etcd::Entry> found = TRY(store_.Read(kKey));
+  if (const etcd::Era now = era(); store_.is_first_era()) return Stored{{.era = now}};
+  if (!found) return Stored();
+  const auto decoded = Decode<std::pair<std::uint8_t, Census>>(AsBytes(found->value), "census");
+  // One that cannot be read is taken again.
+  return Stored{decoded && decoded->first == kVersion ? decoded->second : Census(), found->modified};
+}
+
+Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::function<void(Census&)>& change) {
+  while (true) {
+    const auto [before, revision] = TRY(Read());
+    Census census = before;
+    const bool is_new = before.era != era();
+    if (is_new) census = {.era = era(), .lost_disks = before.may_have_lost_runs() ? before.lost_disks : 0};
+    if (is_new || !census.unheard.empty()) census.Follow(cluster);
+    change(census);
+    if (census == before) return census;
+    const etcd::Put put{kKey, std::string(AsText(Encode(kVersion, census)))};
+    if (TRY(store_.Commit({{{kKey, revision}}, {put}})).succeeded) return census;
+  }
+}
+
+Result<Census> CensusTable::ReadComplete() {
+  Census census = TRY(Read()).census;
+  if (census.era == era() && census.unheard.empty()) return census;
+  return Fail(ErrorKind::kUnavailable,
+              "the cluster cannot tell yet: etcd has gone back to an earlier state, and waits for {} to say which runs "
+              "they keep; start them, or if they are lost for good, use `tine cluster remove --force`",
+              census.era == era() ? Names(census.unheard) : "the nodes");
+}
+
+std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& current, etcd::Era now) {
+  RunEntry entry = current.entry;
+  if (held.era() >= now || entry.stage == RunStage::kRemoved) return std::nullopt;
+  if (held.stage != RunStage::kSettled) {
+    if (current.revision != 0) return std::nullopt;
+    // Its user may have been told that it was accepted. Any results were only proposed.
+    entry = held;
+    entry.stage = RunStage::kOpen;
+    entry.status = RunStatus::kRunning;
+    DropResults(entry);
+    return entry;
+  }
+  const bool settled = entry.stage == RunStage::kSettled;
+  const bool decided = settled || (entry.stage == RunStage::kRecorded && entry.era() >= now);
+  if (!decided || (IsAnswer(held.status) && !IsAnswer(entry.status))) return Restored(held, entry, now);
+  // If it has been settled in this era, its copies have been proved.
+  if (!entry.HasResultsOf(held) || (settled && entry.era() >= now)) return std::nullopt;
+  if (!AddHolders(entry, held) && held.version <= entry.version) return std::nullopt;
+  return Restored(held, current.entry, now);
+}
+
+RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now) {
+  const bool is_later = current.stage >= RunStage::kRecorded && current.HasResultsOf(held) &&
+                        current.status == held.status && current.version > held.version;
+  RunEntry entry = is_later ? current : held;
+  if (current.HasResultsOf(held)) AddHolders(entry, is_later ? held : current);
+  entry.version = std::max({held.version, current.version, RunEntry::FirstVersionOf(now)}) + 1;
+  entry.stage = RunStage::kRecorded;
+  // etcd may have given the same numbers to other lives since.
+  for (Part& part : entry.parts) {
+    for (Member& holder : part.holders) holder.incarnation = {};
+  }
+  return entry;
+}
+
+void ResolveDoubt(RunEntry& entry, const Census& census) {
+  // A lead that had not yet noticed may have recorded it afresh. But then the first answer would have been put back.
+  if (entry.stage == RunStage::kRecorded && !census.may_have_lost_runs()) {
+    entry = Restored(entry, entry, census.era);
+    return;
+  }
+  DropResults(entry);
+  entry.EndWithoutResults(RunStatus::kAborted,
+                          "etcd went back to an earlier state, and the cluster cannot tell how this run ended, if it "
+                          "did: no node that is left has its result; submit it again");
+}
+
+}  // namespace tine

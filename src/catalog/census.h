@@ -1,0 +1,65 @@
+// After etcd has gone back (etcd/era_store.h), the vaults are the truth. Each node puts back the runs that it keeps,
+// and says so in the *census*. Until all have, nobody can tell what became of a run that etcd lacks or shows as
+// unfinished. Such a run is never computed again, since it may already have had an answer on a disk that is lost.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "catalog/run_entry.h"
+#include "cluster/config.h"
+#include "etcd/era_store.h"
+
+namespace tine {
+
+struct Census {
+  etcd::Era era{};
+  std::vector<NodeId> unheard;
+  std::uint32_t listed = 0;      // Nodes from this id on were not known to anyone who has looked at it.
+  std::uint32_t lost_disks = 0;  // Found empty; or kCopies for each node that was removed before it was heard.
+  TINE_FIELDS(era, unheard, listed, lost_disks)
+  bool operator==(const Census&) const = default;
+
+  // Lists the nodes that it did not know of, and gives up on those that have been removed.
+  void Follow(const ClusterConfig& cluster);
+  void Hear(NodeId node, bool disk_is_blank);
+  // Whether every copy of an acknowledged run may be gone.
+  bool may_have_lost_runs() const { return lost_disks >= kCopies; }
+};
+
+// The census in etcd. Thread-safe; calls block.
+class CensusTable {
+ public:
+  explicit CensusTable(etcd::EraStore& store) : store_(store) {}
+
+  // As of this node's last call to etcd.
+  etcd::Era era() const { return store_.era(); }
+  // Whether the run was unfinished when etcd went back, and nobody has put it back since.
+  bool IsInDoubt(const RunEntry& entry) const { return entry.stage < RunStage::kSettled && entry.era() < era(); }
+
+  // Applies `change` to the present era's, and returns that. In a cluster's first era there is nobody to hear from.
+  Result<Census> Update(const ClusterConfig& cluster, const std::function<void(Census&)>& change);
+  // kUnavailable, which says for whom, until every node has been heard.
+  Result<Census> ReadComplete();
+
+ private:
+  struct Stored {
+    Census census;
+    etcd::Revision revision = 0;
+  };
+  Result<Stored> Read();
+
+  etcd::EraStore& store_;
+};
+
+// What a node that keeps `held` should write in place of `current`, when it first hears of era `now`.
+std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& current, etcd::Era now);
+
+// A settled entry, to be put back in place of `current`. It goes back as recorded, not settled: its holders must prove
+// their shares before anyone relies on it to let go of one.
+RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now);
+
+// Decides a run that is still in doubt when the census is complete.
+void ResolveDoubt(RunEntry& entry, const Census& census);
+
+}  // namespace tine

@@ -1,0 +1,91 @@
+#include "catalog/census.h"
+
+#include "catalog/example_cluster.h"
+#include "catalog/upkeep.h"
+
+namespace tine {
+namespace {
+
+using enum RunStage;
+using testing::ElementsAre;
+
+constexpr etcd::Era kBefore{5};
+constexpr etcd::Era kNow{6};
+
+RunEntry Entry(RunStage stage, etcd::Era era, std::uint64_t writes, std::vector<std::uint32_t> holders = {0, 1, 2}) {
+  RunEntry entry = AnsweredRun(stage);
+  entry.version = RunEntry::FirstVersionOf(era) + writes;
+  if (stage == kOpen) entry.status = RunStatus::kRunning, entry.parts.pop_back();
+  for (Part& part : entry.parts) {
+    for (const std::uint32_t id : holders) part.holders.push_back({NodeId{id}, etcd::Incarnation{9}});
+  }
+  return entry;
+}
+
+StoredEntry InEtcd(RunEntry entry) { return {std::move(entry), 100}; }
+
+TEST(Census, WaitsForEveryNodeThatHasNotBeenRemoved) {
+  ClusterConfig cluster{.nodes = std::vector<HostPort>(4), .inactive = {{NodeId{3}, NodeState::kRemoved}}};
+  Census census;
+  census.Follow(cluster);
+  census.Hear(NodeId{0}, /*disk_is_blank=*/true);
+  census.Hear(NodeId{1}, /*disk_is_blank=*/true);
+  EXPECT_THAT(census.unheard, ElementsAre(NodeId{2}));
+  EXPECT_FALSE(census.may_have_lost_runs());
+  cluster.inactive[NodeId{2}] = NodeState::kRemoved;
+  census.Follow(cluster);
+  EXPECT_TRUE(census.unheard.empty() && census.may_have_lost_runs());
+}
+
+TEST(Census, ASettledManifestOutranksWhateverEtcdHadBefore) {
+  const RunEntry held = Entry(kSettled, kBefore, 4);
+  RunEntry other = Entry(kRecorded, kBefore, 9);
+  other.parts.back().file = FileNamed("other results");
+  RunEntry aborted = Entry(kOpen, kBefore, 9);
+  aborted.EndWithoutResults(RunStatus::kAborted, "cancelled");
+  for (const StoredEntry& current : {StoredEntry(), InEtcd(Entry(kOpen, kBefore, 9)), InEtcd(other), InEtcd(aborted)}) {
+    const RunEntry back = Reconcile(held, current, kNow).value();
+    EXPECT_TRUE(back.HasResultsOf(held) && back.stage == kRecorded && back.era() == kNow);
+    EXPECT_EQ(back.results()->holders[0].incarnation, etcd::Incarnation());
+  }
+  EXPECT_FALSE(Reconcile(held, InEtcd(held), kNow));
+  EXPECT_FALSE(Reconcile(held, InEtcd(held.Tombstone()), kNow));
+}
+
+TEST(Census, CopiesThatHaveMovedSinceABackupAreFound) {
+  const RunEntry moved = Entry(kSettled, kBefore, 5, {3, 4, 5});
+  for (const std::uint64_t writes : {4, 7}) {
+    const RunEntry back = Reconcile(moved, InEtcd(Entry(kSettled, kBefore, writes)), kNow).value();
+    EXPECT_EQ(back.results()->holders.size(), 6);
+    EXPECT_FALSE(Reconcile(moved, InEtcd(back), kNow));
+  }
+  EXPECT_FALSE(Reconcile(moved, InEtcd(Entry(kSettled, kNow, 1)), kNow));
+}
+
+TEST(Census, ARunThatWasNotSettledIsNeverLeftToBeComputedAgain) {
+  RunEntry back = Reconcile(Entry(kRecorded, kBefore, 3), StoredEntry(), kNow).value();
+  EXPECT_TRUE(back.era() == kBefore && back.results() == nullptr);
+  ResolveDoubt(back, {.era = kNow});
+  EXPECT_TRUE(back.stage == kSettled && back.status == RunStatus::kAborted);
+}
+
+TEST(Census, ARecordedResultStandsUnlessAnEarlierOneMayHaveBeenLost) {
+  for (const std::uint32_t lost_disks : {2, 3}) {
+    RunEntry entry = Entry(kRecorded, kBefore, 3);
+    ResolveDoubt(entry, {.era = kNow, .lost_disks = lost_disks});
+    EXPECT_EQ(entry.results() != nullptr, lost_disks == 2);
+    EXPECT_EQ(entry.status, lost_disks == 2 ? RunStatus::kOk : RunStatus::kAborted);
+  }
+}
+
+TEST(Census, AHolderNeverLetsGoOfAnAnswerForAnother) {
+  const RunEntry held = Entry(kSettled, kBefore, 4);
+  for (const RunStage stage : {kRecorded, kSettled}) {
+    RunEntry other = Entry(stage, kBefore, 9, {3, 4, 5});
+    other.parts.back().file = FileNamed("other results");
+    EXPECT_EQ(Judge(NodeId{0}, held, InEtcd(other)), stage == kRecorded ? Verdict::kRestore : Verdict::kLeave);
+  }
+}
+
+}  // namespace
+}  // namespace tine

@@ -1,0 +1,173 @@
+#include "etcd/era_store.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/codec.h"
+#include "base/hash.h"
+#include "base/small_file.h"
+#include "net/deadline.h"
+
+namespace tine::etcd {
+namespace {
+
+constexpr const char* kRecordKey = "/tine/era";
+constexpr const char* kLastWriteKey = "/tine/last-write";
+constexpr std::uint8_t kVersion = 1;
+constexpr int kMostTries = 4;  // To open an era, to read its record, to act; and one to spare.
+
+// The low bits of the era go above etcd's own revision.
+constexpr int kRevisionBits = 40;
+Revision TagOf(Era era) { return Revision{std::to_underlying(era) % (1 << 23)} << kRevisionBits; }
+
+Revision Tagged(Revision revision, Era era) { return revision == 0 ? 0 : revision + TagOf(era); }
+
+// One of another era becomes one that no key has.
+Revision Untagged(Revision revision, Era era) {
+  if (revision == 0) return 0;
+  return revision >> kRevisionBits << kRevisionBits == TagOf(era) ? revision - TagOf(era) : INT64_MAX;
+}
+
+bool Writes(const std::vector<Operation>& operations) {
+  return std::ranges::any_of(operations, [](const Operation& one) { return !std::holds_alternative<Get>(one); });
+}
+
+template <class T>
+std::string Seal(const T& value) {
+  return std::string(AsText(Encode(kVersion, value, HashValues("era", value))));
+}
+
+template <class T>
+struct Sealed {
+  std::uint8_t version = 0;
+  T value;
+  Hash checksum;
+  TINE_FIELDS(version, value, checksum)
+  bool Valid() const { return version == kVersion && checksum == HashValues("era", value); }
+};
+
+std::unexpected<Error> Damaged() {
+  return Fail(ErrorKind::kUnavailable, "etcd's key {} is damaged; if that lasts, delete it", kRecordKey);
+}
+
+std::optional<Entry> TakeFront(std::vector<Entry>& entries, std::string_view key) {
+  if (entries.empty() || entries.front().key != key) return std::nullopt;
+  Entry entry = std::move(entries.front());
+  entries.erase(entries.begin());
+  return entry;
+}
+
+}  // namespace
+
+EraStore::EraStore(KeyValueStore& store, std::filesystem::path file) : store_(store), file_(std::move(file)) {
+  const auto sealed = Decode<Sealed<Memory>>(AsBytes(ReadSmallFile(file_).value_or("")), "era");
+  if (sealed) known_.memory = saved_ = sealed->value;
+}
+
+Result<Outcome> EraStore::Commit(const Transaction& transaction) {
+  const bool writes = Writes(transaction.then) || Writes(transaction.otherwise);
+  for (int tries = 0; tries < kMostTries; ++tries) {
+    // Taken first: whatever had been seen by now, the answer must show too.
+    const Known before = known();
+    const Era era = before.memory.era;
+    const bool acts = before.recorded_at != 0;
+    Transaction checked = acts ? transaction : Transaction();
+    for (Unchanged& condition : checked.conditions) condition.modified = Untagged(condition.modified, era);
+    if (Writes(checked.then)) checked.then.emplace_back(Put{kLastWriteKey, ""});
+    checked.then.insert(checked.then.begin(), {Get{kRecordKey}, Get{kLastWriteKey}});
+    if (!checked.conditions.empty()) {
+      checked.conditions.push_back({kRecordKey, before.recorded_at});
+      checked.otherwise.insert(checked.otherwise.begin(), {Get{kRecordKey}, Get{kLastWriteKey}});
+    }
+
+    Outcome outcome = TRY(store_.Commit(checked));
+    if (!TRY(Check(before, outcome))) {
+      if (acts && writes) break;
+      continue;
+    }
+    if (outcome.succeeded && Writes(transaction.then)) {
+      const MutexLock lock(mutex_);
+      if (known_.memory.era == era) known_.memory.last_write = std::max(known_.memory.last_write, outcome.revision);
+    }
+    outcome.revision = Tagged(outcome.revision, era);
+    for (Entry& entry : outcome.entries) {
+      entry.created = Tagged(entry.created, era);
+      entry.modified = Tagged(entry.modified, era);
+    }
+    return outcome;
+  }
+  return Fail(ErrorKind::kUnavailable, "etcd has just gone back to an earlier state; try again");
+}
+
+Result<bool> EraStore::Check(const Known& known, Outcome& outcome) {
+  const std::optional<Entry> found = TakeFront(outcome.entries, kRecordKey);
+  const Revision last_write = TakeFront(outcome.entries, kLastWriteKey).value_or(Entry()).modified;
+  // A wrong byte in one of our keys must not pass for a step back.
+  if ((!found || last_write == 0) && !outcome.entries.empty() && outcome.entries.front().damaged) return Damaged();
+  Record record;
+  if (found) {
+    const auto sealed = Decode<Sealed<Record>>(AsBytes(found->value), "era");
+    if (!sealed) return Damaged();
+    record = sealed->value;
+  }
+
+  const Memory& memory = known.memory;
+  const bool is_behind = std::tie(record.era, last_write) < std::tie(memory.era, memory.last_write);
+  const bool was_emptied = record.first && memory.era != Era::kUnknown && memory.era != record.era;
+  if (!found || record.cluster != outcome.cluster || is_behind || was_emptied) {
+    TRY(Open(known, record, found ? found->modified : 0, outcome.cluster));
+    return false;
+  }
+  const MutexLock lock(mutex_);
+  // Another thread may have heard of something later meanwhile.
+  if (std::tie(record.era, last_write) >= std::tie(known_.memory.era, known_.memory.last_write)) {
+    known_ = {{record.era, last_write}, found->modified, record.first};
+  }
+  return record.era == memory.era && found->modified == known.recorded_at;
+}
+
+// If another node opens one first, that will do as well.
+Result<> EraStore::Open(const Known& known, const Record& found, Revision found_at, std::uint64_t cluster) {
+  const Era latest = std::max(known.memory.era, found.era);
+  const auto now = static_cast<std::uint32_t>(std::chrono::floor<std::chrono::seconds>(WallClock()).count());
+  const Record next{Era{std::max(std::to_underlying(latest) + 1, now)}, cluster, latest == Era::kUnknown};
+  const Outcome outcome = TRY(store_.Commit({{{kRecordKey, found_at}}, {Put{kRecordKey, Seal(next)}}}));
+  if (outcome.succeeded && !next.first) {
+    spdlog::warn("etcd has gone back to an earlier state; era {} begins, and every node will put back its runs",
+                 std::to_underlying(next.era));
+  }
+  return {};
+}
+
+EraStore::Known EraStore::known() const {
+  const MutexLock lock(mutex_);
+  return known_;
+}
+
+Era EraStore::era() const { return known().memory.era; }
+bool EraStore::is_first_era() const { return known().first; }
+
+bool EraStore::is_disk_blank() const {
+  const MutexLock lock(mutex_);
+  return saved_.era == Era::kUnknown;
+}
+
+void EraStore::End(Era era) {
+  const MutexLock lock(mutex_);
+  if (known_.memory.era != era) return;
+  known_.memory.last_write = INT64_MAX;
+  known_.recorded_at = 0;
+}
+
+Result<> EraStore::Save() {
+  const Memory memory = known().memory;
+  {
+    const MutexLock lock(mutex_);
+    if (memory == saved_) return {};
+  }
+  TRY(WriteSyncedFile(file_, Seal(memory)));
+  const MutexLock lock(mutex_);
+  saved_ = memory;
+  return {};
+}
+
+}  // namespace tine::etcd

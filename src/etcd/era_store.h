@@ -1,0 +1,76 @@
+// etcd can go back: the administrator starts it over from a survivor, or a site restores a backup or empties it. An
+// *era* is a stretch in which it has not. The node that notices opens the next, and every other then sees that.
+// journal/forgetting.md says what can be noticed, and what cannot.
+#pragma once
+
+#include <filesystem>
+
+#include "base/mutex.h"
+#include "etcd/key_value_store.h"
+
+namespace tine::etcd {
+
+// Rises. It starts from the time of day, so that even an era which everybody has forgotten is not numbered again.
+enum class Era : std::uint32_t { kUnknown = 0 };
+
+// A view of a store that checks, with every transaction, that it has not gone back. A revision that it gives out is
+// good only for comparing, and matches nothing in a later era. A write may fail with kUnavailable as the era changes.
+// Leases and watches pass through unchanged.
+class EraStore final : public KeyValueStore {
+ public:
+  // What this node has seen of etcd is remembered in `file`.
+  EraStore(KeyValueStore& store, std::filesystem::path file);
+
+  Result<Outcome> Commit(const Transaction& transaction) override;
+  Result<LeaseId> GrantLease(std::chrono::seconds time_to_live) override { return store_.GrantLease(time_to_live); }
+  Result<> RenewLease(LeaseId lease) override { return store_.RenewLease(lease); }
+  std::unique_ptr<Watch> WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) override {
+    return store_.WatchPrefix(std::move(prefix), std::move(handler));
+  }
+
+  // As of the last transaction.
+  Era era() const;
+  // Whether no node has been found to remember an earlier one.
+  bool is_first_era() const;
+  // Whether this node's disk has never been used in any era, or has been emptied.
+  bool is_disk_blank() const;
+
+  // For a caller with evidence of its own that etcd has gone back during `era`. The next transaction opens another.
+  void End(Era era);
+  // Writes the file, if there is news. From one thread.
+  Result<> Save();
+
+ private:
+  // In etcd.
+  struct Record {
+    Era era = Era::kUnknown;
+    std::uint64_t cluster = 0;  // etcd's own id, which a restoration changes.
+    bool first = false;
+    TINE_FIELDS(era, cluster, first)
+  };
+  // In the file.
+  struct Memory {
+    Era era = Era::kUnknown;
+    Revision last_write = 0;  // Through an EraStore. Other writes, as of a site's own, must not hide a step back.
+    TINE_FIELDS(era, last_write)
+    bool operator==(const Memory&) const = default;
+  };
+  struct Known {
+    Memory memory;
+    Revision recorded_at = 0;  // Of the Record. 0 until this process has read it.
+    bool first = false;
+  };
+
+  Known known() const;
+  // Takes our own entries off the front of `outcome`. False if they show that the era is not the one that was `known`.
+  Result<bool> Check(const Known& known, Outcome& outcome);
+  Result<> Open(const Known& known, const Record& found, Revision found_at, std::uint64_t cluster);
+
+  KeyValueStore& store_;
+  const std::filesystem::path file_;
+  mutable Mutex mutex_;
+  Known known_ GUARDED_BY(mutex_);
+  Memory saved_ GUARDED_BY(mutex_);
+};
+
+}  // namespace tine::etcd

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <filesystem>
+
+#include "base/fields.h"
+
+namespace tine::etcd {
+
+// Of the last entry in a Raft log. Of two logs, the greater has every committed entry that the lesser has.
+struct LogPosition {
+  std::uint64_t term = 0;
+  std::uint64_t index = 0;
+  TINE_FIELDS(term, index)
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+// From the folder of etcd's write-ahead log, since etcd cannot be asked without letting it vote. It may be running.
+// Reading stops at the first record that is cut or damaged, so the answer may be too low, and is never too high.
+LogPosition ReadLogPosition(const std::filesystem::path& folder);
+
+}  // namespace tine::etcd

@@ -1,0 +1,91 @@
+#include "node/census_taker.h"
+
+#include <spdlog/spdlog.h>
+
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+
+// All nodes together ask etcd 40 times a second at most.
+constexpr std::chrono::milliseconds kIntervalPerNode = 25ms;
+constexpr std::chrono::milliseconds kLeastInterval = 2s;
+
+}  // namespace
+
+CensusTaker::CensusTaker(const Catalog& catalog, etcd::EraStore& eras, ClusterConfig cluster)
+    : catalog_(catalog), eras_(eras), cluster_(std::move(cluster)), thread_(std::bind_front(&CensusTaker::Run, this)) {}
+
+void CensusTaker::SetConfig(ClusterConfig cluster) {
+  const MutexLock lock(mutex_);
+  cluster_ = std::move(cluster);
+}
+
+void CensusTaker::Run(const std::stop_token& stop) {
+  std::vector<NodeId> unheard;
+  for (std::chrono::milliseconds pause = kLeastInterval; wakeup_.Sleep(pause, stop);) {
+    const ClusterConfig cluster = [&] {
+      const MutexLock lock(mutex_);
+      return cluster_;
+    }();
+    pause = std::max<std::chrono::milliseconds>(kLeastInterval, cluster.nodes.size() * kIntervalPerNode);
+    const Result<Census> census = Report(cluster);
+    if (!census) continue;
+    if (const Result<> saved = eras_.Save(); !saved) spdlog::debug("cannot save the era: {}", saved.error().message);
+    if (std::exchange(unheard, census->unheard) == census->unheard) continue;
+    if (const Result<Census> complete = catalog_.census.ReadComplete(); !complete) {
+      spdlog::warn("{}", complete.error().message);
+    } else {
+      spdlog::info("every node has put back its runs, or has been removed");
+    }
+  }
+}
+
+Result<Census> CensusTaker::Report(const ClusterConfig& cluster) {
+  const NodeId self = catalog_.peers.self();
+  Census census = TRY(catalog_.census.Update(cluster, [](Census& /*census*/) {}));
+  const etcd::Era era = census.era;
+  if (std::ranges::count(census.unheard, self) > 0) {
+    if (const Result<> done = PutBackAll(era); !done) {
+      spdlog::warn("cannot put back the runs kept here: {}", done.error().message);
+      return std::unexpected(done.error());
+    }
+    census = TRY(catalog_.census.Update(cluster, [&](Census& latest) {
+      if (latest.era == era) latest.Hear(self, eras_.is_disk_blank());
+    }));
+  }
+  reported_in_ = era;
+  return census;
+}
+
+Result<> CensusTaker::PutBackAll(etcd::Era era) {
+  std::size_t count = 0;
+  for (const StoredEntry& read : TRY(catalog_.table.Read(TRY(catalog_.holdings.List())))) {
+    const Result<Holdings::Held> held = catalog_.holdings.Find(read.entry.id);
+    // A manifest that is damaged is as lost as one on an emptied disk.
+    if (!held && held.error().kind != ErrorKind::kUnavailable) continue;
+    for (StoredEntry current = read;; current = TRY(catalog_.table.Read(read.entry.id))) {
+      std::optional<RunEntry> next = Reconcile(TRY(held).entry, current, era);
+      if (!next) break;
+      if (TRY(catalog_.table.Replace({{*std::move(next), current.revision}})).empty()) continue;
+      ++count;
+      break;
+    }
+  }
+  spdlog::info("put back {} runs that etcd had lost", count);
+  return {};
+}
+
+Result<bool> CensusTaker::DetectLoss(const RunEntry& held) {
+  // No holder hears that a run is settled before etcd has it as recorded.
+  const StoredEntry current = TRY(catalog_.table.Read(held.id));
+  if (held.era() != eras_.era() || (current.revision != 0 && current.entry.stage != RunStage::kOpen)) return false;
+  spdlog::warn("run {}: it is settled here, but etcd has forgotten that", ToString(held.id));
+  eras_.End(held.era());
+  CheckSoon();
+  return true;
+}
+
+}  // namespace tine

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "base/mutex.h"
+#include "base/wakeup.h"
+#include "node/catalog.h"
+
+namespace tine {
+
+// This node's part in noticing that etcd has gone back, and in the census that follows. See catalog/census.h.
+class CensusTaker {
+ public:
+  CensusTaker(const Catalog& catalog, etcd::EraStore& eras, ClusterConfig cluster);
+
+  void SetConfig(ClusterConfig cluster);
+  void CheckSoon() { wakeup_.Ring(); }
+  // Whether this node has put back all that it keeps, in the present era. Until then it must let go of nothing.
+  bool has_reported() const { return reported_in_ == eras_.era() && reported_in_ != etcd::Era::kUnknown; }
+  // For an entry that this node kept as settled before it asked etcd. True if etcd turns out to have gone back.
+  Result<bool> DetectLoss(const RunEntry& held);
+
+ private:
+  void Run(const std::stop_token& stop);
+  Result<Census> Report(const ClusterConfig& cluster);
+  Result<> PutBackAll(etcd::Era era);
+
+  const Catalog& catalog_;
+  etcd::EraStore& eras_;
+  std::atomic<etcd::Era> reported_in_ = etcd::Era::kUnknown;
+  Mutex mutex_;
+  ClusterConfig cluster_ GUARDED_BY(mutex_);
+  Wakeup wakeup_;
+  std::jthread thread_;
+};
+
+}  // namespace tine

@@ -1,0 +1,135 @@
+#include "node/run_finder.h"
+
+#include "catalog/upkeep.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+// A run's results are on the best ranked nodes that were alive at the time.
+constexpr std::size_t kNodesToRecallFrom = 32;
+// A holder that is replaced while a run is being settled gives way to one of the next few.
+constexpr std::size_t kLikelyReplacements = 2 * kCopies;
+
+struct Recollection {
+  std::optional<RunEntry> settled;
+  std::vector<NodeId> unaware;  // They answered, and do not have it as settled.
+};
+
+// Asks the `holders`, and the best ranked `count` of `others`.
+Recollection Ask(const Catalog& catalog, RunId run, std::vector<NodeId> holders, std::vector<NodeId> others,
+                 std::size_t count) {
+  others = Rank(KeyOf(run), std::move(others));
+  others.resize(std::min(others.size(), count));
+  const std::vector<NodeId> nodes = catalog.peers.view()->LiveFirst(std::move(holders), others);
+  const auto replies = Errand(catalog.peers).AskAll(nodes, RecallRun{run});
+  Recollection found;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (replies[i] && (!found.settled || Supersedes(*replies[i], *found.settled))) found.settled = *replies[i];
+    if (!replies[i] && replies[i].error().kind == ErrorKind::kNotFound) found.unaware.push_back(nodes[i]);
+  }
+  return found;
+}
+
+// The lead may have died while it was telling the holders. Those that can be reached hear before the client does.
+RunEntry Spread(const Catalog& catalog, Recollection found) {
+  const std::vector<NodeId> holders = found.settled->Holders();
+  std::erase_if(found.unaware, [&](NodeId node) { return std::ranges::count(holders, node) == 0; });
+  Errand(catalog.peers).AskAll(found.unaware, KeepRun{*found.settled});
+  return *std::move(found.settled);
+}
+
+std::optional<RunEntry> Recall(const Catalog& catalog, const RunEntry& known) {
+  std::vector<NodeId> nodes;
+  for (std::uint32_t id = 0; id < catalog.peers.view()->hosts.size(); ++id) nodes.push_back(NodeId{id});
+  Recollection found = Ask(catalog, known.id, known.Holders(), std::move(nodes), kNodesToRecallFrom);
+  if (!found.settled) return std::nullopt;
+  return Spread(catalog, std::move(found));
+}
+
+// As its lead would. The result has been chosen, so anyone may.
+Result<RunEntry> Settle(const Catalog& catalog, const StoredEntry& recorded) {
+  const StoredEntry after = TRY(catalog.table.Update(recorded, [&](RunEntry& entry) -> Result<bool> {
+    if (entry.stage != RunStage::kRecorded || catalog.census.IsInDoubt(entry)) return false;
+    entry.MarkSettled(WallClock());
+    TRY(catalog.Secure(entry, {}));
+    return true;
+  }));
+  if (after.entry.stage != RunStage::kSettled) return Fail(ErrorKind::kUnavailable, "it has just changed");
+  catalog.TellLeadOf(after);
+  if (recorded.entry.log) catalog.peers.Tell(NodesOf(recorded.entry.log->replicas), ReviewRun{after.entry.id});
+  return after.entry;
+}
+
+// The holders of a recorded run hear that it is settled before etcd does, and may have told a client while etcd was
+// away. So it may be called running only if they all say that they have not heard.
+Result<RunEntry> ConfirmRecorded(const Catalog& catalog, const StoredEntry& stored) {
+  const RunEntry& entry = stored.entry;
+  if (entry.stage != RunStage::kRecorded || !IsAnswer(entry.status)) return entry;
+  const std::vector<NodeId> holders = entry.Holders();
+  Recollection found = Ask(catalog, entry.id, holders, catalog.peers.view()->LiveNodes(), kLikelyReplacements);
+  const auto is_unaware = [&](NodeId node) { return std::ranges::count(found.unaware, node) > 0; };
+  if (!found.settled && std::ranges::all_of(holders, is_unaware)) return entry;
+  if (found.settled && found.settled->era() < entry.era()) return *std::move(found.settled);  // It has been put back.
+
+  const Result<RunEntry> settled = Settle(catalog, stored);
+  if (settled) return settled;
+  if (found.settled) return Spread(catalog, std::move(found));
+  return Fail(ErrorKind::kUnavailable, "the cluster cannot tell yet whether run {} has been acknowledged: {}",
+              ToString(entry.id), settled.error().message);
+}
+
+std::unexpected<Error> BeingPutBack(RunId run) {
+  return Fail(ErrorKind::kUnavailable, "etcd has lost track of run {}, and the nodes are seeing to that; try again",
+              ToString(run));
+}
+
+}  // namespace
+
+Result<RunEntry> FindEntry(const Catalog& catalog, RunId run) {
+  const Result<StoredEntry> stored = catalog.table.Read(run);
+  const RunEntry known = stored ? stored->entry : RunEntry{.id = run};
+  if (known.stage == RunStage::kRemoved) return NoSuchRun(ToString(run));
+  const bool present = stored && stored->revision != 0;
+  const bool settled = known.stage == RunStage::kSettled;
+  if (present && (known.era() >= catalog.census.era() || (settled && IsAnswer(known.status)))) {
+    return ConfirmRecorded(catalog, *stored);
+  }
+
+  if (std::optional<RunEntry> recalled = Recall(catalog, known); recalled && (!settled || IsAnswer(recalled->status))) {
+    if (stored) catalog.peers.Tell(recalled->Holders(), ReviewRun{run});
+    return *std::move(recalled);
+  }
+  if (settled) return known;
+  TRY(stored);
+  const Census census = TRY(catalog.census.ReadComplete());
+  // The last node may have put it back just now.
+  if (present || TRY(catalog.table.Read(run)).revision != 0 || catalog.census.era() != census.era) {
+    return BeingPutBack(run);
+  }
+  if (!census.may_have_lost_runs()) return NoSuchRun(ToString(run));
+  return Fail(ErrorKind::kAbort,
+              "the cluster cannot tell whether there was a run '{}': no node keeps it, but some "
+              "were lost when etcd went back to an earlier state",
+              ToString(run));
+}
+
+Result<std::vector<RunEntry>> ListEntries(const Catalog& catalog) {
+  const Census census = TRY(catalog.census.ReadComplete());
+  std::vector<RunEntry> entries;
+  for (const StoredEntry& stored : TRY(catalog.table.ListAll())) {
+    if (catalog.census.IsInDoubt(stored.entry)) return BeingPutBack(stored.entry.id);
+    entries.push_back(TRY(ConfirmRecorded(catalog, stored)));
+  }
+  if (catalog.census.era() != census.era) return Fail(ErrorKind::kUnavailable, "etcd has just gone back; try again");
+  return entries;
+}
+
+Result<StoredEntry> FindEntryToChange(const Catalog& catalog, RunId run) {
+  StoredEntry stored = TRY(catalog.table.Read(run));
+  if (stored.revision != 0 && !catalog.census.IsInDoubt(stored.entry)) return stored;
+  TRY(FindEntry(catalog, run));
+  return BeingPutBack(run);
+}
+
+}  // namespace tine

@@ -1,0 +1,19 @@
+// What a client may be told of a run. Once a result has been acknowledged, that is never anything else: etcd is
+// believed only where no vault can know better, and otherwise the answer is an error that says why nobody can tell.
+#pragma once
+
+#include "node/catalog.h"
+
+namespace tine {
+
+// kNotFound only if the run has been removed, or is known never to have been acknowledged. A settled run is found
+// without etcd too.
+Result<RunEntry> FindEntry(const Catalog& catalog, RunId run);
+
+// Every run, tombstones and all.
+Result<std::vector<RunEntry>> ListEntries(const Catalog& catalog);
+
+// etcd's entry, for a caller that is to change it. kUnavailable while it has yet to be put back.
+Result<StoredEntry> FindEntryToChange(const Catalog& catalog, RunId run);
+
+}  // namespace tine

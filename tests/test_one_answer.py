@@ -1,0 +1,217 @@
+"""Rule 19: whatever etcd forgets, a run has one answer, and a cluster that cannot tell says so."""
+
+import base64
+import json
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from harness.build import REPO
+from harness.etcd import Member, key_of
+from harness.processes import wait_until
+
+
+@pytest.fixture
+def stamped(compile_program):
+    return compile_program(REPO / "tests/faults/stamped.cc")
+
+
+def data_of(cluster, node_id):
+    return cluster.dir / "nodes" / node_id / "data"
+
+
+def back_up(cluster, node_ids, part=""):
+    """Copies the nodes' disks, or one folder of each, as they are at one moment. Returns what puts them back."""
+    pids = [node["pid"] for node in cluster.nodes() if node["id"] in node_ids]
+    copies = {data_of(cluster, node_id) / part: cluster.new_folder() / "copy" for node_id in node_ids}
+    for pid in pids:
+        os.killpg(pid, signal.SIGSTOP)
+    for folder, copy in copies.items():
+        subprocess.run(["cp", "-a", folder, copy], check=True)
+    for pid in pids:
+        os.killpg(pid, signal.SIGCONT)
+
+    def restore():
+        for folder, copy in copies.items():
+            shutil.rmtree(folder)
+            copy.rename(folder)
+
+    return restore
+
+
+def restart_together(cluster, *node_ids):
+    for running in [cluster.start("cluster", "restart", "--node", node_id) for node_id in node_ids]:
+        assert running.wait().code == 0
+
+
+def all_ready(cluster):
+    return all(node["ready"] for node in cluster.nodes())
+
+
+def assert_cannot_tell(cluster, commands, naming):
+    for running in [cluster.start(*command) for command in commands]:
+        outcome = running.wait()
+        assert outcome.code == 4 and not outcome.stdout, outcome
+        assert "cannot tell" in outcome.stderr and naming in outcome.stderr, outcome
+
+
+def every_command_on(run, program, folder):
+    verbs = ("wait", "logs", "steps", "replay", "cancel", "rm")
+    rerun = ("submit", "--input-log", run, program, "--", 0)
+    return [*((verb, run) for verb in verbs), ("export", run, folder / "unwritten"), rerun, ("ls",)]
+
+
+def assert_kept(cluster, *outcomes):
+    for before in outcomes:
+        after = cluster.wait(before.result["run"])
+        assert after.answer == before.answer and after.result["acknowledged"], after
+
+
+def listed(cluster):
+    return {run["run"]: (run["status"], run["acknowledged"]) for run in json.loads(cluster.check("ls", "--json"))}
+
+
+class Forgetful:
+    """Five nodes, of which n1 and n2 are down, and alone remember that two runs were acknowledged.
+
+    For n0's disk has gone back to when `first` was running and `second` was unknown, and n3 and n4 were down then.
+    """
+
+    def __init__(self, cluster, program, folder):
+        self.earlier = cluster.run(program, "--", 0)
+        for node_id in ("n3", "n4"):
+            cluster.kill(node_id)
+        run = cluster.submit(program, "--", 4)
+        restore = back_up(cluster, ["n0"])
+        self.first, self.second = cluster.wait(run), cluster.run(program, "--", 0)
+        assert self.first.result["acknowledged"] and self.second.result["acknowledged"]
+        self.runs = [run, self.second.result["run"]]
+        cluster.check("export", run, folder / "exported")
+        self.commands = [command for run in self.runs for command in every_command_on(run, program, folder)]
+        self.commands.append(("import", folder / "exported"))
+        for node_id in ("n0", "n1", "n2"):
+            cluster.kill(node_id)
+        restore()
+        restart_together(cluster, "n0", "n3", "n4")
+
+
+def test_an_old_disk_makes_the_cluster_wait_and_say_for_whom(start_cluster, stamped, tmp_path):
+    cluster = start_cluster(5, "--slots", 1)
+    past = Forgetful(cluster, stamped, tmp_path)
+    assert_cannot_tell(cluster, [*past.commands, ("run", stamped, "--", 0)], naming="n1, n2")
+    assert "waits for n1, n2" in cluster.node("n3")["waiting"]
+    assert "waits for n1, n2" in cluster.check("cluster", "status")
+    assert "waits for n1, n2" in cluster.node_logs()
+    assert_kept(cluster, past.earlier)
+
+    restart_together(cluster, "n1", "n2")
+    wait_until(lambda: all_ready(cluster), "all are ready")
+    assert_kept(cluster, past.first, past.second)
+    assert set(listed(cluster).values()) == {("ok", True)}
+    assert "etcd has gone back" not in cluster.node_logs()
+
+
+def test_going_on_without_proof_gives_no_run_a_second_answer(start_cluster, stamped, tmp_path):
+    cluster = start_cluster(5, "--slots", 1)
+    past = Forgetful(cluster, stamped, tmp_path)
+    cluster.check("cluster", "recover")
+    wait_until(lambda: sum(node["ready"] for node in cluster.nodes()) == 3, "the three are ready")
+    later = cluster.run(stamped, "--", 0)
+    assert later.result["acknowledged"]
+    assert_cannot_tell(cluster, past.commands, naming="n1, n2")
+
+    restart_together(cluster, "n1", "n2")
+    assert_kept(cluster, past.first, past.second, past.earlier, later)
+    wait_until(lambda: all_ready(cluster), "all are ready")
+    assert list(listed(cluster).values()) == [("ok", True)] * 4
+    assert cluster.check("import", tmp_path / "exported").strip() == past.runs[0]
+    assert "nothing to recover" in cluster("cluster", "recover").stderr
+
+
+def test_a_run_whose_answer_is_lost_for_good_is_not_computed_again(start_cluster, stamped, tmp_path):
+    cluster = start_cluster(5, "--slots", 1)
+    past = Forgetful(cluster, stamped, tmp_path)
+    cluster.check("cluster", "recover")
+    cluster.check("cluster", "remove", "--force", "--node", "n1,n2")
+    for run in past.runs:
+        outcome = cluster.wait(run)
+        assert outcome.code == 4 and "cannot tell" in outcome.stderr, outcome
+    assert listed(cluster)[past.runs[0]] == ("aborted", False)
+    assert_kept(cluster, past.earlier)
+
+
+@pytest.mark.parametrize("nodes", [6, 8])
+def test_a_cluster_is_repaired_after_three_members_are_lost_for_good(start_cluster, stamped, nodes):
+    cluster, lost = start_cluster(nodes, "--slots", 1), {"n0", "n1", "n2"}
+    outcomes = [cluster.run(stamped, "--", 0) for _ in range(6)]
+    # Those of which the results and the program each have a copy left.
+    with_program = {pack.parents[3].name for pack in cluster.dir.glob("nodes/*/data/vault/packs/*")}
+    if with_program <= lost:
+        lost = {"n0", "n1", "n3"}
+    outcomes = [outcome for outcome in outcomes if set(outcome.result["replicas"]) - lost]
+    for node_id in lost:
+        cluster.destroy(node_id)
+    assert_cannot_tell(cluster, [("cluster", "remove", "--force", "--node", ",".join(lost))], naming="cluster recover")
+
+    cluster.check("cluster", "recover")
+    cluster.check("cluster", "remove", "--force", "--node", ",".join(lost))
+    assert sum(node["etcd"] for node in cluster.nodes()) == (5 if nodes == 8 else 3)
+    for run in (outcome.result["run"] for outcome in outcomes):
+        wait_until(lambda: not lost & set(cluster.wait(run).result["replicas"]), "it is repaired")
+    cluster.down()
+    cluster.up(nodes - 3)
+    assert_kept(cluster, *outcomes, cluster.run(stamped, "--", 0))
+
+
+def test_most_disks_emptied_take_the_administrators_word(start_cluster, stamped):
+    cluster = start_cluster(3, "--slots", 1)
+    before = cluster.run(stamped, "--", 0)
+    cluster.down()
+    for node_id in ("n0", "n1"):
+        shutil.rmtree(data_of(cluster, node_id))
+    up = cluster("cluster", "up")
+    assert up.code == 4 and "n0, n1 have lost their logs" in up.stderr, up
+    assert_kept(cluster, before)
+    cluster.check("cluster", "add-user", "--user", "alice")
+    refused = cluster("cluster", "recover", "--cluster", cluster.dir / "users/alice")
+    assert refused.code == 2 and "administrator" in refused.stderr, refused
+    cluster.check("cluster", "recover")
+    assert_kept(cluster, before, cluster.run(stamped, "--", 0))
+    assert cluster.wait("a00000000000").code == 2
+
+
+@pytest.mark.parametrize("fate", ["restored", "emptied"])
+def test_nodes_notice_by_themselves_that_all_of_etcd_went_back(start_cluster, stamped, tmp_path, fate):
+    """All of etcd's members agree, as a site's own would. n7 has no seat in it, and stays down."""
+    cluster, members = start_cluster(8, "--slots", 1), [f"n{i}" for i in range(5)]
+    run = cluster.submit(stamped, "--", 3)
+    restore = back_up(cluster, members, "etcd")
+    outcomes = [cluster.wait(run), cluster.run(stamped, "--", 0)]
+    cluster.down()
+    restore()
+    for node_id in members * (fate == "emptied"):
+        shutil.rmtree(data_of(cluster, node_id) / "etcd")
+    restart_together(cluster, *members, "n5", "n6")
+    wait_until(lambda: "waits for n7 to say" in cluster.node_logs(), "the nodes have noticed", timeout_s=60)
+    assert_cannot_tell(cluster, [("ls",), ("logs", "a00000000000")], naming="n7")
+    assert_kept(cluster, *outcomes)
+    cluster.restart("n7")
+    wait_until(lambda: cluster("ls").code == 0, "every node has been heard")
+    assert listed(cluster) == {outcome.result["run"]: ("ok", True) for outcome in outcomes}
+    assert_kept(cluster, *outcomes)
+
+
+def test_a_run_that_its_holders_have_settled_is_never_called_running(start_cluster, stamped):
+    """As when etcd was away from just before the lead's last write, and the client heard from the holders."""
+    cluster = start_cluster(3, "--slots", 1)
+    before = cluster.run(stamped, "--", 0)
+    member, key = Member(cluster, "n0"), key_of(run := before.result["run"])
+    settled_at = int(member.call("kv/range", key=key)["kvs"][0]["mod_revision"])
+    recorded = base64.b64decode(member.call("kv/range", key=key, revision=settled_at - 1)["kvs"][0]["value"])
+    for look in (lambda: listed(cluster) == {run: ("ok", True)}, lambda: cluster.wait(run, timeout_s=60).code == 0):
+        member.put(key, recorded)
+        assert look()
+    assert_kept(cluster, before)
