@@ -24,6 +24,7 @@ constexpr std::chrono::minutes kAuditInterval{5};
 constexpr std::chrono::seconds kLeastAuditInterval{5};  // An audit reads all that etcd holds.
 // A member that is silent for this long is named as missing, if there has been no quorum for as long.
 constexpr milliseconds kMissedAfter{4000};
+constexpr std::chrono::seconds kLongWithoutQuorum{20};
 static_assert(kMissedAfter > 2 * kBeat && kMissedAfter < kStaleAfter);
 // A learner that is still not promoted after this long starts over. It too grows each time.
 constexpr std::chrono::seconds kWaitForPromotion{25};
@@ -52,6 +53,10 @@ struct Announcement {
   TINE_FIELDS(sealed, report, life, voting, asks, checksum)
   bool Valid() const { return checksum == HashValues("announcement", report, life, voting); }
 };
+
+bool MayBeLearner(const Charter& charter, std::size_t seat) {
+  return charter.stamps[seat].rejoinings > 0 && charter.revision == 0;
+}
 
 Life NewLife() {
   std::random_device entropy;
@@ -119,7 +124,8 @@ Member::Wait Member::wait() const {
     const LogReport& report = is_own || !heard ? report_ : heard->report;
     if (!is_own && (!heard || Passed(heard->at + kMissedAfter))) {
       missing.push_back(name);
-    } else if (!(is_own ? charter_ : heard->charter).has_log() || (!report.lives.empty() && !report.log)) {
+    } else if (const Charter& charter = is_own ? charter_ : heard->charter;
+               !charter.has_log() || MayBeLearner(charter, seat) || (!report.lives.empty() && !report.log)) {
       emptied.push_back(name);
     }
   }
@@ -129,7 +135,12 @@ Member::Wait Member::wait() const {
                     "lost for good, use `tine cluster recover`",
                     fmt::join(missing, ", "))};
   }
-  if (heard_.size() - emptied.size() >= QuorumOf(heard_.size()) || emptied.size() == heard_.size()) return {};
+  if (heard_.size() - emptied.size() >= QuorumOf(heard_.size()) || !CouncilLocked().BestSurvivor()) {
+    if (!Passed(last_quorum_ + kLongWithoutQuorum)) return {};
+    return {
+        "etcd has no quorum, though all its nodes answer; check their disks and etcd's ports, and failing that use "
+        "`tine cluster recover`"};
+  }
   return {fmt::format("etcd cannot prove that it has forgotten nothing, since {} have lost their logs; put their disks "
                       "back, or use `tine cluster recover`",
                       fmt::join(emptied, ", ")),
@@ -215,8 +226,7 @@ void Member::Report() {
   if (charter_.phase != Phase::kEmpty && server_.HasLog() && failures_with_log_ < kFailuresBeforeRejoining) {
     report.log = server_.ReadPosition();
   }
-  const bool may_be_learner = charter_.stamps[options_.self].rejoinings > 0 && charter_.revision == 0;
-  report.dependable = !may_be_learner && failures_ < kFailuresBeforeRejoining;
+  report.dependable = !MayBeLearner(charter_, options_.self) && failures_ < kFailuresBeforeRejoining;
   lock.lock();
   report_ = std::move(report);
   lock.unlock();

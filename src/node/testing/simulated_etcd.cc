@@ -43,6 +43,12 @@ void SimulatedEtcd::Found(NodeId host, const std::string& token, const std::vect
   hooks_.disk(host).model_state() = log;
 }
 
+LogPosition SimulatedEtcd::PositionOf(NodeId host) const {
+  if (!HasLog(host)) return {};
+  const auto [term, index] = Standing(std::any_cast<Log>(hooks_.disk(host).model_state()).last);
+  return {term, index};
+}
+
 void SimulatedEtcd::Join(NodeId host, MemberId id) { hooks_.disk(host).model_state() = Log{learners_.at(id), id}; }
 
 void SimulatedEtcd::Restore(NodeId host) {
@@ -186,6 +192,7 @@ void SimulatedEtcd::Save(const Server& server) const {
 Result<Outcome> SimulatedEtcd::Commit(NodeId host, NodeId writer, const Transaction& transaction) {
   Server& leader = *TRY(LeaderFor(host));
   Outcome outcome = TRY(leader.state->store.Commit(transaction));
+  outcome.cluster = leader.log.history;
   bool writes = false;
   for (const Operation& operation : outcome.succeeded ? transaction.then : transaction.otherwise) {
     writes |= !std::holds_alternative<Get>(operation);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "etcd/log_position.h"
 #include "node/testing/etcd_log.h"
 #include "simulation/disk.h"
 #include "simulation/threads.h"
@@ -27,6 +28,7 @@ class SimulatedEtcd {
 
   // What a member does with its log and its process. Without a log, it must be founding or joining.
   bool HasLog(NodeId host) const { return hooks_.disk(host).model_state().has_value(); }
+  etcd::LogPosition PositionOf(NodeId host) const;
   void DropLog(NodeId host) const { hooks_.disk(host).model_state().reset(); }
   void Found(NodeId host, const std::string& token, const std::vector<NodeId>& founders);
   void Join(NodeId host, MemberId id);

@@ -28,7 +28,11 @@ Result<> SimulatedProcess::Open(schedule::testing::SimulatedNode& scheduler) {
     engine_ = engine.get();
     return engine;
   };
-  roles_ = TRY(Roles::Start(config_, {wire_, store_, membership_, start_engine}));
+  const auto recover = [this]() -> Result<NodeId> {
+    if (const std::shared_ptr<etcd::Member> member = member_) return member->Recover();
+    return Fail(ErrorKind::kUnavailable, "it runs no member of etcd");
+  };
+  roles_ = TRY(Roles::Start(config_, {wire_, store_, membership_, start_engine, {}, {}, recover}));
   return {};
 }
 

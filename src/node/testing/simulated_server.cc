@@ -84,6 +84,8 @@ void ServerProcess::Kill() {
 
 bool ServerProcess::HasLog() const { return Etcd().HasLog(options_.own().node); }
 
+LogPosition ServerProcess::ReadPosition() const { return Etcd().PositionOf(options_.own().node); }
+
 Result<> ServerProcess::SetLogAside() const {
   Etcd().DropLog(options_.own().node);
   return {};
@@ -114,6 +116,18 @@ Result<Revision> Seat::CheckVoting() {
 }
 
 bool Seat::OthersHaveQuorum() { return options_.members.size() > 1 && ListSeats(options_).has_value(); }
+
+bool Seat::OthersCommit() {
+  const auto write = [self = options_.own().node](NodeId host) {
+    return Etcd().Commit(host, self, {.then = {Delete{"quorum"}}});
+  };
+  return AskAnother<Outcome>(options_, write).has_value();
+}
+
+Result<std::size_t> Seat::CountVoters() {
+  return std::ranges::count_if(TRY(Etcd().Seats(options_.own().node)),
+                               [](const auto& seat) { return !seat.second.learner; });
+}
 
 bool Seat::IsCorrupt(Revision /*revision*/) { return Etcd().IsCorrupt(options_.own().node) && OthersHaveQuorum(); }
 
