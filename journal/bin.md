@@ -26,7 +26,8 @@ under way can be marked too: it is cancelled, and settles in the bin.
 | The files and log of an *open* run | Ten minutes in which etcd has no such run | No. This is the one absence that counts. It never touches a result. Writing a tombstone first, to have positive evidence, would be worse: a node with an old disk could purge a run that etcd had merely lost |
 
 The time at which a run enters the bin is the latest of a few clocks, and the time that purges it the earliest. When a holder
-puts a binned run back into etcd, its time starts again, since the holder may not have heard that it was restored.
+puts a binned run back into etcd, its time starts again, since the holder may not have heard that it was restored. And after etcd has gone
+back, nothing expires or is purged until every node has put back its runs.
 
 **A full disk does not empty the bin.** Evicting the oldest would keep jobs running, as some desktops do. But then one node's
 full disk, or its wrong idea of its free space, would delete runs early on three, and "for seven days" would promise nothing. The

@@ -21,8 +21,9 @@ struct RepairDuty {
 };
 RepairDuty RepairDutyOf(const ClusterView& view, NodeId self);
 
-// Its lead is gone; or is not willing, and has not begun on it.
-bool NeedsAnotherLead(const RunEntry& entry, const ClusterView& view);
+// Its lead is gone; or is not willing, and has not begun on it; or is slow, and has done little that another would have
+// to do again. `now` is since 1970.
+bool NeedsAnotherLead(const RunEntry& entry, const ClusterView& view, std::chrono::milliseconds now);
 
 // Whether a Proposal would give some part more proven copies. A holder that has restarted must prove its share again.
 // One that is merely down is replaced only once it is among the `lost`; one that is inactive, at once.
@@ -50,6 +51,10 @@ Retention Longer(const Retention& a, const Retention& b);
 
 // Whether a holder should store `offered` in place of `held`. A fenced lead's late word never undoes a later one.
 bool Supersedes(const RunEntry& offered, const RunEntry& held);
+
+// Whether `offered` has other results than those of `held`, of which a client may have been told. It comes from a lead
+// that was deposed, or from one that has been misled by an etcd which has gone back.
+bool Contradicts(const RunEntry& offered, const RunEntry& held);
 
 enum class Verdict : std::uint8_t {
   kLeave,    // Keep all that is pinned.

@@ -47,30 +47,34 @@ Result<CrossCheck::Checked> CrossCheck::Commit(const Transaction& transaction, c
   return checked;
 }
 
-// Another member must have each value, put at the very revision that the first named.
+// Another member must have each value, put at the very revision that the first named; and must have had, just before,
+// what the transaction read.
 Result<CrossCheck::Checked> CrossCheck::CheckWrites(const Reading& first, std::span<const Operation> operations,
                                                     const std::stop_token& stop) {
-  const Revision revision = first.checked.outcome.revision;
+  const Outcome& outcome = first.checked.outcome;
   std::vector<Put> puts;
-  std::vector<Get> gets;
+  std::vector<Get> read, written;
   for (const Operation& operation : operations) {
-    if (const auto* put = std::get_if<Put>(&operation)) puts.push_back(*put), gets.push_back({put->key});
+    if (const auto* get = std::get_if<Get>(&operation)) read.push_back(*get);
+    if (const auto* put = std::get_if<Put>(&operation)) puts.push_back(*put), written.push_back({put->key});
+  }
+  if (puts.empty()) return first.checked;
+  Json request = ToJsonAt(read, outcome.revision - 1);
+  for (const Json later = ToJsonAt(written, outcome.revision); const Json& get : later["success"]) {
+    request["success"].push_back(get);
   }
   const auto is_as_put = [&](const Entry& entry, const Put& put) {
-    return entry.key == put.key && entry.value == put.value && entry.modified == revision;
+    return entry.key == put.key && entry.value == put.value && entry.modified == outcome.revision;
   };
-  if (puts.empty()) return first.checked;
-
-  // The latest values are asked for first, since a member that has diverged may not know the revision at all.
-  for (std::vector<NodeId> asked = {first.member}; asked.size() < 3;) {
-    const std::optional<Reading> other = TRY(AskAnother(ToJsonAt(gets, 0), asked, stop));
-    if (!other) return first.checked;
-    if (std::ranges::equal(other->checked.outcome.entries, puts, is_as_put)) return first.checked;
-    const Result<std::vector<Entry>> then = ReadAt(other->member, gets, revision, stop);
-    if (then && std::ranges::equal(*then, puts, is_as_put)) return first.checked;
-    if (!then && !IsFutureRevision(then.error())) return Fail(ErrorKind::kUnavailable, "{}", then.error().message);
+  const auto confirms = [&](std::span<const Entry> found) {
+    return found.size() == outcome.entries.size() + puts.size() &&
+           std::ranges::equal(found.first(outcome.entries.size()), outcome.entries) &&
+           std::ranges::equal(found.last(puts.size()), puts, is_as_put);
+  };
+  for (std::vector<NodeId> asked = {first.member}; asked.size() < 3; Report(asked)) {
+    const std::optional<Reading> other = TRY(AskAnother(request, asked, stop));
+    if (!other || confirms(other->checked.outcome.entries)) return first.checked;
     asked.push_back(other->member);
-    Report(asked);
   }
   gateway_.Abandon(first.member);
   return NoAgreement();
@@ -131,6 +135,12 @@ Result<std::optional<CrossCheck::Reading>> CrossCheck::AskAnother(const Json& re
   const Result<Gateway::Answer> answer = gateway_.Ask("kv/txn", request, kAlways, stop, asked, kSecondPersistence);
   if (answer) return ToReading(*answer);
   if (answer.error().kind == ErrorKind::kCancelled) return std::unexpected(answer.error());
+  if (IsFutureRevision(answer.error())) {
+    // It does not say who refused, and the one that has diverged may be either.
+    Report(gateway_.members());
+    gateway_.Abandon(asked.front());
+    return NoAgreement();
+  }
   if (!uncontested) return NoAgreement();
   alone_until_ = After(kTimeAlone);
   return std::nullopt;

@@ -26,7 +26,7 @@ class CrossCheck {
   CrossCheck(Gateway& gateway, OnDisagreement on_disagreement)
       : gateway_(gateway), on_disagreement_(std::move(on_disagreement)) {}
 
-  // As KeyValueStore::Commit.
+  // As KeyValueStore::Commit. In a list that writes, a Get must come before any write of its key.
   Result<Checked> Commit(const Transaction& transaction, const std::stop_token& stop = {});
 
  private:

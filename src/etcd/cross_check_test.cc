@@ -69,6 +69,14 @@ TEST_F(CrossCheckTest, AWriteThatOnlyTheDamagedMemberMadeIsNotReportedAndThatMem
   EXPECT_TRUE(Eventually([&] { return ReadFromMember(0) == sound_; }));
 }
 
+TEST_F(CrossCheckTest, WhatAWritingTransactionReadsIsCheckedToo) {
+  Spoil(kModified, 1);
+  Client client = NewClient();
+  const Transaction both{.then = {Get{"the-key"}, Put{"another", "value"}}};
+  EXPECT_FALSE(client.Commit(both));
+  EXPECT_THAT(Must(client.Commit(both)).entries, testing::ElementsAre(sound_));
+}
+
 TEST_F(CrossCheckTest, WritesBetweenTheTwoReadingsAreNoDisagreement) {
   Client client = NewClient();
   const auto write = [&](const std::stop_token& stop) {

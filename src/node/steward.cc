@@ -31,13 +31,31 @@ void Steward::Run(const std::stop_token& stop) {
 }
 
 Result<> Steward::Tend(std::span<const unsigned> shards, const ClusterView& view) {
+  std::optional<Result<Census>> census;
   for (const StoredEntry& stored : TRY(catalog_.table.List(shards, RunTable::Scope::kUnsettled))) {
-    if (NeedsAnotherLead(stored.entry, view)) {
+    if (catalog_.census.IsInDoubt(stored.entry)) {
+      if (!census) census = catalog_.census.ReadComplete();
+      if (*census) TRY(Resolve(stored, **census));
+      continue;
+    }
+    if (NeedsAnotherLead(stored.entry, view, WallClock())) {
       TRY(Reassign(stored, view));
       continue;
     }
     catalog_.TellLeadOf(stored);
   }
+  return {};
+}
+
+Result<> Steward::Resolve(const StoredEntry& stored, const Census& census) {
+  const StoredEntry after = TRY(catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
+    if (!catalog_.census.IsInDoubt(entry) || census.era != catalog_.census.era()) return false;
+    ResolveDoubt(entry, census);
+    entry.end_time = WallClock();
+    return true;
+  }));
+  if (after.entry.status == RunStatus::kAborted)
+    spdlog::warn("run {}: {}", ToString(after.entry.id), after.entry.reason);
   return {};
 }
 
@@ -48,7 +66,7 @@ Result<> Steward::Reassign(const StoredEntry& stored, const ClusterView& view) {
   const Member next =
       is_back ? Member{earlier.node, view.live.at(earlier.node)} : *PickOne(view, KeyOf(stored.entry.id));
   const StoredEntry after = TRY(catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
-    return NeedsAnotherLead(entry, view) && std::exchange(entry.lead, next) == earlier;
+    return NeedsAnotherLead(entry, view, WallClock()) && std::exchange(entry.lead, next) == earlier;
   }));
   spdlog::info("run {}: {} leads it after {}", ToString(after.entry.id), ToString(after.entry.lead.node),
                ToString(earlier.node));
@@ -64,6 +82,8 @@ Result<> Steward::SweepIfDue(std::span<const unsigned> shards, const std::stop_t
     if (kept > 0s) interval = std::min(interval, kept / 10);
   }
   if (std::ranges::equal(shards, swept_shards_) && !Passed(last_sweep_ + interval)) return {};
+  // After etcd has gone back, a run may seem to be in the bin until its holders have said that it came out.
+  if (!shards.empty() && !catalog_.census.ReadComplete()) return {};
   last_sweep_ = After(0s);
   swept_shards_.assign(shards.begin(), shards.end());
   return catalog_.bin.Sweep(shards, stop);
