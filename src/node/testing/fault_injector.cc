@@ -251,6 +251,7 @@ void FaultInjector::CutPartly(NodeId node) {
   std::vector<NodeId> others = Shuffled(dice_, cluster_.config().AllNodes());
   std::erase(others, node);
   others.resize(std::min<std::size_t>(others.size(), 1 + dice_.Below(cluster_.node_count())));
+  has_cut_ = true;
   const std::uint64_t ways = dice_.Below(4);
   const bool outwards = ways != 0;
   const bool inwards = ways != 1;

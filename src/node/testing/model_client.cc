@@ -23,11 +23,23 @@ ModelClient::ModelClient(SimulatedCluster& cluster, schedule::testing::ModelProg
 
 template <class Request>
 Result<typename Request::Reply> ModelClient::Call(Request request) {
-  const NodeId node = node_.value_or(cluster_.AnyNode());
+  const NodeId node = node_ ? *node_ : ChooseNode();
   const Result<Bytes> bytes = cluster_.Ask(node, EncodeRequest(UserRequest(std::move(request))));
   auto reply = bytes ? DecodeReply<typename Request::Reply>(*bytes) : std::unexpected(bytes.error());
   node_ = reply ? std::optional(node) : std::nullopt;
   return reply;
+}
+
+// Like the shipped client, it passes over a node that says that it is unwell, unless it has done so before.
+NodeId ModelClient::ChooseNode() {
+  while (true) {
+    const NodeId node = cluster_.AnyNode();
+    const Roles* roles = cluster_.roles(node);
+    if (roles == nullptr || cluster_.paused(node) || roles->health().own_verdict().standing == health::Standing::kOk ||
+        !passed_over_.insert(node).second) {
+      return node;
+    }
+  }
 }
 
 std::vector<Bytes> ModelClient::Exchange(std::span<const NodeId> nodes, PeerRequest request) {
@@ -158,7 +170,7 @@ Result<> ModelClient::Replay(const SavedResults& results, BlobSource& source) {
   return {};
 }
 
-Result<> ModelClient::Audit(const std::vector<NodeId>& sound, const std::set<NodeId>& useless) {
+Result<> ModelClient::Audit(const std::vector<NodeId>& sound, const std::set<NodeId>& useless, bool lead_may_not_know) {
   if (!cluster_.entries().contains(run_)) {
     return answer_ && !may_be_removed_ ? Fail(ErrorKind::kUnavailable, "etcd does not have it") : Result<>();
   }
@@ -169,7 +181,11 @@ Result<> ModelClient::Audit(const std::vector<NodeId>& sound, const std::set<Nod
     if (roles == nullptr) return Fail(ErrorKind::kUnavailable, "{} is down", ToString(node));
     const std::vector<LogName> logs = roles->logs().With([](LogReplica& replica) { return replica.List(); });
     const bool spare = std::ranges::count(keepers, node) == 0 && roles->holdings().Find(run_);
-    if (spare || std::ranges::count(logs, run_, &LogName::run) > 0) {
+    const auto is_left_over = [&](const LogName& log) {
+      const bool is_replaced = log.generation.epoch < entry.epoch || entry.stage == RunStage::kRemoved;
+      return log.run == run_ && !(lead_may_not_know && is_replaced);
+    };
+    if (spare || std::ranges::any_of(logs, is_left_over)) {
       return Fail(ErrorKind::kUnavailable, "{} does not let go of its {}", ToString(node),
                   spare ? "copy" : "input log");
     }

@@ -22,7 +22,8 @@ class ModelClient : private Courier {
   Result<> Verify();
   // The same, and also: each part is really on as many of its holders as it should be, not counting the `useless`, and
   // nothing else of the run is on any `sound` node.
-  Result<> Audit(const std::vector<NodeId>& sound, const std::set<NodeId>& useless);
+  // A lead that was replaced, and has no way to know it, may still be starting logs.
+  Result<> Audit(const std::vector<NodeId>& sound, const std::set<NodeId>& useless, bool lead_may_not_know);
   // Just after the run was acknowledged, each holder must really have its copy, unless it was damaged after
   // `submitted`.
   void CheckNewCopies(Time submitted, const std::map<NodeId, Time>& damaged_at);
@@ -37,6 +38,7 @@ class ModelClient : private Courier {
 
   template <class Request>
   Result<typename Request::Reply> Call(Request request);
+  NodeId ChooseNode();
   void Persist(const std::function<Result<>()>& attempt);
   Result<> Replay(const SavedResults& results, BlobSource& source);
   Result<std::vector<Member>> Store(const FileRef& file);
@@ -51,7 +53,8 @@ class ModelClient : private Courier {
   const RunId run_;
   MemoryBlobs files_;
   RunSpec spec_;
-  std::optional<NodeId> node_;      // It stays with one that works, but looks the run up at any.
+  std::optional<NodeId> node_;  // It stays with one that works, but looks the run up at any.
+  std::set<NodeId> passed_over_;
   std::optional<RunEntry> answer_;  // The first that it heard of.
   bool acknowledged_ = false;
   bool may_be_removed_ = false;

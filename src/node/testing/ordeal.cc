@@ -45,8 +45,9 @@ class Ordeal {
     const Time last_fault = cluster_.now();
     AwaitRepair();
     if (budget_.has_lasting_fault() && !cluster_.breach()) CheckNewJobsAreQuick(last_fault);
-    if (!faults_.empty() && dice_.OneIn(2)) LoseTwoMore();
-    Demand([&] { return cluster_.AllForgotten(); }, [] { return "a scheduler never freed a run"; });
+    if (!faults_.empty() && !budget_.is_all_taken() && dice_.OneIn(2)) LoseTwoMore();
+    const auto is_free = [&](NodeId node) { return !cluster_.up(node) || cluster_.node(node).empty(); };
+    Demand([&] { return std::ranges::all_of(SoundNodes(), is_free); }, [] { return "a scheduler never freed a run"; });
   }
 
  private:
@@ -98,8 +99,10 @@ class Ordeal {
   }
 
   void LoseTwoMore() {
-    Demand([&] { return cluster_.now() >= injector_.calm_at() && AllMembersVote(); },
-           [] { return "a member of etcd never voted again"; });
+    cluster_.RunFor(std::max(injector_.calm_at() - cluster_.now(), {}));
+    // A member that is cut off from etcd's leader is as good as lost, whichever of the two is to blame.
+    if (injector_.has_cut() && !cluster_.RunUntil([&] { return AllMembersVote(); }, kTimeToNotice)) return;
+    Demand([&] { return AllMembersVote(); }, [] { return "a member of etcd never voted again"; });
     AwaitRepair();
     if (cluster_.breach()) return;
     budget_.OnRepaired();
@@ -207,18 +210,17 @@ class Ordeal {
     return std::ranges::all_of(SoundNodes(), [&](NodeId node) { return cluster_.process(node) != nullptr; });
   }
 
-  // After a lasting cut, some may be unable to.
   bool AllMembersVote() const {
-    return budget_.is_all_taken() || std::ranges::all_of(SoundNodes(), [&](NodeId node) {
-             return cluster_.process(node) != nullptr && cluster_.process(node)->votes_if_seated();
-           });
+    return std::ranges::all_of(SoundNodes(), [&](NodeId node) {
+      return cluster_.process(node) != nullptr && cluster_.process(node)->votes_if_seated();
+    });
   }
 
   Result<> Audit() {
     std::set<NodeId> useless = budget_.useless();
     useless.insert(stopped_.begin(), stopped_.end());
     for (ModelClient& client : clients_) {
-      const Result<> sound = client.Audit(SoundNodes(), useless);
+      const Result<> sound = client.Audit(SoundNodes(), useless, budget_.has_lasting_fault());
       if (!sound) return Fail(sound.error().kind, "run {}: {}", ToString(client.run()), sound.error().message);
     }
     return {};

@@ -51,6 +51,7 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   void OnCrash(NodeId node) override;
   void OnRestart(NodeId node) override;
   void OnRootEnded(NodeId lead, const schedule::RootEnded& ended) override;
+  bool IsListening(NodeId node) override { return process(node) != nullptr; }
   void OnLeadDoubted(NodeId doubter, const RunTicket& ticket) override;
   void Load(NodeId node, const schedule::LoadSaved& load, std::function<void(Result<Bytes>)> then) override;
   void ReadClock(NodeId node, const RunTicket& ticket, const schedule::testing::ClockReading& reading,

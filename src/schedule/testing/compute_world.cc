@@ -18,11 +18,12 @@ void ComputeWorld::Carry(NodeId from, NodeId to, simulation::Line line,
   const bool sent = Transmit(
       from, to,
       [=, this] {
+        if (!IsListening(to)) return;
         ++traffic(to).messages_received;
         deliver(node(to));
       },
       line);
-  if (sent && !up(to) && dice().Chance(0.5)) {
+  if (sent && !(up(to) && IsListening(to)) && dice().Chance(0.5)) {
     AtNode(from, 1ms, [=, this] { node(from).Tell([&](Scheduler& scheduler) { scheduler.OnLoss(to); }); });
   }
 }

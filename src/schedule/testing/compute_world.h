@@ -57,6 +57,8 @@ class ComputeWorld : public simulation::World {
   };
 
   virtual void OnRootEnded(NodeId lead, const RootEnded& ended) = 0;
+  // Whether a node that is up has started far enough to take messages.
+  virtual bool IsListening(NodeId /*node*/) { return true; }
   virtual void OnLeadDoubted(NodeId /*doubter*/, const RunTicket& /*ticket*/) {}
   // These two call `then` later, on that node, unless it crashes first.
   virtual void Load(NodeId node, const LoadSaved& load, std::function<void(Result<Bytes>)> then) = 0;
