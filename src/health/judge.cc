@@ -81,8 +81,9 @@ void Judge::SetCluster(const etcd::LiveNodes& live, Reports reports, Verdicts ve
   witnessed_ = std::move(named);
 }
 
-Judge::Request Judge::OnSent(NodeId node, Time due, Temper temper) {
-  return pending_.emplace(Request{++requests_}, Pending{node, due, temper, StandingOf(node)}).first->first;
+Judge::Request Judge::OnSent(NodeId node, Time due, Temper temper, Need need) {
+  const Standing tolerated = need == Need::kAnyNode ? Standing::kOk : StandingOf(node);
+  return pending_.emplace(Request{++requests_}, Pending{node, due, temper, tolerated}).first->first;
 }
 
 void Judge::Suspect(NodeId node, Time now) {
@@ -143,9 +144,8 @@ void Judge::GiveUpRequests(Time now, Due& due) {
     if (unanswered >= Patience(peer, any_silent ? Temper::kPatient : pending.temper)) {
       due.given_up.push_back({request, Resource::kLink});
       any_silent = peer.silent = true;
-    } else if (peer.disk.is_stalled() && StandingOf(pending.node) > pending.standing) {
-      // Not before the verdict, which shows that other nodes can do better; and not if the sender knew of it, since
-      // then it has nobody else to ask.
+    } else if (peer.disk.is_stalled() && StandingOf(pending.node) > pending.tolerated) {
+      // Not before the verdict, which shows that other nodes can do better.
       due.given_up.push_back({request, Resource::kDisk});
     }
   }

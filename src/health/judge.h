@@ -24,6 +24,9 @@ class Judge {
   // node is silent already: then the trouble may be here.
   enum class Temper : std::uint8_t { kPatient, kHasty };
 
+  // A request to store something could go to another node. One to read may be for the last copy.
+  enum class Need : std::uint8_t { kThisNode, kAnyNode };
+
   struct Probe {
     NodeId node{};
     bool routine = false;  // Nothing is suspected, so an old measure of its disk will do.
@@ -51,7 +54,7 @@ class Judge {
 
   void SetCluster(const etcd::LiveNodes& live, Reports reports, Verdicts verdicts, Time now);
   // For a request that the node may hold on purpose, `due` is when that time ends; otherwise it is now.
-  Request OnSent(NodeId node, Time due, Temper temper = Temper::kPatient);
+  Request OnSent(NodeId node, Time due, Temper temper, Need need);
   // It may have been given up.
   void OnReplied(Request request) { pending_.erase(request); }
   // Some other part of this node has waited for `node` in vain.
@@ -73,7 +76,7 @@ class Judge {
     NodeId node;
     Time due;
     Temper temper;
-    Standing standing;  // The node's, when it was sent.
+    Standing tolerated;  // The worst standing of the node at which its disk is still waited for.
   };
   struct Peer {
     std::optional<Time> probing_since;

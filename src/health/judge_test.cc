@@ -39,9 +39,10 @@ class Cluster {
     }
   }
 
-  Judge::Request Send(std::uint32_t from, std::uint32_t to, Judge::Temper temper = Judge::Temper::kPatient) {
+  Judge::Request Send(std::uint32_t from, std::uint32_t to, Judge::Temper temper = Judge::Temper::kPatient,
+                      Judge::Need need = Judge::Need::kThisNode) {
     judges_[from].next_tick = now_;
-    return judge(from).OnSent(NodeId{to}, now_, temper);
+    return judge(from).OnSent(NodeId{to}, now_, temper, need);
   }
 
   void Publish() {
@@ -145,7 +146,7 @@ TEST(Judge, ANodeIsSilentUntilItAnswersAndASecondPauseIsNoticedAsSoonAsTheFirst)
   }
 }
 
-TEST(Judge, GivesUpOnAHungDiskButNotForASenderWhoKnewOfIt) {
+TEST(Judge, GivesUpOnAHungDiskUnlessTheSenderKnewOfItAndNeedsThatNode) {
   Cluster cluster(9);
   cluster.disk_waits[4] = 1h;
   const Judge::Request early = cluster.Send(0, 4);
@@ -153,8 +154,9 @@ TEST(Judge, GivesUpOnAHungDiskButNotForASenderWhoKnewOfIt) {
   EXPECT_THAT(cluster.given_up, ElementsAre(Judge::GivenUp{early, Resource::kDisk}));
   ASSERT_THAT(cluster.standings, ElementsAre(Pair(4, Standing::kFailed)));
   cluster.Send(0, 4);
+  const Judge::Request write = cluster.Send(0, 4, Judge::Temper::kPatient, Judge::Need::kAnyNode);
   cluster.Run(60s);
-  EXPECT_EQ(cluster.given_up.size(), 1);
+  EXPECT_THAT(cluster.given_up, ElementsAre(testing::_, Judge::GivenUp{write, Resource::kDisk}));
 }
 
 TEST(Judge, WaitsForAHungDiskThatTheClusterCannotDoWithout) {

@@ -61,10 +61,10 @@ Verdicts Monitor::Update(const etcd::LiveNodes& live, const etcd::HealthReports&
   return verdicts;
 }
 
-Rpc::Callback Monitor::Watch(NodeId node, Deadline due, Judge::Temper temper, Rpc::Callback done) {
+Rpc::Callback Monitor::Watch(NodeId node, Deadline due, Judge::Temper temper, Judge::Need need, Rpc::Callback done) {
   const MutexLock lock(mutex_);
   WakeIfDozing();
-  const Judge::Request request = judge_.OnSent(node, due, temper);
+  const Judge::Request request = judge_.OnSent(node, due, temper, need);
   watched_.try_emplace(request, node, std::move(done));
   return [this, request](Result<Bytes> reply) {
     decltype(watched_)::node_type call;

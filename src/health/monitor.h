@@ -32,7 +32,7 @@ class Monitor {
 
   // Gives a callback that passes on to `done` the reply to a request or, if that comes first, the news that `node`
   // makes no progress. See Judge::OnSent.
-  Rpc::Callback Watch(NodeId node, Deadline due, Judge::Temper temper, Rpc::Callback done);
+  Rpc::Callback Watch(NodeId node, Deadline due, Judge::Temper temper, Judge::Need need, Rpc::Callback done);
   void Suspect(NodeId node);
 
   // The cluster's verdict on this node or, if that is worse, what it knows of its own disk.

@@ -29,6 +29,8 @@ Result<> Perform(const Proposal::Copy& copy, Proposal& proposal, Courier& courie
 
 Result<> Catalog::Secure(RunEntry& entry, const std::stop_token& stop, const Failures& failures) const {
   Errand errand(peers, stop);
+  // Only a lead has files that no holder has. Nobody can give up on this node's own disk, so a submission stays off it.
+  const bool leads = entry.epoch > Epoch{} && entry.lead.node == peers.self();
   Proposal proposal(entry);
   for (const auto& [node, error] : failures) proposal.OnFailure(node, error);
   while (!stop.stop_requested()) {
@@ -36,7 +38,8 @@ Result<> Catalog::Secure(RunEntry& entry, const std::stop_token& stop, const Fai
     if (const auto* ask = std::get_if<Proposal::AskToKeep>(&step)) {
       TRY(Perform(*ask, proposal, errand));
     } else if (const auto* copy = std::get_if<Proposal::Copy>(&step)) {
-      RemoteBlobs source(errand, peers.view()->LiveFirst(entry.Holders(), proposal.entry().Holders()), &vault);
+      RemoteBlobs source(errand, peers.view()->LiveFirst(entry.Holders(), proposal.entry().Holders()),
+                         leads ? &vault : nullptr);
       TRY(Perform(*copy, proposal, errand, source));
     } else {
       entry = proposal.entry();

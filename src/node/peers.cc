@@ -40,6 +40,11 @@ std::chrono::milliseconds Hold(const PeerRequest& request) {
   return IsOneOf<WatchRun>(request) ? WatchRun::kHold + 100ms : 0ms;
 }
 
+health::Judge::Need NeedOf(const PeerRequest& request) {
+  using enum health::Judge::Need;
+  return IsOneOf<OfferFiles, OfferBlobs, PutBlobs, KeepRun, MendRuns, ExtendLog>(request) ? kAnyNode : kThisNode;
+}
+
 }  // namespace
 
 Peers::Peers(Transport& transport, health::Monitor& health, ClusterView view, Handler handler)
@@ -95,7 +100,8 @@ void Peers::Scatter(std::span<const NodeId> nodes, const PeerRequest& request, G
       gathering->replies[i] = reply ? *std::move(reply) : EncodeError(reply.error());
       if (--gathering->missing == 0) gathering->done(std::move(gathering->replies));
     };
-    rpc.Call(nodes[i], bytes, After(Patience(request)), health_.Watch(nodes[i], After(Hold(request)), temper, gather));
+    rpc.Call(nodes[i], bytes, After(Patience(request)),
+             health_.Watch(nodes[i], After(Hold(request)), temper, NeedOf(request), gather));
   }
 }
 

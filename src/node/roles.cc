@@ -110,15 +110,16 @@ void Roles::ApplyView() {
   const std::shared_ptr<const ClusterView> before = peers_.view();
   const ClusterView view = ViewOf(cluster_, registered_, verdicts_);
   peers_.SetView(view);
-  std::set<NodeId> failed;
+  // One that loses its lease as well has no verdict any more, but may go on saying that it is running its tasks.
+  std::erase_if(failed_, [&](NodeId node) { return registered_.contains(node); });
   for (const auto& [node, verdict] : verdicts_) {
-    if (verdict.standing == health::Standing::kFailed) failed.insert(node);
+    if (verdict.standing == health::Standing::kFailed) failed_.insert(node);
   }
-  std::set<NodeId> unfit = failed;
+  std::set<NodeId> unfit = failed_;
   unfit.insert(view.slow.begin(), view.slow.end());
   if (on_unfit_) on_unfit_(std::move(unfit));
-  engine_->SetDraining(view.inactive.contains(self) || failed.contains(self));
-  engine_->SetPeers(view.LiveNodes(), std::move(failed));
+  engine_->SetDraining(view.inactive.contains(self) || failed_.contains(self));
+  engine_->SetPeers(view.LiveNodes(), failed_);
   steward_.OnViewChanged();
   repairer_.OnViewChanged();
   if (!view.live.contains(self) || before->IsLive({self, view.live.at(self)})) return;

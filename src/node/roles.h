@@ -48,6 +48,7 @@ class Roles {
   etcd::LiveNodes registered_;
   etcd::HealthReports reports_;
   health::Verdicts verdicts_;
+  std::set<NodeId> failed_;
 
   // Each uses only those above it, but for the handlers, which run only while the network does.
   std::unique_ptr<Vault> vault_;
