@@ -175,7 +175,7 @@ bool Attempt::IsRunShort() {
   const std::uint64_t share = is_crowded ? kShareOfMemoryNeverAborted : kShareOfMemoryForLookingAhead;
   if (std::cmp_greater(account.bytes(), budget.limit_bytes() / share)) return true;
   if (site_->logged_bytes > budget.limit_bytes() / kShareOfMemoryForLog / driver_.node_count()) return true;
-  return ++turns_ % kTurnsBetweenLooksAtDisk == 0 && site_->cache->IsCramped();
+  return turns_++ % kTurnsBetweenLooksAtDisk == 0 && site_->cache->IsCramped();
 }
 
 // Nobody can know that a child will never be joined. So every task that no join is waiting for yet is held back.

@@ -131,6 +131,12 @@ WRAP(void, qsort_r, void* first, size_t count, size_t bytes_each, void* compare,
   __real_qsort_r(first, count, bytes_each, compare, argument);
 }
 
+// std::hash of a string.
+WRAP(size_t, _ZSt11_Hash_bytesPKvmm, const void* first, size_t count, size_t seed) {
+  SpendOnBytes(count);
+  return __real__ZSt11_Hash_bytesPKvmm(first, count, seed);
+}
+
 // How printf fills a field, even one that snprintf then throws away. It does so 16 bytes at a time.
 extern "C" [[gnu::weak]] std::ptrdiff_t __real__IO_padn(void* file, int padding, std::ptrdiff_t count);
 extern "C" std::ptrdiff_t __wrap__IO_padn(void* file, int padding, std::ptrdiff_t count) {

@@ -27,7 +27,7 @@ struct Claim {
   std::uint64_t serial = 0;  // Of its attempt.
   bool extra = false;        // It runs beside the node's slots rather than in one.
   bool awaited = false;      // Its owner, on another node, has said that it is.
-  Join join;                 // The last that it had to wait in.
+  Join join;                 // Its latest.
   std::uint32_t forked = 0;  // How many children it has had.
 };
 

@@ -68,7 +68,8 @@ struct Lease {
   std::vector<Assignment> children;
   bool remake = false;           // Not pulled: the worker asked for a blob that is lost.
   std::vector<NodeId> suspects;  // The owner's, so that the worker need not wait for them in its turn.
-  TINE_FIELDS(fork, children, remake, suspects)
+  bool awaited = false;          // All of them are, already. See Tasks::IsAwaited.
+  TINE_FIELDS(fork, children, remake, suspects, awaited)
   bool Valid() const {
     return fork && std::ranges::all_of(children, [&](const Assignment& child) { return child.index < fork->count; });
   }

@@ -86,6 +86,25 @@ class Lead : public ::testing::Test {
   std::shared_ptr<const ForkSpec> fork_;
 };
 
+TEST_F(Lead, TellsAWorkerWhichOfItsTasksAJoinIsWaitingFor) {
+  Fork(100);
+  const auto reply_to = [&](NodeId node, auto body) {
+    Take<Send>();
+    scheduler_.OnMessage(node, {kRun, kEpoch, std::move(body)});
+    return Take<Send>().at(0).message.body;
+  };
+  const Lease early = std::get<Lease>(reply_to(kWorker, Pull{1}));
+  EXPECT_FALSE(early.awaited);
+  const std::uint32_t index = early.children.at(0).index;
+  const Report report{.holding = {fork_->ChildId(index)}};
+
+  Await(0, index);
+  EXPECT_THAT(std::get<Receipt>(reply_to(kWorker, report)).awaited, IsEmpty());
+  Await(0, 100);
+  EXPECT_EQ(std::get<Receipt>(reply_to(kWorker, report)).awaited, report.holding);
+  EXPECT_TRUE(std::get<Lease>(reply_to(kOtherWorker, Pull{1})).awaited);
+}
+
 TEST_F(Lead, HandsOverEachResultOnceInForkOrder) {
   Fork(3);
   for (const std::uint32_t index : {2, 1, 1, 0, 2}) ReportFrom(kWorker, index, AnswerOf(std::to_string(index)));

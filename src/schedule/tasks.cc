@@ -46,10 +46,8 @@ std::vector<Ending> Tasks::Await(const AttemptId& id, const Join& join) {
   Claim* claim = claims_.Find(id);
   if (claim == nullptr) return {};
   std::vector<Ending> endings = forks_.Take(id.task, join);
-  if (endings.empty()) {
-    claim->join = join;
-    claims_.SetPhase(*claim, Phase::kAwaiting);
-  }
+  claim->join = join;
+  if (endings.empty()) claims_.SetPhase(*claim, Phase::kAwaiting);
   return endings;
 }
 
@@ -112,7 +110,10 @@ void Tasks::On(NodeId from, const Lease& lease) {
   reports_.Serve(from);
   fetches_.Learn({lease.fork->parent, from});
   fetches_.OnLease(from);
-  for (const Assignment& child : lease.children) Undertake(*family, child, from, lease.remake);
+  for (const Assignment& child : lease.children) {
+    if (Undertake(*family, child, from, lease.remake))
+      claims_.Find(family->ChildId(child.index))->awaited = lease.awaited;
+  }
   reports_.Flush(from);
 }
 
@@ -158,7 +159,10 @@ void Tasks::On(NodeId from, const Pull& pull) {
     return link_.Tell(from, NoWork{});
   }
   recruiter_.OnLeased(from);
-  link_.Tell(from, Lease{lent->family->spec, std::move(lent->children), /*remake=*/false, link_.peers().Suspects()});
+  const bool awaited = std::ranges::all_of(
+      lent->children, [&](const Assignment& child) { return IsAwaited(lent->family->ChildId(child.index)); });
+  link_.Tell(from,
+             Lease{lent->family->spec, std::move(lent->children), /*remake=*/false, link_.peers().Suspects(), awaited});
 }
 
 void Tasks::On(NodeId from, const Report& report) {

@@ -32,7 +32,7 @@ class Tasks {
   void Grant(const AttemptId& id, std::uint32_t first_child, std::uint32_t index, Range grant);
   void Abandon(const AttemptId& id, std::uint32_t first_child);
   // Whether the task is the root, a remake, or part of a join that an awaited task has begun. Any other may never be
-  // joined. A task that is on loan learns it within a heartbeat.
+  // joined. A task that is on loan learns it with its lease, or else within a heartbeat.
   bool IsAwaited(TaskId task) const;
   void SetFetching(const AttemptId& id, bool fetching);
   void Finish(const AttemptId& id, Ending ending, const Cost& cost);

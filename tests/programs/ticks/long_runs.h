@@ -100,6 +100,7 @@ inline const Bug kBugs[] = {
     {"memmove backwards", [] { char* bytes = Huge(); Use(memmove(bytes + 1, bytes, terabyte - 1)); }},
     {"memcmp", [] { sink = memcmp(Huge(), Huge(), terabyte); }},
     {"equal views", [] { sink = std::string_view(Huge(), terabyte) == std::string_view(Huge(), terabyte); }},
+    {"hashing", [] { sink = std::hash<std::string_view>()({Huge(), terabyte}); }},
     {"memchr", [] { Use(memchr(Huge(), 1, zero - 1)); }},
     {"memrchr", [] { Use(memrchr(Huge(), 1, terabyte)); }},
     {"rawmemchr", [] { Use(rawmemchr(Huge(), 1)); }},
