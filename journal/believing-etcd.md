@@ -41,8 +41,9 @@ member while it grows from one or is restored, and a node that reaches only one 
 logged and mended: from its twin in the index of unsettled runs, or else by a holder. It is never taken for an absent one. One
 with a good checksum and an unknown format is another release's, and is reported but left alone.
 
-**A wrong guess.** The first tests flipped a bit and saw nothing. etcd serves its latest writes from a buffer until later ones
-displace them.
+**A wrong guess.** The first tests flipped a bit and saw nothing. We blamed etcd's buffer of recent writes, and wrote more; then the
+damage showed, but often vanished again. The likelier cause is that its database copies a very small table into memory. With 10 kB of padding the
+damage stays.
 
 **What is left.** With only one member, a flipped key followed by a restart shows an old entry or none. That deletes nothing, and
 is handled as an etcd that has gone back in time. A damaged weight counts as 1 until it is set again.

@@ -1,5 +1,7 @@
 #include "etcd/cross_check.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "etcd/gateway_json.h"
@@ -9,11 +11,12 @@ namespace {
 
 using enum Gateway::Repeat;
 
-// A member has just answered, so there is a quorum, and no election to ride out.
-constexpr std::chrono::milliseconds kSecondPersistence{1000};
-// Having found no second member, it does not look again for this long.
+// Members that are merely slow must not switch the check off, so the first search for a second member is a long one.
+constexpr std::chrono::milliseconds kFirstSearch{5000};
+// Having found none, it looks again, briefly, after each kTimeAlone.
+constexpr std::chrono::milliseconds kLaterSearch{1000};
 constexpr std::chrono::milliseconds kTimeAlone{5000};
-static_assert(kTimeAlone >= 5 * kSecondPersistence, "or a lone member's clients would spend their time looking");
+static_assert(kTimeAlone >= 5 * kLaterSearch, "or a lone member's clients would spend their time looking");
 
 bool OnlyReads(std::span<const Operation> operations) {
   return std::ranges::all_of(operations, [](const Operation& one) { return std::holds_alternative<Get>(one); });
@@ -132,7 +135,9 @@ Result<std::optional<CrossCheck::Reading>> CrossCheck::AskAnother(const Json& re
     if (uncontested) return std::nullopt;
     return NoAgreement();
   }
-  const Result<Gateway::Answer> answer = gateway_.Ask("kv/txn", request, kAlways, stop, asked, kSecondPersistence);
+  const Result<Gateway::Answer> answer =
+      gateway_.Ask("kv/txn", request, kAlways, stop, asked, was_alone_ ? kLaterSearch : kFirstSearch);
+  if (answer) was_alone_ = false;
   if (answer) return ToReading(*answer);
   if (answer.error().kind == ErrorKind::kCancelled) return std::unexpected(answer.error());
   if (IsFutureRevision(answer.error())) {
@@ -142,6 +147,7 @@ Result<std::optional<CrossCheck::Reading>> CrossCheck::AskAnother(const Json& re
     return NoAgreement();
   }
   if (!uncontested) return NoAgreement();
+  if (!was_alone_.exchange(true)) spdlog::warn("only one member of etcd answers, so no second confirms what it says");
   alone_until_ = After(kTimeAlone);
   return std::nullopt;
 }

@@ -49,6 +49,7 @@ class CrossCheck {
 
   Gateway& gateway_;
   const OnDisagreement on_disagreement_;
+  std::atomic<bool> was_alone_ = false;
   std::atomic<Deadline> alone_until_;
 };
 

@@ -13,6 +13,8 @@ class CrossCheckTest : public testing::Test {
   CrossCheckTest() {
     etcd_.StartAll();
     Client writer = etcd_.NewClient();
+    // A small database is kept in a copy in memory, which would hide the damage, and then undo it.
+    PutSurely(writer, "padding", std::string(10'000, 'p'));
     PutSurely(writer, "the-key", "the-value");
     sound_ = *Must(writer.Read("the-key"));
   }
