@@ -133,7 +133,7 @@ def _relink(link, text):
 
 
 def _stand_in_for_etcd(node_folder):
-    """Returns a folder for the front of PATH. See bad_disk_etcd.cc."""
+    """Returns a folder for the front of PATH. See harness/bad_disk_etcd.cc."""
     folder = node_folder / "bin"
     folder.mkdir()
     (folder / "etcd").symlink_to(programs.path("bad_disk_etcd"))

@@ -18,7 +18,8 @@ from promises.check import STALL_S
 from promises.scene import Scene
 
 RECOVERY_S = 90  # For a node to be ready again after a fault.
-COPIES_S = 90  # For every run to have all its copies again, even if the damage has to be found first.
+COPIES_S = 60  # For every run to have all its copies again.
+FINDING_S = 30  # More than that, if there is silent damage that has to be found first.
 NOTICE_S = 3  # For a node to notice silent damage and stop being ready, if it is going to.
 LASTING_S = 120
 _MOST_TURNS = 64  # Two at work, and the rest waiting for their repairs.
@@ -102,12 +103,14 @@ class Nemesis:
         status = self.hosts.status()
         return [host for host in hosts if not status.get(host.name, {}).get("ready")]
 
-    def await_repair(self, number=None, meanwhile=lambda: None):
+    def await_repair(self, number=None):
         """Until every run has been seen with all its copies, or a count that began too late has not. Records which."""
         start, shortage = self.recorder.now(), self.census.follow()
+        allowed_s = COPIES_S
         while not shortage.is_over.wait(0.2):
-            meanwhile()
-            if shortage.counted_at and shortage.counted_at > max(start, self.calm_since) + COPIES_S:
+            if any(turn.fault.is_silent for turn in list(self.turns)):
+                allowed_s = COPIES_S + FINDING_S
+            if shortage.counted_at and shortage.counted_at > max(start, self.calm_since) + allowed_s:
                 self.census.give_up(shortage)
                 break
         short = shortage.runs
@@ -241,7 +244,7 @@ class Turn:
         repairing = [turn for turn in list(nemesis.turns) if turn.is_over and self.fault.is_mild]
         nemesis.clients.await_present_commands(STALL_S + 1)
         for turn in repairing:
-            turn.is_judged.wait(2 * COPIES_S)
+            turn.is_judged.wait(2 * (COPIES_S + FINDING_S))
         self._lasted = (start, nemesis.recorder.now())
 
     def _await_repair(self):

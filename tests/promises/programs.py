@@ -14,6 +14,7 @@ from harness.build import BUILD, compile_program
 from harness.examples import EXAMPLES
 
 SOURCES = Path(__file__).parent
+HARNESS = SOURCES.with_name("harness")
 FOLDER_VARIABLE = "TINE_PROMISES_PROGRAMS"
 _building = threading.Lock()
 
@@ -31,8 +32,8 @@ def _compile_blake3(output):
 
 _TOOLS = {
     "blake3.so": _compile_blake3,
-    "faults.so": _compile("-std=c++20", "-shared", "-fPIC", SOURCES / "wrong_clock.cc", SOURCES / "bad_disk.cc"),
-    "bad_disk_etcd": _compile("-std=c++20", SOURCES / "bad_disk_etcd.cc"),
+    "faults.so": _compile("-std=c++20", "-shared", "-fPIC", SOURCES / "wrong_clock.cc", HARNESS / "bad_disk.cc"),
+    "bad_disk_etcd": _compile("-std=c++20", HARNESS / "bad_disk_etcd.cc"),
 }
 _JOBS = {
     "workload": lambda: compile_program(SOURCES / "workload.cc"),
@@ -63,5 +64,5 @@ def build_all():
 
 
 def _default_folder():
-    sources = sorted([*SOURCES.glob("*.cc"), *SOURCES.glob("*.h")])
+    sources = sorted([*SOURCES.glob("*.cc"), *HARNESS.glob("bad_disk*")])
     return BUILD / "promise-tools" / hashlib.sha256(b"".join(map(Path.read_bytes, sources))).hexdigest()[:16]

@@ -328,7 +328,7 @@ std::size_t Vigil() {
 
 // Works for some seconds before its first logged call. So if it is ever run again from the start, its answer differs.
 std::size_t LateClock() {
-  constexpr std::size_t kPieces = 200;
+  constexpr std::size_t kPieces = 800;
   for (std::size_t piece = 0; piece < kPieces; ++piece) Work(piece);
   std::printf("%ld\n", tine::io::now().time_since_epoch().count());
   return kPieces;
