@@ -42,23 +42,31 @@ class Counter:
         with contextlib.ExitStack() as stack:
             vaults = {node: stack.enter_context(VaultReader(disk, self._proofs)) for node, disk in disks.items()}
             for run in runs:
-                pins = {node: vault.pinned(run.id) for node, vault in vaults.items()}
-                if run.id not in self._named_files and not self._read_record(run, vaults, pins):
-                    short[run.id] = {"its record": []}
-                for file in run.files | self._named_files.get(run.id, set()):
-                    holders = [node for node, vault in vaults.items() if file in pins[node] and vault.is_whole(file)]
-                    if len(set(holders).difference(unreadable)) < COPIES:
-                        short.setdefault(run.id, {})[str(file)] = holders
+                if files := self._short_files(run, vaults, unreadable):
+                    short[run.id] = files
         return short
 
-    def _read_record(self, run, vaults, pins):
-        """Returns whether any node has it."""
+    def _short_files(self, run, vaults, unreadable):
+        pins = {node: vault.pinned(run.id) for node, vault in vaults.items()}
+
+        def short_among(files):
+            holders = {f: [n for n, vault in vaults.items() if f in pins[n] and vault.is_whole(f)] for f in files}
+            return {str(f): nodes for f, nodes in holders.items() if len(set(nodes).difference(unreadable)) < COPIES}
+
+        known = [self._named_files[run.id]] if run.id in self._named_files else []
+        if not known or short_among(known[0]):
+            # A lead that was replaced may have left a record of the same answer, which is rightly collected.
+            known += self._read_records(run, vaults, pins)
+        if not known:
+            return short_among(run.files) | {"its record": []}
+        self._named_files[run.id] = min(known, key=lambda files: len(short_among(files)))
+        return short_among(run.files | self._named_files[run.id])
+
+    def _read_records(self, run, vaults, pins):
+        """For each record of the run's answer that some node has: that file, and those that it names."""
         pinned = set().union(*pins.values())
-        for node, vault in vaults.items():
-            for file in pins[node] - run.files:
-                record = file.size <= CHUNK_BYTES and vault.blob(file.root)
-                if record and bytes.fromhex(run.output_hash) in record:
-                    given_log = pinned & self._named_files.get(run.rerun_of, set())
-                    self._named_files[run.id] = {file} | {other for other in pinned if other.root in record} | given_log
-                    return True
-        return False
+        given_log = pinned & self._named_files.get(run.rerun_of, set())
+        for file in (file for file in pinned - run.files if file.size <= CHUNK_BYTES):
+            record = next(filter(None, (vaults[node].blob(file.root) for node in vaults if file in pins[node])), b"")
+            if bytes.fromhex(run.output_hash) in record:
+                yield {file} | {other for other in pinned if other.root in record} | given_log
