@@ -68,3 +68,8 @@ An edit did not say which of its bytes were stored and which had only changed, s
 a store in the child. A result now lists the second kind beside its edits. A field in `Edit` would have gone into every
 recipe. The root's children send none, so a flat job pays nothing. Within one task, a byte that was merged since a fork still conflicts
 with that fork's child, as rule 4 says.
+
+The random scripts of `tests/model` had this shape so seldom that the old rule changed the answer of 6 in 12,078. The generator now
+has it as a motif: 723 in 14,860. One of the new scripts then disagreed with the model about `other`. A parent had merged a byte,
+changed it by arithmetic, forked, and changed it back. Tine names the parent, as it did before, since the byte differs from the
+fork's and the parent touched it last. Rule 4 bears that out, so we corrected the model. That altered one prediction in 1,000 batches.

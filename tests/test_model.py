@@ -40,6 +40,11 @@ class LosesOneWrittenByte(Task):
         return dict(list(super().written().items())[:-1])
 
 
+class TakesMergedArithmeticForStores(Task):
+    def written(self):
+        return dict.fromkeys(self._last.keys() - self._stored.keys(), True) | super().written()
+
+
 class AlwaysBlamesTheParent(Task):
     def plain_conflicts(self, offsets, forked):
         return ((offset, other and self.name) for offset, other in super().plain_conflicts(offsets, forked))
@@ -51,7 +56,14 @@ class ReportsTheHighestByte(Task):
 
 
 @pytest.mark.parametrize(
-    "wrong_model", [IgnoresStoresOfTheSameValue, LosesOneWrittenByte, AlwaysBlamesTheParent, ReportsTheHighestByte]
+    "wrong_model",
+    [
+        IgnoresStoresOfTheSameValue,
+        LosesOneWrittenByte,
+        TakesMergedArithmeticForStores,
+        AlwaysBlamesTheParent,
+        ReportsTheHighestByte,
+    ],
 )
 def test_a_wrong_model_is_caught(wrong_model, tine, compile_program):
     interpreter = compile_program(INTERPRETER)

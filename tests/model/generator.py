@@ -30,15 +30,6 @@ def choose_window(random):
     return random.choices([64, 256, 1024, LARGE_WINDOW], [42, 42, 13, 3])[0]
 
 
-def _nudges_in(body):
-    """Its descendants' too, so that a task may undo what it merged."""
-    for operation in body:
-        if isinstance(operation, Nudge):
-            yield operation
-        for child in operation.bodies if isinstance(operation, Fork) else []:
-            yield from _nudges_in(child)
-
-
 class Generator:
     """Each task mostly keeps to a lane, a set of stripes. So neighbouring writes are common, and overlaps happen."""
 
@@ -50,6 +41,7 @@ class Generator:
         self._tasks_left = random.randint(4, 20)
         self._lanes = itertools.cycle(range(LANES))
         self._reducers = [self._reducer(window) for window in range(WINDOWS)]
+        self._count = self._anywhere().start  # Like a shared_ptr's: children raise it, and their parents lower it.
 
     def script(self):
         filled = [window for window in range(WINDOWS) if self._chance(0.5)]
@@ -116,8 +108,12 @@ class Generator:
         for _ in range(random.randint(8, 18) if depth == 0 else random.randint(0, 6)):
             outstanding = [fork for fork, count in enumerate(unjoined) if count]
             action = random.choices(["write", "undo", "resize", "say", "fork", "join"], [8, 3, 1, 1, 5 - depth, 3])[0]
-            nudges = list(_nudges_in(body))
-            if action == "fork" and self._tasks_left > 0:
+            nudges = [operation for operation in body if isinstance(operation, Nudge)]
+            if action == "undo" and self._chance(0.2):
+                raises = Fork(True, None, [], [[Nudge(self._count, 1, 1)]])
+                body += [raises, Join(len(unjoined), False), Nudge(self._count, 1, 255)]
+                unjoined.append(0)
+            elif action == "fork" and self._tasks_left > 0:
                 body.append(self._fork(depth))
                 unjoined.append(len(body[-1].bodies))
             elif action == "join" and outstanding:

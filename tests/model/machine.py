@@ -77,6 +77,7 @@ class Task:
         self._last_plain_merge = {}
         self._stored = {}  # By offset, whether it is certain that it or a descendant stored there, or only possible.
         self._before_nudges = {}  # By offset, its value before the atomic arithmetic since its last store or merge.
+        self._nudged_at_a_step = set()  # Those of them that had another value at some fork or join.
 
     @classmethod
     def first(cls, name, script, steps, first_child=0):
@@ -106,6 +107,10 @@ class Task:
         self._last.update(dict.fromkeys(offsets, write))
         for offset in offsets if self._before_nudges else []:
             self._before_nudges.pop(offset, None)
+            self._nudged_at_a_step.discard(offset)
+
+    def _note_nudges(self):
+        self._nudged_at_a_step.update(at for at, before in self._before_nudges.items() if self.memory[at] != before)
 
     def store(self, offsets, values):
         self.memory[offsets.start : offsets.stop] = values
@@ -138,6 +143,7 @@ class Task:
 
     def _do_fork(self, fork):
         self._time += 1
+        self._note_nudges()
         names = [f"{self.name}.{self._next_child + index}" for index in range(len(fork.bodies))]
         self._next_child += len(names)
         waiting = list(zip(names, fork.bodies))
@@ -145,6 +151,7 @@ class Task:
 
     def _do_join(self, join):
         forked = self._forks[join.fork]
+        self._note_nudges()
         children = [self._join_next(forked) for _ in range(len(forked.waiting) if join.rest else 1)]
         for child, ended_well in children:
             if not ended_well:
@@ -215,7 +222,9 @@ class Task:
                 if differs:
                     yield offset, self.name if certain else None
             elif self._before_nudges.get(offset, value) == value:
-                yield offset, last.writer if certain and last.certain else None
+                # Its arithmetic came last, and by rule 4 it counts, since the byte differs from what it was at the fork.
+                writer = self.name if differs and offset in self._nudged_at_a_step else last.writer
+                yield offset, writer if certain and last.certain else None
             else:
                 yield offset, self.name if certain and (differs or last.writer == self.name) else None
 
