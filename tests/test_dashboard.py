@@ -1,6 +1,7 @@
 """The web page, in real Chromium, and what else a node serves over HTTP."""
 
 import http.client
+import json
 import re
 import signal
 import ssl
@@ -177,6 +178,19 @@ def test_the_browser_is_opened_without_the_secret_on_its_command_line_and_nothin
 
     running.process.send_signal(signal.SIGINT)
     assert running.wait().code == 0 and not opened.exists()
+
+
+def test_the_metrics_count_the_bin(start_cluster, bugs):
+    cluster = start_cluster(1, "--slots", 3)
+    cluster.check("cluster", "retain", "--bin-days", 0, "--days", 1 / 86400)
+    cluster.submit(bugs, "--", "none", 0)
+
+    def in_bin():
+        families = text_string_to_metric_families(get_from_node(cluster, "n0", "/metrics", identity_in(cluster.dir))[1])
+        values = {sample.name: sample.value for family in families for sample in family.samples}
+        return values["tine_runs_in_bin"] == 1 and values["tine_bin_bytes"]
+
+    assert wait_until(in_bin, "it has expired") == json.loads(cluster.check("bin", "list", "--json"))[0]["bytes"]
 
 
 def test_every_node_serves_the_page_and_its_metrics_to_a_user_and_to_nobody_else(start_cluster, bugs, tmp_path):

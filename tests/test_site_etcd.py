@@ -74,6 +74,24 @@ def test_nodes_come_and_go_and_a_member_dies_under_mutual_tls(start_cluster, job
         assert after.answer == before.answer and after.result["acknowledged"]
 
 
+def test_a_backup_from_when_a_run_was_in_the_bin_does_not_purge_it(start_cluster, job, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        restored, removed = cluster.run(*job), cluster.run(*job)
+        cluster.check("rm", restored.result["run"])
+        site.back_up()
+        cluster.check("bin", "restore", restored.result["run"])
+        later = cluster.run(*job)
+        cluster.check("cluster", "retain", "--bin-days", 1 / 86400)
+        site.restore()
+
+        wait_until(lambda: cluster("rm", removed.result["run"]).code == 0, "the cluster has recovered")
+        wait_until(lambda: f"run {removed.result['run']}: purged" in cluster.node_logs(), "the bin is swept")
+        assert runs(cluster) == {restored.result["run"], later.result["run"]}
+        for before in restored, later:
+            assert cluster.wait(before.result["run"]).answer == before.answer
+
+
 def test_a_wrong_setting_is_named(tine, tmp_path):
     with SiteEtcd(tmp_path / "etcd", tls=True) as site:
         endpoints, (cacert, cert, key) = site.flags[:2], site.flags[2:]

@@ -47,6 +47,27 @@ def test_a_flipped_bit_in_a_running_member_is_outvoted_and_the_member_rebuilt(st
     assert cluster.wait(run).answer == before.answer
 
 
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_a_member_that_restarts_with_a_flipped_key_loses_no_run(start_cluster, job, nodes):
+    """It indexes each version of the entry under another key, so that the run seems never to have been."""
+    cluster = start_cluster(nodes, "--slots", 1)
+    before = cluster.run(*job)
+    run, member = before.result["run"], Member(cluster, "n0")
+    cluster.run(*job)
+    cluster.kill("n0")
+    assert member.flip(key_of(run), len(key_of(run)) - 1) > 0
+    cluster.restart("n0")
+
+    def is_listed():
+        assert cluster.wait(run).answer == before.answer
+        return run in listed(cluster)
+
+    wait_until(is_listed, "it is listed", timeout_s=60)
+    cluster.check("rm", run)
+    cluster.check("bin", "restore", run)
+    assert cluster.wait(run).answer == before.answer
+
+
 @pytest.mark.parametrize("nodes", [1, 4])
 def test_an_entry_that_no_member_can_read_is_reported_and_put_back_by_a_holder(start_cluster, job, nodes):
     cluster = start_cluster(nodes, "--slots", 1)

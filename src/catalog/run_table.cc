@@ -27,6 +27,16 @@ std::optional<RunEntry> Sound(const std::optional<etcd::Entry>& found) {
   return entry ? std::optional(*std::move(entry)) : std::nullopt;
 }
 
+// A member that restarts with a wrong byte in a key keeps the value under that key for good. Once the run has a sound
+// entry again, there is nothing more to report.
+bool IsStray(const etcd::Entry& found, std::span<const etcd::Entry> all, RunTable::Scope scope) {
+  if (!found.damaged) return false;
+  const Result<RunEntry> unchecked = DecodeEntry(AsBytes(*found.damaged));
+  if (!unchecked) return false;
+  const auto proper = std::ranges::find(all, Key(scope, unchecked->id), &etcd::Entry::key);
+  return proper != all.end() && !proper->damaged;
+}
+
 Result<etcd::Transaction> CompareAndSet(const RunEntry& entry, etcd::Revision basis) {
   const std::string value(AsText(EncodeEntry(entry)));
   // Only a new entry is held to the limit, which leaves room for what is added later.
@@ -95,6 +105,7 @@ Result<std::vector<StoredEntry>> RunTable::List(std::span<const unsigned> shards
   const etcd::Outcome outcome = TRY(store_.Commit(reads));
   std::vector<StoredEntry> entries;
   for (const etcd::Entry& found : outcome.entries) {
+    if (IsStray(found, outcome.entries, scope)) continue;
     if (Result<StoredEntry> entry = Parse(found)) entries.push_back(*std::move(entry));
   }
   return entries;

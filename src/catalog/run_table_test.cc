@@ -110,6 +110,19 @@ TEST_F(DamagedRunTable, AnUnreadableEntryIsReportedAndIsNeitherAbsentNorInTheWay
   EXPECT_THAT(*table_.ListAll(), SizeIs(2));
 }
 
+TEST_F(DamagedRunTable, AValueUnderAWrongKeyIsReportedUntilItsRunIsBack) {
+  const std::string key = "/tine/runs/1/000000000009";
+  ASSERT_TRUE(table_.Update({{.id = kRun}}, MoveTo(RunStage::kSettled)));
+  ASSERT_TRUE(
+      raw_.Commit({.then = {etcd::Put{"/tine/runs/1/00000000000y", (*raw_.Read(key))->value}, etcd::Delete{key}}}));
+  EXPECT_THAT(*table_.ListAll(), IsEmpty());
+  EXPECT_THAT(table_.TakeUnreadable(), ElementsAre(kRun));
+
+  ASSERT_TRUE(table_.Update({{.id = kRun}}, MoveTo(RunStage::kSettled)));
+  EXPECT_THAT(*table_.ListAll(), SizeIs(1));
+  EXPECT_THAT(table_.TakeUnreadable(), IsEmpty());
+}
+
 TEST_F(DamagedRunTable, EitherCopyOfAnUnsettledEntryMendsTheOther) {
   ASSERT_TRUE(table_.Update({{.id = kRun}}, MoveTo(RunStage::kRecorded)));
   for (const char* key : {"/tine/runs/1/000000000009", "/tine/unsettled/1/000000000009"}) {

@@ -96,6 +96,18 @@ class SiteEtcd:
         self._processes[member].kill()
         self._processes.pop(member).wait()
 
+    def back_up(self):
+        """For an etcd of one member, as is `restore`."""
+        assert self._control("snapshot", "save", self._folder / "backup").returncode == 0
+
+    def restore(self):
+        self.kill(0)
+        shutil.rmtree(self._folder / "m0.etcd")
+        founding = ["--name", "m0", "--initial-cluster", f"m0={self._peers[0]}", "--initial-advertise-peer-urls", self._peers[0]]
+        restored = self._control("snapshot", "restore", self._folder / "backup", "--data-dir", self._folder / "m0.etcd", *founding)
+        assert restored.returncode == 0, restored
+        self.start()
+
     def keys(self):
         return self._control("get", "", "--prefix", "--keys-only").stdout.split()
 
