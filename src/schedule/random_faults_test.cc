@@ -59,6 +59,30 @@ TEST(RandomFaults, AJobFinishesDuringAPartialCut) {
   });
 }
 
+// Up to two nodes are deaf, deaf to some, or gone, for good. The first two kinds are judged within seconds.
+TEST(RandomFaults, AJobFinishesBesideNodesThatHalfWork) {
+  simulation::ForEachSeed(300, [](std::uint64_t seed) {
+    const auto nodes = static_cast<std::uint32_t>(3 + seed % 7);
+    Simulation cluster(seed, nodes, 1 + seed % 2);
+    const Job& job = cluster.Submit(RandomProgram(seed), NodeId(cluster.Below(nodes)));
+    for (int faults = 0; faults < 2; ++faults) {
+      cluster.RunFor(cluster.dice().Below(500ms));
+      const auto node = NodeId(cluster.Below(nodes));
+      if (cluster.dice().OneIn(4)) {
+        cluster.Destroy(node);
+        continue;
+      }
+      const auto is_cut = [node, first = NodeId(cluster.Below(nodes))](NodeId from, NodeId to) {
+        return to == node && from >= first && from != node;
+      };
+      cluster.dice().OneIn(2) ? cluster.ClosePort(node, simulation::kForever)
+                              : cluster.Partition(is_cut, simulation::kForever);
+      cluster.At(1s + cluster.dice().Below(9000ms), [&cluster, node] { cluster.JudgeFailed(node); });
+    }
+    CheckOutcome(cluster, {&job});
+  });
+}
+
 TEST(RandomFaults, TheSameHoldsOnAThousandNodes) {
   simulation::ForEachSeed(1, [](std::uint64_t seed) { CheckSeed(seed, 500, 1000); });
 }

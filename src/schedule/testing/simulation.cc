@@ -47,6 +47,11 @@ void Simulation::Pause(NodeId node, Duration time) {
   At(time, [this] { PublishMembers(); });
 }
 
+void Simulation::JudgeFailed(NodeId node) {
+  failed_.insert(node);
+  ReplaceLeads(node);
+}
+
 void Simulation::Load(NodeId node, const LoadSaved& load, std::function<void(Result<Bytes>)> then) {
   AtNode(node, 1ms, [load, then = std::move(then)] {
     if (load.own_disk_only) return then(Fail(ErrorKind::kNotFound, "not here"));
@@ -109,15 +114,19 @@ void Simulation::ReplaceLeads(NodeId lost) {
 
 void Simulation::PublishMembers() {
   const auto members = std::make_shared<const std::vector<NodeId>>(Members());
-  for (const NodeId member : *members) {
-    AtNode(member, {}, [=, this] { node(member).Tell([&](Scheduler& scheduler) { scheduler.SetPeers(*members); }); });
+  std::vector<NodeId> hearers = *members;
+  hearers.insert(hearers.end(), failed_.begin(), failed_.end());
+  for (const NodeId hearer : hearers) {
+    AtNode(hearer, {}, [=, this, failed = failed_] {
+      node(hearer).Tell([&](Scheduler& scheduler) { scheduler.SetPeers(*members, failed); });
+    });
   }
 }
 
 std::vector<NodeId> Simulation::Members() {
   std::vector<NodeId> members;
   for (std::uint32_t i = 0; i < node_count(); ++i) {
-    if (up(NodeId{i}) && !paused(NodeId{i})) members.push_back(NodeId{i});
+    if (up(NodeId{i}) && !paused(NodeId{i}) && !failed_.contains(NodeId{i})) members.push_back(NodeId{i});
   }
   return members;
 }

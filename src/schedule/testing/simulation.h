@@ -15,6 +15,8 @@ class Simulation : public ComputeWorld {
   const Job& Submit(ModelProgram program, RunTicket ticket);
   bool AllEnded() const;
   void Pause(NodeId node, Duration time) override;
+  // In place of the verdict on a node that half works. It keeps running, but is no longer a member.
+  void JudgeFailed(NodeId node);
 
  private:
   void OnCrash(NodeId node) override;
@@ -29,6 +31,8 @@ class Simulation : public ComputeWorld {
   void ReplaceLeads(NodeId lost);
   void PublishMembers();
   std::vector<NodeId> Members();
+
+  std::set<NodeId> failed_;
 };
 
 }  // namespace tine::schedule::testing
