@@ -120,6 +120,13 @@ def show_other_text(events):
     events.append(first(events, "audit") | {"purpose": "logs", "result": None, "stdout": ""})
 
 
+def serve_nothing_while_etcd_waits(events):
+    wait = first(events, "wait")
+    start = wait["end"] + 1
+    events.append(wait | {"purpose": "fetch", "start": start, "end": start, "code": 4, "result": None})
+    events.append({"event": "survivors", "start": start, "end": start + 5, "nodes": wait["result"]["replicas"][:1]})
+
+
 def fail_to_restore(events):
     events.append(first(events, "audit") | {"purpose": "restore", "code": 2, "result": None})
 
@@ -184,6 +191,7 @@ DOCTORINGS = {
         list_no_runs,
         show_other_text,
     ],
+    check.a_cluster_that_waits_still_serves_results: [serve_nothing_while_etcd_waits],
     check.removed_runs_can_be_restored: [fail_to_restore],
     check.three_whole_copies_are_on_disk_when_a_run_is_acknowledged: [acknowledge_a_copy_that_is_not_there],
     check.lost_copies_are_made_again: [leave_a_run_short, skip_the_last_count],

@@ -12,6 +12,7 @@ EXIT_CODES = {"ok": 0, "failed": 1, "conflict": 3, "aborted": 4, "refused": 4}
 CANNOT_TELL = 4
 LEAST_FINISHED = 0.99
 STALL_S = 60  # The longest that a command may take while a lasting fault is there.
+RECENT_S = 20
 UNNOTICED_S = 20  # The longest that the cluster may call no run short, after a loss that it has seen.
 
 
@@ -179,6 +180,17 @@ def _false_listings(history):
             yield f"`ls` at {glance['start']}..{glance['end']} s shows {len(wrong)} acknowledged runs wrongly: {wrong[:3]}"
 
 
+def a_cluster_that_waits_still_serves_results(history):
+    """Of runs that were acknowledged shortly before, whose copies are therefore where their clients were told."""
+    for wait in history.survivors:
+        for job in filter(lambda job: job.acknowledged, history.jobs):
+            told = job.acknowledged
+            if wait["start"] - RECENT_S < told["end"] < wait["start"] and set(told["result"]["replicas"]) & set(wait["nodes"]):
+                for fetch in job.having("fetch"):
+                    if wait["start"] <= fetch["start"] < wait["end"] - 1 and job.is_kept_during(fetch) and not answer(fetch):
+                        yield f"{job}, on {told['result']['replicas']}, was not served: {describe(fetch)}"
+
+
 def removed_runs_can_be_restored(history):
     """What they then give is judged like any other answer."""
     for job in history.jobs:
@@ -258,6 +270,7 @@ PROMISES = [
     an_accepted_job_is_one_run_until_it_is_removed,
     nothing_hangs_or_crashes,
     a_run_has_one_answer,
+    a_cluster_that_waits_still_serves_results,
     removed_runs_can_be_restored,
     three_whole_copies_are_on_disk_when_a_run_is_acknowledged,
     lost_copies_are_made_again,

@@ -135,6 +135,13 @@ class Clients:
         if must_finish:
             self._recorder.add("demand", job=job.number)
 
+    @contextlib.contextmanager
+    def demanding_results_from(self, nodes):
+        """For this time those nodes are up and have their disks, so they must serve what they hold."""
+        start = self._recorder.now()
+        yield
+        self._recorder.add("survivors", start=start, nodes=nodes)
+
     def running_of(self, job):
         """Its `tine run`, while that is going on."""
         return next((running for running, of in list(self._going_on.items()) if of == (job, "run")), None)

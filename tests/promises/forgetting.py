@@ -29,9 +29,11 @@ def _forget(scene, meanwhile=lambda: None):
     old.restore_old_disk()
     for host in (old, *behind, *restarted):
         host.start()
-    for pause_s in (LEASE_S, LOOK_S - LEASE_S):
+    scene.clients.look_soon(forgotten)
+    time.sleep(LEASE_S)
+    with scene.clients.demanding_results_from([host.name for host in (*behind, *others)]):
         scene.clients.look_soon(forgotten)
-        time.sleep(pause_s)
+        time.sleep(LOOK_S - LEASE_S)
     meanwhile()
     scene.clients.look_soon(forgotten)
     time.sleep(2)

@@ -62,6 +62,7 @@ class History:
         self.commands, self.faults, self.mishaps = by_event["command"], by_event["fault"], by_event["mishap"]
         self.counts, self.repairs, self.statuses = by_event["count"], by_event["repair"], by_event["status"]
         self.left_out = [name for event in by_event["left out"] for name in event["faults"]]
+        self.survivors = by_event["survivors"]
         self.demanded = {event["job"] for event in by_event["demand"]}
         for command in self.commands:
             by_job[command["job"]].append(command)

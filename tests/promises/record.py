@@ -6,6 +6,7 @@ fault     Its name, its nodes, from when until they were ready again, and whethe
           A lasting one says for when it `lasted`.
 mishap    A node ended by itself, or did not come back after a fault.
 demand    A fault was aimed at this job, which must finish all the same.
+survivors While etcd waited, these nodes were up and had their disks.
 count     The disks were read. It lists the runs that were acknowledged since the last count, and are short of copies.
 repair    After a fault, or at the end, all runs were counted until they were whole or it was too late.
 status    How many runs the cluster said were short of copies.
