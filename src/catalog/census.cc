@@ -124,6 +124,7 @@ void ResolveDoubt(RunEntry& entry, const Census& census) {
     return;
   }
   DropResults(entry);
+  entry.version |= 1U << 31;  // Past every forgotten proposal, so that those who kept one let go of it.
   entry.EndWithoutResults(RunStatus::kAborted,
                           "etcd went back to an earlier state, and the cluster cannot tell how this run ended, if it "
                           "did: no node that is left has its result; submit it again");

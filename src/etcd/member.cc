@@ -43,15 +43,17 @@ struct Sealed {
   bool Valid() const { return version == kVersion && checksum == HashValues("charter", charter); }
 };
 
+// It may be passed on by another member, so that all can be heard across a link that is cut.
 struct Announcement {
+  NodeId author{};
   Sealed sealed;
   LogReport report;
   Life life{};
   bool voting = false;
-  bool asks = false;  // For the receiver's in return.
-  Hash checksum = HashValues("announcement", report, life, voting);
-  TINE_FIELDS(sealed, report, life, voting, asks, checksum)
-  bool Valid() const { return checksum == HashValues("announcement", report, life, voting); }
+  std::optional<std::vector<NodeId>> asks;  // For the receiver's in return, and for the latest that it has of these.
+  Hash checksum = HashValues("announcement", author, report, life, voting);
+  TINE_FIELDS(author, sealed, report, life, voting, asks, checksum)
+  bool Valid() const { return checksum == HashValues("announcement", author, report, life, voting); }
 };
 
 bool MayBeLearner(const Charter& charter, std::size_t seat) {
@@ -433,18 +435,32 @@ void Member::SetTrouble(std::string trouble) {
 void Member::OnMessage(NodeId from, const Bytes& message) {
   const Result<Announcement> announcement = Decode<Announcement>(message, "charter");
   const std::lock_guard lock(mutex_);
-  const auto sender = std::ranges::find(options_.members, from, &MemberAddress::node);
-  if (sender == options_.members.end() || !announcement) return;
+  if (!announcement || announcement->author == options_.own().node) return;
+  const auto author = std::ranges::find(options_.members, announcement->author, &MemberAddress::node);
   Charter charter = announcement->sealed.charter;
-  if (charter.stamps.size() != options_.members.size()) return;
+  if (author == options_.members.end() || charter.stamps.size() != options_.members.size()) return;
 
-  std::optional<Heard>& heard = heard_[sender - options_.members.begin()];
+  std::optional<Heard>& heard = heard_[author - options_.members.begin()];
+  const bool direct = from == author->node;
+  if (!direct && heard && heard->IsDirectAndFresh()) return;
   if (heard) charter.LearnStamps(heard->charter);  // If its disk is old, we may be the only witness.
-  heard = {std::move(charter), announcement->report, announcement->life, announcement->voting,
-           std::chrono::steady_clock::now()};
-  if (announcement->asks) transport_.Send(from, Channel::kEtcd, AnnouncementLocked(CouncilLocked().Informed(), false));
+  heard = {std::move(charter),
+           announcement->report,
+           announcement->life,
+           announcement->voting,
+           std::chrono::steady_clock::now(),
+           direct ? message : Bytes()};
   news_.notify_one();
+  if (!direct || !announcement->asks) return;
+  transport_.Send(from, Channel::kEtcd, AnnouncementLocked(CouncilLocked().Informed(), /*ask=*/false));
+  for (std::size_t seat = 0; seat < heard_.size(); ++seat) {
+    const bool wanted = std::ranges::count(*announcement->asks, options_.members[seat].node) > 0;
+    if (wanted && heard_[seat] && heard_[seat]->IsDirectAndFresh())
+      transport_.Send(from, Channel::kEtcd, heard_[seat]->message);
+  }
 }
+
+bool Member::Heard::IsDirectAndFresh() const { return !message.empty() && !Passed(at + 2 * kBeat); }
 
 void Member::Announce(bool ask) {
   std::unique_lock lock(mutex_);
@@ -457,7 +473,12 @@ void Member::Announce(bool ask) {
 }
 
 Bytes Member::AnnouncementLocked(const Charter& charter, bool ask) const {
-  return Encode(Announcement{{.charter = charter}, report_, life_, voting_, ask});
+  Announcement announcement{options_.own().node, {.charter = charter}, report_, life_, voting_};
+  if (ask) announcement.asks.emplace();
+  for (std::size_t seat = 0; ask && seat < heard_.size(); ++seat) {
+    if (!heard_[seat] || !heard_[seat]->IsDirectAndFresh()) announcement.asks->push_back(options_.members[seat].node);
+  }
+  return Encode(announcement);
 }
 
 std::vector<Life> Member::LivesLocked() const {

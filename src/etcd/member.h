@@ -61,6 +61,9 @@ class Member {
     Life life{};
     bool voting = false;
     Deadline at;
+    Bytes message;  // As its author sent it to us. Empty if another passed it on.
+
+    bool IsDirectAndFresh() const;
   };
 
   Member(MemberOptions options, Transport& transport, ServerProcess server);

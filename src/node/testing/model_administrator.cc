@@ -52,7 +52,12 @@ void ModelAdministrator::SeatEtcd() {
         return Fail(ErrorKind::kUnavailable, "{} is not ready yet", ToString(seat.node));
       }
       settled = next.etcd;
-      return IsWellSeated(next) ? Result<>() : ChangeOneSeat(next, ready);
+      std::optional<std::size_t> vacant;
+      for (const NodeId node : ready) {
+        if (next.EtcdPosition(node))
+          vacant = std::min(vacant.value_or(SIZE_MAX), cluster_.process(node)->vacant_seats());
+      }
+      return IsWellSeated(next) ? Result<>() : ChangeOneSeat(next, ready, vacant.value_or(0));
     }));
     if (IsWellSeated(cluster_.config()) && settled == cluster_.config().etcd) return {};
     return Fail(ErrorKind::kUnavailable, "etcd's seats are being moved");
@@ -109,6 +114,18 @@ void ModelAdministrator::Remove(const std::vector<NodeId>& nodes) {
       return {};
     });
   });
+}
+
+Result<> ModelAdministrator::Recover() {
+  const auto ask = [&](NodeId node) -> Result<NodeId> {
+    return DecodeReply<NodeId>(TRY(cluster_.Ask(node, EncodeRequest(UserRequest(RecoverEtcd())), kAdministrator)));
+  };
+  const std::vector<etcd::MemberAddress>& members = cluster_.config().etcd;
+  const NodeId first = members[cluster_.Below(members.size())].node;
+  const NodeId best = TRY(ask(first));
+  if (best != first && TRY(ask(best)) != best) return Fail(ErrorKind::kUnavailable, "the members do not agree");
+  spdlog::info("the administrator has etcd start over from {}", ToString(best));
+  return {};
 }
 
 }  // namespace tine::simulation

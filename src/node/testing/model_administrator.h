@@ -18,6 +18,8 @@ class ModelAdministrator {
   void AwaitIdle(const std::vector<NodeId>& nodes);
   void Resume(const std::vector<NodeId>& nodes);
   void Remove(const std::vector<NodeId>& nodes);
+  // Tries once to start etcd over.
+  Result<> Recover();
 
   // Why it last had to wait.
   const std::string& obstacle() const { return obstacle_; }

@@ -132,20 +132,20 @@ void ModelClient::List() {
   node_.reset();
   const bool was_acknowledged = acknowledged_;
   const Result<std::vector<RunSummary>> runs = Call(ListRuns());
-  if (!runs || !was_acknowledged) return;
+  if (!runs || !was_acknowledged || (may_be_removed_ && cluster_.has_forgotten())) return;
   const auto listed = std::ranges::find(*runs, run_, &RunSummary::id);
   if (listed == runs->end()) {
     if (!may_be_removed_) Breach("it was acknowledged, and a client was given a list without it");
-  } else if (listed->status != RunStatus::kQueued && listed->status != RunStatus::kRunning &&
-             Encode(listed->status, listed->gist) != Encode(answer_->status, answer_->gist)) {
-    Breach("a client was given a list with a second answer");
+  } else if (Encode(listed->status, listed->gist) != Encode(answer_->status, answer_->gist)) {
+    Breach("a client was given a list with a second answer, or with none");
   }
 }
 
 void ModelClient::Hear(const RunEntry& entry) {
   if (entry.stage != RunStage::kSettled) return;
   if (!answer_ && IsAnswer(entry.status)) answer_ = entry;
-  if (!answer_) return;
+  // Its copies have gone, and etcd has forgotten why.
+  if (!answer_ || (may_be_removed_ && cluster_.has_forgotten() && !IsAnswer(entry.status))) return;
   const auto essence = [](const RunEntry& told) {
     return Encode(told.id, told.spec, told.status, told.gist, told.results() ? told.results()->file : FileRef());
   };
@@ -198,7 +198,7 @@ Result<> ModelClient::Audit(const std::vector<NodeId>& sound, const std::set<Nod
                   spare ? "copy" : "input log");
     }
   }
-  if (!answer_ || (entry.stage == RunStage::kRemoved && may_be_removed_)) return {};
+  if (!answer_ || (may_be_removed_ && (entry.stage == RunStage::kRemoved || cluster_.has_forgotten()))) return {};
   TRY(CountCopies(entry, useless));
   return entry.binned && may_be_removed_ ? Result<>() : Verify();
 }

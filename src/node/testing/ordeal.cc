@@ -18,6 +18,9 @@ constexpr auto kPatience = 300s;
 // second. That is less than any one of the limits on a call to a hung disk.
 constexpr auto kTimeToNotice = 30s;
 constexpr auto kQuickEnough = 30s;
+// For how long the administrator lets etcd go without a quorum. A hasty one does not wait for members that will return.
+constexpr auto kPatienceWithEtcd = 15s;
+constexpr auto kHasteWithEtcd = 5s;
 
 class Ordeal {
  public:
@@ -32,6 +35,7 @@ class Ordeal {
   void Run() {
     // The first start needs every member.
     if (!cluster_.has_site_etcd()) Demand([&] { return AllMembersVote(); }, [] { return "etcd was never founded"; });
+    if (!cluster_.has_site_etcd()) cluster_.threads().Start(cluster_.client_host(), [this] { RecoverWhenStuck(); });
     if (!faults_.empty() && !dice_.OneIn(3)) {
       AddClient(SmallProgram());
       AwaitClients();
@@ -156,7 +160,7 @@ class Ordeal {
     }
     const RunEntry entry = client.Wait();
     if (!IsAnswer(entry.status)) {
-      if (!stops && (is_gentle || !injector_.may_abort()))
+      if (!stops && (is_gentle || !(injector_.may_abort() || has_recovered_)))
         cluster_.Breach("a job was aborted needlessly:" + DescribeRuns());
       return;
     }
@@ -175,6 +179,39 @@ class Ordeal {
     if (cluster_.config().nodes.size() < cluster_.node_count()) administrator_.Add();
     if (leaving_ > 0) DrainSome();
     is_changing_ = false;
+  }
+
+  // Unless it is hasty, it steps in only where etcd cannot have a proof. Any other wait that lasts is still a breach.
+  void RecoverWhenStuck() {
+    const bool hasty = faults_.contains(Fault::kOldMinority) && dice_.OneIn(2);
+    ModelAdministrator administrator(cluster_, budget_.broken());
+    for (Time fine_at = cluster_.now();; cluster_.threads().Sleep(1s)) {
+      bool has_quorum = false;
+      bool lacks_proof = hasty;
+      for (const etcd::MemberAddress& member : cluster_.config().etcd) {
+        const SimulatedProcess* process = cluster_.process(member.node);
+        const bool is_lost = budget_.broken().contains(member.node) || stopped_.contains(member.node);
+        has_quorum |= !is_lost && process != nullptr && process->votes();
+        lacks_proof |= is_lost || (process != nullptr && process->needs_recover());
+      }
+      if (has_quorum || !lacks_proof) fine_at = cluster_.now();
+      if (cluster_.now() < fine_at + (hasty ? kHasteWithEtcd : kPatienceWithEtcd) || !administrator.Recover()) continue;
+      fine_at = cluster_.now();
+      if (std::exchange(has_recovered_, true)) continue;
+      cluster_.threads().Start(cluster_.client_host(), [this] { RemoveTheLost(); });
+    }
+  }
+
+  // After a recovery, the census waits for every node.
+  void RemoveTheLost() {
+    ModelAdministrator administrator(cluster_, budget_.broken());
+    for (;; cluster_.threads().Sleep(1s)) {
+      std::vector<NodeId> lost = cluster_.config().AllNodes();
+      std::erase_if(lost, [&](NodeId node) { return !budget_.broken().contains(node) && !stopped_.contains(node); });
+      if (lost.empty()) continue;
+      administrator.Drain(lost);
+      administrator.Remove(lost);
+    }
   }
 
   // Those that have a log go first. Once they are idle, nothing may depend on them, so their loss is outside the
@@ -246,6 +283,7 @@ class Ordeal {
   std::deque<ModelClient> clients_;
   int busy_threads_ = 0;
   bool is_changing_ = false;
+  bool has_recovered_ = false;
   std::set<NodeId> stopped_;  // After they were drained.
   Result<> audit_;
 };

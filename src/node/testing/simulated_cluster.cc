@@ -28,7 +28,8 @@ std::optional<RunEntry> EntryIn(const std::string& key, const std::string& value
 
 // What is wrong with one write of a run's entry, if anything.
 std::string_view FaultOf(NodeId writer, const RunEntry& before, const RunEntry& after) {
-  if (after.stage < before.stage) return "its stage went back";
+  const bool is_put_back = after.stage == RunStage::kRecorded && after.era() > before.era();
+  if (after.stage < before.stage && !(is_put_back && before.stage == RunStage::kSettled)) return "its stage went back";
   if (after.stage == RunStage::kRemoved) return {};
   if (after.epoch < before.epoch) return "its epoch went back";
   if (before.results() != nullptr && (after.results() == nullptr || after.results()->file != before.results()->file)) {

@@ -27,6 +27,9 @@ class SimulatedProcess {
   // As `cluster status` means it.
   bool ready() const;
   bool votes_if_seated() const { return !member_ || member_->voting(); }
+  bool votes() const { return member_ && member_->voting(); }
+  bool needs_recover() const { return member_ && member_->wait().needs_recover; }
+  std::size_t vacant_seats() const { return member_ ? member_->vacant_seats() : 0; }
 
  private:
   void OnConfig(std::string_view value);
