@@ -8,6 +8,9 @@ namespace {
 constexpr const char* kKey = "/tine/census";
 constexpr std::uint8_t kVersion = 1;
 constexpr std::size_t kMostNodesNamed = 10;
+constexpr const char* kCannotTell =
+    "etcd went back to an earlier state, and the cluster cannot tell how this run ended, if it did: no node that is "
+    "left has its result; submit it again";
 
 std::string Names(std::span<const NodeId> nodes) {
   std::vector<std::string> names;
@@ -124,10 +127,11 @@ void ResolveDoubt(RunEntry& entry, const Census& census) {
     return;
   }
   DropResults(entry);
-  entry.version |= 1U << 31;  // Past every forgotten proposal, so that those who kept one let go of it.
-  entry.EndWithoutResults(RunStatus::kAborted,
-                          "etcd went back to an earlier state, and the cluster cannot tell how this run ended, if it "
-                          "did: no node that is left has its result; submit it again");
+  // Past every proposal, forgotten or made by a submission that was repeated, so that those who kept one let go of it.
+  entry.version = RunEntry::FirstVersionOf(census.era) + 1;
+  entry.EndWithoutResults(RunStatus::kAborted, kCannotTell);
 }
+
+bool WasGivenUp(const RunEntry& entry) { return entry.reason == kCannotTell; }
 
 }  // namespace tine

@@ -61,5 +61,7 @@ RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now);
 
 // Decides a run that is still in doubt when the census is complete.
 void ResolveDoubt(RunEntry& entry, const Census& census);
+// Whether that aborted it. A lead that was cut off may yet have settled it on a holder, which then puts it back.
+bool WasGivenUp(const RunEntry& entry);
 
 }  // namespace tine

@@ -40,6 +40,13 @@ struct ReadClock {
   TINE_FIELDS()
 };
 
+// The cluster's configuration, if it has applied one of a later generation.
+struct ShowConfig {
+  using Reply = std::optional<ClusterConfig>;
+  std::uint64_t generation = 0;
+  TINE_FIELDS(generation)
+};
+
 // ---- To a node's vault. An error of kind kAbort means that its disk refused.
 
 // Which of these files does it lack? It frees nothing of them until they are pinned, or long overdue.
@@ -232,9 +239,9 @@ struct WatchRun {
   TINE_FIELDS(run, stdout_offset, stderr_offset, attendant, answers, pondering)
 };
 
-using PeerRequest = std::variant<Ping, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun,
-                                 ExtendLog, SealLog, TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun,
-                                 MendRuns, CountLeads, DoubtLead, ShowLoad, ObserveRun, ReadClock>;
+using PeerRequest = std::variant<Ping, ShowConfig, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun,
+                                 ReviewRun, ExtendLog, SealLog, TellLead, ReadChain, AppendChain, SampleWorld, ShowRun,
+                                 WatchRun, MendRuns, CountLeads, DoubtLead, ShowLoad, ObserveRun, ReadClock>;
 
 // ---- From a client, to any node.
 

@@ -16,6 +16,8 @@ std::optional<ClusterConfig> ConfigTable::Parse(std::string_view value) {
   return std::move(decoded->second);
 }
 
+std::string ConfigTable::ValueOf(const ClusterConfig& config) { return std::string(AsText(Encode(kVersion, config))); }
+
 Result<ClusterConfig> ConfigTable::Read() {
   const etcd::Entry found = TRY(store_.Read(etcd::kConfigKey)).value_or(etcd::Entry());
   // A node that has been told of a change puts it back as soon as its watch shows the damage.
@@ -25,7 +27,7 @@ Result<ClusterConfig> ConfigTable::Read() {
 }
 
 Result<> ConfigTable::Write(const ClusterConfig& config) {
-  const etcd::Put put{etcd::kConfigKey, std::string(AsText(Encode(kVersion, config)))};
+  const etcd::Put put{etcd::kConfigKey, ValueOf(config)};
   while (true) {
     const etcd::Entry found = TRY(store_.Read(put.key)).value_or(etcd::Entry());
     if (found.value == put.value) return {};

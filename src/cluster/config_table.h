@@ -13,6 +13,7 @@ class ConfigTable {
 
   // For what Membership::OnConfig gives. Nothing if it is empty or cannot be read.
   static std::optional<ClusterConfig> Parse(std::string_view value);
+  static std::string ValueOf(const ClusterConfig& config);
 
   Result<ClusterConfig> Read();
   // Does nothing if etcd has just this. kBadInput if it has another, of this generation or a later one.

@@ -50,12 +50,24 @@ void Membership::SetPublishing(bool publishes) {
 }
 
 void Membership::Start() {
+  const MutexLock handling(handling_);
+  started_ = true;
   SetPublishing(options_.publishes_roster);
   roster_watch_ = store_.WatchPrefix(kRosterKey, std::bind_front(&Membership::OnRoster, this));
   registrar_ = std::jthread([this](const std::stop_token& stop) { StayRegistered(stop); });
 }
 
+void Membership::OfferConfig(std::string_view value) {
+  const MutexLock handling(handling_);
+  if (!started_) return;
+  for (const auto& handler : config_handlers_) handler(value);
+}
+
 void Membership::Stop() {
+  {
+    const MutexLock handling(handling_);
+    started_ = false;
+  }
   registrar_ = {};
   roster_watch_.reset();
   publisher_.reset();
@@ -134,6 +146,7 @@ void Membership::NoteHealthReports(const Changes& changes) {
 }
 
 void Membership::OnRoster(const Changes& changes) {
+  const MutexLock handling(handling_);
   NoteHealthReports(changes);
   if (const std::optional<std::string_view> config = NewValue(changes, kConfigKey)) {
     for (const auto& handler : config_handlers_) handler(*config);

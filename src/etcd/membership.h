@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/ids.h"
+#include "base/mutex.h"
 #include "etcd/key_value_store.h"
 
 namespace tine::etcd {
@@ -48,11 +49,13 @@ class Membership {
 
   // Before Start. Handlers are called one at a time, with each new set.
   void OnChange(std::function<void(const LiveNodes&)> handler);
-  // Likewise, and on the same thread, with the value of kConfigKey: empty if there is none. It may come more than once.
+  // Likewise, with the value of kConfigKey: empty if there is none. It may come more than once.
   void OnConfig(std::function<void(std::string_view value)> handler);
   // Likewise, with all of them.
   void OnHealthReports(std::function<void(const HealthReports&)> handler);
   void Start();
+  // Calls the handlers of OnConfig, on this thread, with a value that etcd is known to have had.
+  void OfferConfig(std::string_view value);
   // Changes MembershipOptions::publishes_roster. From a handler.
   void SetPublishing(bool publishes);
   // Once it returns no handler is running or will run.
@@ -74,6 +77,9 @@ class Membership {
   std::vector<std::function<void(std::string_view)>> config_handlers_;
   std::function<void(const HealthReports&)> report_handler_;
   HealthReports reports_;  // It belongs to the watch's thread.
+
+  Mutex handling_;  // Held while handlers run.
+  bool started_ GUARDED_BY(handling_) = false;
 
   mutable std::mutex mutex_;
   LiveNodes live_;

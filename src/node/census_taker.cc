@@ -15,24 +15,19 @@ constexpr std::chrono::milliseconds kLeastInterval = 2s;
 
 }  // namespace
 
-CensusTaker::CensusTaker(const Catalog& catalog, etcd::EraStore& eras, ClusterConfig cluster)
-    : catalog_(catalog), eras_(eras), cluster_(std::move(cluster)), thread_(std::bind_front(&CensusTaker::Run, this)) {}
-
-void CensusTaker::SetConfig(ClusterConfig cluster) {
-  const MutexLock lock(mutex_);
-  cluster_ = std::move(cluster);
-}
+CensusTaker::CensusTaker(const Catalog& catalog, etcd::EraStore& eras, ConfigRelay& configs)
+    : catalog_(catalog), eras_(eras), configs_(configs), thread_(std::bind_front(&CensusTaker::Run, this)) {}
 
 void CensusTaker::Run(const std::stop_token& stop) {
   std::vector<NodeId> unheard;
   for (std::chrono::milliseconds pause = kLeastInterval; wakeup_.Sleep(pause, stop);) {
-    const ClusterConfig cluster = [&] {
-      const MutexLock lock(mutex_);
-      return cluster_;
-    }();
+    const ClusterConfig cluster = configs_.config();
     pause = std::max<std::chrono::milliseconds>(kLeastInterval, cluster.nodes.size() * kIntervalPerNode);
     const Result<Census> census = Report(cluster);
-    if (!census) continue;
+    if (!census) {
+      configs_.CatchUp(stop);
+      continue;
+    }
     if (const Result<> saved = eras_.Save(); !saved) spdlog::debug("cannot save the era: {}", saved.error().message);
     if (std::exchange(unheard, census->unheard) == census->unheard) continue;
     if (const Result<Census> complete = catalog_.census.ReadComplete(); !complete) {

@@ -3,18 +3,17 @@
 #include <atomic>
 #include <thread>
 
-#include "base/mutex.h"
 #include "base/wakeup.h"
 #include "node/catalog.h"
+#include "node/config_relay.h"
 
 namespace tine {
 
 // This node's part in noticing that etcd has gone back, and in the census that follows. See catalog/census.h.
 class CensusTaker {
  public:
-  CensusTaker(const Catalog& catalog, etcd::EraStore& eras, ClusterConfig cluster);
+  CensusTaker(const Catalog& catalog, etcd::EraStore& eras, ConfigRelay& configs);
 
-  void SetConfig(ClusterConfig cluster);
   void CheckSoon() { wakeup_.Ring(); }
   // Whether this node has put back all that it keeps, in the present era. Until then it must let go of nothing.
   bool has_reported() const { return reported_in_ == eras_.era() && reported_in_ != etcd::Era::kUnknown; }
@@ -28,9 +27,8 @@ class CensusTaker {
 
   const Catalog& catalog_;
   etcd::EraStore& eras_;
+  ConfigRelay& configs_;
   std::atomic<etcd::Era> reported_in_ = etcd::Era::kUnknown;
-  Mutex mutex_;
-  ClusterConfig cluster_ GUARDED_BY(mutex_);
   Wakeup wakeup_;
   std::jthread thread_;
 };

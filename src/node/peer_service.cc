@@ -16,12 +16,13 @@ constexpr std::size_t kMaxQueuedRepairs = 2 * RunTable::kShards * RepairQueue::k
 }  // namespace
 
 PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector,
-                         const Gauge& gauge)
+                         const Gauge& gauge, const ConfigRelay& configs)
     : catalog_(catalog),
       logs_(logs),
       leads_(leads),
       collector_(collector),
       gauge_(gauge),
+      configs_(configs),
       reads_(4, kMaxQueued),
       writes_(8, kMaxQueued),
       uploads_(4, kMaxQueuedUploads),

@@ -13,7 +13,8 @@ namespace tine {
 // cannot deadlock.
 class PeerService {
  public:
-  PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector, const Gauge& gauge);
+  PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector, const Gauge& gauge,
+              const ConfigRelay& configs);
 
   // A Peers::Handler.
   void Handle(PeerRequest request, Rpc::Reply reply);
@@ -21,6 +22,9 @@ class PeerService {
  private:
   static void Serve(Ping /*request*/, const Respond<Ping>& respond) { respond(Done()); }
   void Serve(ReadClock request, const Respond<ReadClock>& respond);
+  void Serve(ShowConfig request, const Respond<ShowConfig>& respond) {
+    respond(configs_.LaterThan(request.generation));
+  }
   void Serve(ShowLoad request, Respond<ShowLoad> respond);
   void Serve(OfferFiles request, Respond<OfferFiles> respond);
   void Serve(OfferBlobs request, Respond<OfferBlobs> respond);
@@ -49,6 +53,7 @@ class PeerService {
   Leads& leads_;
   Collector& collector_;
   const Gauge& gauge_;
+  const ConfigRelay& configs_;
   Succession succession_{catalog_, leads_};
 
   // Apart, so that a read or a log's commit never waits behind a large file, nor repair behind new work.

@@ -18,7 +18,9 @@ bool IsOneOf(const PeerRequest& request) {
 // in a partition leaves no trace at this end.
 std::chrono::seconds Patience(const PeerRequest& request) {
   constexpr std::uint64_t kSlowestProofBytesPerSecond = 10 << 20;
-  if (IsOneOf<ReadClock, RecallRun, WatchRun, TellLead, ReviewRun, CountLeads, DoubtLead, ShowLoad>(request)) return 3s;
+  if (IsOneOf<ShowConfig, ReadClock, RecallRun, WatchRun, TellLead, ReviewRun, CountLeads, DoubtLead, ShowLoad>(
+          request))
+    return 3s;
   if (IsOneOf<Ping>(request)) return 4s;
   if (IsOneOf<GetBlobs, ShowRun, ObserveRun, ReadChain, AppendChain, SampleWorld>(request)) return 15s;
   std::uint64_t bytes = 0;

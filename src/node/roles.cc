@@ -65,6 +65,7 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
               surroundings.store, surroundings.membership),
       peers_(surroundings.transport, health_, ViewOf(config.cluster, {}),
              std::bind_front(&PeerService::Handle, &peer_service_)),
+      config_relay_(peers_, surroundings.membership, config.cluster),
       engine_(surroundings.start_engine({config.id, config.slots, config.memory_bytes, config.data_dir / kSpillFolder},
                                         task_services_, &surroundings.transport)),
       leads_(catalog_, *engine_, config.slots),
@@ -82,7 +83,7 @@ void Roles::OnConfig(std::string_view value) {
   if (!cluster || cluster->generation <= cluster_.generation) return;
   cluster_ = *std::move(cluster);
   bin_.SetRetention(cluster_.retention);
-  census_taker_.SetConfig(cluster_);
+  config_relay_.SetConfig(cluster_);
   OnMembership(registered_);
 }
 

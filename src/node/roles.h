@@ -61,6 +61,7 @@ class Roles {
   ConfigTable configs_;
   health::Monitor health_;
   Peers peers_;
+  ConfigRelay config_relay_;
   Bin bin_{table_, peers_, cluster_.retention};
   const Catalog catalog_{table_, peers_, *vault_, holdings_, census_, bin_};
   TaskServices task_services_{catalog_};
@@ -68,11 +69,11 @@ class Roles {
   Leads leads_;
   Steward steward_{catalog_};
   Repairer repairer_{catalog_};
-  CensusTaker census_taker_{catalog_, eras_, cluster_};
+  CensusTaker census_taker_{catalog_, eras_, config_relay_};
   Collector collector_{catalog_, logs_, leads_, census_taker_};
   std::jthread scrubber_;
   const Gauge gauge_;
-  PeerService peer_service_{catalog_, logs_, leads_, collector_, gauge_};
+  PeerService peer_service_{catalog_, logs_, leads_, collector_, gauge_, config_relay_};
   UserService user_service_;
 };
 

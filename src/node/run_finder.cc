@@ -92,7 +92,8 @@ Result<RunEntry> FindEntry(const Catalog& catalog, RunId run) {
   if (known.stage == RunStage::kRemoved) return NoSuchRun(ToString(run));
   const bool present = stored && stored->revision != 0;
   const bool settled = known.stage == RunStage::kSettled;
-  if (present && (known.era() >= catalog.census.era() || (settled && IsAnswer(known.status)))) {
+  const bool is_current = known.era() >= catalog.census.era() && !WasGivenUp(known);
+  if (present && (is_current || (settled && IsAnswer(known.status)))) {
     return ConfirmRecorded(catalog, *stored);
   }
 

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "base/mutex.h"
+#include "cluster/config.h"
+#include "etcd/membership.h"
+#include "node/peers.h"
+
+namespace tine {
+
+// Passes the cluster's configuration from node to node while etcd is away. A member of etcd that missed a change of
+// seats would otherwise wait for the wrong nodes, and etcd, which would tell it so, for that member. Thread-safe.
+class ConfigRelay {
+ public:
+  ConfigRelay(Peers& peers, etcd::Membership& membership, ClusterConfig config)
+      : peers_(peers), membership_(membership), config_(std::move(config)) {}
+
+  // As this node has applied it.
+  void SetConfig(ClusterConfig config);
+  ClusterConfig config() const;
+  // See ShowConfig.
+  std::optional<ClusterConfig> LaterThan(std::uint64_t generation) const;
+
+  // Asks the nodes that it takes for etcd's members, and applies anything later. It blocks.
+  void CatchUp(const std::stop_token& stop);
+
+ private:
+  Peers& peers_;
+  etcd::Membership& membership_;
+  mutable Mutex mutex_;
+  ClusterConfig config_ GUARDED_BY(mutex_);
+};
+
+}  // namespace tine
