@@ -10,7 +10,7 @@ import subprocess
 import pytest
 
 from harness.build import REPO
-from harness.etcd import Member, key_of
+from harness.etcd import Member, SiteEtcd, key_of
 from harness.processes import wait_until
 
 
@@ -202,6 +202,31 @@ def test_nodes_notice_by_themselves_that_all_of_etcd_went_back(start_cluster, st
     wait_until(lambda: cluster("ls").code == 0, "every node has been heard")
     assert listed(cluster) == {outcome.result["run"]: ("ok", True) for outcome in outcomes}
     assert_kept(cluster, *outcomes)
+
+
+@pytest.mark.parametrize("fate", ["restored", "emptied"])
+def test_a_sites_etcd_goes_back_under_running_nodes(start_cluster, stamped, tmp_path, fate):
+    """It keeps its cluster id, and nobody tells Tine."""
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(4, "--slots", 1, *site.flags)
+        run = cluster.submit(stamped, "--", 3)
+        site.kill(0)
+        subprocess.run(["cp", "-a", site.data_dir(0), tmp_path / "backup"], check=True)
+        site.start()
+        outcomes = [cluster.wait(run), cluster.run(stamped, "--", 0)]
+        unfinished = cluster.submit(stamped, "--", 1000)
+        site.kill(0)
+        shutil.rmtree(site.data_dir(0))
+        if fate == "restored":
+            (tmp_path / "backup").rename(site.data_dir(0))
+        site.start()
+
+        assert_kept(cluster, *outcomes)
+        wait_until(lambda: cluster("ls").code == 0, "every node has been heard")
+        expected = {outcome.result["run"]: ("ok", True) for outcome in outcomes}
+        assert listed(cluster) == expected | {unfinished: ("aborted", False)}
+        assert_kept(cluster, *outcomes, cluster.run(stamped, "--", 0))
+        assert cluster.node_logs().count(f"run {unfinished}: leading it") <= 1
 
 
 def test_a_run_that_its_holders_have_settled_is_never_called_running(start_cluster, stamped):

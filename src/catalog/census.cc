@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "catalog/upkeep.h"
+
 namespace tine {
 namespace {
 
@@ -87,7 +89,11 @@ Result<Census> CensusTable::ReadComplete() {
 
 std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& current, etcd::Era now) {
   RunEntry entry = current.entry;
-  if (held.era() >= now || entry.stage == RunStage::kRemoved) return std::nullopt;
+  if (held.era() >= now) return std::nullopt;
+  if (entry.stage == RunStage::kRemoved) {
+    const bool outdated = Judge(NodeId(), held, current) == Verdict::kRestore;
+    return outdated ? std::optional(Restored(held, entry, now)) : std::nullopt;
+  }
   if (held.stage != RunStage::kSettled) {
     if (current.revision != 0) return std::nullopt;
     // Its user may have been told that it was accepted. Any results were only proposed.

@@ -96,6 +96,9 @@ class SiteEtcd:
         self._processes[member].kill()
         self._processes.pop(member).wait()
 
+    def data_dir(self, member):
+        return self._folder / f"m{member}.etcd"
+
     def keys(self):
         return self._control("get", "", "--prefix", "--keys-only").stdout.split()
 
