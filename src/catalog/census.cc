@@ -2,12 +2,17 @@
 
 #include <fmt/ranges.h>
 
+#include "catalog/upkeep.h"
+
 namespace tine {
 namespace {
 
 constexpr const char* kKey = "/tine/census";
 constexpr std::uint8_t kVersion = 1;
 constexpr std::size_t kMostNodesNamed = 10;
+constexpr const char* kCannotTell =
+    "etcd went back to an earlier state, and the cluster cannot tell how this run ended, if it did: no node that is "
+    "left has its result; submit it again";
 
 std::string Names(std::span<const NodeId> nodes) {
   std::vector<std::string> names;
@@ -84,7 +89,11 @@ Result<Census> CensusTable::ReadComplete() {
 
 std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& current, etcd::Era now) {
   RunEntry entry = current.entry;
-  if (held.era() >= now || entry.stage == RunStage::kRemoved) return std::nullopt;
+  if (held.era() >= now) return std::nullopt;
+  if (entry.stage == RunStage::kRemoved) {
+    const bool outdated = Judge(NodeId(), held, current) == Verdict::kRestore;
+    return outdated ? std::optional(Restored(held, entry, now)) : std::nullopt;
+  }
   if (held.stage != RunStage::kSettled) {
     if (current.revision != 0) return std::nullopt;
     // Its user may have been told that it was accepted. Any results were only proposed.
@@ -124,9 +133,11 @@ void ResolveDoubt(RunEntry& entry, const Census& census) {
     return;
   }
   DropResults(entry);
-  entry.EndWithoutResults(RunStatus::kAborted,
-                          "etcd went back to an earlier state, and the cluster cannot tell how this run ended, if it "
-                          "did: no node that is left has its result; submit it again");
+  // Past every proposal, forgotten or made by a submission that was repeated, so that those who kept one let go of it.
+  entry.version = RunEntry::FirstVersionOf(census.era) + 1;
+  entry.EndWithoutResults(RunStatus::kAborted, kCannotTell);
 }
+
+bool WasGivenUp(const RunEntry& entry) { return entry.reason == kCannotTell; }
 
 }  // namespace tine
