@@ -34,7 +34,16 @@ fails by its own doing. Both sides of a disagreement are asked to audit themselv
 is rebuilt: in the unit test, 6 to 7 s from start to finish. The audit had a hole of its own: a member that had counted a write
 too many asked the others for a revision that they did not have, and took their refusals for silence.
 
-If no second member answers within a second, the first is believed alone. Refusing would be safer, but etcd really has one
+**What it costs.** Twice the calls. Medians of 300 each, interleaved, with three members on one host whose 32 cores had a load of 83:
+
+| | One member | Confirmed |
+|---|---|---|
+| A read | 2.3 ms | 5.0 ms |
+| A write of 600 bytes | 3.5 ms | 6.3 ms |
+
+Renewals of leases, which are most of an idle cluster's calls, and a watch's events are not confirmed. Nothing was measured on a large cluster.
+
+If no second member answers within five seconds, the first is believed alone, with a warning. Refusing would be safer, but etcd really has one
 member while it grows from one or is restored, and a node that reaches only one would keep its lease and do no work.
 
 **An entry that nobody can read** used to be left out of listings without a word, which hid it from repair. Now it is counted,
@@ -46,4 +55,5 @@ damage showed, but often vanished again. The likelier cause is that its database
 damage stays.
 
 **What is left.** With only one member, a flipped key followed by a restart shows an old entry or none. That deletes nothing, and
-is handled as an etcd that has gone back in time. A damaged weight counts as 1 until it is set again.
+is handled as an etcd that has gone back in time. A damaged weight counts as 1 until it is set again, and a damaged
+`/tine/era` stops the cluster until somebody deletes it.

@@ -8,6 +8,7 @@
 #include <sstream>
 
 #include "base/allowance.h"
+#include "base/hash.h"
 #include "base/small_file.h"
 #include "cluster/toml_file.h"
 #include "memory/budget.h"
@@ -91,6 +92,9 @@ std::string SiteEtcdToml(const etcd::SiteEtcd& site) {
   return (std::ostringstream() << "\n[site_etcd]\n" << table << "\n").str();
 }
 
+// The highest generation wins, all over the cluster. So one wrong digit could let an old file undo every change since.
+std::string CheckOf(std::uint64_t generation) { return HashValues("generation", generation).Hex().substr(0, 8); }
+
 Result<fs::path> DataDir(const TomlFile& file) { return file.Path("data_dir", "data"); }
 
 std::string TextWithResources(toml::table table, const NodeResources& resources) {
@@ -105,10 +109,15 @@ std::string TextWithResources(toml::table table, const NodeResources& resources)
 
 Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
   const TomlFile file = TRY(TomlFile::Parse(path));
-  TRY(file.CheckKeys(file.root(), {"nodes", "etcd", "site_etcd", "lease_seconds", "generation", "draining", "removed",
-                                   "keep_ok_seconds", "keep_not_ok_seconds", "keep_bin_seconds"}));
+  TRY(file.CheckKeys(file.root(),
+                     {"nodes", "etcd", "site_etcd", "lease_seconds", "generation", "generation_check", "draining",
+                      "removed", "keep_ok_seconds", "keep_not_ok_seconds", "keep_bin_seconds"}));
   ClusterConfig config;
   config.generation = TRY(file.Count("generation", INT64_MAX)).value_or(0);
+  if (const toml::node* check = file.root().get("generation_check");
+      check && check->value<std::string>() != CheckOf(config.generation)) {
+    return file.Complain(check->source(), "'generation' is damaged; copy the file again from the cluster's folder");
+  }
   config.lease = TRY(Seconds(file, "lease_seconds", kLongestLease, config.lease));
   config.retention = {TRY(Seconds(file, "keep_ok_seconds", Retention::kLongest)),
                       TRY(Seconds(file, "keep_not_ok_seconds", Retention::kLongest))};
@@ -158,6 +167,7 @@ std::string ClusterConfig::ToToml() const {
   add_count("keep_not_ok_seconds", retention.not_ok.count());
   if (retention.bin != Retention().bin) text += fmt::format("keep_bin_seconds = {}\n", retention.bin.count());
   add_count("generation", generation);
+  if (generation != 0) text += fmt::format("generation_check = \"{}\"\n", CheckOf(generation));
   if (site_etcd) text += SiteEtcdToml(*site_etcd);
   for (const auto& [node, client, peer] : etcd) {
     text += fmt::format("\n[[etcd]]\nnode = \"{}\"\nclient = \"{}\"\npeer = \"{}\"\n", ToString(node),

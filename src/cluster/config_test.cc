@@ -56,6 +56,13 @@ TEST_F(ConfigTest, ANodeStartsFromTheLaterOfItsFileAndWhatItSaved) {
   EXPECT_TRUE(Must(NodeConfig::Load(folder_.node_file(NodeId{1}))).cluster == later);
 }
 
+TEST_F(ConfigTest, AWrongDigitCannotMakeAnOldFileTheLatest) {
+  ClusterConfig changed = Plan();
+  changed.generation = 1;
+  Must(folder_.Update(changed));
+  EXPECT_THAT(ErrorAfter(kClusterFile, "generation = 1", "generation = 9"), HasSubstr("'generation' is damaged"));
+}
+
 TEST_F(ConfigTest, UpdatingANodeKeepsWhatIsNotGiven) {
   Must(UpdateNodeFile(folder_.node_file(NodeId{0}), {.slots = 9}));
   const NodeConfig config = Must(NodeConfig::Load(folder_.node_file(NodeId{0})));
