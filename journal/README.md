@@ -49,6 +49,8 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Who leads a run, and who notices when it dies](leads.md)
 - [The input log on a cluster](input-log.md)
 - [The vault: packs under an SQLite index](vault.md)
+- [What counts as a copy](what-counts-as-a-copy.md)
+- [Wrong bytes in a vault, and in the other stores](wrong-bytes-on-disk.md)
 - [Acknowledgement, repair and collection](acknowledgement.md)
 - [Repair](repair.md)
 - [Believing etcd: two members, and a checksum](believing-etcd.md)

@@ -36,5 +36,5 @@ the same full tmpfs, `rm` then works.
 - Packs are written and synced one at a time, which is why the rate is well below the ceiling.
 - A file is entered, and later deleted, in one transaction, while other writers wait. Entering 512 MiB, with the last
   pack, took 19 to 30 ms; 200 GB will take seconds, and needs more room than the reserve has.
-- Damage to blobs and manifests is found by their hashes. Damage to the index's own structure gives an error, and that
-  vault must then be refilled from other nodes.
+- Damage to blobs and manifests is found by their hashes. For the index's own, see
+  [wrong bytes in a vault](wrong-bytes-on-disk.md).

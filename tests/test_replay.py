@@ -5,6 +5,7 @@ import os
 import pty
 import random
 import select
+import struct
 import subprocess
 
 import pytest
@@ -13,6 +14,7 @@ from harness import story
 from harness.build import BUILD, REPO, TINE
 from harness.command import TIMEOUT_S, Tine
 from harness.processes import wait_until
+from promises.vault_reader import hash_of
 
 TRAILS = pytest.mark.parametrize("trail", ["0", "64M"])
 
@@ -95,13 +97,21 @@ def test_a_forgery_is_found_at_its_step(tine, run, what, step, task):
     story.assert_replays(tine, run, "--to-step", step - 1, steps=step - 1)
 
 
+def with_fresh_checksums(index):
+    """See docs/formats/vault.md. The last 8 bytes of a page matter only in the log."""
+    bodies = [index[at : at + 4072] for at in range(0, len(index), 4096)]
+    sums = lambda body: struct.pack("<II", sum(body), sum(at * byte for at, byte in enumerate(body)))
+    return b"".join(body + hash_of(body)[:8] + sums(body) + bytes(8) for body in bodies)
+
+
 def flip_in_vault(tine, needle):
-    """Flips a bit wherever the vault has these bytes."""
+    """Flips a bit wherever the vault has these bytes. The index would correct that, so its checksums are made to fit."""
     flipped = 0
     for path in filter(os.path.isfile, (tine.home / "vault").rglob("*")):
         contents = path.read_bytes()
         flipped += contents.count(needle)
-        path.write_bytes(contents.replace(needle, bytes([needle[0] ^ 1]) + needle[1:]))
+        contents = contents.replace(needle, bytes([needle[0] ^ 1]) + needle[1:])
+        path.write_bytes(with_fresh_checksums(contents) if path.name == "index.db" else contents)
     assert flipped > 0
 
 

@@ -5,7 +5,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kMaxProvenFiles = 1 << 16;
+constexpr std::size_t kMaxHeardRuns = 1 << 14;      // One that is forgotten has its files read again.
 constexpr std::size_t kMaxExpectedFiles = 1 << 20;  // One that is left out may have to be sent again.
 // A file is overdue after this long, and a second more for each so many bytes.
 constexpr auto kUploadTime = 10min;
@@ -24,7 +24,8 @@ Manifest ManifestOf(const RunEntry& entry, std::vector<FileRef> pins) {
 
 }  // namespace
 
-Result<std::vector<FileRef>> Holdings::Lacking(const std::vector<FileRef>& files) {
+Result<std::vector<FileRef>> Holdings::Lacking(const std::vector<FileRef>& files, const Proofs::Freshness& freshness) {
+  if (const Result<> sound = vault_.Check(); !sound) return Refusal(sound.error());
   const Result<std::vector<FileRef>> absent = vault_.Lacking(files);
   if (!absent) return Refusal(absent.error());
   std::vector<FileRef> lacking;
@@ -32,28 +33,17 @@ Result<std::vector<FileRef>> Holdings::Lacking(const std::vector<FileRef>& files
   for (const FileRef& file : files) {
     const bool is_absent = next_absent != absent->end() && *next_absent == file;
     if (is_absent) ++next_absent;
-    if (is_absent || !Proves(file)) lacking.push_back(file);
+    const Result<bool> whole = is_absent ? false : proofs_.Prove(file, freshness);
+    if (!whole) return Refusal(whole.error());
+    if (!*whole) lacking.push_back(file);
   }
   return lacking;
 }
 
-bool Holdings::Proves(const FileRef& file) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (proven_.contains(file.root)) return true;
-  }
-  return Scrub(file);
-}
-
-bool Holdings::Scrub(const FileRef& file) {
-  const Result<std::vector<Hash>> hashes = FileReader(vault_, file).ListBlobs();
-  // It goes on after a damaged blob, so that one copying mends them all.
-  const bool whole = hashes && std::ranges::count_if(*hashes, [&](const Hash& h) { return !vault_.Get({h}); }) == 0;
+Holdings::Time Holdings::FirstHeardOf(RunId run) {
   const std::lock_guard lock(mutex_);
-  if (proven_.size() >= kMaxProvenFiles) proven_.clear();
-  if (whole) proven_.insert(file.root);
-  if (!whole) proven_.erase(file.root);
-  return whole;
+  if (first_heard_.size() >= kMaxHeardRuns) first_heard_.clear();
+  return first_heard_.try_emplace(run, std::chrono::steady_clock::now()).first->second;
 }
 
 Result<> Holdings::Put(const std::vector<Bytes>& blobs) {
@@ -69,6 +59,7 @@ Result<std::vector<FileRef>> Holdings::ShareOf(const RunEntry& entry) {
   for (const Part& part : entry.parts) {
     if (std::ranges::count(part.holders, self_, &Member::node) == 0) continue;
     Result<std::vector<FileRef>> listed = ListFiles(part, vault_);
+    if (const Result<> sound = vault_.state(); !sound) return Refusal(sound.error());
     if (!listed && listed.error().kind == ErrorKind::kNotFound) listed = std::vector{part.file};
     std::ranges::copy(TRY(std::move(listed)), std::back_inserter(files));
   }
@@ -84,7 +75,8 @@ std::vector<FileRef> Holdings::WithTrail(std::vector<FileRef> files, const RunEn
   return files;
 }
 
-std::vector<Result<Holdings::Stock>> Holdings::TakeStock(std::span<const RunEntry> entries) {
+std::vector<Result<Holdings::Stock>> Holdings::TakeStock(std::span<const RunEntry> entries,
+                                                         const Proofs::Freshness& freshness) {
   std::vector<Result<Stock>> stocks;
   std::vector<FileRef> files;
   for (const RunEntry& entry : entries) {
@@ -93,7 +85,7 @@ std::vector<Result<Holdings::Stock>> Holdings::TakeStock(std::span<const RunEntr
     if (share) std::ranges::copy(*share, std::back_inserter(files));
   }
   SortAndDeduplicate(files);
-  const Result<std::vector<FileRef>> lacking = Lacking(files);
+  const Result<std::vector<FileRef>> lacking = Lacking(files, freshness);
   if (!lacking) return {entries.size(), std::unexpected(lacking.error())};
   for (Result<Stock>& stock : stocks) {
     if (!stock) continue;
@@ -104,7 +96,7 @@ std::vector<Result<Holdings::Stock>> Holdings::TakeStock(std::span<const RunEntr
     // The record may have arrived between the two steps above, and it names more files.
     const Result<std::vector<FileRef>> share = ShareOf(stock->entry);
     if (!share) stock = std::unexpected(share.error());
-    if (share && *share != stock->files) stock = TakeStock({&stock->entry, 1}).front();
+    if (share && *share != stock->files) stock = TakeStock({&stock->entry, 1}, freshness).front();
   }
   return stocks;
 }
@@ -134,9 +126,16 @@ Result<Manifest> Holdings::WithHeld(const Stock& stock) {
 }
 
 Result<std::vector<FileRef>> Holdings::Keep(const RunEntry& entry) {
-  const Stock stock = TRY(std::move(TakeStock({&entry, 1}).front()));
-  if (stock.lacking.empty()) TRY(Pin({&stock, 1}));
-  return stock.lacking;
+  const Proofs::Freshness to_acknowledge{.begun_since = FirstHeardOf(entry.id)};
+  const bool is_settled = entry.stage == RunStage::kSettled;
+  const Stock stock = TRY(
+      std::move(TakeStock({&entry, 1}, is_settled ? to_acknowledge : Proofs::Freshness{.is_recent = false}).front()));
+  if (!stock.lacking.empty()) return stock.lacking;
+  if (entry.stage == RunStage::kOpen) {
+    for (const FileRef& file : stock.files) proofs_.Prepare(file, to_acknowledge);
+  }
+  TRY(Pin({&stock, 1}));
+  return {};
 }
 
 Result<Verdict> Holdings::Review(const StoredEntry& current) {
@@ -209,6 +208,9 @@ Result<> Holdings::Collect(Time busy_since, Time now) {
 }
 
 std::unexpected<Error> Holdings::Refusal(const Error& error) {
+  // That is like being down, and may end at any moment.
+  if (!vault_.state())
+    return Fail(ErrorKind::kUnavailable, "{}'s vault has failed: {}", ToString(self_), error.message);
   // What has been half uploaded will never be whole, and may be what fills the disk.
   const std::lock_guard lock(mutex_);
   expected_.clear();

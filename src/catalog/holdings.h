@@ -5,8 +5,8 @@
 #include <map>
 #include <mutex>
 #include <set>
-#include <unordered_set>
 
+#include "catalog/proofs.h"
 #include "catalog/upkeep.h"
 #include "vault/vault.h"
 
@@ -21,11 +21,12 @@ class Holdings {
 
   Holdings(NodeId self, Vault& vault) : self_(self), vault_(vault) {}
 
-  // Those of `files` that cannot be proved to be here. The first time that this process is asked about a file, it reads
-  // all of it, since the disk may be an old or a damaged one.
-  Result<std::vector<FileRef>> Lacking(const std::vector<FileRef>& files);
+  // Those of `files` that cannot be proved to be here. By default, any reading of this process's will do.
+  Result<std::vector<FileRef>> Lacking(const std::vector<FileRef>& files,
+                                       const Proofs::Freshness& freshness = {.is_recent = false});
   // Reads all of the file again. What is damaged is forgotten.
-  bool Scrub(const FileRef& file);
+  bool Scrub(const FileRef& file) { return vault_.ReadBack(file).value_or(nullptr) != nullptr; }
+  Proofs& proofs() { return proofs_; }
   Result<> Put(const std::vector<Bytes>& blobs);
 
   // The files that an entry gives this node. While it lacks the record, that is all that it knows of the results.
@@ -35,11 +36,12 @@ class Holdings {
     std::vector<FileRef> lacking;  // Those of them that cannot be proved to be here, pinned or not.
   };
   // One for each entry.
-  std::vector<Result<Stock>> TakeStock(std::span<const RunEntry> entries);
+  std::vector<Result<Stock>> TakeStock(std::span<const RunEntry> entries, const Proofs::Freshness& freshness = {});
   // Syncs and pins shares that lack nothing, all or none. Pins are only ever added, since an earlier Proposal may be
   // counting on them.
   Result<> Pin(std::span<const Stock> stocks);
-  // See KeepRun.
+  // See KeepRun. A settled entry is what acknowledges a run, so for that every file is proved by a recent reading,
+  // begun since this node first heard of the run. For an earlier entry those readings are only started.
   Result<std::vector<FileRef>> Keep(const RunEntry& entry);
   // Lets go of what Judge says to, and returns what it said; but kLeave for a kTrim that found nothing to unpin.
   Result<Verdict> Review(const StoredEntry& current);
@@ -65,7 +67,7 @@ class Holdings {
     Time until;
   };
 
-  bool Proves(const FileRef& file);
+  Time FirstHeardOf(RunId run);
   Result<std::vector<FileRef>> ShareOf(const RunEntry& entry);
   // Adds whatever this node still has of the run's trail.
   std::vector<FileRef> WithTrail(std::vector<FileRef> files, const RunEntry& entry);
@@ -77,10 +79,11 @@ class Holdings {
 
   const NodeId self_;
   Vault& vault_;
+  Proofs proofs_{vault_};
   std::array<std::mutex, 16> run_mutexes_;  // Held from reading a manifest to replacing it.
 
   std::mutex mutex_;
-  std::unordered_set<Hash> proven_;  // Roots of files.
+  std::map<RunId, Time> first_heard_;
   std::map<Hash, Expected> expected_;
 };
 

@@ -1,5 +1,9 @@
 #include "catalog/log_stream.h"
 
+#include <algorithm>
+
+#include "base/checksum.h"
+
 namespace tine {
 namespace {
 
@@ -8,25 +12,73 @@ using namespace std::chrono_literals;
 // How long a silent replica is waited for.
 constexpr auto kPatience = 60s;
 
-// Moves the stream's appends into `appends`, up to the first that is cut or damaged. True if there is none such.
-bool Parse(ByteView stream, std::vector<LogAppend>& appends) {
-  Decoder decoder(stream);
-  Hash checksum;
-  Bytes encoded;
-  while (!decoder.done()) {
-    if (!decoder.Get(checksum) || !decoder.Get(encoded) || HashBytes(encoded) != checksum) return false;
-    Result<LogAppend> append = Decode<LogAppend>(encoded, "log append");
-    if (!append) return false;
+// A frame is a size, the append, and a Checksum after each. The size has its own, or else a wrong one would pass for a
+// write that was cut short.
+constexpr std::size_t kHeaderBytes = sizeof(std::uint64_t) + sizeof(Checksum);
+
+bool EndsWithItsChecksum(ByteView bytes) {
+  return Checksum::Of(bytes.first(bytes.size() - sizeof(Checksum))) == Checksum::Read(bytes.last(sizeof(Checksum)));
+}
+
+// Removes the first frame from `stream`, and gives its append, unless it is cut or damaged.
+std::optional<ByteView> TakeFrame(ByteView& stream) {
+  const std::optional<std::uint64_t> size = FirstFrameBytes(stream);
+  if (!size || *size > stream.size()) return std::nullopt;
+  const ByteView body = stream.subspan(kHeaderBytes, *size - kHeaderBytes);
+  if (!EndsWithItsChecksum(body)) return std::nullopt;
+  stream = stream.subspan(*size);
+  return body.first(body.size() - sizeof(Checksum));
+}
+
+// Whether a crash could have left this, which starts with a bad frame: the frame's end is missing, or is zeros as is
+// all that follows.
+bool IsCutShort(ByteView rest) {
+  const std::uint64_t end = FirstFrameBytes(rest).value_or(kHeaderBytes);
+  if (rest.size() < end) return true;
+  return std::ranges::all_of(rest.subspan(end - sizeof(Checksum)), [](std::uint8_t byte) { return byte == 0; });
+}
+
+enum class Ending : std::uint8_t { kClean, kCutShort, kDamaged };
+
+// Moves the stream's appends into `appends`, up to the first that is cut or damaged.
+Ending Parse(ByteView stream, std::vector<LogAppend>& appends) {
+  while (!stream.empty()) {
+    const std::optional<ByteView> encoded = TakeFrame(stream);
+    if (!encoded) return IsCutShort(stream) ? Ending::kCutShort : Ending::kDamaged;
+    Result<LogAppend> append = Decode<LogAppend>(*encoded, "log append");
+    if (!append) return Ending::kDamaged;
     appends.push_back(*std::move(append));
   }
-  return true;
+  return Ending::kClean;
 }
 
 }  // namespace
 
 Bytes FrameOf(const LogAppend& append) {
   const Bytes encoded = Encode(append);
-  return Encode(HashBytes(encoded), encoded);
+  const std::uint64_t size = encoded.size();
+  Bytes frame;
+  frame.reserve(kHeaderBytes + size + sizeof(Checksum));
+  for (const ByteView part : {BytesOf(size), ByteView(encoded)}) {
+    Append(frame, part);
+    Append(frame, BytesOf(Checksum::Of(part)));
+  }
+  return frame;
+}
+
+std::optional<std::uint64_t> FirstFrameBytes(ByteView stream) {
+  if (stream.size() < kHeaderBytes || !EndsWithItsChecksum(stream.first(kHeaderBytes))) return std::nullopt;
+  std::uint64_t size = 0;
+  std::memcpy(&size, stream.data(), sizeof size);
+  if (size > INT64_MAX) return std::nullopt;
+  return kHeaderBytes + size + sizeof(Checksum);
+}
+
+std::size_t IntactBytes(ByteView stream) {
+  ByteView rest = stream;
+  while (TakeFrame(rest)) {
+  }
+  return stream.size() - rest.size();
 }
 
 Result<std::vector<LogAppend>> AdoptLog(std::size_t replica_count, std::span<const SealedCopy> copies,
@@ -36,16 +88,18 @@ Result<std::vector<LogAppend>> AdoptLog(std::size_t replica_count, std::span<con
   bool certain = false;
   for (const SealedCopy& copy : copies) {
     if (!copy.stream) continue;
-    present = true;
     std::vector<LogAppend> appends;
-    if (Parse(*copy.stream, appends) && copy.unbroken) certain = true;
+    const Ending ending = Parse(*copy.stream, appends);
+    present |= ending != Ending::kDamaged;
+    certain |= ending == Ending::kClean && copy.unbroken;
     if (appends.size() > longest.size()) longest = std::move(appends);
   }
   // A restarted replica may have come back with an old disk, and so may two. It takes all the others to vouch for it.
   const bool heard_all = copies.size() == replica_count;
   if (certain || (heard_all && present)) return longest;
   if (heard_all || waited >= kPatience) {
-    return Fail(ErrorKind::kAbort, "the nodes that held the run's input log were lost; run the job again");
+    return Fail(ErrorKind::kAbort,
+                "the nodes that held the run's input log were lost, or their copies damaged; run the job again");
   }
   return Fail(ErrorKind::kUnavailable, "waiting for the nodes that hold the run's input log");
 }

@@ -22,6 +22,11 @@ struct LogAppend {
 // The bytes that stand for `append` in the stream.
 Bytes FrameOf(const LogAppend& append);
 
+// How long the frame is with which `stream` starts; nothing if its header is cut or damaged.
+std::optional<std::uint64_t> FirstFrameBytes(ByteView stream);
+// How many bytes at the start of `stream` are whole frames, and undamaged.
+std::size_t IntactBytes(ByteView stream);
+
 // What a replica had when it was sealed.
 struct SealedCopy {
   std::optional<Bytes> stream;  // Nothing if it has no trace of the log.
@@ -30,7 +35,8 @@ struct SealedCopy {
 
 // Chooses the log that a new lead goes on from, given the answers of those of its `replica_count` replicas that could
 // be sealed. An append was safe only once every replica had it, so one sound copy is enough; the question is which
-// copies are sound. kUnavailable: ask again. kAbort: the log is lost.
+// copies are sound. One that is damaged, rather than cut short by a crash, counts as lost. kUnavailable: ask again.
+// kAbort: the log is lost.
 Result<std::vector<LogAppend>> AdoptLog(std::size_t replica_count, std::span<const SealedCopy> copies,
                                         std::chrono::nanoseconds waited);
 

@@ -84,6 +84,51 @@ TEST(InputLog, ADamagedCopyIsNotBelievedAlone) {
   EXPECT_FALSE(AdoptLog(3, copies, 0s));
 }
 
+TEST(InputLog, NoWrongByteLooksLikeTheEndOfTheLog) {
+  const Bytes stream = StreamOf(3);
+  for (std::size_t offset = 0; offset < stream.size(); ++offset) {
+    for (const std::uint8_t mask : {0x01, 0x40, 0xff}) {
+      std::vector<SealedCopy> copies = {{stream}, {}, {}};
+      (*copies[0].stream)[offset] ^= mask;
+      ASSERT_FALSE(AdoptLog(3, copies, 0s)) << offset;
+      copies[1].stream = stream;
+      ASSERT_THAT(*AdoptLog(3, copies, 0s), SizeIs(3));
+    }
+  }
+}
+
+TEST(InputLog, AWriteThatACrashCutShortIsTheEndOfTheLog) {
+  const Bytes stream = StreamOf(3);
+  for (std::size_t size = StreamOf(2).size(); size < stream.size(); ++size) {
+    const std::vector<SealedCopy> copies = {{Bytes(stream.begin(), stream.begin() + size)}, {}, {}};
+    ASSERT_THAT(*AdoptLog(3, copies, 0s), SizeIs(2));
+  }
+  std::vector<SealedCopy> copies = {{stream}, {}, {}};
+  copies[0].stream->resize(stream.size() + 100);
+  EXPECT_THAT(*AdoptLog(3, copies, 0s), SizeIs(3));
+}
+
+TEST(InputLog, AReplicaFindsDamageToAnOpenLogAndTakesNoMore) {
+  const Bytes stream = StreamOf(1);
+  for (std::size_t offset = 0; offset < stream.size(); ++offset) {
+    MemoryDisk disk;
+    LogReplica replica(disk);
+    ASSERT_TRUE(replica.Extend({}, 0, stream));
+    ASSERT_EQ(replica.Scrub({}, 0), stream.size());
+    disk.logs[{}][offset] ^= 1;
+    ASSERT_FALSE(replica.Scrub({}, 0));
+    ASSERT_FALSE(replica.Extend({}, stream.size(), stream));
+  }
+}
+
+TEST(InputLog, ACopyThatShrankUnderItsReplicaCountsAsLost) {
+  MemoryDisk disk;
+  LogReplica replica(disk);
+  ASSERT_TRUE(replica.Extend({}, 0, StreamOf(3)));
+  disk.logs[{}] = StreamOf(2);
+  EXPECT_FALSE(replica.Seal({}, 0)->bytes);
+}
+
 // Five nodes and any number of leads, none of which ever learns that it has been fenced. Messages are lost or late,
 // and nodes restart, two of them with old disks. What any lead has called safe must be in the log of every later one.
 class LogSimulation {

@@ -128,6 +128,12 @@ struct ReviewRun {
   TINE_FIELDS(run)
 };
 
+// To a steward: a hint that one of its runs needs repair, although no node has come or gone.
+struct RepairSoon {
+  using Reply = Done;
+  TINE_FIELDS()
+};
+
 // ---- To a replica of an input log. See LogReplica.
 
 struct ExtendLog {
@@ -239,9 +245,10 @@ struct WatchRun {
   TINE_FIELDS(run, stdout_offset, stderr_offset, attendant, answers, pondering)
 };
 
-using PeerRequest = std::variant<Ping, ShowConfig, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun,
-                                 ReviewRun, ExtendLog, SealLog, TellLead, ReadChain, AppendChain, SampleWorld, ShowRun,
-                                 WatchRun, MendRuns, CountLeads, DoubtLead, ShowLoad, ObserveRun, ReadClock>;
+using PeerRequest =
+    std::variant<Ping, ShowConfig, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun, ExtendLog,
+                 SealLog, TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun, MendRuns, CountLeads,
+                 DoubtLead, ShowLoad, ObserveRun, RepairSoon, ReadClock>;
 
 // ---- From a client, to any node.
 
@@ -373,7 +380,15 @@ struct CountDuties {
   TINE_FIELDS(nodes)
 };
 
-using UserRequest = std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes,
-                                 ReadConfig, WriteConfig, RecoverEtcd, CountDuties, ListBin, RestoreRun, PurgeRuns>;
+// How many runs are short of copies. Those on `absent` nodes do not count, even if their leases have not run out.
+struct CountShortRuns {
+  using Reply = std::uint64_t;
+  std::vector<NodeId> absent;
+  TINE_FIELDS(absent)
+};
+
+using UserRequest =
+    std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes, ReadConfig,
+                 WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun, PurgeRuns>;
 
 }  // namespace tine

@@ -27,6 +27,9 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
+// In place of a holder's incarnation, once it has found its copy damaged. No node ever has it.
+inline constexpr etcd::Incarnation kUnproven{};
+
 std::vector<NodeId> NodesOf(std::span<const Member> members);
 
 // The cluster as one node sees it, which may be out of date.

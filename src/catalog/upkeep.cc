@@ -26,6 +26,12 @@ Copies CopiesOf(const Part& part, const ClusterView& view) {
   return copies;
 }
 
+bool IsShortOfCopies(const RunEntry& entry, const ClusterView& view) {
+  if (entry.Holders().empty()) return false;  // All of it has been given up.
+  return std::ranges::any_of(entry.parts,
+                             [&](const Part& part) { return CopiesOf(part, view).proven < view.copies(); });
+}
+
 std::vector<unsigned> StewardedShards(const ClusterView& view, NodeId self) {
   const std::vector<NodeId> live = FitForDuty(view);
   std::vector<unsigned> shards;

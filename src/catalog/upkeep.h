@@ -36,6 +36,8 @@ struct Copies {
   auto operator<=>(const Copies&) const = default;
 };
 Copies CopiesOf(const Part& part, const ClusterView& view);
+// Whether some part has fewer proven copies on live nodes than it should, whether or not repair can help.
+bool IsShortOfCopies(const RunEntry& entry, const ClusterView& view);
 
 // For a run that cannot be repaired, because one of its files is lost. If it ended with no answer, this drops its
 // program and inputs, or else the holders of its results, so that the rest can be repaired or freed. False if the entry

@@ -14,6 +14,7 @@ namespace tine {
 namespace {
 
 constexpr std::uint16_t kDefaultPort = 7420;
+constexpr std::chrono::seconds kCountingTime{3};
 
 // The flags of all the commands.
 struct Flags {
@@ -111,7 +112,25 @@ std::string_view Name(NodeReport::State state) {
   return state == NodeReport::State::kUp ? "up" : state == NodeReport::State::kDown ? "down" : "unresponsive";
 }
 
-void PrintJson(const ClusterFolder& folder, const ClusterConfig& cluster, const std::vector<NodeReport>& reports) {
+// Nothing if no node can tell in time.
+std::optional<std::uint64_t> AskForShortRuns(const ClientConfig& client, const std::vector<NodeReport>& reports) {
+  CountShortRuns request;
+  std::optional<NodeId> asked;
+  for (const NodeReport& report : reports) {
+    if (report.state != NodeReport::State::kUp || report.status.health == "failed") request.absent.push_back(report.id);
+    if (!asked && report.status.ready && report.status.health == "ok") asked = report.id;
+  }
+  if (!asked) return std::nullopt;
+  const Deadline deadline = After(kCountingTime);
+  const Result<std::uint64_t> count = [&]() -> Result<std::uint64_t> {
+    auto connection = TRY(ClientConnection::Open(*asked, client.cluster.address(*asked), client.credentials, deadline));
+    return DecodeReply<std::uint64_t>(TRY(connection.Call(EncodeRequest(UserRequest(request)), deadline)));
+  }();
+  return count ? std::optional(*count) : std::nullopt;
+}
+
+void PrintJson(const ClusterFolder& folder, const ClusterConfig& cluster, const std::vector<NodeReport>& reports,
+               std::optional<std::uint64_t> short_runs) {
   Json nodes = Json::array();
   for (const NodeReport& report : reports) {
     const Result<std::filesystem::path> data_dir = DataDirIn(folder.node_file(report.id));
@@ -134,7 +153,9 @@ void PrintJson(const ClusterFolder& folder, const ClusterConfig& cluster, const 
                      {"peak_memory_bytes", report.status.peak_memory_bytes},
                      {"etcd", cluster.EtcdPosition(report.id).has_value()}});
   }
-  std::cout << Dump({{"nodes", nodes}, {"site_etcd", cluster.site_etcd ? SiteEtcdJson(*cluster.site_etcd) : Json()}});
+  std::cout << Dump({{"nodes", nodes},
+                     {"runs_short_of_copies", short_runs ? Json(*short_runs) : Json()},
+                     {"site_etcd", cluster.site_etcd ? SiteEtcdJson(*cluster.site_etcd) : Json()}});
 }
 
 void PrintTable(const ClusterConfig& cluster, const std::vector<NodeReport>& reports) {
@@ -170,7 +191,13 @@ Result<> Status(const Flags& flags) {
   if (rejected != reports.end() && std::ranges::count(reports, NodeReport::State::kUp, &NodeReport::state) == 0) {
     return std::unexpected(*rejected->problem);
   }
-  flags.json ? PrintJson(folder, client.cluster, reports) : PrintTable(client.cluster, reports);
+  const std::optional<std::uint64_t> short_runs = AskForShortRuns(client, reports);
+  if (flags.json) {
+    PrintJson(folder, client.cluster, reports, short_runs);
+    return {};
+  }
+  PrintTable(client.cluster, reports);
+  std::cout << fmt::format("runs short of copies: {}\n", short_runs ? std::to_string(*short_runs) : "unknown");
   return {};
 }
 

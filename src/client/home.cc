@@ -39,7 +39,13 @@ Home::~Home() {
   // Letting go first means that of two processes that leave together, the second finds itself alone.
   flock(in_use_.get(), LOCK_UN);
   const std::filesystem::path note = folder_ / kGarbageNote;
-  if (access(note.c_str(), F_OK) != 0 || flock(in_use_.get(), LOCK_EX | LOCK_NB) != 0) return;
+  const bool has_failed = !vault_->state();
+  if ((!has_failed && access(note.c_str(), F_OK) != 0) || flock(in_use_.get(), LOCK_EX | LOCK_NB) != 0) return;
+  // The command has said what is wrong. The next one finds all that could be salvaged.
+  if (has_failed) {
+    std::ignore = vault_->Recover({});
+    return;
+  }
   std::error_code error;
   for (std::filesystem::directory_iterator entry(scratch_folder(), error); entry != end(entry);
        entry.increment(error)) {

@@ -22,6 +22,7 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t kMebibyte = 1 << 20;
 constexpr std::uint64_t kMinDefaultMemoryBytes = 128 * kMebibyte;
 constexpr std::uint64_t kMaxMemoryMebibytes = 1 << 26;
+constexpr std::uint64_t kMaxScrubMebibytes = 1 << 20;
 constexpr std::chrono::seconds kLongestLease{3600};
 
 // Reads addresses, no two of which may be the same.
@@ -92,8 +93,12 @@ std::string SiteEtcdToml(const etcd::SiteEtcd& site) {
   return (std::ostringstream() << "\n[site_etcd]\n" << table << "\n").str();
 }
 
-// The highest generation wins, all over the cluster. So one wrong digit could let an old file undo every change since.
-std::string CheckOf(std::uint64_t generation) { return HashValues("generation", generation).Hex().substr(0, 8); }
+// The highest generation wins, all over the cluster. So one wrong digit could let an old file undo every change since,
+// or pass on a setting that nobody made.
+std::string ChecksumOf(ClusterConfig config) {
+  config.site_etcd.reset();  // That is each host's own, to edit.
+  return HashValues("cluster.toml", config).Hex().substr(0, 16);
+}
 
 Result<fs::path> DataDir(const TomlFile& file) { return file.Path("data_dir", "data"); }
 
@@ -109,15 +114,10 @@ std::string TextWithResources(toml::table table, const NodeResources& resources)
 
 Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
   const TomlFile file = TRY(TomlFile::Parse(path));
-  TRY(file.CheckKeys(file.root(),
-                     {"nodes", "etcd", "site_etcd", "lease_seconds", "generation", "generation_check", "draining",
-                      "removed", "keep_ok_seconds", "keep_not_ok_seconds", "keep_bin_seconds"}));
+  TRY(file.CheckKeys(file.root(), {"nodes", "etcd", "site_etcd", "lease_seconds", "generation", "checksum", "draining",
+                                   "removed", "keep_ok_seconds", "keep_not_ok_seconds", "keep_bin_seconds"}));
   ClusterConfig config;
   config.generation = TRY(file.Count("generation", INT64_MAX)).value_or(0);
-  if (const toml::node* check = file.root().get("generation_check");
-      check && check->value<std::string>() != CheckOf(config.generation)) {
-    return file.Complain(check->source(), "'generation' is damaged; copy the file again from the cluster's folder");
-  }
   config.lease = TRY(Seconds(file, "lease_seconds", kLongestLease, config.lease));
   config.retention = {TRY(Seconds(file, "keep_ok_seconds", Retention::kLongest)),
                       TRY(Seconds(file, "keep_not_ok_seconds", Retention::kLongest))};
@@ -148,6 +148,11 @@ Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
     HostPort peer = TRY(addresses.Read(*TRY(file.Require(*member, "peer"))));
     config.etcd.push_back({node, std::move(client), std::move(peer)});
   }
+  if (const toml::node* sum = file.root().get("checksum"); sum && sum->value<std::string>() != ChecksumOf(config)) {
+    return file.Complain(sum->source(),
+                         "'generation' is damaged, or another value is, or has been edited; copy the file again from "
+                         "the cluster's folder");
+  }
   return config;
 }
 
@@ -167,7 +172,7 @@ std::string ClusterConfig::ToToml() const {
   add_count("keep_not_ok_seconds", retention.not_ok.count());
   if (retention.bin != Retention().bin) text += fmt::format("keep_bin_seconds = {}\n", retention.bin.count());
   add_count("generation", generation);
-  if (generation != 0) text += fmt::format("generation_check = \"{}\"\n", CheckOf(generation));
+  if (generation != 0) text += fmt::format("checksum = \"{}\"\n", ChecksumOf(*this));
   if (site_etcd) text += SiteEtcdToml(*site_etcd);
   for (const auto& [node, client, peer] : etcd) {
     text += fmt::format("\n[[etcd]]\nnode = \"{}\"\nclient = \"{}\"\npeer = \"{}\"\n", ToString(node),
@@ -227,7 +232,8 @@ bool ClusterConfig::Valid() const {
 Result<NodeConfig> NodeConfig::Load(const fs::path& path) {
   const TomlFile file = TRY(TomlFile::Parse(path));
   const toml::table& root = file.root();
-  TRY(file.CheckKeys(root, {"id", "listen", "data_dir", "slots", "memory_mib", "credentials", "cluster"}));
+  TRY(file.CheckKeys(
+      root, {"id", "listen", "data_dir", "slots", "memory_mib", "scrub_mib_per_second", "credentials", "cluster"}));
   const toml::node& listen = *TRY(file.Require(root, "listen"));
 
   NodeConfig config;
@@ -244,6 +250,9 @@ Result<NodeConfig> NodeConfig::Load(const fs::path& path) {
   if (!resources) return file.Complain(root.source(), resources.error().message);
   config.slots = *resources->slots;
   config.memory_bytes = *resources->memory_bytes;
+  if (const auto mib = TRY(file.Count("scrub_mib_per_second", kMaxScrubMebibytes))) {
+    config.scrub_bytes_per_second = *mib * kMebibyte;
+  }
   config.cluster = TRY(ClusterConfig::Load(TRY(file.Path("cluster", kClusterFile))));
   const Result<ClusterConfig> saved = ClusterConfig::Load(config.data_dir / kClusterFile);
   if (saved && saved->generation > config.cluster.generation) config.cluster.Adopt(*saved);

@@ -63,6 +63,21 @@ TEST_F(ConfigTest, AWrongDigitCannotMakeAnOldFileTheLatest) {
   EXPECT_THAT(ErrorAfter(kClusterFile, "generation = 1", "generation = 9"), HasSubstr("'generation' is damaged"));
 }
 
+TEST_F(ConfigTest, AFileWithAWrongByteNeverOutranksEtcd) {
+  ClusterConfig later = Plan();
+  later.inactive = {{NodeId{0}, NodeState::kDraining}};
+  later.retention.ok = std::chrono::days(7);
+  later.generation = 4;
+  const std::filesystem::path file = folder_.path() / "flipped.toml";
+  for (std::size_t bit = 0; bit < 8 * later.ToToml().size(); ++bit) {
+    std::string text = later.ToToml();
+    text[bit / 8] = static_cast<char>(text[bit / 8] ^ (1 << bit % 8));
+    Must(WriteSmallFile(file, text));
+    const Result<ClusterConfig> loaded = ClusterConfig::Load(file);
+    ASSERT_TRUE(!loaded || *loaded == later) << text;
+  }
+}
+
 TEST_F(ConfigTest, UpdatingANodeKeepsWhatIsNotGiven) {
   Must(UpdateNodeFile(folder_.node_file(NodeId{0}), {.slots = 9}));
   const NodeConfig config = Must(NodeConfig::Load(folder_.node_file(NodeId{0})));

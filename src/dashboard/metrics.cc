@@ -26,6 +26,20 @@ HttpResponse Metrics(const NodeStatus& status, const NodeLoad& load) {
   add("runs_in_bin", load.runs_in_bin, "Runs in the node's care that are in the bin, as of the last minute.");
   add("bin_bytes", load.bytes_in_bin, "The size of one copy of each, though they may share files with other runs.");
   add("unreadable_entries_total", load.unreadable_entries, "Times that it could not read a run's entry in etcd.");
+  const VaultLoad& vault = load.vault;
+  add("runs_short_of_copies", vault.runs_short_of_copies ? std::to_string(*vault.runs_short_of_copies) : "NaN",
+      "Runs in the node's care that lack a proven copy on a live node. NaN while etcd does not answer.");
+  add("vault_failed", int{vault.failed}, "1 while the node's vault has failed, so that none of its copies counts.");
+  add("vault_failures_total", vault.failures, "How often it has failed.");
+  add("scrubbed_bytes_total", vault.scrubbed_bytes, "Read from the disk by the scrubber.");
+  add("scrub_passes_total", vault.scrub_passes, "Passes over the whole vault that have ended.");
+  add("scrub_errors_total", vault.scrub_errors, "Errors that have interrupted a pass.");
+  add("scrub_age_seconds", std::chrono::duration<double>(vault.scrub_age).count(),
+      "Since the last full pass ended, or else since the first began.");
+  add("proved_bytes_total", vault.proved_bytes, "Read back from the disk to acknowledge or repair runs.");
+  add("damaged_blobs_total", vault.damaged_blobs, "Stored blobs that have been found damaged or missing.");
+  add("damaged_copies", vault.damaged_copies, "Runs whose copies here are damaged, and not yet mended.");
+  add("mended_copies_total", vault.mended_copies, "Those that have been mended.");
   add("memory_budget_bytes", load.memory_budget_bytes, "The node's --memory.");
   add("peak_memory_bytes", status.peak_memory_bytes, "The most of that which it has used.");
   add("resident_bytes", load.resident_bytes, "Resident memory of the node's own process.");

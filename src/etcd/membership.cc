@@ -80,7 +80,29 @@ LiveNodes Membership::live() const {
 
 std::optional<Registration> Membership::registration() const {
   const std::lock_guard lock(mutex_);
-  return registration_;
+  return registration_is_outdated_ ? std::nullopt : registration_;
+}
+
+void Membership::Suspend() {
+  const std::lock_guard lock(mutex_);
+  suspended_ = registration_is_outdated_ = true;
+}
+
+void Membership::Resume() {
+  const std::lock_guard lock(mutex_);
+  suspended_ = false;
+}
+
+bool Membership::EndOutdatedRegistration() {
+  std::unique_lock lock(mutex_);
+  const bool suspended = suspended_;
+  if (!std::exchange(registration_is_outdated_, false)) return suspended;
+  const std::optional<Registration> outdated = std::exchange(registration_, std::nullopt);
+  lock.unlock();
+  // If this fails, its lease runs out, or the next registration replaces it.
+  const std::string key = RegistrationKey(options_.self);
+  if (outdated) std::ignore = store_.Commit({{{key, std::to_underlying(outdated->incarnation)}}, {Delete{key}}});
+  return suspended;
 }
 
 void Membership::StayRegistered(const std::stop_token& stop) {
@@ -88,7 +110,7 @@ void Membership::StayRegistered(const std::stop_token& stop) {
   Deadline next_check = After(2 * options_.lease);  // Seldom, since a slow read holds up the next renewal.
   for (Deadline next; PauseUntil(next, stop);) {
     const Deadline began = std::chrono::steady_clock::now();
-    const Result<> fine = RegisterOrRenew();
+    const Result<> fine = EndOutdatedRegistration() ? Fail(ErrorKind::kCancelled, "suspended") : RegisterOrRenew();
     if (const std::optional<Registration> current = registration(); fine && current && Passed(next_check)) {
       next_check = After(2 * options_.lease);
       if (IsRegistrationDamaged(*current)) {

@@ -61,6 +61,10 @@ class Membership {
   // Once it returns no handler is running or will run.
   void Stop();
 
+  // Ends the node's registration without waiting for its lease. After Resume, it registers as a new incarnation.
+  void Suspend();
+  void Resume();
+
   LiveNodes live() const;  // Empty until etcd has answered.
   std::optional<Registration> registration() const;
 
@@ -68,6 +72,8 @@ class Membership {
   void StayRegistered(const std::stop_token& stop);
   Result<> RegisterOrRenew();
   bool IsRegistrationDamaged(const Registration& current);
+  // Whether it is suspended.
+  bool EndOutdatedRegistration();
   void OnRoster(const Changes& changes);
   void NoteHealthReports(const Changes& changes);
 
@@ -84,6 +90,8 @@ class Membership {
   mutable std::mutex mutex_;
   LiveNodes live_;
   std::optional<Registration> registration_;
+  bool suspended_ = false;
+  bool registration_is_outdated_ = false;
 
   std::unique_ptr<RosterPublisher> publisher_;
   std::unique_ptr<Watch> roster_watch_;

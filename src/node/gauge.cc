@@ -29,7 +29,19 @@ NodeLoad Gauge::Read() const {
   const auto count = [&](health::Standing standing) -> std::uint64_t {
     return std::ranges::count(verdicts, standing, [](const auto& entry) { return entry.second.standing; });
   };
+  const VaultLoad vault{.failed = !catalog.vault.state(),
+                        .failures = disk_watcher.failures(),
+                        .scrubbed_bytes = scrubber.bytes(),
+                        .scrub_passes = scrubber.passes(),
+                        .scrub_errors = scrubber.errors(),
+                        .scrub_age = scrubber.pass_age(),
+                        .proved_bytes = catalog.holdings.proofs().bytes_read(),
+                        .damaged_blobs = catalog.vault.damaged_blobs(),
+                        .damaged_copies = mender.damaged_copies(),
+                        .mended_copies = mender.mended_copies(),
+                        .runs_short_of_copies = repairer.short_runs()};
   return {.host = HostName(),
+          .vault = vault,
           .work = engine.workload(),
           .runs_led = led,
           .runs_queued = queued,

@@ -1,7 +1,10 @@
 #pragma once
 
+#include "node/copy_mender.h"
+#include "node/disk_watcher.h"
 #include "node/leads.h"
 #include "node/repairer.h"
+#include "node/scrubber.h"
 
 namespace tine {
 
@@ -11,6 +14,9 @@ struct Gauge {
   Engine& engine;
   const Leads& leads;
   const Repairer& repairer;
+  const DiskWatcher& disk_watcher;
+  const Scrubber& scrubber;
+  const CopyMender& mender;
   std::uint64_t memory_budget_bytes;
 
   NodeLoad Read() const;

@@ -6,7 +6,10 @@
 #include <cinttypes>
 
 #include "base/fd.h"
+#include "base/small_file.h"
 #include "run/run_id.h"
+#include "vault/disk_alarm.h"
+#include "vault/uncached_file.h"
 
 namespace tine {
 namespace {
@@ -15,7 +18,7 @@ namespace fs = std::filesystem;
 
 // The last digit is the format's version.
 std::string FileName(const LogName& name) {
-  return fmt::format("{}-{}-{}.log1", ToString(name.run), std::to_underlying(name.generation.epoch),
+  return fmt::format("{}-{}-{}.log2", ToString(name.run), std::to_underlying(name.generation.epoch),
                      name.generation.number);
 }
 
@@ -28,17 +31,19 @@ std::optional<LogName> ParseFileName(const std::string& text) {
   return FileName(name) == text ? std::optional(name) : std::nullopt;
 }
 
-}  // namespace
-
-Result<> LogFolder::Write(const LogName& name, std::uint64_t offset, ByteView bytes) {
-  const fs::path path = folder_ / FileName(name);
+Result<> WriteAndSync(const fs::path& path, std::uint64_t offset, ByteView bytes) {
   const Fd file = TRY(Fd::Open(path, O_WRONLY | (offset == 0 ? O_CREAT | O_EXCL : 0)));
   TRY(file.WriteAt(offset, bytes));
   if (fdatasync(file.get()) != 0) return FailWithErrno(path.native());
-  if (offset == 0 && fsync(TRY(Fd::Open(folder_, O_RDONLY | O_DIRECTORY)).get()) != 0) {
-    return FailWithErrno(folder_.native());
-  }
-  return {};
+  return offset == 0 ? SyncFolder(path.parent_path()) : Result<>();
+}
+
+}  // namespace
+
+Result<> LogFolder::Write(const LogName& name, std::uint64_t offset, ByteView bytes) {
+  Result<> written = WriteAndSync(folder_ / FileName(name), offset, bytes);
+  if (!written && !IsDiskFault(errno)) written.error().kind = ErrorKind::kAbort;
+  return written;
 }
 
 Result<Bytes> LogFolder::Read(const LogName& name, std::uint64_t offset, std::size_t size) {
@@ -49,9 +54,9 @@ Result<Bytes> LogFolder::Read(const LogName& name, std::uint64_t offset, std::si
     const bool absent = error == std::errc::no_such_file_or_directory;
     return Fail(absent ? ErrorKind::kNotFound : ErrorKind::kUnavailable, "{}: {}", path.native(), error.message());
   }
-  Bytes bytes(std::min(size, file_size - std::min(offset, file_size)));
-  TRY(TRY(Fd::Open(path, O_RDONLY)).ReadAt(offset, bytes));
-  return bytes;
+  Bytes buffer;
+  const UncachedFile file = TRY(UncachedFile::Open(path));
+  return ToBytes(TRY(file.Read(offset, std::min(size, file_size - std::min(offset, file_size)), buffer)));
 }
 
 void LogFolder::Remove(const LogName& name) {

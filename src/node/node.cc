@@ -29,9 +29,14 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, Web web) {
                                 health::DiskProbe::ProcessTraffic, std::bind_front(&NodeNetwork::Avoid, network.get()),
                                 std::bind_front(&NodeNetwork::RecoverEtcd, network.get())}));
   network->transport().ServeClients(std::bind_front(&Roles::Serve, roles.get()));
-  network->transport().ServeProbes([&network = *network, &health = roles->health()] {
+  network->transport().ServeProbes([&network = *network, &roles = *roles] {
     NodeStatus status = network.Status();
-    const health::Verdict verdict = health.own_verdict();
+    health::Verdict verdict = roles.health().own_verdict();
+    if (const Result<> sound = roles.vault().state(); !sound) {
+      status.ready = false;
+      verdict.standing = health::Standing::kFailed;
+      verdict.reason = fmt::format("its vault has failed ({}); check the disk", sound.error().message);
+    }
     status.health = ToString(verdict.standing);
     status.health_reason = verdict.reason;
     return status;

@@ -9,6 +9,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxQueued = 4096;
+constexpr std::uint64_t kMostQuickProofBytes = 64 << 20;
 constexpr std::size_t kMaxQueuedUploads = 16;  // Each holds a few MiB.
 // All that each shard's steward and one deputy may send.
 constexpr std::size_t kMaxQueuedRepairs = 2 * RunTable::kShards * RepairQueue::kMessagesPerHolder;
@@ -16,15 +17,17 @@ constexpr std::size_t kMaxQueuedRepairs = 2 * RunTable::kShards * RepairQueue::k
 }  // namespace
 
 PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector,
-                         const Gauge& gauge, const ConfigRelay& configs)
+                         Repairer& repairer, const Gauge& gauge, const ConfigRelay& configs)
     : catalog_(catalog),
       logs_(logs),
       leads_(leads),
       collector_(collector),
+      repairer_(repairer),
       gauge_(gauge),
       configs_(configs),
       reads_(4, kMaxQueued),
       writes_(8, kMaxQueued),
+      long_proofs_(64, kMaxQueued),  // Most of them wait for a reading that they share.
       uploads_(4, kMaxQueuedUploads),
       log_writes_(1, kMaxQueued),
       repairs_(4, kMaxQueuedRepairs) {}
@@ -43,7 +46,9 @@ void PeerService::Serve(ShowLoad /*request*/, Respond<ShowLoad> respond) {
 }
 
 void PeerService::Serve(OfferFiles request, Respond<OfferFiles> respond) {
-  RespondFrom(writes_, std::move(respond), [this, files = std::move(request.files)] {
+  std::uint64_t bytes = 0;
+  for (const FileRef& file : request.files) bytes += file.size;
+  RespondFrom(PoolToProve(bytes), std::move(respond), [this, files = std::move(request.files)] {
     catalog_.holdings.Expect(files, After(0s));
     return catalog_.holdings.Lacking(files);
   });
@@ -77,7 +82,9 @@ void PeerService::Serve(GetBlobs request, Respond<GetBlobs> respond) {
 }
 
 void PeerService::Serve(KeepRun request, Respond<KeepRun> respond) {
-  RespondFrom(writes_, std::move(respond), [this, entry = std::move(request.entry)] {
+  std::uint64_t bytes = 0;
+  for (const Part& part : request.entry.parts) bytes += part.bytes();
+  RespondFrom(PoolToProve(bytes), std::move(respond), [this, entry = std::move(request.entry)] {
     Result<std::vector<FileRef>> lacking = catalog_.holdings.Keep(entry);
     if (!lacking && lacking.error().kind == ErrorKind::kCancelled) collector_.Hint(entry.id);
     return lacking;
@@ -99,6 +106,11 @@ void PeerService::Serve(RecallRun request, Respond<RecallRun> respond) {
 
 void PeerService::Serve(ReviewRun request, const Respond<ReviewRun>& respond) {
   collector_.Hint(request.run);
+  respond(Done());
+}
+
+void PeerService::Serve(RepairSoon /*request*/, const Respond<RepairSoon>& respond) {
+  repairer_.OnViewChanged();
   respond(Done());
 }
 
@@ -159,6 +171,10 @@ void PeerService::Serve(WatchRun request, Respond<WatchRun> respond) {
   const auto lead = leads_.Find(request.run);
   if (!lead) return respond(std::unexpected(lead.error()));
   (*lead)->Watch(std::move(request), std::move(respond));
+}
+
+WorkerPool& PeerService::PoolToProve(std::uint64_t bytes) {
+  return bytes > kMostQuickProofBytes ? long_proofs_ : writes_;
 }
 
 Result<std::shared_ptr<Computation>> PeerService::ComputationOf(RunId run) const {

@@ -13,8 +13,8 @@ namespace tine {
 // cannot deadlock.
 class PeerService {
  public:
-  PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector, const Gauge& gauge,
-              const ConfigRelay& configs);
+  PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector, Repairer& repairer,
+              const Gauge& gauge, const ConfigRelay& configs);
 
   // A Peers::Handler.
   void Handle(PeerRequest request, Rpc::Reply reply);
@@ -34,6 +34,7 @@ class PeerService {
   void Serve(MendRuns request, Respond<MendRuns> respond);
   void Serve(RecallRun request, Respond<RecallRun> respond);
   void Serve(ReviewRun request, const Respond<ReviewRun>& respond);
+  void Serve(RepairSoon request, const Respond<RepairSoon>& respond);
   void Serve(ExtendLog request, Respond<ExtendLog> respond);
   void Serve(SealLog request, Respond<SealLog> respond);
   void Serve(CountLeads /*request*/, const Respond<CountLeads>& respond) { respond(leads_.RunsPerSlot()); }
@@ -46,12 +47,15 @@ class PeerService {
   void Serve(ObserveRun request, Respond<ObserveRun> respond);
   void Serve(WatchRun request, Respond<WatchRun> respond);
 
+  // For a request that may have to read back this much.
+  WorkerPool& PoolToProve(std::uint64_t bytes);
   Result<std::shared_ptr<Computation>> ComputationOf(RunId run) const;
 
   const Catalog& catalog_;
   SharedLogReplica& logs_;
   Leads& leads_;
   Collector& collector_;
+  Repairer& repairer_;
   const Gauge& gauge_;
   const ConfigRelay& configs_;
   Succession succession_{catalog_, leads_};
@@ -59,6 +63,7 @@ class PeerService {
   // Apart, so that a read or a log's commit never waits behind a large file, nor repair behind new work.
   WorkerPool reads_;
   WorkerPool writes_;
+  WorkerPool long_proofs_;
   WorkerPool uploads_;
   WorkerPool log_writes_;
   WorkerPool repairs_;

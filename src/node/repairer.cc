@@ -27,6 +27,15 @@ void Complain(RunTable& table, const RunRepair& repair) {
   }
 }
 
+// Not those of a shard for which it only stands in, so that the nodes' counts add up to the cluster's.
+std::int64_t CountShort(std::span<const StoredEntry> runs, const ClusterView& view, NodeId self) {
+  const std::vector<unsigned> own = runs.empty() ? std::vector<unsigned>() : StewardedShards(view, self);
+  return std::ranges::count_if(runs, [&](const StoredEntry& run) {
+    return std::ranges::count(own, std::to_underlying(run.entry.id) % RunTable::kShards) > 0 &&
+           IsShortOfCopies(run.entry, view);
+  });
+}
+
 }  // namespace
 
 Repairer::Repairer(const Catalog& catalog) : catalog_(catalog), thread_(std::bind_front(&Repairer::Run, this)) {}
@@ -68,6 +77,7 @@ std::chrono::nanoseconds Repairer::Survey() {
   Result<std::vector<StoredEntry>> runs;
   if (!shards.empty()) runs = catalog_.table.List(shards, RunTable::Scope::kAll);
 
+  short_runs_ = runs ? CountShort(*runs, *view, catalog_.peers.self()) : -1;
   if (changed) queue_.ForgetFailures();
   if (!runs) return kBusyInterval;
   backlog_ = queue_.Plan(*runs, *view, lost, After(0s));

@@ -21,6 +21,10 @@ class Repairer {
   void OnViewChanged();
   // How many runs needed repair when it last looked.
   std::size_t backlog() const { return backlog_; }
+  // How many runs of the shards that it stewards were short of copies then. Nothing if etcd did not answer.
+  std::optional<std::uint64_t> short_runs() const {
+    return short_runs_ < 0 ? std::nullopt : std::optional(short_runs_.load());
+  }
 
  private:
   using Replies = std::vector<std::pair<RepairQueue::MessageId, Result<MendRuns::Reply>>>;
@@ -43,6 +47,7 @@ class Repairer {
   const Catalog& catalog_;
   const std::shared_ptr<Inbox> inbox_ = std::make_shared<Inbox>();
   std::atomic<std::size_t> backlog_ = 0;
+  std::atomic<std::int64_t> short_runs_ = 0;
 
   // These belong to `thread_`.
   ClusterView last_view_;

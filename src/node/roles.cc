@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "base/small_file.h"
-#include "node/scrubber.h"
 
 namespace tine {
 namespace {
@@ -28,14 +27,12 @@ ClusterView ViewOf(const ClusterConfig& cluster, const etcd::LiveNodes& register
   return view;
 }
 
-// A vault that cannot be mended is set aside, not deleted. The node then comes back empty, and repair fills it.
 Result<std::unique_ptr<Vault>> OpenVault(const std::filesystem::path& folder) {
-  if (Vault::IsDamaged(folder)) {
-    const std::string aside = fmt::format("{}.damaged-{}", folder.native(), std::time(nullptr));
-    if (std::rename(folder.c_str(), aside.c_str()) != 0) return FailWithErrno(aside);
-    spdlog::error("the vault is damaged, and is now {}; check the disk, then delete that folder", aside);
-  }
-  return Vault::Open(folder);
+  std::string salvaged;
+  std::unique_ptr<Vault> vault = TRY(Vault::OpenWatched(folder, salvaged));
+  if (!salvaged.empty())
+    spdlog::error("the vault is damaged, so started a fresh one, and {}; check the disk", salvaged);
+  return vault;
 }
 
 }  // namespace
@@ -69,13 +66,15 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       engine_(surroundings.start_engine({config.id, config.slots, config.memory_bytes, config.data_dir / kSpillFolder},
                                         task_services_, &surroundings.transport)),
       leads_(catalog_, *engine_, config.slots),
-      scrubber_([this](const std::stop_token& stop) { Scrub(catalog_, stop); }),
-      gauge_{catalog_, *engine_, leads_, repairer_, config.memory_bytes},
+      disk_watcher_(*vault_, {config.data_dir / kLogFolder, config.data_dir / kSpillFolder}, surroundings.membership),
+      scrubber_(*vault_, logs_, config.scrub_bytes_per_second),
+      gauge_{catalog_, *engine_, leads_, repairer_, disk_watcher_, scrubber_, mender_, config.memory_bytes},
       user_service_(catalog_, weights_, configs_, surroundings.recover) {}
 
 Roles::~Roles() {
   health_.Stop();
   peers_.Cancel();
+  holdings_.proofs().Cancel();
 }
 
 void Roles::OnConfig(std::string_view value) {

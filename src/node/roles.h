@@ -31,6 +31,7 @@ class Roles {
 
   const Gauge& gauge() const { return gauge_; }
   const health::Monitor& health() const { return health_; }
+  const Vault& vault() const { return *vault_; }
   Holdings& holdings() { return holdings_; }
   SharedLogReplica& logs() { return logs_; }
 
@@ -71,9 +72,11 @@ class Roles {
   Repairer repairer_{catalog_};
   CensusTaker census_taker_{catalog_, eras_, config_relay_};
   Collector collector_{catalog_, logs_, leads_, census_taker_};
-  std::jthread scrubber_;
+  DiskWatcher disk_watcher_;
+  Scrubber scrubber_;
+  CopyMender mender_{catalog_};
   const Gauge gauge_;
-  PeerService peer_service_{catalog_, logs_, leads_, collector_, gauge_, config_relay_};
+  PeerService peer_service_{catalog_, logs_, leads_, collector_, repairer_, gauge_, config_relay_};
   UserService user_service_;
 };
 

@@ -2,10 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include <unordered_map>
-
 #include "base/wakeup.h"
-#include "node/mend.h"
+#include "net/deadline.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -13,49 +11,72 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kPassInterval = 10s;
-constexpr int kRestPerWork = 100;
-
-// What one pass has found.
-struct Findings {
-  std::unordered_map<Hash, bool> whole;  // By the file's root.
-  bool any_damage = false;
-};
-
-Result<> ScrubRun(const Catalog& catalog, RunId run, Findings& findings, const std::stop_token& stop) {
-  const Result<Holdings::Held> held = catalog.holdings.Find(run);
-  if (!held && held.error().kind == ErrorKind::kNotFound) return {};
-  const auto is_damaged = [&](const FileRef& file) {
-    const auto [finding, is_new] = findings.whole.try_emplace(file.root);
-    if (is_new) finding->second = catalog.holdings.Scrub(file);
-    return !finding->second;
-  };
-  if (held && std::ranges::count_if(held->pins, is_damaged) == 0) return {};
-
-  findings.any_damage = true;
-  spdlog::warn("run {}: the copy here is damaged", ToString(run));
-  const Result<StoredEntry> current = catalog.table.Read(run);
-  const MendRuns request{{{current && current->revision != 0 ? current->entry : TRY(held).entry}}};
-  const MendRuns::Outcome outcome = Mend(catalog, request, stop).front();
-  if (const auto* part = std::get_if<MendRuns::Unobtainable>(&outcome)) return std::unexpected(part->error);
-  if (const Error* error = std::get_if<Error>(&outcome)) return std::unexpected(*error);
-  spdlog::info("run {}: mended", ToString(run));
-  return {};
-}
+// From the start of one pass to the next, so that a small vault is not read without a break.
+constexpr auto kLeastPassInterval = 10s;
 
 }  // namespace
 
-void Scrub(const Catalog& catalog, const std::stop_token& stop) {
-  while (Sleep(kPassInterval, stop)) {
-    Findings findings;
-    for (const RunId run : catalog.holdings.List().value_or(std::vector<RunId>())) {
+Scrubber::Scrubber(Vault& vault, SharedLogReplica& logs, std::uint64_t bytes_per_second)
+    : vault_(vault),
+      logs_(logs),
+      bytes_per_second_(bytes_per_second),
+      scrub_(vault),
+      last_pass_(scrub_.last_pass()),
+      thread_(std::bind_front(&Scrubber::Run, this)) {}
+
+std::chrono::milliseconds Scrubber::pass_age() const { return std::max(WallClock() - last_pass_.load(), 0ms); }
+
+void Scrubber::Run(const std::stop_token& stop) {
+  for (Deadline next = After(kLeastPassInterval); Sleep(next - After(0s), stop);) {
+    next = After(kLeastPassInterval);
+    if (!vault_.state()) continue;
+    const Result<> finished = FinishPass(stop);
+    if (finished || stop.stop_requested()) continue;
+    ++errors_;
+    spdlog::error("cannot scrub: {}", finished.error().message);
+  }
+}
+
+Result<> Scrubber::FinishPass(const std::stop_token& stop) {
+  // A pass over a large vault takes days, and an input log is needed for hours at most.
+  Deadline logs_due;
+  for (VaultScrub::Step step; !step.ended_pass;) {
+    if (Passed(logs_due)) {
       const Deadline start = After(0s);
-      const Result<> scrubbed = ScrubRun(catalog, run, findings, stop);
-      if (!scrubbed) spdlog::error("run {}: cannot mend it: {}", ToString(run), scrubbed.error().message);
-      // Having found damage, it hurries to find the rest.
-      if (!Sleep(findings.any_damage ? 0s : (After(0s) - start) * kRestPerWork, stop)) return;
+      TRY(ScrubLogs(stop));
+      logs_due = After(kLeastPassInterval + (After(0s) - start));
+    }
+    step = TRY(scrub_.Advance());
+    TRY(Pace(step.bytes, stop));
+  }
+  last_pass_ = scrub_.last_pass();
+  ++passes_;
+  return {};
+}
+
+// A lead moves its log only when a replica starts a new life, so damage to one makes the vault fail.
+Result<> Scrubber::ScrubLogs(const std::stop_token& stop) {
+  for (const auto& [name, size] : logs_.With([](LogReplica& logs) { return logs.ListOpen(); })) {
+    for (std::uint64_t offset = 0; offset < size;) {
+      const Result<std::uint64_t> bytes = logs_.With([&](LogReplica& logs) { return logs.Scrub(name, offset); });
+      if (!bytes)
+        vault_.MarkFailed(fmt::format("the input log of run {}: {}", ToString(name.run), bytes.error().message));
+      if (TRY(bytes) == 0) break;
+      offset += *bytes;
+      TRY(Pace(*bytes, stop));
     }
   }
+  return {};
+}
+
+Result<> Scrubber::Pace(std::uint64_t bytes, const std::stop_token& stop) {
+  bytes_ += bytes;
+  const Deadline now = After(0s);
+  // The time that the reading took counts, but a rest earns no burst.
+  const auto time = std::chrono::microseconds(bytes * 1'000'000 / bytes_per_second_);
+  paced_ = std::max(paced_ + time, now);
+  if (paced_ > now ? Sleep(paced_ - now, stop) : !stop.stop_requested()) return {};
+  return Fail(ErrorKind::kCancelled, "stopped");
 }
 
 }  // namespace tine

@@ -284,6 +284,14 @@ Result<NodeId> UserService::Serve(const std::string& user, RecoverEtcd /*request
   return recover_();
 }
 
+Result<std::uint64_t> UserService::Serve(const std::string& /*user*/, const CountShortRuns& request) {
+  const std::vector<StoredEntry> runs = TRY(catalog_.table.ListAll());
+  ClusterView view = *catalog_.peers.view();
+  if (view.live.empty()) return NotJoined();
+  for (const NodeId node : request.absent) view.live.erase(node);
+  return std::ranges::count_if(runs, [&](const StoredEntry& run) { return IsShortOfCopies(run.entry, view); });
+}
+
 Result<CountDuties::Reply> UserService::Serve(const std::string& /*user*/, CountDuties request) {
   // A node that is being drained may keep runs that etcd does not know of yet.
   TRY(catalog_.census.ReadComplete());

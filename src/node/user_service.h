@@ -33,6 +33,7 @@ class UserService {
   Result<ClusterConfig> Serve(const std::string& /*user*/, ReadConfig /*request*/) { return configs_.Read(); }
   Result<Done> Serve(const std::string& user, const WriteConfig& request);
   Result<NodeId> Serve(const std::string& user, RecoverEtcd request);
+  Result<std::uint64_t> Serve(const std::string& user, const CountShortRuns& request);
   Result<CountDuties::Reply> Serve(const std::string& user, CountDuties request);
 
   Result<> NameExcerpt(RunId run, RunId excerpt);

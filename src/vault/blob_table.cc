@@ -1,5 +1,7 @@
 #include "vault/blob_table.h"
 
+#include <algorithm>
+
 #include "memory/budget.h"
 #include "store/file.h"
 
@@ -13,6 +15,15 @@ constexpr std::size_t kGroupBytes = 8 << 20;
 
 Result<bool> IsIndexed(Database& database, const Hash& hash) {
   return database.Any("SELECT 1 FROM blobs WHERE hash = ?", hash);
+}
+
+using Row = std::tuple<std::uint64_t, std::uint64_t, Bytes>;
+
+Result<std::vector<Row>> RowsOf(VaultIndex& index, const Hash& hash) {
+  return index.Read([&](Database& database) {
+    return database.Rows<std::uint64_t, std::uint64_t, Bytes>("SELECT pack, position, bytes FROM blobs WHERE hash = ?",
+                                                              hash);
+  });
 }
 
 }  // namespace
@@ -40,10 +51,7 @@ Result<bool> BlobTable::Reuse(const Hash& hash) {
 
 Result<Blob> BlobTable::Get(const Hash& hash) {
   if (std::optional<Blob> blob = FindUnwritten(hash)) return *std::move(blob);
-  auto rows = TRY(index_.Read([&](Database& database) {
-    return database.Rows<std::uint64_t, std::uint64_t, Bytes>("SELECT pack, position, bytes FROM blobs WHERE hash = ?",
-                                                              hash);
-  }));
+  std::vector<Row> rows = TRY(RowsOf(index_, hash));
   if (rows.empty()) return Fail(ErrorKind::kNotFound, "blob {} is not saved here", hash.Hex());
 
   auto& [pack, position, inline_bytes] = rows[0];
@@ -51,8 +59,86 @@ Result<Blob> BlobTable::Get(const Hash& hash) {
   if (bytes && HashBytes(*bytes) == hash) return Blob(*std::move(bytes));
   // Being out of descriptors, say, is no sign of damage.
   if (!bytes && bytes.error().kind == ErrorKind::kUnavailable) return std::unexpected(bytes.error());
-  TRY(Forget(hash, {pack, position}));
+  if (pack != 0) {
+    // It may be the page cache that is wrong.
+    Bytes on_disk;
+    TRY(packs_.ReadUncached(pack, {&position, 1},
+                            [&](std::size_t /*i*/, ByteView chunk) { on_disk = ToBytes(chunk); }));
+    if (HashBytes(on_disk) == hash) return Blob(std::move(on_disk));
+  }
+  TRY(Forget(pack, {&hash, 1}));
   return Fail(ErrorKind::kNotFound, "the saved copy of blob {} is damaged", hash.Hex());
+}
+
+// It goes on after a damaged blob, so that one copying mends them all.
+Result<std::optional<BlobTable::Stamps>> BlobTable::ReadBack(std::span<const Hash> hashes) {
+  bool sound = true;
+  std::map<std::uint64_t, Chunks> packed;
+  for (const Hash& hash : hashes) {
+    const std::vector<Row> rows = TRY(RowsOf(index_, hash));
+    sound &= !rows.empty();
+    for (const auto& [pack, position, inline_bytes] : rows) {
+      if (pack != 0) {
+        packed[pack].emplace_back(position, hash);
+      } else if (HashBytes(inline_bytes) != hash) {
+        sound = false;
+        TRY(Forget(0, {&hash, 1}));
+      }
+    }
+  }
+  Stamps stamps;
+  for (auto& [pack, chunks] : packed) {
+    stamps[pack] = TRY(packs_.Stamp(pack));
+    sound &= TRY(ReadBack(pack, std::move(chunks)));
+  }
+  return sound ? std::optional(std::move(stamps)) : std::nullopt;
+}
+
+Result<bool> BlobTable::ReadBack(std::uint64_t pack, Chunks chunks) {
+  std::ranges::sort(chunks);
+  chunks.erase(std::unique(chunks.begin(), chunks.end()), chunks.end());
+  std::vector<std::uint64_t> positions;
+  for (const auto& [position, hash] : chunks) positions.push_back(position);
+  std::vector<Hash> damaged;
+  TRY(packs_.ReadUncached(pack, positions, [&](std::size_t i, ByteView chunk) {
+    if (HashBytes(chunk) != chunks[i].second) damaged.push_back(chunks[i].second);
+  }));
+  TRY(Forget(pack, damaged));
+  return damaged.empty();
+}
+
+Result<std::uint64_t> BlobTable::ScrubPack(std::uint64_t pack) {
+  const Chunks chunks = TRY(ChunksOf(pack, 0));
+  TRY(ReadBack(pack, chunks));
+  return chunks.size() * kChunkBytes;
+}
+
+Result<> BlobTable::CheckPackSize(PackSlot last) {
+  const std::uint64_t chunks_left = TRY(packs_.Stamp(last.pack)).size_bytes / kChunkBytes;
+  if (last.position < chunks_left) return {};
+  std::vector<Hash> gone;
+  for (const auto& [position, hash] : TRY(ChunksOf(last.pack, chunks_left))) gone.push_back(hash);
+  return Forget(last.pack, gone);
+}
+
+Result<std::optional<PackSlot>> BlobTable::LastChunkBelow(std::uint64_t pack) {
+  const auto rows = TRY(index_.Read([&](Database& database) {
+    return database.Rows<std::uint64_t, std::uint64_t>(
+        "SELECT pack, position FROM blobs WHERE pack <= ? ORDER BY pack DESC, position DESC LIMIT 1",
+        std::min<std::uint64_t>(pack - 1, INT64_MAX));
+  }));
+  if (rows.empty()) return std::nullopt;
+  return std::make_from_tuple<PackSlot>(rows[0]);
+}
+
+Result<BlobTable::Chunks> BlobTable::ChunksOf(std::uint64_t pack, std::uint64_t first_position) {
+  const auto rows = TRY(index_.Read([&](Database& database) {
+    return database.Rows<std::uint64_t, Bytes>("SELECT position, hash FROM blobs WHERE pack = ? AND position >= ?",
+                                               pack, first_position);
+  }));
+  Chunks chunks;
+  for (const auto& [position, hash] : rows) chunks.emplace_back(position, TRY(Decode<Hash>(hash, "hash in the index")));
+  return chunks;
 }
 
 Result<bool> BlobTable::Contains(const Hash& hash) {
@@ -103,14 +189,22 @@ Result<> BlobTable::WriteGroup(Database& database, const Group& group) {
   return {};
 }
 
-Result<> BlobTable::Forget(const Hash& hash, PackSlot slot) {
-  return index_.Write(kUnsynced, [&](Database& database) -> Result<> {
-    // Since it was read, it may have been collected and put again somewhere else.
-    if (!TRY(database.Any("DELETE FROM blobs WHERE hash = ? AND ifnull(pack, 0) = ? RETURNING 1", hash, slot.pack))) {
-      return {};
+Result<> BlobTable::Forget(std::uint64_t pack, std::span<const Hash> hashes) {
+  if (hashes.empty()) return {};
+  std::uint64_t forgotten = 0;
+  TRY(index_.WriteToFreeSpace(kUnsynced, [&](Database& database) -> Result<> {
+    forgotten = 0;
+    for (const Hash& hash : hashes) {
+      // Since it was read, it may have been collected and put again somewhere else.
+      if (!TRY(database.Any("DELETE FROM blobs WHERE hash = ? AND ifnull(pack, 0) = ? RETURNING 1", hash, pack)))
+        continue;
+      TRY(database.Run("UPDATE files SET whole = 0 WHERE id IN (SELECT file FROM contents WHERE hash = ?)", hash));
+      ++forgotten;
     }
-    return database.Run("UPDATE files SET whole = 0 WHERE id IN (SELECT file FROM contents WHERE hash = ?)", hash);
-  });
+    return {};
+  }));
+  damaged_blobs_ += forgotten;
+  return {};
 }
 
 Result<> BlobTable::Collect(std::uint64_t cutoff_ms) {
@@ -130,7 +224,9 @@ Result<> BlobTable::Collect(std::uint64_t cutoff_ms) {
 
   std::vector<std::uint64_t> unnamed;
   TRY(index_.Write(kUnsynced, [&](Database& database) -> Result<> {
-    for (const std::uint64_t pack : packs_.List()) {
+    // Or they would be some other vault's.
+    TRY(packs_.CheckFolder());
+    for (const std::uint64_t pack : TRY(packs_.List())) {
       if (!TRY(database.Any("SELECT 1 FROM blobs WHERE pack = ? LIMIT 1", pack))) unnamed.push_back(pack);
     }
     return {};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <shared_mutex>
 #include <unordered_map>
@@ -14,11 +15,24 @@ namespace tine {
 // index itself. A pack is synced before the index names it. Thread-safe.
 class BlobTable {
  public:
-  BlobTable(VaultIndex& index, PackFolder packs) : index_(index), packs_(std::move(packs)) {}
+  // `damaged_blobs` counts those that it forgets.
+  BlobTable(VaultIndex& index, PackFolder& packs, std::atomic<std::uint64_t>& damaged_blobs)
+      : index_(index), packs_(packs), damaged_blobs_(damaged_blobs) {}
 
   Result<Hash> Put(ByteView bytes);
   Result<Blob> Get(const Hash& hash);
   Result<bool> Contains(const Hash& hash);
+
+  // Reads these from the disk itself, and forgets those that are damaged. Returns how each of their packs was just
+  // before it was read; or nothing if any blob was damaged, or is not in the index.
+  using Stamps = std::map<std::uint64_t, PackStamp>;
+  Result<std::optional<Stamps>> ReadBack(std::span<const Hash> hashes);
+  // The same for all that are in a pack. Returns how many bytes they have.
+  Result<std::uint64_t> ScrubPack(std::uint64_t pack);
+  // Forgets the chunks from `last` back, as far as their pack is gone or cut short. It reads none.
+  Result<> CheckPackSize(PackSlot last);
+  // The last chunk of the pack with the highest number below `pack`, if there is one. 0 is above them all.
+  Result<std::optional<PackSlot>> LastChunkBelow(std::uint64_t pack);
 
   // Enters all that has been put in the index. After an error those blobs are gone.
   Result<> Flush();
@@ -27,15 +41,21 @@ class BlobTable {
 
  private:
   using Group = std::unordered_map<Hash, Blob>;
+  using Chunks = std::vector<std::pair<std::uint64_t, Hash>>;  // Of one pack, each with its position.
 
   // Whether the blob is here already. If so, it counts as just put.
   Result<bool> Reuse(const Hash& hash);
   std::optional<Blob> FindUnwritten(const Hash& hash);
   Result<> WriteGroup(Database& database, const Group& group);
-  Result<> Forget(const Hash& hash, PackSlot slot);
+  Result<Chunks> ChunksOf(std::uint64_t pack, std::uint64_t first_position);
+  // Whether all are sound.
+  Result<bool> ReadBack(std::uint64_t pack, Chunks chunks);
+  // Pack 0 is the index itself.
+  Result<> Forget(std::uint64_t pack, std::span<const Hash> hashes);
 
   VaultIndex& index_;
-  const PackFolder packs_;
+  PackFolder& packs_;
+  std::atomic<std::uint64_t>& damaged_blobs_;
 
   std::mutex flush_mutex_;  // Held while `writing_` is on its way to the disk.
   std::mutex mutex_;

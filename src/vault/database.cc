@@ -2,6 +2,8 @@
 
 #include <sqlite3.h>
 
+#include "vault/checked_pages.h"
+
 namespace tine {
 namespace {
 
@@ -12,14 +14,16 @@ constexpr int kBusyTimeoutMs = 60'000;
 void Database::Closer::operator()(sqlite3* connection) const { sqlite3_close(connection); }
 void Database::Closer::operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
 
-Result<Database> Database::Open(const std::filesystem::path& file) {
+Result<Database> Database::Open(const std::filesystem::path& file, std::shared_ptr<DiskAlarm> alarm) {
   Database database;
   database.file_ = file;
+  database.alarm_ = std::move(alarm);
   sqlite3* connection = nullptr;
-  const int status = sqlite3_open_v2(file.c_str(), &connection,
-                                     SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
+  const int status = sqlite3_open_v2(
+      file.c_str(), &connection, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, CheckedPagesVfs());
   database.connection_.reset(connection);
   if (status != SQLITE_OK) return database.LastError();
+  AttachAlarm(connection, *database.alarm_);
   sqlite3_busy_timeout(connection, kBusyTimeoutMs);
   // The log's files stay when the last connection closes, so that a database on a full disk can still be read.
   int keep_log = 1;
@@ -28,8 +32,32 @@ Result<Database> Database::Open(const std::filesystem::path& file) {
   return database;
 }
 
+void Database::Abandon() {
+  if (connection_) sqlite3_db_config(connection_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+  statements_.clear();
+  connection_.reset();
+}
+
+void Database::DropCache() {
+  if (connection_) sqlite3_db_release_memory(connection_.get());
+}
+
+std::vector<ByteView> Database::LogIndex() const {
+  constexpr int kRegionBytes = 32 << 10;
+  std::vector<ByteView> regions;
+  sqlite3_file* file = nullptr;
+  if (connection_)
+    sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file));
+  for (int number = 0; file != nullptr; ++number) {
+    volatile void* region = nullptr;
+    if (file->pMethods->xShmMap(file, number, kRegionBytes, /*extend=*/0, &region) != SQLITE_OK || !region) break;
+    regions.emplace_back(static_cast<const std::uint8_t*>(const_cast<void*>(region)), kRegionBytes);
+  }
+  return regions;
+}
+
 Result<> Database::RunScript(const char* sql) {
-  if (sqlite3_exec(connection_.get(), sql, nullptr, nullptr, nullptr) != SQLITE_OK) return LastError();
+  if (!connection_ || sqlite3_exec(connection_.get(), sql, nullptr, nullptr, nullptr) != SQLITE_OK) return LastError();
   return {};
 }
 
@@ -44,6 +72,7 @@ Result<> Database::Transact(Durability durability, const std::function<Result<>(
 }
 
 Result<sqlite3_stmt*> Database::Prepare(const char* sql) {
+  if (!connection_) return LastError();
   auto& statement = statements_[sql];
   if (!statement) {
     sqlite3_stmt* compiled = nullptr;
@@ -60,6 +89,7 @@ Result<bool> Database::Step(sqlite3_stmt* statement) {
 }
 
 std::unexpected<Error> Database::LastError() const {
+  if (!connection_) return Fail(ErrorKind::kUnavailable, "{} is not open", file_.native());
   const int code = sqlite3_errcode(connection_.get());
   if (code == SQLITE_FULL || (code == SQLITE_IOERR && sqlite3_system_errno(connection_.get()) == ENOSPC)) {
     return Fail(
@@ -67,9 +97,11 @@ std::unexpected<Error> Database::LastError() const {
         "{}: the disk is full; free some space, or remove runs with `tine rm` and, on a cluster, `tine bin purge`",
         file_.parent_path().native());
   }
-  const bool damaged = code == SQLITE_CORRUPT || code == SQLITE_NOTADB;
-  return Fail(damaged ? ErrorKind::kBadInput : ErrorKind::kUnavailable, "{}: {}", file_.native(),
-              sqlite3_errmsg(connection_.get()));
+  const bool damaged = code == SQLITE_CORRUPT || code == SQLITE_NOTADB ||
+                       sqlite3_extended_errcode(connection_.get()) == SQLITE_IOERR_SHORT_READ;
+  const std::string message = fmt::format("{}: {}", file_.native(), sqlite3_errmsg(connection_.get()));
+  if (damaged || code == SQLITE_READONLY) std::ignore = alarm_->Raise(message);
+  return Fail(damaged ? ErrorKind::kBadInput : ErrorKind::kUnavailable, "{}", message);
 }
 
 void Database::Bind(sqlite3_stmt* statement, int position, std::uint64_t number) {

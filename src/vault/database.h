@@ -8,17 +8,27 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "vault/disk_alarm.h"
 
 struct sqlite3;
 struct sqlite3_stmt;
 
 namespace tine {
 
-// One connection to an SQLite database. Not thread-safe.
+// One connection to an SQLite database whose pages are checked. Not thread-safe.
 // `sql` is always a literal, and is compiled once. Arguments are integers, bytes or Hashes; columns the first two.
 class Database {
  public:
-  static Result<Database> Open(const std::filesystem::path& file);
+  // Damage, and failures of the disk, raise `alarm`.
+  static Result<Database> Open(const std::filesystem::path& file,
+                               std::shared_ptr<DiskAlarm> alarm = std::make_shared<DiskAlarm>());
+  // Writes nothing more, not even a checkpoint. Every later call fails.
+  void Abandon();
+
+  // So that the next statement reads the files.
+  void DropCache();
+  // The regions of the `-shm` file, as SQLite has them mapped.
+  std::vector<ByteView> LogIndex() const;
 
   // Any number of statements, compiled each time.
   Result<> RunScript(const char* sql);
@@ -66,6 +76,7 @@ class Database {
   static void Read(sqlite3_stmt* statement, int column, Bytes& bytes);
 
   std::filesystem::path file_;
+  std::shared_ptr<DiskAlarm> alarm_;
   std::unique_ptr<sqlite3, Closer> connection_;
   std::unordered_map<const char*, std::unique_ptr<sqlite3_stmt, Closer>> statements_;
 };

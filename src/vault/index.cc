@@ -2,13 +2,20 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
+
+#include "vault/checked_pages.h"
+#include "vault/write_ahead_log.h"
 
 namespace tine {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 2;
+constexpr std::uint64_t kFormatVersion = 3;
+constexpr char kReserveFile[] = "reserve";
 constexpr off_t kReserveBytes = 1 << 20;
+constexpr std::size_t kScrubBytes = 64 * kIndexPageBytes;
+constexpr std::uint64_t kLockPageOffset = 1 << 30;  // SQLite never writes that page.
 
 // docs/formats/vault.md explains each table.
 constexpr char kSchema[] = R"sql(
@@ -16,7 +23,7 @@ constexpr char kSchema[] = R"sql(
   PRAGMA journal_mode = WAL;
   BEGIN;
   CREATE TABLE blobs(hash BLOB PRIMARY KEY, pack INTEGER, position INTEGER, bytes BLOB);
-  CREATE INDEX blobs_by_pack ON blobs(pack) WHERE pack IS NOT NULL;
+  CREATE INDEX blobs_by_pack ON blobs(pack, position) WHERE pack IS NOT NULL;
   CREATE TABLE suspects(hash BLOB PRIMARY KEY, put_ms INTEGER) WITHOUT ROWID;
   CREATE TABLE files(id INTEGER PRIMARY KEY, root BLOB, size INTEGER, whole INTEGER, used_ms INTEGER,
                      UNIQUE(root, size));
@@ -27,49 +34,220 @@ constexpr char kSchema[] = R"sql(
   CREATE TABLE manifests(run INTEGER PRIMARY KEY, summary BLOB, manifest BLOB);
   CREATE TABLE pins(run INTEGER, file INTEGER REFERENCES files, PRIMARY KEY(run, file)) WITHOUT ROWID;
   CREATE INDEX pins_by_file ON pins(file);
-  PRAGMA user_version = 2;
+  PRAGMA user_version = 3;
   COMMIT;
 )sql";
 
+Result<std::uint64_t> VersionOf(Database& database) {
+  return std::get<0>(TRY(database.Rows<std::uint64_t>("PRAGMA user_version")).at(0));
+}
+
+bool IsIntact(MutableByteView page) {
+  return page.size() == kIndexPageBytes && UnsealPage(page) == Checksum::Finding::kIntact;
+}
+
 }  // namespace
 
-Result<std::unique_ptr<VaultIndex>> VaultIndex::Open(const std::filesystem::path& folder) {
+Result<std::unique_ptr<VaultIndex>> VaultIndex::Open(const std::filesystem::path& file,
+                                                     std::shared_ptr<DiskAlarm> alarm) {
   // Of several processes that find the folder new, one must make the tables.
+  const std::filesystem::path folder = file.parent_path();
   const Fd turn = TRY(Fd::Open(folder, O_RDONLY | O_DIRECTORY));
   if (flock(turn.get(), LOCK_EX) != 0) return FailWithErrno(folder.native());
 
-  auto index = std::make_unique<VaultIndex>();
-  index->writer_ = TRY(Database::Open(folder / "index.db"));
-  const auto [version] = TRY(index->writer_.Rows<std::uint64_t>("PRAGMA user_version")).at(0);
+  auto opened = std::make_unique<VaultIndex>();
+  VaultIndex& index = *opened;
+  index.file_ = file;
+  index.alarm_ = alarm;
+  const MutexLock writing(index.writer_mutex_);
+  index.writer_ = TRY(Database::Open(file, alarm));
+  const std::uint64_t version = TRY(VersionOf(index.writer_));
   if (version == 0) {
-    TRY(index->writer_.RunScript(kSchema));
+    TRY(index.writer_.RunScript(kSchema));
   } else if (version != kFormatVersion) {
+    index.writer_.Abandon();
     return Fail(ErrorKind::kBadInput, "{} has format {}; use the version of Tine that wrote it", folder.native(),
                 version);
   }
-  TRY(index->writer_.RunScript("PRAGMA foreign_keys = ON"));
-  index->reader_ = TRY(Database::Open(folder / "index.db"));
-  index->reserve_ = folder / "reserve";
-  index->Reserve();
-  return index;
+  TRY(index.writer_.RunScript("PRAGMA foreign_keys = ON"));
+  const MutexLock reading(index.reader_mutex_);
+  index.reader_ = TRY(Database::Open(file, alarm));
+  if (alarm->is_watched()) TRY(index.StartWatching());
+  index.Reserve();
+  return opened;
 }
 
-bool VaultIndex::IsDamaged(const std::filesystem::path& folder) {
-  const Result<bool> sound = [&]() -> Result<bool> {
-    // Not quick_check, which passes a table that disagrees with its index. No row of that kind can ever be deleted.
-    return TRY(Database::Open(folder / "index.db"))
-        .Any("SELECT 1 FROM pragma_integrity_check WHERE integrity_check = 'ok'");
-  }();
-  return sound ? !*sound : sound.error().kind == ErrorKind::kBadInput;
+Result<> VaultIndex::StartWatching() {
+  for (const char* suffix : {"", "-wal", "-shm"}) {
+    const std::string path = file_.native() + suffix;
+    struct stat status{};
+    if (stat(path.c_str(), &status) != 0) return FailWithErrno(path);
+    named_files_.push_back({path, status.st_dev, status.st_ino});
+  }
+  pages_ = TRY(UncachedFile::Open(file_));
+  log_index_hash_ = HashOfLogIndex(writer_.LogIndex());
+  return {};
+}
+
+bool VaultIndex::IsDamaged(const std::filesystem::path& file) {
+  const auto alarm = std::make_shared<DiskAlarm>(/*is_watched=*/true);
+  Result<Database> database = Database::Open(file, alarm);
+  if (!database) return !alarm->Check();
+  const std::uint64_t version = VersionOf(*database).value_or(kFormatVersion);
+  const bool is_foreign = version != 0 && version != kFormatVersion;
+  // Not quick_check, which passes a table that disagrees with its index. No row of that kind can ever be deleted.
+  const bool is_sound =
+      is_foreign || database->Any("SELECT 1 FROM pragma_integrity_check WHERE integrity_check = 'ok'").value_or(true);
+  database->Abandon();
+  return !is_sound || !alarm->Check();
+}
+
+std::unique_ptr<VaultIndex> VaultIndex::OpenToSalvage(const std::filesystem::path& file) {
+  if (access(file.c_str(), F_OK) != 0) return nullptr;
+  auto opened = std::make_unique<VaultIndex>();
+  VaultIndex& index = *opened;
+  index.alarm_ = std::make_shared<DiskAlarm>();
+  std::ignore = index.alarm_->Raise(file.native() + " is being salvaged");
+  Result<Database> database = Database::Open(file, index.alarm_);
+  // Or else a file that is shorter than its header says would give nothing at all.
+  if (!database || !database->RunScript("PRAGMA writable_schema = ON")) return nullptr;
+  const MutexLock lock(index.reader_mutex_);
+  index.reader_ = *std::move(database);
+  return opened;
+}
+
+VaultIndex::~VaultIndex() {
+  // Or else the last connection makes a checkpoint as it closes.
+  const auto may_write = [this] {
+    const MutexLock lock(writer_mutex_);
+    return CheckMayWrite();
+  };
+  if (!may_write()) Abandon();
+}
+
+Result<> VaultIndex::Write(Database::Durability durability, const std::function<Result<>(Database&)>& body) {
+  const MutexLock lock(writer_mutex_);
+  TRY(CheckMayWrite());
+  Database& database = writer_;
+  const Result<> written = database.Transact(durability, [&]() -> Result<> {
+    TRY(body(database));
+    return alarm_->Check();
+  });
+  if (alarm_->is_watched()) log_index_hash_ = HashOfLogIndex(writer_.LogIndex());
+  TRY(alarm_->Check());
+  return written && durability == Database::Durability::kSynced ? CheckCommitIsSafe() : written;
+}
+
+Result<> VaultIndex::CheckMayWrite() {
+  TRY(alarm_->Check());
+  if (named_files_.empty() || HashOfLogIndex(writer_.LogIndex()) == log_index_hash_) return {};
+  return alarm_->Raise(file_.native() + "-shm is damaged, or another process has written to the index");
+}
+
+// Through the page cache, since the log may have megabytes. What the disk itself has is for the scrubber.
+Result<> VaultIndex::CheckCommitIsSafe() {
+  if (!alarm_->is_watched()) return {};
+  const Result<Fd> log = Fd::Open(file_.native() + "-wal", O_RDONLY);
+  if (!log) return Noted(log.error());
+  Bytes buffer;
+  const Result<> recoverable =
+      CheckLogIsRecoverable(writer_.LogIndex(), [&](std::uint64_t offset, std::size_t size) -> Result<MutableByteView> {
+        buffer.resize(size);
+        TRY(log->ReadAt(offset, buffer));
+        return buffer;
+      });
+  if (!recoverable) return Noted(recoverable.error());
+  const Result<MutableByteView> first_page = pages_.Read(0, kIndexPageBytes, buffer);
+  if (!first_page) return Noted(first_page.error());
+  if (!IsIntact(*first_page)) return alarm_->Raise(file_.native() + ": its first page is damaged");
+  return CheckFiles();
 }
 
 Result<> VaultIndex::WriteToFreeSpace(Database::Durability durability, const std::function<Result<>(Database&)>& body) {
   const Result<> written = Write(durability, body);
-  return written || unlink(reserve_.c_str()) != 0 ? written : Write(durability, body);
+  if (written || !alarm_->Check() || unlink((file_.parent_path() / kReserveFile).c_str()) != 0) return written;
+  return Write(durability, body);
 }
 
 void VaultIndex::Reserve() const {
-  if (const Result<Fd> file = Fd::Open(reserve_, O_WRONLY | O_CREAT)) fallocate(file->get(), 0, 0, kReserveBytes);
+  const Result<Fd> file = Fd::Open(file_.parent_path() / kReserveFile, O_WRONLY | O_CREAT);
+  if (file) fallocate(file->get(), 0, 0, kReserveBytes);
+}
+
+Result<> VaultIndex::EmptyLog() {
+  const MutexLock lock(writer_mutex_);
+  TRY(writer_.RunScript("PRAGMA synchronous = FULL"));
+  const auto [is_busy] = TRY(writer_.Rows<std::uint64_t>("PRAGMA wal_checkpoint(TRUNCATE)")).at(0);
+  if (alarm_->is_watched()) log_index_hash_ = HashOfLogIndex(writer_.LogIndex());
+  if (is_busy != 0) return Fail(ErrorKind::kUnavailable, "{} is in use", file_.native());
+  return alarm_->Check();
+}
+
+void VaultIndex::Abandon() {
+  const MutexLock writing(writer_mutex_);
+  const MutexLock reading(reader_mutex_);
+  reader_.Abandon();
+  writer_.Abandon();
+}
+
+Result<> VaultIndex::CheckFiles() const {
+  for (const auto& [path, device, inode] : named_files_) {
+    struct stat status{};
+    if (stat(path.c_str(), &status) != 0) return Noted(FailWithErrno(path.filename().native()).error());
+    if (status.st_dev != device || status.st_ino != inode) return alarm_->Raise(path.native() + " has been replaced");
+  }
+  if (!named_files_.empty()) {
+    // A disk that has become read-only, or has been shut down, says so here before anything is written.
+    if (const Result<Fd> log = Fd::Open(file_.native() + "-wal", O_WRONLY); !log) return Noted(log.error());
+  }
+  return alarm_->Check();
+}
+
+Result<std::uint64_t> VaultIndex::ScrubLog() {
+  const MutexLock lock(writer_mutex_);
+  TRY(CheckMayWrite());
+  const Result<UncachedFile> log = UncachedFile::Open(file_.native() + "-wal");
+  if (!log) return Noted(log.error());
+  Bytes buffer;
+  std::uint64_t bytes = 0;
+  const Result<> recoverable = CheckLogIsRecoverable(writer_.LogIndex(), [&](std::uint64_t offset, std::size_t size) {
+    bytes += size;
+    return log->Read(offset, size, buffer);
+  });
+  if (!recoverable) return Noted(recoverable.error());
+  return bytes;
+}
+
+Result<std::uint64_t> VaultIndex::ScrubPages(std::uint64_t offset) {
+  Bytes buffer;
+  const Result<MutableByteView> pages = pages_.Read(offset, kScrubBytes, buffer);
+  if (!pages) return Noted(pages.error());
+  for (std::size_t start = 0; start < pages->size(); start += kIndexPageBytes) {
+    const MutableByteView page = pages->subspan(start, std::min(kIndexPageBytes, pages->size() - start));
+    if (!IsIntact(page) && offset + start != kLockPageOffset) TRY(RecheckPage(offset + start));
+  }
+  if (pages->empty() && offset == 0) TRY(RecheckPage(0));
+  return pages->size();
+}
+
+// A checkpoint may have been writing the page, or may have left a hole for it. None is left after a complete one.
+Result<> VaultIndex::RecheckPage(std::uint64_t offset) {
+  const MutexLock lock(writer_mutex_);
+  TRY(CheckMayWrite());
+  const auto [is_busy, frames, moved] =
+      TRY(writer_.Rows<std::uint64_t, std::uint64_t, std::uint64_t>("PRAGMA wal_checkpoint(PASSIVE)")).at(0);
+  log_index_hash_ = HashOfLogIndex(writer_.LogIndex());
+  Bytes buffer;
+  const Result<MutableByteView> page = pages_.Read(offset, kIndexPageBytes, buffer);
+  if (!page) return Noted(page.error());
+  const bool may_be_a_hole = (is_busy != 0 || moved != frames) && std::ranges::count(*page, 0) == std::ssize(*page);
+  if (may_be_a_hole || (page->empty() && offset > 0) || IsIntact(*page)) return alarm_->Check();
+  return alarm_->Raise(fmt::format("{}: the page at byte {} is damaged", file_.native(), offset));
+}
+
+std::unexpected<Error> VaultIndex::Noted(const Error& error) const {
+  if (error.kind == ErrorKind::kUnavailable && !IsDiskFault(errno)) return std::unexpected(error);
+  return alarm_->Raise(fmt::format("{}: {}", file_.parent_path().native(), error.message));
 }
 
 std::uint64_t MillisecondsSince1970(std::chrono::seconds ago) {

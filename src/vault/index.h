@@ -1,41 +1,79 @@
 #pragma once
 
 #include <chrono>
-#include <mutex>
 
-#include "base/fd.h"
+#include "base/mutex.h"
 #include "vault/database.h"
+#include "vault/uncached_file.h"
 
 namespace tine {
 
 // The vault's database, which says what it holds and where. Thread-safe. A read never waits for a write.
+//
+// Once `alarm` is raised, it writes nothing. If the alarm is watched, no other process may write: then a synced write
+// succeeds only if a process that opened the files afresh would find it.
 class VaultIndex {
  public:
+  static constexpr const char* kFileName = "index.db";
+
   // Makes the tables if they are not there.
-  static Result<std::unique_ptr<VaultIndex>> Open(const std::filesystem::path& folder);
-  static bool IsDamaged(const std::filesystem::path& folder);
+  static Result<std::unique_ptr<VaultIndex>> Open(const std::filesystem::path& file, std::shared_ptr<DiskAlarm> alarm);
+  // Reads all of it. One wrong byte counts, although it could be corrected.
+  static bool IsDamaged(const std::filesystem::path& file);
+  // Only for reading, whatever state it is in. Null if it cannot even be opened.
+  static std::unique_ptr<VaultIndex> OpenToSalvage(const std::filesystem::path& file);
+  ~VaultIndex();
 
   // Each returns what `body(database)` does.
   auto Read(const auto& body) {
-    const std::lock_guard lock(reader_mutex_);
+    const MutexLock lock(reader_mutex_);
     return body(reader_);
   }
-  Result<> Write(Database::Durability durability, const std::function<Result<>(Database&)>& body) {
-    const std::lock_guard lock(writer_mutex_);
-    return writer_.Transact(durability, [&] { return body(writer_); });
-  }
+  Result<> Write(Database::Durability durability, const std::function<Result<>(Database&)>& body);
 
   // For a write that deletes. Even that takes room, so if it fails, it is tried again in room that was set aside.
   Result<> WriteToFreeSpace(Database::Durability durability, const std::function<Result<>(Database&)>& body);
   // Sets that room aside again, as far as the disk allows.
   void Reserve() const;
 
+  // Moves all that is in the log into the database's own file, and syncs that. Nobody may be reading.
+  Result<> EmptyLog();
+  // Lets go of the files, as they are. Every later call fails.
+  void Abandon();
+
+  // These raise a watched alarm if they find something wrong, and return what it says.
+  // Whether its files are still the ones that have their names, and may be written. It takes microseconds.
+  Result<> CheckFiles() const;
+  // Reads the log from the disk itself. Returns how many bytes that was.
+  Result<std::uint64_t> ScrubLog();
+  // Likewise some pages of the database, from `offset`. 0 at its end.
+  Result<std::uint64_t> ScrubPages(std::uint64_t offset);
+
  private:
-  std::filesystem::path reserve_;
-  std::mutex reader_mutex_;
-  Database reader_;
-  std::mutex writer_mutex_;
-  Database writer_;
+  struct NamedFile {
+    std::filesystem::path path;
+    std::uint64_t device = 0;
+    std::uint64_t inode = 0;
+  };
+
+  Result<> StartWatching() REQUIRES(writer_mutex_);
+  Result<> CheckMayWrite() REQUIRES(writer_mutex_);
+  Result<> CheckCommitIsSafe() REQUIRES(writer_mutex_);
+  Result<> RecheckPage(std::uint64_t offset);
+  // Raises the alarm, unless the error is only a shortage.
+  std::unexpected<Error> Noted(const Error& error) const;
+
+  std::filesystem::path file_;
+  std::shared_ptr<DiskAlarm> alarm_;
+  std::vector<NamedFile> named_files_;
+  // Closed last: closing any descriptor of a file lets go of all the process's locks on it, SQLite's included.
+  UncachedFile pages_;
+
+  Mutex reader_mutex_;
+  Database reader_ GUARDED_BY(reader_mutex_);
+  Mutex writer_mutex_;
+  Database writer_ GUARDED_BY(writer_mutex_);
+  Hash log_index_hash_ GUARDED_BY(writer_mutex_);  // As the last write left it.
 };
 
 // A time as the index stores it.

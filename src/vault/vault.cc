@@ -2,9 +2,10 @@
 
 #include <map>
 
-#include "base/small_file.h"
+#include "base/worker_pool.h"
 #include "run/run_id.h"
-#include "vault/blob_table.h"
+#include "vault/manifest_table.h"
+#include "vault/salvage.h"
 
 namespace tine {
 namespace {
@@ -12,21 +13,9 @@ namespace {
 using enum Database::Durability;
 
 constexpr std::size_t kCopyAheadBlobs = 64;
-
-// SQLite does not notice a flipped bit inside a value, so each is stored after its hash.
-Bytes Seal(const auto& value) {
-  const Bytes encoded = Encode(value);
-  return Encode(HashBytes(encoded), encoded);
-}
-
-template <class T>
-Result<T> Unseal(ByteView sealed, RunId run) {
-  const auto parts = Decode<std::pair<Hash, Bytes>>(sealed, "manifest");
-  if (!parts || HashBytes(parts->second) != parts->first) {
-    return Fail(ErrorKind::kBadInput, "the saved manifest of run {} is damaged", ToString(run));
-  }
-  return Decode<T>(parts->second, "manifest");
-}
+// A file is read back in pieces of this many blobs, a few at once: one thread cannot keep a fast disk busy.
+constexpr std::size_t kBlobsPerPiece = 2048;
+constexpr std::size_t kReadBackThreads = 4;
 
 // Reads a vault, first copying into it whatever it lacks.
 class CopyingSource : public BlobSource {
@@ -45,133 +34,171 @@ class CopyingSource : public BlobSource {
   Vault& to_;
 };
 
-std::unexpected<Error> NotAllHere(const FileRef& file) {
-  return Fail(ErrorKind::kNotFound, "part of file {} is not saved here", file.root.Hex());
-}
-
-// Records that the file is whole and wanted, given its blobs; those are not needed if it is already known to be whole.
-// Returns its id. From now on its blobs stay for as long as it does.
-Result<std::uint64_t> EnterFile(Database& database, const FileRef& file, std::span<const Hash> blobs) {
-  const auto rows = TRY(
-      database.Rows<std::uint64_t, std::uint64_t>("INSERT INTO files(root, size, whole, used_ms) VALUES(?1, ?2, 0, ?3) "
-                                                  "ON CONFLICT DO UPDATE SET used_ms = ?3 RETURNING id, whole",
-                                                  file.root, file.size, MillisecondsSince1970()));
-  const auto [id, whole] = rows.at(0);
-  if (whole != 0) return id;
-  for (const Hash& hash : blobs) TRY(database.Run("INSERT OR IGNORE INTO contents VALUES(?, ?)", id, hash));
-  if (blobs.empty() ||
-      TRY(database.Any("SELECT 1 FROM contents WHERE file = ? AND hash NOT IN (SELECT hash FROM blobs) LIMIT 1", id))) {
-    return NotAllHere(file);
+// What EnterFile needs to be given, but kNotFound if any blob is missing.
+Result<std::vector<Hash>> ListIfAllHere(VaultFiles& files, const FileRef& file) {
+  if (!TRY(files.blobs->Contains(file.root))) return NotAllHere(file);
+  std::vector<Hash> hashes = TRY(files.ListUnlessWhole(file));
+  for (const Hash& hash : hashes) {
+    if (!TRY(files.blobs->Contains(hash))) return NotAllHere(file);
   }
-  TRY(database.Run("UPDATE files SET whole = 1 WHERE id = ?", id));
-  return id;
+  return hashes;
 }
 
-// The files count as just used, since another run may have been told that they are here.
-Result<> Unpin(Database& database, RunId run) {
-  TRY(database.Run("UPDATE files SET used_ms = ? WHERE id IN (SELECT file FROM pins WHERE run = ?)",
-                   MillisecondsSince1970(), std::to_underlying(run)));
-  return database.Run("DELETE FROM pins WHERE run = ?", std::to_underlying(run));
-}
-
-// Each with what EnterFile needs to be given.
-using ListedFiles = std::vector<std::pair<FileRef, std::vector<Hash>>>;
-
-Result<> EnterManifest(Database& database, const Manifest& manifest, const ListedFiles& files) {
-  const std::uint64_t run = std::to_underlying(manifest.id);
-  TRY(Unpin(database, manifest.id));
-  for (const auto& [file, hashes] : files) {
-    const std::uint64_t id = TRY(EnterFile(database, file, hashes));
-    TRY(database.Run("INSERT INTO pins VALUES(?, ?)", run, id));
-  }
-  return database.Run("REPLACE INTO manifests VALUES(?, ?, ?)", run, Seal(manifest.Summary()), Seal(manifest));
+Result<bool> IsPinned(VaultIndex& index, const FileRef& file) {
+  return index.Read([&](Database& database) {
+    return database.Any("SELECT 1 FROM files JOIN pins ON file = id WHERE root = ? AND size = ? AND whole LIMIT 1",
+                        file.root, file.size);
+  });
 }
 
 }  // namespace
 
-struct Vault::State {
-  State(std::unique_ptr<VaultIndex> opened, PackFolder packs)
-      : index(std::move(opened)), blobs(*index, std::move(packs)) {}
-
-  // What EnterFile needs to be given.
-  Result<std::vector<Hash>> ListUnlessWhole(const FileRef& file, BlobSource& source) const {
-    const bool whole = TRY(index->Read([&](Database& database) {
-      return database.Any("SELECT 1 FROM files WHERE root = ? AND size = ? AND whole", file.root, file.size);
-    }));
-    if (whole) return {};
-    return FileReader(source, file).ListBlobs();
-  }
-
-  // The same, but kNotFound if any blob is missing.
-  Result<std::vector<Hash>> ListIfAllHere(const FileRef& file, BlobSource& source) {
-    if (!TRY(blobs.Contains(file.root))) return NotAllHere(file);
-    std::vector<Hash> hashes = TRY(ListUnlessWhole(file, source));
-    for (const Hash& hash : hashes) {
-      if (!TRY(blobs.Contains(hash))) return NotAllHere(file);
-    }
-    return hashes;
-  }
-
-  Result<bool> IsPinned(const FileRef& file) const {
-    return index->Read([&](Database& database) {
-      return database.Any("SELECT 1 FROM files JOIN pins ON file = id WHERE root = ? AND size = ? AND whole LIMIT 1",
-                          file.root, file.size);
-    });
-  }
-
-  Result<> FlushAndWrite(const std::function<Result<>(Database&)>& body) {
-    TRY(blobs.Flush());
-    return index->Write(kUnsynced, body);
-  }
-
-  std::unique_ptr<VaultIndex> index;
-  BlobTable blobs;
-  std::filesystem::path folder;
+struct Vault::Reading {
+  std::weak_ptr<VaultFiles> files;
+  std::uint64_t damaged_blobs = 0;
+  BlobTable::Stamps stamps;
 };
 
-Vault::Vault(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Vault::~Vault() = default;
 
 Result<std::unique_ptr<Vault>> Vault::Open(const std::filesystem::path& folder) {
-  TRY(MakeSyncedFolder(folder / "packs"));
-  auto state = std::make_unique<State>(TRY(VaultIndex::Open(folder)), PackFolder(folder / "packs"));
-  state->folder = folder;
-  return std::unique_ptr<Vault>(new Vault(std::move(state)));
+  std::unique_ptr<Vault> vault(new Vault(folder));
+  TRY(vault->OpenFiles(/*is_watched=*/false));
+  return vault;
+}
+
+Result<std::unique_ptr<Vault>> Vault::OpenWatched(const std::filesystem::path& folder, std::string& salvaged) {
+  TRY(FinishSalvage(folder));
+  if (NeedsSalvage(folder)) salvaged = TRY(Salvage(folder, nullptr, {}));
+  std::unique_ptr<Vault> vault(new Vault(folder));
+  TRY(vault->OpenFiles(/*is_watched=*/true));
+  return vault;
+}
+
+bool Vault::IsDamaged(const std::filesystem::path& folder) { return NeedsSalvage(folder); }
+
+Result<> Vault::OpenFiles(bool is_watched) {
+  std::shared_ptr<VaultFiles> opened =
+      TRY(VaultFiles::Open(folder_, VaultIndex::kFileName, is_watched, damaged_blobs_));
+  const MutexLock lock(mutex_);
+  files_.swap(opened);
+  return {};
+}
+
+std::shared_ptr<VaultFiles> Vault::files() const {
+  const MutexLock lock(mutex_);
+  return files_;
+}
+
+Result<> Vault::state() const { return files()->alarm->Check(); }
+
+Result<> Vault::Check() {
+  const std::shared_ptr<VaultFiles> open = files();
+  TRY(open->alarm->Check());
+  TRY(open->packs->CheckFolder());
+  open->index->Read([](Database& database) { database.DropCache(); });
+  return open->index->CheckFiles();
+}
+
+void Vault::MarkFailed(std::string why) { std::ignore = files()->alarm->Raise(std::move(why)); }
+
+Result<std::string> Vault::Recover(const std::stop_token& stop) {
+  MarkFailed("it is being salvaged");
+  std::string report = TRY(Salvage(folder_, files().get(), stop));
+  TRY(OpenFiles(/*is_watched=*/true));
+  return report;
 }
 
 std::uint64_t Vault::FreeBytes() const {
   std::error_code unknown;
-  return std::filesystem::space(state_->folder, unknown).available;
+  return std::filesystem::space(folder_, unknown).available;
 }
 
-bool Vault::IsDamaged(const std::filesystem::path& folder) { return VaultIndex::IsDamaged(folder); }
+Result<Hash> Vault::Put(ByteView bytes) {
+  const std::shared_ptr<VaultFiles> open = files();
+  TRY(open->alarm->Check());
+  return open->Doubted(open->blobs->Put(bytes));
+}
 
-Result<Hash> Vault::Put(ByteView bytes) { return state_->blobs.Put(bytes); }
-Result<Blob> Vault::Get(const Ref& ref) { return state_->blobs.Get(ref.hash); }
-Result<bool> Vault::Contains(const Hash& hash) { return state_->blobs.Contains(hash); }
+Result<Blob> Vault::Get(const Ref& ref) { return files()->Get(ref); }
+
+Result<bool> Vault::Contains(const Hash& hash) {
+  const std::shared_ptr<VaultFiles> open = files();
+  TRY(open->alarm->Check());
+  return open->Doubted(open->blobs->Contains(hash));
+}
+
+Result<std::shared_ptr<const Vault::Reading>> Vault::ReadBack(const FileRef& file, const std::stop_token& stop) {
+  const std::shared_ptr<VaultFiles> open = files();
+  auto reading = std::make_shared<Reading>(open, damaged_blobs_);
+  const Result<std::vector<Hash>> hashes = FileReader(*open, file).ListBlobs();
+  if (!hashes && hashes.error().kind == ErrorKind::kUnavailable) return std::unexpected(hashes.error());
+  if (!hashes) return nullptr;
+
+  std::vector<Result<std::optional<BlobTable::Stamps>>> pieces((hashes->size() + kBlobsPerPiece - 1) / kBlobsPerPiece);
+  ForEachInParallel(pieces.size(), kReadBackThreads, [&](std::size_t i) {
+    const std::span<const Hash> rest = std::span(*hashes).subspan(i * kBlobsPerPiece);
+    pieces[i] = stop.stop_requested() ? Fail(ErrorKind::kCancelled, "stopped")
+                                      : open->blobs->ReadBack(rest.first(std::min(rest.size(), kBlobsPerPiece)));
+  });
+  TRY(open->alarm->Check());
+  for (auto& piece : pieces) {
+    std::optional<BlobTable::Stamps> stamps = TRY(std::move(piece));
+    if (!stamps) return nullptr;
+    reading->stamps.merge(*stamps);
+  }
+  return reading;
+}
+
+bool Vault::IsUntouched(const Reading& reading) {
+  const std::shared_ptr<VaultFiles> open = files();
+  return reading.files.lock() == open && reading.damaged_blobs == damaged_blobs_ && open->alarm->Check() &&
+         std::ranges::all_of(reading.stamps,
+                             [&](const auto& was) { return open->packs->Stamp(was.first) == was.second; });
+}
+
+Result<std::uint64_t> Vault::CheckPackSizes(std::uint64_t place, std::size_t count) {
+  const std::shared_ptr<VaultFiles> open = files();
+  for (; count > 0; --count) {
+    const std::optional<PackSlot> last = TRY(open->blobs->LastChunkBelow(place));
+    if (!last) return 0;
+    TRY(open->blobs->CheckPackSize(*last));
+    place = last->pack;
+  }
+  return place;
+}
+
+Result<std::vector<RunId>> Vault::ListDamagedRuns() {
+  const auto rows = TRY(files()->index->Read([](Database& database) {
+    return database.Rows<std::uint64_t>(
+        "SELECT DISTINCT run FROM pins WHERE file IN (SELECT id FROM files WHERE NOT whole)");
+  }));
+  std::vector<RunId> runs;
+  for (const auto& [run] : rows) runs.push_back(RunId{run});
+  return runs;
+}
 
 Result<bool> Vault::HasFile(const FileRef& file) { return TRY(Lacking({&file, 1})).empty(); }
 
 Result<std::vector<FileRef>> Vault::Lacking(std::span<const FileRef> files) {
+  const std::shared_ptr<VaultFiles> open = this->files();
   std::vector<bool> is_here(files.size());
   std::map<std::size_t, std::vector<Hash>> to_enter;
   for (std::size_t i = 0; i < files.size(); ++i) {
-    is_here[i] = files[i].size == 0 || TRY(state_->IsPinned(files[i]));
+    is_here[i] = files[i].size == 0 || TRY(open->Doubted(IsPinned(*open->index, files[i])));
     if (is_here[i]) continue;
-    Result<std::vector<Hash>> hashes = state_->ListIfAllHere(files[i], *this);
+    Result<std::vector<Hash>> hashes = open->Doubted(ListIfAllHere(*open, files[i]));
     if (!hashes && hashes.error().kind != ErrorKind::kNotFound) return std::unexpected(hashes.error());
     if (hashes) to_enter[i] = *std::move(hashes);
   }
   if (!to_enter.empty()) {
-    TRY(state_->FlushAndWrite([&](Database& database) -> Result<> {
-      for (const auto& [i, hashes] : to_enter) {
-        const Result<std::uint64_t> entered = EnterFile(database, files[i], hashes);
-        if (!entered && entered.error().kind != ErrorKind::kNotFound) return std::unexpected(entered.error());
-        is_here[i] = entered.has_value();
-      }
+    TRY(open->blobs->Flush());
+    TRY(open->index->Write(kUnsynced, [&](Database& database) -> Result<> {
+      for (const auto& [i, hashes] : to_enter) is_here[i] = TRY(EnterFile(database, files[i], hashes)).whole;
       return {};
     }));
   }
+  TRY(open->alarm->Check());
   std::vector<FileRef> lacking;
   for (std::size_t i = 0; i < files.size(); ++i) {
     if (!is_here[i]) lacking.push_back(files[i]);
@@ -201,52 +228,59 @@ Result<> Vault::CopyFile(const FileRef& file, BlobSource& source) {
 }
 
 Result<> Vault::SaveManifests(std::span<const Manifest> manifests) {
-  TRY(state_->blobs.Flush());
-  std::vector<ListedFiles> files;
+  const std::shared_ptr<VaultFiles> open = files();
+  TRY(open->blobs->Flush());
+  std::vector<ListedFiles> listings;
   for (const Manifest& manifest : manifests) {
-    ListedFiles& listed = files.emplace_back();
-    for (const FileRef& file : manifest.Files()) listed.emplace_back(file, TRY(state_->ListUnlessWhole(file, *this)));
+    ListedFiles& listed = listings.emplace_back();
+    for (const FileRef& file : manifest.Files())
+      listed.emplace_back(file, TRY(open->Doubted(open->ListUnlessWhole(file))));
   }
-  return state_->index->Write(kSynced, [&](Database& database) -> Result<> {
-    for (std::size_t i = 0; i < manifests.size(); ++i) TRY(EnterManifest(database, manifests[i], files[i]));
+  TRY(open->index->Write(kSynced, [&](Database& database) -> Result<> {
+    for (std::size_t i = 0; i < manifests.size(); ++i) {
+      if (const auto incomplete = TRY(EnterManifest(database, manifests[i], listings[i])))
+        return NotAllHere(*incomplete);
+    }
     return {};
-  });
+  }));
+  return open->packs->CheckFolder();
 }
 
 Result<Manifest> Vault::LoadManifest(RunId run) {
-  const auto rows = TRY(state_->index->Read([&](Database& database) {
-    return database.Rows<Bytes>("SELECT manifest FROM manifests WHERE run = ?", std::to_underlying(run));
-  }));
-  if (rows.empty()) return NoSuchRun(ToString(run));
-  Manifest manifest = TRY(Unseal<Manifest>(std::get<Bytes>(rows[0]), run));
-  if (manifest.id != run) return Fail(ErrorKind::kBadInput, "the saved manifest of run {} is another's", ToString(run));
-  return manifest;
+  const std::shared_ptr<VaultFiles> open = files();
+  return open->Doubted([&]() -> Result<Manifest> {
+    const auto rows = TRY(open->index->Read([&](Database& database) {
+      return database.Rows<Bytes>("SELECT manifest FROM manifests WHERE run = ?", std::to_underlying(run));
+    }));
+    if (rows.empty()) return NoSuchRun(ToString(run));
+    return UnsealManifest(std::get<Bytes>(rows[0]), run);
+  }());
 }
 
 Result<std::vector<RunSummary>> Vault::ListManifests() {
-  const auto rows = TRY(state_->index->Read(
-      [](Database& database) { return database.Rows<std::uint64_t, Bytes>("SELECT run, summary FROM manifests"); }));
+  const std::shared_ptr<VaultFiles> open = files();
+  const auto rows = TRY(open->Doubted(open->index->Read(
+      [](Database& database) { return database.Rows<std::uint64_t, Bytes>("SELECT run, summary FROM manifests"); })));
+  TRY(open->alarm->Check());
   std::vector<RunSummary> summaries;
   for (const auto& [run, sealed] : rows) {
-    if (Result<RunSummary> summary = Unseal<RunSummary>(sealed, RunId{run})) summaries.push_back(*std::move(summary));
+    if (Result<RunSummary> summary = UnsealSummary(sealed, RunId{run})) summaries.push_back(*std::move(summary));
   }
   return summaries;
 }
 
 Result<> Vault::RemoveManifest(RunId run) {
-  return state_->index->WriteToFreeSpace(kSynced, [&](Database& database) -> Result<> {
-    TRY(Unpin(database, run));
-    return database.Run("DELETE FROM manifests WHERE run = ?", std::to_underlying(run));
-  });
+  return files()->index->WriteToFreeSpace(kSynced, [&](Database& database) { return DeleteManifest(database, run); });
 }
 
 Result<> Vault::Collect(std::chrono::seconds grace, std::chrono::seconds put_grace) {
+  const std::shared_ptr<VaultFiles> open = files();
   const std::uint64_t cutoff_ms = MillisecondsSince1970(grace);
-  TRY(state_->index->WriteToFreeSpace(kUnsynced, [&](Database& database) {
+  TRY(open->index->WriteToFreeSpace(kUnsynced, [&](Database& database) {
     return database.Run("DELETE FROM files WHERE used_ms <= ? AND id NOT IN (SELECT file FROM pins)", cutoff_ms);
   }));
-  TRY(state_->blobs.Collect(MillisecondsSince1970(std::max(grace, put_grace))));
-  state_->index->Reserve();
+  TRY(open->blobs->Collect(MillisecondsSince1970(std::max(grace, put_grace))));
+  open->index->Reserve();
   return {};
 }
 

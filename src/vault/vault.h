@@ -2,25 +2,45 @@
 // docs/formats/vault.md describes what is on the disk.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <filesystem>
 #include <memory>
+#include <stop_token>
 #include <vector>
 
+#include "base/mutex.h"
 #include "run/manifest.h"
 #include "store/file.h"
 
 namespace tine {
 
-// Thread-safe, and several processes may open one folder at once. Any call may wait for the disk. An error, such as a
-// full disk, loses nothing that was saved.
+struct VaultFiles;
+
+// Thread-safe. Any call may wait for the disk. An error, such as a full disk, loses nothing that was saved.
+//
+// A vault *fails* when its disk gives an error, a sync fails, or its index is damaged beyond one byte in a page. Then
+// it writes and proves nothing, and says of nothing that it is absent: all that is kUnavailable. It gives out what it
+// can.
 class Vault : public BlobSource, public BlobSink {
  public:
-  // Makes the folder if need be.
+  // Makes the folder if need be. Several processes may have it open like this at once.
   static Result<std::unique_ptr<Vault>> Open(const std::filesystem::path& folder);
-  // Whether the structure of the folder's index is broken, which no Put can mend. Reads all of the index.
+  // For a node, which is its only writer, and calls Check and Recover. Such a vault also fails if its files are deleted
+  // or replaced, or if one byte of its index is wrong. One that IsDamaged is salvaged first, and `salvaged` says how.
+  static Result<std::unique_ptr<Vault>> OpenWatched(const std::filesystem::path& folder, std::string& salvaged);
+  // Whether the folder's index is damaged or lost, which no Put can mend. Reads all of the index.
   static bool IsDamaged(const std::filesystem::path& folder);
   ~Vault() override;
+
+  // An error says why it has failed. It never waits.
+  Result<> state() const;
+  // The same, after a look at its files' names, which takes microseconds. Later reads of the index are of its files.
+  Result<> Check();
+  // For what somebody else has found wrong with the disk.
+  void MarkFailed(std::string why);
+  // Starts afresh after a failure, with all that can be salvaged, if the disk works. Returns a line about that.
+  Result<std::string> Recover(const std::stop_token& stop);
 
   // What its disk has left. If that cannot be found out, the largest number.
   std::uint64_t FreeBytes() const;
@@ -31,7 +51,21 @@ class Vault : public BlobSource, public BlobSink {
   Result<Blob> Get(const Ref& ref) override;
   Result<bool> Contains(const Hash& hash);
 
-  // Whether every blob of the file is here. Cheap, however large the file, once it has been pinned or copied here.
+  // Reads every blob of the file from the disk itself, and forgets those that are damaged. Null unless it is whole.
+  struct Reading;
+  Result<std::shared_ptr<const Reading>> ReadBack(const FileRef& file, const std::stop_token& stop = {});
+  // Whether no damage has been found since, and the file system says that nothing has touched the packs that were read.
+  bool IsUntouched(const Reading& reading);
+  // Far quicker than reading: forgets the chunks of packs that are gone or cut short. It looks at the `count` packs
+  // after `place`, and returns the next place. That is 0 at the start, and again after the last pack.
+  Result<std::uint64_t> CheckPackSizes(std::uint64_t place, std::size_t count);
+  // How many blobs it has forgotten as damaged, since it was opened.
+  std::uint64_t damaged_blobs() const { return damaged_blobs_; }
+  // Those that pin a file of which a blob has been forgotten.
+  Result<std::vector<RunId>> ListDamagedRuns();
+
+  // Whether every blob of the file is here, by the index. Cheap, however large the file, once it has been pinned or
+  // copied here.
   Result<bool> HasFile(const FileRef& file);
   // Those of `files` of which that is not so, in order. The lot waits for the disk as often as one file does.
   Result<std::vector<FileRef>> Lacking(std::span<const FileRef> files);
@@ -56,9 +90,17 @@ class Vault : public BlobSource, public BlobSink {
   Result<> Collect(std::chrono::seconds grace, std::chrono::seconds put_grace = {});
 
  private:
-  struct State;
-  explicit Vault(std::unique_ptr<State> state);
-  std::unique_ptr<State> state_;
+  friend class VaultScrub;
+
+  explicit Vault(std::filesystem::path folder) : folder_(std::move(folder)) {}
+  Result<> OpenFiles(bool is_watched);
+  // A call takes these once, so that it never mixes those from before a recovery with those from after.
+  std::shared_ptr<VaultFiles> files() const;
+
+  const std::filesystem::path folder_;
+  std::atomic<std::uint64_t> damaged_blobs_ = 0;
+  mutable Mutex mutex_;
+  std::shared_ptr<VaultFiles> files_ GUARDED_BY(mutex_);
 };
 
 }  // namespace tine

@@ -1,0 +1,193 @@
+#include "vault/checked_pages.h"
+
+#include <sqlite3.h>
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+#include <system_error>
+
+#include "base/check.h"
+
+namespace tine {
+namespace {
+
+using enum Checksum::Finding;
+using Page = std::array<std::uint8_t, kIndexPageBytes>;
+
+// The end of a page. SQLite sums each frame of its log before this is filled in. Its sum is linear, so `balance` can be
+// chosen to make the trailer add as much as zeros do, and then any SQLite can recover the log.
+struct Trailer {
+  explicit Trailer(const Checksum& of_page) : checksum(of_page) {
+    const auto words = std::bit_cast<std::array<std::uint32_t, 4>>(checksum);
+    std::uint32_t first = 0;
+    std::uint32_t second = 0;
+    for (std::size_t i = 0; i < words.size(); i += 2) {
+      first += words[i] + second;
+      second += words[i + 1] + first;
+    }
+    balance = {-(first + second), -second};
+  }
+
+  Checksum checksum;
+  std::array<std::uint32_t, 2> balance{};
+};
+
+constexpr std::size_t kBodyBytes = kIndexPageBytes - sizeof(Trailer);
+constexpr std::size_t kFrameBytes = 24 + kIndexPageBytes;  // In the log: a header, and a page.
+
+// The system's own file follows it in memory.
+struct File : sqlite3_file {
+  const char* path;
+  File* database;  // This one, or that of which it is the log.
+  DiskAlarm* alarm;
+
+  sqlite3_file* inner() { return reinterpret_cast<sqlite3_file*>(this + 1); }
+
+  void Raise(std::string_view what) const {
+    if (database->alarm != nullptr) std::ignore = database->alarm->Raise(fmt::format("{}: {}", path, what));
+  }
+
+  // Passes on the status of a call of the inner file.
+  int Noted(int status, bool is_sync = false) {
+    if ((status & 0xff) != SQLITE_IOERR || status == SQLITE_IOERR_SHORT_READ) return status;
+    int number = 0;
+    inner()->pMethods->xFileControl(inner(), SQLITE_FCNTL_LAST_ERRNO, &number);
+    if (is_sync || status == SQLITE_IOERR_CORRUPTFS || IsDiskFault(number)) {
+      Raise(std::generic_category().message(number));
+    }
+    errno = number;
+    return status;
+  }
+};
+
+sqlite3_vfs* SystemVfs() {
+  static sqlite3_vfs* const vfs = sqlite3_vfs_find(nullptr);
+  return vfs;
+}
+
+// The first page of a database from before pages had checksums. It is let through, so that its version can be told.
+bool IsOfAnEarlierFormat(ByteView page) {
+  constexpr std::size_t kReservedBytesField = 20;
+  return AsText(page).starts_with("SQLite format 3") && page[kReservedBytesField] == 0;
+}
+
+int Read(sqlite3_file* base, void* data, int size, sqlite3_int64 offset) {
+  File& file = *static_cast<File*>(base);
+  const auto read = [&](void* into, int count, sqlite3_int64 from) {
+    return file.Noted(file.inner()->pMethods->xRead(file.inner(), into, count, from));
+  };
+  const MutableByteView bytes(static_cast<std::uint8_t*>(data), size);
+  if (file.database == &file && offset + bytes.size() < kIndexPageBytes) {
+    // The database's header, which is read under no lock, and may be being written. So it raises no alarm.
+    Page first;
+    if (read(first.data(), first.size(), 0) != SQLITE_OK) return read(data, size, offset);
+    UnsealPage(first);
+    std::copy_n(first.begin() + offset, size, bytes.begin());
+    return SQLITE_OK;
+  }
+  const int status = read(data, size, offset);
+  if (status != SQLITE_OK) return status;
+  // Whole frames are read in recovery, where a torn one is the usual end of the log, and SQLite can tell.
+  if (bytes.size() == kFrameBytes) UnsealPage(bytes.last(kIndexPageBytes));
+  if (bytes.size() != kIndexPageBytes) return SQLITE_OK;
+
+  const Checksum::Finding finding = UnsealPage(bytes);
+  if (finding == kIntact || (finding == kDamaged && IsOfAnEarlierFormat(bytes))) return SQLITE_OK;
+  if (finding == kDamaged || (file.database->alarm != nullptr && file.database->alarm->is_watched())) {
+    file.Raise(fmt::format("the page at byte {} is damaged", offset));
+  }
+  return finding == kDamaged ? SQLITE_CORRUPT : SQLITE_OK;
+}
+
+int Write(sqlite3_file* base, const void* data, int size, sqlite3_int64 offset) {
+  File& file = *static_cast<File*>(base);
+  Page page;
+  if (size == kIndexPageBytes) {
+    std::memcpy(page.data(), data, kBodyBytes);
+    std::ranges::copy(BytesOf(Trailer(Checksum::Of(std::span(page).first(kBodyBytes)))), page.begin() + kBodyBytes);
+    data = page.data();
+  }
+  return file.Noted(file.inner()->pMethods->xWrite(file.inner(), data, size, offset));
+}
+
+int Sync(sqlite3_file* base, int flags) {
+  File& file = *static_cast<File*>(base);
+  if (file.database->alarm != nullptr && !file.database->alarm->Check()) return SQLITE_IOERR_FSYNC;
+  return file.Noted(file.inner()->pMethods->xSync(file.inner(), flags), /*is_sync=*/true);
+}
+
+// Converts to any method, which then calls that of the inner file.
+template <auto Method>
+constexpr auto kPassedOn = [](sqlite3_file* base, auto... arguments) {
+  sqlite3_file* inner = static_cast<File*>(base)->inner();
+  return (inner->pMethods->*Method)(inner, arguments...);
+};
+
+// Version 2 has no way to map a database into memory, which would go round the checks.
+constexpr sqlite3_io_methods kMethods = {
+    .iVersion = 2,
+    .xClose = kPassedOn<&sqlite3_io_methods::xClose>,
+    .xRead = Read,
+    .xWrite = Write,
+    .xTruncate = kPassedOn<&sqlite3_io_methods::xTruncate>,
+    .xSync = Sync,
+    .xFileSize = kPassedOn<&sqlite3_io_methods::xFileSize>,
+    .xLock = kPassedOn<&sqlite3_io_methods::xLock>,
+    .xUnlock = kPassedOn<&sqlite3_io_methods::xUnlock>,
+    .xCheckReservedLock = kPassedOn<&sqlite3_io_methods::xCheckReservedLock>,
+    .xFileControl = kPassedOn<&sqlite3_io_methods::xFileControl>,
+    .xSectorSize = kPassedOn<&sqlite3_io_methods::xSectorSize>,
+    .xDeviceCharacteristics = kPassedOn<&sqlite3_io_methods::xDeviceCharacteristics>,
+    .xShmMap = kPassedOn<&sqlite3_io_methods::xShmMap>,
+    .xShmLock = kPassedOn<&sqlite3_io_methods::xShmLock>,
+    .xShmBarrier = kPassedOn<&sqlite3_io_methods::xShmBarrier>,
+    .xShmUnmap = kPassedOn<&sqlite3_io_methods::xShmUnmap>,
+};
+
+int Open(sqlite3_vfs* /*vfs*/, const char* path, sqlite3_file* base, int flags, int* granted) {
+  if ((flags & (SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_WAL)) == 0) {
+    return SystemVfs()->xOpen(SystemVfs(), path, base, flags, granted);
+  }
+  File& file = *new (base) File{};
+  file.path = path;
+  file.database = (flags & SQLITE_OPEN_WAL) != 0 ? static_cast<File*>(sqlite3_database_file_object(path)) : &file;
+  const int status = SystemVfs()->xOpen(SystemVfs(), path, file.inner(), flags, granted);
+  if (file.inner()->pMethods != nullptr) file.pMethods = &kMethods;
+  return status;
+}
+
+}  // namespace
+
+const char* CheckedPagesVfs() {
+  static const sqlite3_vfs* const registered = [] {
+    static sqlite3_vfs vfs = *SystemVfs();
+    vfs.zName = "tine-checked-pages";
+    vfs.szOsFile += sizeof(File);
+    vfs.xOpen = Open;
+    CHECK(sqlite3_vfs_register(&vfs, /*makeDflt=*/0) == SQLITE_OK);
+    return &vfs;
+  }();
+  return registered->zName;
+}
+
+void AttachAlarm(sqlite3* connection, DiskAlarm& alarm) {
+  int reserved_bytes = sizeof(Trailer);  // It matters only to a database that is yet to be made.
+  sqlite3_file_control(connection, "main", SQLITE_FCNTL_RESERVE_BYTES, &reserved_bytes);
+  sqlite3_file* file = nullptr;
+  sqlite3_file_control(connection, "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file));
+  CHECK(file != nullptr && file->pMethods == &kMethods);
+  static_cast<File*>(file)->alarm = &alarm;
+}
+
+Checksum::Finding UnsealPage(MutableByteView page) {
+  const MutableByteView trailer = page.subspan(kBodyBytes);
+  const Checksum checksum = Checksum::Read(trailer);
+  const Checksum::Finding finding = checksum.Correct(page.first(kBodyBytes));
+  if (finding == kDamaged) return finding;
+  const bool is_balanced = std::ranges::equal(trailer, BytesOf(Trailer(checksum)));
+  std::ranges::fill(trailer, 0);
+  return is_balanced ? finding : kCorrected;
+}
+
+}  // namespace tine

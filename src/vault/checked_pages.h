@@ -1,0 +1,24 @@
+// SQLite believes whatever it reads. This layer under it (a "VFS") ends each page of a database, and of its log, with a
+// Checksum. SQLite sees zeros there. One wrong byte in a page is undone as it is read, and more are an error.
+#pragma once
+
+#include "base/checksum.h"
+#include "vault/disk_alarm.h"
+
+struct sqlite3;
+
+namespace tine {
+
+inline constexpr std::size_t kIndexPageBytes = 4096;
+
+// The name to give to sqlite3_open_v2.
+const char* CheckedPagesVfs();
+
+// For a connection just opened with that. From now on, damage and failures of its disk raise `alarm`, even those that
+// SQLite keeps to itself, as it does in a checkpoint.
+void AttachAlarm(sqlite3* connection, DiskAlarm& alarm);
+
+// Makes a page as it is stored into what SQLite wrote, unless it is kDamaged.
+Checksum::Finding UnsealPage(MutableByteView page);
+
+}  // namespace tine

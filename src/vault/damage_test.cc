@@ -1,0 +1,297 @@
+// What a vault does when its files are damaged, under it or while it is closed.
+#include <gtest/gtest.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <random>
+
+#include "store/memory_blobs.h"
+#include "vault/vault_scrub.h"
+
+namespace {
+
+// The system calls below fail with EIO, this many times, on files whose paths have this in them.
+struct Fault {
+  std::string_view part_of_path;
+  int times = 0;
+
+  bool Strikes(int fd) {
+    if (times == 0) return false;
+    if (!std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd)).native().contains(part_of_path))
+      return false;
+    --times;
+    errno = EIO;
+    return true;
+  }
+};
+Fault sync_fault;
+Fault read_fault;
+
+}  // namespace
+
+// NOLINTBEGIN(readability-identifier-naming, readability-inconsistent-declaration-parameter-name)
+extern "C" int fsync(int fd) { return sync_fault.Strikes(fd) ? -1 : static_cast<int>(syscall(SYS_fsync, fd)); }
+extern "C" int fdatasync(int fd) { return fsync(fd); }
+extern "C" ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
+  return read_fault.Strikes(fd) ? -1 : syscall(SYS_pread64, fd, bytes, size, offset);
+}
+// NOLINTEND(readability-identifier-naming, readability-inconsistent-declaration-parameter-name)
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+
+constexpr std::uint64_t kRuns = 6;
+
+// Some lie in packs, some in the index and its overflow pages, and some in both.
+Bytes ProgramOf(std::uint64_t run) {
+  Bytes bytes((run % 3) * kChunkBytes + (run % 2 == 0 ? 100 : 9000));
+  std::ranges::generate(bytes, std::mt19937_64(run));
+  return bytes;
+}
+
+FileRef FileOf(std::uint64_t run) {
+  MemoryBlobs nowhere;
+  return *WriteFile(nowhere, ProgramOf(run));
+}
+
+Result<> SaveRun(Vault& vault, std::uint64_t run) {
+  return vault.SaveManifest({.id = RunId{run}, .spec = {.job = {.program = TRY(WriteFile(vault, ProgramOf(run)))}}});
+}
+
+bool Gives(Vault& vault, std::uint64_t run) {
+  const Result<Manifest> manifest = vault.LoadManifest(RunId{run});
+  return manifest && FileReader(vault, manifest->spec.job.program).ReadAll() == ProgramOf(run);
+}
+
+Result<> ScrubAll(Vault& vault) {
+  VaultScrub scrub(vault);
+  while (!TRY(scrub.Advance()).ended_pass) {
+  }
+  return {};
+}
+
+// By another process: closing the index in this one would let go of SQLite's locks.
+void Flip(const fs::path& path, std::uint64_t offset, std::uint8_t mask = 1) {
+  const pid_t child = fork();
+  if (child == 0) {
+    std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+    const int byte = file.seekg(static_cast<std::streamoff>(offset)).get();
+    _exit(!file.seekp(static_cast<std::streamoff>(offset)).put(static_cast<char>(byte ^ mask)).flush());
+  }
+  int status = 0;
+  ASSERT_TRUE(waitpid(child, &status, 0) == child && status == 0);
+}
+
+class VaultDamage : public testing::Test {
+ protected:
+  ~VaultDamage() override {
+    sync_fault = read_fault = {};
+    fs::remove_all(top_);
+  }
+
+  std::unique_ptr<Vault> Open() { return Vault::OpenWatched(folder_, salvaged_).value(); }
+
+  // Half of its runs are in the index's own file, and half still in its log.
+  std::unique_ptr<Vault> OpenFilled() {
+    fs::remove_all(top_);
+    std::unique_ptr<Vault> vault = Open();
+    for (std::uint64_t run = 1; run <= kRuns; ++run) {
+      EXPECT_TRUE(SaveRun(*vault, run));
+      if (run == kRuns / 2) vault.reset(), vault = Open();
+    }
+    return vault;
+  }
+
+  static void ExpectAllKept(Vault& vault) {
+    ASSERT_TRUE(vault.Collect(0s));
+    for (std::uint64_t run = 1; run <= kRuns; ++run) EXPECT_TRUE(Gives(vault, run)) << "run " << run;
+  }
+
+  fs::path AnyPack() const { return fs::directory_iterator(folder_ / "packs")->path(); }
+
+  // Calls `check` with offsets all over a file of this size: every byte of its header, and then a sample, or as many as
+  // TINE_FLIPS says.
+  static void ForOffsets(std::uint64_t size, std::uint64_t header_bytes,
+                         const std::function<void(std::uint64_t, std::uint8_t)>& check) {
+    const char* wanted = std::getenv("TINE_FLIPS");
+    const std::uint64_t stride = std::max<std::uint64_t>(size / (wanted != nullptr ? std::atoi(wanted) : 60), 1) | 1;
+    for (std::uint64_t offset = 0; offset < size && !HasFailure(); offset += offset < header_bytes ? 1 : stride) {
+      SCOPED_TRACE(fmt::format("byte {}", offset));
+      check(offset, offset % 3 == 0 ? 0xff : 1 << offset % 8);
+    }
+  }
+
+  // In memory, since the sweeps sync thousands of times.
+  const fs::path top_ = fmt::format("/dev/shm/vault-damage-test-{}", getpid());
+  const fs::path folder_ = top_ / "vault";
+  std::string salvaged_;
+};
+
+// Whether or not the byte matters, collecting at once loses nothing; and if it does, the vault says so.
+TEST_F(VaultDamage, OneWrongByteInAnOpenIndexLosesNothing) {
+  for (const auto& [name, header_bytes] : {std::pair("index.db", 100), {"index.db-wal", 56}, {"index.db-shm", 200}}) {
+    SCOPED_TRACE(name);
+    std::unique_ptr<Vault> vault = OpenFilled();
+    ForOffsets(fs::file_size(folder_ / name), header_bytes, [&](std::uint64_t offset, std::uint8_t mask) {
+      vault.reset(), vault = OpenFilled();
+      Flip(folder_ / name, offset, mask);
+      std::ignore = vault->Check();
+      std::ignore = vault->Collect(0s);
+      const bool saved = SaveRun(*vault, kRuns + 1).has_value();
+      if (!ScrubAll(*vault)) ASSERT_TRUE(vault->Recover({}));
+      EXPECT_TRUE(ScrubAll(*vault));
+      // What a restart after a crash would find.
+      vault->MarkFailed("so that it writes no more");
+      vault.reset(), vault = Open();
+      ExpectAllKept(*vault);
+      EXPECT_TRUE(!saved || Gives(*vault, kRuns + 1));
+    });
+  }
+}
+
+// As TINE_HOME is opened.
+TEST_F(VaultDamage, OneWrongByteInAClosedIndexIsCorrected) {
+  OpenFilled();
+  ForOffsets(fs::file_size(folder_ / "index.db"), 100, [&](std::uint64_t offset, std::uint8_t mask) {
+    OpenFilled();
+    Flip(folder_ / "index.db", offset, mask);
+    EXPECT_TRUE(Vault::IsDamaged(folder_));
+    ExpectAllKept(*Vault::Open(folder_).value());
+    ExpectAllKept(*Open());
+  });
+}
+
+TEST_F(VaultDamage, OneWrongByteInAPackFailsTheProofAndIsFoundByTheScrub) {
+  ForOffsets(2 * kChunkBytes, 0, [&](std::uint64_t offset, std::uint8_t mask) {
+    fs::remove_all(top_);
+    const std::unique_ptr<Vault> vault = Open();
+    ASSERT_TRUE(SaveRun(*vault, 2));
+    const auto earlier = vault->ReadBack(FileOf(2)).value();
+    ASSERT_TRUE(earlier && vault->IsUntouched(*earlier));
+    Flip(AnyPack(), offset, mask);
+    if (offset % 2 == 0) EXPECT_EQ(vault->ReadBack(FileOf(2)), nullptr);
+    ASSERT_TRUE(ScrubAll(*vault));
+    EXPECT_FALSE(vault->IsUntouched(*earlier));
+    EXPECT_EQ(vault->damaged_blobs(), 1);
+    EXPECT_EQ(vault->ListDamagedRuns(), std::vector{RunId{2}});
+  });
+}
+
+TEST_F(VaultDamage, APackThatIsGoneOrCutShortIsFoundWithoutReading) {
+  for (const bool is_gone : {false, true}) {
+    fs::remove_all(top_);
+    const std::unique_ptr<Vault> vault = Open();
+    ASSERT_TRUE(SaveRun(*vault, 2));
+    const auto earlier = vault->ReadBack(FileOf(2)).value();
+    is_gone ? void(fs::remove(AnyPack())) : fs::resize_file(AnyPack(), 2 * kChunkBytes - 1);
+    EXPECT_FALSE(vault->IsUntouched(*earlier));
+    EXPECT_EQ(vault->CheckPackSizes(0, 10), 0);
+    EXPECT_EQ(vault->damaged_blobs(), is_gone ? 2 : 1);
+    EXPECT_EQ(vault->ListDamagedRuns(), std::vector{RunId{2}});
+  }
+}
+
+TEST_F(VaultDamage, NothingIsSavedToAFileThatHasBeenDeletedOrReplaced) {
+  for (const char* name : {"index.db", "index.db-wal", "index.db-shm", "packs"}) {
+    SCOPED_TRACE(name);
+    for (const bool is_replaced : {false, true}) {
+      const std::unique_ptr<Vault> vault = OpenFilled();
+      fs::rename(folder_ / name, top_ / "moved");
+      if (is_replaced) fs::copy(top_ / "moved", folder_ / name);
+      EXPECT_FALSE(SaveRun(*vault, 12));
+      EXPECT_FALSE(vault->state());
+      EXPECT_EQ(vault->Get({HashBytes({})}).error().kind, ErrorKind::kUnavailable);
+      if (!is_replaced && name == std::string_view("packs")) fs::rename(top_ / "moved", folder_ / name);
+      ASSERT_TRUE(vault->Recover({}));
+      ExpectAllKept(*vault);
+    }
+  }
+}
+
+TEST_F(VaultDamage, ChunksOutliveTheWholeIndex) {
+  for (const bool is_deleted : {false, true}) {
+    OpenFilled();
+    is_deleted ? void(fs::remove(folder_ / "index.db"))
+               : void(std::ofstream(folder_ / "index.db") << std::string(9000, 'x'));
+    const std::unique_ptr<Vault> vault = Open();
+    ASSERT_TRUE(vault->Collect(0s));
+    EXPECT_TRUE(vault->Get({HashBytes(std::span<const std::uint8_t>(ProgramOf(2)).first(kChunkBytes))})) << salvaged_;
+    EXPECT_TRUE(SaveRun(*vault, 2));
+  }
+}
+
+TEST_F(VaultDamage, ARuinedPageLosesOnlyTheRowsInIt) {
+  constexpr std::uint64_t kManyRuns = 300;
+  {
+    const std::unique_ptr<Vault> vault = Open();
+    for (std::uint64_t i = 1; i <= kManyRuns; ++i) ASSERT_TRUE(SaveRun(*vault, 6 * i));
+  }
+  const Bytes stored = ToBytes(AsBytes((std::ostringstream() << std::ifstream(folder_ / "index.db").rdbuf()).str()));
+  const auto middle = std::ranges::search(stored, ProgramOf(3 * kManyRuns)).begin() - stored.begin();
+  for (int i = 0; i < 8; ++i) Flip(folder_ / "index.db", middle + i);
+
+  const std::unique_ptr<Vault> vault = Open();
+  EXPECT_EQ(vault->ListManifests()->size(), kManyRuns);
+  std::size_t lost = 0;
+  for (std::uint64_t i = 1; i <= kManyRuns; ++i) lost += !Gives(*vault, 6 * i);
+  EXPECT_TRUE(lost > 0 && lost <= 4096 / 100) << lost;
+  EXPECT_EQ(vault->ListDamagedRuns()->size(), lost);
+}
+
+TEST_F(VaultDamage, AFailedSyncIsNeverRetriedIntoASuccess) {
+  for (const char* path : {"-wal", "packs/", "packs"}) {
+    SCOPED_TRACE(path);
+    const std::unique_ptr<Vault> vault = OpenFilled();
+    sync_fault = {path, 1};
+    EXPECT_FALSE(SaveRun(*vault, 7));
+    EXPECT_FALSE(SaveRun(*vault, 7));
+    EXPECT_FALSE(vault->RemoveManifest(RunId{1}));
+    EXPECT_TRUE(Gives(*vault, 1));
+    ASSERT_TRUE(vault->Recover({}));
+    EXPECT_TRUE(SaveRun(*vault, 7));
+    ExpectAllKept(*vault);
+  }
+}
+
+TEST_F(VaultDamage, ADiskThatCannotBeReadForAWhileLosesNothing) {
+  const std::unique_ptr<Vault> vault = OpenFilled();
+  read_fault = {"packs/", INT_MAX};
+  EXPECT_FALSE(ScrubAll(*vault));
+  EXPECT_FALSE(vault->Collect(0s));
+  EXPECT_FALSE(vault->Recover({}));
+  read_fault = {};
+  EXPECT_TRUE(Gives(*vault, 2));
+  ASSERT_TRUE(vault->Recover({}));
+  ExpectAllKept(*vault);
+}
+
+TEST_F(VaultDamage, ABadSectorCostsOnlyItsChunks) {
+  const std::unique_ptr<Vault> vault = OpenFilled();
+  const std::string pack = AnyPack();
+  read_fault = {pack, INT_MAX};
+  EXPECT_FALSE(ScrubAll(*vault));
+  ASSERT_TRUE(vault->Recover({}));
+  EXPECT_TRUE(ScrubAll(*vault));
+  EXPECT_EQ(vault->ListDamagedRuns()->size(), 1);
+}
+
+TEST_F(VaultDamage, AScrubGoesOnWhereItWas) {
+  std::unique_ptr<Vault> vault = OpenFilled();
+  // A new scrub saves its place after its first step, so this would never end if each began at the start.
+  std::uint64_t bytes = 0;
+  for (int steps = 0;; ++steps) {
+    ASSERT_LT(steps, 100);
+    const VaultScrub::Step step = VaultScrub(*vault).Advance().value();
+    bytes += step.bytes;
+    if (step.ended_pass) break;
+  }
+  EXPECT_GE(bytes, 6 * kChunkBytes + fs::file_size(folder_ / "index.db"));
+}
+
+}  // namespace
+}  // namespace tine

@@ -1,0 +1,23 @@
+// A damaged vault may hold the last copy of something. Chunks, small blobs and manifests each vouch for themselves, so
+// a new index can be made of whatever can still be read. The packs stay where they are.
+#pragma once
+
+#include <filesystem>
+#include <stop_token>
+
+#include "vault/vault_files.h"
+
+namespace tine {
+
+// Whether the folder's index is damaged, or is missing although there are packs. Reads all of it.
+bool NeedsSalvage(const std::filesystem::path& folder);
+
+// Fails, having changed nothing, unless the disk takes writes and gives them back. Moves the old index to a new folder,
+// `FOLDER.damaged-TIME`. `failed`, if there is one, is still open, and so may know what the folder no longer has; it is
+// abandoned. Returns a line about what was saved.
+Result<std::string> Salvage(const std::filesystem::path& folder, VaultFiles* failed, const std::stop_token& stop);
+
+// If a crash came in the last step of Salvage, takes that step again.
+Result<> FinishSalvage(const std::filesystem::path& folder);
+
+}  // namespace tine
