@@ -34,6 +34,11 @@ fails by its own doing. Both sides of a disagreement are asked to audit themselv
 is rebuilt: in the unit test, 6 to 7 s from start to finish. The audit had a hole of its own: a member that had counted a write
 too many asked the others for a revision that they did not have, and took their refusals for silence.
 
+**Damage built up.** The promise checker then damaged two members of five every 23 s. One had wrong bytes only in entries that no
+client read from it, so it waited for its five-minute audit; two rounds later three members differed, none had a majority against it, and
+listings failed for good. Now a member audits every 5 s, or at a hundredth of its time if that is less often; and if two members agree while most
+differ, the others are rebuilt in turn. With four of five damaged at once, none is.
+
 **What it costs.** Twice the calls. Medians of 300 each, interleaved, with three members on one host whose 32 cores had a load of 83:
 
 | | One member | Confirmed |

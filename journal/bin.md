@@ -18,7 +18,7 @@ under way can be marked too: it is cancelled, and settles in the bin.
 
 | What | On what evidence | Changed |
 |---|---|---|
-| A whole run | A sealed tombstone, which only purging writes | One that is older than the copy, and finds that out of the bin, is overwritten instead |
+| A whole run | A sealed tombstone, which only purging writes | One that is no later than the copy, and finds that out of the bin, is overwritten instead |
 | A share that has moved | A sealed, settled entry, no older than the copy, that names others | Sealed, and confirmed by two members |
 | Expiry and purging | Three nodes' clocks | And their configurations: one wrong digit in one `cluster.toml` was enough |
 | An input log | A sealed entry that names a later log, or has results | Sealed |
@@ -27,7 +27,8 @@ under way can be marked too: it is cancelled, and settles in the bin.
 
 The time at which a run enters the bin is the latest of a few clocks, and the time that purges it the earliest. When a holder
 puts a binned run back into etcd, its time starts again, since the holder may not have heard that it was restored. And after etcd has gone
-back, nothing expires or is purged until every node has put back its runs.
+back, nothing expires or is purged until every node has put back its runs. That was first checked before the
+listing, and a test with a restored backup lost a run: the listing had waited out the restoration, and was the first to see it.
 
 **A full disk does not empty the bin.** Evicting the oldest would keep jobs running, as some desktops do. But then one node's
 full disk, or its wrong idea of its free space, would delete runs early on three, and "for seven days" would promise nothing. The

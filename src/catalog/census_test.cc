@@ -49,7 +49,10 @@ TEST(Census, ASettledManifestOutranksWhateverEtcdHadBefore) {
     EXPECT_EQ(back.results()->holders[0].incarnation, etcd::Incarnation());
   }
   EXPECT_FALSE(Reconcile(held, InEtcd(held), kNow));
-  EXPECT_FALSE(Reconcile(held, InEtcd(held.Tombstone()), kNow));
+  RunEntry tombstone = held.Tombstone();
+  EXPECT_TRUE(Reconcile(held, InEtcd(tombstone), kNow)) << "it was written by an etcd that had forgotten this version";
+  ++tombstone.version;
+  EXPECT_FALSE(Reconcile(held, InEtcd(tombstone), kNow));
 }
 
 TEST(Census, CopiesThatHaveMovedSinceABackupAreFound) {

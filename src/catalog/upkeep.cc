@@ -129,7 +129,8 @@ Verdict Judge(NodeId self, const RunEntry& held, const StoredEntry& current) {
   const RunEntry& entry = current.entry;
   if (entry.stage == RunStage::kRemoved) {
     // An etcd that has gone back to when the run was in the bin purges it, not knowing that it was taken out again.
-    const bool outdated = entry.version < held.version && held.stage == RunStage::kSettled && !held.binned;
+    const bool outdated =
+        entry.version <= held.version && held.stage == RunStage::kSettled && !held.binned && !held.spec.excerpt;
     return outdated ? Verdict::kRestore : Verdict::kRelease;
   }
   const bool forgotten = current.revision == 0 || (IsAnswer(held.status) && !IsAnswer(entry.status));

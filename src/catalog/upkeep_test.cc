@@ -105,6 +105,7 @@ TEST(Upkeep, OnlyATombstoneMeansThatARunWasRemoved) {
 TEST(Upkeep, ATombstoneThatIsOlderThanTheCopyDoesNotDeleteIt) {
   RunEntry held = HeldRun(kSettled, 7);
   EXPECT_EQ(Judge(kHolder, held, InEtcd(kRemoved, 6)), kRestore);
+  EXPECT_EQ(Judge(kHolder, held, InEtcd(kRemoved, 7)), kRestore);
   held.binned.emplace();
   EXPECT_EQ(Judge(kHolder, held, InEtcd(kRemoved, 6)), kRelease);
 }

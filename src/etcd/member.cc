@@ -20,7 +20,8 @@ constexpr milliseconds kQuickBeat{25};  // Until it votes. It slows down if that
 constexpr milliseconds kStaleAfter{10'000};
 constexpr milliseconds kRestartPause{300};
 constexpr milliseconds kRestartPauseInTrouble{5000};
-constexpr std::chrono::minutes kAuditInterval{5};
+constexpr std::chrono::minutes kLongestAuditInterval{5};
+constexpr int kRestPerAudit = 100;
 constexpr std::chrono::seconds kLeastAuditInterval{5};  // An audit reads all that etcd holds.
 // A member that is silent for this long is named as missing, if there has been no quorum for as long.
 constexpr milliseconds kMissedAfter{4000};
@@ -385,9 +386,13 @@ Result<> Member::Attend() {
 
 Result<> Member::Audit() {
   doubted_ = false;
-  next_audit_ = After(kAuditInterval);
   earliest_audit_ = After(kLeastAuditInterval);
-  return seat_->IsCorrupt(revision_) ? Forget("its contents differ from those of the other members") : Result<>();
+  const Deadline began = std::chrono::steady_clock::now();
+  const bool corrupt = seat_->IsCorrupt(revision_);
+  // Damage to what nobody reads must not build up until no majority is sound. So it audits as often as it can afford.
+  const auto affordable = std::chrono::ceil<milliseconds>(std::chrono::steady_clock::now() - began) * kRestPerAudit;
+  next_audit_ = After(std::clamp<milliseconds>(affordable, kLeastAuditInterval, kLongestAuditInterval));
+  return corrupt ? Forget("its contents differ from those of the other members") : Result<>();
 }
 
 Result<> Member::Restamp(Phase phase) {

@@ -56,14 +56,23 @@ bool Seat::IsCorrupt(Revision revision) {
   if (options_.members.size() == 1) return false;
   const Result<Hash> ours = HashContents(options_.own(), revision);
   if (!ours) return false;
-  std::map<Hash, std::size_t> votes;
+  std::map<Hash, std::vector<NodeId>> votes;
+  std::size_t answers = 1;
   for (const MemberAddress& member : Others(options_)) {
     Result<Hash> theirs = HashContents(member, revision);
     if (!theirs && IsFutureRevision(theirs.error())) theirs = Hash();  // Ours has counted writes that it has not.
-    if (theirs == *ours) break;
-    if (theirs && 2 * ++votes[*theirs] > options_.members.size()) return true;
+    if (!theirs) continue;
+    if (*theirs == *ours) return false;
+    ++answers;
+    votes[*theirs].push_back(member.node);
+    if (2 * votes[*theirs].size() > options_.members.size()) return true;
   }
-  return false;
+  // Most members are damaged, each in its own way, so two that agree are sound. Only the first of the others goes now,
+  // and only while all are up, or there would be no quorum to rebuild it.
+  const auto is_pair = [](const auto& vote) { return vote.second.size() > 1; };
+  const auto goes_first = [&](const auto& vote) { return !is_pair(vote) && vote.second[0] < options_.own().node; };
+  return answers == options_.members.size() && std::ranges::any_of(votes, is_pair) &&
+         std::ranges::none_of(votes, goes_first);
 }
 
 Result<> Seat::EvictStrangers() {

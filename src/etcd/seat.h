@@ -26,7 +26,8 @@ class Seat {
   // How many members etcd counts its quorum among.
   Result<std::size_t> CountVoters();
 
-  // Whether most members agree on other contents at `revision` than ours has. etcd's database has no checksums.
+  // Whether ours should be rebuilt, since others agree on other contents at `revision`. etcd's database has no
+  // checksums.
   bool IsCorrupt(Revision revision);
 
   // Has etcd remove the members that no longer have a seat.

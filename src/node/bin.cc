@@ -81,7 +81,7 @@ Result<std::vector<RunId>> Bin::Purge(std::span<const RunId> runs) {
   }
 }
 
-Result<> Bin::Sweep(std::span<const unsigned> shards, const std::stop_token& stop) {
+Result<> Bin::Sweep(std::span<const unsigned> shards, CensusTable& census, const std::stop_token& stop) {
   std::vector<StoredEntry> runs;
   if (!shards.empty()) runs = TRY(table_.List(shards, RunTable::Scope::kAll));
   Size size;
@@ -101,6 +101,9 @@ Result<> Bin::Sweep(std::span<const unsigned> shards, const std::stop_token& sto
   };
   std::erase_if(runs, is_not_due);
   if (runs.empty()) return {};
+  // After etcd has gone back, a run may seem to be in the bin until its holders have said that it came out. The listing
+  // itself may have been the first to notice, so this comes after it.
+  TRY(census.ReadComplete());
 
   const std::vector<NodeId> witnesses = Witnesses();
   if (witnesses.size() < peers_.view()->copies()) return std::unexpected(ExplainShortage(*peers_.view(), {}));

@@ -6,6 +6,7 @@
 #include <stop_token>
 
 #include "base/mutex.h"
+#include "catalog/census.h"
 #include "catalog/run_table.h"
 #include "node/peers.h"
 
@@ -36,7 +37,7 @@ class Bin {
 
   // Bins those of the shards' runs that have expired, and purges those that have waited for long enough. One wrong
   // clock or configuration must not cost a run, so three nodes must each find that its time has come.
-  Result<> Sweep(std::span<const unsigned> shards, const std::stop_token& stop);
+  Result<> Sweep(std::span<const unsigned> shards, CensusTable& census, const std::stop_token& stop);
   // Of the shards' part of the bin, at the last Sweep.
   Size size() const;
 

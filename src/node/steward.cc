@@ -82,11 +82,9 @@ Result<> Steward::SweepIfDue(std::span<const unsigned> shards, const std::stop_t
     if (kept > 0s) interval = std::min(interval, kept / 10);
   }
   if (std::ranges::equal(shards, swept_shards_) && !Passed(last_sweep_ + interval)) return {};
-  // After etcd has gone back, a run may seem to be in the bin until its holders have said that it came out.
-  if (!shards.empty() && !catalog_.census.ReadComplete()) return {};
   last_sweep_ = After(0s);
   swept_shards_.assign(shards.begin(), shards.end());
-  return catalog_.bin.Sweep(shards, stop);
+  return catalog_.bin.Sweep(shards, catalog_.census, stop);
 }
 
 }  // namespace tine
