@@ -40,6 +40,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Fetching over real links](fetching.md)
 - [Recovery: soft state, and results named by their task](recovery.md)
 - [Not waiting for a node that is paused or cut off](silent-nodes.md)
+- [One judge of nodes' health](health.md)
 - [Standalone mode: no daemon](standalone.md)
 
 **Keeping results**

@@ -76,6 +76,8 @@ def test_a_node_whose_disk_hangs_says_so_is_repaired_around_and_comes_back(with_
     await_health(cluster, **{hung: "failed"})
     assert "failed: its disk hangs" in cluster.check("cluster", "status", "--cluster", cluster.dir)
     assert f"{hung} has failed: its disk hangs" in cluster.node_logs()
+    assert cluster.metric(hung, "tine_healthy") == 0 and cluster.metric(hung, "tine_disk_wait_seconds") >= 5
+    assert cluster.metric(before.result["replicas"][1], "tine_failed_nodes") == 1
 
     cluster.set_disk(hung)
     await_health(cluster)

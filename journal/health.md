@@ -1,0 +1,75 @@
+# One judge of nodes' health
+
+**The problem.** Outside tests of 1d053b8 stopped jobs in three ways, none of which kills anything: one of nine nodes had a disk that hung; one of seven could
+dial but not be dialled; and three nodes were cut off from three others while all reached etcd. Every node stayed `ready`. Our own tests of the same faults
+([test_health.py](../tests/test_health.py)) confirm it: at that commit, jobs of a second or two had not ended after 40 s.
+
+Health was judged in six places, and each asked a question that such a node can answer. A lease asks whether it reaches etcd. A ping is answered without the disk, and
+over whichever connection exists, including one that the deaf node dialled itself; meanwhile the separate connection for bulk could not be made. And what a node found
+out it kept to itself, so a steward went on waiting for a lead that it knew to be silent, since the lead was still *live*.
+
+## The options
+
+Only the last was built. The others were rejected by reasoning, not by measurement.
+
+| Option | Why not |
+|---|---|
+| Shorter limits on requests | Proving a large input rightly takes minutes. And each new request would pay the limit again |
+| A node that finds itself unwell gives up its lease, as one that reached too few peers already did | A deaf node finds nothing wrong. In a partial cut nobody is unwell. And if shared storage is slow, everybody leaves |
+| Each node keeps its own opinion | Enough for choosing holders. But stewards and leads must be agreed on, and every node would pay once to find out |
+| Gossip, as in SWIM | Its indirect probes are made to *hide* a cut link. We need the opposite: a set of nodes that all reach each other. And etcd already tells every node the same thing |
+| **Complaints in etcd, and one pure function from them to verdicts** | It needs a quorum, but so does all that it decides |
+
+## The decisions
+
+- **A failed node is left out of the list of live nodes.** That one line is why it costs what a dead one does: placement, stewards, failover, input logs and repair have no code for it.
+  It keeps its lease and goes on serving reads, so a last copy is not lost with it. The scheduler needed one thing more, since it trusts whoever speaks.
+- **Two steps.** *Slow*, after about a second, only steers new work away, and is cheap to be wrong about. *Failed* moves data, so it takes as long as a lease does.
+- **Disks are compared on the same small piece of work, not on requests**, whose sizes differ a millionfold. The observer times its own disk at the same moment, and it takes two observers.
+  A disk that its own node keeps busy is excused, or each trio of holders of a large upload would be condemned in turn.
+- **Links are settled by a greedy vertex cover.** A complaint cannot say which end is at fault. Leaving out whoever has the most bad links handles a deaf node, a mute one and a partial cut by one rule.
+  It needs most of the graph, so six witnesses probe both ends of each complaint. A unit test tries every way of splitting six nodes around a seventh that sees all.
+- **A probe dials afresh**, by TCP alone. Otherwise a deaf node passes for as long as the connections that it made last, is let back, and fails again.
+- **Probation doubles**, from 2 s to 64 s. A model disk that hangs for 8 s in every 18 stays out for good after five rounds.
+- **etcd is steered too.** It replaces a leader that stops, but not one that takes 400 ms to sync: in our test of 1d053b8 that one still led after 40 s. So an unfit node hands over, and clients try its member last.
+- **A client dials a second node after 15 ms of silence**, and asks a node how it is before using it. One client in nine would otherwise wait 400 ms for the deaf node, which alone would decide the 99th percentile.
+
+It replaced the silence detector and the lookout. Three mechanisms remain beside it: the lease; the scheduler's suspects, which react within a second to its own traffic and now also obey verdicts; and the
+[two witnesses](leads.md) that replace a silent lead, whose doubts now start probes.
+
+## Other things that waited
+
+- **Looking up a name** blocked the one thread that makes and accepts all connections. A test confirms it at 1d053b8: with one name unanswered, two other nodes could not connect for 120 s. Lookups have their own threads now, and the last good address is kept.
+- **The node's log** was written by whichever thread logged, with a lock held. With the log on a full pipe, jobs stuck. A thread of its own writes it now.
+
+## Wrong guesses
+
+The simulator's hung disks found both of the first two after all the system tests had passed.
+
+- "A request sent *after* the verdict was sent on purpose, so wait for it." True of reads. But a client that has been told where to put a file goes on sending for a while, and then waited 60 s. Writes to a stalled node are now always given up.
+- "A client's node does not use its disk." A submission read from the local vault first, and the client was told "alive" for ever.
+- "Five seconds until a lead has failed is soon enough." In the first run of the benchmark the slowest job took 6.3 s with a slow disk and 7.8 s with a mute node. A slow lead now loses runs that are under 10 s old, and a slow node is no steward.
+
+## Measured
+
+By `make bench-half-working ARGS="--seconds 35 --runs 60 --clients 3"`: nine nodes, of which the bad one is a member of etcd and holds the program. Jobs are timed from the moment of the fault.
+**Once each, on 32 cores at a load of 50 to 90**, which moves the percentile more than the faults do: no hung disk makes jobs faster than a dead node.
+
+| Seconds | Jobs | Median | 99% | Slowest | Repair after two more losses |
+|---|---|---|---|---|---|
+| Dead | 687 | 0.13 | 0.46 | 0.5 | 8.5 |
+| Hung disk | 696 | 0.14 | 0.23 | 2.0 | 8.4 |
+| Slow disk (300 ms) | 791 | 0.12 | 0.20 | 4.4 | 10.6 |
+| Deaf | 497 | 0.19 | 0.76 | 2.3 | 7.8 |
+
+The slowest jobs are those under way when the fault begins. A killed node refuses connections at once, and no judge can match that. So the percentile depends on how long one measures: in an earlier run of
+20 s with four clients, at a load of 50 to 100 and before the last fix above, it was 2.1 times the dead node's with a hung disk, and 4 times with a deaf or mute node. Repair is nearly all the wait for the two leases and the grace.
+
+A hundred idle nodes sent 1.2 messages a second each, and eight wide jobs on them, at a load of over 75, drew no verdict. In a model of 1,000 judges that all send to one deaf node, at most 60 reports are written. No real cluster of that size has been run with it.
+
+## What it does not do
+
+- A slow processor is not judged. It would be a third `Resource`, and a second number in the probe's reply.
+- A link that passes probes but not bulk data, or that loses only some packets, is not found.
+- A cut between nodes far apart in the ring is found only when a request crosses it. One that needs more than 256 complaints, or would leave fewer than three nodes, is not settled.
+- Reads that are slow while the probe's are quick, as on a few bad sectors, are only given up at the request's own limit.
