@@ -38,10 +38,25 @@ restarts its etcd. That is an argument from time, and the only one here.
 
 **Checked** by `restart_rule_test.cc`, for one to five members: every log position from four, every fate (stayed up, restarted, old, empty, down), and every order
 of hearing who has been cleared. No quorum of those that run lacks the commit, and a quorum runs whenever all are up. "Most are heard" and "all are heard" both fail it. It models
-one round of reports, not crashes in the middle of one.
+one round of reports. Crashes in the middle of one are left to the simulator of whole nodes, which runs the shipped member.
+
+Needing *every* member made two things fatal that had been harmless, and the simulator found the second. Members that cannot reach each other directly
+must be heard through a third. And a member that missed a change of seats waited for a node that had left, while etcd, which would have told it, waited for
+that member; so nodes now ask each other for the configuration while etcd is away.
+
+**Measured** on five local nodes, until all were ready: medians of five, alternating with 1d053b8, on a 32-core VM at a load of about 80.
+
+| Seconds | Before | After |
+|---|---|---|
+| Restart one | 0.4 (0.2 to 1.2) | 0.3 (0.2 to 1.9) |
+| Restart two | 0.3 (0.2 to 0.3) | 0.4 (0.3 to 3.0) |
+| `up`, after all were killed | 0.5 (0.4 to 0.6) | 0.6 (0.5 to 1.0) |
 
 **Restoring from a survivor** used to happen by itself when most disks were empty. The survivor may lag, so that is now `tine cluster recover`, even for two disks of three.
 When *all* are empty there is nothing to wait for or choose between, so etcd is founded again, and what follows applies.
+
+After `recover`, etcd counts only those that have rejoined, so `remove` may move seats although most are not ready. Our first version let it drop the seat of a node that was
+just getting its vote back, and lost the quorum again. Only the seats of nodes that are leaving count as vacant now.
 
 ## When etcd has gone back
 
@@ -61,6 +76,9 @@ the finding the third copy was the old disk.
 
 A run's version carries its era, so later entries always outrank forgotten ones. So do the revisions that writes are conditional on. An entry that is put back
 has its holders' incarnations cleared, and their lists merged with etcd's, since copies may have moved since a backup.
+
+In the simulator, an administrator who recovers after only 5 s found that holders never let go of a run that had been aborted in this way, since they had been offered a later
+version than etcd's. The abort now belongs to the new era. It also showed a run that was removed and freed coming back as aborted: a removal can be forgotten.
 
 **What cannot be noticed.** A site's etcd that is restored under the same cluster id, while every node that saw the lost writes is down. Only asking every node at every failover would
 catch that. Two things narrow it: a holder refuses other results for a run that it has settled, which stops the lead; and it never gives up its own for them.

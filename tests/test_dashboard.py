@@ -193,6 +193,14 @@ def test_the_metrics_count_the_bin(start_cluster, bugs):
     assert wait_until(in_bin, "it has expired") == json.loads(cluster.check("bin", "list", "--json"))[0]["bytes"]
 
 
+def test_the_list_of_runs_is_never_older_than_an_acknowledgement(start_cluster, bugs):
+    cluster = start_cluster(3, "--slots", 1)
+    for _ in range(5):
+        run = cluster.run(bugs, "--", "none", 0).result["run"]
+        night = json.loads(get_from_node(cluster, "n0", "/api/night/all", identity_in(cluster.dir))[1])
+        assert [entry["status"] for entry in night["runs"] if entry["run"] == run] == ["ok"]
+
+
 def test_every_node_serves_the_page_and_its_metrics_to_a_user_and_to_nobody_else(start_cluster, bugs, tmp_path):
     cluster = start_cluster(2, "--slots", 3)
     assert cluster.run(bugs, "--", "none", 0).code == 0
