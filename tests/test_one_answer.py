@@ -240,3 +240,18 @@ def test_a_run_that_its_holders_have_settled_is_never_called_running(start_clust
         member.put(key, recorded)
         assert look()
     assert_kept(cluster, before)
+
+
+def test_holders_refuse_a_second_answer_that_etcd_has_unwittingly_asked_for(start_cluster, stamped):
+    """Only this run's keys go back, to when it was submitted, so no node can tell from etcd that anything is amiss."""
+    cluster = start_cluster(3, "--slots", 1)
+    before = cluster.run(stamped, "--", 0)
+    member, key = Member(cluster, "n0"), key_of(run := before.result["run"])
+    # Or that same review would put the entry back before any lead saw it.
+    wait_until(lambda: not list(cluster.dir.glob("nodes/*/data/input-logs/*")), "the holders have reviewed the run")
+    submitted_at = int(member.call("kv/range", key=key)["kvs"][0]["create_revision"])
+    for name in (key, key.replace(b"/runs/", b"/unsettled/")):
+        member.put(name, base64.b64decode(member.call("kv/range", key=name, revision=submitted_at)["kvs"][0]["value"]))
+    assert_kept(cluster, before)
+    wait_until(lambda: cluster("ls").code == 0 and listed(cluster) == {run: ("ok", True)}, "it has been put back")
+    assert_kept(cluster, before)
