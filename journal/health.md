@@ -61,6 +61,7 @@ By `make bench-half-working ARGS="--seconds 35 --runs 60 --clients 3"`: nine nod
 | Hung disk | 696 | 0.14 | 0.23 | 2.0 | 8.4 |
 | Slow disk (300 ms) | 791 | 0.12 | 0.20 | 4.4 | 10.6 |
 | Deaf | 497 | 0.19 | 0.76 | 2.3 | 7.8 |
+| Mute | 522 | 0.19 | 0.28 | 2.3 | 7.9 |
 
 The slowest jobs are those under way when the fault begins. A killed node refuses connections at once, and no judge can match that. So the percentile depends on how long one measures: in an earlier run of
 20 s with four clients, at a load of 50 to 100 and before the last fix above, it was 2.1 times the dead node's with a hung disk, and 4 times with a deaf or mute node. Repair is nearly all the wait for the two leases and the grace.
