@@ -29,9 +29,11 @@ row names are hashed. For 1 GiB that took 0.7 to 0.9 s. If the first page of a c
 | A closed log's frame *header*, after a crash | Later commits are dropped. A node must prove its copies again anyway. **TINE_HOME loses those runs** | Reading |
 | A pack | That chunk is mended from another node. **In TINE_HOME it is lost**, with an error that names it | `...InAPack...` |
 | An input log | Was taken for the log's end, if the other two were lost. Now that copy counts as lost, and the scrubber has it replaced | `InputLog.NoWrongByte...` |
-| A saved `cluster.toml` | A higher generation or shorter retention could be written to etcd. Now it has a checksum | `ConfigTest.AFileWithAWrongByte...` |
+| A saved `cluster.toml` | A higher generation or shorter retention could be written to etcd. Now it has a checksum, once it has been changed | `ConfigTest.AFileWithAWrongByte...` |
 | The spill file | Each blob is hashed when it is read back, and made again | Reading |
 | Trails; exports | Blobs like any other; every byte is under a hash | `tests/test_replay.py` |
 | Messages | TLS refuses a byte changed on the way, and blobs are hashed by their receiver | Reading |
+
+The first sweep was also run once with `TINE_FLIPS=1500`, which is about 4,500 bytes over the three files. Nothing was lost.
 
 Not covered: a byte that changes in a process's own memory. In a `TellLead`, say, it would be written back to etcd under a good checksum.
