@@ -56,7 +56,8 @@ that member; so nodes now ask each other for the configuration while etcd is awa
 When *all* are empty there is nothing to wait for or choose between, so etcd is founded again, and what follows applies.
 
 After `recover`, etcd counts only those that have rejoined, so `remove` may move seats although most are not ready. Our first version let it drop the seat of a node that was
-just getting its vote back, and lost the quorum again. Only the seats of nodes that are leaving count as vacant now.
+just getting its vote back, and lost the quorum again. Only the seats of nodes that are leaving count as vacant now. And six seeds of the simulator
+showed a member whose disk had hung still saying that it voted, so that `recover` refused for ever. One whose thread has been stuck for 20 s now falls silent.
 
 ## When etcd has gone back
 

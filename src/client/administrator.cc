@@ -25,14 +25,16 @@ Result<NodeId> AskToRecover(const ClientConfig& client, NodeId node) {
 
 // The first member that answers names the best, which must agree.
 Result<NodeId> OrderRecovery(const ClientConfig& client, std::span<const NodeReport> members) {
-  const auto first = std::ranges::find(members, NodeReport::State::kUp, &NodeReport::state);
-  if (first == members.end()) {
-    return Fail(ErrorKind::kAbort,
-                "no node that runs a member of etcd answers; start at least one, or if all are lost, "
-                "start them all on machines that can take their addresses");
+  Result<NodeId> best = Fail(ErrorKind::kAbort,
+                             "no node that runs a member of etcd answers; start at least one, or if all are lost, "
+                             "start them all on machines that can take their addresses");
+  for (const NodeReport& member : members) {
+    if (member.state != NodeReport::State::kUp) continue;
+    best = AskToRecover(client, member.id);
+    if (best == member.id) return best;
+    if (best) break;
   }
-  const NodeId best = TRY(AskToRecover(client, first->id));
-  if (best == first->id || TRY(AskToRecover(client, best)) == best) return best;
+  if (TRY(AskToRecover(client, TRY(best))) == best) return best;
   return Fail(ErrorKind::kUnavailable, "the members of etcd do not agree on which has the best log");
 }
 

@@ -25,6 +25,7 @@ constexpr int kRestPerAudit = 100;
 constexpr std::chrono::seconds kLeastAuditInterval{5};  // An audit reads all that etcd holds.
 // A member that is silent for this long is named as missing, if there has been no quorum for as long.
 constexpr milliseconds kMissedAfter{4000};
+constexpr std::chrono::seconds kLongestStep{20};  // A step makes a few requests, of some seconds each.
 constexpr std::chrono::seconds kLongWithoutQuorum{20};
 static_assert(kMissedAfter > 2 * kBeat && kMissedAfter < kStaleAfter);
 // A learner that is still not promoted after this long starts over. It too grows each time.
@@ -115,6 +116,8 @@ std::string Member::trouble() const {
   return trouble_;
 }
 
+bool Member::is_stalled() const { return Passed(stalled_at_); }
+
 Member::Wait Member::wait() const {
   const std::lock_guard lock(mutex_);
   if (voting_ || !Passed(last_quorum_ + kMissedAfter)) return {};
@@ -152,6 +155,8 @@ Member::Wait Member::wait() const {
 
 Result<NodeId> Member::Recover() {
   const std::lock_guard lock(mutex_);
+  if (is_stalled())
+    return Fail(ErrorKind::kUnavailable, "the member of etcd on {} is stuck", ToString(options_.own().node));
   if (voting_ || OthersVoteLocked()) return Fail(ErrorKind::kUnavailable, "etcd seems to have a quorum");
   // Or a better log might be passed over, only because its member has not spoken yet.
   if (!Passed(last_quorum_ + kMissedAfter)) return Fail(ErrorKind::kUnavailable, "etcd may yet find a quorum");
@@ -171,6 +176,7 @@ void Member::Run(const std::stop_token& stop) {
   std::string last_problem;
   Deadline last_voted = std::chrono::steady_clock::now();
   while (!stop.stop_requested()) {
+    stalled_at_ = After(kLongestStep);
     TakeNewSeats(stop);
     Report();
     const Result<> stepped = Step();
@@ -456,7 +462,7 @@ void Member::OnMessage(NodeId from, const Bytes& message) {
            std::chrono::steady_clock::now(),
            direct ? message : Bytes()};
   news_.notify_one();
-  if (!direct || !announcement->asks) return;
+  if (!direct || !announcement->asks || is_stalled()) return;
   transport_.Send(from, Channel::kEtcd, AnnouncementLocked(CouncilLocked().Informed(), /*ask=*/false));
   for (std::size_t seat = 0; seat < heard_.size(); ++seat) {
     const bool wanted = std::ranges::count(*announcement->asks, options_.members[seat].node) > 0;

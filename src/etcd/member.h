@@ -38,7 +38,7 @@ class Member {
   void Reseat(std::vector<MemberAddress> members);
 
   // Whether it was part of a quorum when last checked, which is every second, and no dropped seat still counts.
-  bool voting() const { return voting_ && !evicting_; }
+  bool voting() const { return voting_ && !evicting_ && !is_stalled(); }
   // What keeps it from running, if that is a fault of this node which will not pass by itself; else empty.
   std::string trouble() const;
 
@@ -70,6 +70,8 @@ class Member {
 
   void Run(const std::stop_token& stop);
   void TakeNewSeats(const std::stop_token& stop);
+  // Its thread is stuck, as on a disk that hangs. Then what it last knew is not to be passed off as news.
+  bool is_stalled() const;
   void Report();
   Result<> Step();
   bool SeekClearance();
@@ -97,6 +99,7 @@ class Member {
   Transport& transport_;
   std::atomic<bool> voting_ = false;
   std::atomic<bool> evicting_ = false;
+  std::atomic<Deadline> stalled_at_ = Deadline::max();
   std::atomic<bool> doubted_ = false;
   std::atomic<std::size_t> vacant_seats_ = 0;
 
