@@ -35,7 +35,7 @@ struct Scene {
   MemoryNetwork network{2};
   etcd::MemoryStore store;
   etcd::Membership membership{store, {.self = kServer, .publishes_roster = true}};
-  Peers forger{network.transport(kForger), {.hosts = {0, 1}}, [](const PeerRequest&, const Rpc::Reply&) {}};
+  Rpc forger{network.transport(kForger), Channel::kCatalog, [](NodeId, const Bytes&, const Rpc::Reply&) {}};
   std::unique_ptr<Roles> server;
 };
 
@@ -53,8 +53,9 @@ void Try(ByteView input) {
   Choices choices(input);
   Scene scene(FreshFolder());
   const auto ask_as_peer = [&](const PeerRequest& request) {
-    AwaitReply(
-        [&](const Rpc::Reply& reply) { scene.forger.Scatter({&kServer, 1}, request, [reply](auto) { reply({}); }); });
+    AwaitReply([&](const Rpc::Reply& reply) {
+      scene.forger.Call(kServer, EncodeRequest(request), After(std::chrono::minutes(1)), [reply](auto) { reply({}); });
+    });
   };
   const PutBlobs put = {{ToBytes(AsBytes("not a program")), Encode(std::uint8_t{1}, choices.Any<SavedResults>())}};
   MemoryBlobs copies;
