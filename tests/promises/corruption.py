@@ -136,15 +136,18 @@ def rot_etcd(scene):
     """
     host, how = scene.claim_one_of(scene.hosts.etcd_members()), scene.variant("head", "head", "value", "whole")
     path = host.disk / "etcd/data/member/snap/db"
-    try:
-        records = etcd_reader.live_records(path.read_bytes())
-    except (OSError, LookupError, StopIteration, RecursionError, struct.error):
-        records = []  # It is rejoining, or wrote over a page as that was read.
+
+    def find():
+        """It may be rejoining, or write over a page as that is read."""
+        with contextlib.suppress(OSError, LookupError, StopIteration, RecursionError, struct.error):
+            return etcd_reader.live_records(path.read_bytes())
+
+    records = scene.aim(find) or []
     records = scene.random.sample(records, min(len(records), {"head": 200, "value": 50, "whole": 1}[how]))
     hits = 0
     for record in records:
         offsets = {"head": record.value[:_HEAD_BYTES], "value": record.value, "whole": record.whole}[how]
         hits += _flip(path, scene.random.choice(offsets), scene.random.choice([0, scene.random.randrange(8)]))
-    _note_hits(scene, hits, f"records: {how}")
+    scene.notes.append(f"{hits} records: {how}")
     keys = b" ".join(record.key for record in records).decode(errors="replace")
     scene.clients.look_soon([run.id for run in scene.census.runs() if run.id in keys])

@@ -10,13 +10,16 @@ from promises import changes, corruption, faults, forgetting, lasting
 class Fault:
     inflict: object
     weight: int  # 0: it is not drawn, but falls at fixed places among those that are.
+    every: int = 0  # Such a fault falls once in this many. The lasting ones take turns instead.
     width: int = 1  # How many of the two nodes that may be down at a time it takes up.
     disks: int = 0  # How many it damages.
     is_mild: bool = True
     is_outage: bool = True  # Whether it keeps other nodes from reading its node's copies.
     is_silent: bool = False  # Whether the cluster has to find the damage by itself.
+    is_only_in_vault: bool = False  # Then its disk counts as lost no longer than the count of copies shows it to be.
     is_lasting: bool = False
     is_change: bool = False  # Of the cluster's nodes. Of two at once, one would be refused.
+    needs_member: bool = False  # Of etcd, so it waits until one more may be unsound.
     forgets: bool = False  # Whether it lets the cluster lose what it had not acknowledged.
     needs_namespaces: bool = False
     needs_command: str = ""  # One that earlier releases lack.
@@ -36,8 +39,12 @@ class Fault:
         return not self.is_mild or (self.is_change and self.width > 1)
 
 
-def _corruption(inflict, weight):
-    return Fault(inflict, weight, disks=1, is_outage=False, is_silent=True)
+def _corruption(inflict, weight, **more):
+    return Fault(inflict, weight, disks=1, is_outage=False, is_silent=True, **more)
+
+
+def _forgetting(inflict, **more):
+    return Fault(inflict, 0, width=2, disks=2, is_mild=False, **more)
 
 
 FAULTS = [
@@ -46,7 +53,7 @@ FAULTS = [
     Fault(faults.kill_lead_as_it_acknowledges, 12),
     Fault(faults.pause, 4),
     Fault(faults.pause_lead, 4),
-    Fault(faults.pause_lead_until_replaced, 0),
+    Fault(faults.pause_lead_until_replaced, 0, every=20),
     Fault(faults.empty_disk, 4, disks=1),
     Fault(faults.cut_lead_then_kill_it, 1, needs_namespaces=True, is_default=False),
     Fault(faults.destroy_two_replicas_once_acknowledged, 2, width=2, disks=2),
@@ -63,16 +70,14 @@ FAULTS = [
     Fault(faults.split_in_two, 1, width=2, is_mild=False, needs_namespaces=True),
     Fault(faults.lose_quorum, 2, width=2, is_mild=False),
     Fault(faults.crash_everything, 2, width=2, is_mild=False),
-    _corruption(corruption.rot_packs, 2),
-    _corruption(corruption.rot_shared_file, 2),
-    _corruption(corruption.rot_index, 2),
+    _corruption(corruption.rot_packs, 2, is_only_in_vault=True),
+    _corruption(corruption.rot_shared_file, 2, is_only_in_vault=True),
+    _corruption(corruption.rot_index, 2, is_only_in_vault=True),
     _corruption(corruption.lose_folder, 2),
-    _corruption(corruption.rot_etcd, 3),
+    _corruption(corruption.rot_etcd, 3, needs_member=True),
     Fault(corruption.rot_input_log, 2, width=2),
-    Fault(forgetting.old_disk_while_a_minority_is_down, 1, width=2, disks=2, is_mild=False),
-    Fault(
-        forgetting.go_on_without_proof, 1, width=2, disks=2, is_mild=False, forgets=True, needs_command="cluster recover"
-    ),
+    _forgetting(forgetting.old_disk_while_a_minority_is_down, every=150),
+    _forgetting(forgetting.go_on_without_proof, every=180, forgets=True, needs_command="cluster recover"),
     Fault(changes.replace_node, 1, is_change=True),
     Fault(changes.drain_and_empty_disk, 2, is_change=True),
     Fault(changes.drain_a_log_and_lose_its_lead, 1, width=2, disks=2, is_change=True),
@@ -85,7 +90,6 @@ FAULTS = [
     Fault(lasting.never_return, 0, disks=1, is_lasting=True),
 ]
 
-FIXED_EVERY = 20
 LASTING_EVERY = 50  # So that 300 faults have one of each.
 
 
@@ -97,7 +101,7 @@ def plan(wanted, count, seed):
     planned = list(enumerate(random.Random(f"faults {seed}").choices(drawn, [f.weight for f in drawn], k=count)))
     fixed, enduring = [f for f in undrawn if not f.is_lasting], [f for f in undrawn if f.is_lasting]
     random.Random(f"lasting {seed}").shuffle(enduring)
-    extra = [(place, fault) for place in range(FIXED_EVERY // 2, count, FIXED_EVERY) for fault in fixed]
+    extra = [(place, fault) for fault in fixed for place in range(fault.every // 2, count, fault.every)]
     extra += [(place, enduring[place // LASTING_EVERY % len(enduring)]) for place in range(2, count, LASTING_EVERY) if enduring]
     for place, fault in sorted(extra, key=lambda entry: -entry[0]):
         planned.insert(place, (len(planned), fault))

@@ -70,12 +70,22 @@ class Nemesis:
         self.restart_the_dead()
 
     def _first_allowed(self, waiting):
+        """Those that need two disks, or every node, are not overtaken by their rivals. They would all fall at the end."""
         going_on = [turn.fault for turn in list(self.turns) if not turn.is_over]
         is_lasting, is_changing = any(f.is_lasting for f in going_on), any(f.is_change for f in going_on)
+        can_spare_member = self.unsound_members() < 2
+        awaits_disks = awaits_every_node = False
         for number, fault in waiting:
-            clashes = (is_lasting and (fault.is_lasting or fault.needs_every_node)) or (is_changing and fault.is_change)
-            if not clashes and self.disks.can_lose(fault.disks):
+            clashes = (
+                (is_lasting and (fault.is_lasting or fault.needs_every_node))
+                or (fault.is_lasting and awaits_every_node)
+                or (fault.is_change and is_changing)
+                or (fault.needs_member and not can_spare_member)
+            )
+            if not clashes and self.disks.can_lose(fault.disks) and not (fault.disks and awaits_disks):
                 return number, fault
+            awaits_disks |= bool(fault.disks) and not clashes
+            awaits_every_node |= fault.needs_every_node
 
     def claimed(self):
         return {host for turn in list(self.turns) for host in turn.claimed}
@@ -117,7 +127,7 @@ class Nemesis:
         fields = {"short": len(short), "examples": dict(list(short.items())[:5]), "short_at": shortage.counted_at}
         self.recorder.add("repair", start=start, fault=number, **fields)
         if short:
-            print(f"{len(short)} runs are still short of copies after fault {number}", file=sys.stderr)
+            sys.stderr.write(f"{len(short)} runs are still short of copies after fault {number}\n")
 
     def await_agreement(self):
         """At the end: counts every run once more, and lets the cluster come to say that none is short."""
@@ -193,6 +203,8 @@ class Turn:
             free = [host for host in (*wanted, *anyone) if host in anyone and host not in taken]
             host = next(filter(self._keeps_quorum, free), free[0])
             self.claimed.append(host)
+        if any(wanted) and host not in wanted:
+            self.notes.append("turned aside")
         while not self._can_lose_disk(host):
             time.sleep(0.1)
         self._hit_at[host] = time.monotonic()
@@ -256,7 +268,7 @@ class Turn:
         disks.give_back_at(self._number, latest)
         self._nemesis.await_repair(self._number)
         if self.fault.is_silent or (is_hindered and time.monotonic() < latest):
-            disks.give_back_at(self._number, max(now + REPAIR_S, time.monotonic()))
+            disks.give_back_at(self._number, max(now + REPAIR_S * (not self.fault.is_only_in_vault), time.monotonic()))
 
     def _give_back_places(self):
         places, self._places = self._places, 0
@@ -279,4 +291,4 @@ class Turn:
             forgets=fault.forgets,
             lasted=self._lasted,
         )
-        print(f"{start:7.1f} s  fault {self._number}: {fault.name} {' '.join(names + self.notes)}", file=sys.stderr)
+        sys.stderr.write(f"{start:7.1f} s  fault {self._number}: {fault.name} {' '.join(names + self.notes)}\n")

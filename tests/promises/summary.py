@@ -32,7 +32,7 @@ def summary(history):
     yield f"{len(refused)} jobs were not accepted with at most two nodes down"
     yield from (f"not accepted: {job}: {describe(job.commands[0])}" for job in refused[:20])
     aims = collections.Counter(note for fault in history.faults for note in fault["notes"])
-    yield f"{aims['aimed']} aimed faults found their mark, and {aims['missed']} did not"
+    yield f"{aims['aimed']} aims were found and {aims['missed']} missed; {aims['turned aside']} nodes had to be spared"
     for fault in history.lasting:
         start, end = fault["lasted"]
         jobs = [job for job in history.jobs if start < job.start < end]
