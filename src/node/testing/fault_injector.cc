@@ -172,7 +172,11 @@ void FaultInjector::Inject(Fault fault) {
       return SplitForGood();
     case Fault::kNeverReturns:
       return Destroy(dice_.OneIn(2) ? AnyHolder() : AnyVictim());
+    case Fault::kEtcdRestored:
+      return RestoreSiteEtcd();
     case Fault::kChanges:
+    case Fault::kBin:
+    case Fault::kCatastrophe:
       return InjectClean();
   }
 }
@@ -233,6 +237,23 @@ void FaultInjector::ReturnOldToMinority() {
     const bool knows_better = std::ranges::count(members, node) > 0 || dice_.OneIn(2);
     if (knows_better && std::ranges::count(away, node) == 0) Crash(node, 10s + dice_.Below(40s));
   }
+}
+
+// Under a new cluster id, as the operations guide asks.
+void FaultInjector::RestoreSiteEtcd() {
+  if (!cluster_.has_site_etcd()) return;
+  const NodeId host = cluster_.etcd_host();
+  start_job_();
+  cluster_.RunFor(dice_.Below(2000ms));
+  cluster_.disk(host).TakeCopy();
+  cluster_.RunFor(dice_.Below(8000ms));
+  const bool is_emptied = dice_.OneIn(4);
+  spdlog::info("the site's etcd is {}", is_emptied ? "emptied" : "put back from a backup");
+  has_restored_etcd_ = true;
+  cluster_.etcd().Kill(host);
+  cluster_.disk(host).RollBack();
+  is_emptied ? cluster_.etcd().Found(host, std::to_string(dice_.Roll()), {host}) : cluster_.etcd().Restore(host);
+  cluster_.etcd().Start(host);
 }
 
 void FaultInjector::Afflict(NodeId node, Fault fault) {

@@ -23,6 +23,7 @@ class FaultInjector {
 
   // When all that is not for good will have ended.
   Time calm_at() const { return calm_at_; }
+  bool has_restored_etcd() const { return has_restored_etcd_; }
   bool has_cut() const { return has_cut_; }
   // Whether a run can have lost its input log: to damage, or to a node that stayed away while others restarted.
   bool may_abort() const { return budget_.has_damaged() || (has_kept_away_ && has_crashed_); }
@@ -43,6 +44,7 @@ class FaultInjector {
   void Vanish(NodeId node);
   void FlipInEtcd();
   void ReturnOldToMinority();
+  void RestoreSiteEtcd();
   void Afflict(NodeId node, Fault fault);
   void CutPartly(NodeId node);
   void SplitForGood();
@@ -53,6 +55,7 @@ class FaultInjector {
   FaultBudget& budget_;
   const std::function<RunId()> start_job_;
   Time calm_at_{};
+  bool has_restored_etcd_ = false;
   bool has_cut_ = false;
   bool has_crashed_ = false;
   bool has_kept_away_ = false;

@@ -10,12 +10,10 @@
 namespace tine::simulation {
 namespace {
 
-constexpr auto kNames = std::to_array<std::string_view>({"rot", "vanish", "etcd-flip", "old-minority", "slow-disk",
-                                                         "hung-disk", "failing-disk", "closed-port", "partial-cut",
-                                                         "split", "never-returns", "changes"});
+constexpr auto kNames = std::to_array<std::string_view>(
+    {"rot", "vanish", "etcd-flip", "old-minority", "slow-disk", "hung-disk", "failing-disk", "closed-port",
+     "partial-cut", "split", "never-returns", "changes", "bin", "etcd-restored", "catastrophe"});
 static_assert(kNames.size() == std::to_underlying(Fault::kLast) + 1);
-
-constexpr std::array kDefaultMix = {Fault::kNeverReturns};
 
 std::set<Fault> Parse(const char* text) {
   std::set<Fault> faults;
@@ -33,8 +31,9 @@ std::set<Fault> Parse(const char* text) {
 std::set<Fault> ChooseFaults(Dice& dice) {
   std::set<Fault> faults;
   for (std::uint64_t draws = 1 + dice.Below(4); draws > 0; --draws) {
-    faults.insert(kDefaultMix[dice.Below(kDefaultMix.size())]);
+    faults.insert(static_cast<Fault>(dice.Below(std::to_underlying(Fault::kCatastrophe))));
   }
+  if (dice.OneIn(12)) faults = {Fault::kCatastrophe};
   const char* chosen = std::getenv("TINE_FAULTS");
   return chosen != nullptr ? Parse(chosen) : faults;
 }

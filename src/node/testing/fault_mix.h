@@ -23,7 +23,10 @@ enum class Fault : std::uint8_t {
   kSplit,         // Two sides that have only a bridge of nodes in common, for good.
   kNeverReturns,  // A node is gone for good.
   kChanges,       // Nodes are added, drained, wiped and removed meanwhile.
-  kLast = kChanges,
+  kBin,           // Half of the runs are removed, and then purged, restored or left in the bin.
+  kEtcdRestored,  // The site's etcd is put back from a backup, or emptied.
+  kCatastrophe,   // In place of the ordeal: see catastrophe.h.
+  kLast = kCatastrophe,
 };
 
 // A few kinds, so that some seeds dwell on one and others mix several. TINE_FAULTS=NAME,NAME... chooses them instead;

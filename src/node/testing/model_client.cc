@@ -78,7 +78,7 @@ void ModelClient::Submit() {
       Persist([&] { return (holders = Store(file)) ? Result<>() : std::unexpected(holders.error()); });
       submission.stored.emplace_back(file, false, *holders);
     }
-    Hear(TRY(Call(std::move(submission))));
+    Hear(TRY(Call(std::move(submission))), /*was_promised=*/false);
     return {};
   });
 }
@@ -90,39 +90,73 @@ void ModelClient::Stop(bool remove) {
     if (stopped || stopped.error().kind == ErrorKind::kNotFound) return {};
     return std::unexpected(stopped.error());
   });
-  // Half of the removed runs are purged. The rest stay in the bin, where they must keep their copies.
-  if (!remove || std::to_underlying(run_) % 2 != 0) return;
+}
+
+void ModelClient::Purge() {
+  may_be_purged_ = true;
+  Administer(PurgeRuns{{run_}});
+}
+
+void ModelClient::Restore() { Administer(RestoreRun{run_}); }
+
+void ModelClient::Administer(const UserRequest& request) {
   Persist([&]() -> Result<> {
-    const auto node = NodeId(cluster_.Below(cluster_.node_count()));
-    const Bytes request = EncodeRequest(UserRequest(PurgeRuns{{run_}}));
-    TRY(DecodeReply<PurgeRuns::Reply>(TRY(cluster_.Ask(node, request, kAdministrator))));
-    return {};
+    const Result<Done> reply =
+        DecodeReply<Done>(TRY(cluster_.Ask(ChooseNode(), EncodeRequest(request), kAdministrator)));
+    if (reply || reply.error().kind != ErrorKind::kUnavailable) return {};
+    return std::unexpected(reply.error());
   });
 }
 
 RunEntry ModelClient::Wait() {
   RunEntry entry;
   Persist([&]() -> Result<> {
-    entry = TRY(Find());
+    const Result<RunEntry> found = Find();
+    if (!found && found.error().kind == ErrorKind::kNotFound && cluster_.has_forgotten()) {
+      entry.EndWithoutResults(RunStatus::kAborted, "etcd has forgotten it");
+      return {};
+    }
+    entry = TRY(found);
     if (entry.stage != RunStage::kSettled) return Fail(ErrorKind::kUnavailable, "not yet");
     return {};
   });
   return entry;
 }
 
-void ModelClient::KeepAsking() {
+void ModelClient::KeepAsking(std::chrono::milliseconds longest_pause) {
   while (true) {
-    cluster_.threads().Sleep(cluster_.dice().Below(3000ms));
+    cluster_.threads().Sleep(cluster_.dice().Below(longest_pause));
     cluster_.dice().OneIn(4) ? List() : void(Find());
   }
 }
 
+void ModelClient::OnDisksLost() {
+  const unsigned loss = ++losses_;
+  if (!std::exchange(acknowledged_, false)) return;
+  is_served_ = true;
+  const std::vector<NodeId> nodes = cluster_.config().AllNodes();
+  Census census(cluster_, nodes);
+  const auto has_copy = [&](NodeId node) { return census.CheckCopy(node, run_, *answer_->results()).has_value(); };
+  if (std::ranges::none_of(nodes, has_copy) || losses_ != loss) return;
+  acknowledged_ = true;
+  is_served_ = false;
+}
+
+std::function<bool()> ModelClient::Promise() const {
+  // A purged run's copies have gone, and etcd may have forgotten why.
+  return [this, was_acknowledged = acknowledged_, losses = losses_] {
+    return was_acknowledged && losses_ == losses && !(may_be_purged_ && cluster_.has_forgotten());
+  };
+}
+
 Result<RunEntry> ModelClient::Find() {
   node_.reset();
-  const bool was_acknowledged = acknowledged_;
+  const auto is_promised = Promise();
+  const unsigned losses = losses_;
   Result<RunEntry> entry = Call(FindRun{run_});
-  if (entry) Hear(*entry);
-  if (!entry && entry.error().kind == ErrorKind::kNotFound && was_acknowledged && !may_be_removed_) {
+  if (entry) Hear(*entry, is_promised());
+  if (entry && entry->acknowledged() && losses_ == losses) acknowledged_ = is_served_ = true;
+  if (!entry && entry.error().kind == ErrorKind::kNotFound && is_promised() && !may_be_removed_) {
     Breach("it was acknowledged, and a client was told that there is no such run");
   }
   return entry;
@@ -130,9 +164,9 @@ Result<RunEntry> ModelClient::Find() {
 
 void ModelClient::List() {
   node_.reset();
-  const bool was_acknowledged = acknowledged_;
+  const auto is_promised = Promise();
   const Result<std::vector<RunSummary>> runs = Call(ListRuns());
-  if (!runs || !was_acknowledged || (may_be_removed_ && cluster_.has_forgotten())) return;
+  if (!runs || !is_promised()) return;
   const auto listed = std::ranges::find(*runs, run_, &RunSummary::id);
   if (listed == runs->end()) {
     if (!may_be_removed_) Breach("it was acknowledged, and a client was given a list without it");
@@ -141,16 +175,17 @@ void ModelClient::List() {
   }
 }
 
-void ModelClient::Hear(const RunEntry& entry) {
+void ModelClient::Hear(const RunEntry& entry, bool was_promised) {
   if (entry.stage != RunStage::kSettled) return;
   if (!answer_ && IsAnswer(entry.status)) answer_ = entry;
-  // Its copies have gone, and etcd has forgotten why.
-  if (!answer_ || (may_be_removed_ && cluster_.has_forgotten() && !IsAnswer(entry.status))) return;
+  if (!IsAnswer(entry.status)) {
+    if (was_promised) Breach("it was acknowledged, and a client was told that it has no answer");
+    return;
+  }
   const auto essence = [](const RunEntry& told) {
     return Encode(told.id, told.spec, told.status, told.gist, told.results() ? told.results()->file : FileRef());
   };
   if (essence(entry) != essence(*answer_)) Breach("a client was told a second answer");
-  acknowledged_ |= entry.acknowledged();
 }
 
 void ModelClient::Breach(std::string_view what) { cluster_.Breach(fmt::format("run {}: {}", ToString(run_), what)); }
@@ -180,7 +215,7 @@ Result<> ModelClient::Replay(const SavedResults& results, BlobSource& source) {
 
 Result<> ModelClient::Audit(const std::vector<NodeId>& sound, const std::set<NodeId>& useless, bool lead_may_not_know) {
   if (!cluster_.entries().contains(run_)) {
-    return answer_ && !may_be_removed_ ? Fail(ErrorKind::kUnavailable, "etcd does not have it") : Result<>();
+    return answer_ && !may_be_purged_ ? Fail(ErrorKind::kUnavailable, "etcd does not have it") : Result<>();
   }
   const RunEntry entry = cluster_.entries().at(run_);
   const std::vector<NodeId> keepers = entry.Keepers();
@@ -198,7 +233,8 @@ Result<> ModelClient::Audit(const std::vector<NodeId>& sound, const std::set<Nod
                   spare ? "copy" : "input log");
     }
   }
-  if (!answer_ || (may_be_removed_ && (entry.stage == RunStage::kRemoved || cluster_.has_forgotten()))) return {};
+  if (!answer_ || (may_be_purged_ && (entry.stage == RunStage::kRemoved || cluster_.has_forgotten()))) return {};
+  if (entry.results() == nullptr) return Fail(ErrorKind::kUnavailable, "it has no result any more");
   TRY(CountCopies(entry, useless));
   return entry.binned && may_be_removed_ ? Result<>() : Verify();
 }

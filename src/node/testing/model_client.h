@@ -15,6 +15,9 @@ class ModelClient : private Courier {
 
   void Submit();
   void Stop(bool remove);
+  // These two are the administrator's, for a run that has been removed.
+  void Purge();
+  void Restore();
   // Waits for the run to be settled.
   RunEntry Wait();
   // Reads all that the run has saved, and replays it serially from its input log. A wrong answer is a breach; an error
@@ -28,7 +31,12 @@ class ModelClient : private Courier {
   // `submitted`.
   void CheckNewCopies(Time submitted, const std::map<NodeId, Time>& damaged_at);
   // Looks the run up now and then, and never returns.
-  void KeepAsking();
+  void KeepAsking(std::chrono::milliseconds longest_pause);
+  // For a loss beyond what is promised. If no disk has the results any more, the run may be denied or called aborted.
+  void OnDisksLost();
+  // Whether it has been told the acknowledged answer since then, if it has a right to be.
+  bool is_served() const { return is_served_; }
+  bool may_be_in_bin() const { return may_be_removed_ && !may_be_purged_; }
 
   RunId run() const { return run_; }
 
@@ -39,12 +47,15 @@ class ModelClient : private Courier {
   template <class Request>
   Result<typename Request::Reply> Call(Request request);
   NodeId ChooseNode();
+  void Administer(const UserRequest& request);
+  // For a request that is about to be made. Tells later whether its reply is bound by rule 19.
+  std::function<bool()> Promise() const;
   void Persist(const std::function<Result<>()>& attempt);
   Result<> Replay(const SavedResults& results, BlobSource& source);
   Result<std::vector<Member>> Store(const FileRef& file);
   Result<RunEntry> Find();
   void List();
-  void Hear(const RunEntry& entry);
+  void Hear(const RunEntry& entry, bool was_promised);
   Result<> CountCopies(const RunEntry& entry, const std::set<NodeId>& useless);
   void Breach(std::string_view what);
 
@@ -58,6 +69,9 @@ class ModelClient : private Courier {
   std::optional<RunEntry> answer_;  // The first that it heard of.
   bool acknowledged_ = false;
   bool may_be_removed_ = false;
+  bool may_be_purged_ = false;
+  unsigned losses_ = 0;
+  bool is_served_ = true;
 };
 
 }  // namespace tine::simulation

@@ -2,8 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/testing/administration.h"
+#include "node/testing/catastrophe.h"
 #include "node/testing/fault_injector.h"
-#include "node/testing/model_administrator.h"
 #include "node/testing/model_client.h"
 #include "run/run_id.h"
 
@@ -18,9 +19,6 @@ constexpr auto kPatience = 300s;
 // second. That is less than any one of the limits on a call to a hung disk.
 constexpr auto kTimeToNotice = 30s;
 constexpr auto kQuickEnough = 30s;
-// For how long the administrator lets etcd go without a quorum. A hasty one does not wait for members that will return.
-constexpr auto kPatienceWithEtcd = 15s;
-constexpr auto kHasteWithEtcd = 5s;
 
 class Ordeal {
  public:
@@ -35,7 +33,7 @@ class Ordeal {
   void Run() {
     // The first start needs every member.
     if (!cluster_.has_site_etcd()) Demand([&] { return AllMembersVote(); }, [] { return "etcd was never founded"; });
-    if (!cluster_.has_site_etcd()) cluster_.threads().Start(cluster_.client_host(), [this] { RecoverWhenStuck(); });
+    if (!faults_.empty()) administration_.StandBy(/*is_hasty=*/faults_.contains(Fault::kOldMinority) && dice_.OneIn(2));
     if (!faults_.empty() && !dice_.OneIn(3)) {
       AddClient(SmallProgram());
       AwaitClients();
@@ -43,13 +41,19 @@ class Ordeal {
     const auto chance = [&](double most) { return dice_.OneIn(2) ? 0 : most * dice_.Below(4) / 3; };
     cluster_.SetWeather({chance(0.02), chance(0.1), chance(0.02), chance(0.003)});
     for (std::uint64_t jobs = 1 + dice_.Below(3); jobs > 0; --jobs) AddClient(AnyProgram());
-    if (faults_.contains(Fault::kChanges)) StartThread([this] { ChangeTheCluster(); });
+    if (faults_.contains(Fault::kChanges)) StartThread([this] { administration_.ChangeTheCluster(leaving_); });
     InjectFaults();
     cluster_.SetWeather({});
     const Time last_fault = cluster_.now();
     AwaitRepair();
     if (budget_.has_lasting_fault() && !cluster_.breach()) CheckNewJobsAreQuick(last_fault);
     if (!faults_.empty() && !budget_.is_all_taken() && dice_.OneIn(2)) LoseTwoMore();
+    RestoreWhatIsInTheBin();
+    // With fewer members, two old disks are more than etcd's own proof allows for.
+    if (cluster_.has_forgotten() && !administration_.has_started_over() && cluster_.config().etcd.size() == 5 &&
+        !faults_.contains(Fault::kChanges)) {
+      cluster_.Breach("etcd forgot a write, and nobody had told it to go on without proof");
+    }
     const auto is_free = [&](NodeId node) { return !cluster_.up(node) || cluster_.node(node).empty(); };
     Demand([&] { return std::ranges::all_of(SoundNodes(), is_free); }, [] { return "a scheduler never freed a run"; });
   }
@@ -78,8 +82,9 @@ class Ordeal {
            [&] {
              const bool jobs_ended = std::ranges::all_of(
                  cluster_.entries(), [](const auto& run) { return run.second.stage >= RunStage::kSettled; });
-             return is_changing_ && jobs_ended ? "a change of the cluster never finished: " + administrator_.obstacle()
-                                               : "a job never finished:" + DescribeRuns();
+             return administration_.is_changing() && jobs_ended
+                        ? "a change of the cluster never finished: " + administration_.obstacle()
+                        : "a job never finished:" + DescribeRuns();
            });
   }
 
@@ -152,94 +157,46 @@ class Ordeal {
     cluster_.threads().Sleep(dice_.Below(2000ms));
     const Time submitted = cluster_.now();
     client.Submit();
-    const bool stops = !is_gentle && dice_.OneIn(8);
+    const bool stops = !is_gentle && dice_.OneIn(faults_.contains(Fault::kBin) ? 3 : 8);
     if (stops) {
       cluster_.threads().Sleep(dice_.Below(2000ms));
-      if (dice_.OneIn(2)) return client.Stop(/*remove=*/true);
+      if (dice_.OneIn(2)) return Remove(client);
       client.Stop(/*remove=*/false);
     }
     const RunEntry entry = client.Wait();
     if (!IsAnswer(entry.status)) {
-      if (!stops && (is_gentle || !(injector_.may_abort() || has_recovered_)))
+      if (!stops && (is_gentle || !(injector_.may_abort() || administration_.has_started_over())))
         cluster_.Breach("a job was aborted needlessly:" + DescribeRuns());
       return;
     }
     if (cluster_.config().nodes.size() >= kCopies && !entry.acknowledged()) {
       cluster_.Breach("an answer was not acknowledged:" + DescribeRuns());
     }
-    cluster_.threads().Start(cluster_.client_host(), [&] { client.KeepAsking(); });
+    cluster_.threads().Start(cluster_.client_host(), [&] { client.KeepAsking(3s); });
     if (!is_gentle && dice_.OneIn(4)) injector_.StrikeAtAcknowledgement(entry);
     if (budget_.has_damaged()) client.CheckNewCopies(submitted, budget_.damaged_at());
-    if (!is_gentle && dice_.OneIn(8)) client.Stop(/*remove=*/true);
+    if (!is_gentle && dice_.OneIn(faults_.contains(Fault::kBin) ? 2 : 8)) Remove(client);
   }
 
-  void ChangeTheCluster() {
-    is_changing_ = true;
+  void Remove(ModelClient& client) {
+    client.Stop(/*remove=*/true);
+    if (dice_.OneIn(2)) return client.Purge();
+    if (!faults_.contains(Fault::kBin) || dice_.OneIn(2)) return;
     cluster_.threads().Sleep(dice_.Below(5000ms));
-    if (cluster_.config().nodes.size() < cluster_.node_count()) administrator_.Add();
-    if (leaving_ > 0) DrainSome();
-    is_changing_ = false;
+    client.Restore();
   }
 
-  // Unless it is hasty, it steps in only where etcd cannot have a proof. Any other wait that lasts is still a breach.
-  void RecoverWhenStuck() {
-    const bool hasty = faults_.contains(Fault::kOldMinority) && dice_.OneIn(2);
-    ModelAdministrator administrator(cluster_, budget_.broken());
-    for (Time fine_at = cluster_.now();; cluster_.threads().Sleep(1s)) {
-      bool has_quorum = false;
-      bool lacks_proof = hasty;
-      for (const etcd::MemberAddress& member : cluster_.config().etcd) {
-        const SimulatedProcess* process = cluster_.process(member.node);
-        const bool is_lost = budget_.broken().contains(member.node) || stopped_.contains(member.node);
-        has_quorum |= !is_lost && process != nullptr && process->votes();
-        lacks_proof |= is_lost || (process != nullptr && process->needs_recover());
-      }
-      if (has_quorum || !lacks_proof) fine_at = cluster_.now();
-      if (cluster_.now() < fine_at + (hasty ? kHasteWithEtcd : kPatienceWithEtcd) || !administrator.Recover()) continue;
-      fine_at = cluster_.now();
-      if (std::exchange(has_recovered_, true)) continue;
-      cluster_.threads().Start(cluster_.client_host(), [this] { RemoveTheLost(); });
+  void RestoreWhatIsInTheBin() {
+    for (ModelClient& client : clients_) {
+      if (client.may_be_in_bin()) StartThread([&] { client.Restore(); });
     }
-  }
-
-  // After a recovery, the census waits for every node.
-  void RemoveTheLost() {
-    ModelAdministrator administrator(cluster_, budget_.broken());
-    for (;; cluster_.threads().Sleep(1s)) {
-      std::vector<NodeId> lost = cluster_.config().AllNodes();
-      std::erase_if(lost, [&](NodeId node) { return !budget_.broken().contains(node) && !stopped_.contains(node); });
-      if (lost.empty()) continue;
-      administrator.Drain(lost);
-      administrator.Remove(lost);
-    }
-  }
-
-  // Those that have a log go first. Once they are idle, nothing may depend on them, so their loss is outside the
-  // budget.
-  void DrainSome() {
-    std::vector<NodeId> nodes = Rank(PlacementKey{dice_.Roll()}, cluster_.config().NodesIn(NodeState::kActive));
-    for (const auto& [run, entry] : cluster_.entries()) {
-      if (!entry.log) continue;
-      std::ranges::partition(nodes, [&, &entry = entry](NodeId node) {
-        return node != entry.lead.node && std::ranges::count(entry.log->replicas, node, &Member::node) > 0;
-      });
-    }
-    nodes.resize(leaving_);
-    administrator_.Drain(nodes);
-    administrator_.AwaitIdle(nodes);
-    if (dice_.OneIn(4)) return administrator_.Resume(nodes);
-    if (dice_.OneIn(2)) administrator_.Remove(nodes);
-    cluster_.At({}, [=, this] {
-      spdlog::info("the drained nodes are stopped");
-      for (const NodeId node : nodes) cluster_.Destroy(node);
-      stopped_.insert(nodes.begin(), nodes.end());
-      if (dice_.OneIn(2)) injector_.RestartALead();
-    });
+    if (busy_threads_ == 0) return;
+    AwaitRepair();
   }
 
   std::vector<NodeId> SoundNodes() const {
     std::vector<NodeId> nodes = cluster_.config().AllNodes();
-    std::erase_if(nodes, [&](NodeId node) { return budget_.broken().contains(node) || stopped_.contains(node); });
+    std::erase_if(nodes, [&](NodeId node) { return administration_.IsLost(node); });
     return nodes;
   }
 
@@ -255,7 +212,7 @@ class Ordeal {
 
   Result<> Audit() {
     std::set<NodeId> useless = budget_.useless();
-    useless.insert(stopped_.begin(), stopped_.end());
+    useless.insert(administration_.stopped().begin(), administration_.stopped().end());
     for (ModelClient& client : clients_) {
       const Result<> sound = client.Audit(SoundNodes(), useless, budget_.has_lasting_fault());
       if (!sound) return Fail(sound.error().kind, "run {}: {}", ToString(client.run()), sound.error().message);
@@ -279,12 +236,9 @@ class Ordeal {
   const std::size_t leaving_;
   FaultBudget budget_;
   FaultInjector injector_;
-  ModelAdministrator administrator_{cluster_, budget_.broken()};
+  Administration administration_{cluster_, budget_, injector_};
   std::deque<ModelClient> clients_;
   int busy_threads_ = 0;
-  bool is_changing_ = false;
-  bool has_recovered_ = false;
-  std::set<NodeId> stopped_;  // After they were drained.
   Result<> audit_;
 };
 
@@ -295,11 +249,9 @@ void RunOrdeal(SimulatedCluster& cluster) { Ordeal(cluster, {}, std::nullopt).Ru
 void RunUncleanOrdeal(SimulatedCluster& cluster) {
   Dice& dice = cluster.dice();
   const std::set<Fault> faults = ChooseFaults(dice);
-  // etcd on the nodes can still lose its quorum for good, so it is not yet in the default mix.
-  if (faults.contains(Fault::kEtcdFlip) || faults.contains(Fault::kOldMinority) ||
-      (!dice.OneIn(3) && faults != std::set{Fault::kNeverReturns})) {
-    cluster.RunEtcdOnNodes();
-  }
+  if (faults.contains(Fault::kCatastrophe)) return RunCatastrophe(cluster);
+  const bool needs_members = faults.contains(Fault::kEtcdFlip) || faults.contains(Fault::kOldMinority);
+  if (needs_members || (!faults.contains(Fault::kEtcdRestored) && !dice.OneIn(3))) cluster.RunEtcdOnNodes();
   std::optional<std::size_t> leaving;
   if (faults.contains(Fault::kChanges)) {
     if (cluster.node_count() > kCopies && dice.OneIn(2)) cluster.KeepSpares(1);

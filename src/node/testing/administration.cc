@@ -1,0 +1,87 @@
+#include "node/testing/administration.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tine::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+// For how long etcd is let go without a quorum.
+constexpr auto kPatienceWithEtcd = 15s;
+constexpr auto kHasteWithEtcd = 5s;
+
+}  // namespace
+
+void Administration::StandBy(bool is_hasty) {
+  Threads& threads = cluster_.threads();
+  if (!cluster_.has_site_etcd()) threads.Start(cluster_.client_host(), [=, this] { RecoverWhenStuck(is_hasty); });
+  threads.Start(cluster_.client_host(), [this] { RemoveTheLost(); });
+}
+
+void Administration::RecoverWhenStuck(bool is_hasty) {
+  ModelAdministrator administrator(cluster_, budget_.broken());
+  for (Time fine_at = cluster_.now();; cluster_.threads().Sleep(1s)) {
+    bool has_quorum = false;
+    bool lacks_proof = is_hasty;
+    for (const etcd::MemberAddress& member : cluster_.config().etcd) {
+      const SimulatedProcess* process = cluster_.process(member.node);
+      has_quorum |= !IsLost(member.node) && process != nullptr && process->votes();
+      lacks_proof |= IsLost(member.node) || (process != nullptr && process->needs_recover());
+    }
+    if (has_quorum || !lacks_proof) fine_at = cluster_.now();
+    if (cluster_.now() < fine_at + (is_hasty ? kHasteWithEtcd : kPatienceWithEtcd)) continue;
+    // An order whose reply is lost may yet be carried out.
+    has_recovered_ = true;
+    if (administrator.Recover()) fine_at = cluster_.now();
+  }
+}
+
+// Once etcd has gone back, the census waits for every node.
+void Administration::RemoveTheLost() {
+  ModelAdministrator administrator(cluster_, budget_.broken());
+  for (;; cluster_.threads().Sleep(1s)) {
+    std::vector<NodeId> lost = cluster_.config().AllNodes();
+    std::erase_if(lost, [&](NodeId node) { return !IsLost(node); });
+    if (lost.empty() || !has_started_over()) continue;
+    administrator.Drain(lost);
+    administrator.Remove(lost);
+    // A removed node is shunned by all, and ends when it hears so.
+    cluster_.At({}, [=, this] {
+      for (const NodeId node : lost) cluster_.Destroy(node);
+      stopped_.insert(lost.begin(), lost.end());
+    });
+  }
+}
+
+void Administration::ChangeTheCluster(std::size_t leaving) {
+  is_changing_ = true;
+  cluster_.threads().Sleep(dice_.Below(5000ms));
+  if (cluster_.config().nodes.size() < cluster_.node_count()) administrator_.Add();
+  if (leaving > 0) Drain(leaving);
+  is_changing_ = false;
+}
+
+// Those that have a log go first. Once they are idle, nothing may depend on them, so their loss is outside the budget.
+void Administration::Drain(std::size_t count) {
+  std::vector<NodeId> nodes = Rank(PlacementKey{dice_.Roll()}, cluster_.config().NodesIn(NodeState::kActive));
+  for (const auto& [run, entry] : cluster_.entries()) {
+    if (!entry.log) continue;
+    std::ranges::partition(nodes, [&, &entry = entry](NodeId node) {
+      return node != entry.lead.node && std::ranges::count(entry.log->replicas, node, &Member::node) > 0;
+    });
+  }
+  nodes.resize(count);
+  administrator_.Drain(nodes);
+  administrator_.AwaitIdle(nodes);
+  if (dice_.OneIn(4)) return administrator_.Resume(nodes);
+  if (dice_.OneIn(2)) administrator_.Remove(nodes);
+  cluster_.At({}, [=, this] {
+    spdlog::info("the drained nodes are stopped");
+    for (const NodeId node : nodes) cluster_.Destroy(node);
+    stopped_.insert(nodes.begin(), nodes.end());
+    if (dice_.OneIn(2)) injector_.RestartALead();
+  });
+}
+
+}  // namespace tine::simulation

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "node/testing/fault_injector.h"
+#include "node/testing/model_administrator.h"
+
+namespace tine::simulation {
+
+// What the administrator does during an ordeal.
+class Administration {
+ public:
+  Administration(SimulatedCluster& cluster, const FaultBudget& budget, FaultInjector& injector)
+      : cluster_(cluster), dice_(cluster.dice()), budget_(budget), injector_(injector) {}
+
+  // From now on, has etcd start over where it can never have a proof, and then removes the nodes that are lost. Any
+  // other wait that lasts is still a breach. A hasty administrator does not wait for members that will return.
+  void StandBy(bool is_hasty);
+  // Adds a spare, if there is one, and drains `leaving` nodes. For a thread of the client host.
+  void ChangeTheCluster(std::size_t leaving);
+
+  bool is_changing() const { return is_changing_; }
+  const std::string& obstacle() const { return administrator_.obstacle(); }
+  // By `recover`, or from a backup.
+  bool has_started_over() const { return has_recovered_ || injector_.has_restored_etcd(); }
+  // After they were drained.
+  const std::set<NodeId>& stopped() const { return stopped_; }
+  bool IsLost(NodeId node) const { return budget_.broken().contains(node) || stopped_.contains(node); }
+
+ private:
+  void RecoverWhenStuck(bool is_hasty);
+  void RemoveTheLost();
+  void Drain(std::size_t count);
+
+  SimulatedCluster& cluster_;
+  Dice& dice_;
+  const FaultBudget& budget_;
+  FaultInjector& injector_;
+  ModelAdministrator administrator_{cluster_, budget_.broken()};
+  std::set<NodeId> stopped_;
+  bool is_changing_ = false;
+  bool has_recovered_ = false;
+};
+
+}  // namespace tine::simulation
