@@ -37,6 +37,16 @@ bool IsStray(const etcd::Entry& found, std::span<const etcd::Entry> all, RunTabl
   return proper != all.end() && !proper->damaged;
 }
 
+// The wrong byte is in the key or in the value, so one of the two still names the run.
+std::set<RunId> SuspectsOf(const etcd::Entry& found) {
+  std::set<RunId> suspects;
+  if (const std::optional<RunId> named = ParseRunId(found.key.substr(found.key.rfind('/') + 1)))
+    suspects.insert(*named);
+  if (const Result<RunEntry> unchecked = DecodeEntry(AsBytes(found.damaged.value_or(""))))
+    suspects.insert(unchecked->id);
+  return suspects;
+}
+
 Result<etcd::Transaction> CompareAndSet(const RunEntry& entry, etcd::Revision basis) {
   const std::string value(AsText(EncodeEntry(entry)));
   // Only a new entry is held to the limit, which leaves room for what is added later.
@@ -57,13 +67,8 @@ Result<StoredEntry> RunTable::Parse(const etcd::Entry& found, std::optional<RunI
   Result<RunEntry> entry = DecodeEntry(AsBytes(found.value));
   if (entry) return StoredEntry{*std::move(entry), found.modified};
 
-  // The wrong byte is in the key or in the value, so one of the two still names the run.
-  std::set<RunId> suspects;
+  std::set<RunId> suspects = SuspectsOf(found);
   if (run) suspects.insert(*run);
-  if (const std::optional<RunId> named = ParseRunId(found.key.substr(found.key.rfind('/') + 1)))
-    suspects.insert(*named);
-  if (const Result<RunEntry> unchecked = DecodeEntry(AsBytes(found.damaged.value_or(""))))
-    suspects.insert(unchecked->id);
   ++unreadable_count_;
   const MutexLock lock(mutex_);
   unreadable_.merge(suspects);
@@ -99,22 +104,25 @@ Result<std::vector<StoredEntry>> RunTable::Read(std::span<const RunId> runs) {
   return entries;
 }
 
-Result<std::vector<StoredEntry>> RunTable::List(std::span<const unsigned> shards, Scope scope) {
+Result<std::vector<StoredEntry>> RunTable::List(std::span<const unsigned> shards, Scope scope,
+                                                std::set<RunId>* left_out) {
   etcd::Transaction reads;
   for (const unsigned shard : shards) reads.then.emplace_back(etcd::Get{ShardPrefix(scope, shard), true});
   const etcd::Outcome outcome = TRY(store_.Commit(reads));
   std::vector<StoredEntry> entries;
   for (const etcd::Entry& found : outcome.entries) {
     if (IsStray(found, outcome.entries, scope)) continue;
-    if (Result<StoredEntry> entry = Parse(found)) entries.push_back(*std::move(entry));
+    Result<StoredEntry> entry = Parse(found);
+    if (entry) entries.push_back(*std::move(entry));
+    if (!entry && left_out != nullptr) left_out->merge(SuspectsOf(found));
   }
   return entries;
 }
 
-Result<std::vector<StoredEntry>> RunTable::ListAll() {
+Result<std::vector<StoredEntry>> RunTable::ListAll(Scope scope, std::set<RunId>* left_out) {
   std::array<unsigned, kShards> shards{};
   std::iota(shards.begin(), shards.end(), 0);
-  return List(shards, kAll);
+  return List(shards, scope, left_out);
 }
 
 Result<StoredEntry> RunTable::Update(StoredEntry known, const Change& change) {

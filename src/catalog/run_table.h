@@ -32,9 +32,11 @@ class RunTable {
   Result<StoredEntry> Read(RunId run);
   // The same, in order, for those that can be read.
   Result<std::vector<StoredEntry>> Read(std::span<const RunId> runs);
-  Result<std::vector<StoredEntry>> List(std::span<const unsigned> shards, Scope scope);
+  // The runs whose entries may have been left out are added to `left_out`.
+  Result<std::vector<StoredEntry>> List(std::span<const unsigned> shards, Scope scope,
+                                        std::set<RunId>* left_out = nullptr);
   // Every shard, tombstones and all.
-  Result<std::vector<StoredEntry>> ListAll();
+  Result<std::vector<StoredEntry>> ListAll(Scope scope = Scope::kAll, std::set<RunId>* left_out = nullptr);
 
   // Applies `change` to `known` and writes that, unless the entry is no longer as known; then it starts again from the
   // current one. Returns the entry afterwards. kNotFound if it has vanished. After kUnavailable it may have been

@@ -39,10 +39,14 @@ RunEntry Spread(const Catalog& catalog, Recollection found) {
   return *std::move(found.settled);
 }
 
-std::optional<RunEntry> Recall(const Catalog& catalog, const RunEntry& known) {
+std::vector<NodeId> EveryNode(const Catalog& catalog) {
   std::vector<NodeId> nodes;
   for (std::uint32_t id = 0; id < catalog.peers.view()->hosts.size(); ++id) nodes.push_back(NodeId{id});
-  Recollection found = Ask(catalog, known.id, known.Holders(), std::move(nodes), kNodesToRecallFrom);
+  return nodes;
+}
+
+std::optional<RunEntry> Recall(const Catalog& catalog, const RunEntry& known) {
+  Recollection found = Ask(catalog, known.id, known.Holders(), EveryNode(catalog), kNodesToRecallFrom);
   if (!found.settled) return std::nullopt;
   return Spread(catalog, std::move(found));
 }
@@ -115,10 +119,35 @@ Result<RunEntry> FindEntry(const Catalog& catalog, RunId run) {
               ToString(run));
 }
 
+Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog) {
+  std::set<RunId> left_out;
+  std::vector<StoredEntry> entries = TRY(catalog.table.ListAll(RunTable::Scope::kAll, &left_out));
+  if (left_out.empty()) return entries;
+  for (const StoredEntry& stored : entries) left_out.erase(stored.entry.id);
+  for (StoredEntry& stored : TRY(catalog.table.ListAll(RunTable::Scope::kUnsettled))) {
+    if (left_out.erase(stored.entry.id) > 0) entries.push_back(std::move(stored));
+  }
+  const std::shared_ptr<const ClusterView> view = catalog.peers.view();
+  const std::size_t expected = std::min(view->hosts.size() - view->inactive.size(), kNodesToRecallFrom);
+  for (const RunId run : left_out) {
+    Recollection found = Ask(catalog, run, {}, EveryNode(catalog), kNodesToRecallFrom);
+    if (found.settled) {
+      entries.push_back({*std::move(found.settled)});
+    } else if (std::ranges::count_if(found.unaware, [&](NodeId node) { return !view->inactive.contains(node); }) <
+               static_cast<std::ptrdiff_t>(expected)) {
+      return Fail(ErrorKind::kUnavailable,
+                  "an entry in etcd is damaged, and run {} may be on a node that does not answer; start that node, or "
+                  "remove it",
+                  ToString(run));
+    }
+  }
+  return entries;
+}
+
 Result<std::vector<RunEntry>> ListEntries(const Catalog& catalog) {
   const Census census = TRY(catalog.census.ReadComplete());
   std::vector<RunEntry> entries;
-  for (const StoredEntry& stored : TRY(catalog.table.ListAll())) {
+  for (const StoredEntry& stored : TRY(ListDespiteDamage(catalog))) {
     if (catalog.census.IsInDoubt(stored.entry)) return BeingPutBack(stored.entry.id);
     entries.push_back(TRY(ConfirmRecorded(catalog, stored)));
   }

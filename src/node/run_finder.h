@@ -15,5 +15,8 @@ Result<std::vector<RunEntry>> ListEntries(const Catalog& catalog);
 
 // etcd's entry, for a caller that is to change it. kUnavailable while it has yet to be put back.
 Result<StoredEntry> FindEntryToChange(const Catalog& catalog, RunId run);
+// Every entry, tombstones and all. One that etcd cannot give is taken from its second key or from a holder, with no
+// revision that could be written on. It is left out only if every node says that it has no such run.
+Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog);
 
 }  // namespace tine

@@ -274,6 +274,26 @@ TEST(WholeNodes, NoRunExpiresByTwoWrongClocks) {
   });
 }
 
+TEST(WholeNodes, AListHasARunWhoseEntryIsDamaged) {
+  ForEachSeed(10, [](std::uint64_t seed) {
+    Check(seed, 5, [&](SimulatedCluster& cluster) {
+      const RunId run = SaveOneRun(cluster, seed).id;
+      for (const etcd::Entry& entry : cluster.etcd().Contents()) {
+        if (entry.key.contains("/runs/")) cluster.etcd().FlipBit(cluster.etcd_host(), entry, cluster.Below(800));
+      }
+      bool done = false;
+      cluster.threads().Start(cluster.client_host(), [&] {
+        for (int lists = 0; lists < 8; ++lists) {
+          if (std::ranges::count(Administer(cluster, ListRuns()), run, &RunSummary::id) != 1)
+            cluster.Breach("it has not");
+        }
+        done = true;
+      });
+      if (!cluster.RunUntil([&] { return done; }, 1min)) cluster.Breach("there is no list");
+    });
+  });
+}
+
 TEST(WholeNodes, ASeedRepeatsExactly) {
   ForEachSeed(20, [](std::uint64_t seed) {
     EXPECT_EQ(RunTrial(seed, NodesFor(seed), RunOrdeal).trace, RunTrial(seed, NodesFor(seed), RunOrdeal).trace);

@@ -298,7 +298,7 @@ Result<CountDuties::Reply> UserService::Serve(const std::string& /*user*/, Count
   std::ranges::sort(request.nodes);
   const auto is_named = [&](NodeId node) { return std::ranges::binary_search(request.nodes, node); };
   CountDuties::Reply duties;
-  for (const auto& [entry, revision] : TRY(catalog_.table.ListAll())) {
+  for (const auto& [entry, revision] : TRY(ListDespiteDamage(catalog_))) {
     duties.runs_led += entry.stage < RunStage::kSettled && is_named(entry.lead.node);
     const bool logs_there = entry.log && std::ranges::any_of(entry.log->replicas, is_named, &Member::node);
     duties.runs_held += logs_there || std::ranges::any_of(entry.Holders(), is_named);

@@ -27,8 +27,10 @@ std::optional<RunEntry> EntryIn(const std::string& key, const std::string& value
 }
 
 // What is wrong with one write of a run's entry, if anything.
-std::string_view FaultOf(NodeId writer, const RunEntry& before, const RunEntry& after) {
-  const bool is_put_back = after.stage == RunStage::kRecorded && after.era() > before.era();
+std::string_view FaultOf(NodeId writer, const RunEntry& before, const RunEntry& after, bool may_be_damaged) {
+  // In a new era, a run that was unfinished is put back or given up, by whoever finds it.
+  if (after.era() > before.era() && before.stage < RunStage::kSettled) return {};
+  const bool is_put_back = after.stage == RunStage::kRecorded && (after.era() > before.era() || may_be_damaged);
   if (after.stage < before.stage && !(is_put_back && before.stage == RunStage::kSettled)) return "its stage went back";
   if (after.stage == RunStage::kRemoved) return {};
   if (after.epoch < before.epoch) return "its epoch went back";
@@ -164,7 +166,7 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
   if (!written) return;
   const RunEntry& entry = *written;
   RunEntry& known = entries_.try_emplace(entry.id, entry).first->second;
-  const std::string_view fault = FaultOf(writer, std::exchange(known, entry), entry);
+  const std::string_view fault = FaultOf(writer, std::exchange(known, entry), entry, etcd_.has_flipped());
   // What etcd has lost is put back by whoever has it. From then on, only what clients are told can be judged.
   if (!fault.empty() && !has_forgotten_) Breach(fmt::format("run {}: {}", ToString(entry.id), fault));
   const auto is_short = [&](const Part& part) {

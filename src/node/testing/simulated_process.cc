@@ -12,7 +12,10 @@ SimulatedProcess::SimulatedProcess(SimulatedEtcd& etcd, NodeConfig config, std::
       config_(std::move(config)),
       site_etcd_(site_etcd),
       wire_(etcd.threads(), config_.id, std::move(directory)),
-      connection_(etcd, config_.id, [this](NodeId member) { wire_.Send(member, Channel::kEtcd, {}); }),
+      connection_(etcd, config_.id,
+                  [this](NodeId member) {
+                    if (!site_etcd_) wire_.Send(member, Channel::kEtcd, {});
+                  }),
       membership_(store_, {config_.id, cluster().lease, cluster().EtcdPosition(config_.id).has_value()}) {}
 
 Result<> SimulatedProcess::Open(schedule::testing::SimulatedNode& scheduler) {
