@@ -114,8 +114,25 @@ Result<> Collector::Review(const StoredEntry& current, std::span<const LogName> 
   }
   const Verdict verdict = TRY(catalog_.holdings.Review(current));
   if (verdict == Verdict::kTrim || verdict == Verdict::kRelease) last_unpinned_ = After(0s);
+  if (verdict == Verdict::kLeave) return EndForsakenProposal(current);
   if (verdict != Verdict::kRestore || TRY(census_taker_.DetectLoss(TRY(catalog_.holdings.Find(run)).entry))) return {};
   return Restore(current);
+}
+
+// A repair that stopped being needed leaves its copy waiting for a version that nobody will write. Writing the entry as
+// it is makes that proposal fail for certain, and so the copy can go.
+Result<> Collector::EndForsakenProposal(const StoredEntry& current) {
+  const RunEntry& entry = current.entry;
+  if (entry.stage != RunStage::kSettled || std::ranges::count(entry.Keepers(), catalog_.peers.self()) > 0) return {};
+  const RunEntry held = TRY(catalog_.holdings.Find(entry.id)).entry;
+  const std::vector<NodeId> holders = entry.Holders();
+  if (held.version != entry.version + 1 || !held.HasResultsOf(entry) ||
+      NeedsRepair(entry, *catalog_.peers.view(), {holders.begin(), holders.end()})) {
+    return {};
+  }
+  TRY(catalog_.table.Update(current, [&](RunEntry& next) -> Result<bool> { return next.version == held.version; }));
+  Hint(entry.id);
+  return {};
 }
 
 Result<> Collector::MendEntry(RunId run, bool tell_others) {

@@ -29,6 +29,7 @@ class Collector {
   Result<> ReviewDue();
   Result<> CollectIfDue();
   Result<> Review(const StoredEntry& current, std::span<const LogName> logs);
+  Result<> EndForsakenProposal(const StoredEntry& current);
   Result<> MendEntry(RunId run, bool tell_others);
   Result<> Restore(const StoredEntry& current);
 

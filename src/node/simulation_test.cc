@@ -274,6 +274,27 @@ TEST(WholeNodes, NoRunExpiresByTwoWrongClocks) {
   });
 }
 
+// As a repair leaves it, if the node that it was to replace turns out to be staying.
+TEST(WholeNodes, ACopyThatWasProposedAndNeverNeededIsFreed) {
+  ForEachSeed(5, [](std::uint64_t seed) {
+    Check(seed, 9, [&](SimulatedCluster& cluster) {
+      RunEntry proposed = SaveOneRun(cluster, seed);
+      std::vector<NodeId> others = cluster.config().AllNodes();
+      std::erase_if(others, [&](NodeId node) { return std::ranges::count(proposed.Keepers(), node) > 0; });
+      if (others.empty()) return;
+      ++proposed.version;
+      Holdings& holdings = cluster.roles(others[0])->holdings();
+      bool freed = false;
+      cluster.threads().Start(others[0], [&] {
+        if (!holdings.Keep(proposed) || !holdings.Find(proposed.id)) cluster.Breach("it was never kept");
+        while (holdings.Find(proposed.id)) cluster.threads().Sleep(1s);
+        freed = true;
+      });
+      if (!cluster.RunUntil([&] { return freed; }, 1min)) cluster.Breach("it is kept for ever");
+    });
+  });
+}
+
 TEST(WholeNodes, AListHasARunWhoseEntryIsDamaged) {
   ForEachSeed(10, [](std::uint64_t seed) {
     Check(seed, 5, [&](SimulatedCluster& cluster) {
