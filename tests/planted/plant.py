@@ -1,6 +1,7 @@
 """Plants each bug of this folder in a scratch copy of HEAD, and reports whether the simulator and the checker catch it.
 
 A patch starts with a line that says what the bug is, and one that gives the checker the faults that could show it.
+A third may name the simulator's unclean faults. Without it, the simulator does only clean ones.
 """
 
 import argparse
@@ -12,7 +13,8 @@ import tempfile
 from pathlib import Path
 
 FOLDER = Path(__file__).resolve().parent
-SIMULATION = ["build/src/node/node_test", "--gtest_filter=WholeNodes.KeepThePromisesUnderRandomFaults"]
+SIMULATOR = "build/src/node/node_test"
+CLEAN, UNCLEAN = "WholeNodes.KeepThePromisesUnderRandomFaults", "WholeNodes.KeepThemUnderUncleanFaults"
 
 
 def run(command, copy, check=False, **environment):
@@ -22,8 +24,9 @@ def run(command, copy, check=False, **environment):
     return done.returncode == 0, done.stdout + done.stderr
 
 
-def simulate(copy, seeds):
-    passed, output = run(SIMULATION, copy, TINE_SEEDS=str(seeds))
+def simulate(copy, seeds, faults):
+    command = [SIMULATOR, f"--gtest_filter={UNCLEAN if faults else CLEAN}"]
+    passed, output = run(command, copy, TINE_SEEDS=str(seeds), TINE_FAULTS=faults)
     if passed:
         return f"Missed, in {seeds} seeds"
     seed = re.search(r"TINE_FIRST_SEED=(\d+)", output)[1]
@@ -51,12 +54,13 @@ def main():
     print("| Bug | Simulator | Checker |\n|---|---|---|", flush=True)
     with tempfile.TemporaryDirectory(prefix="tine-planted-") as copy:
         run(["git", "clone", "--quiet", FOLDER.parents[1], "."], copy, check=True)
+        run(["make", "build/build.ninja"], copy, check=True)
         for name in options.only:
             patch = FOLDER / f"{name}.patch"
-            title, faults = patch.read_text().splitlines()[:2]
+            title, faults, unclean = patch.read_text().splitlines()[:3]
             run(["git", "apply", patch], copy, check=True)
-            run(["make", f"JOBS={options.jobs}"], copy, check=True)
-            simulated = simulate(copy, options.seeds)
+            run(["cmake", "--build", "build", "-j", str(options.jobs), "--target", "node_test"], copy, check=True)
+            simulated = simulate(copy, options.seeds, unclean.removeprefix("Simulator: "))
             checked = "Not run" if options.no_checker else check_from_outside(copy, faults.removeprefix("Checker:"))
             print(f"| {title} | {simulated} | {checked} |", flush=True)
             run(["git", "checkout", "."], copy, check=True)
