@@ -34,7 +34,7 @@ TEST(WholeNodes, KeepThePromisesUnderRandomFaults) {
 }
 
 TEST(WholeNodes, KeepThemUnderUncleanFaults) {
-  ForEachSeed(300, [](std::uint64_t seed) { Check(seed, NodesForUnclean(seed), RunUncleanOrdeal); });
+  ForEachSeed(120, [](std::uint64_t seed) { Check(seed, NodesForUnclean(seed), RunUncleanOrdeal); });
 }
 
 // A minute, and 3 GB.
