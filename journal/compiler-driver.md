@@ -38,3 +38,8 @@ internal names, on glibc's own quadruple-precision functions; `check-libm` keeps
 machine, two runs each: `logl` takes 790 to 940 ns, against 34 ns on the x87. `std::uniform_real_distribution` asks for
 the same two logarithms on every draw, so the last two answers are remembered: a draw takes 30 to 34 ns, against 70 to 80
 ns in a plain build, with the same sum over five million draws.
+
+**Other layouts.** `ForkOptions` and `TaskFailed` pass between the program and the prebuilt runtime. After a header that left `#pragma pack(1)` on,
+`only()` and reducers dropped everything and the job was `ok`; `_GLIBCXX_DEBUG` and the old `std::string` crashed. Passing only pointers and
+lengths would have made the last two work, at the price of building every failure's report in the program's own code, with its ticks and
+heap cap. `tine.h` refuses all three instead. The check is there and not in the driver, because a pragma or a `#define` is no flag.

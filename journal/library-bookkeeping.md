@@ -48,6 +48,9 @@ dropped with the stream's. What a fork keeps is fixed when it is made, so they n
   of the host's are not on it.
 - An object of the program's own that a library changes for good is judged by net change, as the contract says: a
   `regex_t` that two children match with, a `DIR`, a `shared_mutex` or a `condition_variable`.
+- So is a plain `std::ostream` of the program's, such as one on `cout`'s buffer or on none: two children that change its width or state
+  conflict. Leaving it out would silently drop a child's change to it, which seemed worse.
+- What a child stores in a buffer that its parent gave to `setvbuf` is dropped, even after the child has closed that file.
 - A facet that exists at a fork is never destroyed.
 - A file that a child opened cannot be used by its parent: descriptors are private. Trying to fails the task. But if the
   child opened an `ofstream` that it inherited, the parent's is still closed, and only its `failbit` says so.

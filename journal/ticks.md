@@ -49,6 +49,7 @@ Wrong guesses:
 | A recursive call within a file | A tick | The stack bounds depth, not the number of calls |
 | A function that can make two calls to unknown code, or 128 to known, with nothing counted | A 64th for each | Recursion through pointers or other files cannot be seen |
 | `memcpy`, `memset`, `qsort` and the like | A 64th for 64 bytes, before; searches pay after | Wrapped at the link, so `std::string` and unmarked code pay too |
+| A stream buffer's `underflow`, `uflow` and `overflow`, known by their names | A tick | `>>` and `ignore` loop in the library, and hung on a buffer of the program's that never ended. A tick for every virtual function would slow all models |
 | A system call | A tick, and its bytes | The loop may be a library's, as in `cin.ignore` |
 
 Considered and not built: cutting loops into strips, and a second copy of each loop for large bounds. Both would spare loops with an

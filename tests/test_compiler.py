@@ -35,6 +35,18 @@ def test_no_flag_loses_the_marks(tine, sources, flags):
     assert tine.run(sources / "prog").result["status"] == "conflict"
 
 
+@pytest.mark.parametrize("setting, named", [
+    ("#pragma pack(1)", "pragma pack"),
+    ("#pragma pack(push, 4)\n#include <vector>\n#pragma pack(pop)", "pragma pack"),
+    ("#define _GLIBCXX_DEBUG", "_GLIBCXX_ASSERTIONS"),
+    ("#define _GLIBCXX_USE_CXX11_ABI 0", "changes std::string"),
+])
+def test_a_layout_that_the_runtime_would_misread_is_refused(setting, named):
+    done = subprocess.run([COMPILER, "-fsyntax-only", "-x", "c++", "-"], input=setting + SAME_VALUE_RACE,
+                          capture_output=True, text=True, timeout=600)
+    assert done.returncode != 0 and named in done.stderr, done.stderr
+
+
 def test_each_stage_runs_by_itself_without_a_warning(tine, sources):
     (sources / "arguments").write_text("-fno-tine-marks -c store.s")
     for stage in ["-M main.cc", "-E main.cc -o main.ii", "-c main.ii", "-S store.cc", "@arguments", "main.o store.o"]:

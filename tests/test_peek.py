@@ -129,6 +129,36 @@ def test_peek_never_shows_what_the_optimiser_keeps_in_place_of_a_variable(tine, 
         assert refused.code == 2 and "optimiser" in refused.stderr, refused
 
 
+@pytest.mark.parametrize("flags", ["-O0", "-O2", "-O2 -g0"])
+def test_peek_never_shows_a_variable_that_has_lost_some_of_its_stores(tine, compile_program, flags):
+    code = """#include <tine/tine.h>
+    static const char* running;
+    int main(int, char** argv) {
+      static const char* last;
+      tine::fork([&] { running = last = argv[0]; }).join();
+      tine::fork([] { running = last = nullptr; }).join();
+    }"""
+    run = tine.run(compile_program(code, *flags.split())).result["run"]
+    for place in ("running", "last"):
+        if flags == "-O0":
+            assert story.peek(tine, run, 2, place) == bytes(8)
+        else:
+            refused = tine("peek", run, "--step", 2, place)
+            assert refused.code == 2 and not refused.stdout, refused
+
+
+def test_no_variable_of_a_library_stands_in_for_a_local(tine, compile_program):
+    code = """#include <tine/tine.h>
+    int main() {
+      int table = 0, task = 0, running = 0, samples = 0;
+      tine::fork([&] { table = task = running = samples = 7; }).join();
+    }"""
+    run = tine.run(compile_program(code)).result["run"]
+    for place in ("table", "task", "running", "samples"):
+        for refused in (tine("peek", run, "--step", 1, place), tine("blame", run, place)):
+            assert refused.code == 2 and "for a local" in refused.stderr, refused
+
+
 def test_peek_and_blame_find_members_as_the_program_would(tine, compile_program):
     code = """#include <tine/tine.h>
     #include <array>

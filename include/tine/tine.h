@@ -24,6 +24,17 @@
 #include "tine/detail/closure.h"
 #include "tine/detail/place.h"
 
+// The runtime is prebuilt, and reads and writes the types below as they are normally laid out.
+#ifdef _GLIBCXX_DEBUG
+#error "a file that includes tine.h cannot have _GLIBCXX_DEBUG, which changes std::vector; use _GLIBCXX_ASSERTIONS"
+#endif
+#if defined(_GLIBCXX_USE_CXX11_ABI) && !_GLIBCXX_USE_CXX11_ABI
+#error "a file that includes tine.h cannot have _GLIBCXX_USE_CXX11_ABI=0, which changes std::string; remove it"
+#endif
+static_assert(alignof(tine::detail::Body) == 8 && alignof(tine::detail::Bytes) == 8 &&
+                  alignof(std::vector<tine::detail::Bytes>) == 8 && alignof(std::string) == 8,
+              "tine.h cannot be packed: remove -fpack-struct, or end the #pragma pack that an earlier header began");
+
 namespace tine {
 
 // A "place" is a trivially copyable object, or the elements of a contiguous range (vector, array, span) of them.
@@ -39,7 +50,7 @@ inline Keep everything() { return {}; }
 
 // Writes outside these places are dropped, with all that the child allocated, and cannot conflict. Text, files,
 // reductions and the return value, which must be trivially copyable, still arrive.
-Keep only(detail::Place auto&&... places) { return {false, {detail::BytesOf(places)...}}; }
+Keep only(detail::Place auto&&... places) { return {false, {detail::KeptBytesOf(places)...}}; }
 
 // Memory that is combined instead of merged. The child finds the place filled with the operation's identity, and its
 // join sets `parent = op(parent, child)`, element by element. The places of one fork must not overlap.

@@ -64,6 +64,16 @@ std::string_view LastPartOf(std::string_view name) {
   return name.substr(start);
 }
 
+// Whether a symbol is internal to the runtime or the C library. They have plain names, such as `table` and `running`,
+// and would stand in for a variable of the program's that is a local, or that the optimiser has removed.
+bool IsLibrarysOwn(const ElfFile::Symbol& symbol, const DwarfFile& dwarf) {
+  if (symbol.name.starts_with("_Z"))
+    return symbol.name.starts_with("_ZN4tine5guest") || symbol.name.starts_with("_ZN4tine6marked");
+  // A static of the program's is unmangled only if it is in C.
+  return symbol.local &&
+         std::ranges::count(VariablesNamed(dwarf, symbol.name), symbol.address, &Variable::address) == 0;
+}
+
 Place PlaceOf(const Type& type, abi::Address address) { return {{address, address + type.size_bytes()}, type}; }
 
 Result<Type> TypeOf(const Place& place) {
@@ -161,6 +171,7 @@ Result<Place> Places::FindVariable(std::string_view name) const {
     const std::string whole = NameOf(symbol);
     const bool exact = whole == name || symbol.name == name;
     if (!exact && !whole.ends_with(fmt::format("::{}", name))) return 0;
+    if (IsLibrarysOwn(symbol, dwarf_)) return 0;
     return (symbol.address >= elf_.loads.back().header.p_vaddr ? 3 : 1) + (exact ? 1 : 0);
   };
   std::vector<ElfFile::Symbol> best;

@@ -1,11 +1,14 @@
 // The libraries' functions that can run for long without calling the program, made to count their work. Each has a
 // line in link_flags.txt, so that the libraries' calls of each other count too.
+#include <pthread.h>
+
 #include <algorithm>
 #include <bit>
 #include <cstddef>
 #include <list>
 #include <set>
 
+#include "guest/exit.h"
 #include "guest/ticks.h"
 
 namespace tine::guest {
@@ -142,6 +145,12 @@ extern "C" [[gnu::weak]] std::ptrdiff_t __real__IO_padn(void* file, int padding,
 extern "C" std::ptrdiff_t __wrap__IO_padn(void* file, int padding, std::ptrdiff_t count) {
   if (count > 0) SpendWork(count);
   return __real__IO_padn(file, padding, count);
+}
+
+// Every other lock ends up waiting in a system call, which says the same.
+extern "C" int __wrap_pthread_spin_lock(pthread_spinlock_t* lock) {
+  if (pthread_spin_trylock(lock) != 0) FailTask("deadlock: waiting on a spin lock, with no other thread to release it");
+  return 0;
 }
 
 // The iterators of std::map and std::set, and std::list::reverse.

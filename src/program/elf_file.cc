@@ -78,7 +78,8 @@ Result<std::vector<ElfFile::Symbol>> ReadSymbols(const ElfFile& elf) {
   for (const Elf64_Sym& symbol : TRY(ReadTable<Elf64_Sym>(table->bytes, 0, table->bytes.size() / sizeof(Elf64_Sym)))) {
     const int type = ELF64_ST_TYPE(symbol.st_info);
     if (type != STT_FUNC && type != STT_OBJECT) continue;
-    symbols.push_back({NameAt(names, symbol.st_name), symbol.st_value, symbol.st_size, type == STT_FUNC});
+    symbols.push_back({NameAt(names, symbol.st_name), symbol.st_value, symbol.st_size, type == STT_FUNC,
+                       ELF64_ST_BIND(symbol.st_info) == STB_LOCAL});
   }
   return symbols;
 }

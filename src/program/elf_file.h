@@ -27,6 +27,7 @@ struct ElfFile {
     std::uint64_t address;
     std::uint64_t size;
     bool function;
+    bool local;  // Other files could not refer to it.
   };
 
   static Result<ElfFile> Parse(ByteView file);

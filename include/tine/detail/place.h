@@ -43,6 +43,15 @@ Bytes BytesOf(P& place) {
   return {reinterpret_cast<std::uintptr_t>(elements.data()), elements.size_bytes()};
 }
 
+// A range that holds its elements within itself, such as a queue of fixed capacity, is also an object with other
+// members. All of it is kept.
+template <class P>
+Bytes KeptBytesOf(P& place) {
+  const Bytes elements = BytesOf(place);
+  const Bytes object = {reinterpret_cast<std::uintptr_t>(std::addressof(place)), sizeof(P)};
+  return PlainData<P> && elements.address - object.address < object.size ? object : elements;
+}
+
 // What an element is made of, through arrays and enumerations.
 template <class T>
 struct Scalar : std::conditional_t<std::is_enum_v<T>, std::underlying_type<T>, std::type_identity<T>> {};

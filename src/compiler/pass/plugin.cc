@@ -28,6 +28,15 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
   }
 };
 
+struct HidePass : llvm::PassInfoMixin<HidePass> {
+  static bool isRequired() { return true; }
+
+  static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& /*analyses*/) {
+    HideUnreadVariables(module);
+    return llvm::PreservedAnalyses::all();
+  }
+};
+
 struct InstrumentPass : llvm::PassInfoMixin<InstrumentPass> {
   static bool isRequired() { return true; }
 
@@ -50,12 +59,18 @@ void Add(llvm::ModulePassManager& passes, llvm::OptimizationLevel /*level*/) {
   passes.addPass(Pass());
 }
 
+template <class Pass>
+void AddIfOptimised(llvm::ModulePassManager& passes, llvm::OptimizationLevel level) {
+  if (level != llvm::OptimizationLevel::O0) passes.addPass(Pass());
+}
+
 }  // namespace
 }  // namespace tine
 
 extern "C" llvm::PassPluginLibraryInfo llvmGetPassPluginInfo() {
   return {LLVM_PLUGIN_API_VERSION, "tine", "1", [](llvm::PassBuilder& builder) {
             builder.registerPipelineStartEPCallback(tine::Add<tine::PreparePass>);
+            builder.registerOptimizerLastEPCallback(tine::AddIfOptimised<tine::HidePass>);
             builder.registerOptimizerLastEPCallback(tine::Add<tine::InstrumentPass>);
           }};
 }

@@ -132,6 +132,15 @@ void PlanCalls(llvm::Function& function, const Functions& cycle, const llvm::Tar
   }
 }
 
+// A stream loops in the prebuilt library for as long as its buffer has more to give, or room to take. If the buffer is
+// the program's own, these are all of the program that such a loop calls.
+void PlanStreamBuffer(llvm::Function& function, Charges& charges) {
+  constexpr llvm::StringLiteral kRefills[] = {"9underflowEv", "5uflowEv", "8overflowEi", "8overflowEj"};
+  if (llvm::any_of(kRefills, [&](llvm::StringRef refill) { return function.getName().ends_with(refill); })) {
+    Charge(charges, &*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
+  }
+}
+
 // What a call of a function may lead to before any work is counted.
 struct Uncounted {
   std::uint64_t calls = 0;
@@ -275,6 +284,7 @@ TickPlan PlanTicks(llvm::Module& module, llvm::FunctionAnalysisManager& analyses
       Charges charges;
       PlanLoops(*function, analyses, charges);
       PlanCalls(*function, cycle, library, charges);
+      PlanStreamBuffer(*function, charges);
       const Uncounted below = PlanBranching(*function, cycle, library, uncounted, charges);
       uncounted[function] = below;
       if (!charges.empty()) plan[function] = std::move(charges);

@@ -8,4 +8,9 @@ namespace tine {
 // Without debug information nobody could tell, and `tine peek` would show the flag. This forbids it. Call it first.
 void KeepVariablesWhole(llvm::Module& module);
 
+// If nothing reads a static variable, the optimiser removes its stores, but for the sake of leak checkers may leave
+// some of them, and the variable. This takes away its name and its location, so that no debugger shows a value that the
+// program has replaced. Call it after the optimiser, and before marks make every address escape.
+void HideUnreadVariables(llvm::Module& module);
+
 }  // namespace tine
