@@ -94,6 +94,55 @@ exited with 0. The order of events is from the record and the logs, and the caus
 Since 29350b8 a client gives such a run 3 s to be settled, and after that shows its saved text and steps. Two unit tests cover that.
 A long run of the checker seldom meets this moment, so a later pass says little about the cure. Until the run is settled, `tine ls` still calls it running.
 
+## Faults that are not clean
+
+**Problem.** At 1d053b8 the checker passed, and nine scripts from outside broke the promises. It had three blind spots. Each of its faults stopped the node
+first, so a check at start-up found the damage. Each healed within 25 s, so waiting was always a cure. And it believed `replicas`, so a missing
+copy showed only if the other two happened to be lost.
+
+**Counting copies.**
+
+| Option | |
+|---|---|
+| Ask Tine, or use its library | That is what failed |
+| Decode the manifests and records | The checker would follow every change of a format. One changed while this was written |
+| Look for known chunks in the packs | It sees no steps, logs or small files, nor whether they are pinned |
+| **Read the index's tables, and hash every blob** | Chosen. The record is the pinned file that contains the client's output hash, and it names the files whose roots it contains. It read 1d053b8's vaults and today's unchanged |
+
+It reads a copy of the index and its log, so it takes none of SQLite's locks, and sees what a restart would. That is how it saw that one bit in the
+log silently undid every later commit. With about 2,000 runs a count took 0.4 s on average and 6 s at most, at a load of 60 to 160 on 32 cores.
+
+A first version kept to the first record that it found, and raised a false alarm: a lead that was replaced had left a record of the same answer,
+which was rightly collected. Now any record of that answer will do.
+
+**A bad disk.** A loop device and `fsfreeze` need root, and leave processes that cannot be killed. A seccomp listener around the node would reach etcd too, but a
+process can have only one, and each sandbox makes its own. So the node has a preloaded library, and only etcd a listener. Opening and renaming files do not hang.
+
+**Aiming at etcd.** Most bytes of its database are free pages and old revisions, so the checker walks the tree to the live records. It does not know which
+bit of a value matters, so it flips one in each of 200, mostly near the start. At 1d053b8, four such faults broke four claims.
+
+**Overlapping.** Six faults of two minutes each, if each were one of the two nodes that may be down, would halve the rate of all the others. So a lasting fault is
+a third, once it should have been worked around. That is stricter than the promise for a dead node only in that it is not dead. Faults that need two disks were at first overtaken
+until the end, where they fell one by one with nothing beside them. They now keep their place.
+
+**What it catches at 1d053b8.** Each was one short run with one to four clients, unless it says otherwise. `TINE_BUILD` names the old build.
+
+| The finding | `--only` | What broke |
+|---|---|---|
+| A bit in etcd | `rot_etcd`, 4 | Acknowledged runs were "no run", could not be exported, and were listed under other ids |
+| An old disk votes | `old_disk_while_a_minority_is_down`, in each of three runs | An acknowledged run was "running" or "still going", its fetch hung, an accepted job was "no run", and the two members that knew never came back. **A second hash was not seen** |
+| A vault vanishes | `lose_folder`, 2 | 32 runs were acknowledged with two copies or fewer, and 50 were short for good. Three earlier faults all drew the input logs and broke nothing, so a fault's variants now take turns |
+| A rotten input counts | `rot_shared_file`, 3; `rot_packs`, 4; `rot_index`, 4 | 3, 4 and 60 runs were acknowledged with two whole copies of a file, or fewer |
+| `drain` forgets logs | `drain_a_log_and_lose_its_lead`, 2 | Both jobs were aborted |
+| A hung disk | `hang_disk`, 1 | Jobs of a second took 61 to 121 s, and 40 runs were never copied elsewhere |
+| A deaf node | `close_port`, 1 | A job stood still until the port opened |
+| A partial cut leaves no lead | `split_but_for_one_node`, `--kinds nested` | Two jobs stood still until it healed, with the logs of the finding. **Only in one of six such cuts** |
+| A slow disk blocks repair | `slow_disk` with emptied disks | Jobs stalled for up to 181 s. Repair of a few dozen runs took 57 s, against 2 s before, which is **just inside the limit** |
+| A crawling worker | | Not tried: no job is long enough |
+
+`rot_input_log`, `cut_some_links_for_good`, `never_return`, `replace_node` and `drain_and_empty_disk` broke nothing there. The default mix, with 107 faults and four clients, broke ten claims, among them
+one answer, the three copies, repair and the lasting faults. Its audit was stopped early, since replays hung.
+
 ## Fault tests that were changed
 
 **After they failed.** Each was checked by someone who had not changed it.

@@ -127,6 +127,11 @@ def serve_nothing_while_etcd_waits(events):
     events.append({"event": "survivors", "start": start, "end": start + 5, "nodes": wait["result"]["replicas"][:1]})
 
 
+def never_put_the_runs_back(events):
+    events.append(fault("go_on_without_proof", 1000, 1001, mild=False, forgets=True))
+    events.append(first(events, "list") | {"purpose": "glance", "start": 1100, "end": 1101, "code": 4})
+
+
 def fail_to_restore(events):
     events.append(first(events, "audit") | {"purpose": "restore", "code": 2, "result": None})
 
@@ -134,7 +139,7 @@ def fail_to_restore(events):
 def acknowledge_a_copy_that_is_not_there(events):
     audit = first(events, "audit")
     events[:] = [event for event in events if not event.get("damages")]
-    events.append({"event": "count", "end": audit["end"], "new_and_short": {audit["run"]: {"its record": ["n1", "n2"]}}})
+    events.append({"event": "count", "end": audit["end"], "new_and_short": {audit["run"]: {"its record": ["n1"]}}})
 
 
 def leave_a_run_short(events):
@@ -191,7 +196,7 @@ DOCTORINGS = {
         list_no_runs,
         show_other_text,
     ],
-    check.a_cluster_that_waits_still_serves_results: [serve_nothing_while_etcd_waits],
+    check.a_cluster_that_waits_still_serves_results: [serve_nothing_while_etcd_waits, never_put_the_runs_back],
     check.removed_runs_can_be_restored: [fail_to_restore],
     check.three_whole_copies_are_on_disk_when_a_run_is_acknowledged: [acknowledge_a_copy_that_is_not_there],
     check.lost_copies_are_made_again: [leave_a_run_short, skip_the_last_count],
@@ -201,13 +206,21 @@ DOCTORINGS = {
 }
 
 
-def test_the_promises_hold_and_a_doctored_record_breaks_each(tmp_path):
-    flags = ["--nodes", "8", "--clients", "3", "--jobs", "24", "--faults", "10", "--only", FAULTS, "--folder", tmp_path]
+def record_that_holds(folder, *flags):
+    command = [sys.executable, "-m", "promises", "--nodes", "8", "--clients", "3", "--jobs", "24", "--folder", folder]
     env = os.environ | {"PYTHONPATH": str(REPO / "tests")}
-    done = subprocess.run([sys.executable, "-m", "promises", *flags], env=env, capture_output=True, text=True)
+    done = subprocess.run([*command, *flags], env=env, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
+    return record.load(folder / "record.jsonl")
 
-    events = record.load(tmp_path / "record.jsonl")
+
+def test_damage_under_running_nodes_finds_live_data_and_does_no_harm(tmp_path):
+    faults = History(record_that_holds(tmp_path, "--faults", "2", "--seed", "4", "--only", "corruption")).faults
+    assert {fault["name"] for fault in faults if "aimed" in fault["notes"]} == {"rot_etcd", "rot_shared_file"}
+
+
+def test_the_promises_hold_and_a_doctored_record_breaks_each(tmp_path):
+    events = record_that_holds(tmp_path, "--faults", "10", "--only", FAULTS)
     for promise in check.PROMISES:
         for doctor in DOCTORINGS[promise]:
             doctored = copy.deepcopy(events)

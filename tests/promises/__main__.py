@@ -15,7 +15,7 @@ from pathlib import Path
 from promises import check, jobs, network, programs, record
 from promises.census import Census
 from promises.clients import LOOKERS, Clients, has_command
-from promises.history import History
+from promises.history import PUTTING_BACK_S, History
 from promises.hosts import Hosts
 from promises.mix import FAULTS
 from promises.nemesis import LASTING_S, Nemesis
@@ -41,8 +41,8 @@ def parse_arguments():
     parser.add_argument("--clients", type=int, default=10)
     names = [*dict.fromkeys(fault.family for fault in FAULTS), *(fault.name for fault in FAULTS)]
     parser.add_argument("--only", type=faults_named, default=[f for f in FAULTS if f.is_default], help=", ".join(names))
-    parser.add_argument("--lasting", type=float, default=LASTING_S, metavar="SECONDS", help="of a lasting fault, at least")
-    parser.add_argument("--programs", type=Path, help="a folder for the checker's programs; those in it are used as they are")
+    parser.add_argument("--lasting", type=float, default=LASTING_S, metavar="SECONDS", help="of a lasting fault")
+    parser.add_argument("--programs", type=Path, help="a folder of the checker's programs; missing ones are built")
     parser.add_argument("--prepare", action="store_true", help="only build those programs")
     parser.add_argument("--kinds", nargs="+", choices=sorted(set(jobs.KINDS)), default=jobs.KINDS, help="of job")
     parser.add_argument("--folder", type=Path, help="a new one, for the record and the nodes' logs")
@@ -117,6 +117,7 @@ def work(options, clients, let_faults_fall):
 
 def audit(options, clients):
     print(f"auditing {len(clients.jobs)} jobs", file=sys.stderr)
+    clients.await_listing(PUTTING_BACK_S)
     clients.restore_half_of_the_bin()
     clients.list_runs()
     with concurrent.futures.ThreadPoolExecutor(options.clients + 1) as pool:

@@ -1,6 +1,7 @@
 """Judges a record. Each promise is a function of the History that yields what breaks it."""
 
 import collections
+import itertools
 import json
 import re
 import signal
@@ -166,7 +167,8 @@ def a_run_has_one_answer(history):
 
 def _false_listings(history):
     acknowledged = [(job, job.acknowledged) for job in history.jobs if job.acknowledged]
-    reruns = [(None, c) for job in history.jobs for c in job.having("rerun") if answer(c) and c["result"]["acknowledged"]]
+    answers = (command for job in history.jobs for command in job.having("rerun") if answer(command))
+    reruns = [(None, command) for command in answers if command["result"]["acknowledged"]]
     for glance in history.glances:
         if glance["code"] not in (0, CANNOT_TELL) and not glance["hung"]:
             yield f"the runs were not listed: {describe(glance)}"
@@ -177,25 +179,35 @@ def _false_listings(history):
             if glance["stdout"].get(told["run"]) != told["result"]["status"]
         ]
         if wrong:
-            yield f"`ls` at {glance['start']}..{glance['end']} s shows {len(wrong)} acknowledged runs wrongly: {wrong[:3]}"
+            yield f"`ls` at {glance['start']} s shows {len(wrong)} acknowledged runs wrongly: {wrong[:3]}"
 
 
 def a_cluster_that_waits_still_serves_results(history):
-    """Of runs that were acknowledged shortly before, whose copies are therefore where their clients were told."""
+    """Of runs that were acknowledged shortly before, whose copies are therefore where their clients were told.
+
+    And once it has gone on without proof, its wait for the nodes comes to an end.
+    """
+    for fault in (fault for fault in history.faults if fault.get("forgets")):
+        later = [glance for glance in history.glances if glance["start"] > fault["end"]]
+        refused = list(itertools.takewhile(lambda glance: glance["code"] != 0, later))
+        if refused and not history.was_putting_back(refused[-1]) and history.was_mild(fault["end"], refused[-1]["end"]):
+            yield f"it still could not tell, long after fault {fault['number']}: {describe(refused[-1])}"
     for wait in history.survivors:
         for job in filter(lambda job: job.acknowledged, history.jobs):
             told = job.acknowledged
-            if wait["start"] - RECENT_S < told["end"] < wait["start"] and set(told["result"]["replicas"]) & set(wait["nodes"]):
-                for fetch in job.having("fetch"):
-                    if wait["start"] <= fetch["start"] < wait["end"] - 1 and job.is_kept_during(fetch) and not answer(fetch):
-                        yield f"{job}, on {told['result']['replicas']}, was not served: {describe(fetch)}"
+            replicas = told["result"]["replicas"]
+            if wait["start"] - RECENT_S < told["end"] < wait["start"] and set(replicas) & set(wait["nodes"]):
+                for fetch in filter(job.is_kept_during, job.having("fetch")):
+                    if wait["start"] <= fetch["start"] < wait["end"] - 1 and not answer(fetch):
+                        yield f"{job}, on {replicas}, was not served: {describe(fetch)}"
 
 
 def removed_runs_can_be_restored(history):
     """What they then give is judged like any other answer."""
     for job in history.jobs:
         for command in job.having("restore"):
-            is_excused = command["code"] == CANNOT_TELL and not history.was_mild(command["start"], command["end"])
+            is_sound = history.was_mild(command["start"], command["end"]) and not history.was_putting_back(command)
+            is_excused = command["code"] == CANNOT_TELL and not is_sound
             if command["code"] != 0 and not is_excused and not history.may_forget(command, *job.having("remove")):
                 yield f"{job} was not restored: {describe(command)}"
 
@@ -210,10 +222,11 @@ def three_whole_copies_are_on_disk_when_a_run_is_acknowledged(history):
 
 
 def lost_copies_are_made_again(history):
+    causes = {fault["number"]: f"fault {fault['number']}, {fault['name']}" for fault in history.faults}
     for repair in filter(lambda repair: repair["short"], history.repairs):
-        cause = next((f"fault {f['number']}, {f['name']}" for f in history.faults if f["number"] == repair["fault"]), "the last fault")
+        cause, seconds = causes.get(repair["fault"], "the last fault"), repair["short_at"] - repair["start"]
         example = next(iter(repair["examples"].items()))
-        yield f"{repair['short']} runs were short {repair['short_at'] - repair['start']:.0f} s after {cause}, as is {example}"
+        yield f"{repair['short']} runs were short {seconds:.0f} s after {cause}, as is {example}"
     if history.counts and not any(repair["fault"] is None for repair in history.repairs):
         yield "the copies were not counted at the end"
 
@@ -244,7 +257,8 @@ def jobs_go_on_past_a_fault_that_never_heals(history):
         if not any(job.answered and start < job.start and job.end < end for job in history.jobs):
             yield f"no job began and finished in {name}"
     # Here a job that is turned away counts too.
-    jobs = [job for job in history.jobs if any(f["mild"] and f["lasted"][0] < job.start < f["lasted"][1] for f in history.lasting)]
+    times = [fault["lasted"] for fault in history.lasting if fault["mild"]]
+    jobs = [job for job in history.jobs if any(start < job.start < end for start, end in times)]
     unfinished = [job for job in jobs if not job.answered and history.was_mild(job.start, job.end)]
     if len(jobs) - len(unfinished) < LEAST_FINISHED * len(jobs):
         yield f"{len(unfinished)} of {len(jobs)} jobs did not finish"

@@ -219,6 +219,11 @@ class Clients:
                 self._command(job, "replay", "replay", run, run=run)
         self._compute_on_one_node(job)
 
+    def await_listing(self, most_s):
+        deadline = time.monotonic() + most_s
+        while self._command(None, "glance", "ls", "--json")["code"] != 0 and time.monotonic() < deadline:
+            time.sleep(1)
+
     def list_runs(self):
         self._command(None, "list", "ls", "--json")
 

@@ -5,6 +5,7 @@ import math
 
 FIELDS = ("status", "exit_code", "output_hash", "steps", "steps_hash", "conflict", "failure")
 ON_THE_RUN = ("run", "wait", "fetch", "audit")  # The purposes that return a job's own result from the cluster.
+PUTTING_BACK_S = 90  # After `cluster recover`, from when every node is ready.
 
 
 def answer(command):
@@ -86,7 +87,13 @@ class History:
         faults = [fault for fault in self._severe if fault.get("forgets")]
         return any(overlap_s(c["start"], c["end"], f["start"], f["end"]) > 0 for c in commands for f in faults)
 
+    def was_putting_back(self, command):
+        """Whether the nodes may still have been telling etcd what it had forgotten. Till then it cannot tell."""
+        faults = (fault for fault in self._severe if fault.get("forgets"))
+        return any(fault["start"] < command["start"] < fault["end"] + PUTTING_BACK_S for fault in faults)
+
     def was_a_disk_damaged(self, start, end):
         """A lasting fault does its damage at once."""
         faults = (fault for fault in self.faults if fault.get("damages"))
-        return any(overlap_s(start, end, f["start"], f["lasted"][0] if f["lasted"] else f["undone"]) >= 0 for f in faults)
+        times = ((fault["start"], fault["lasted"][0] if fault["lasted"] else fault["undone"]) for fault in faults)
+        return any(overlap_s(start, end, *damage) >= 0 for damage in times)

@@ -15,7 +15,7 @@ class Job:
         self.number = number
         self.random = random.Random(f"job {seed} {number}")
         self.kind = kind or self.random.choice(kinds)
-        self.is_attended = self.kind in ("logged", "vigil", "short_vigil")  # Its `tine run` must stay, to serve what it reads.
+        self.is_attended = self.kind in ("logged", "vigil", "short_vigil")  # Its `tine run` serves what it reads.
         self.is_logged = self.is_attended or self.kind == "late_clock"
         self.replicas = []  # Once it is acknowledged.
         self.seed = self.random.getrandbits(48)

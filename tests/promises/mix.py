@@ -1,6 +1,7 @@
 """All the faults, how often each falls, and what it takes up of what the promises allow."""
 
 import dataclasses
+import itertools
 import random
 
 from promises import changes, corruption, faults, forgetting, lasting
@@ -102,7 +103,7 @@ def plan(wanted, count, seed):
     fixed, enduring = [f for f in undrawn if not f.is_lasting], [f for f in undrawn if f.is_lasting]
     random.Random(f"lasting {seed}").shuffle(enduring)
     extra = [(place, fault) for fault in fixed for place in range(fault.every // 2, count, fault.every)]
-    extra += [(place, enduring[place // LASTING_EVERY % len(enduring)]) for place in range(2, count, LASTING_EVERY) if enduring]
+    extra += zip(range(2, count, LASTING_EVERY), itertools.cycle(enduring))
     for place, fault in sorted(extra, key=lambda entry: -entry[0]):
         planned.insert(place, (len(planned), fault))
     return planned

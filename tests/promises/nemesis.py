@@ -70,7 +70,7 @@ class Nemesis:
         self.restart_the_dead()
 
     def _first_allowed(self, waiting):
-        """Those that need two disks, or every node, are not overtaken by their rivals. They would all fall at the end."""
+        """Those that need two disks, or every node, are not overtaken by rivals, or all would fall at the end."""
         going_on = [turn.fault for turn in list(self.turns) if not turn.is_over]
         is_lasting, is_changing = any(f.is_lasting for f in going_on), any(f.is_change for f in going_on)
         can_spare_member = self.unsound_members() < 2

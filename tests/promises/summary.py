@@ -37,7 +37,7 @@ def summary(history):
         start, end = fault["lasted"]
         jobs = [job for job in history.jobs if start < job.start < end]
         seconds = _spread(job.end - job.start for job in jobs)
-        yield f"in {end - start:.0f} s of {fault['name']} {fault['notes']}: {finished(jobs)} finished; seconds: {seconds}"
+        yield f"in {end - start:.0f} s of {fault['name']} {fault['notes']}: {finished(jobs)} finished; {seconds}"
     if history.counts:
         silent = {fault["number"] for fault in history.faults if fault["silent"]}
         yield f"the copies of {sum(count['new'] for count in history.counts)} runs were counted on the disks"
@@ -46,8 +46,8 @@ def summary(history):
             seconds = _spread(repair["end"] - repair["start"] for repair in repairs)
             yield f"seconds until all were seen whole after {kind}, {len(repairs)} times: {seconds}"
         said = [status["short"] for status in history.statuses]
-        yield f"of {len(said)} times, `cluster status` called runs short {sum(map(bool, said))}, and did not know {said.count(None)}"
+        yield f"of {len(said)} statuses, {sum(map(bool, said))} called runs short and {said.count(None)} did not know"
     purposes = collections.Counter(command["purpose"] for command in history.commands)
-    yield ", ".join(f"{purposes[purpose]} {purpose}" for purpose in ("remove", "restore", "purge", "glance", "administer"))
+    yield ", ".join(f"{purposes[name]} {name}" for name in ("remove", "restore", "purge", "glance", "administer"))
     if history.left_out:
         yield f"LEFT OUT, since this host or this release cannot have them: {', '.join(history.left_out)}"
