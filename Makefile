@@ -107,7 +107,7 @@ unit-test: all
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress
 
 system-test: all examples plain-examples | test-packages
-	TINE_BUILD=$(abspath $(BUILD)) /usr/bin/python3 -m pytest tests -q -n $$(( $(JOBS) < 12 ? $(JOBS) * 2 / 3 + 1 : 9 ))
+	TINE_BUILD=$(abspath $(BUILD)) /usr/bin/python3 -m pytest tests -q -n $$(( $(JOBS) < 24 ? $(JOBS) * 2 / 3 + 1 : 16 ))
 
 # make fuzz FUZZ_SECONDS=600 FUZZERS="scheduler vault". What they learn and find is kept in build-asan/fuzz/.
 FUZZERS ?= $(shell grep -oP '^tine_fuzzer.\K\w+' fuzz/CMakeLists.txt)

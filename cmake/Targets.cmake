@@ -34,10 +34,19 @@ function(tine_library name)
   target_link_libraries(tine_${name} PUBLIC tine_options ${ARG_LINKS})
 endfunction()
 
-# tine_test(NAME SOURCES ... LINKS ...) makes NAME_test, the unit tests of tine_NAME.
+# tine_test(NAME [SHARDS N] SOURCES ... LINKS ...) makes NAME_test, the unit tests of tine_NAME. A slow one is cut into
+# N shards, which ctest runs side by side.
 function(tine_test name)
-  cmake_parse_arguments(ARG "" "" "SOURCES;LINKS" ${ARGN})
+  cmake_parse_arguments(ARG "" "SHARDS" "SOURCES;LINKS" ${ARGN})
   add_executable(${name}_test ${ARG_SOURCES})
   target_link_libraries(${name}_test PRIVATE tine_${name} ${ARG_LINKS} GTest::gmock GTest::gtest_main)
-  add_test(NAME ${name} COMMAND ${name}_test)
+  if(NOT ARG_SHARDS)
+    add_test(NAME ${name} COMMAND ${name}_test)
+    return()
+  endif()
+  math(EXPR last "${ARG_SHARDS} - 1")
+  foreach(shard RANGE ${last})
+    add_test(NAME ${name}_${shard} COMMAND ${name}_test)
+    set_tests_properties(${name}_${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=${ARG_SHARDS};GTEST_SHARD_INDEX=${shard}")
+  endforeach()
 endfunction()

@@ -246,9 +246,9 @@ struct WatchRun {
 };
 
 using PeerRequest =
-    std::variant<Ping, ShowConfig, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun, ExtendLog,
-                 SealLog, TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun, MendRuns, CountLeads,
-                 DoubtLead, ShowLoad, ObserveRun, RepairSoon, ReadClock>;
+    std::variant<Ping, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun, ExtendLog, SealLog,
+                 TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun, MendRuns, CountLeads, DoubtLead,
+                 ShowLoad, ObserveRun, RepairSoon, ReadClock, ShowConfig>;
 
 // ---- From a client, to any node.
 

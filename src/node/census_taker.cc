@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 // All nodes together ask etcd 40 times a second at most.
 constexpr std::chrono::milliseconds kIntervalPerNode = 25ms;
 constexpr std::chrono::milliseconds kLeastInterval = 2s;
+constexpr std::size_t kRunsAtOnce = 128;
 
 }  // namespace
 
@@ -55,19 +56,29 @@ Result<Census> CensusTaker::Report(const ClusterConfig& cluster) {
   return census;
 }
 
+// Many at a time, since no run can be listed or removed until every node has finished.
 Result<> CensusTaker::PutBackAll(etcd::Era era) {
   std::size_t count = 0;
-  for (const StoredEntry& read : TRY(catalog_.table.Read(TRY(catalog_.holdings.List())))) {
-    const Result<Holdings::Held> held = catalog_.holdings.Find(read.entry.id);
-    // A manifest that is damaged is as lost as one on an emptied disk.
-    if (!held && held.error().kind != ErrorKind::kUnavailable) continue;
-    for (StoredEntry current = read;; current = TRY(catalog_.table.Read(read.entry.id))) {
-      std::optional<RunEntry> next = Reconcile(TRY(held).entry, current, era);
-      if (!next) break;
-      if (TRY(catalog_.table.Replace({{*std::move(next), current.revision}})).empty()) continue;
-      ++count;
-      break;
+  for (std::vector<RunId> waiting = TRY(catalog_.holdings.List()); !waiting.empty();) {
+    const std::size_t taken = std::min(waiting.size(), kRunsAtOnce);
+    const std::vector<StoredEntry> current = TRY(catalog_.table.Read(std::span(waiting).last(taken)));
+    waiting.resize(waiting.size() - taken);
+    std::vector<StoredEntry> writes;
+    std::vector<RunId> owed;
+    std::size_t bytes = 0;
+    for (const StoredEntry& read : current) {
+      const Result<Holdings::Held> held = catalog_.holdings.Find(read.entry.id);
+      // A manifest that is damaged is as lost as one on an emptied disk.
+      if (!held && held.error().kind != ErrorKind::kUnavailable) continue;
+      std::optional<RunEntry> next = Reconcile(TRY(held).entry, read, era);
+      if (!next) continue;
+      owed.push_back(next->id);
+      bytes += EncodeEntry(*next).size();
+      if (writes.empty() || bytes <= RunTable::kMaxEntryBytes) writes.push_back({*std::move(next), read.revision});
     }
+    const std::set<RunId> written = TRY(catalog_.table.Replace(std::move(writes)));
+    std::ranges::copy_if(owed, std::back_inserter(waiting), [&](RunId run) { return !written.contains(run); });
+    count += written.size();
   }
   spdlog::info("put back {} runs that etcd had lost", count);
   return {};

@@ -37,5 +37,6 @@ void CheckEach(int n) {
 }
 
 int main() {
-  for (int n = zero; n < 120; ++n) CheckEach<signed char, unsigned char, short, int, unsigned, long, size_t, __int128>(n);
+  for (int n = zero; n < 120; ++n)
+    CheckEach<signed char, unsigned char, short, int, unsigned, long, size_t, __int128>(n);
 }
