@@ -44,7 +44,14 @@ have shown step K without them. So `SplitJoin` makes two calls of it, and hands 
 
 Our first tests showed that even `print Square(3)` changes a task: it leaves other garbage on the stack, so the next
 fork's children no longer match the record. Children whose results were kept would not notice, and the rest would. So
-once gdb has written anything, an untouched execution of the task makes its forks.
+once gdb has written anything, an untouched execution of the task makes its forks, and its grants of heap.
+
+We believed that a split join needed no such care, since it leaves the same bytes. A random program showed otherwise: 3
+of 18 sessions that went on from a step ended with "differs from the record". Totals that are merged in two parts are
+two edits, and a snapshot's hash names the edits. Small ones are combined at the next fork, which is why our test, with
+one `long`, had passed. So a split of a fork that has reducers now counts as a change too. That costs a second execution
+of the task's own code, if it forks again and the trail lacks that fork. Doing so for every session would be simpler,
+but would double the search for a failed parent's backtrace, which has 5 s. We did not measure that.
 
 ## Finding the first line
 

@@ -113,6 +113,43 @@ def test_joins_that_are_split_or_watched_leave_the_task_on_the_recorded_path(tin
     assert_in_order(text, "New value = 8", "value 26", "exited normally")
 
 
+LARGE_REDUCER = """#include <tine/tine.h>
+long sums[1600];
+int main() {
+  tine::parallel_for(8, [](std::size_t i) {
+    for (int k = 0; k < 200; ++k) sums[i * 200 + k] += 0x0101010101010101;
+  }, {.reduce = {tine::sum(sums)}});
+  tine::fork([] { tine::fork([] {}).join(); }).join();
+}
+"""
+
+
+def test_going_on_from_the_middle_of_a_large_reduction_keeps_later_children_as_recorded(tine):
+    run = tine.run(compile_program(LARGE_REDUCER, "-O0")).result["run"]
+    text = gdb(tine, run, 3, "print/x sums[599]", "print sums[600]", "continue")
+    assert_in_order(text, "$1 = 0x101010101010101", "$2 = 0", "exited normally")
+
+
+GRANT = """#include <tine/tine.h>
+#include <cstdlib>
+std::size_t parent_bytes = 1;
+void* volatile kept;
+int main() {
+  auto child = tine::fork([] {
+    kept = std::malloc(3ULL << 43);  // More than it starts with.
+    tine::fork([] {}).join();
+  });
+  void* volatile own = std::malloc(parent_bytes);
+  child.join();
+}
+"""
+
+
+def test_a_child_is_granted_the_recorded_heap_whatever_gdb_has_its_parent_allocate(tine):
+    run = tine.run(compile_program(GRANT, "-O0")).result["run"]
+    assert_in_order(gdb(tine, run, "0", "set var parent_bytes = 1L << 40", "continue"), "exited normally")
+
+
 def test_after_a_single_join_the_task_is_back_in_the_users_code(tine):
     assert_in_order(gdb(tine, run_of(tine), 6, "next", "print value"), "#0 ", line("join"), "// after join", "= 26")
 

@@ -26,6 +26,7 @@ Result<TaskResult> Debuggee::Run(PastRun& past, const DebugTarget& target, Drive
   context.inspector = &debuggee;
   const std::unique_ptr<TaskHost> host = past.HostFor(target.task, stop, [&](const TaskEvent& event) {
     if (debuggee.split_join_) debuggee.split_join_->Witness(event);
+    debuggee.LetOriginalGoFirst(event);
     return driver.OnEvent(debuggee, event);
   });
   return TRY(Runner::Create(context))->Run(spec, *host, stop);
@@ -37,6 +38,16 @@ Debuggee::Debuggee(PastRun& past, const DebugTarget& target, Driver& driver)
   const auto& symbols = program_.elf().symbols;
   const auto unsent = std::ranges::find(symbols, abi::kUnsentTextSymbol, &ElfFile::Symbol::name);
   if (unsent != symbols.end()) unsent_text_ = unsent->address;
+}
+
+// The first attempt to make a fork or a grant decides it for all. If the run has no such thing, that is this one.
+void Debuggee::LetOriginalGoFirst(const TaskEvent& event) const {
+  if (!altered_ && !(split_join_ && split_join_->has_reduced_in_parts())) return;
+  if (const auto* forked = std::get_if<event::Forked>(&event)) {
+    std::ignore = past_.Reach(forked->fork->ChildId(0));
+  } else if (const auto* granted = std::get_if<event::Granted>(&event)) {
+    std::ignore = past_.AwaitJoinOf(task_.Child(granted->child));
+  }
 }
 
 Result<Bytes> Debuggee::ReadSome(abi::Address address, std::uint64_t size_bytes) const {
@@ -127,9 +138,6 @@ Result<std::optional<Pause>> Debuggee::PauseBefore(const GateCall& call) try {
     }
   } else if (which == abi::Call::kExit && !failing_) {
     return PauseBefore(TRY(memory.Read<abi::Exit>(call.arguments)));
-  } else if (which == abi::Call::kFork && altered_) {
-    // The first execution to make a fork decides its snapshot. If the run has no such fork, that is this one.
-    std::ignore = past_.Reach(task_.Child(TRY(memory.Read<abi::Fork>(call.arguments)).first_child));
   }
   return std::nullopt;
 } catch (const TaskFault&) {

@@ -93,6 +93,9 @@ class Debuggee final : private Inspector {
   Next Intercept(const Stop& stop) override;
   Result<Children::Joined> Join(const abi::Join& join) override;
 
+  // If this attempt may differ from the recorded one, has an untouched one make the same fork or grant before it.
+  void LetOriginalGoFirst(const TaskEvent& event) const;
+
   Next OnCall(const GateCall& call);
   Result<std::optional<Pause>> PauseBefore(const GateCall& call);
   Result<std::optional<Pause>> PauseBefore(const abi::Exit& exit) const;

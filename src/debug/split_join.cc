@@ -8,6 +8,7 @@ void SplitJoin::Witness(const TaskEvent& event) {
     if (child_ - fork.first_child >= fork.count) return;
     fork_ = next_ = fork.first_child;
     end_ = fork.first_child + fork.count;
+    reduces_ = !fork.reducers.empty();
   } else if (const auto* joined = std::get_if<event::Joined>(&event);
              joined && joined->child == next_ && next_ < end_) {
     ++next_;

@@ -22,12 +22,15 @@ class SplitJoin {
 
   // Once the child has been joined: whether the call has nothing left to do but return, with no failure to throw.
   bool will_just_return() const { return rest_ == 0 && all_merged_; }
+  // Then the task has the recorded bytes, but made by other edits, so its later snapshots may have other hashes.
+  bool has_reduced_in_parts() const { return reduces_ && rest_ > 0; }
 
  private:
   const std::uint32_t child_;
   std::optional<std::uint32_t> fork_;  // The first child of its fork, once there is one.
   std::uint32_t next_ = 0;             // Of that fork, the child to be joined next.
   std::uint32_t end_ = 0;
+  bool reduces_ = false;
 
   std::optional<Children::Joined> first_part_;
   std::uint64_t rest_ = 0;
