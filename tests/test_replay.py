@@ -68,6 +68,26 @@ def test_awkward_runs_replay(tine, compile_program, program, task, trail):
     tine.check("replay", run, "--task", task or tine.steps(run)[-1]["task"])
 
 
+def test_diff_compares_the_text_of_aborted_runs(tine, compile_program):
+    program = compile_program("""#include <tine/tine.h>
+    #include <cstdio>
+    int main(int, char** argv) {
+      std::puts(argv[1]);
+      tine::fork([] { for (volatile bool hang = true; hang;) {} }).join();
+    }""")
+
+    def cancelled_after_printing(word):
+        run = tine.submit(program, "--", word)
+        wait_until(lambda: word in tine.check("logs", run), "it has printed")
+        tine.check("cancel", run)
+        return run
+
+    run = cancelled_after_printing("one")
+    assert tine("diff", run, cancelled_after_printing("one")).code == 0
+    outcome = tine("diff", run, cancelled_after_printing("two"))
+    assert outcome.code == 1 and "text or files differ" in outcome.stdout, outcome
+
+
 def test_an_aborted_run_replays_as_far_as_it_came(tine, compile_program):
     code = """#include <tine/tine.h>
     int done[5];

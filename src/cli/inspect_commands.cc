@@ -102,12 +102,18 @@ std::string DescribeSide(const SavedRun& saved, StepNumber number) {
                      step->failure ? ", failed: " + Printable(*step->failure) : "");
 }
 
+// An aborted run has no output hash, only the text that it reached.
+bool HaveSameOutput(const RunRecord& one, const RunRecord& other) {
+  return one.status == other.status && one.output_hash == other.output_hash && one.stdout_text == other.stdout_text &&
+         one.stderr_text == other.stderr_text;
+}
+
 Result<ExitCode> Diff(RunService& service, SavedRun& first, const Flags& flags, Console& console) {
   const std::unique_ptr<SavedRun> second =
       TRY(SavedRun::Open(service, TRY(ResolveRun(service, flags.other_run)), &first));
   const std::optional<StepNumber> number = FirstDifference(first.steps(), second->steps());
   if (!number) {
-    const bool same = first.manifest().record.output_hash == second->manifest().record.output_hash;
+    const bool same = HaveSameOutput(first.manifest().record, second->manifest().record);
     console.Print(kStdout,
                   fmt::format("every step is the same{}\n", same ? "" : ", but the status, text or files differ"));
     return same ? ExitCode::kOk : ExitCode::kFailed;
