@@ -114,6 +114,16 @@ Result<> ChangeOneSeat(ClusterConfig& cluster, const std::set<NodeId>& ready, st
     seats.push_back(TRY(fresh));
     return {};
   }
+  // Only the last seat can be dropped, and not while a lost one leaves no vote to spare. So a node that is draining,
+  // but ready, takes the lost one for the time being.
+  if (const auto lost = std::ranges::find_if(seats, is_gone); lost != seats.end() && !fresh && can_spare(lost->node)) {
+    ClusterConfig undrained = cluster;
+    std::erase_if(undrained.inactive, [&](const auto& node) { return ready.contains(node.first); });
+    if (const Result<etcd::MemberAddress> stand_in = NewSeat(undrained, {ready.begin(), ready.end()})) {
+      *lost = *stand_in;
+      return {};
+    }
+  }
   if (voting == seats.size()) TRY(fresh);
   return Fail(ErrorKind::kUnavailable, "only {} of etcd's {} members are ready", voting, seats.size());
 }

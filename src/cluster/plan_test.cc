@@ -78,6 +78,14 @@ TEST(Plan, AfterARecoveryOnlyTheSeatsOfNodesThatAreLeavingCountAsVacant) {
   EXPECT_THAT(Reseat(cluster, /*down=*/{1, 2}, /*vacant=*/2), ElementsAre("abcd", "aecd", "aec", "aed"));
 }
 
+TEST(Plan, AMemberThatIsLostWhileEtcdShrinksDoesNotStopIt) {
+  ClusterConfig cluster = Plan({"a", "b", "c", "d", "e"});
+  ASSERT_TRUE(DrainNodes(cluster, std::array{NodeId{4}}));
+  ASSERT_TRUE(ChangeOneSeat(cluster, {NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}}, 0));
+  ASSERT_TRUE(DrainNodes(cluster, std::array{NodeId{1}}));
+  EXPECT_THAT(Reseat(cluster, /*down=*/{1}), ElementsAre("aecd", "aec", "adc"));
+}
+
 TEST(Plan, ThreeNodesMustStay) {
   ClusterConfig cluster = Plan({"a", "b", "c", "d"});
   EXPECT_FALSE(DrainNodes(cluster, std::array{NodeId{0}, NodeId{3}}));

@@ -119,7 +119,14 @@ void Roles::ApplyView() {
   unfit.insert(view.slow.begin(), view.slow.end());
   if (on_unfit_) on_unfit_(std::move(unfit));
   engine_->SetDraining(view.inactive.contains(self) || failed_.contains(self));
-  engine_->SetPeers(view.LiveNodes(), failed_);
+  // One that was never judged, because it lost its lease first, may have tasks that wait for a disk which hangs. But if
+  // this node has lost its own too, then the trouble was probably etcd's.
+  for (const auto& [node, incarnation] : before->live) lapsed_.insert(node);
+  std::erase_if(lapsed_, [&](NodeId node) { return registered_.contains(node); });
+  if (!view.live.contains(self) || !before->IsLive({self, view.live.at(self)})) lapsed_.clear();
+  std::set<NodeId> distrusted = lapsed_;
+  distrusted.insert(failed_.begin(), failed_.end());
+  engine_->SetPeers(view.LiveNodes(), std::move(distrusted));
   steward_.OnViewChanged();
   repairer_.OnViewChanged();
   if (!view.live.contains(self) || before->IsLive({self, view.live.at(self)})) return;

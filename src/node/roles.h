@@ -50,6 +50,7 @@ class Roles {
   etcd::HealthReports reports_;
   health::Verdicts verdicts_;
   std::set<NodeId> failed_;
+  std::set<NodeId> lapsed_;  // They have left the roster while this node stayed in it.
 
   // Each uses only those above it, but for the handlers, which run only while the network does.
   std::unique_ptr<Vault> vault_;

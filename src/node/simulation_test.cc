@@ -97,6 +97,25 @@ TEST(WholeNodes, APausedLeadIsReplacedBeforeItsLeaseRunsOut) {
   });
 }
 
+// It has left the roster, so nobody judges it.
+TEST(WholeNodes, AJobDoesNotWaitForAnUnregisteredWorkerWhoseDiskHangs) {
+  ForEachSeed(10, [](std::uint64_t seed) {
+    Check(seed, 6, [&](SimulatedCluster& cluster) {
+      using namespace schedule::testing;
+      ModelClient client(cluster,
+                         ByDepth({{{Op::kFork, 18}, {Op::kJoin}}, {{Op::kCompute, 40'000}, {Op::kReadSaved}}}));
+      cluster.threads().Start(cluster.client_host(), [&] { client.Submit(); });
+      cluster.RunUntil([&] { return cluster.entries().contains(client.run()); }, 1min);
+      const RunEntry& entry = cluster.entries().at(client.run());
+      const auto worker = NodeId((std::to_underlying(entry.lead.node) + 1) % 6);
+      cluster.CutOneWay(worker, cluster.etcd_host(), kForever);
+      cluster.RunFor(7s);
+      cluster.Afflict(worker, {.until = kForever, .delay = kForever, .everywhere = true});
+      if (!cluster.RunUntil([&] { return entry.acknowledged(); }, 5min)) cluster.Breach("the job has stalled");
+    });
+  });
+}
+
 TEST(WholeNodes, TwoOldCopiesOfALogDoNotVouchForEachOther) {
   CheckFinishesDespite([](SimulatedCluster& cluster, const RunEntry& entry) {
     const std::vector<NodeId> replicas = NodesOf(entry.log->replicas);

@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kClientPatience = 2s;
 constexpr auto kRestartPause = 5s;
+constexpr int kMostFailedStarts = 3;
 
 ClusterConfig PlanFor(std::uint32_t nodes) {
   std::vector<HostPort> addresses;
@@ -121,9 +122,13 @@ void SimulatedCluster::Boot(NodeId id) {
         [this](NodeId node) { return process(node) != nullptr ? &process(node)->wire() : nullptr; });
     if (const Result<> opened = started->Open(node(id)); !opened) {
       const DiskTrouble* trouble = disk_trouble(id);
-      if (trouble != nullptr && trouble->fails) return At({}, [=, this] { Crash(id, kRestartPause); });
+      // Its service manager starts it again. That must help, unless the disk is still failing.
+      if ((trouble != nullptr && trouble->fails) || ++failed_starts_[id] < kMostFailedStarts) {
+        return At({}, [=, this] { Crash(id, kRestartPause); });
+      }
       return Breach(fmt::format("{} cannot start: {}", ToString(id), opened.error().message));
     }
+    failed_starts_.erase(id);
     processes_[std::to_underlying(id)] = started;
     started->Start();
   });

@@ -127,8 +127,12 @@ void SimulatedEtcd::Elect(Server& leader) {
 
 bool SimulatedEtcd::IsAwake(const Server& server) const {
   const DiskTrouble* trouble = world_.disk_trouble(server.host);
-  return server.life == world_.life(server.host) && !world_.paused(server.host) &&
-         (trouble == nullptr || (trouble->delay < kElectionTimeout && !trouble->fails));
+  if (server.life != world_.life(server.host) || world_.paused(server.host)) return false;
+  if (trouble == nullptr) return true;
+  // Where the others can make a quorum they leave a slow member behind. Where they cannot, they wait for it.
+  const auto votes = [](const auto& seat) { return !seat.second.learner; };
+  const bool is_needed = server.log.last != nullptr && std::ranges::count_if(server.log.last->seats, votes) <= 2;
+  return !trouble->fails && trouble->delay < (is_needed ? kForever : kElectionTimeout);
 }
 
 bool SimulatedEtcd::AreInTouch(const Server& one, const Server& other) const {
