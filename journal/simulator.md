@@ -60,12 +60,70 @@ while `__libc_single_threaded` is set.
 **That a crash which does not repeat is the host's fault.** About one seed in 300 died silently, and passed when run again. A
 core showed why: the worker pool had begun to name its threads, and the C library took the simulator's thread id for its own.
 
+## Faults that are not clean
+
+**The problem.** Outside tests broke 1d053b8 in nine ways, and 100,000 seeds had shown none. Every fault was a crash or ended within 16 s, and all checks came after that.
+etcd could not forget or lie. And copies were counted by asking the nodes, with a call that also mended their books.
+
+| An etcd that can forget | Verdict, by argument |
+|---|---|
+| Roll one store back, at the test's choice | It cannot show whether the shipped rules would have allowed it |
+| The shipped `Council`, under a model of `Member` | Half of the rules are in `Member`, and they were about to be rewritten |
+| Raft with messages, or the real program | The first tests our Raft, and the second takes no seed |
+| **Define `ServerProcess` and `Seat` in the test program** | Chosen. The shipped `Member` runs on Raft's rules for elections and commits, without messages. A member's log is a pointer kept on its `Disk`, and so grows old with it |
+
+**Counting copies** asks no node. It opens a fresh vault on what a power cut would leave, and reads every byte. That found what no outside test had: one flipped bit in any frame of
+SQLite's write-ahead log, or its deletion, goes unseen by the running node, and every later commit is gone at the next start. It was the commonest failure of `rot`.
+
+**What it catches of 1d053b8.** Commit 4ea3b35 is this simulator on the unfixed nodes. Seeds 0 to 299, with each kind alone; with none, all passed.
+
+| Kind | Failed, of 300 | The finding | Its first seed, and how many |
+|---|---|---|---|
+| `rot` | 103 | A run is acknowledged onto a copy that is not there; an old one still counts | 7, 76; 2, 24 |
+| `vanish` | 138 | The same two | 0, 97; 5, 32 |
+| `etcd-flip` | 31 | A client is told something else; a list lacks the run | 11, 21; 30, 3 |
+| `old-minority` | 141 | A second answer; "no such run" | 1, 33; 6, 23 |
+| `slow-disk` | 88 | Small jobs are slow; or never end | 5, 73; 19, 15 |
+| `hung-disk` | 202 | Jobs never end; its copies still count | 1, 129; 5, 43 |
+| `failing-disk` | 102 | Its copies still count | 8, 94 |
+| `closed-port` | 128 | Jobs never end; or are slow | 1, 81; 7, 47 |
+| `partial-cut` | 19 | Jobs never end | 46, 5 |
+| `split` | 25 | Jobs never end | 13, 18 |
+| `changes` | 13 | A job is aborted once drained nodes are stopped | 1, 5 |
+| `never-returns` | 1 | None | |
+
+We read a few traces, not all. The rows for slow and hung disks and for partial cuts include false alarms, which were mended later (below), so those counts are upper bounds.
+The planted bugs ([promises.md](../docs/promises.md)) are the cleaner evidence.
+
+**What it does not show.**
+
+- The one bit that turned a stage into "removed" did not come up in 1,800 seeds of `etcd-flip`. In about one seed in 150, other bits cost a copy that still counted.
+- Repair behind a slow disk is seen only as slow jobs: a seed has too few runs for one to wait behind another. A scenario covers it.
+- Jobs stall under `split`, but we did not establish that any was the finding's race, in which every lead gives the run up.
+- A new run on one rotten input takes about 300 seeds of `rot,vanish` to show, since most flips land elsewhere.
+- No worker crawls. Tasks' time is scripted.
+
+**What it found after the fixes.**
+
+| Kind | Bug | Fix |
+|---|---|---|
+| `etcd-flip`, 2 seeds in 200 | `ls` left out a run whose entry was damaged. `drain` read the same list | It is taken from a holder, or the list is refused. `AListHasARunWhoseEntryIsDamaged` |
+| `hung-disk` with `vanish` | A worker left the roster before it was judged, and kept its tasks for ever | One that leaves is distrusted. `AJobDoesNotWaitForAnUnregisteredWorkerWhoseDiskHangs` |
+| `changes` | A member lost while etcd had four seats stopped every change | A draining node stands in. `AMemberThatIsLostWhileEtcdShrinksDoesNotStopIt` |
+| `changes` with `slow-disk` | A spare copy was never freed. By reading: a repair proposed it, and was then not needed | Its holder raises the entry's version. `ACopyThatWasProposedAndNeverNeededIsFreed` |
+| `hung-disk` | A client waited for a day on a node whose own disk hung; a hung member went on claiming a quorum, so `recover` refused | See [forgetting.md](forgetting.md) and the judge of health |
+
+**False alarms.** A node that hung while starting still borrowed tasks, since its scheduler lives outside its process. The model client drew a new node for every call, and so hardly
+ever finished a read with two nodes gone. A broken node was expected to tidy up. A slow member of etcd was never waited for, even when it was the only one.
+
+**Cost**, measured at a load of 80 on 32 cores: 0.77 s of CPU for a seed of the whole mix. A third is the kernel's and a sixth is hashing; no one function stands out.
+
 ## Known limits
 
 - Tasks are models. The joins that hand results over are shipped code; merging their bytes is not run here, nor are
-  `src/engine`'s threads, the sandbox, TLS or the shipped client.
-- etcd is one host that pauses and is cut off, and never loses a write. Its members' catching up is not simulated.
+  `src/engine`'s threads, the sandbox, TLS, the shipped client or `NodeNetwork`, whose wiring is copied.
+- etcd commits at once wherever it can reach, so no member has a tail that was never committed. Its client, and so the cross-check between members, is a model.
+  A flipped bit spoils what one member serves, not how it judges a transaction. A site's etcd is one host, and is restored only under a new id.
 - Threads are switched only where they lock, wait or sync, so this finds no data race.
-- A power cut loses all that was not synced: no torn or reordered writes. No flipped bits or full disks.
-- At most two nodes lose their disks in a seed.
+- A power cut loses all that was not synced: no torn or reordered writes. No disk is ever full, and no bit flips in a message or in memory.
 - It depends on glibc's and libstdc++'s insides, and is not built with the sanitizers.
