@@ -113,8 +113,12 @@ The planted bugs ([promises.md](../docs/promises.md)) are the cleaner evidence.
 | `changes` with `slow-disk` | A spare copy was never freed. By reading: a repair proposed it, and was then not needed | Its holder raises the entry's version. `ACopyThatWasProposedAndNeverNeededIsFreed` |
 | `hung-disk` | A client waited for a day on a node whose own disk hung; a hung member went on claiming a quorum, so `recover` refused | See [forgetting.md](forgetting.md) and the judge of health |
 
+**Still open.** If every member's log is empty, etcd is founded afresh; and if the first node to look has an empty disk too, it takes this for the cluster's first era, in which no census is
+taken. `ls` then leaves out acknowledged runs, until a node that remembers asks etcd anything. One seed in about 2,500 came to that with two lost disks, because a run was acknowledged just after
+`recover`, while etcd had one voter. A census in the first era too would close it. Also, a seat that is being moved leaves a voter fewer, so one lost disk can then call for `recover`.
+
 **False alarms.** A node that hung while starting still borrowed tasks, since its scheduler lives outside its process. The model client drew a new node for every call, and so hardly
-ever finished a read with two nodes gone. A broken node was expected to tidy up. A slow member of etcd was never waited for, even when it was the only one.
+ever finished a read with two nodes gone. A broken node was expected to tidy up. A slow member of etcd was never waited for, even when it was the only one, and a leader that removed itself told nobody.
 
 **Cost**, measured at a load of 80 on 32 cores: 0.77 s of CPU for a seed of the whole mix. A third is the kernel's and a sixth is hashing; no one function stands out.
 

@@ -23,7 +23,8 @@ void Administration::RecoverWhenStuck(bool is_hasty) {
   ModelAdministrator administrator(cluster_, budget_.broken());
   for (Time fine_at = cluster_.now();; cluster_.threads().Sleep(1s)) {
     bool has_quorum = false;
-    bool lacks_proof = is_hasty;
+    // While a seat is being moved there is a voter fewer, so fewer lost disks than usual end the quorum.
+    bool lacks_proof = is_hasty || (cluster_.config().generation > 0 && budget_.has_damaged());
     for (const etcd::MemberAddress& member : cluster_.config().etcd) {
       const SimulatedProcess* process = cluster_.process(member.node);
       has_quorum |= !IsLost(member.node) && process != nullptr && process->votes();

@@ -30,10 +30,11 @@ Result<typename Request::Reply> ModelClient::Call(Request request) {
   return reply;
 }
 
-// Like the shipped client, it passes over a node that says that it is unwell, unless it has done so before.
+// Like the shipped client, it goes round the nodes, and passes once over each that says that it is unwell.
 NodeId ModelClient::ChooseNode() {
+  const std::vector<NodeId> nodes = Rank(PlacementKey{~std::to_underlying(run_)}, cluster_.config().AllNodes());
   while (true) {
-    const NodeId node = cluster_.AnyNode();
+    const NodeId node = nodes[nodes_tried_++ % nodes.size()];
     const Roles* roles = cluster_.roles(node);
     if (roles == nullptr || cluster_.paused(node) || roles->health().own_verdict().standing == health::Standing::kOk ||
         !passed_over_.insert(node).second) {

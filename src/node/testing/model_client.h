@@ -65,6 +65,7 @@ class ModelClient : private Courier {
   MemoryBlobs files_;
   RunSpec spec_;
   std::optional<NodeId> node_;  // It stays with one that works, but looks the run up at any.
+  std::size_t nodes_tried_ = 0;
   std::set<NodeId> passed_over_;
   std::optional<RunEntry> answer_;  // The first that it heard of.
   bool acknowledged_ = false;

@@ -154,7 +154,7 @@ bool SimulatedEtcd::Replicate(Server& leader) {
   for (auto& [host, follower] : servers_) {
     if (!AreInTouch(leader, follower) || Standing(follower.log.last).first > last->term) continue;
     // It has been removed, or has committed what the leader lacks. The real one ends too.
-    if (!last->seats.contains(follower.log.id) || !last->Follows(follower.log.last)) {
+    if (&follower != &leader && (!last->seats.contains(follower.log.id) || !last->Follows(follower.log.last))) {
       follower.life = UINT64_MAX;
       continue;
     }
