@@ -114,7 +114,7 @@ The planted bugs ([promises.md](../docs/promises.md)) are the cleaner evidence.
 | `hung-disk` | A client waited for a day on a node whose own disk hung; a hung member went on claiming a quorum, so `recover` refused | See [forgetting.md](forgetting.md) and the judge of health |
 
 **Still open.** If every member's log is empty, etcd is founded afresh; and if the first node to look has an empty disk too, it takes this for the cluster's first era, in which no census is
-taken. `ls` then leaves out acknowledged runs, until a node that remembers asks etcd anything. One seed in about 2,500 came to that with two lost disks, because a run was acknowledged just after
+taken. `ls` then leaves out acknowledged runs, until a node that remembers asks etcd anything. About one seed in 1,500 comes to that with two lost disks, because a run was acknowledged just after
 `recover`, while etcd had one voter. A census in the first era too would close it. Also, a seat that is being moved leaves a voter fewer, so one lost disk can then call for `recover`.
 
 **False alarms.** A node that hung while starting still borrowed tasks, since its scheduler lives outside its process. The model client drew a new node for every call, and so hardly
