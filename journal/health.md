@@ -74,3 +74,10 @@ A hundred idle nodes sent 1.2 messages a second each, and eight wide jobs on the
 - A link that passes probes but not bulk data, or that loses only some packets, is not found.
 - A cut between nodes far apart in the ring is found only when a request crosses it. One that needs more than 256 complaints, or would leave fewer than three nodes, is not settled.
 - Reads that are slow while the probe's are quick, as on a few bad sectors, are only given up at the request's own limit.
+
+## A disk that stays slow
+
+On a quiet machine of 8 cores the benchmark met its aim in every case but one: with a slow disk, repair after two more losses took
+20.3 s against a dead node's 9.9 (once each). A dead node's copies had been made again long before. The slow node's still counted, so our reading is
+that some runs were left with only that copy, to be read at its pace. Now a node that has been slow for 20 s is relieved of its copies. The risk is a
+cascade, since copying slows others; so only the two that have been slow for longest are.

@@ -151,6 +151,15 @@ def test_a_slow_disk_gets_no_new_copies_and_does_not_lead_etcd(with_bad_disks, p
         assert slow not in outcome.result["replicas"] and cluster.lead_of(outcome.result["run"]) != slow
 
 
+def test_the_copies_of_a_disk_that_stays_slow_are_made_elsewhere(with_bad_disks, program):
+    cluster = with_bad_disks(5)
+    before = cluster.run(program, *SMALL)
+    slow = before.result["replicas"][0]
+    cluster.set_disk(slow, sync_ms=400)
+    wait_until(lambda: slow not in replicas_of(cluster, before), "the run has left it")
+    assert f"{slow} has failed" not in cluster.node_logs()
+
+
 def test_nobody_is_blamed_when_every_disk_is_slow(with_bad_disks, program):
     cluster = with_bad_disks(5)
     first = cluster.run(program, *SMALL)

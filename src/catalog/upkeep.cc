@@ -79,6 +79,9 @@ bool NeedsRepair(const RunEntry& entry, const ClusterView& view, const std::set<
     const auto could_take_it = [&](const auto& live) {
       return !view.inactive.contains(live.first) && std::ranges::count(holders, live.first) == 0;
     };
+    const auto stays_slow = [&](NodeId node) { return lost.contains(node) && view.slow.contains(node); };
+    const auto would_be_better = [&](const auto& live) { return could_take_it(live) && view.IsWilling(live.first); };
+    if (std::ranges::any_of(holders, stays_slow) && std::ranges::any_of(view.live, would_be_better)) return true;
     const bool is_short = holders.size() < view.copies() || std::ranges::any_of(holders, is_going);
     return copies.proven < copies.live || (is_short && std::ranges::any_of(view.live, could_take_it));
   });

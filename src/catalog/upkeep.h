@@ -26,7 +26,7 @@ RepairDuty RepairDutyOf(const ClusterView& view, NodeId self);
 bool NeedsAnotherLead(const RunEntry& entry, const ClusterView& view, std::chrono::milliseconds now);
 
 // Whether a Proposal would give some part more proven copies. A holder that has restarted must prove its share again.
-// One that is merely down is replaced only once it is among the `lost`; one that is inactive, at once.
+// One that is merely down, or slow, is replaced only once it is among the `lost`; one that is inactive, at once.
 bool NeedsRepair(const RunEntry& entry, const ClusterView& view, const std::set<NodeId>& lost);
 
 // Of one part. The lesser is the nearer to being lost.

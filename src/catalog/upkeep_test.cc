@@ -65,6 +65,16 @@ TEST(Upkeep, ADrainingHolderIsReplacedOnceAnotherCanTakeItsPlace) {
   }
 }
 
+TEST(Upkeep, AHolderThatStaysSlowIsReplacedOnlyByAQuickOne) {
+  const RunEntry entry = HeldRun(kSettled, 4);
+  ClusterView view = ViewOf(4);
+  view.slow = {kHolder};
+  EXPECT_FALSE(NeedsRepair(entry, view, {}));
+  EXPECT_TRUE(NeedsRepair(entry, view, {kHolder}));
+  for (const auto& [node, incarnation] : view.live) view.slow.insert(node);
+  EXPECT_FALSE(NeedsRepair(entry, view, {kHolder}));
+}
+
 TEST(Upkeep, ARunExpiresByItsStatusAndTheLatestOfItsTimes) {
   using namespace std::chrono_literals;
   RunEntry entry = HeldRun(kSettled, 4);

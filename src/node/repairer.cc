@@ -16,6 +16,10 @@ constexpr auto kQuietInterval = 60s;
 constexpr auto kAbsenceGrace = 3s;
 // Runs that were being settled when a node went show up a little later.
 constexpr auto kVigilance = kAbsenceGrace + 10s;
+// A slow node's copies count, but two losses could leave it to serve all of them alone. Moving them slows others, so it
+// is not done in haste, nor for many nodes at once.
+constexpr auto kSlownessGrace = 20s;
+constexpr std::size_t kMostSlowNodesRelieved = 2;
 
 // If the entry has changed meanwhile, its copies may only have moved, and the nodes that were asked have let go.
 void Complain(RunTable& table, const RunRepair& repair) {
@@ -70,7 +74,8 @@ std::chrono::nanoseconds Repairer::Survey() {
   const ClusterView last = std::exchange(last_view_, *view);
   const bool changed = last.live != view->live || last.inactive != view->inactive || last.hosts != view->hosts;
   if (changed) vigilant_until_ = After(kVigilance);
-  const std::set<NodeId> lost = TrackAbsences(*view, After(0s));
+  std::set<NodeId> lost = TrackAbsences(*view, After(0s));
+  lost.merge(TrackSlowness(*view, After(0s)));
   const auto [shards, seniors] = RepairDutyOf(*view, catalog_.peers.self());
   const bool is_on_call = !seniors.empty() && !Passed(vigilant_until_);
   if (is_on_call) catalog_.peers.Tell(seniors, Ping());  // Which is how silence is found.
@@ -82,7 +87,8 @@ std::chrono::nanoseconds Repairer::Survey() {
   if (!runs) return kBusyInterval;
   backlog_ = queue_.Plan(*runs, *view, lost, After(0s));
   if (shards.empty() && !is_on_call) return 1h;
-  return backlog_ > 0 || !Passed(vigilant_until_) ? kBusyInterval : kQuietInterval;
+  if (backlog_ > 0 || !Passed(vigilant_until_)) return kBusyInterval;
+  return view->slow.empty() ? kQuietInterval : kSlownessGrace;
 }
 
 std::set<NodeId> Repairer::TrackAbsences(const ClusterView& view, Deadline now) {
@@ -96,6 +102,17 @@ std::set<NodeId> Repairer::TrackAbsences(const ClusterView& view, Deadline now) 
     }
   }
   return lost;
+}
+
+std::set<NodeId> Repairer::TrackSlowness(const ClusterView& view, Deadline now) {
+  std::erase_if(slow_since_, [&](const auto& node) { return !view.slow.contains(node.first); });
+  std::set<std::pair<Deadline, NodeId>> by_age;
+  for (const NodeId node : view.slow) by_age.emplace(slow_since_.try_emplace(node, now).first->second, node);
+  std::set<NodeId> lasting;
+  for (const auto& [since, node] : by_age) {
+    if (now - since >= kSlownessGrace && lasting.size() < kMostSlowNodesRelieved) lasting.insert(node);
+  }
+  return lasting;
 }
 
 void Repairer::SendMessages() {

@@ -41,6 +41,8 @@ class Repairer {
   std::chrono::nanoseconds Survey();
   // Those that have been absent for so long that their copies are made elsewhere.
   std::set<NodeId> TrackAbsences(const ClusterView& view, Deadline now);
+  // Likewise, those that have been slow.
+  std::set<NodeId> TrackSlowness(const ClusterView& view, Deadline now);
   void SendMessages();
   void Commit(const std::vector<RunRepair>& finished);
 
@@ -52,6 +54,7 @@ class Repairer {
   // These belong to `thread_`.
   ClusterView last_view_;
   std::map<NodeId, Deadline> absent_since_;
+  std::map<NodeId, Deadline> slow_since_;
   Deadline vigilant_until_;
   RepairQueue queue_;
 
