@@ -143,6 +143,20 @@ until the end, where they fell one by one with nothing beside them. They now kee
 `rot_input_log`, `cut_some_links_for_good`, `never_return`, `replace_node` and `drain_and_empty_disk` broke nothing there. The default mix, with 107 faults and four clients, broke ten claims, among them
 one answer, the three copies, repair and the lasting faults. Its audit was stopped early, since replays hung.
 
+**What it found in the fixes**, on a host at a load of 40 to 160, with three to six clients:
+
+| Commit | Faults | |
+|---|---|---|
+| 235d75e | 26 of `corruption` | All held. Damage was mended within 10 s |
+| ffcce35 | 129, with no damage to a running vault | No answer was wrong or lost. But after `cluster recover` the nodes took up to 59 s to put back 2,600 runs, and five restores said "cannot tell" meanwhile |
+| c47188f | The default mix, seed 2 | **Rule 19 broke**: a run was restored from the bin as the cluster split, and `wait` then said that there was no such run. By the code, the side without etcd believed the holders' old word |
+
+The five restores failed the check as it was first written, which took the cluster for sound once every node was ready. Rule 19 allows that answer, so the
+check now gives a recovery 90 s more, and in exchange demands that `ls` then works. That is a loosening after a failure, made by the checker's author.
+
+**It is no quicker.** The aim was 300 faults in 20 minutes. A fault fell every 5.3 s, which makes 29 minutes with the 25 that come on top. The two places were busy for 93% of the
+time, mostly with the holds of the clean faults, which were not to be shortened.
+
 ## Fault tests that were changed
 
 **After they failed.** Each was checked by someone who had not changed it.
