@@ -30,6 +30,20 @@ puts a binned run back into etcd, its time starts again, since the holder may no
 back, nothing expires or is purged until every node has put back its runs. That was first checked before the
 listing, and a test with a restored backup lost a run: the listing had waited out the restoration, and was the first to see it.
 
+**A holder that missed a restore.** Remove a run, stop one holder, restore the run, and lose its entry in etcd. If that holder
+is the first to put the entry back, its old copy gets the highest version, and the other two accepted that: the run was in the bin again,
+and was purged. Versions cannot order copies across a putting back, so the bin goes by `restore_time`, which now only rises, and which a tombstone
+keeps. A holder never exchanges its own for an earlier one, and overrules a binned or purged entry that has an earlier one. The other option was to take every run that is put back out of
+the bin. That is simpler, but the loss of etcd would then bring back a week of removed runs. What is left: if the entry was damaged, and
+only the stale holder is up, the run is in the bin until another returns; and a restore that *no* holder heard of before etcd was lost is lost with it.
+
+**Two more ways in which one node could cost a run**, both reproduced. With a site's etcd, `cluster.toml` was accepted before its checksum was looked at, so
+a wrong `generation` brought an old retention back on every node. A file that no command has changed has no checksum, since it may be edited: there
+a `#` hid one of three nodes, and that node's repairs cut runs to two copies; and a wrong `prefix` founded a cluster with no runs. Those two values now have
+checks of their own, and repair keeps three holders listed whatever its node believes. And an imported run had only its lead's clock to date it,
+so one that was behind expired it at once. It now takes the latest of three. A `--timeout` likewise goes by the median of three, since a
+new lead whose clock was ahead aborted the job. Asking only *live* nodes for the time failed its test: a node that has just started knows of none.
+
 **A full disk does not empty the bin.** Evicting the oldest would keep jobs running, as some desktops do. But then one node's
 full disk, or its wrong idea of its free space, would delete runs early on three, and "for seven days" would promise nothing. The
 message of a full disk names `tine bin purge`, and a metric says what that would free.

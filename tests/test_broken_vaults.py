@@ -6,6 +6,7 @@ import itertools
 import json
 import os
 import random
+import re
 import shutil
 import ssl
 import struct
@@ -322,3 +323,13 @@ def test_a_ruined_page_in_the_index_of_tine_home_is_named_and_the_rest_salvaged(
     assert outcome.code != 0 and "damaged" in outcome.stderr, outcome
     assert all(tine.wait(other.result["run"]).answer == other.answer for other in others)
     assert tine.run(*new_job(20_000, seed=0)).answer == ruined.answer == tine.wait(ruined.result["run"]).answer
+
+
+def test_a_node_keeps_out_of_the_data_folder_of_another(start_cluster):
+    cluster = start_cluster(4, "--slots", 1)
+    cluster.kill("n3")
+    file = cluster.dir / "nodes/n3/node.toml"
+    file.write_text(re.sub("data_dir = .*", "data_dir = '../n2/data'", file.read_text()))
+    refused = cluster("cluster", "restart", "--node", "n3")
+    assert refused.code != 0 and "another node is using" in refused.stderr, refused
+    assert cluster.node("n2")["health"] != "failed"

@@ -1,7 +1,12 @@
 """A cluster can use an etcd that the site already runs, and share it with another."""
 
+import contextlib
 import json
+import os
 import re
+import shutil
+import sqlite3
+import tempfile
 
 import pytest
 
@@ -18,6 +23,15 @@ def job(compile_program, tmp_path):
 
 def runs(cluster):
     return {entry["run"] for entry in json.loads(cluster.check("ls", "--json"))}
+
+
+def holds(data_dir, run):
+    """By a copy of the index, since the node would take another process in the original for damage."""
+    with tempfile.TemporaryDirectory() as copy:
+        for name in "index.db", "index.db-wal":
+            shutil.copy(f"{data_dir}/vault/{name}", copy)
+        with contextlib.closing(sqlite3.connect(f"{copy}/index.db")) as index:
+            return bool(index.execute("SELECT 1 FROM manifests WHERE run = ?", [int(run, 16)]).fetchall())
 
 
 def doctor(tine, cluster_dir):
@@ -90,6 +104,42 @@ def test_a_backup_from_when_a_run_was_in_the_bin_does_not_purge_it(start_cluster
         assert runs(cluster) == {restored.result["run"], later.result["run"]}
         for before in restored, later:
             assert cluster.wait(before.result["run"]).answer == before.answer
+
+
+@pytest.mark.parametrize("fate", ["emptied", "damaged"])
+def test_a_holder_that_missed_a_restore_does_not_send_the_run_back_to_the_bin(start_cluster, job, tmp_path, fate):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        before = cluster.run("--name", "needle-in-etcd", *job)
+        run = before.result["run"]
+
+        def let_holders_hear():
+            """They review runs in rounds, so they have heard of `run` once they have let go of a later one."""
+            cluster.check("rm", later := spares.pop())
+            cluster.check("bin", "purge", later)
+            wait_until(lambda: not any(holds(node["data_dir"], later) for node in cluster.nodes() if node["state"] == "up"), "they hear")
+
+        spares = [cluster.run(*job).result["run"] for _ in range(2)]
+        cluster.check("rm", run)
+        let_holders_hear()
+        cluster.kill("n0")
+        cluster.check("bin", "restore", run)
+        let_holders_hear()
+        cluster.down()
+
+        if fate == "emptied":
+            site.kill(0)
+            shutil.rmtree(site.data_dir(0))
+            site.start()
+        else:
+            with open(site.data_dir(0) / "member/snap/db", "r+b", buffering=0) as database:
+                for found in re.finditer(b"needle-in-etcd", database.read()):
+                    os.pwrite(database.fileno(), b"m", found.start())
+        cluster.restart("n0")
+        wait_until(lambda: re.search("put back [1-9]|putting back the copy", cluster.node_logs()), "n0 is first")
+        cluster.up(3)
+        wait_until(lambda: cluster.wait(run).code == before.code, "the run is back", timeout_s=40)
+        assert cluster.wait(run).answer == before.answer and run not in cluster.check("bin", "list")
 
 
 def test_a_wrong_setting_is_named(tine, tmp_path):

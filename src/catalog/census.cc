@@ -89,6 +89,7 @@ Result<Census> CensusTable::ReadComplete() {
 
 std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& current, etcd::Era now) {
   RunEntry entry = current.entry;
+  if (HasMissedRestore(entry, held)) return Restored(held, entry, now);
   if (held.era() >= now) return std::nullopt;
   if (entry.stage == RunStage::kRemoved) {
     const bool outdated = Judge(NodeId(), held, current) == Verdict::kRestore;
@@ -117,6 +118,7 @@ RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now) 
                         current.status == held.status && current.version > held.version;
   RunEntry entry = is_later ? current : held;
   if (current.HasResultsOf(held)) AddHolders(entry, is_later ? held : current);
+  if (current.stage != RunStage::kRemoved) entry.LearnOfRestore(is_later ? held : current);
   entry.version = std::max({held.version, current.version, RunEntry::FirstVersionOf(now)}) + 1;
   entry.stage = RunStage::kRecorded;
   // etcd may have given the same numbers to other lives since.

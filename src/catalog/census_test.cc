@@ -37,6 +37,26 @@ TEST(Census, WaitsForEveryNodeThatHasNotBeenRemoved) {
   EXPECT_TRUE(census.unheard.empty() && census.may_have_lost_runs());
 }
 
+TEST(Census, AHolderThatMissedARestoreCannotSendTheRunBackToTheBin) {
+  RunEntry stale = Entry(kSettled, kBefore, 4);
+  stale.binned.emplace();
+  RunEntry restored = Entry(kSettled, kBefore, 5);
+  restored.restore_time = std::chrono::seconds(1);
+
+  RunEntry entry = *Reconcile(stale, {{.id = stale.id}}, kNow);
+  for (const RunStage stage : {kRecorded, kSettled, kRemoved}) {
+    entry.stage = stage;
+    const StoredEntry current = InEtcd(stage == kRemoved ? entry.Tombstone() : entry);
+    EXPECT_EQ(Judge(NodeId{1}, restored, current), Verdict::kRestore);
+    RunEntry mended = Reconcile(restored, current, kNow).value_or(current.entry);
+    EXPECT_FALSE(mended.removed());
+
+    mended.binned.emplace();  // A removal that comes afterwards stands.
+    EXPECT_FALSE(HasMissedRestore(mended, restored));
+    EXPECT_EQ(Judge(NodeId{1}, restored, InEtcd(mended.Tombstone())), Verdict::kRelease);
+  }
+}
+
 TEST(Census, ASettledManifestOutranksWhateverEtcdHadBefore) {
   const RunEntry held = Entry(kSettled, kBefore, 4);
   RunEntry other = Entry(kRecorded, kBefore, 9);

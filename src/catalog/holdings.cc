@@ -122,7 +122,9 @@ Result<Manifest> Holdings::WithHeld(const Stock& stock) {
   std::ranges::copy_if(held->pins, std::back_inserter(files),
                        [&](const FileRef& file) { return vault_.HasFile(file).value_or(true); });
   SortAndDeduplicate(files);
-  return ManifestOf(Supersedes(stock.entry, held->entry) ? stock.entry : held->entry, std::move(files));
+  RunEntry entry = Supersedes(stock.entry, held->entry) ? stock.entry : held->entry;
+  entry.LearnOfRestore(held->entry);
+  return ManifestOf(entry, std::move(files));
 }
 
 Result<std::vector<FileRef>> Holdings::Keep(const RunEntry& entry) {

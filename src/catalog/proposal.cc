@@ -108,9 +108,10 @@ std::vector<Member> Proposal::HoldersInRepair(std::size_t part, const ClusterVie
     std::vector<Member> others = Place(view, key, preferred, declined_);
     if (IsAsGood(others, holders, view)) holders = std::move(others);
   }
+  // Not view.copies(), which is too few if this node's configuration is from before the cluster grew.
   for (const Member& stayer : before) {
     const bool listed = std::ranges::count(holders, stayer.node, &Member::node) > 0;
-    if (!listed && holders.size() < view.copies()) holders.push_back(stayer);
+    if (!listed && holders.size() < kCopies) holders.push_back(stayer);
   }
   return holders;
 }

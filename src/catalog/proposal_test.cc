@@ -157,6 +157,14 @@ TEST(Proposal, APartThatTwoNodesCannotFetchIsLeftAsItWas) {
   EXPECT_EQ(CopiesOf(*repair.entry().results(), view).proven, 3);
 }
 
+TEST(Proposal, ARepairByANodeThatKnowsOfTooFewNodesTakesNoCopyAway) {
+  Proposal repair = Proposal::ForRepair(*CarryOut(AnsweredRun(RunStage::kSettled), ViewOf(3)));
+  ClusterView view = ViewOf(2);
+  Restart(view, NodeId{0});
+  for (const NodeId node : Asked(repair, view)) repair.OnAnswer(node, {});
+  EXPECT_TRUE(repair.entry().acknowledged());
+}
+
 TEST(Proposal, TwoNodesNeverAcknowledge) {
   EXPECT_FALSE(CarryOut(AnsweredRun(RunStage::kSettled), ViewOf(2))->acknowledged());
 }

@@ -75,6 +75,12 @@ RunSummary RunEntry::Summary() const {
           stage == RunStage::kSettled ? gist : Gist()};
 }
 
+void RunEntry::LearnOfRestore(const RunEntry& other) {
+  if (other.restore_time <= restore_time) return;
+  restore_time = other.restore_time;
+  binned = other.binned;
+}
+
 void RunEntry::MarkSettled(std::chrono::milliseconds now) {
   stage = RunStage::kSettled;
   if (end_time.count() == 0) end_time = now;  // It may have been settled before, and put back.

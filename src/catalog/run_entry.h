@@ -84,7 +84,7 @@ struct RunEntry {
   Epoch epoch{};
   std::uint32_t handovers = 0;  // How many leads gave it up while alive.
   bool cancelled = false;
-  std::chrono::milliseconds start_time{};  // Since 1970, of the first claim.
+  std::chrono::milliseconds start_time{};  // Since 1970, of the first claim, or of its import.
   std::chrono::milliseconds end_time{};    // Likewise, of its settling by a lead.
   std::optional<LogPlace> log;             // While it is open, once it has made a logged call.
 
@@ -94,7 +94,7 @@ struct RunEntry {
   std::optional<TrailPlace> trail;
   std::optional<RunId> excerpt;  // The latest that was submitted. It may since have been removed.
   std::optional<Binning> binned;
-  std::chrono::milliseconds restore_time{};  // When it last came out of the bin.
+  std::chrono::milliseconds restore_time{};  // When it last came out of the bin. Each such time is later than the last.
   TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, end_time, log, status,
               reason, gist, trail, excerpt, binned, restore_time)
 
@@ -114,7 +114,12 @@ struct RunEntry {
   std::vector<NodeId> Keepers() const;
   RunSummary Summary() const;
 
-  RunEntry Tombstone() const { return {.id = id, .version = version, .stage = RunStage::kRemoved, .lead = lead}; }
+  RunEntry Tombstone() const {
+    return {.id = id, .version = version, .stage = RunStage::kRemoved, .lead = lead, .restore_time = restore_time};
+  }
+  // If `other` has come out of the bin since this copy last did, takes its word on the bin. The versions cannot tell:
+  // whichever copy is put back into etcd first outranks all the others, however old it is.
+  void LearnOfRestore(const RunEntry& other);
   // For a recorded run. `now` is since 1970.
   void MarkSettled(std::chrono::milliseconds now);
   // Ends an open run with nothing to show, which needs no disk but etcd's.

@@ -128,8 +128,14 @@ bool Contradicts(const RunEntry& offered, const RunEntry& held) {
          !offered.HasResultsOf(held);
 }
 
+bool HasMissedRestore(const RunEntry& entry, const RunEntry& held) {
+  if (held.stage != RunStage::kSettled || held.restore_time <= entry.restore_time) return false;
+  return entry.stage == RunStage::kRemoved ? !held.binned : entry.binned && entry.HasResultsOf(held);
+}
+
 Verdict Judge(NodeId self, const RunEntry& held, const StoredEntry& current) {
   const RunEntry& entry = current.entry;
+  if (HasMissedRestore(entry, held)) return Verdict::kRestore;
   if (entry.stage == RunStage::kRemoved) {
     // An etcd that has gone back to when the run was in the bin purges it, not knowing that it was taken out again.
     const bool outdated =

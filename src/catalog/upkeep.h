@@ -58,6 +58,10 @@ bool Supersedes(const RunEntry& offered, const RunEntry& held);
 // that was deposed, or from one that has been misled by an etcd which has gone back.
 bool Contradicts(const RunEntry& offered, const RunEntry& held);
 
+// Whether etcd's `entry` has the run in the bin, or purged from there, only because it was put back by a holder that
+// never heard of the restore which `held` shows.
+bool HasMissedRestore(const RunEntry& entry, const RunEntry& held);
+
 enum class Verdict : std::uint8_t {
   kLeave,    // Keep all that is pinned.
   kTrim,     // Keep the share that etcd's entry gives this node, and no more.

@@ -24,6 +24,7 @@ constexpr std::uint64_t kMinDefaultMemoryBytes = 128 * kMebibyte;
 constexpr std::uint64_t kMaxMemoryMebibytes = 1 << 26;
 constexpr std::uint64_t kMaxScrubMebibytes = 1 << 20;
 constexpr std::chrono::seconds kLongestLease{3600};
+constexpr std::string_view kCopyAgain = "copy the file again from the cluster's folder";
 
 // Reads addresses, no two of which may be the same.
 class DistinctAddresses {
@@ -64,14 +65,40 @@ Result<std::chrono::seconds> Seconds(const TomlFile& file, std::string_view key,
   return std::chrono::seconds(TRY(file.Count(key, longest.count())).value_or(otherwise.count()));
 }
 
+Result<std::vector<etcd::MemberAddress>> ReadMembers(const TomlFile& file, std::size_t nodes,
+                                                     DistinctAddresses& addresses) {
+  std::vector<etcd::MemberAddress> members;
+  for (const toml::node& value : *TRY(List(file, "etcd"))) {
+    const toml::table* member = value.as_table();
+    if (!member) return file.Complain(value.source(), "each member of etcd must be a table");
+    TRY(file.CheckKeys(*member, {"node", "client", "peer"}));
+    const NodeId node = TRY(file.Node(*member, "node", nodes));
+    if (std::ranges::count(members, node, &etcd::MemberAddress::node) > 0)
+      return file.Complain(value.source(), "a node can run only one member of etcd");
+    HostPort client = TRY(addresses.Read(*TRY(file.Require(*member, "client"))));
+    HostPort peer = TRY(addresses.Read(*TRY(file.Require(*member, "peer"))));
+    members.push_back({node, std::move(client), std::move(peer)});
+  }
+  return members;
+}
+
 constexpr std::pair<const char*, std::string etcd::SiteEtcd::*> kSiteFiles[] = {
     {"cacert", &etcd::SiteEtcd::ca_file}, {"cert", &etcd::SiteEtcd::cert_file}, {"key", &etcd::SiteEtcd::key_file}};
+
+// A node with another prefix would find no runs there, and take itself for the first of a new cluster.
+std::string ChecksumOfPrefix(const etcd::SiteEtcd& site) {
+  return HashValues("prefix", site.prefix).Hex().substr(0, 16);
+}
 
 Result<etcd::SiteEtcd> ReadSiteEtcd(const TomlFile& file, const toml::node& value) {
   const toml::table* table = value.as_table();
   if (!table) return file.Complain(value.source(), "'site_etcd' must be a table");
-  TRY(file.CheckKeys(*table, {"endpoints", "prefix", "cacert", "cert", "key"}));
+  TRY(file.CheckKeys(*table, {"endpoints", "prefix", "prefix_checksum", "cacert", "cert", "key"}));
   etcd::SiteEtcd site{.prefix = TRY(file.Text(*table, "prefix"))};
+  if (const toml::node* sum = table->get("prefix_checksum");
+      sum && sum->value<std::string>() != ChecksumOfPrefix(site)) {
+    return file.Complain(sum->source(), fmt::format("'prefix' is damaged, or has been edited; {}", kCopyAgain));
+  }
   for (const auto& [key, field] : kSiteFiles) {
     if (table->contains(key)) site.*field = TRY(file.Text(*table, key));
   }
@@ -86,7 +113,7 @@ Result<etcd::SiteEtcd> ReadSiteEtcd(const TomlFile& file, const toml::node& valu
 std::string SiteEtcdToml(const etcd::SiteEtcd& site) {
   toml::array urls;
   for (const std::string& url : site.Urls()) urls.push_back(url);
-  toml::table table{{"endpoints", urls}, {"prefix", site.prefix}};
+  toml::table table{{"endpoints", urls}, {"prefix", site.prefix}, {"prefix_checksum", ChecksumOfPrefix(site)}};
   for (const auto& [key, field] : kSiteFiles) {
     if (!(site.*field).empty()) table.insert(key, site.*field);
   }
@@ -114,8 +141,9 @@ std::string TextWithResources(toml::table table, const NodeResources& resources)
 
 Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
   const TomlFile file = TRY(TomlFile::Parse(path));
-  TRY(file.CheckKeys(file.root(), {"nodes", "etcd", "site_etcd", "lease_seconds", "generation", "checksum", "draining",
-                                   "removed", "keep_ok_seconds", "keep_not_ok_seconds", "keep_bin_seconds"}));
+  TRY(file.CheckKeys(file.root(),
+                     {"nodes", "node_count", "etcd", "site_etcd", "lease_seconds", "generation", "checksum", "draining",
+                      "removed", "keep_ok_seconds", "keep_not_ok_seconds", "keep_bin_seconds"}));
   ClusterConfig config;
   config.generation = TRY(file.Count("generation", INT64_MAX)).value_or(0);
   config.lease = TRY(Seconds(file, "lease_seconds", kLongestLease, config.lease));
@@ -136,28 +164,23 @@ Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
   if (const toml::node* site = file.root().get("site_etcd")) {
     if (file.root().contains("etcd")) return file.Complain(site->source(), "give 'etcd' or 'site_etcd', but not both");
     config.site_etcd = TRY(ReadSiteEtcd(file, *site));
-    return config;
+  } else {
+    config.etcd = TRY(ReadMembers(file, nodes.size(), addresses));
   }
-  for (const toml::node& value : *TRY(List(file, "etcd"))) {
-    const toml::table* member = value.as_table();
-    if (!member) return file.Complain(value.source(), "each member of etcd must be a table");
-    TRY(file.CheckKeys(*member, {"node", "client", "peer"}));
-    const NodeId node = TRY(file.Node(*member, "node", config.nodes.size()));
-    if (config.EtcdPosition(node)) return file.Complain(value.source(), "a node can run only one member of etcd");
-    HostPort client = TRY(addresses.Read(*TRY(file.Require(*member, "client"))));
-    HostPort peer = TRY(addresses.Read(*TRY(file.Require(*member, "peer"))));
-    config.etcd.push_back({node, std::move(client), std::move(peer)});
+  // A file that no command has changed may be edited, and has no checksum. But one wrong byte can turn a node's line
+  // into a comment, and a node that knows of only two keeps only two copies.
+  if (const toml::node* count = file.root().get("node_count"); count && count->value<std::size_t>() != nodes.size()) {
+    return file.Complain(count->source(), fmt::format("'nodes' or 'node_count' is damaged; {}", kCopyAgain));
   }
   if (const toml::node* sum = file.root().get("checksum"); sum && sum->value<std::string>() != ChecksumOf(config)) {
-    return file.Complain(sum->source(),
-                         "'generation' is damaged, or another value is, or has been edited; copy the file again from "
-                         "the cluster's folder");
+    return file.Complain(
+        sum->source(), fmt::format("'generation' is damaged, or another value is, or has been edited; {}", kCopyAgain));
   }
   return config;
 }
 
 std::string ClusterConfig::ToToml() const {
-  std::string text = fmt::format("lease_seconds = {}\n\nnodes = [\n", lease.count());
+  std::string text = fmt::format("lease_seconds = {}\nnode_count = {}\nnodes = [\n", lease.count(), nodes.size());
   for (std::size_t i = 0; i < nodes.size(); ++i) text += fmt::format("  \"{}\",  # n{}\n", nodes[i].ToString(), i);
   text += "]\n";
   for (const auto& [key, state] : kInactiveKeys) {

@@ -78,6 +78,29 @@ TEST_F(ConfigTest, AFileWithAWrongByteNeverOutranksEtcd) {
   }
 }
 
+TEST_F(ConfigTest, NoWrongByteChangesTheNodesOrThePlaceInASitesEtcd) {
+  ClusterConfig config = Plan();
+  config.etcd.clear();
+  config.site_etcd = {.endpoints = {{"e", 2379}}, .prefix = "/tine/12/"};
+  const std::filesystem::path file = folder_.path() / "flipped.toml";
+  for (const std::uint64_t generation : {0, 4}) {
+    config.generation = generation;
+    const std::string good = config.ToToml();
+    for (std::size_t place = 0; place < good.size(); ++place) {
+      for (const char wrong : {'#', '9', '\n'}) {
+        std::string text = good;
+        text[place] = wrong;
+        Must(WriteSmallFile(file, text));
+        const Result<ClusterConfig> loaded = ClusterConfig::Load(file);
+        if (!loaded) continue;
+        ASSERT_EQ(loaded->nodes.size(), config.nodes.size()) << text;
+        ASSERT_EQ(loaded->generation, generation) << text;
+        ASSERT_EQ(loaded->site_etcd->prefix, config.site_etcd->prefix) << text;
+      }
+    }
+  }
+}
+
 TEST_F(ConfigTest, UpdatingANodeKeepsWhatIsNotGiven) {
   Must(UpdateNodeFile(folder_.node_file(NodeId{0}), {.slots = 9}));
   const NodeConfig config = Must(NodeConfig::Load(folder_.node_file(NodeId{0})));

@@ -1,8 +1,11 @@
 #include "cluster/node_network.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/file.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/small_file.h"
 #include "cluster/config_table.h"
@@ -17,6 +20,21 @@ namespace {
 
 // Encryption is what a bulk thread spends its time on, so a node with more slots has more to feed.
 unsigned BulkThreads(unsigned slots) { return std::clamp(slots / 2, 1U, 4U); }
+
+// One wrong byte in `data_dir` can name a neighbour's folder, and two nodes in one folder ruin its vault in turn.
+Result<Fd> LockDataFolder(const std::filesystem::path& folder) {
+  using namespace std::chrono_literals;
+  TRY(MakeSyncedFolder(folder));
+  Fd lock = TRY(Fd::Open(folder, O_RDONLY | O_DIRECTORY));
+  // The children of this node's last process may still be ending. A file system that has no locks is taken on trust.
+  for (const Deadline give_up = After(5s); flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;) {
+    if (Passed(give_up)) {
+      return Fail(ErrorKind::kBadInput, "another node is using {}; check data_dir in node.toml", folder.native());
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+  return lock;
+}
 
 std::set<NodeId> Removed(const ClusterConfig& cluster) {
   const std::vector<NodeId> nodes = cluster.NodesIn(NodeState::kRemoved);
@@ -47,6 +65,7 @@ Result<std::unique_ptr<NodeNetwork>> NodeNetwork::Open(const NodeConfig& config)
   options.max_queued_bytes_per_connection = std::min(options.max_queued_bytes_per_connection, config.memory_bytes / 8);
   options.max_queued_bytes = std::min(options.max_queued_bytes, config.memory_bytes / 4);
   network->transport_ = TRY(TlsTransport::Open(std::move(options), credentials));
+  network->data_lock_ = TRY(LockDataFolder(config.data_dir));
   network->Connect(cluster);
   network->transport_->Listen(Channel::kEtcd, [self = network.get()](NodeId from, const Bytes& message) {
     const std::shared_ptr<etcd::Member> member = self->member();

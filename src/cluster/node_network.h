@@ -5,6 +5,7 @@
 #include <set>
 #include <thread>
 
+#include "base/fd.h"
 #include "cluster/config.h"
 #include "etcd/key_value_store.h"
 #include "etcd/membership.h"
@@ -55,6 +56,7 @@ class NodeNetwork {
   std::shared_ptr<etcd::Member> member() const;
 
   const Credentials credentials_;
+  Fd data_lock_;
   std::unique_ptr<TlsTransport> transport_;
   std::unique_ptr<etcd::Client> client_;
   std::unique_ptr<etcd::KeyValueStore> store_;

@@ -58,7 +58,7 @@ Result<> Bin::Restore(RunId run) {
   const StoredEntry before = TRY(table_.Read(run));
   const StoredEntry after = TRY(table_.Update(before, [&](RunEntry& entry) -> Result<bool> {
     if (before.revision == 0 || entry.stage == RunStage::kRemoved) return NoSuchRun(ToString(run));
-    entry.restore_time = now;
+    entry.restore_time = std::max(now, entry.restore_time + std::chrono::milliseconds(1));
     return std::exchange(entry.binned, std::nullopt).has_value();
   }));
   spdlog::info("run {}: restored from the bin", ToString(run));

@@ -38,6 +38,35 @@ Error NameFullDisk(Error error, const Vault& vault) {
   return error;
 }
 
+// The time of day lies between these, if at most one of the clocks that gave them is wrong.
+struct TimeOfDay {
+  std::chrono::milliseconds earliest;
+  std::chrono::milliseconds latest;
+};
+
+// A timeout runs from one lead's claim to another's. Only that is worth asking other nodes for the time.
+TimeOfDay TimeOfClaim(Peers& peers, const RunEntry& entry, const std::stop_token& stop) {
+  std::vector<std::chrono::milliseconds> clocks;
+  if (entry.spec.timeout) {
+    // Not only live nodes: one that has just started knows of none but itself.
+    const std::shared_ptr<const ClusterView> view = peers.view();
+    std::vector<NodeId> nodes;
+    for (std::uint32_t id = 0; id < view->hosts.size(); ++id) {
+      if (!view->inactive.contains(NodeId{id})) nodes.push_back(NodeId{id});
+    }
+    nodes = Rank(KeyOf(entry.id), std::move(nodes));
+    std::ranges::stable_partition(nodes,
+                                  [&](NodeId node) { return view->live.contains(node) && view->IsWilling(node); });
+    nodes.resize(std::min(nodes.size(), kCopies));
+    for (const auto& reply : Errand(peers, stop).AskAll(nodes, ReadClock())) {
+      if (reply) clocks.push_back(reply->now);
+    }
+  }
+  if (clocks.empty()) clocks.push_back(WallClock());
+  std::ranges::sort(clocks);
+  return {clocks[(clocks.size() - 1) / 2], clocks[clocks.size() / 2]};
+}
+
 unsigned TriesFor(RunStatus status) { return IsAnswer(status) ? UINT_MAX : kTriesWithoutAnswer; }
 
 // Even an aborted run's text is saved, on three disks, so endless text must be stopped long before they are full.
@@ -107,14 +136,15 @@ Result<> Lead::Conduct() {
 }
 
 Result<RunEntry> Lead::Claim() {
+  const TimeOfDay now = TimeOfClaim(catalog_.peers, known().entry, life_.get_token());
   TRY(Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
     entry.epoch = Epoch{std::to_underlying(entry.epoch) + 1};
-    if (std::exchange(entry.status, RunStatus::kRunning) == RunStatus::kQueued) entry.start_time = WallClock();
+    if (std::exchange(entry.status, RunStatus::kRunning) == RunStatus::kQueued) entry.start_time = now.latest;
     return {};
   }));
   const std::lock_guard lock(mutex_);
   if (known_.entry.epoch != epoch_) return Fail(ErrorKind::kCancelled, "a later epoch has begun");
-  start_ = After(0s) - std::max(WallClock() - known_.entry.start_time, 0ms);
+  start_ = After(0s) - std::max(now.earliest - known_.entry.start_time, 0ms);
   spdlog::info("run {}: leading it in epoch {}", ToString(run_), std::to_underlying(epoch_));
   return known_.entry;
 }

@@ -131,6 +131,8 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
       entry.stage = RunStage::kRecorded;
       entry.status = imported->status;
       entry.gist = imported->gist;
+      // It was submitted long ago, so its retention would otherwise run from its lead's clock alone.
+      entry.start_time = catalog_.bin.LatestClock();
     }
     TRY(catalog_.Secure(entry, {}));
     // Securing may have taken long, and shown some node to be unfit.

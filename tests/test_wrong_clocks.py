@@ -1,0 +1,64 @@
+"""One node whose time of day is wrong costs no run and no job."""
+
+import pytest
+
+from harness.build import REPO, compile_tool
+from harness.processes import wait_until
+
+DAY_S = 86400
+COUNTS_DOWN = r"""
+#include <tine/tine.h>
+int main() {
+  for (int round = 0; round < 100; ++round) {
+    tine::parallel_for(1, [](std::size_t) { for (volatile int spin = 0; spin < 10'000'000; spin = spin + 1) continue; });
+  }
+}
+"""
+
+
+class Clock:
+    """The time of day of the processes that are started with `env`."""
+
+    def __init__(self, link, offset_s):
+        self._link = link
+        preload = compile_tool(REPO / "tests/promises/wrong_clock.cc", "-shared", "-fPIC")
+        self.env = {"LD_PRELOAD": str(preload), "WRONG_CLOCK": str(link)}
+        self.set(offset_s)
+
+    def set(self, offset_s):
+        self._link.unlink(missing_ok=True)
+        self._link.symlink_to(str(offset_s))
+
+
+@pytest.fixture
+def job(compile_program, tmp_path):
+    (tmp_path / "data").write_bytes(bytes(range(256)) * 4096)
+    return "--input", f"data={tmp_path / 'data'}", compile_program(REPO / "tests/faults/checksum.cc")
+
+
+def test_an_old_run_that_is_imported_is_kept_for_its_whole_time(start_cluster, job, tmp_path):
+    cluster, clock = start_cluster(3, "--slots", 1), Clock(tmp_path / "clock", -10 * DAY_S)
+    old = cluster.run(*job, env=clock.env).result["run"]
+    cluster.check("export", old, tmp_path / "exported")
+    cluster.check("rm", old)  # So that each import makes a new run.
+    cluster.check("cluster", "restart", "--node", "n0", env=clock.env)
+
+    def import_through_n0():
+        run = cluster.check("import", tmp_path / "exported").strip()
+        return f"[n0] [info] run {run}: ok" in cluster.node_logs() and run
+
+    imported = [wait_until(import_through_n0, "n0 settles one") for _ in range(3)]
+    clock.set(0)
+    cluster.check("cluster", "retain", "--days", 1, "--bin-days", 1 / DAY_S)
+    for _ in range(3):
+        cluster.check("rm", removed := cluster.run(*job).result["run"])
+        wait_until(lambda: f"run {removed}: purged" in cluster.node_logs(), "the runs are swept")
+    assert [cluster.wait(run).code for run in imported] == [0, 0, 0]
+
+
+def test_a_new_lead_whose_clock_is_ahead_does_not_use_up_the_timeout(start_cluster, compile_program, tmp_path):
+    cluster, clock = start_cluster(3, "--slots", 1), Clock(tmp_path / "clock", DAY_S)
+    run = cluster.submit("--timeout", 3600, compile_program(COUNTS_DOWN))
+    cluster.check("cluster", "restart", "--node", cluster.lead_of(run), env=clock.env)
+    outcome = cluster.wait(run)
+    assert outcome.code == 0, outcome
