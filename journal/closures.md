@@ -30,7 +30,9 @@ buffer was passed up, and the parent destroyed the closure as it had been. That 
 | Never destroy it | A captured `shared_ptr` would keep its object for good |
 | **Send its bytes with the will, if they changed along with a free or a pointer to the heap** | Chosen (`src/guest/closures.h`). The parent destroys it as that child left it |
 
-If two children change it so, it is never destroyed. If they change the same buffer, they conflict, and the cure is to mark
+If two children change it so, the parent combines their versions word by word, or takes the one that gave up a pointer, and
+fails if each gave up a different one as well as changing the same. At first we never destroyed such a closure, which silently
+kept a captured `shared_ptr`'s object. If they change the same buffer, they conflict, and the cure is to mark
 the lambda `mutable`, which gives each a copy.
 
 Keeping the closure until the join also keeps a captured `shared_ptr`'s count level in every child.

@@ -42,17 +42,38 @@ conflicted, and one alone left its parent a dangling pointer. `children_replace_
 **A stream that a child destroys.** Its place may then hold something else, as in a `variant`, and those bytes were silently
 dropped with the stream's. What a fork keeps is fixed when it is made, so they now travel in the child's will.
 
+## What is left out, yet can be seen
+
+An attack found that a child's `open`, `swap` or move of an inherited stream was dropped in silence, as were its stores to a
+`setvbuf` buffer after `fclose`. And two children that used `setw` on an `ostream` of the program's conflicted, because leaving
+that out would have been one more silent drop. We had only two choices for a byte: merge it, or drop it. None of this was timed.
+
+| Option | Against |
+|---|---|
+| Wrap `swap`, the moves and the rest | They are inline, or will be. A list of calls is how we got here |
+| Fail any child that changes a byte that was left out | Every read and write changes some. And children that each open one global `ofstream` are a fair program |
+| Merge a changed stream's bytes | They point to a buffer, a `FILE` and a descriptor that are not merged |
+| **Note the state at the fork, compare it as the child ends, and send what differs in the will** | Chosen. It does not matter which call made the change. Each child reads each such stream once |
+
+- *File streams* (`streams.h`): which file, and the error state. The parent's stream is put on a descriptor whose use fails the task.
+- *Other streams* (`stream_formats.h`): width, precision, flags, fill and state. The last join wins.
+- *Streams and locales that the child made* are listed in the will too. Before, the parent did not know of them, and its next
+  children conflicted in a locale's count.
+
+The rest was pointers from private state to the program's memory. A lent buffer's contents are indeterminate, so a fork simply
+moves the stream to its own (`stream_buffers.h`). For `cout.rdbuf`, `tie` and `putenv` the parent checks at each join that the child
+neither freed the object nor changed its vtable (`borrowed_objects.h`). Searching all private data for such pointers would
+be more general, but it is full of stale ones, such as `strtok`'s.
+
+A free `shared_mutex` is put back as it was made, so that it has no net change.
+
 ## Still weak
 
 - The wrapped calls are a list, made from the members of libc that free something. Those that need a network or files
   of the host's are not on it.
 - An object of the program's own that a library changes for good is judged by net change, as the contract says: a
-  `regex_t` that two children match with, a `DIR`, a `shared_mutex` or a `condition_variable`.
-- So is a plain `std::ostream` of the program's, such as one on `cout`'s buffer or on none: two children that change its width or state
-  conflict. Leaving it out would silently drop a child's change to it, which seemed worse.
-- What a child stores in a buffer that its parent gave to `setvbuf` is dropped, even after the child has closed that file.
+  `regex_t` that two children match with, or a `DIR`. So are the counters of `--coverage`.
+- A child's `close`, `fclose` or `freopen`, and its changes to the format of a file stream or a standard stream, are its own.
+- The borrowed pointers are a list too. It lacks `initstate`'s array, and a file stream's `tie`.
 - A facet that exists at a fork is never destroyed.
-- A file that a child opened cannot be used by its parent: descriptors are private. Trying to fails the task. But if the
-  child opened an `ofstream` that it inherited, the parent's is still closed, and only its `failbit` says so.
-- A child that frees what only private state points to, such as the buffer that its parent gave to `cout.rdbuf` or the
-  string that it gave to `putenv`, leaves its parent a dangling pointer.
+- A file that a child opened cannot be used by its parent: descriptors are private. Trying to fails the task.

@@ -50,9 +50,17 @@ bool IsIgnored(std::string_view argument) {
          std::ranges::any_of(kIgnored, [&](std::string_view prefix) { return argument.starts_with(prefix); });
 }
 
+// An option's value may be any in a list, as in -fsanitize=undefined,address.
+bool Names(std::string_view argument, std::string_view option) {
+  const std::size_t equals = option.find('=');
+  if (equals == std::string_view::npos) return argument == option;
+  if (!argument.starts_with(option.substr(0, equals + 1))) return false;
+  return fmt::format(",{},", argument.substr(equals + 1)).contains(fmt::format(",{},", option.substr(equals + 1)));
+}
+
 Result<> CheckAllowed(std::string_view argument) {
   for (const auto& [option, remedy] : kRefusals) {
-    if (argument.substr(0, argument.find(',')) == option) {
+    if (Names(argument, option)) {
       return Fail(ErrorKind::kBadInput, "{} is not supported: {}", option, remedy);
     }
   }

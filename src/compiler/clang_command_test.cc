@@ -72,6 +72,7 @@ TEST(ClangCommand, LeavesAnOptionsValueAlone) {
 TEST(ClangCommand, RefusesWhatCannotBeAProgram) {
   EXPECT_THAT(CommandFor({"-shared"}).error().message, HasSubstr("static library"));
   EXPECT_FALSE(CommandFor({"-fsanitize=address,undefined"}));
+  EXPECT_FALSE(CommandFor({"-fsanitize=undefined,address"}));
 }
 
 TEST(ResponseFiles, AreReplacedByTheirArguments) {

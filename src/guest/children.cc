@@ -8,6 +8,7 @@
 #include <cstring>
 #include <optional>
 
+#include "guest/borrowed_objects.h"
 #include "guest/closures.h"
 #include "guest/exit.h"
 #include "guest/freed_places.h"
@@ -60,14 +61,15 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   Fork planned = {.first_child = first_child,
                   .count = count,
                   .body = body,
-                  .keep = KeptRanges(options.keep, body.unmerged),
+                  .keep = Ranges(PrivateMemory()),
                   .true_bools = BoolsThatStartTrue(options.reduce),
                   .keeps_heap = options.keep.all,
                   .heap_budget_bytes = CapOr(options.heap_bytes, task.heap.budget_bytes(), task.heap.budget_bytes()),
                   .tick_cap = CapOr(options.max_ticks, task.tick_cap, kNoTickCap),
                   .mxcsr = _mm_getcsr(),
-                  .x87_control = X87Control(),
-                  .loan = task.heap.space().BeginFork(options.keep.all ? count : 0)};
+                  .x87_control = X87Control()};
+  ChooseWhatIsKept(options.keep, planned);  // It may allocate, so before any addresses are lent.
+  planned.loan = task.heap.space().BeginFork(options.keep.all ? count : 0);
   for (const abi::Reducer& reducer : reducers) planned.reduced_places.push_back(reducer.place.begin);
   RememberClosure(planned);
   WatchReducedPlaces(planned);
@@ -125,6 +127,7 @@ std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::b
   CheckReducedPlacesExist(fork);
   FlushStreams();
   BeforeJoiningText();
+  const BorrowedObjects borrowed;
   AddressSpace& space = task.heap.space();
   std::vector<TaskFailed> failures;
   std::optional<Range> grant;
@@ -139,8 +142,9 @@ std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::b
     // Nothing may be allocated until all that the children kept is known.
     for (const Report& report : reports) {
       if (report.kind != JoinReport::kMessage) continue;
-      std::ranges::copy(std::as_bytes(ExecuteWill(fork, report.bytes)).first(value.size()), value.begin());
+      std::ranges::copy(std::as_bytes(ExecuteWill(fork, report.bytes, borrowed)).first(value.size()), value.begin());
     }
+    borrowed.CheckNoneWasDestroyed();
     RegisterJoinedExitHandlers();
     for (const Report& report : reports) {
       if (report.kind == JoinReport::kFailed) AddFailure(failures, fork, report);

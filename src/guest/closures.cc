@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "guest/exit.h"
+
 namespace tine::guest {
 namespace {
 
@@ -10,12 +12,16 @@ std::span<char> ClosureOf(const Fork& fork) {
   return {reinterpret_cast<char*>(fork.body.unmerged.address), fork.body.unmerged.size};
 }
 
+Address WordAt(std::span<const char> bytes, std::size_t offset) {
+  Address word = 0;
+  std::memcpy(&word, &bytes[offset], sizeof(word));
+  return word;
+}
+
 bool ChangesAPointerToTheHeap(std::span<const char> before, std::span<const char> after) {
   for (std::size_t offset = 0; offset + sizeof(Address) <= before.size(); offset += sizeof(Address)) {
-    Address was = 0;
-    Address is = 0;
-    std::memcpy(&was, &before[offset], sizeof(Address));
-    std::memcpy(&is, &after[offset], sizeof(Address));
+    const Address was = WordAt(before, offset);
+    const Address is = WordAt(after, offset);
     if (was != is && (kProgramHeap.Contains(was) || kProgramHeap.Contains(is))) return true;
   }
   return false;
@@ -38,12 +44,34 @@ std::span<const char> ChangedClosure() {
   return may_own_other ? after : std::span<const char>();
 }
 
-void AdoptClosure(Fork& fork, std::span<const char> bytes) {
-  if (std::exchange(fork.closure_was_changed, true)) {
-    fork.body.destroy = nullptr;
-  } else {
-    std::ranges::copy(bytes, ClosureOf(fork).begin());
+void AdoptClosure(Fork& fork, std::span<const char> bytes, bool child_freed_memory) {
+  const std::span<const char> before = fork.closure_at_fork;
+  const std::span<char> held = ClosureOf(fork);
+  bool overlap = false;
+  bool new_releases = false, only_new_releases = false, only_held_releases = false;
+  for (std::size_t at = 0; at + sizeof(Address) <= before.size(); at += sizeof(Address)) {
+    const Address was = WordAt(before, at), in_held = WordAt(held, at), in_new = WordAt(bytes, at);
+    const bool is_pointer =
+        kProgramHeap.Contains(was) || kProgramHeap.Contains(in_held) || kProgramHeap.Contains(in_new);
+    overlap |= is_pointer && in_held != was && in_new != was;
+    // An empty string or map points into itself.
+    if (!kProgramHeap.Contains(was) || was - fork.body.unmerged.address < before.size()) continue;
+    new_releases |= in_new != was;
+    only_new_releases |= in_new != was && in_held == was;
+    only_held_releases |= in_held != was && in_new == was;
   }
+  const int claim = 1 + 2 * new_releases + child_freed_memory;
+  if (!overlap) {
+    for (std::size_t at = 0; at < before.size(); at += sizeof(Address)) {
+      const std::size_t size = std::min(sizeof(Address), before.size() - at);
+      if (std::memcmp(&held[at], &before[at], size) == 0) std::memcpy(&held[at], &bytes[at], size);
+    }
+  } else if (only_new_releases && only_held_releases) {
+    FailTask("two children changed what their closure owns in ways that cannot be combined: mark the lambda mutable");
+  } else if (only_new_releases || (!only_held_releases && claim > fork.closure_claim)) {
+    std::ranges::copy(bytes, held.begin());
+  }
+  fork.closure_claim = std::max(fork.closure_claim, claim);
 }
 
 }  // namespace tine::guest

@@ -15,8 +15,9 @@ void RememberClosure(Fork& fork);
 // In a child that is ending: its closure, if it may now own something else than it did. Otherwise nothing.
 std::span<const char> ChangedClosure();
 
-// In the parent, which will destroy the closure as that child left it. Once two have changed it, no one version says
-// what it owns, and it is never destroyed.
-void AdoptClosure(Fork& fork, std::span<const char> bytes);
+// In the parent, which will destroy the closure as that child left it. Children that changed different pointers are
+// combined. Of two that changed the same, it takes the one that may have freed what it pointed to, and what the other
+// allocated is lost. If neither version is safe to destroy, the task fails.
+void AdoptClosure(Fork& fork, std::span<const char> bytes, bool child_freed_memory);
 
 }  // namespace tine::guest

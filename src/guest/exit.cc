@@ -77,9 +77,9 @@ void FinishChild(std::span<const char> value) {
   FlushStreams();
   if (task.origin->keeps_heap) UnbufferOwnFiles();
   const Range slice = task.heap.slice();
-  if (value.empty() && !HasAnythingToLeave()) Exit({.drop = {AddressOf(&slice), slice.empty() ? 0U : 1U}});
-  const WrittenWill will = WriteWill(value);
-  Exit({.message = ArrayOf(will.message), .drop = ArrayOf(will.unused)});
+  const std::optional<WrittenWill> will = WriteWill(value);
+  if (!will) Exit({.drop = {AddressOf(&slice), slice.empty() ? 0U : 1U}});
+  Exit({.message = ArrayOf(will->message), .drop = ArrayOf(will->unused)});
 }
 
 extern "C" {

@@ -6,6 +6,7 @@
 
 #include "guest/gate.h"
 #include "guest/private_memory.h"
+#include "guest/task.h"
 
 namespace tine::guest {
 namespace {
@@ -50,7 +51,6 @@ void RemoveCharacterCaches(const Locale& locale, RangeSet& kept) {
 
 void NoteInstalled(const std::locale& locale) {
   if (locale._M_impl == std::locale::_S_classic) return;
-  locales->insert(locale._M_impl);  // A joined child may have made it.
   // Or each child that formats a number would fill this cache for itself, and leak it.
   std::__use_cache<std::__numpunct_cache<char>>()(locale);
 }
@@ -75,6 +75,17 @@ void RemoveLocales(RangeSet& kept) {
   for (const auto& [facet, vtable] : *lasting_facets) kept.Remove(RangeOf(&facet->_M_refcount));
   for (const Locale* locale : *locales) RemoveCharacterCaches(*locale, kept);
 }
+
+PrivateVector<Address> OwnLocales() {
+  PrivateVector<Address> own;
+  if (!locales.made()) return own;
+  for (const Locale* locale : *locales) {
+    if (task.heap.Owns(AddressOf(locale))) own.push_back(AddressOf(locale));
+  }
+  return own;
+}
+
+void AdoptLocale(Address locale) { locales->insert(reinterpret_cast<Locale*>(locale)); }
 
 extern "C" {
 

@@ -2,11 +2,16 @@
 #pragma once
 
 #include "guest/heap/range_set.h"
+#include "guest/private_memory.h"
 
 namespace tine::guest {
 
 // Removes the reference counts and caches of every locale and facet. As the counts then miss what children keep, those
 // locales are made to last for ever.
 void RemoveLocales(RangeSet& kept);
+
+// The locales that a child made and that still exist, so that its parent's later forks know of them.
+PrivateVector<Address> OwnLocales();
+void AdoptLocale(Address locale);
 
 }  // namespace tine::guest

@@ -30,7 +30,7 @@ abi::ReduceOp OpOf(const Reducer& reducer) {
 
 }  // namespace
 
-Ranges KeptRanges(const Keep& keep, detail::Bytes closure) {
+void ChooseWhatIsKept(const Keep& keep, Fork& fork) {
   RangeSet kept(PrivateMemory());
   if (keep.all) {
     kept.Add(abi::kImage);
@@ -42,11 +42,13 @@ Ranges KeptRanges(const Keep& keep, detail::Bytes closure) {
   }
   for (const detail::Bytes place : keep.places) kept.Add(RangeOf(place));
   kept.Remove(LibraryData());
-  kept.Remove(RangeOf(closure));
-  RemoveStreams(kept);
+  kept.Remove(RangeOf(fork.body.unmerged));
+  fork.files = RemoveStreams(kept);
+  if (keep.all) fork.formats = RemoveFormats(kept);
   RemoveLocales(kept);
   library_objects.RemoveFrom(kept);
-  return kept.ToVector();
+  fork.keep = kept.ToVector();
+  fork.moment = NextMoment();
 }
 
 Ranges BoolsThatStartTrue(const std::vector<Reducer>& reducers) {

@@ -4,12 +4,13 @@
 #include "abi/calls.h"
 #include "guest/heap/range_set.h"
 #include "guest/private_memory.h"
+#include "guest/task.h"
 #include "tine/tine.h"
 
 namespace tine::guest {
 
-// Where a child's writes are merged: what `keep` says, less its closure, its own stack and all bookkeeping.
-Ranges KeptRanges(const Keep& keep, detail::Bytes closure);
+// Fills in what the joins of `fork` merge, and notes the state that they leave out.
+void ChooseWhatIsKept(const Keep& keep, Fork& fork);
 
 // Sorted. Throws std::invalid_argument if they overlap or are misaligned.
 PrivateVector<abi::Reducer> CheckedReducers(const std::vector<Reducer>& reducers);

@@ -11,7 +11,9 @@
 #include <ostream>
 
 #include "guest/gate.h"
+#include "guest/linux/descriptors.h"
 #include "guest/malloc.h"
+#include "guest/stream_buffers.h"
 #include "guest/task.h"
 #include "guest/text.h"
 
@@ -39,11 +41,17 @@ constinit std::array<char, 4096> stdout_buffer{};
 struct Listing {
   std::uint32_t depth;   // Of the task that made it.
   StreamParts left_out;  // By the last fork.
+  Moment opened;         // Or made.
+  Moment emptied;        // When an open last failed, or a join last closed it.
 };
 
 // Every basic_filebuf, open or not. A wide one differs only in members that are not used here.
 constinit Lazy<PrivateMap<std::filebuf*, Listing>> filebufs;
 constinit const void* plain_filebuf_vtable = nullptr;
+
+// A filebuf asks its FILE only for the descriptor. Being constant, this one is the same in every task.
+constexpr int kIsFile = 0x2000;  // glibc's _IO_IS_FILEBUF.
+constexpr std::FILE kChildsFile = {._flags = kIsFile, ._fileno = kChildsDescriptor};
 
 const std::ptrdiff_t* VtableOf(const void* object) { return *static_cast<const std::ptrdiff_t* const*>(object); }
 
@@ -51,13 +59,60 @@ std::filebuf* FilebufHolding(std::__basic_file<char>* file) {
   return reinterpret_cast<std::filebuf*>(AddressOf(file) - offsetof(std::filebuf, _M_file));
 }
 
-// One that a child destroyed is still listed in its parent, which may have reused the memory.
-bool StillExists(const std::filebuf* buffer) {
-  if (VtableOf(buffer) == plain_filebuf_vtable) return true;
+bool IsOpen(const std::FILE* wanted) {
   for (const std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
-    if (file == buffer->_M_file._M_cfile) return true;
+    if (file == wanted) return true;
   }
   return false;
+}
+
+// One that a child destroyed is still listed in its parent, which may have reused the memory.
+bool StillExists(const std::filebuf* buffer) {
+  const std::FILE* file = buffer->_M_file._M_cfile;
+  return VtableOf(buffer) == plain_filebuf_vtable || file == &kChildsFile || IsOpen(file);
+}
+
+StreamFile Describe(const std::filebuf* buffer, Address ios) {
+  const std::uint32_t state = ios == 0 ? 0 : reinterpret_cast<const std::ios_base*>(ios)->_M_streambuf_state;
+  return {AddressOf(buffer), ios, buffer->_M_file._M_cfile, static_cast<std::uint32_t>(buffer->_M_mode), state};
+}
+
+const StreamFile* Find(std::span<const StreamFile> streams, Address filebuf) {
+  const auto found = std::ranges::lower_bound(streams, filebuf, {}, &StreamFile::filebuf);
+  return found != streams.end() && found->filebuf == filebuf ? &*found : nullptr;
+}
+
+// Lets go of its file without closing it, and is left closed or on kChildsFile. It does not call the library, which
+// would then be linked into every program.
+void Detach(std::filebuf& buffer, bool open, std::uint32_t mode) {
+  buffer._M_file._M_cfile = open ? const_cast<std::FILE*>(&kChildsFile) : nullptr;
+  buffer._M_file._M_cfile_created = false;
+  buffer._M_mode = static_cast<std::ios::openmode>(open ? mode : 0);
+  buffer._M_reading = buffer._M_writing = buffer._M_pback_init = false;
+  buffer._M_ext_next = buffer._M_ext_end = buffer._M_ext_buf;
+  buffer._M_in_beg = buffer._M_in_cur = buffer._M_in_end = buffer._M_buf;
+  buffer._M_out_beg = buffer._M_out_cur = buffer._M_out_end = nullptr;
+  if (open && buffer._M_buf == nullptr) buffer._M_buf_size = 0;  // Unbuffered, until it is opened again.
+}
+
+// A stream that the child made may have taken an inherited one's file. The parent can go on writing there, if the other
+// stream is gone. But what the child read is not in the parent's buffer, and two streams cannot own one file.
+void DetachIfInherited(std::filebuf& buffer, std::span<const StreamFile> at_fork) {
+  const std::FILE* file = buffer._M_file._M_cfile;
+  if (file == nullptr || !buffer._M_file._M_cfile_created || task.heap.Owns(AddressOf(file))) return;
+  const auto former = std::ranges::find(at_fork, file, &StreamFile::file);
+  if (former == at_fork.end()) return;
+  const bool is_shared = filebufs->contains(reinterpret_cast<std::filebuf*>(former->filebuf));
+  if (!is_shared && (buffer._M_mode & std::ios::in) == 0) return;
+  buffer._M_buf = buffer._M_ext_buf = nullptr;
+  buffer._M_buf_allocated = false;
+  buffer._M_ext_buf_size = 0;
+  Detach(buffer, true, buffer._M_mode);
+}
+
+// Children of a later fork may each open it, as those of the first did.
+void CloseIfAChilds(std::filebuf& buffer) {
+  if (buffer._M_file._M_cfile == &kChildsFile) Detach(buffer, false, 0);
 }
 
 Range Between(const void* begin, const void* end) { return {AddressOf(begin), AddressOf(end)}; }
@@ -92,7 +147,7 @@ void OnMade(std::filebuf* buffer) {
       former.erase(old);
     }
   }
-  filebufs->emplace(buffer, listing);
+  filebufs->emplace(buffer, listing).first->second.opened = NextMoment();
 }
 
 void OnDestroyed(std::filebuf* buffer) {
@@ -130,8 +185,18 @@ void UnbufferOwnFiles() {
   }
 }
 
-void RemoveStreams(RangeSet& kept) {
+std::array<const std::ios*, 8> StandardStreams() {
+  const auto ios_of = [](const auto* stream) -> const std::ios* {
+    if (stream == nullptr || VtableOf(stream) == nullptr) return nullptr;
+    return static_cast<const std::ios*>(static_cast<const std::ios_base*>(stream));
+  };
+  return {ios_of(&standard_input), ios_of(&standard_output), ios_of(&standard_error), ios_of(&standard_log),
+          ios_of(&wide_input),     ios_of(&wide_output),     ios_of(&wide_error),     ios_of(&wide_log)};
+}
+
+PrivateVector<StreamFile> RemoveStreams(RangeSet& kept) {
   for (std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
+    GiveOwnBuffer(*file);
     _IO_doallocbuf(file);  // Or each child that used the file would leak a buffer.
     kept.Remove(Allocation(file));
     kept.Remove(Between(file->_IO_buf_base, file->_IO_buf_end));
@@ -142,14 +207,11 @@ void RemoveStreams(RangeSet& kept) {
     const auto* wide = reinterpret_cast<const WideData*>(file->_wide_data);
     kept.Remove(Between(wide->buffer_begin, wide->buffer_end));
   }
-  const auto remove_extensions = [&](const auto* stream) {
-    if (stream != nullptr && VtableOf(stream) != nullptr) RemoveExtensions(*stream, kept);
-  };
-  remove_extensions(&standard_input);
-  remove_extensions(&wide_input);
-  std::ranges::for_each(std::array{&standard_output, &standard_error, &standard_log}, remove_extensions);
-  std::ranges::for_each(std::array{&wide_output, &wide_error, &wide_log}, remove_extensions);
-  if (!filebufs.made()) return;
+  for (const std::ios* stream : StandardStreams()) {
+    if (stream != nullptr) RemoveExtensions(*stream, kept);
+  }
+  PrivateVector<StreamFile> streams;
+  if (!filebufs.made()) return streams;
   std::erase_if(*filebufs, [](const auto& entry) { return !StillExists(entry.first); });
   for (auto& [buffer, listing] : *filebufs) {
     listing.left_out = PartsOfStream(buffer);
@@ -158,10 +220,48 @@ void RemoveStreams(RangeSet& kept) {
       RemoveExtensions(*reinterpret_cast<const std::ios_base*>(ios.begin), kept);
     }
     kept.Remove(Allocation(buffer->_M_ext_buf));
-    const Address bytes = AddressOf(buffer->_M_buf);
-    if (bytes == 0 || !buffer->is_open()) continue;  // Once closed, a buffer is the program's again.
-    kept.Remove({bytes, bytes + (buffer->_M_buf_allocated ? AllocatedBytesAt(bytes) : buffer->_M_buf_size)});
+    GiveOwnBuffer(*buffer);
+    kept.Remove(Allocation(buffer->_M_buf));
+    streams.push_back(Describe(buffer, listing.left_out[kIosPart].begin));
   }
+  return streams;
+}
+
+PrivateVector<StreamFile> ChangedStreams(std::span<const StreamFile> at_fork, Moment forked) {
+  PrivateVector<StreamFile> changed;
+  if (!filebufs.made()) return changed;
+  for (const auto& [buffer, listing] : *filebufs) {
+    const StreamFile* before = Find(at_fork, AddressOf(buffer));
+    if (before == nullptr) {
+      if (!task.Keeps(AddressOf(buffer)) || !StillExists(buffer)) continue;
+      DetachIfInherited(*buffer, at_fork);
+      changed.push_back(Describe(buffer, 0));
+      continue;
+    }
+    const StreamFile now = Describe(buffer, before->ios);
+    const bool has_other_file = now.file != nullptr && now.file != before->file;
+    const bool has_other_state = before->file == nullptr && now.state != before->state;
+    // Its file has moved to another stream, or the child's last open of it failed.
+    const bool was_emptied = now.file == nullptr && before->file != nullptr &&
+                             (IsOpen(before->file) || listing.emptied > std::max(forked, listing.opened));
+    if (has_other_file || has_other_state || was_emptied) changed.push_back(now);
+  }
+  return changed;
+}
+
+void AdoptStream(const StreamFile& changed, std::span<const StreamFile> at_fork, Moment forked) {
+  auto* buffer = reinterpret_cast<std::filebuf*>(changed.filebuf);
+  const StreamFile* before = Find(at_fork, changed.filebuf);
+  if (before == nullptr) return OnMade(buffer);
+  const auto entry = filebufs->find(buffer);
+  if (entry == filebufs->end() || entry->second.opened > forked) return;
+  std::FILE* const file = buffer->_M_file._M_cfile;
+  if (file != before->file && file != &kChildsFile && entry->second.emptied < forked) return;
+  if (file != nullptr && buffer->_M_file._M_cfile_created) std::fclose(file);
+  Detach(*buffer, changed.file != nullptr, changed.mode);
+  if (changed.file == nullptr) entry->second.emptied = NextMoment();
+  if (changed.ios == 0) return;
+  reinterpret_cast<std::ios_base*>(changed.ios)->_M_streambuf_state = static_cast<std::ios::iostate>(changed.state);
 }
 
 void ReplaceStream(const FormerStream& stream, std::span<const char> bytes) {
@@ -196,9 +296,23 @@ void* __real__ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei(std::__basic_file
                                                                int mode, int permissions);
 void* __wrap__ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei(std::__basic_file<char>* file, const char* path,
                                                                int mode, int permissions) {
-  OnMade(FilebufHolding(file));
-  return __real__ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei(file, path, mode, permissions);
+  std::filebuf* buffer = FilebufHolding(file);
+  OnMade(buffer);
+  if (buffer->_M_buf_size == 0) buffer->_M_buf_size = BUFSIZ;
+  void* opened = __real__ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei(file, path, mode, permissions);
+  if (opened == nullptr) filebufs->at(buffer).emptied = NextMoment();
+  return opened;
 }
+
+// basic_filebuf::open, narrow and wide.
+#define OPENS(name)                                                                    \
+  [[gnu::weak]] void* __real_##name(std::filebuf* buffer, const char* path, int mode); \
+  void* __wrap_##name(std::filebuf* buffer, const char* path, int mode) {              \
+    CloseIfAChilds(*buffer);                                                           \
+    return __real_##name(buffer, path, mode);                                          \
+  }
+OPENS(_ZNSt13basic_filebufIcSt11char_traitsIcEE4openEPKcSt13_Ios_Openmode)
+OPENS(_ZNSt13basic_filebufIwSt11char_traitsIwEE4openEPKcSt13_Ios_Openmode)
 
 // __basic_file's destructor.
 void __real__ZNSt12__basic_fileIcED1Ev(std::__basic_file<char>* file);

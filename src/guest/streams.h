@@ -1,9 +1,14 @@
 // Keeps stdio and iostreams out of conflicts, and their bytes in order. See journal/library-bookkeeping.md.
 #pragma once
 
+#include <array>
+#include <cstdint>
+#include <cstdio>
 #include <span>
 
 #include "guest/heap/range_set.h"
+#include "guest/moment.h"
+#include "guest/private_memory.h"
 #include "guest/stream_parts.h"
 
 namespace tine::guest {
@@ -18,8 +23,28 @@ void FlushStreams();
 // straight to its descriptor, which says what is wrong.
 void UnbufferOwnFiles();
 
-// Removes every FILE, every file stream and their buffers, so that each child has its own.
-void RemoveStreams(RangeSet& kept);
+// cin, cout and the rest, each null unless it has been constructed. A wide one's pointers lie where a narrow one's do.
+std::array<const std::ios*, 8> StandardStreams();
+
+// What a file stream is open on. Its position and format are each task's own, and so is closing it.
+struct StreamFile {
+  Address filebuf;
+  Address ios;            // 0 if it has none.
+  const std::FILE* file;  // Null if it is closed.
+  std::uint32_t mode;
+  std::uint32_t state;
+};
+
+// Removes every FILE, every file stream and their buffers, so that each child has its own. Returns the file streams, in
+// order of address.
+PrivateVector<StreamFile> RemoveStreams(RangeSet& kept);
+
+// In a child that is ending: the file streams that it made, opened, moved or swapped, by whatever means.
+PrivateVector<StreamFile> ChangedStreams(std::span<const StreamFile> at_fork, Moment forked);
+
+// In the parent. The stream is then open or closed, good or failed, as the child left it, unless the parent has itself
+// opened or closed it since the fork. The file stays the child's, so reading or writing it fails the task.
+void AdoptStream(const StreamFile& changed, std::span<const StreamFile> at_fork, Moment forked);
 
 // A file stream that a child inherited and destroyed. Its place is ordinary memory again, and may now hold something
 // else, as in a variant. But the fork does not keep that place, so the child's will must carry its bytes.

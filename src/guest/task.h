@@ -7,6 +7,7 @@
 #include "guest/exit_handlers.h"
 #include "guest/heap/heap.h"
 #include "guest/private_memory.h"
+#include "guest/stream_formats.h"
 #include "guest/streams.h"
 #include "guest/ticks.h"
 #include "tine/detail/children.h"
@@ -33,7 +34,13 @@ struct Fork {
   PrivateVector<Address> reduced_places;  // Where each begins, in order.
   Address freed_place = 0;                // One of those that the parent has freed since.
   PrivateVector<char> closure_at_fork;    // Empty unless the closure owns something, yet is not merged.
-  bool closure_was_changed = false;
+  int closure_claim = 0;                  // See AdoptClosure.
+
+  // What `keep` leaves out although the parent can see it. A child compares these as it ends, and its will says what
+  // differs.
+  Moment moment;
+  PrivateVector<StreamFile> files;
+  PrivateVector<StreamFormat> formats;
 };
 
 struct ThisTask {

@@ -3,13 +3,14 @@
 #include <algorithm>
 
 #include "guest/closures.h"
+#include "guest/locales.h"
 #include "guest/malloc.h"
 #include "guest/task.h"
 
 namespace tine::guest {
 namespace {
 
-// Followed by those five lists, the bytes of each former stream and of the closure, and then the value.
+// Followed by those lists, in order, with the bytes of each former stream after their list, and then the value.
 struct Header {
   std::int64_t allocated_bytes = 0;
   std::uint64_t kept_blocks = 0;
@@ -17,6 +18,9 @@ struct Header {
   std::uint64_t freed = 0;
   std::uint64_t exit_handlers = 0;
   std::uint64_t former_streams = 0;
+  std::uint64_t files = 0;
+  std::uint64_t formats = 0;
+  std::uint64_t locales = 0;
   std::uint64_t closure_bytes = 0;
 };
 
@@ -53,14 +57,31 @@ std::span<const Address> SortedFrees() {
   return freed;
 }
 
-}  // namespace
+// What the child did to state that its fork leaves out.
+struct LibraryChanges {
+  PrivateVector<StreamFile> files;
+  PrivateVector<FormatChange> formats;
+  PrivateVector<Address> locales;
+
+  bool empty() const { return files.empty() && formats.empty() && locales.empty(); }
+};
+
+LibraryChanges FindLibraryChanges() {
+  const Fork& origin = *task.origin;
+  if (!origin.keeps_heap) return {};
+  return {ChangedStreams(origin.files, origin.moment), ChangedFormats(origin.formats, origin.moment), OwnLocales()};
+}
 
 bool HasAnythingToLeave() {
   return task.origin->keeps_heap && (task.heap.used() || task.freed_inherited.made() || task.former_streams.made() ||
                                      task.exit_handlers.made() || !ChangedClosure().empty());
 }
 
-WrittenWill WriteWill(std::span<const char> value) {
+}  // namespace
+
+std::optional<WrittenWill> WriteWill(std::span<const char> value) {
+  const LibraryChanges library = FindLibraryChanges();
+  if (value.empty() && library.empty() && !HasAnythingToLeave()) return std::nullopt;
   const std::span<const Address> freed = SortedFrees();
   std::span<const FormerStream> streams;
   if (task.former_streams.made()) streams = *task.former_streams;
@@ -69,7 +90,7 @@ WrittenWill WriteWill(std::span<const char> value) {
   const std::span<const char> closure = ChangedClosure();
   Legacy legacy = FinishHeap();
   WrittenWill will = {.unused = std::move(legacy.unused)};
-  if (value.empty() && freed.empty() && streams.empty() && handlers.empty() && closure.empty() &&
+  if (value.empty() && freed.empty() && streams.empty() && handlers.empty() && closure.empty() && library.empty() &&
       legacy.kept_blocks.empty())
     return will;
 
@@ -80,6 +101,9 @@ WrittenWill WriteWill(std::span<const char> value) {
       .freed = freed.size(),
       .exit_handlers = handlers.size(),
       .former_streams = streams.size(),
+      .files = library.files.size(),
+      .formats = library.formats.size(),
+      .locales = library.locales.size(),
       .closure_bytes = closure.size()};
   Append(will.message, std::span(&header, 1));
   Append<Range>(will.message, legacy.kept_blocks);
@@ -91,12 +115,15 @@ WrittenWill WriteWill(std::span<const char> value) {
     for (const Range part : stream.parts)
       Append(will.message, std::span(reinterpret_cast<const char*>(part.begin), part.size()));
   }
+  Append<StreamFile>(will.message, library.files);
+  Append<FormatChange>(will.message, library.formats);
+  Append<Address>(will.message, library.locales);
   Append(will.message, closure);
   Append(will.message, value);
   return will;
 }
 
-std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message) {
+std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, const BorrowedObjects& borrowed) {
   const Header header = Consume<Header>(message, 1).front();
   const auto kept_blocks = Consume<Range>(message, header.kept_blocks);
   task.heap.space().Adopt(kept_blocks, Consume<Range>(message, header.scraps));
@@ -107,7 +134,11 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message) {
   for (const FormerStream& stream : Consume<FormerStream>(message, header.former_streams)) {
     ReplaceStream(stream, Consume<char>(message, stream.size_bytes()));
   }
-  if (header.closure_bytes != 0) AdoptClosure(fork, Consume<char>(message, header.closure_bytes));
+  for (const StreamFile& file : Consume<StreamFile>(message, header.files)) AdoptStream(file, fork.files, fork.moment);
+  for (const FormatChange& change : Consume<FormatChange>(message, header.formats)) AdoptFormat(change, fork.moment);
+  for (const Address locale : Consume<Address>(message, header.locales)) AdoptLocale(locale);
+  if (header.closure_bytes != 0) AdoptClosure(fork, Consume<char>(message, header.closure_bytes), !freed.empty());
+  for (const Address object : freed) borrowed.CheckNotIn(object);
   for (const Address object : freed) FreeForChild(object);
   return message;
 }

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 
+#include "guest/borrowed_objects.h"
 #include "guest/heap/range_set.h"
 #include "guest/private_memory.h"
 #include "guest/task.h"
@@ -16,10 +18,10 @@ struct WrittenWill {
 };
 
 // In the child. After WriteWill its heap must not be used.
-bool HasAnythingToLeave();
-WrittenWill WriteWill(std::span<const char> value);
+// Nothing if the child has neither a value nor anything else to leave, and has not used its heap.
+std::optional<WrittenWill> WriteWill(std::span<const char> value);
 
 // In the parent, once it has taken back the child's addresses. `message` is aligned to 8. Returns the value.
-std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message);
+std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, const BorrowedObjects& borrowed);
 
 }  // namespace tine::guest

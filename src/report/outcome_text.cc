@@ -9,7 +9,8 @@ using namespace std::chrono_literals;
 
 std::string Remedy(const Conflict& conflict) {
   if (conflict.function_local_static) {
-    return "it is a function-local static, which each initialised: touch it before the fork";
+    return "it is a function-local static: if each initialised it, touch it before the fork; if not, give each task "
+           "its own";
   }
   const std::string variable = conflict.symbol.substr(0, conflict.symbol.rfind('+'));
   const bool is_named = !variable.empty() && variable != "heap" && !variable.contains(' ');

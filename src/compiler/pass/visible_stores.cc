@@ -5,6 +5,7 @@
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/IntrinsicInst.h>
 #include <llvm/IR/IntrinsicsX86.h>
+#include <llvm/Transforms/Utils/Cloning.h>
 
 namespace tine {
 namespace {
@@ -48,6 +49,22 @@ Value* StoredAddress(llvm::Instruction& instruction) {
   }
 }
 
+// The members of std::atomic are always inlined, but only later.
+void InlineWhatAlwaysIs(llvm::Function& function) {
+  llvm::SmallVector<llvm::CallBase*> calls;
+  for (llvm::Instruction& instruction : llvm::instructions(function)) {
+    if (auto* call = dyn_cast<llvm::CallBase>(&instruction)) calls.push_back(call);
+  }
+  while (!calls.empty()) {
+    llvm::CallBase* call = calls.pop_back_val();
+    const llvm::Function* callee = call->getCalledFunction();
+    if (callee == nullptr || callee->isDeclaration() || !callee->hasFnAttribute(llvm::Attribute::AlwaysInline))
+      continue;
+    llvm::InlineFunctionInfo inlined;
+    if (llvm::InlineFunction(*call, inlined).isSuccess()) calls.append(inlined.InlinedCallSites);
+  }
+}
+
 }  // namespace
 
 Value* VisibleStores::TargetOf(llvm::Instruction& instruction) {
@@ -61,7 +78,12 @@ Value* VisibleStores::TargetOf(llvm::Instruction& instruction) {
 }
 
 void ExemptReferenceCounts(llvm::Function& function) {
-  if (!function.getName().starts_with("_ZNSt16_Sp_counted_base")) return;
+  const llvm::StringRef name = function.getName();
+  if (name.starts_with("_ZNKSt10_Sp_atomic") && name.contains("13_Atomic_count4lockE")) {
+    InlineWhatAlwaysIs(function);
+  } else if (!name.starts_with("_ZNSt16_Sp_counted_base")) {
+    return;
+  }
   for (llvm::Instruction& instruction : llvm::instructions(function)) {
     if (auto* compare = dyn_cast<llvm::AtomicCmpXchgInst>(&instruction)) compare->setSyncScopeID(kExemptScope);
   }

@@ -17,7 +17,8 @@ class VisibleStores {
   llvm::DenseMap<const llvm::AllocaInst*, bool> escapes_;
 };
 
-// weak_ptr::lock raises a count by compare-and-exchange. That is arithmetic, and must not be marked.
+// weak_ptr::lock raises a count by compare-and-exchange, and atomic<shared_ptr> so takes its lock. That is
+// arithmetic, and must not be marked.
 // Call this before inlining: it knows the function by name, and leaves a sign that survives optimisation.
 void ExemptReferenceCounts(llvm::Function& function);
 

@@ -185,6 +185,11 @@ void AfterJoiningText() {
 
 Answer AnswerDescriptorCall(const SystemCall& call) {
   const auto if_open = [&](auto answer) {
+    if (static_cast<int>(call.arguments[0]) == kChildsDescriptor) {
+      FailTask(
+          "a stream that a child opened, moved or swapped cannot be used after its join: open it again, or give the "
+          "child a stream of its own");
+    }
     return FileOf(static_cast<int>(call.arguments[0])) == nullptr ? -EBADF : call(answer);
   };
   const auto transfer = [&](auto answer) {

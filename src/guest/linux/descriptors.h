@@ -5,6 +5,9 @@
 
 namespace tine::guest {
 
+// What a file stream holds in a parent whose child gave it another file. Any use of it fails the task.
+inline constexpr int kChildsDescriptor = 0x7FFF'FFFF;
+
 // Null if it is not open.
 OpenFile* FileOf(int descriptor);
 

@@ -23,8 +23,10 @@ int main() {
   tine::fork([&] { std::get<std::string>(sinks[0]) = "short"; }).join();
   assert(std::get<std::string>(sinks[0]) == "short");
 
-  // One stream in another's place is still the child's own.
+  // One stream in another's place arrives as the child left it, but without its file.
   std::optional<std::ofstream> stream(std::in_place, "/dev/null");
   tine::fork([&] { stream.emplace("/dev/null").setstate(std::ios::badbit); }).join();
+  assert(stream->is_open() && stream->bad());
+  stream->open("/dev/null");
   assert(*stream << text << std::flush);
 }

@@ -30,5 +30,5 @@ int main() {
     unopened.open("/out/" + std::to_string(i) + ".txt");
     unopened << i;
   });
-  assert(readers[0] >> number && number == 20 && !unopened.is_open());
+  assert(readers[0] >> number && number == 20 && unopened.is_open());
 }
