@@ -32,8 +32,8 @@ row names are hashed. For 1 GiB that took 0.7 to 0.9 s. If the first page of a c
 | A saved `cluster.toml` | A higher generation or shorter retention could be written to etcd. Now it has a checksum, once it has been changed | `ConfigTest.AFileWithAWrongByte...` |
 | The spill file | Each blob is hashed when it is read back, and made again | Reading |
 | Trails; exports | Blobs like any other; every byte is under a hash | `tests/test_replay.py` |
-| Messages | TLS refuses a byte changed on the way, and blobs are hashed by their receiver | Reading |
+| Messages | [Refused](wrong-bytes-in-messages.md), and sent again | `tests/test_wrong_messages.py` |
 
 The first sweep was also run once with `TINE_FLIPS=1500`, which is about 4,500 bytes over the three files. Nothing was lost.
 
-Not covered: a byte that changes in a process's own memory. In a `TellLead`, say, it would be written back to etcd under a good checksum.
+Not covered: most bytes that change in a process's own memory.

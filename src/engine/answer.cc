@@ -8,6 +8,9 @@ constexpr std::size_t kLargestInline = 64 << 10;
 using Packed = std::variant<TaskResult, FileRef>;
 constexpr std::size_t kInlineAlternative = 0;
 
+// It may have passed through several nodes since it was made, and waited long for its join.
+bool IsIntact(const schedule::Answer& answer) { return schedule::FingerprintOf(*answer.bytes) == answer.fingerprint; }
+
 Result<TaskResult> Unpack(ByteView bytes, const TaskId& task, BlobSource& source) {
   Packed packed = TRY(Decode<Packed>(bytes, "task result"));
   if (auto* result = std::get_if<TaskResult>(&packed)) return std::move(*result);
@@ -38,6 +41,7 @@ std::uint64_t UnpackedBytes(const schedule::Ending& ending) {
 }
 
 std::optional<TaskResult> UnpackIfInline(const schedule::Answer& answer) {
+  if (!IsIntact(answer)) return std::nullopt;
   Result<Packed> packed = Decode<Packed>(*answer.bytes, "task result");
   if (!packed || packed->index() != kInlineAlternative) return std::nullopt;
   return std::get<TaskResult>(*std::move(packed));
@@ -45,7 +49,12 @@ std::optional<TaskResult> UnpackIfInline(const schedule::Answer& answer) {
 
 Result<TaskResult> UnpackResult(const schedule::Ending& ending, const TaskId& task, BlobSource& source) {
   if (const Error* error = std::get_if<Error>(&ending)) return std::unexpected(*error);
-  return Unpack(*std::get<schedule::Answer>(ending).bytes, task, source);
+  const auto& answer = std::get<schedule::Answer>(ending);
+  if (!IsIntact(answer)) {
+    return Fail(ErrorKind::kAbort, "the result of task {} was damaged in a node's memory; run the job again",
+                task.ToString());
+  }
+  return Unpack(*answer.bytes, task, source);
 }
 
 }  // namespace tine::engine

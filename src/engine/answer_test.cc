@@ -24,6 +24,16 @@ TEST(Answer, ALargeResultStaysWhereItWasMade) {
   EXPECT_EQ(UnpackResult(answer, kChild, maker)->message, result.message);
 }
 
+TEST(Answer, OneThatHasChangedSinceItWasMadeIsNotJoined) {
+  MemoryBlobs blobs;
+  schedule::Answer answer = PackResult({.message = {1, 2, 3}}, kChild, blobs).value();
+  Bytes bytes = *answer.bytes;
+  *std::ranges::search(bytes, Bytes{1, 2, 3}).begin() = 0;
+  answer.bytes = std::make_shared<const Bytes>(bytes);
+  EXPECT_FALSE(UnpackIfInline(answer));
+  EXPECT_FALSE(UnpackResult(answer, kChild, blobs));
+}
+
 TEST(Answer, ResultsThatDifferHaveDifferentFingerprints) {
   MemoryBlobs maker;
   TaskResult result{.message = Bytes(kMaxBlobBytes, 7)};

@@ -10,7 +10,7 @@ namespace {
 
 // Sends one frame, and returns the next that is not a mere sign of life.
 Result<WireFrame> Exchange(BlockingStream& stream, FrameKind kind, ByteView body) {
-  TRY(stream.Write(WireFrame::HeaderOf(kind, Channel{}, body.size())));
+  TRY(stream.Write(WireFrame::HeaderOf(kind, Channel{}, body)));
   TRY(stream.Write(body));
   FrameReader reader;
   while (true) {

@@ -1,20 +1,35 @@
 #include "net/frame.h"
 
+#include <nmmintrin.h>
+
 #include <algorithm>
 #include <cstring>
 
 namespace tine {
 namespace {
 
-constexpr std::string_view kProtocol = "tine 3";
+constexpr std::string_view kProtocol = "tine 4";
 constexpr std::size_t kGrowthBytes = 128 << 10;
+constexpr std::size_t kChecksumOffset = 6;
+
+// CRC-32C, which the processor does at several GB/s. It finds every error that lies within 32 bits.
+std::uint32_t ExtendCrc(std::uint64_t crc, ByteView bytes) {
+  for (std::uint64_t word = 0; bytes.size() >= sizeof word; bytes = bytes.subspan(sizeof word)) {
+    std::memcpy(&word, bytes.data(), sizeof word);
+    crc = _mm_crc32_u64(crc, word);
+  }
+  for (const std::uint8_t byte : bytes) crc = _mm_crc32_u8(static_cast<std::uint32_t>(crc), byte);
+  return static_cast<std::uint32_t>(crc);
+}
 
 }  // namespace
 
-WireFrame::Header WireFrame::HeaderOf(FrameKind kind, Channel channel, std::size_t body_bytes) {
+WireFrame::Header WireFrame::HeaderOf(FrameKind kind, Channel channel, ByteView body) {
   Header header{std::to_underlying(kind), std::to_underlying(channel)};
-  const auto size = static_cast<std::uint32_t>(body_bytes);
+  const auto size = static_cast<std::uint32_t>(body.size());
   std::memcpy(&header[2], &size, sizeof size);
+  const std::uint32_t checksum = ~ExtendCrc(ExtendCrc(UINT32_MAX, ByteView(header).first(kChecksumOffset)), body);
+  std::memcpy(&header[kChecksumOffset], &checksum, sizeof checksum);
   return header;
 }
 
@@ -40,6 +55,8 @@ Result<std::optional<WireFrame>> FrameReader::Filled(std::size_t size) {
     body_filled_ += size;
   }
   if (body_filled_ < body_bytes_) return std::nullopt;
+  if (frame_.header() != header_)
+    return Fail(ErrorKind::kUnavailable, "a frame from it was damaged; check both hosts' memory");
   header_filled_ = body_filled_ = 0;
   return std::exchange(frame_, {});
 }

@@ -22,15 +22,19 @@ enum class FrameKind : std::uint8_t {
 };
 
 struct WireFrame {
-  static constexpr std::size_t kHeaderBytes = 6;
+  static constexpr std::size_t kHeaderBytes = 10;
   using Header = std::array<std::uint8_t, kHeaderBytes>;
 
   FrameKind kind = FrameKind::kAlive;
   Channel channel{};  // Of a message. In a hello: the one for which the connection is made.
   Bytes body;
+  std::optional<Header> sealed;
 
-  static Header HeaderOf(FrameKind kind, Channel channel, std::size_t body_bytes);
-  Header header() const { return HeaderOf(kind, channel, body.size()); }
+  // It ends in a checksum of the whole frame. TLS would vouch for a byte that went wrong before it was encrypted.
+  static Header HeaderOf(FrameKind kind, Channel channel, ByteView body);
+  // Fixes the header, so that the checksum also covers the time that the frame waits to be sent.
+  void Seal() { sealed = header(); }
+  Header header() const { return sealed ? *sealed : HeaderOf(kind, channel, body); }
 };
 
 WireFrame Hello(Channel channel);

@@ -26,7 +26,7 @@ TEST(FrameReader, FindsTheSameFramesHoweverTheBytesArrive) {
                                        {FrameKind::kReply, Channel{}, {1}}};
   Bytes stream;
   for (const WireFrame& frame : sent) Append(stream, frame.header()), Append(stream, frame.body);
-  for (const std::size_t step : {1, 5, 6, 7, 4096, 1 << 20}) {
+  for (const std::size_t step : {1, 5, 6, 7, 9, 10, 11, 4096, 1 << 20}) {
     const std::vector<WireFrame> received = *ReadAll(stream, step);
     ASSERT_EQ(received.size(), sent.size());
     for (std::size_t i = 0; i < sent.size(); ++i) {
@@ -37,9 +37,22 @@ TEST(FrameReader, FindsTheSameFramesHoweverTheBytesArrive) {
 }
 
 TEST(FrameReader, RejectsAnImpossibleHeader) {
-  EXPECT_FALSE(ReadAll(WireFrame::HeaderOf(FrameKind{99}, Channel{}, 0), 6));
-  EXPECT_FALSE(ReadAll(WireFrame::HeaderOf(FrameKind::kMessage, Channel{99}, 0), 6));
-  EXPECT_FALSE(ReadAll(WireFrame::HeaderOf(FrameKind::kMessage, Channel{}, kMaxMessageBytes + 1), 6));
+  EXPECT_FALSE(ReadAll(WireFrame::HeaderOf(FrameKind{99}, Channel{}, {}), 6));
+  EXPECT_FALSE(ReadAll(WireFrame::HeaderOf(FrameKind::kMessage, Channel{99}, {}), 6));
+  EXPECT_FALSE(ReadAll(WireFrame::HeaderOf(FrameKind::kMessage, Channel{}, Bytes(kMaxMessageBytes + 1)), 6));
+}
+
+TEST(FrameReader, GivesOutNoFrameWithAWrongByte) {
+  const WireFrame sent{FrameKind::kMessage, Channel::kCatalog, Bytes(21, 7)};
+  Bytes stream = ToBytes(sent.header());
+  Append(stream, sent.body);
+  for (std::uint8_t& byte : stream) {
+    for (int error = 1; error < 256; ++error) {
+      byte ^= error;
+      EXPECT_TRUE(ReadAll(stream, 4096).value_or(std::vector<WireFrame>()).empty());
+      byte ^= error;
+    }
+  }
 }
 
 TEST(Hello, OneOfAnotherVersionIsRefused) {

@@ -34,6 +34,7 @@ void Link::Attach(std::unique_ptr<TlsStream> stream) {
 }
 
 Link::Queued Link::Enqueue(WireFrame& frame) {
+  frame.Seal();
   const std::lock_guard lock(mutex_);
   if (ending_) return Queued::kEnding;
   // An empty queue takes anything, so that a peer that has stalled cannot keep us from talking to the others.

@@ -1,9 +1,13 @@
 """Speaking to a node's port without `tine`, as an intruder would. See docs/formats/wire.md and base/codec.h."""
 
+import ctypes
+import functools
 import socket
 import ssl
 import struct
+from pathlib import Path
 
+from harness.build import compile_tool
 from harness.command import TIMEOUT_S
 
 HELLO, ALIVE, MESSAGE, GOODBYE, REQUEST, PROBE, REPLY = range(7)
@@ -14,8 +18,18 @@ def number(value):
     return bytes([value]) if value < 0x80 else bytes([value & 0x7F | 0x80]) + number(value >> 7)
 
 
+@functools.cache
+def _crc_library():
+    return ctypes.CDLL(compile_tool(Path(__file__).with_name("crc32c.cc"), "-shared", "-fPIC"))
+
+
+def crc32c(data):
+    return _crc_library().crc32c(data, ctypes.c_size_t(len(data))) % 2**32
+
+
 def frame(kind, body=b"", channel=0):
-    return struct.pack("<BBI", kind, channel, len(body)) + body
+    header = struct.pack("<BBI", kind, channel, len(body))
+    return header + struct.pack("<I", crc32c(header + body)) + body
 
 
 def request(kind, fields=b""):
@@ -42,10 +56,10 @@ def dial(address, identity=None, tls=True):
 def ask(connection, *frames):
     """Says hello and sends the frames. Returns the body of the first reply, or None if it is hung up on first."""
     try:
-        connection.sendall(frame(HELLO, b"tine 3") + b"".join(frames))
+        connection.sendall(frame(HELLO, b"tine 4") + b"".join(frames))
         with connection.makefile("rb") as stream:
-            while len(header := stream.read(6)) == 6:
-                kind, _, size = struct.unpack("<BBI", header)
+            while len(header := stream.read(10)) == 10:
+                kind, _, size, _ = struct.unpack("<BBII", header)
                 body = stream.read(size)
                 if kind == REPLY:
                     return body
