@@ -100,3 +100,6 @@ Pausing members for 13 s made healthy nodes lose their leases: 14 times in a clu
   its successor carried out all but its first 16 requests. Now a node that wakes from a pause of 2.5 s restarts its etcd.
 
 After both changes, five rounds of pauses on each of 16, 50 and 1,000 nodes cost no healthy node its lease.
+
+**A member whose folder is removed while it runs** went on voting for 30 s in a test, writing to files with no names, until etcd ended by itself. Its node now looks for the log
+at each beat, stops it, and has it rejoin.

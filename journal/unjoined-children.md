@@ -36,6 +36,6 @@ stays taken, so a job that needs nearly all of a node may still be aborted becau
 |---|---|
 | `Arena::Take` | True: a frame that the host refused stayed charged. Tested with `madvise` refused |
 | The cache, reading a spilled blob back | True: with no memory it is contained but not found, which a test shows, and `SiteReader` would fetch it for ever. It now fails the attempt, which is retried. That loop has no test of its own |
-| `WorkerPool::Post` | True: with `clone` refused it threw, which ends a node. It now waits for a thread. Threads that are started elsewhere, a few for each run, can still end it |
+| `WorkerPool::Post` | True: with `clone` refused it threw, which ends a node. It now waits for a thread. So do the other threads that a running node starts (`base/threads.h`) |
 | `Lead::Settle` | True by reading: if the write after the last try failed, the count wrapped, and an aborted run waited for three copies like an answer. Fixed, with no test |
 | The engine's messages that cannot be decoded | Harmless, since the scheduler sends again, but silent. They are now logged |

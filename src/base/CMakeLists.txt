@@ -8,4 +8,4 @@ target_include_directories(blake3 SYSTEM PUBLIC ${BLAKE3_DIR})
 tine_library(base SOURCES allowance.cc check.cc checksum.cc error.cc fd.cc hash.cc process.cc quoted.cc rendezvous.cc
           scratch_folder.cc small_file.cc task_id.cc worker_pool.cc
   LINKS blake3)
-tine_test(base SOURCES allowance_test.cc checksum_test.cc codec_test.cc task_id_test.cc worker_pool_test.cc)
+tine_test(base SOURCES allowance_test.cc checksum_test.cc codec_test.cc task_id_test.cc threads_test.cc worker_pool_test.cc)

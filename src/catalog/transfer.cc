@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "base/threads.h"
 #include "memory/budget.h"
 
 namespace tine {
@@ -105,7 +106,9 @@ class Push {
     Lane& lane = lanes_[puts_ % kLanes];
     Await(lane);
     if (!lane.courier) lane.courier = courier_.Clone();
-    lane.put = std::async(std::launch::async, Deliver, std::ref(*lane.courier), std::move(nodes), std::move(put));
+    lane.put = StartAsync([&courier = *lane.courier, nodes = std::move(nodes), put = std::move(put)]() mutable {
+      return Deliver(courier, std::move(nodes), put);
+    });
   }
 
   void Await(Lane& lane) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/threads.h"
 #include "base/wakeup.h"
 #include "engine/answer.h"
 #include "engine/driver.h"
@@ -205,7 +206,7 @@ void Attempt::Publish(Transcript addition) {
     leadership->Witness(std::move(events), published_);
   };
   if (!is_bulky) return publish();
-  publishing_ = std::async(std::launch::async, std::move(publish));
+  publishing_ = StartAsync(std::move(publish));
 }
 
 void Attempt::FinishPublishing() {

@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "base/small_file.h"
+#include "base/threads.h"
 #include "etcd/seat.h"
 
 namespace tine::etcd {
@@ -106,7 +107,7 @@ Result<std::unique_ptr<Member>> Member::Open(const MemberOptions& options, Trans
 }
 
 void Member::Start() {
-  thread_ = std::jthread([this](const std::stop_token& stop) { Run(stop); });
+  thread_ = StartThread([this](const std::stop_token& stop) { Run(stop); });
 }
 
 void Member::Stop() { thread_ = {}; }
@@ -289,6 +290,7 @@ Result<> Member::Forget(std::string_view why) {
   server_.Kill();
   voting_ = false;
   SetCleared(false);
+  TRY(MakeSyncedFolder(options_.folder));
   TRY(Adopt(NewEmptyCharter(options_)));
   spdlog::warn("giving up this node's log of etcd, because {}", why);
   failures_with_log_ = 0;
@@ -313,6 +315,13 @@ Result<> Member::Rejoin() {
 
 Result<> Member::KeepRunning() {
   if (server_.Reap()) NoteFailure();
+  if (voting_ && !server_.HasLog()) {
+    // It would go on saying that it had saved what it wrote to files which have no names.
+    spdlog::error("etcd's log has been removed under it; check the disk");
+    server_.Kill();
+    voting_ = false;
+    SetCleared(false);
+  }
   if (!report_.cleared) return {};
   if (server_.HasLog()) joining_.reset();
   if (server_.started()) return Attend();

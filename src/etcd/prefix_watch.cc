@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/threads.h"
 #include "etcd/cross_check.h"
 #include "etcd/gateway_json.h"
 #include "etcd/pause.h"
@@ -22,7 +23,7 @@ PrefixWatch::PrefixWatch(Gateway& gateway, CrossCheck& check, std::string prefix
       check_(check),
       prefix_(std::move(prefix)),
       handler_(std::move(handler)),
-      thread_([this](const std::stop_token& stop) { Run(stop); }) {}
+      thread_(StartThread([this](const std::stop_token& stop) { Run(stop); })) {}
 
 void PrefixWatch::Run(const std::stop_token& stop) {
   for (Deadline next_try; PauseUntil(next_try, stop) && !gateway_.cancelled();) {

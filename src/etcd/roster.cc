@@ -1,6 +1,7 @@
 #include "etcd/roster.h"
 
 #include "base/codec.h"
+#include "base/threads.h"
 
 namespace tine::etcd {
 namespace {
@@ -25,7 +26,7 @@ LiveNodes DecodeRoster(std::string_view value) {
 RosterPublisher::RosterPublisher(KeyValueStore& store)
     : store_(store),
       watch_(store.WatchPrefix(kNodesPrefix, std::bind_front(&RosterPublisher::OnChanges, this))),
-      thread_([this](const std::stop_token& stop) { Publish(stop); }) {}
+      thread_(StartThread([this](const std::stop_token& stop) { Publish(stop); })) {}
 
 void RosterPublisher::OnChanges(const Changes& changes) {
   const std::lock_guard lock(mutex_);

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/small_file.h"
+#include "base/threads.h"
 #include "etcd/gateway_json.h"
 #include "etcd/pause.h"
 #include "etcd/prefix_watch.h"
@@ -90,7 +91,7 @@ Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
                                                            .log = output_file(),
                                                            .die_with_thread = true})));
   running_->alone = options_.members.size() == 1;
-  running_->pause_watch = std::jthread([&running = *running_](const std::stop_token& stop) {
+  running_->pause_watch = StartThread([&running = *running_](const std::stop_token& stop) {
     if (!AwaitLongPause(stop)) return;
     running.was_paused = true;
     running.process.Kill();

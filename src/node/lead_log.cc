@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/threads.h"
 #include "catalog/transfer.h"
 #include "run/run_id.h"
 
@@ -130,7 +131,7 @@ void LeadLog::AwaitLocked(LogWriter::Position position, std::function<void(bool)
 }
 
 void LeadLog::KickLocked() {
-  if (!replicator_.joinable()) replicator_ = std::jthread(std::bind_front(&LeadLog::Replicate, this));
+  if (!replicator_.joinable()) replicator_ = StartThread(std::bind_front(&LeadLog::Replicate, this));
   wakeup_.Ring();
 }
 

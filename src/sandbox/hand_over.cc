@@ -11,6 +11,7 @@
 #include <cstddef>
 #include <thread>
 
+#include "base/threads.h"
 #include "sandbox/control.h"
 
 namespace tine {
@@ -45,7 +46,7 @@ std::optional<Fd> InstallFilter() {
 std::optional<HandOver> HandOver::With(const std::function<void()>& spawn) {
   // A process inherits the filters of the thread that starts it, and that thread can never shed them.
   std::optional<Fd> listener;
-  std::jthread([&] {
+  StartThread([&] {
     listener = InstallFilter();
     if (listener) spawn();
   }).join();

@@ -1,5 +1,7 @@
 #include "trail/keeper.h"
 
+#include "base/threads.h"
+
 namespace tine {
 namespace {
 
@@ -26,7 +28,7 @@ TrailKeeper::TrailKeeper(LedRun& run, BlobSink& sink, std::optional<std::uint64_
       end_(std::move(end)),
       reader_(run.OpenReader(stop_.get_token())),
       selection_(*reader_, sink, budget_bytes.value_or(kMostDefaultTrailBytes), MostMemoryBytes(run)),
-      thread_([this] { Work(); }) {}
+      thread_(StartThread([this] { Work(); })) {}
 
 LedRun::Witness TrailKeeper::witness() {
   return [this](std::vector<TaskEvent> events) {
