@@ -47,6 +47,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 
 - [etcd's members, and who is alive](etcd-membership.md)
 - [Old disks, lost quorums, and one answer for each run](forgetting.md)
+- [Proving that a site's etcd has forgotten nothing](proving-site-etcd.md)
 - [Who leads a run, and who notices when it dies](leads.md)
 - [The input log on a cluster](input-log.md)
 - [The vault: packs under an SQLite index](vault.md)
@@ -55,6 +56,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Acknowledgement, repair and collection](acknowledgement.md)
 - [Repair](repair.md)
 - [Believing etcd: two members, and a checksum](believing-etcd.md)
+- [Wrong bytes in messages](wrong-bytes-in-messages.md)
 - [An etcd that the site already runs](site-etcd.md)
 - [The bin, and what it takes to delete](bin.md)
 - [Adding, draining and replacing nodes](changing-a-cluster.md)

@@ -48,8 +48,9 @@ differ, the others are rebuilt in turn. With four of five damaged at once, none 
 
 Renewals of leases, which are most of an idle cluster's calls, and a watch's events are not confirmed. Nothing was measured on a large cluster.
 
-If no second member answers within five seconds, the first is believed alone, with a warning. Refusing would be safer, but etcd really has one
-member while it grows from one or is restored, and a node that reaches only one would keep its lease and do no work.
+At first, if no second member answered within five seconds, the first was believed alone. So one wrong revision and a cut could still tell a lead that its
+result was chosen when it was not. Now it is believed alone only if its own list of members, which is in memory, has one voter, as while etcd grows from one or is
+restored. Otherwise the call fails; and so do the node's renewals, or it would keep its lease and do no work.
 
 **An entry that nobody can read** used to be left out of listings without a word, which hid it from repair. Now it is counted,
 logged and mended: from its twin in the index of unsettled runs, or else by a holder. It is never taken for an absent one. One
@@ -59,6 +60,19 @@ with a good checksum and an unknown format is another release's, and is reported
 damage showed, but often vanished again. The likelier cause is that its database copies a very small table into memory. With 10 kB of padding the
 damage stays.
 
-**What is left.** With only one member, a flipped key followed by a restart shows an old entry or none. That deletes nothing, and
-is handled as an etcd that has gone back in time. A damaged weight counts as 1 until it is set again, and a damaged
-`/tine/era` stops the cluster until somebody deletes it.
+**With only one member**, a flipped key followed by a restart shows an old entry or none.
+
+| Whose key | What happened | Now |
+|---|---|---|
+| An open run's | It was "no such run", and ten minutes later its files and log were dropped | An entry is absent only if its second key is too. Otherwise it is mended from that |
+| `/tine/era` | Every run under way was aborted, as etcd seemed to have gone back. A wrong value stopped the cluster until somebody deleted the key, to the same end | `/tine/last-write` has the same value, and either mends the other |
+| A settled run's, or `/tine/last-write` | It passes for an etcd that has gone back. No result is lost, but runs under way are aborted, and say so | The same. Nothing can tell the two apart |
+
+The test of the era's key at first failed even so. The member had been killed with its last writes only in its log, and made them again at its restart, when their condition on that
+key no longer held. So it really had gone back, and the nodes rightly said so.
+
+The ten minutes now follow only on two absent keys, and no one wrong byte starts them. Pauses can: a node may stall that long between pinning a job's files and writing its entry. But its
+client has by then submitted through another, or has been told nothing. A submission that itself takes over ten minutes, copying an input to a replacement, may be left with that one
+copy until its result is recorded. That was found by reading, and is not mended.
+
+A damaged weight counts as 1 until it is set again.

@@ -81,9 +81,13 @@ has its holders' incarnations cleared, and their lists merged with etcd's, since
 In the simulator, an administrator who recovers after only 5 s found that holders never let go of a run that had been aborted in this way, since they had been offered a later
 version than etcd's. The abort now belongs to the new era. It also showed a run that was removed and freed coming back as aborted: a removal can be forgotten.
 
-**What cannot be noticed.** A site's etcd that is restored under the same cluster id, while every node that saw the lost writes is down. Only asking every node at every failover would
-catch that. Two things narrow it: a holder refuses other results for a run that it has settled, which stops the lead; and it never gives up its own for them.
-[operations.md](../docs/operations.md) says to restore under a new id.
+**A site's etcd that is restored under the same cluster id**, while every node that saw the lost writes is down, shows none of these signs. It takes
+[a proof of its own](proving-site-etcd.md). Besides, a holder refuses other results for a run that it has settled, and never gives up its own for them.
+
+**Which disks can vouch.** The census at first counted a disk as lost only if the node's `era` file was missing. A vault that was started afresh under its node kept that file, and an
+emptied disk got a new one within two seconds; three of either then vouched that an acknowledged run had never been. Now the mark is in the vault's index, and goes with it. A node sets it when it first
+joins, which a key in etcd records, and after a census has counted its loss. Clearing a loss once repair is over would be kinder, but etcd may go back to before the repair. The price: after
+three vaults have been lost in one era, however far apart, the next census answers 4 and not 2 for unknown ids.
 
 ## "Running", after an acknowledgement
 

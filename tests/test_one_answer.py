@@ -3,6 +3,7 @@
 import base64
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -227,6 +228,101 @@ def test_a_sites_etcd_goes_back_under_running_nodes(start_cluster, stamped, tmp_
         assert listed(cluster) == expected | {unfinished: ("aborted", False)}
         assert_kept(cluster, *outcomes, cluster.run(stamped, "--", 0))
         assert cluster.node_logs().count(f"run {unfinished}: leading it") <= 1
+
+
+class RestoredUnseen:
+    """A site's etcd goes back, under its old id, while the three nodes that know better are down.
+
+    To when `first` was running and `second` was unknown. The other three nodes were down then, or paused.
+    """
+
+    def __init__(self, start_cluster, site, program, folder, others_were):
+        self.cluster = cluster = start_cluster(6, "--slots", 1, *site.flags)
+        self.witnesses, others = ["n0", "n1", "n2"], ["n3", "n4", "n5"]
+        pids = [cluster.node(node_id)["pid"] for node_id in others]
+        for node_id, pid in zip(others, pids):
+            os.killpg(pid, signal.SIGSTOP) if others_were == "paused" else cluster.kill(node_id)
+        wait_until(lambda: not any(re.search("nodes/n[345]$", key) for key in site.keys()), "their leases end")
+        run = cluster.submit(program, "--", 2)
+        site.back_up()
+        self.outcomes = [cluster.wait(run), cluster.run(program, "--", 0)]
+        self.runs = [outcome.result["run"] for outcome in self.outcomes]
+        self.commands = [command for run in self.runs for command in every_command_on(run, program, folder)]
+        for node_id in self.witnesses:
+            cluster.kill(node_id)
+        site.restore()
+        for pid in pids * (others_were == "paused"):
+            os.killpg(pid, signal.SIGCONT)
+        restart_together(cluster, *others * (others_were == "down"))
+
+
+@pytest.mark.parametrize("others_were", ["down", "paused"])
+def test_a_sites_etcd_is_not_believed_while_all_who_could_contradict_it_are_down(start_cluster, stamped, tmp_path, others_were):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        past = RestoredUnseen(start_cluster, site, stamped, tmp_path, others_were)
+        cluster = past.cluster
+        removal = ("cluster", "remove", "--force", "--node", "n0,n1,n2")
+        assert_cannot_tell(cluster, [*past.commands, removal], naming="n0, n1, n2")
+        assert "waits for n0, n1, n2" in cluster.node("n4")["waiting"]
+
+        cluster.restart("n1")
+        assert_kept(cluster, *past.outcomes)
+        assert cluster.run(stamped, "--", 0).result["acknowledged"]
+        assert cluster.node_logs().count(f"run {past.runs[0]}: leading it") == 1
+
+
+def test_going_on_with_a_sites_etcd_without_proof_gives_no_run_a_second_answer(start_cluster, stamped, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        past = RestoredUnseen(start_cluster, site, stamped, tmp_path, others_were="down")
+        cluster = past.cluster
+        assert "as if etcd had gone back" in cluster("cluster", "recover").stderr
+        later = cluster.run(stamped, "--", 0)
+        assert_cannot_tell(cluster, past.commands, naming="n0, n1, n2")
+        restart_together(cluster, *past.witnesses)
+        assert_kept(cluster, *past.outcomes, later)
+        assert "nothing to recover" in cluster("cluster", "recover").stderr
+
+
+def test_a_sites_etcd_that_merely_restarts_costs_no_run_and_needs_no_administrator(start_cluster, stamped, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(6, "--slots", 1, *site.flags)
+        run = cluster.submit(stamped, "--", 3)
+        for node_id in ("n0", "n1"):
+            cluster.kill(node_id)
+        site.kill(0)
+        site.start()
+        assert cluster.wait(run).result["acknowledged"]
+        # With three down, a node that restarts has only the word of one that has stayed in touch.
+        cluster.kill("n2")
+        cluster.kill("n3")
+        cluster.restart("n3")
+        wait_until(lambda: cluster.node("n3")["ready"], "n3 is ready")
+        assert cluster.run(stamped, "--", 0).result["acknowledged"]
+        assert "etcd has gone back" not in cluster.node_logs()
+
+
+@pytest.mark.parametrize("loss", ["vault", "disk"])
+def test_nodes_that_have_lost_their_vaults_do_not_vouch_that_a_run_never_was(start_cluster, stamped, tmp_path, loss):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster, nodes = start_cluster(3, "--slots", 1, *site.flags), ["n0", "n1", "n2"]
+        has_joined = lambda: all((data_of(cluster, node_id) / "era").exists() for node_id in nodes) and all_ready(cluster)
+        wait_until(has_joined, "every node has used etcd")
+        site.back_up()
+        run = cluster.run(stamped, "--", 0).result["run"]
+        if loss == "vault":
+            for node_id in nodes:
+                (data_of(cluster, node_id) / "vault").rename(tmp_path / node_id)
+            wait_until(lambda: cluster.node_logs().count("started a fresh vault") == 3, "each has started afresh")
+        else:
+            for node_id in nodes:
+                cluster.destroy(node_id)
+            restart_together(cluster, *nodes)
+        wait_until(has_joined, "every node is back")
+        site.restore()
+        wait_until(lambda: "etcd has gone back" in cluster.node_logs() and cluster("ls").code == 0, "every node has been heard")
+        # Salvage or repair may have saved this one's entry. Of another that they had not, the nodes would know as little.
+        assert "there is no run" not in cluster("wait", run).stderr
+        assert_cannot_tell(cluster, [("wait", "a00000000000")], naming="no node keeps it")
 
 
 def test_a_run_that_its_holders_have_settled_is_never_called_running(start_cluster, stamped):

@@ -2,6 +2,7 @@
 
 import json
 import re
+import shutil
 
 import pytest
 
@@ -79,3 +80,31 @@ def test_an_entry_that_no_member_can_read_is_reported_and_put_back_by_a_holder(s
     assert f"run {run}: its entry in etcd is damaged" in cluster.node_logs()
     after = cluster.wait(run)
     assert after.answer == before.answer and after.result["acknowledged"] == before.result["acknowledged"]
+
+
+@pytest.mark.parametrize("key", ["the run's", "the era's"])
+def test_a_lone_member_that_restarts_with_a_flipped_key_costs_no_accepted_job(start_cluster, compile_program, key):
+    cluster = start_cluster(1, "--slots", 1)
+    run = cluster.submit(compile_program(REPO / "tests/faults/stamped.cc"), "--", 3)
+    member, flipped = Member(cluster, "n0"), key_of(run) if key == "the run's" else b"/tine/era"
+    wait_until(lambda: list(cluster.dir.glob("nodes/n0/data/input-logs/*")), "the job is running")
+    # A write that is only in its log is made again at the restart, and fails if it depends on the key. That is a real loss.
+    member.put(b"a marker", b"")
+    wait_until(lambda: b"a marker" in (cluster.dir / "nodes/n0/data/etcd/data/member/snap/db").read_bytes(), "all is in the database")
+    cluster.kill("n0")
+    assert member.flip(flipped, len(flipped) - 1) > 0
+    cluster.restart("n0")
+    assert cluster.wait(run).code == 0
+
+
+def test_a_member_whose_folder_is_removed_under_it_is_rebuilt(start_cluster, job, tmp_path):
+    cluster = start_cluster(3, "--slots", 1)
+    before = cluster.run(*job)
+    folder = cluster.dir / "nodes/n0/data/etcd"
+    folder.rename(tmp_path / "removed")
+    shutil.rmtree(tmp_path / "removed")
+    after = cluster.run(*job)
+    wait_until(lambda: (folder / "data/member/snap/db").exists() and cluster.node("n0")["ready"], "it is rebuilt", timeout_s=60)
+    assert "etcd has ended" not in cluster.node_logs(), "it went on voting until etcd itself noticed"
+    cluster.kill("n1")
+    assert listed(cluster) == {before.result["run"]: True, after.result["run"]: True}

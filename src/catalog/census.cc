@@ -14,15 +14,6 @@ constexpr const char* kCannotTell =
     "etcd went back to an earlier state, and the cluster cannot tell how this run ended, if it did: no node that is "
     "left has its result; submit it again";
 
-std::string Names(std::span<const NodeId> nodes) {
-  std::vector<std::string> names;
-  for (const NodeId node : nodes) {
-    if (names.size() < kMostNodesNamed) names.push_back(ToString(node));
-  }
-  if (nodes.size() > names.size()) names.push_back(fmt::format("{} more", nodes.size() - names.size()));
-  return fmt::format("{}", fmt::join(names, ", "));
-}
-
 // Either list of holders may be the later one, so both are kept, as places to look. True if that adds any.
 bool AddHolders(RunEntry& entry, const RunEntry& other) {
   bool added = false;
@@ -44,6 +35,15 @@ void DropResults(RunEntry& entry) {
 }
 
 }  // namespace
+
+std::string NameNodes(std::span<const NodeId> nodes) {
+  std::vector<std::string> names;
+  for (const NodeId node : nodes) {
+    if (names.size() < kMostNodesNamed) names.push_back(ToString(node));
+  }
+  if (nodes.size() > names.size()) names.push_back(fmt::format("{} more", nodes.size() - names.size()));
+  return fmt::format("{}", fmt::join(names, ", "));
+}
 
 void Census::Follow(const ClusterConfig& cluster) {
   for (; listed < cluster.nodes.size(); ++listed) {
@@ -84,7 +84,7 @@ Result<Census> CensusTable::ReadComplete() {
   return Fail(ErrorKind::kUnavailable,
               "the cluster cannot tell yet: etcd has gone back to an earlier state, and waits for {} to say which runs "
               "they keep; start them, or if they are lost for good, use `tine cluster remove --force`",
-              census.era == era() ? Names(census.unheard) : "the nodes");
+              census.era == era() ? NameNodes(census.unheard) : "the nodes");
 }
 
 std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& current, etcd::Era now) {

@@ -15,8 +15,9 @@ namespace tine {
 struct Census {
   etcd::Era era{};
   std::vector<NodeId> unheard;
-  std::uint32_t listed = 0;      // Nodes from this id on were not known to anyone who has looked at it.
-  std::uint32_t lost_disks = 0;  // Found empty; or kCopies for each node that was removed before it was heard.
+  std::uint32_t listed = 0;  // Nodes from this id on were not known to anyone who has looked at it.
+  std::uint32_t lost_disks =
+      0;  // Found to have lost runs; or kCopies for each node that was removed before it was heard.
   TINE_FIELDS(era, unheard, listed, lost_disks)
   bool operator==(const Census&) const = default;
 
@@ -26,6 +27,9 @@ struct Census {
   // Whether every copy of an acknowledged run may be gone.
   bool may_have_lost_runs() const { return lost_disks >= kCopies; }
 };
+
+// For a message. A long list is cut short.
+std::string NameNodes(std::span<const NodeId> nodes);
 
 // The census in etcd. Thread-safe; calls block.
 class CensusTable {

@@ -47,6 +47,24 @@ struct ShowConfig {
   TINE_FIELDS(generation)
 };
 
+// What it can say, as of now, to whether a site's etcd has forgotten a run. See node/witness.h.
+struct Vouch {
+  enum class Standing : std::uint8_t {
+    kUnsure,
+    kBlank,     // It misses no run in etcd, but may have lost some itself.
+    kCompared,  // It misses no run in etcd.
+    kProved,
+    kLast = kProved,
+  };
+  struct Reply {
+    Standing standing = Standing::kUnsure;
+    std::uint64_t generation = 0;  // Of its configuration.
+    std::vector<NodeId> unheard;   // For whom it waits itself.
+    TINE_FIELDS(standing, generation, unheard)
+  };
+  TINE_FIELDS()
+};
+
 // ---- To a node's vault. An error of kind kAbort means that its disk refused.
 
 // Which of these files does it lack? It frees nothing of them until they are pinned, or long overdue.
@@ -248,7 +266,7 @@ struct WatchRun {
 using PeerRequest =
     std::variant<Ping, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun, ExtendLog, SealLog,
                  TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun, MendRuns, CountLeads, DoubtLead,
-                 ShowLoad, ObserveRun, RepairSoon, ReadClock, ShowConfig>;
+                 ShowLoad, ObserveRun, RepairSoon, ReadClock, ShowConfig, Vouch>;
 
 // ---- From a client, to any node.
 
@@ -363,7 +381,8 @@ struct WriteConfig {
   TINE_FIELDS(config)
 };
 
-// Only for the administrator, and to a node that runs a member of etcd. See etcd::Member::Recover.
+// Only for the administrator, and to a node that runs a member of etcd: see etcd::Member::Recover. With a site's etcd,
+// to any node: see Witness::Overrule.
 struct RecoverEtcd {
   using Reply = NodeId;
   TINE_FIELDS()

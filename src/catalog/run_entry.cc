@@ -95,6 +95,15 @@ void RunEntry::EndWithoutResults(RunStatus final_status, std::string why) {
   log.reset();
 }
 
+StoredEntry StoredEntry::Checked(RunEntry entry, etcd::Revision revision) {
+  const Hash checksum = HashValues("stored entry", entry, revision);
+  return {std::move(entry), revision, checksum};
+}
+
+bool StoredEntry::IsDamaged() const {
+  return !checksum.empty() && checksum != HashValues("stored entry", entry, revision);
+}
+
 Bytes EncodeEntry(const RunEntry& entry) { return Encode(kFormatVersion, entry); }
 Result<RunEntry> DecodeEntry(ByteView bytes) { return DecodeVersioned<RunEntry>(bytes, "a run's entry"); }
 

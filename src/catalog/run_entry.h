@@ -130,7 +130,12 @@ struct RunEntry {
 struct StoredEntry {
   RunEntry entry;
   etcd::Revision revision = 0;  // 0: it is not in etcd.
-  TINE_FIELDS(entry, revision)
+  // Made as it came from etcd or went there, and carried with it. Empty if somebody has put this one together.
+  Hash checksum;
+  TINE_FIELDS(entry, revision, checksum)
+
+  static StoredEntry Checked(RunEntry entry, etcd::Revision revision);
+  bool IsDamaged() const;
 };
 
 Bytes EncodeEntry(const RunEntry& entry);

@@ -47,6 +47,16 @@ std::set<RunId> SuspectsOf(const etcd::Entry& found) {
   return suspects;
 }
 
+// Whether one of `runs` that was not `found` is listed as unsettled all the same.
+Result<bool> IsAnyHidden(etcd::KeyValueStore& store, std::span<const RunId> runs, std::span<const etcd::Entry> found) {
+  etcd::Transaction reads;
+  for (const RunId run : runs) {
+    if (std::ranges::count(found, Key(kAll, run), &etcd::Entry::key) == 0)
+      reads.then.emplace_back(etcd::Get{Key(kUnsettled, run)});
+  }
+  return !reads.then.empty() && !TRY(store.Commit(reads)).entries.empty();
+}
+
 Result<etcd::Transaction> CompareAndSet(const RunEntry& entry, etcd::Revision basis) {
   const std::string value(AsText(EncodeEntry(entry)));
   // Only a new entry is held to the limit, which leaves room for what is added later.
@@ -65,7 +75,7 @@ Result<etcd::Transaction> CompareAndSet(const RunEntry& entry, etcd::Revision ba
 
 Result<StoredEntry> RunTable::Parse(const etcd::Entry& found, std::optional<RunId> run) {
   Result<RunEntry> entry = DecodeEntry(AsBytes(found.value));
-  if (entry) return StoredEntry{*std::move(entry), found.modified};
+  if (entry) return StoredEntry::Checked(*std::move(entry), found.modified);
 
   std::set<RunId> suspects = SuspectsOf(found);
   if (run) suspects.insert(*run);
@@ -79,7 +89,12 @@ Result<StoredEntry> RunTable::Parse(const etcd::Entry& found, std::optional<RunI
 
 Result<StoredEntry> RunTable::Read(RunId run) {
   const std::optional<etcd::Entry> found = TRY(store_.Read(Key(kAll, run)));
-  return found ? Parse(*found, run) : StoredEntry{{.id = run}};
+  if (found) return Parse(*found, run);
+  // A member that restarts with a wrong byte in a key hides it. A run that is unsettled still has its second one.
+  if (!Sound(TRY(store_.Read(Key(kUnsettled, run))))) return StoredEntry{{.id = run}};
+  if (const std::optional<etcd::Entry> submitted = TRY(store_.Read(Key(kAll, run)))) return Parse(*submitted, run);
+  TRY(Mend(run));
+  return Fail(ErrorKind::kUnavailable, "the run's entry in etcd was damaged; try again");
 }
 
 Result<std::vector<StoredEntry>> RunTable::Read(std::span<const RunId> runs) {
@@ -92,12 +107,13 @@ Result<std::vector<StoredEntry>> RunTable::Read(std::span<const RunId> runs) {
     const etcd::Outcome outcome = TRY(store_.Commit(reads));
     const bool any_damaged =
         std::ranges::any_of(outcome.entries, [](const auto& one) { return one.damaged.has_value(); });
+    const bool any_hidden = TRY(IsAnyHidden(store_, batch, outcome.entries));
     for (const RunId run : batch) {
       const auto listed = std::ranges::find(outcome.entries, Key(kAll, run), &etcd::Entry::key);
       std::optional<etcd::Entry> found = listed == outcome.entries.end() ? std::nullopt : std::optional(*listed);
       // A damaged key does not say which of the reads found it.
       if (any_damaged && (!found || found->damaged)) found = TRY(store_.Read(Key(kAll, run)));
-      Result<StoredEntry> entry = found ? Parse(*found, run) : StoredEntry{{.id = run}};
+      Result<StoredEntry> entry = found ? Parse(*found, run) : any_hidden ? Read(run) : StoredEntry{{.id = run}};
       if (entry) entries.push_back(*std::move(entry));
     }
   }
@@ -126,14 +142,21 @@ Result<std::vector<StoredEntry>> RunTable::ListAll(Scope scope, std::set<RunId>*
 }
 
 Result<StoredEntry> RunTable::Update(StoredEntry known, const Change& change) {
+  // It may have come from another node, or lain in memory for hours, and etcd would compare only its revision.
+  if (known.IsDamaged()) return Fail(ErrorKind::kUnavailable, "this node's copy of the run's entry is damaged");
   while (true) {
     RunEntry next = known.entry;
     ++next.version;
     if (!TRY(change(next))) return known;
     const etcd::Outcome outcome = TRY(store_.Commit(TRY(CompareAndSet(next, known.revision))));
-    if (outcome.succeeded) return StoredEntry{std::move(next), outcome.revision};
-    if (outcome.entries.empty()) return NoSuchRun(ToString(next.id));
-    known = TRY(Parse(outcome.entries.front(), next.id));
+    if (outcome.succeeded) return StoredEntry::Checked(std::move(next), outcome.revision);
+    const std::uint64_t version_before = known.entry.version;
+    known = outcome.entries.empty() ? StoredEntry() : TRY(Parse(outcome.entries.front(), next.id));
+    if (known.entry.version < version_before) {
+      TRY(Mend(next.id));
+      known = TRY(Read(next.id));
+    }
+    if (known.revision == 0) return NoSuchRun(ToString(next.id));
   }
 }
 
@@ -145,7 +168,7 @@ Result<std::set<RunId>> RunTable::Replace(std::vector<StoredEntry> entries) {
   }
   while (!entries.empty()) {
     etcd::Transaction all;
-    for (const auto& [entry, basis] : entries) {
+    for (const auto& [entry, basis, checksum] : entries) {
       etcd::Transaction one = TRY(CompareAndSet(entry, basis));
       std::ranges::move(one.conditions, std::back_inserter(all.conditions));
       std::ranges::move(one.then, std::back_inserter(all.then));
@@ -173,10 +196,13 @@ Result<std::optional<etcd::Revision>> RunTable::Mend(RunId run) {
   const std::optional<etcd::Entry> listing = TRY(store_.Read(Key(kUnsettled, run)));
   // With its checksum right, it is another version's, and not ours to replace.
   if (main && !main->damaged) TRY(DecodeEntry(AsBytes(main->value)));
-  if (!(main && main->damaged) && !(listing && listing->damaged)) return std::nullopt;
-
   std::optional<RunEntry> sound = Sound(main);
-  if (!sound) sound = Sound(listing);
+  std::optional<RunEntry> listed = Sound(listing);
+  // Where a key is wrong, etcd shows the value before its last, or none.
+  const bool is_behind = listed && (!sound || sound->version < listed->version);
+  if (!is_behind && !(main && main->damaged) && !(listing && listing->damaged)) return std::nullopt;
+
+  if (is_behind) sound = std::move(listed);
   if (sound) {
     ++sound->version;
     TRY(Replace({{*std::move(sound), main ? main->modified : 0}}));

@@ -28,6 +28,24 @@ TEST(RunTable, StoredFormatsChangeOnlyWithTheirVersions) {
   EXPECT_THAT(DecodeEntry(older).error().message, testing::HasSubstr("unknown format"));
 }
 
+TEST(RunTable, ACopyThatHasGoneWrongIsNotWrittenBack) {
+  etcd::MemoryStore store;
+  RunTable table(store);
+  StoredEntry known = *table.Update({{.id = kRun}}, MoveTo(RunStage::kOpen));
+  known.entry.cancelled = true;
+  EXPECT_FALSE(table.Update(known, MoveTo(RunStage::kRecorded)));
+  EXPECT_FALSE(table.Read(kRun)->entry.cancelled);
+}
+
+TEST(RunTable, AnAcceptedRunWhoseKeyIsHiddenIsNotTakenForAbsent) {
+  etcd::MemoryStore store;
+  RunTable table(store);
+  ASSERT_TRUE(table.Update({{.id = kRun}}, MoveTo(RunStage::kOpen)));
+  ASSERT_TRUE(store.Commit({.then = {etcd::Delete{"/tine/runs/", true}}}));
+  EXPECT_THAT(*table.Read(std::array{kRun}), IsEmpty());
+  EXPECT_NE(table.Read(kRun)->revision, 0);
+}
+
 TEST(RunTable, AStaleWriterIsShownTheCurrentEntry) {
   etcd::MemoryStore store;
   RunTable table(store);

@@ -99,10 +99,12 @@ Result<> Recover(const Flags& flags) {
     return {};
   }
   std::cerr << fmt::format(
-      "etcd has started over from the log of {}, and takes new jobs. Runs that were under way are not run again: once "
+      "{}, and takes new jobs. Runs that were under way are not run again: once "
       "every node is up or removed, each has its result put back, or is aborted\n"
       "start the nodes that are down, or use `tine cluster remove --force` or `replace` on them\n",
-      ToString(*survivor));
+      TRY(ClientConfig::Load(flags.folder)).cluster.site_etcd
+          ? "the cluster goes on as if etcd had gone back"
+          : "etcd has started over from the log of " + ToString(*survivor));
   return {};
 }
 

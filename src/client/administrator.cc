@@ -43,8 +43,9 @@ Result<NodeId> OrderRecovery(const ClientConfig& client, std::span<const NodeRep
 Result<std::optional<NodeId>> RecoverCluster(const ClusterFolder& folder) {
   const ClientConfig client = TRY(ClientConfig::Load(folder.path()));
   if (client.cluster.etcd.empty()) {
-    return Fail(ErrorKind::kBadInput,
-                "this cluster uses the site's etcd; restore that, and the nodes will do the rest");
+    // The weights can be read only once the site's etcd is proved, for which this gives the nodes time.
+    if (ClusterLink(client).Call(WeighUsers())) return std::nullopt;
+    return TRY(ClusterLink(client).Call(RecoverEtcd()));
   }
   // This also gives members that have only just started the time to prove themselves.
   const Result<ClusterConfig> read = ClusterLink(client).Call(ReadConfig());

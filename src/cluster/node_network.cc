@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/small_file.h"
+#include "base/threads.h"
 #include "cluster/config_table.h"
 #include "etcd/client.h"
 #include "etcd/member.h"
@@ -154,6 +155,8 @@ std::shared_ptr<etcd::Member> NodeNetwork::member() const {
   return member_;
 }
 
+std::uint64_t NodeNetwork::CountEtcdBreaks() { return client_->CountBreaks(); }
+
 Result<NodeId> NodeNetwork::RecoverEtcd() {
   if (const std::shared_ptr<etcd::Member> own = member()) return own->Recover();
   return Fail(ErrorKind::kUnavailable, "{} runs no member of etcd", ToString(transport_->self()));
@@ -168,8 +171,8 @@ etcd::KeyValueStore& NodeNetwork::store() { return *store_; }
 
 void NodeNetwork::Avoid(std::set<NodeId> unfit) {
   if (std::exchange(unfit_, std::move(unfit)) == unfit_) return;
-  avoider_ = std::jthread(std::bind_front(etcd::AvoidUnfitMembers, std::ref(*client_), config_.id, config_.cluster.etcd,
-                                          unfit_, credentials_));
+  avoider_ = StartThread(std::bind_front(etcd::AvoidUnfitMembers, std::ref(*client_), config_.id, config_.cluster.etcd,
+                                         unfit_, credentials_));
 }
 
 void NodeNetwork::Start() {

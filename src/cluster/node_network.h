@@ -40,6 +40,8 @@ class NodeNetwork {
   // Keeps etcd from depending on the members that these nodes run, as far as it can. From a handler of the membership.
   void Avoid(std::set<NodeId> unfit);
 
+  // See etcd::Continuity.
+  std::uint64_t CountEtcdBreaks();
   // See etcd::Member::Recover.
   Result<NodeId> RecoverEtcd();
 

@@ -45,6 +45,8 @@ Result<LeaseId> Client::GrantLease(std::chrono::seconds time_to_live) {
 }
 
 Result<> Client::RenewLease(LeaseId lease) {
+  // A node that can make no transaction must not seem alive, or its runs would wait for it.
+  if (check_->lacks_second_member()) TRY(Read("any"));
   const Json response = TRY(gateway_->Call("lease/keepalive", {{"ID", std::to_underlying(lease)}},
                                            Gateway::Repeat::kAlways, {}, renewal_patience_));
   if (NumberField(Field(response, "result"), "TTL") == 0) return Fail(ErrorKind::kNotFound, "the lease has expired");
@@ -54,6 +56,8 @@ Result<> Client::RenewLease(LeaseId lease) {
 std::unique_ptr<Watch> Client::WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) {
   return std::make_unique<PrefixWatch>(*gateway_, *check_, std::move(prefix), std::move(handler));
 }
+
+std::uint64_t Client::CountBreaks() { return gateway_->CountBreaks(); }
 
 void Client::TryLast(const std::set<NodeId>& nodes) { gateway_->TryLast(nodes); }
 

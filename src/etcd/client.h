@@ -32,6 +32,8 @@ class Client final : public KeyValueStore {
   std::unique_ptr<Watch> WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) override;
 
   void SetMembers(const std::vector<MemberAddress>& members);
+  // See Continuity.
+  std::uint64_t CountBreaks();
   // See Gateway::TryLast.
   void TryLast(const std::set<NodeId>& nodes);
   // Fails every call, now and from now on, with kCancelled.

@@ -11,12 +11,9 @@ namespace {
 
 using enum Gateway::Repeat;
 
-// Members that are merely slow must not switch the check off, so the first search for a second member is a long one.
+// For a second member. The first search rides out one that is merely slow.
 constexpr std::chrono::milliseconds kFirstSearch{5000};
-// Having found none, it looks again, briefly, after each kTimeAlone.
 constexpr std::chrono::milliseconds kLaterSearch{1000};
-constexpr std::chrono::milliseconds kTimeAlone{5000};
-static_assert(kTimeAlone >= 5 * kLaterSearch, "or a lone member's clients would spend their time looking");
 
 bool OnlyReads(std::span<const Operation> operations) {
   return std::ranges::all_of(operations, [](const Operation& one) { return std::holds_alternative<Get>(one); });
@@ -131,13 +128,15 @@ Result<std::vector<Entry>> CrossCheck::ReadAt(NodeId member, std::span<const Get
 Result<std::optional<CrossCheck::Reading>> CrossCheck::AskAnother(const Json& request, std::span<const NodeId> asked,
                                                                   const std::stop_token& stop) {
   const bool uncontested = asked.size() == 1;
-  if (asked.size() >= gateway_.members().size() || (uncontested && !Passed(alone_until_))) {
-    if (uncontested) return std::nullopt;
-    return NoAgreement();
+  if (asked.size() >= gateway_.members().size()) {
+    if (!uncontested) return NoAgreement();
+    lacks_second_member_ = false;
+    return std::nullopt;
   }
+  if (uncontested && was_alone_ && TRY(IsOnlyVoter(asked.front(), stop))) return std::nullopt;
   const Result<Gateway::Answer> answer =
-      gateway_.Ask("kv/txn", request, kAlways, stop, asked, was_alone_ ? kLaterSearch : kFirstSearch);
-  if (answer) was_alone_ = false;
+      gateway_.Ask("kv/txn", request, kAlways, stop, asked, lacks_second_member_ ? kLaterSearch : kFirstSearch);
+  if (answer) lacks_second_member_ = false;
   if (answer) return ToReading(*answer);
   if (answer.error().kind == ErrorKind::kCancelled) return std::unexpected(answer.error());
   if (IsFutureRevision(answer.error())) {
@@ -147,9 +146,24 @@ Result<std::optional<CrossCheck::Reading>> CrossCheck::AskAnother(const Json& re
     return NoAgreement();
   }
   if (!uncontested) return NoAgreement();
-  if (!was_alone_.exchange(true)) spdlog::warn("only one member of etcd answers, so no second confirms what it says");
-  alone_until_ = After(kTimeAlone);
-  return std::nullopt;
+  if (TRY(IsOnlyVoter(asked.front(), stop))) return std::nullopt;
+  const Error error{ErrorKind::kUnavailable,
+                    "only one member of etcd answers this node, and it takes two to be sure; check the network"};
+  if (!lacks_second_member_.exchange(true)) spdlog::warn("{}", error.message);
+  return std::unexpected(error);
+}
+
+// As it is while etcd grows from one member, or is recovered. The list is from its memory, and not its database.
+Result<bool> CrossCheck::IsOnlyVoter(NodeId member, const std::stop_token& stop) {
+  std::vector<NodeId> others = gateway_.members();
+  std::erase(others, member);
+  const Json response = TRY(gateway_.Ask("cluster/member/list", Json::object(), kNever, stop, others)).response;
+  const auto votes = [](const Json& listed) { return Field(listed, "isLearner") != true; };
+  const Json& members = Field(response, "members");
+  const bool is_alone = std::count_if(members.begin(), members.end(), votes) == 1;
+  was_alone_ = is_alone;
+  if (is_alone) lacks_second_member_ = false;
+  return is_alone;
 }
 
 void CrossCheck::Report(std::span<const NodeId> members) {

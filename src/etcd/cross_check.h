@@ -11,8 +11,8 @@
 
 namespace tine::etcd {
 
-// Commits transactions, and returns only outcomes on which two members agree. If no second member answers, it goes by
-// the first alone, since etcd may really have only one. Thread-safe.
+// Commits transactions, and returns only outcomes on which two members agree. It goes by one alone only if it knows
+// of no other, or if that one is the only voter. Thread-safe.
 class CrossCheck {
  public:
   // Told of each member that another contradicts. It may be the sound one.
@@ -29,6 +29,9 @@ class CrossCheck {
   // As KeyValueStore::Commit. In a list that writes, a Get must come before any write of its key.
   Result<Checked> Commit(const Transaction& transaction, const std::stop_token& stop = {});
 
+  // Whether a transaction has failed for that reason, and none has been confirmed since.
+  bool lacks_second_member() const { return lacks_second_member_; }
+
  private:
   struct Reading {
     NodeId member{};
@@ -38,19 +41,20 @@ class CrossCheck {
   static Reading ToReading(const Gateway::Answer& answer);
   Result<Checked> CheckWrites(const Reading& first, std::span<const Operation> operations, const std::stop_token& stop);
   Result<Checked> CheckReads(Reading first, std::span<const Get> gets, const std::stop_token& stop);
-  // Nothing if `asked` is one member, and no other answers.
+  // Nothing if `asked` is one member, and it is to be believed alone.
   Result<std::optional<Reading>> AskAnother(const nlohmann::json& request, std::span<const NodeId> asked,
                                             const std::stop_token& stop);
   Result<bool> Agrees(const Reading& earlier, const Reading& later, std::span<const Get> gets,
                       const std::stop_token& stop);
   Result<std::vector<Entry>> ReadAt(NodeId member, std::span<const Get> gets, Revision revision,
                                     const std::stop_token& stop);
+  Result<bool> IsOnlyVoter(NodeId member, const std::stop_token& stop);
   void Report(std::span<const NodeId> members);
 
   Gateway& gateway_;
   const OnDisagreement on_disagreement_;
   std::atomic<bool> was_alone_ = false;
-  std::atomic<Deadline> alone_until_;
+  std::atomic<bool> lacks_second_member_ = false;
 };
 
 }  // namespace tine::etcd

@@ -71,6 +71,16 @@ TEST_F(CrossCheckTest, AWriteThatOnlyTheDamagedMemberMadeIsNotReportedAndThatMem
   EXPECT_TRUE(Eventually([&] { return ReadFromMember(0) == sound_; }));
 }
 
+TEST_F(CrossCheckTest, AClientThatIsCutOffFromTheOthersDoesNotBelieveItNorKeepItsLease) {
+  Spoil(kModified, 1);
+  std::vector<MemberAddress> addresses = etcd_.addresses();
+  addresses[1].client.port = addresses[2].client.port = 1;
+  Client client(addresses, etcd_.ClientCredentials(), kTestPatience);
+  const LeaseId lease = Must(client.GrantLease(kTestPatience));
+  EXPECT_FALSE(client.Commit({{{"the-key", Must(ReadFromMember(0))->modified}}, {Put{"the-key", "phantom"}}}));
+  EXPECT_FALSE(client.RenewLease(lease));
+}
+
 TEST_F(CrossCheckTest, WhatAWritingTransactionReadsIsCheckedToo) {
   Spoil(kModified, 1);
   Client client = NewClient();

@@ -13,7 +13,7 @@ namespace {
 constexpr const char* kRecordKey = "/tine/era";
 constexpr const char* kLastWriteKey = "/tine/last-write";
 constexpr std::uint8_t kVersion = 1;
-constexpr int kMostTries = 4;  // To open an era, to read its record, to act; and one to spare.
+constexpr int kMostTries = 5;  // To mend a key, to open an era, to read its record, to act; and one to spare.
 
 // The low bits of the era go above etcd's own revision.
 constexpr int kRevisionBits = 40;
@@ -45,8 +45,10 @@ struct Sealed {
   bool Valid() const { return version == kVersion && checksum == HashValues("era", value); }
 };
 
-std::unexpected<Error> Damaged() {
-  return Fail(ErrorKind::kUnavailable, "etcd's key {} is damaged; if that lasts, delete it", kRecordKey);
+template <class T>
+std::optional<T> Unseal(const std::optional<Entry>& found) {
+  const auto sealed = Decode<Sealed<T>>(AsBytes(found ? found->value : ""), "era");
+  return sealed ? std::optional(sealed->value) : std::nullopt;
 }
 
 std::optional<Entry> TakeFront(std::vector<Entry>& entries, std::string_view key) {
@@ -58,7 +60,8 @@ std::optional<Entry> TakeFront(std::vector<Entry>& entries, std::string_view key
 
 }  // namespace
 
-EraStore::EraStore(KeyValueStore& store, std::filesystem::path file) : store_(store), file_(std::move(file)) {
+EraStore::EraStore(KeyValueStore& store, std::filesystem::path file, std::function<void()> on_open)
+    : store_(store), file_(std::move(file)), on_open_(std::move(on_open)) {
   const auto sealed = Decode<Sealed<Memory>>(AsBytes(ReadSmallFile(file_).value_or("")), "era");
   if (sealed) known_.memory = saved_ = sealed->value;
 }
@@ -72,7 +75,7 @@ Result<Outcome> EraStore::Commit(const Transaction& transaction) {
     const bool acts = before.recorded_at != 0;
     Transaction checked = acts ? transaction : Transaction();
     for (Unchanged& condition : checked.conditions) condition.modified = Untagged(condition.modified, era);
-    if (Writes(checked.then)) checked.then.emplace_back(Put{kLastWriteKey, ""});
+    if (Writes(checked.then)) checked.then.emplace_back(Put{kLastWriteKey, Seal(before.record)});
     checked.then.insert(checked.then.begin(), {Get{kRecordKey}, Get{kLastWriteKey}});
     if (!checked.conditions.empty()) {
       checked.conditions.push_back({kRecordKey, before.recorded_at});
@@ -100,14 +103,15 @@ Result<Outcome> EraStore::Commit(const Transaction& transaction) {
 
 Result<bool> EraStore::Check(const Known& known, Outcome& outcome) {
   const std::optional<Entry> found = TakeFront(outcome.entries, kRecordKey);
-  const Revision last_write = TakeFront(outcome.entries, kLastWriteKey).value_or(Entry()).modified;
-  // A wrong byte in one of our keys must not pass for a step back.
-  if ((!found || last_write == 0) && !outcome.entries.empty() && outcome.entries.front().damaged) return Damaged();
-  Record record;
-  if (found) {
-    const auto sealed = Decode<Sealed<Record>>(AsBytes(found->value), "era");
-    if (!sealed) return Damaged();
-    record = sealed->value;
+  const std::optional<Entry> twin = TakeFront(outcome.entries, kLastWriteKey);
+  const Revision last_write = twin ? twin->modified : 0;
+  const Record record = Unseal<Record>(found).value_or(Record());
+  // A wrong byte in one of our keys must not pass for a step back, which would abort every run that is under way.
+  const bool has_wrong_key = (!found || !twin) && !outcome.entries.empty() && outcome.entries.front().damaged;
+  if (has_wrong_key || (found && record.era == Era::kUnknown) ||
+      record.era < Unseal<Record>(twin).value_or(Record()).era) {
+    TRY(Mend());
+    return false;
   }
 
   const Memory& memory = known.memory;
@@ -120,9 +124,26 @@ Result<bool> EraStore::Check(const Known& known, Outcome& outcome) {
   const MutexLock lock(mutex_);
   // Another thread may have heard of something later meanwhile.
   if (std::tie(record.era, last_write) >= std::tie(known_.memory.era, known_.memory.last_write)) {
-    known_ = {{record.era, last_write}, found->modified, record.first};
+    known_ = {{record.era, last_write}, found->modified, record};
   }
   return record.era == memory.era && found->modified == known.recorded_at;
+}
+
+// Writes one of our keys again, from the other.
+Result<> EraStore::Mend() {
+  const std::optional<Entry> main = TRY(store_.Read(kRecordKey)), twin = TRY(store_.Read(kLastWriteKey));
+  const std::optional<Record> record = Unseal<Record>(main), spare = Unseal<Record>(twin);
+  const bool mends_main = spare && (!record || record->era < spare->era);
+  if (!mends_main && !record) {
+    return Fail(ErrorKind::kUnavailable, "etcd's keys {} and {} are both damaged; if that lasts, delete them",
+                kRecordKey, kLastWriteKey);
+  }
+  if (!mends_main && spare) return {};
+  const char* key = mends_main ? kRecordKey : kLastWriteKey;
+  spdlog::error("etcd's key {} is damaged; writing it again", key);
+  const Revision basis = (mends_main ? main : twin).value_or(Entry()).modified;
+  TRY(store_.Commit({{{key, basis}}, {Put{key, Seal(mends_main ? *spare : *record)}}}));
+  return {};
 }
 
 // If another node opens one first, that will do as well.
@@ -130,10 +151,12 @@ Result<> EraStore::Open(const Known& known, const Record& found, Revision found_
   const Era latest = std::max(known.memory.era, found.era);
   const auto now = static_cast<std::uint32_t>(std::chrono::floor<std::chrono::seconds>(WallClock()).count());
   const Record next{Era{std::max(std::to_underlying(latest) + 1, now)}, cluster, latest == Era::kUnknown};
-  const Outcome outcome = TRY(store_.Commit({{{kRecordKey, found_at}}, {Put{kRecordKey, Seal(next)}}}));
+  const Outcome outcome =
+      TRY(store_.Commit({{{kRecordKey, found_at}}, {Put{kRecordKey, Seal(next)}, Put{kLastWriteKey, Seal(next)}}}));
   if (outcome.succeeded && !next.first) {
     spdlog::warn("etcd has gone back to an earlier state; era {} begins, and every node will put back its runs",
                  std::to_underlying(next.era));
+    if (on_open_) on_open_();
   }
   return {};
 }
@@ -144,12 +167,7 @@ EraStore::Known EraStore::known() const {
 }
 
 Era EraStore::era() const { return known().memory.era; }
-bool EraStore::is_first_era() const { return known().first; }
-
-bool EraStore::is_disk_blank() const {
-  const MutexLock lock(mutex_);
-  return saved_.era == Era::kUnknown;
-}
+bool EraStore::is_first_era() const { return known().record.first; }
 
 void EraStore::End(Era era) {
   const MutexLock lock(mutex_);

@@ -18,8 +18,9 @@ enum class Era : std::uint32_t { kUnknown = 0 };
 // Leases and watches pass through unchanged.
 class EraStore final : public KeyValueStore {
  public:
-  // What this node has seen of etcd is remembered in `file`.
-  EraStore(KeyValueStore& store, std::filesystem::path file);
+  // What this node has seen of etcd is remembered in `file`. `on_open` is called when this node has opened an era,
+  // other than the first.
+  EraStore(KeyValueStore& store, std::filesystem::path file, std::function<void()> on_open = {});
 
   Result<Outcome> Commit(const Transaction& transaction) override;
   Result<LeaseId> GrantLease(std::chrono::seconds time_to_live) override { return store_.GrantLease(time_to_live); }
@@ -32,8 +33,6 @@ class EraStore final : public KeyValueStore {
   Era era() const;
   // Whether no node has been found to remember an earlier one.
   bool is_first_era() const;
-  // Whether this node's disk has never been used in any era, or has been emptied.
-  bool is_disk_blank() const;
 
   // For a caller with evidence of its own that etcd has gone back during `era`. The next transaction opens another.
   void End(Era era);
@@ -41,7 +40,7 @@ class EraStore final : public KeyValueStore {
   Result<> Save();
 
  private:
-  // In etcd.
+  // In etcd, and again as the value of the key that each write touches.
   struct Record {
     Era era = Era::kUnknown;
     std::uint64_t cluster = 0;  // etcd's own id, which a restoration changes.
@@ -58,16 +57,18 @@ class EraStore final : public KeyValueStore {
   struct Known {
     Memory memory;
     Revision recorded_at = 0;  // Of the Record. 0 until this process has read it.
-    bool first = false;
+    Record record;
   };
 
   Known known() const;
   // Takes our own entries off the front of `outcome`. False if they show that the era is not the one that was `known`.
   Result<bool> Check(const Known& known, Outcome& outcome);
+  Result<> Mend();
   Result<> Open(const Known& known, const Record& found, Revision found_at, std::uint64_t cluster);
 
   KeyValueStore& store_;
   const std::filesystem::path file_;
+  const std::function<void()> on_open_;
   mutable Mutex mutex_;
   Known known_ GUARDED_BY(mutex_);
   Memory saved_ GUARDED_BY(mutex_);

@@ -55,8 +55,6 @@ TEST_F(EraStoreTest, AnEraLastsWhileEtcdGoesForward) {
   EraStore restarted = Node("a");
   EXPECT_EQ(EraSeenBy(restarted), first_);
   EXPECT_TRUE(restarted.is_first_era());
-  EXPECT_FALSE(restarted.is_disk_blank());
-  EXPECT_TRUE(b_.is_disk_blank());
 }
 
 TEST_F(EraStoreTest, ARestartedNodeNoticesABackupThoughOtherWritesHaveOvertakenIt) {
@@ -82,6 +80,16 @@ TEST_F(EraStoreTest, AnEmptiedEtcdIsNotTakenForANewOne) {
   etcd_.Restore(0);
   EXPECT_GT(EraSeenBy(a_), first_);
   EXPECT_FALSE(a_.is_first_era());
+}
+
+TEST_F(EraStoreTest, ARecordThatIsDamagedOrHiddenIsWrittenAgain) {
+  for (const Operation& harm : {Operation(Put{"/tine/era", "wrong"}), Operation(Delete{"/tine/era"})}) {
+    Must(etcd_.Commit({.then = {harm}}));
+    EraStore fresh = Node("c");
+    EXPECT_EQ(EraSeenBy(fresh), first_);
+    EXPECT_EQ(EraSeenBy(a_), first_);
+    Write(a_);
+  }
 }
 
 TEST_F(EraStoreTest, AForgottenRevisionMatchesNothing) {

@@ -77,11 +77,12 @@ Result<Gateway::Answer> Gateway::Ask(std::string_view method, const Json& reques
       const std::optional<Refusal> refused = response ? ToRefusal(*response) : Refusal{response.error()};
       if (!refused || refused->error.kind != ErrorKind::kUnavailable) {
         const NodeId member = line->member;
-        Keep(*std::move(line), std::chrono::steady_clock::now() - began);
+        Keep(*std::move(line), began);
         if (refused) return std::unexpected(refused->error);
         return Answer{member, *std::move(response)};
       }
       if (stopped.token().stop_requested()) break;
+      if (!response) NoteFailure(began, allowed);
       Abandon(line->member);
       refusal = *refused;
     }
@@ -109,12 +110,17 @@ Result<Gateway::Line> Gateway::Open(const std::stop_token& stop, milliseconds pa
     line.connection = std::move(idle.back());
     idle.pop_back();
     if (line.connection->Reusable()) return line;
+    continuity_.OnClosed(std::chrono::steady_clock::now());
   }
   const Deadline not_before = next_dial_;
   lock.unlock();
   if (!PauseUntil(not_before, stop)) return Fail(ErrorKind::kCancelled, "the node is stopping");
+  const Deadline began = std::chrono::steady_clock::now();
   auto connection = GatewayConnection::Open(member, access_, patience, stop);
-  if (!connection && !stop.stop_requested()) Abandon(line.member);
+  if (!connection && !stop.stop_requested()) {
+    NoteFailure(began, patience);
+    Abandon(line.member);
+  }
   line.connection = TRY(std::move(connection));
   return line;
 }
@@ -146,8 +152,21 @@ milliseconds Gateway::FirstPatience() {
   return std::max({kLeastPatience, kPatiencePerClient * clients_, std::chrono::ceil<milliseconds>(3 * slowest_)});
 }
 
-void Gateway::Keep(Line line, Deadline::duration took) {
+void Gateway::NoteFailure(Deadline began, milliseconds allowed) {
   const std::lock_guard lock(mutex_);
+  if (!Passed(began + allowed)) continuity_.OnClosed(std::chrono::steady_clock::now());
+}
+
+std::uint64_t Gateway::CountBreaks() {
+  const std::lock_guard lock(mutex_);
+  return continuity_.CountBreaks();
+}
+
+void Gateway::Keep(Line line, Deadline began) {
+  const std::lock_guard lock(mutex_);
+  const Deadline now = std::chrono::steady_clock::now();
+  const Deadline::duration took = now - began;
+  continuity_.OnAnswer(line.connection->opened(), began, now);
   failures_ = 0;
   if (took > slowest_ || Passed(slowest_until_)) slowest_ = took, slowest_until_ = After(kMemory);
   const bool is_member = std::ranges::count(members_, line.member, &MemberAddress::node) > 0;

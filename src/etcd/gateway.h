@@ -9,6 +9,7 @@
 #include <stop_token>
 #include <vector>
 
+#include "etcd/continuity.h"
 #include "etcd/gateway_connection.h"
 #include "net/deadline.h"
 
@@ -61,6 +62,9 @@ class Gateway {
   std::vector<NodeId> members();
   bool is_sites() const { return std::holds_alternative<SiteEtcd>(access_); }
 
+  // See Continuity.
+  std::uint64_t CountBreaks();
+
   // Moves the members on these nodes to the back of the line.
   void TryLast(const std::set<NodeId>& nodes);
 
@@ -72,7 +76,9 @@ class Gateway {
   bool cancelled() const { return cancel_.stop_requested(); }
 
  private:
-  void Keep(Line line, Deadline::duration took);
+  void Keep(Line line, Deadline began);
+  // A connection failed, of which the attempt that `began` then was `allowed` so long.
+  void NoteFailure(Deadline began, std::chrono::milliseconds allowed);
   std::chrono::milliseconds FirstPatience();
 
   const Access access_;
@@ -87,6 +93,7 @@ class Gateway {
   std::map<NodeId, std::vector<std::unique_ptr<GatewayConnection>>> idle_;
   Deadline::duration slowest_{};  // Of the calls that were answered lately.
   Deadline slowest_until_;
+  Continuity continuity_;
 };
 
 // Is stopped when either of two tokens is.

@@ -5,6 +5,7 @@
 #include <stop_token>
 
 #include "etcd/member_stream.h"
+#include "net/deadline.h"
 
 namespace tine::etcd {
 
@@ -29,11 +30,14 @@ class GatewayConnection {
   // Whether it can take another call.
   bool Reusable() const;
 
+  Deadline opened() const { return opened_; }
+
  private:
   struct Response;
 
   Result<> ReadMore();
 
+  const Deadline opened_ = std::chrono::steady_clock::now();
   std::unique_ptr<MemberStream> stream_;
   std::unique_ptr<Response> response_;
 };

@@ -47,7 +47,7 @@ std::chrono::milliseconds Bin::LatestClock() {
 
 Result<ListBin::Reply> Bin::List() {
   ListBin::Reply items;
-  for (const auto& [entry, revision] : TRY(table_.ListAll())) {
+  for (const auto& [entry, revision, checksum] : TRY(table_.ListAll())) {
     if (entry.binned) items.push_back({entry.Summary(), *entry.binned, PurgeTime(entry, retention()), BytesOf(entry)});
   }
   return items;
@@ -85,7 +85,7 @@ Result<> Bin::Sweep(std::span<const unsigned> shards, CensusTable& census, const
   std::vector<StoredEntry> runs;
   if (!shards.empty()) runs = TRY(table_.List(shards, RunTable::Scope::kAll));
   Size size;
-  for (const auto& [entry, revision] : runs) {
+  for (const auto& [entry, revision, checksum] : runs) {
     if (entry.binned) ++size.runs, size.bytes += BytesOf(entry);
   }
   Retention agreed;
@@ -121,7 +121,7 @@ Result<> Bin::Sweep(std::span<const unsigned> shards, CensusTable& census, const
     if (entry.binned || entry.spec.excerpt) return MakeTombstone(entry);
     entry.binned = {latest, /*expired=*/true};
   }));
-  for (const auto& [entry, revision] : runs) {
+  for (const auto& [entry, revision, checksum] : runs) {
     if (!moved.contains(entry.id)) continue;
     spdlog::info("run {}: {}", ToString(entry.id), entry.binned ? "purged after its time in the bin" : "expired");
   }
@@ -145,7 +145,7 @@ Result<std::set<RunId>> Bin::Rewrite(std::span<const StoredEntry> runs, const st
     batch_bytes += bytes;
   }
   written.merge(TRY(table_.Replace(std::move(batch))));
-  for (const auto& [entry, revision] : runs) {
+  for (const auto& [entry, revision, checksum] : runs) {
     if (written.contains(entry.id)) peers_.Tell(entry.Keepers(), ReviewRun{entry.id});
   }
   return written;

@@ -48,12 +48,28 @@ Result<Census> CensusTaker::Report(const ClusterConfig& cluster) {
       spdlog::warn("cannot put back the runs kept here: {}", done.error().message);
       return std::unexpected(done.error());
     }
+    // Asked afterwards, in case it was lost meanwhile.
+    const bool has_kept_all = TRY(catalog_.vault.HasKeptAll());
     census = TRY(catalog_.census.Update(cluster, [&](Census& latest) {
-      if (latest.era == era) latest.Hear(self, eras_.is_disk_blank());
+      if (latest.era == era) latest.Hear(self, !has_kept_all);
     }));
+    is_enrolled_ = census.era == era && Enrol(era, /*was_counted=*/true);
+  } else if (!is_enrolled_) {
+    is_enrolled_ = Enrol(era, /*was_counted=*/false).has_value();
   }
   reported_in_ = era;
   return census;
+}
+
+// A vault that lacks its mark has lost nothing if its node is new, which only etcd can tell. Otherwise it gets the mark
+// once a census has counted the loss: etcd may go back to any earlier time, so no repair makes that harmless.
+Result<> CensusTaker::Enrol(etcd::Era era, bool was_counted) {
+  const std::string key = "/tine/enrolled/" + ToString(catalog_.peers.self());
+  const bool is_new = !TRY(eras_.Read(key));
+  if (eras_.era() != era) return Fail(ErrorKind::kUnavailable, "etcd has just gone back");
+  if (is_new || was_counted) TRY(catalog_.vault.MarkKeptAll());
+  if (is_new) TRY(eras_.Commit({{{key, 0}}, {etcd::Put{key, ""}}}));
+  return {};
 }
 
 // Many at a time, since no run can be listed or removed until every node has finished.

@@ -23,12 +23,14 @@ class CensusTaker {
  private:
   void Run(const std::stop_token& stop);
   Result<Census> Report(const ClusterConfig& cluster);
+  Result<> Enrol(etcd::Era era, bool was_counted);
   Result<> PutBackAll(etcd::Era era);
 
   const Catalog& catalog_;
   etcd::EraStore& eras_;
   ConfigRelay& configs_;
   std::atomic<etcd::Era> reported_in_ = etcd::Era::kUnknown;
+  bool is_enrolled_ = false;  // It belongs to `thread_`.
   Wakeup wakeup_;
   std::jthread thread_;
 };

@@ -272,7 +272,7 @@ Result<> Lead::Write(RunStage stage, const std::function<Result<>(RunEntry&)>& c
 
 void Lead::Learn(const StoredEntry& news) {
   std::unique_lock lock(mutex_);
-  if (news.entry.version < known_.entry.version) return;
+  if (news.entry.version < known_.entry.version && !known_.IsDamaged()) return;
   known_ = news;
   const RunEntry& entry = news.entry;
   const bool finished = entry.stage >= RunStage::kSettled;

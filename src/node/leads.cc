@@ -41,6 +41,7 @@ Leads::~Leads() {
 }
 
 void Leads::Learn(const StoredEntry& news) {
+  if (news.IsDamaged()) return;  // Its steward will tell us again.
   const RunEntry& entry = news.entry;
   std::unique_lock lock(mutex_);
   if (const auto found = turns_.find(entry.id); found != turns_.end()) {

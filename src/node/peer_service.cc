@@ -17,7 +17,7 @@ constexpr std::size_t kMaxQueuedRepairs = 2 * RunTable::kShards * RepairQueue::k
 }  // namespace
 
 PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector,
-                         Repairer& repairer, const Gauge& gauge, const ConfigRelay& configs)
+                         Repairer& repairer, const Gauge& gauge, const ConfigRelay& configs, Witness& witness)
     : catalog_(catalog),
       logs_(logs),
       leads_(leads),
@@ -25,6 +25,7 @@ PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& 
       repairer_(repairer),
       gauge_(gauge),
       configs_(configs),
+      witness_(witness),
       reads_(4, kMaxQueued),
       writes_(8, kMaxQueued),
       long_proofs_(64, kMaxQueued),  // Most of them wait for a reading that they share.

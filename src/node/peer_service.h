@@ -6,6 +6,7 @@
 #include "node/leads.h"
 #include "node/log_folder.h"
 #include "node/succession.h"
+#include "node/witness.h"
 
 namespace tine {
 
@@ -14,7 +15,7 @@ namespace tine {
 class PeerService {
  public:
   PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector, Repairer& repairer,
-              const Gauge& gauge, const ConfigRelay& configs);
+              const Gauge& gauge, const ConfigRelay& configs, Witness& witness);
 
   // A Peers::Handler.
   void Handle(PeerRequest request, Rpc::Reply reply);
@@ -25,6 +26,7 @@ class PeerService {
   void Serve(ShowConfig request, const Respond<ShowConfig>& respond) {
     respond(configs_.LaterThan(request.generation));
   }
+  void Serve(Vouch /*request*/, Respond<Vouch> respond) { witness_.Serve(std::move(respond)); }
   void Serve(ShowLoad request, Respond<ShowLoad> respond);
   void Serve(OfferFiles request, Respond<OfferFiles> respond);
   void Serve(OfferBlobs request, Respond<OfferBlobs> respond);
@@ -58,6 +60,7 @@ class PeerService {
   Repairer& repairer_;
   const Gauge& gauge_;
   const ConfigRelay& configs_;
+  Witness& witness_;
   Succession succession_{catalog_, leads_};
 
   // Apart, so that a read or a log's commit never waits behind a large file, nor repair behind new work.

@@ -18,7 +18,7 @@ bool IsOneOf(const PeerRequest& request) {
 // in a partition leaves no trace at this end.
 std::chrono::seconds Patience(const PeerRequest& request) {
   constexpr std::uint64_t kSlowestProofBytesPerSecond = 10 << 20;
-  if (IsOneOf<ShowConfig, ReadClock, RecallRun, WatchRun, TellLead, ReviewRun, CountLeads, DoubtLead, ShowLoad>(
+  if (IsOneOf<ShowConfig, Vouch, ReadClock, RecallRun, WatchRun, TellLead, ReviewRun, CountLeads, DoubtLead, ShowLoad>(
           request))
     return 3s;
   if (IsOneOf<Ping>(request)) return 4s;

@@ -54,9 +54,10 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       vault_(std::move(vault)),
       holdings_(config.id, *vault_),
       logs_(config.data_dir / kLogFolder),
-      eras_(surroundings.store, config.data_dir / kEraFile),
-      table_(eras_),
-      weights_(eras_),
+      eras_(surroundings.store, config.data_dir / kEraFile, [this] { proved_.OnProved(proved_.stretch()); }),
+      proved_(eras_, surroundings.count_etcd_breaks),
+      table_(proved_),
+      weights_(proved_),
       configs_(surroundings.store, config.cluster),
       health_({config.data_dir, config.cluster.lease, surroundings.disk_traffic}, surroundings.transport,
               surroundings.store, surroundings.membership),
@@ -69,12 +70,18 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       disk_watcher_(*vault_, {config.data_dir / kLogFolder, config.data_dir / kSpillFolder}, surroundings.membership),
       scrubber_(*vault_, logs_, config.scrub_bytes_per_second),
       gauge_{catalog_, *engine_, leads_, repairer_, disk_watcher_, scrubber_, mender_, config.memory_bytes},
-      user_service_(catalog_, weights_, configs_, surroundings.recover) {}
+      user_service_(catalog_, weights_, configs_,
+                    proved_.needs_proof() ? std::bind_front(&Roles::Overrule, this) : surroundings.recover) {}
 
 Roles::~Roles() {
   health_.Stop();
   peers_.Cancel();
   holdings_.proofs().Cancel();
+}
+
+Result<NodeId> Roles::Overrule() {
+  TRY(witness_.Overrule());
+  return peers_.self();
 }
 
 void Roles::OnConfig(std::string_view value) {

@@ -22,6 +22,8 @@ class Roles {
     health::DiskProbe::Traffic disk_traffic;
     std::function<void(std::set<NodeId>)> on_unfit;  // May be null. It is told which nodes are slow or have failed.
     UserService::Recover recover;                    // May be empty.
+    // Only for a site's etcd. See etcd::Continuity.
+    std::function<std::uint64_t()> count_etcd_breaks;
   };
 
   static Result<std::unique_ptr<Roles>> Start(const NodeConfig& config, const Surroundings& surroundings);
@@ -32,6 +34,7 @@ class Roles {
   const Gauge& gauge() const { return gauge_; }
   const health::Monitor& health() const { return health_; }
   const Vault& vault() const { return *vault_; }
+  const etcd::ProvedStore& proved_store() const { return proved_; }
   Holdings& holdings() { return holdings_; }
   SharedLogReplica& logs() { return logs_; }
 
@@ -43,6 +46,7 @@ class Roles {
   // False if the verdicts are as they were.
   bool WeighHealth();
   void ApplyView();
+  Result<NodeId> Overrule();
 
   const std::function<void(std::set<NodeId>)> on_unfit_;
   ClusterConfig cluster_;  // These belong to those handlers.
@@ -57,6 +61,7 @@ class Roles {
   Holdings holdings_;
   SharedLogReplica logs_;
   etcd::EraStore eras_;
+  etcd::ProvedStore proved_;
   CensusTable census_{eras_};
   RunTable table_;
   WeightTable weights_;
@@ -72,12 +77,13 @@ class Roles {
   Steward steward_{catalog_};
   Repairer repairer_{catalog_};
   CensusTaker census_taker_{catalog_, eras_, config_relay_};
+  Witness witness_{catalog_, eras_, proved_, config_relay_};
   Collector collector_{catalog_, logs_, leads_, census_taker_};
   DiskWatcher disk_watcher_;
   Scrubber scrubber_;
   CopyMender mender_{catalog_};
   const Gauge gauge_;
-  PeerService peer_service_{catalog_, logs_, leads_, collector_, repairer_, gauge_, config_relay_};
+  PeerService peer_service_{catalog_, logs_, leads_, collector_, repairer_, gauge_, config_relay_, witness_};
   UserService user_service_;
 };
 

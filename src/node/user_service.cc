@@ -276,6 +276,8 @@ Result<Done> UserService::Serve(const std::string& user, const WriteConfig& requ
   if (user != kAdministrator) {
     return Fail(ErrorKind::kBadInput, "only the administrator can change the cluster; use the cluster's own folder");
   }
+  // This fails while etcd is not proved. To remove the nodes that are waited for would then pass for a proof.
+  TRY(weights_.Of(user));
   return AsDone(configs_.Write(request.config));
 }
 
@@ -300,7 +302,7 @@ Result<CountDuties::Reply> UserService::Serve(const std::string& /*user*/, Count
   std::ranges::sort(request.nodes);
   const auto is_named = [&](NodeId node) { return std::ranges::binary_search(request.nodes, node); };
   CountDuties::Reply duties;
-  for (const auto& [entry, revision] : TRY(ListDespiteDamage(catalog_))) {
+  for (const auto& [entry, revision, checksum] : TRY(ListDespiteDamage(catalog_))) {
     duties.runs_led += entry.stage < RunStage::kSettled && is_named(entry.lead.node);
     const bool logs_there = entry.log && std::ranges::any_of(entry.log->replicas, is_named, &Member::node);
     duties.runs_held += logs_there || std::ranges::any_of(entry.Holders(), is_named);

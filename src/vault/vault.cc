@@ -109,6 +109,17 @@ Result<std::string> Vault::Recover(const std::stop_token& stop) {
   return report;
 }
 
+Result<bool> Vault::HasKeptAll() {
+  TRY(Check());
+  const auto rows = TRY(
+      files()->index->Read([](Database& database) { return database.Rows<std::uint64_t>("PRAGMA application_id"); }));
+  return std::get<0>(rows.at(0)) == 1;
+}
+
+Result<> Vault::MarkKeptAll() {
+  return files()->index->Write(kSynced, [](Database& database) { return database.Run("PRAGMA application_id = 1"); });
+}
+
 std::uint64_t Vault::FreeBytes() const {
   std::error_code unknown;
   return std::filesystem::space(folder_, unknown).available;

@@ -42,6 +42,11 @@ class Vault : public BlobSource, public BlobSink {
   // Starts afresh after a failure, with all that can be salvaged, if the disk works. Returns a line about that.
   Result<std::string> Recover(const std::stop_token& stop);
 
+  // Whether it still has every manifest that it had at the last MarkKeptAll, but those that it was told to remove. The
+  // mark is in the index, so a vault that is new, was emptied or has been salvaged lacks it.
+  Result<bool> HasKeptAll();
+  Result<> MarkKeptAll();
+
   // What its disk has left. If that cannot be found out, the largest number.
   std::uint64_t FreeBytes() const;
 

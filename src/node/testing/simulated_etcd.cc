@@ -59,6 +59,7 @@ void SimulatedEtcd::Restore(NodeId host) {
 }
 
 void SimulatedEtcd::Start(NodeId host) {
+  ++starts_;
   if (!HasLog(host)) return;
   Server& server = servers_[host] = {host, world_.life(host), std::any_cast<Log>(hooks_.disk(host).model_state())};
   if (server.log.last != nullptr && server.log.last->seats.size() == 1) Campaign(server);

@@ -36,6 +36,8 @@ class SimulatedEtcd {
   void Restore(NodeId host);
   void Start(NodeId host);
   void Kill(NodeId host) { servers_.erase(host); }
+  // Of any server.
+  std::uint64_t starts() const { return starts_; }
   bool IsRunning(NodeId host) const;
 
   // Requests to the member on `host`, as they arrive there. kUnavailable unless it votes and is part of a quorum.
@@ -105,6 +107,7 @@ class SimulatedEtcd {
   std::uint64_t serial_ = 0;                    // For terms, histories and ids.
   std::map<std::string, std::uint64_t> changes_;
   bool has_flipped_ = false;
+  std::uint64_t starts_ = 0;
 };
 
 }  // namespace tine::simulation

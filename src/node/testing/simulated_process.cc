@@ -35,7 +35,9 @@ Result<> SimulatedProcess::Open(schedule::testing::SimulatedNode& scheduler) {
     if (const std::shared_ptr<etcd::Member> member = member_) return member->Recover();
     return Fail(ErrorKind::kUnavailable, "it runs no member of etcd");
   };
-  roles_ = TRY(Roles::Start(config_, {wire_, store_, membership_, start_engine, {}, {}, recover}));
+  std::function<std::uint64_t()> count_breaks;
+  if (site_etcd_) count_breaks = [this] { return etcd_.starts(); };
+  roles_ = TRY(Roles::Start(config_, {wire_, store_, membership_, start_engine, {}, {}, recover, count_breaks}));
   return {};
 }
 

@@ -1,0 +1,147 @@
+#include "node/witness.h"
+
+#include <spdlog/spdlog.h>
+
+#include "node/dispatch.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+using enum Vouch::Standing;
+
+constexpr auto kIdleInterval = 1s;
+constexpr std::chrono::milliseconds kFirstPause = 50ms;
+constexpr std::chrono::milliseconds kLongestPause = 2s;
+constexpr std::size_t kNodesAskedAtOnce = 8;
+// After etcd has restarted, every node needs a proof. Only the first few ask all the others, and the rest ask them.
+constexpr std::size_t kCanvassers = 3;
+constexpr std::size_t kAnswerThreads = 4;
+constexpr std::size_t kMaxQueued = 1024;
+
+}  // namespace
+
+Witness::Witness(const Catalog& catalog, etcd::EraStore& eras, etcd::ProvedStore& store, const ConfigRelay& configs)
+    : catalog_(catalog), eras_(eras), store_(store), configs_(configs), answers_(kAnswerThreads, kMaxQueued) {
+  if (store_.needs_proof()) thread_ = std::jthread(std::bind_front(&Witness::Run, this));
+}
+
+void Witness::Run(const std::stop_token& stop) {
+  while (store_.refusals().Sleep(kIdleInterval, stop)) {
+    std::string reported;
+    for (auto pause = kFirstPause; !store_.Check(); pause = std::min(2 * pause, kLongestPause)) {
+      const Result<> proved = SeekProof(stop);
+      if (proved) continue;
+      store_.OnNotProved(proved.error().message);
+      if (pause == kLongestPause && std::exchange(reported, proved.error().message) != proved.error().message) {
+        spdlog::warn("cannot tell whether etcd has forgotten any run: {}", reported);
+      }
+      if (!Sleep(pause, stop)) return;
+    }
+    const MutexLock lock(mutex_);
+    was_ever_proved_ = true;
+  }
+}
+
+Result<> Witness::SeekProof(const std::stop_token& stop) {
+  const Stretch stretch = TRY(Touch());
+  const std::optional<std::vector<NodeId>> unheard = Canvass(stop);
+  bool has_compared = false;
+  {
+    const MutexLock lock(mutex_);
+    unheard_ = unheard.value_or(std::vector<NodeId>());
+    has_compared = compared_in_ == stretch;
+  }
+  if (!unheard) {
+    store_.OnProved(stretch);
+    return {};
+  }
+  if (has_compared) {
+    return Fail(ErrorKind::kUnavailable,
+                "no node has been in touch with it all along, so it waits for {} to say which runs they keep; start "
+                "them, or go on without proof by `tine cluster recover`",
+                NameNodes(*unheard));
+  }
+  TRY(CompareVaultWithEtcd());
+  const MutexLock lock(mutex_);
+  compared_in_ = stretch;
+  return {};
+}
+
+std::optional<std::vector<NodeId>> Witness::Canvass(const std::stop_token& stop) {
+  const ClusterConfig cluster = configs_.config();
+  const std::vector<NodeId> nodes = catalog_.peers.view()->LiveFirst(cluster.AllNodes());
+  std::set<NodeId> unheard(nodes.begin(), nodes.end());
+  std::size_t blank_disks = 0;
+  std::vector<Vouch::Reply> seniors;
+  for (std::span<const NodeId> rest = nodes; !rest.empty();) {
+    const std::span<const NodeId> some = rest.first(std::min(rest.size(), kNodesAskedAtOnce));
+    rest = rest.subspan(some.size());
+    const auto replies = Errand(catalog_.peers, stop).AskAll(some, Vouch());
+    for (std::size_t i = 0; i < some.size(); ++i) {
+      if (!replies[i]) continue;
+      if (replies[i]->standing == kProved) return std::nullopt;
+      // It knows of nodes that we do not. We soon will, since it puts its configuration back into etcd.
+      if (replies[i]->generation > cluster.generation) return std::vector{some[i]};
+      if (replies[i]->standing != kUnsure) unheard.erase(some[i]);
+      blank_disks += replies[i]->standing == kBlank;
+      if (some[i] < catalog_.peers.self()) seniors.push_back(*replies[i]);
+    }
+    if (unheard.empty() || unheard.size() + blank_disks < std::min(kCopies, nodes.size())) return std::nullopt;
+    if (seniors.size() >= kCanvassers && !rest.empty()) return seniors.front().unheard;
+  }
+  return std::vector(unheard.begin(), unheard.end());
+}
+
+// What the node remembers of etcd would not do: it is saved only now and then, and a holder need not have read etcd.
+Result<> Witness::CompareVaultWithEtcd() {
+  const etcd::Era era = eras_.era();
+  const auto is_missed = [&](const RunEntry& held, const StoredEntry& current) {
+    return held.stage == RunStage::kSettled && held.era() == era &&
+           (Judge(catalog_.peers.self(), held, current) == Verdict::kRestore || Contradicts(current.entry, held));
+  };
+  for (const StoredEntry& read : TRY(unproved_table_.Read(TRY(catalog_.holdings.List())))) {
+    const Result<Holdings::Held> held = catalog_.holdings.Find(read.entry.id);
+    if (!held && held.error().kind == ErrorKind::kUnavailable) return std::unexpected(held.error());
+    // It is read again, since it may have been settled only just now.
+    if (!held || !is_missed(held->entry, read) || !is_missed(held->entry, TRY(unproved_table_.Read(read.entry.id))))
+      continue;
+    spdlog::warn("run {}: it is settled here, but etcd has forgotten that", ToString(read.entry.id));
+    eras_.End(era);
+    break;
+  }
+  TRY(Touch());
+  return {};
+}
+
+Result<Witness::Stretch> Witness::Touch() {
+  TRY(eras_.Commit({}));
+  return store_.stretch();
+}
+
+void Witness::Serve(Respond<Vouch> respond) {
+  RespondFrom(answers_, std::move(respond), [this] { return Testify(); });
+}
+
+Result<Vouch::Reply> Witness::Testify() {
+  const Stretch stretch = TRY(Touch());
+  Vouch::Reply reply{.standing = kProved, .generation = configs_.config().generation};
+  if (store_.Check()) return reply;
+  const bool has_kept_all = TRY(catalog_.vault.HasKeptAll());
+  const MutexLock lock(mutex_);
+  reply.standing = compared_in_ != stretch ? kUnsure : has_kept_all || was_ever_proved_ ? kCompared : kBlank;
+  reply.unheard = unheard_;
+  return reply;
+}
+
+Result<> Witness::Overrule() {
+  TRY(Touch());
+  if (store_.Check()) return {};
+  spdlog::warn("going on without proof that etcd has forgotten nothing, as the administrator says");
+  eras_.End(eras_.era());
+  TRY(Touch());
+  return {};
+}
+
+}  // namespace tine
