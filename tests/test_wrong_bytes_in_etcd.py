@@ -85,13 +85,14 @@ def test_an_entry_that_no_member_can_read_is_reported_and_put_back_by_a_holder(s
 @pytest.mark.parametrize("key", ["the run's", "the era's"])
 def test_a_lone_member_that_restarts_with_a_flipped_key_costs_no_accepted_job(start_cluster, compile_program, key):
     cluster = start_cluster(1, "--slots", 1)
-    run = cluster.submit(compile_program(REPO / "tests/faults/stamped.cc"), "--", 3)
+    run = cluster.submit(compile_program(REPO / "tests/faults/stamped.cc"), "--", 5)
     member, flipped = Member(cluster, "n0"), key_of(run) if key == "the run's" else b"/tine/era"
-    wait_until(lambda: list(cluster.dir.glob("nodes/n0/data/input-logs/*")), "the job is running")
+    cluster.lead_of(run)
     # A write that is only in its log is made again at the restart, and fails if it depends on the key. That is a real loss.
     member.put(b"a marker", b"")
     wait_until(lambda: b"a marker" in (cluster.dir / "nodes/n0/data/etcd/data/member/snap/db").read_bytes(), "all is in the database")
     cluster.kill("n0")
+    assert f"run {run}: ok" not in cluster.node_logs()
     assert member.flip(flipped, len(flipped) - 1) > 0
     cluster.restart("n0")
     assert cluster.wait(run).code == 0
