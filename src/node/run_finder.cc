@@ -1,5 +1,7 @@
 #include "node/run_finder.h"
 
+#include <spdlog/spdlog.h>
+
 #include "catalog/upkeep.h"
 #include "run/run_id.h"
 
@@ -132,6 +134,7 @@ Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog) {
   for (const RunId run : left_out) {
     Recollection found = Ask(catalog, run, {}, EveryNode(catalog), kNodesToRecallFrom);
     if (found.settled) {
+      spdlog::warn("run {}: its entry in etcd is damaged; listing it by a holder's copy", ToString(run));
       entries.push_back({*std::move(found.settled)});
     } else if (std::ranges::count_if(found.unaware, [&](NodeId node) { return !view->inactive.contains(node); }) <
                static_cast<std::ptrdiff_t>(expected)) {
