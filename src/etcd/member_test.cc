@@ -58,6 +58,7 @@ TEST_F(MemberTest, AnEmptyMemberMakesNoQuorumWithOneThatLags) {
   etcd_.Start(0);
   etcd_.Start(2);
   EXPECT_FALSE(client_.Read("k"));
+  EXPECT_FALSE(etcd_.member(2).wait().needs_recover);
   etcd_.StartAll();
   EXPECT_TRUE(Mirror(client_, "k").Becomes({{"k", "on 0 and 1 alone"}}));
 }
@@ -154,6 +155,15 @@ TEST(ServerProcess, DoesNotQuoteTheComplaintOfAnEarlierEtcd) {
   Must(server.Start({Bootstrap::Of(options.members).peer_urls, "token"}));
   server.Kill();
   EXPECT_TRUE(server.LastComplaint().starts_with("see ")) << server.LastComplaint();
+}
+
+TEST_F(MemberTest, RefusesToStartOverWhileMostLogsAreThere) {
+  Wipe(1);
+  etcd_.StartAll();
+  for (const std::uint32_t member : {0, 1, 2}) {
+    EXPECT_FALSE(etcd_.member(member).wait().needs_recover);
+    EXPECT_FALSE(etcd_.member(member).Recover());
+  }
 }
 
 TEST_F(MemberTest, StartsOverFromTheSurvivorOnlyWhenToldTo) {

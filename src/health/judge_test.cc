@@ -106,7 +106,15 @@ auto Cut(std::function<bool(std::uint32_t from, std::uint32_t to)> is_cut) {
 TEST(Judge, WaitsForANodeThatAnswersProbes) {
   Cluster cluster(5);
   cluster.Send(0, 3);
-  cluster.Run(60s);
+  std::size_t probes = 0;
+  cluster.round_trip = [&](std::uint32_t from, std::uint32_t to) {
+    probes += from == 0 && to == 3;
+    return kStep;
+  };
+  for (int second = 0; second < 60; ++second) {
+    cluster.Run(1s);
+    ASSERT_GT(std::exchange(probes, 0), 0) << second;
+  }
   EXPECT_THAT(cluster.given_up, IsEmpty());
   EXPECT_EQ(cluster.reports_written, 0);
 }
@@ -128,7 +136,7 @@ TEST(Judge, GivesUpSoonerInHasteButOnOneNodeOnly) {
   cluster.Send(0, 3);
   const Judge::Request hasty = cluster.Send(0, 3, Judge::Temper::kHasty);
   cluster.Send(0, 4, Judge::Temper::kHasty);
-  cluster.Run(600ms);
+  cluster.Run(500ms + kStep);
   EXPECT_THAT(cluster.given_up, ElementsAre(Judge::GivenUp{hasty}));
 }
 

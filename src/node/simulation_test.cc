@@ -293,6 +293,31 @@ TEST(WholeNodes, NoRunExpiresByTwoWrongClocks) {
   });
 }
 
+TEST(WholeNodes, NoRunIsPurgedByTwoWrongClocks) {
+  ForEachSeed(10, [](std::uint64_t seed) {
+    Check(seed, 5, [&](SimulatedCluster& cluster) {
+      ModelClient client(cluster, schedule::testing::RandomProgram(seed));
+      cluster.threads().Start(cluster.client_host(), [&] {
+        ClusterConfig config = cluster.config();
+        config.retention.bin = 200s;
+        ++config.generation;
+        Administer(cluster, WriteConfig{config});
+        client.Submit();
+        client.Wait();
+        client.Stop(/*remove=*/true);
+        const std::size_t first = cluster.Below(4);
+        for (const std::size_t id : {first, first + 1}) cluster.threads().skew(NodeId(id)) = 24h;
+      });
+      const auto purged = [&] {
+        return cluster.entries().contains(client.run()) &&
+               cluster.entries().at(client.run()).stage == RunStage::kRemoved;
+      };
+      if (cluster.RunUntil(purged, 200s)) cluster.Breach("it was purged early");
+      if (!cluster.RunUntil(purged, 200s)) cluster.Breach("it was never purged");
+    });
+  });
+}
+
 // As a repair leaves it, if the node that it was to replace turns out to be staying.
 TEST(WholeNodes, ACopyThatWasProposedAndNeverNeededIsFreed) {
   ForEachSeed(5, [](std::uint64_t seed) {

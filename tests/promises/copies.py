@@ -56,7 +56,8 @@ class Counter:
         known = [self._named_files[run.id]] if run.id in self._named_files else []
         if not known or short_among(known[0]):
             # A lead that was replaced may have left a record of the same answer, which is rightly collected.
-            known += self._read_records(run, vaults, pins)
+            # The same record, read again, would leave out a file that every node has lost.
+            known += [files for files in self._read_records(run, vaults, pins) if not (known and files <= known[0])]
         if not known:
             return short_among(run.files) | {"its record": []}
         self._named_files[run.id] = min(known, key=lambda files: len(short_among(files)))

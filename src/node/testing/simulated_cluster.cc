@@ -158,7 +158,7 @@ void SimulatedCluster::ReadClock(NodeId node, const RunTicket& ticket, const sch
   WithEngine(node, [=, this](ModelEngine& engine) {
     const Result<Duration> time = engine.ReadClock(ticket, reading);
     // A run that etcd has forgotten, and that nobody was told the answer of, may start again with another log.
-    if (time && !has_forgotten_ &&
+    if (time && !forgotten_.contains(ticket.run) &&
         used_readings_.try_emplace({ticket.run, reading.task, reading.position}, *time).first->second != *time) {
       Breach(fmt::format("run {}: a logged value changed after a task had used it", ToString(ticket.run)));
     }
@@ -172,8 +172,8 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
   const RunEntry& entry = *written;
   RunEntry& known = entries_.try_emplace(entry.id, entry).first->second;
   const std::string_view fault = FaultOf(writer, std::exchange(known, entry), entry, etcd_.has_flipped());
-  // What etcd has lost is put back by whoever has it. From then on, only what clients are told can be judged.
-  if (!fault.empty() && !has_forgotten_) Breach(fmt::format("run {}: {}", ToString(entry.id), fault));
+  // What etcd has lost is put back by whoever has it. Of such a run, only what clients are told can be judged.
+  if (!fault.empty() && !forgotten_.contains(entry.id)) Breach(fmt::format("run {}: {}", ToString(entry.id), fault));
   const auto is_short = [&](const Part& part) {
     return part.holders.size() < std::min(kCopies, config_.AllNodes().size());
   };
@@ -187,7 +187,12 @@ void SimulatedCluster::OnForgotten(const std::vector<etcd::Entry>& left) {
   for (const etcd::Entry& stored : left) {
     if (const std::optional<RunEntry> entry = EntryIn(stored.key, stored.value)) entries[entry->id] = *entry;
   }
-  has_forgotten_ |= Encode(entries) != Encode(entries_);
+  for (const auto& [run, entry] : entries_) {
+    if (!entries.contains(run) || Encode(entries.at(run)) != Encode(entry)) forgotten_.insert(run);
+  }
+  for (const auto& [run, entry] : entries) {
+    if (!entries_.contains(run)) forgotten_.insert(run);
+  }
   entries_ = std::move(entries);
 }
 

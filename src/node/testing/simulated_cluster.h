@@ -41,7 +41,7 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   // As they now are in etcd.
   const std::map<RunId, RunEntry>& entries() const { return entries_; }
   // Whether etcd has ever lost a write to one of those.
-  bool has_forgotten() const { return has_forgotten_; }
+  bool has_forgotten() const { return !forgotten_.empty(); }
 
   // The first broken promise ends the simulation.
   void Breach(std::string what);
@@ -66,7 +66,7 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   const std::filesystem::path folder_;
   unsigned scratch_folders_ = 0;
   bool has_site_etcd_ = true;
-  bool has_forgotten_ = false;
+  std::set<RunId> forgotten_;  // Those of which etcd has lost a write.
   Threads threads_{*this};
   SimulatedEtcd etcd_;
   ClusterConfig config_;
