@@ -1,10 +1,13 @@
 """What a program can make a node do is bounded, and what a child does that is never joined does not count."""
 
+import os
+import re
+import subprocess
 from pathlib import Path
 
 import pytest
 
-from harness.processes import peak_memory_bytes
+from harness.build import TINE
 
 UNJOINED_HOG = Path(__file__).parent / "hostile/unjoined_hog.cc"
 
@@ -39,19 +42,24 @@ def test_nor_can_it_from_another_node_or_by_filling_a_disk(resource, small_disks
     assert outcome.code == 0 and outcome.stdout == "7" and outcome.result["acknowledged"], outcome
 
 
-def run_on_a_small_node(start_cluster, program):
-    cluster = start_cluster(1, "--slots", 1, "--memory", "128M")
-    outcome = cluster.run(program)
-    assert peak_memory_bytes(cluster.node("n0")["pid"]) < 256 << 20  # This counts shared code too.
-    return outcome
+def run_on_a_small_node(tine, program):
+    """Gives the exit code and the messages. The peak is read once the node has ended, as an attempt outlasts its run."""
+    command = [TINE, "run", "--slots", "1", "--memory", "128M", program]
+    environment = os.environ | {"TINE_HOME": str(tine.home)}
+    with subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as run:
+        messages = run.stderr.read()
+        _, status, usage = os.wait4(run.pid, 0)
+    assert usage.ru_maxrss << 10 < 256 << 20, messages  # This counts shared code too.
+    return os.waitstatus_to_exitcode(status), messages
 
 
-def test_a_name_that_is_huge_when_spelt_out_is_cut_short(start_cluster, compile_program):
-    outcome = run_on_a_small_node(start_cluster, compile_program(LONG_NAME, "-g0"))
-    assert outcome.code == 1 and "in crash(P27<P26<" in outcome.result["failure"]["reason"], outcome
+def test_a_name_that_is_huge_when_spelt_out_is_cut_short(tine, compile_program):
+    code, messages = run_on_a_small_node(tine, compile_program(LONG_NAME, "-g0"))
+    assert code == 1 and re.search(r"^failed: task 0: .* in crash\(P27<P26<", messages, re.MULTILINE), messages
 
 
 @pytest.mark.parametrize("element, stride", [("double", 1 << 27), ("long", 1 << 13)])
-def test_a_reducer_wider_than_the_node_keeps_to_its_budget(element, stride, start_cluster, compile_program):
-    outcome = run_on_a_small_node(start_cluster, compile_program(WIDE_REDUCER, f"-DELEMENT={element}", f"-DSTRIDE={stride}"))
-    assert outcome.code == 0 or (outcome.code == 4 and "raise --memory" in outcome.stderr), outcome
+def test_a_reducer_wider_than_the_node_keeps_to_its_budget(element, stride, tine, compile_program):
+    program = compile_program(WIDE_REDUCER, f"-DELEMENT={element}", f"-DSTRIDE={stride}")
+    code, messages = run_on_a_small_node(tine, program)
+    assert code == 0 or (code == 4 and "raise --memory" in messages), messages

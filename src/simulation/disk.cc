@@ -111,6 +111,7 @@ void Disk::FlipBit(const fs::path& file, std::size_t bit) {
 }
 
 void Disk::Erase(const fs::path& path) {
+  ++erasures_;
   if (path.empty()) model_state_.reset();
   if (replacement_) {
     std::erase_if(*replacement_, [&](const auto& file) { return file.first.native().starts_with(path.native()); });

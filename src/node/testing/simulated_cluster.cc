@@ -11,7 +11,6 @@ using namespace std::chrono_literals;
 
 constexpr auto kClientPatience = 2s;
 constexpr auto kRestartPause = 5s;
-constexpr int kMostFailedStarts = 3;
 
 ClusterConfig PlanFor(std::uint32_t nodes) {
   std::vector<HostPort> addresses;
@@ -113,6 +112,7 @@ void SimulatedCluster::OnRestart(NodeId node) {
 void SimulatedCluster::Boot(NodeId id) {
   threads_.Start(id, [=, this, folder = disk(id).Mount()] {
     while (std::to_underlying(id) >= config_.nodes.size()) threads_.Sleep(1s);
+    const unsigned erasures = disk(id).erasures();
     const NodeConfig config{.id = id,
                             .data_dir = folder,
                             .slots = slots(),
@@ -122,13 +122,12 @@ void SimulatedCluster::Boot(NodeId id) {
         [this](NodeId node) { return process(node) != nullptr ? &process(node)->wire() : nullptr; });
     if (const Result<> opened = started->Open(node(id)); !opened) {
       const DiskTrouble* trouble = disk_trouble(id);
-      // Its service manager starts it again. That must help, unless the disk is still failing.
-      if ((trouble != nullptr && trouble->fails) || ++failed_starts_[id] < kMostFailedStarts) {
+      // Only a disk that is failing, or that lost files during this very start, is an excuse.
+      if ((trouble != nullptr && trouble->fails) || disk(id).erasures() != erasures) {
         return At({}, [=, this] { Crash(id, kRestartPause); });
       }
       return Breach(fmt::format("{} cannot start: {}", ToString(id), opened.error().message));
     }
-    failed_starts_.erase(id);
     processes_[std::to_underlying(id)] = started;
     started->Start();
   });

@@ -72,7 +72,6 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   ClusterConfig config_;
   std::deque<Disk> disks_;
   std::vector<SimulatedProcess*> processes_;  // Null until it has started. One that crashes is left as it was.
-  std::map<NodeId, int> failed_starts_;
   std::map<RunId, RunEntry> entries_;
   std::map<std::tuple<RunId, TaskId, std::uint32_t>, Duration> used_readings_;
   std::optional<std::string> breach_;
