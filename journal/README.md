@@ -74,6 +74,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Testing the contract from outside](contract-tests.md)
 - [The promise checker](promise-checker.md)
 - [The seeded simulator](simulator.md)
+- [Tests that changed, and the test for each finding](changed-tests.md)
 - [Installing, services and batch jobs](installing.md)
 
 **Measuring**

@@ -1,0 +1,89 @@
+# Tests that changed, and the test for each finding
+
+When a fault test fails, the system is fixed. A test may change only if it was wrong or the contract overtook it, and then it must
+be as strict. So somebody who wrote none of the changes since 1d053b8 read each one, and ran the outside findings again.
+All figures were taken at a load of 60 to 110 on 32 cores.
+
+## Changes
+
+| Change | Verdict |
+|---|---|
+| The model's `written()` | Overtaken: a `shared_ptr` count stays a net change at any depth. The old rule is now one of the wrong models that must be caught |
+| The model's `_nudged_at_a_step` | As strict, since it still names exactly one `other`. But it was fitted to the system after seed 322, where rule 4 can be read both ways. The contract now says which |
+| `xalloc` left a contract program | Overtaken, and a departure from "iostreams never conflict": two siblings would get one index. A program demands the conflict |
+| `hcreate` left another | Overtaken, but nothing demanded the conflict, and the contract was silent. **Both added** |
+| `Ticks.SpareALoopThatMustEnd` | Overtaken by rule 12. It is now bounded on both sides |
+| The unjoined `joins` hog | The system's threshold was lowered (`Attempt::IsRunShort`). The test's 64 MiB and 3 s are the same in every draft that we found |
+| `flip_in_vault` reseals the index | As strict: its assertions are the same, and the single flip has a test of its own |
+| `silence_test.cc` became `judge_test.cc` | It had lost "a probe every second", and 500 ms had become 600. **Both restored** |
+| `repair_queue_test.cc` | The same orders and sizes, through the new interface |
+| `ResumesFromItsDiskAfterAllHaveStopped` starts all three | Overtaken: two of three cannot prove that they have forgotten nothing. A new test demands that they wait |
+| `StartsOverFromTheSurvivor...`, and repair on three nodes, use `recover` | Overtaken: going on without proof is the administrator's command |
+| Two cases of `charter_test.cc` | Likewise, but "never while most logs may be there" had gone. **Restored**, in `member_test.cc` |
+| Tests that purge the bin, or shorten its time | Overtaken. They still wait for the space |
+| `NoRunExpiresByTwoWrongClocks` ends at the bin | The step that destroys data had lost its test. **Added** `NoRunIsPurgedByTwoWrongClocks`, which fails if the witnesses' clocks are ignored |
+| `ModelClient` | Stricter: it judges every reply, and counts copies on what was synced. It chooses nodes as the real client does |
+| Simulator: aborts after `recover`; settled to recorded in a new era; purged runs | Sound. A changed result is still a breach, and a small job afterwards may not be aborted |
+| Simulator: once etcd had forgotten anything, no write or logged value of any run was judged | Too wide. **Now only the runs that it forgot.** 450 seeds of the three faults that make it forget gave no false alarm |
+| Simulator: any node might fail to start twice | Too wide. **Now only if files vanished during that start** |
+| Simulator: no tidiness of a broken node | Sound for that node. But beside a lasting fault, sound nodes may also keep a replaced lead's log. That can hide a leak, not a loss |
+| Simulator: after a change of seats and any damage, the administrator recovers a stuck etcd | Wide: it could hide a needless wait. Clients' answers are still judged. Left |
+| Checker: a record that a replaced lead left behind | Right, but on reading the same record again it forgot a file that no node pinned any more. **Mended**, by reading alone |
+| Checker: `restore` may say "cannot tell" for 90 s after `recover` | Rule 19 allows the reply, but the limit was set after waits of 42 to 59 s. Putting runs back has since been batched. **It should be measured and lowered** |
+| Formats, addresses, a sixth channel, the planted patches | They follow the code |
+
+## Findings
+
+We ran each finding's own program or script against c92bc4b. **All 19 programs do what their headers expect, and all nine scripts exit with 0**,
+that for the vault with all five kinds of damage. Only `flipped_bit_in_etcd` needed a change, to find an entry of the new format. It kept three copies
+for 90 s, and the member was rebuilt. The wide reducer keeps to its budget (123 MB) by aborting the job.
+
+We also ran these tests against 1d053b8. Each failed there, with the exceptions below. Names without a file are under `tests/programs`.
+
+| Finding | Test |
+|---|---|
+| `blame_misses_writes...` | `test_peek.py`: `blame_finds_a_write_that_was_dropped_far_below` |
+| `class_with_stream_base...` | `bookkeeping/class_derived_from_a_stream` |
+| `closure_with_mutable_member...` | `fork/closure_with_a_mutable_member` |
+| `crt_globals_never_merged` | `test_library_state.py`: `a_file_named_like_a_librarys_is_the_programs` |
+| `demangler_breaks_memory_budget` | `test_limits.py`: `a_name_that_is_huge_when_spelt_out...` |
+| `failed_rename_deletes_target` | `files/refused_rename_changes_nothing` |
+| `float_reducer_breaks_memory_budget` | `test_limits.py`: `a_reducer_wider_than_the_node...` (1) |
+| `freopen_stdout_conflicts` | `text/follows_the_parents_redirection` |
+| `hang_escapes_max_ticks`, `negative_memset...` | `ticks/long_runs_optimised`, `ticks/hangs_in_the_library`. We stopped them after 30 to 250 s |
+| `peek_and_blame_lie` | `test_peek.py`: `peek_and_blame_find_members...`, `peek_never_shows_what_the_optimiser_keeps...` |
+| `pool_allocator_hands_out_twice` | `bookkeeping/pool_allocators_hand_out_once` |
+| `reducer_place_freed_by_one_child` | `reducers/freeing_the_place_is_a_failure` |
+| `replaced_operator_delete_is_skipped` | `heap/replaced_new_and_delete_see_every_object` |
+| `shared_ptr_through_grandchild...` | `net_change/stays_net_change_through_joins` |
+| `smashed_pointer_depends_on_memory` | `leaks/smashed_pointers` |
+| `unjoined_child_aborts_the_job` | `test_limits.py`: `a_child_that_is_never_joined...` (2) |
+| `unlinked_file_loses_data` | `files/unlinked_file_lives_while_it_is_open` |
+| `xalloc_and_facet_ids_repeat` | `bookkeeping/numbers_are_given_out_once` |
+| `flipped_bit_in_etcd` | `test_wrong_bytes_in_etcd.py`: `a_flipped_bit_in_a_running_member...`. The old code fails sooner, by hiding the run |
+| `old_disk` | `test_one_answer.py`: `an_old_disk_makes_the_cluster_wait...` |
+| `vault_breaks_under_a_node` | `test_broken_vaults.py`: `a_vault_that_breaks_under_its_node...` |
+| `rotten_input_counts` | `test_broken_vaults.py`: `no_run_is_acknowledged_on_a_rotten_copy...` |
+| `slow_disk_blocks_repair` | `test_health.py`: `repair_does_not_wait_for_a_node...` |
+| `drain_forgets_logs` | `test_jobs_in_flight.py`: `a_job_outlasts_stopping_the_drained_replicas...` |
+| `hung_disk` | `test_health.py`: `jobs_go_on_when_the_disk_of_a_holder...` |
+| `deaf_node` | `test_health.py`: `jobs_go_on_when_a_node_cannot_be_dialled` |
+| `partial_cut_leaves_no_lead` | `test_health.py`: `every_run_finds_a_lead_across_a_partial_cut` (3) |
+| Three members lost for good | `test_one_answer.py`: `a_cluster_is_repaired_after_three_members...` |
+
+1. **It passed at 1d053b8.** It read the node's peak as soon as the client heard of the abort, while the attempt went on allocating: 155 and 221 MiB in two more runs.
+   It now reads the peak once the node has ended, and fails there with 1.06 GB.
+2. Its cases `forks`, `joins` and `tree` pass at 1d053b8. The other four fail.
+3. **It failed there only for want of a verdict on the nodes**; its 60 jobs ended (cut both ways). The stall is a race, which [the checker](promise-checker.md) met in one cut of six.
+   No test provokes it for sure.
+
+The suspicions' tests use new interfaces, so we did not run them against 1d053b8.
+
+| Suspicion | Test |
+|---|---|
+| A blocking `getaddrinfo` | `TlsTransport.ANameThatCannotBeLookedUp...` |
+| The cache swallows a failed allocation | `CacheTest.KeepsASpilledBlob...`. The reader's loop has none |
+| A failed `madvise` leaks | `Arena.IsNotChargedForAFrame...` |
+| The tries wrap | Fixed, with **none** |
+| A thread that cannot start | `WorkerPool.RunsAJobThoughTheHostHasNoThreadForIt` |
+| What cannot be decoded is dropped | `DamagedRunTable.*`. The engine only logs it, and has none |
