@@ -39,7 +39,7 @@ def assert_one_line_error(outcome, *words):
     assert all(word in outcome.stderr for word in words), outcome
 
 
-@pytest.mark.parametrize("count, members", [(1, 1), (4, 3), (6, 5)])
+@pytest.mark.parametrize("count, members", [(1, 1), (4, 4), (6, 5)])
 def test_each_node_is_a_process_group_with_a_folder_and_down_ends_them_all(start_cluster, count, members):
     cluster = start_cluster(count, "--slots", 1)
     nodes = cluster.nodes()

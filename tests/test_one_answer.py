@@ -1,7 +1,6 @@
 """Rule 19: whatever etcd forgets, a run has one answer, and a cluster that cannot tell says so."""
 
 import base64
-import json
 import os
 import re
 import shutil
@@ -12,6 +11,7 @@ import pytest
 
 from harness.build import REPO
 from harness.etcd import Member, SiteEtcd, key_of
+from harness.forgetting import all_ready, assert_cannot_tell, assert_kept, back_up, data_of, listed, restart_together
 from harness.processes import wait_until
 
 
@@ -20,59 +20,10 @@ def stamped(compile_program):
     return compile_program(REPO / "tests/faults/stamped.cc")
 
 
-def data_of(cluster, node_id):
-    return cluster.dir / "nodes" / node_id / "data"
-
-
-def back_up(cluster, node_ids, part=""):
-    """Copies the nodes' disks, or one folder of each, as they are at one moment. Returns what puts them back."""
-    pids = [node["pid"] for node in cluster.nodes() if node["id"] in node_ids]
-    copies = {data_of(cluster, node_id) / part: cluster.new_folder() / "copy" for node_id in node_ids}
-    for pid in pids:
-        os.killpg(pid, signal.SIGSTOP)
-    for folder, copy in copies.items():
-        subprocess.run(["cp", "-a", folder, copy], check=True)
-    for pid in pids:
-        os.killpg(pid, signal.SIGCONT)
-
-    def restore():
-        for folder, copy in copies.items():
-            shutil.rmtree(folder)
-            copy.rename(folder)
-
-    return restore
-
-
-def restart_together(cluster, *node_ids):
-    for running in [cluster.start("cluster", "restart", "--node", node_id) for node_id in node_ids]:
-        assert running.wait().code == 0
-
-
-def all_ready(cluster):
-    return all(node["ready"] for node in cluster.nodes())
-
-
-def assert_cannot_tell(cluster, commands, naming):
-    for running in [cluster.start(*command) for command in commands]:
-        outcome = running.wait()
-        assert outcome.code == 4 and not outcome.stdout, outcome
-        assert "cannot tell" in outcome.stderr and naming in outcome.stderr, outcome
-
-
 def every_command_on(run, program, folder):
     verbs = ("wait", "logs", "steps", "replay", "cancel", "rm")
     rerun = ("submit", "--input-log", run, program, "--", 0)
     return [*((verb, run) for verb in verbs), ("export", run, folder / "unwritten"), rerun, ("ls",)]
-
-
-def assert_kept(cluster, *outcomes):
-    for before in outcomes:
-        after = cluster.wait(before.result["run"])
-        assert after.answer == before.answer and after.result["acknowledged"], after
-
-
-def listed(cluster):
-    return {run["run"]: (run["status"], run["acknowledged"]) for run in json.loads(cluster.check("ls", "--json"))}
 
 
 class Forgetful:

@@ -57,7 +57,6 @@ void Census::Hear(NodeId node, bool disk_is_blank) { lost_disks += std::erase(un
 
 Result<CensusTable::Stored> CensusTable::Read() {
   const std::optional<etcd::Entry> found = TRY(store_.Read(kKey));
-  if (const etcd::Era now = era(); store_.is_first_era()) return Stored{{.era = now}};
   if (!found) return Stored();
   const auto decoded = Decode<std::pair<std::uint8_t, Census>>(AsBytes(found->value), "census");
   // One that cannot be read is taken again.
@@ -72,6 +71,11 @@ Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::func
     if (is_new) census = {.era = era(), .lost_disks = before.may_have_lost_runs() ? before.lost_disks : 0};
     if (is_new || !census.unheard.empty()) census.Follow(cluster);
     change(census);
+    // A node that remembered an earlier era would have ended this one. Two blank disks may have been emptied, but three
+    // are taken for a new cluster.
+    if (store_.is_first_era() && census.era == era() && census.may_have_lost_runs()) {
+      census = {.era = census.era, .listed = census.listed};
+    }
     if (census == before) return census;
     const etcd::Put put{kKey, std::string(AsText(Encode(kVersion, census)))};
     if (TRY(store_.Commit({{{kKey, revision}}, {put}})).succeeded) return census;
@@ -81,6 +85,10 @@ Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::func
 Result<Census> CensusTable::ReadComplete() {
   Census census = TRY(Read()).census;
   if (census.era == era() && census.unheard.empty()) return census;
+  if (store_.is_first_era()) {
+    return Fail(ErrorKind::kUnavailable,
+                "the cluster cannot tell yet whether it is new, or its etcd has been emptied; start more of its nodes");
+  }
   return Fail(ErrorKind::kUnavailable,
               "the cluster cannot tell yet: etcd has gone back to an earlier state, and waits for {} to say which runs "
               "they keep; start them, or if they are lost for good, use `tine cluster remove --force`",

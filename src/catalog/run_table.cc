@@ -57,13 +57,8 @@ Result<bool> IsAnyHidden(etcd::KeyValueStore& store, std::span<const RunId> runs
   return !reads.then.empty() && !TRY(store.Commit(reads)).entries.empty();
 }
 
-Result<etcd::Transaction> CompareAndSet(const RunEntry& entry, etcd::Revision basis) {
+etcd::Transaction CompareAndSet(const RunEntry& entry, etcd::Revision basis) {
   const std::string value(AsText(EncodeEntry(entry)));
-  // Only a new entry is held to the limit, which leaves room for what is added later.
-  if (basis == 0 && entry.stage == RunStage::kOpen && value.size() > RunTable::kMaxEntryBytes) {
-    return Fail(ErrorKind::kBadInput, "the job's arguments and list of inputs pass {} KiB; pack them into one input",
-                RunTable::kMaxEntryBytes >> 10);
-  }
   const std::string key = Key(kAll, entry.id);
   etcd::Operation listing = etcd::Delete{Key(kUnsettled, entry.id)};
   if (entry.stage < RunStage::kSettled) listing = etcd::Put{Key(kUnsettled, entry.id), value};
@@ -148,7 +143,7 @@ Result<StoredEntry> RunTable::Update(StoredEntry known, const Change& change) {
     RunEntry next = known.entry;
     ++next.version;
     if (!TRY(change(next))) return known;
-    const etcd::Outcome outcome = TRY(store_.Commit(TRY(CompareAndSet(next, known.revision))));
+    const etcd::Outcome outcome = TRY(store_.Commit(CompareAndSet(next, known.revision)));
     if (outcome.succeeded) return StoredEntry::Checked(std::move(next), outcome.revision);
     const std::uint64_t version_before = known.entry.version;
     known = outcome.entries.empty() ? StoredEntry() : TRY(Parse(outcome.entries.front(), next.id));
@@ -169,7 +164,7 @@ Result<std::set<RunId>> RunTable::Replace(std::vector<StoredEntry> entries) {
   while (!entries.empty()) {
     etcd::Transaction all;
     for (const auto& [entry, basis, checksum] : entries) {
-      etcd::Transaction one = TRY(CompareAndSet(entry, basis));
+      etcd::Transaction one = CompareAndSet(entry, basis);
       std::ranges::move(one.conditions, std::back_inserter(all.conditions));
       std::ranges::move(one.then, std::back_inserter(all.then));
       std::ranges::move(one.otherwise, std::back_inserter(all.otherwise));

@@ -38,6 +38,16 @@ Result<NodeId> OrderRecovery(const ClientConfig& client, std::span<const NodeRep
   return Fail(ErrorKind::kUnavailable, "the members of etcd do not agree on which has the best log");
 }
 
+// The `chosen` member gives up a log that proves to be broken, and the others then name another.
+NodeId Reconsider(const ClientConfig& client, std::vector<NodeReport> members, NodeId chosen) {
+  std::erase_if(members,
+                [&](const NodeReport& one) { return one.id == chosen || one.state != NodeReport::State::kUp; });
+  if (members.empty()) return chosen;
+  const NodeId best = AskToRecover(client, members.front().id).value_or(chosen);
+  if (best == chosen || best == members.front().id) return best;
+  return AskToRecover(client, best) == best ? best : chosen;
+}
+
 }  // namespace
 
 Result<std::optional<NodeId>> RecoverCluster(const ClusterFolder& folder) {
@@ -63,7 +73,7 @@ Result<std::optional<NodeId>> RecoverCluster(const ClusterFolder& folder) {
                  : std::ranges::any_of(reports, is_ready)) {
       return survivor ? std::optional(*survivor) : std::nullopt;
     }
-    if (!survivor) survivor = OrderRecovery(client, reports);
+    survivor = survivor ? Reconsider(client, reports, *survivor) : OrderRecovery(client, reports);
     if (!survivor && survivor.error().kind != ErrorKind::kUnavailable) break;
   }
   return Fail(ErrorKind::kUnavailable, "etcd has not started over from the log of {}; see that node's own log",

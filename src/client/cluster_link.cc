@@ -132,7 +132,9 @@ Result<ClientConnection> ClusterLink::Dial(Deadline deadline) {
 bool ClusterLink::PassesOver(ClientConnection& connection, Deadline deadline) {
   if (nodes_.size() == 1 || passed_over_.contains(node())) return false;
   const Result<NodeStatus> status = connection.Probe(deadline);
-  return (!status || status->health != "ok") && passed_over_.insert(node()).second;
+  // One that has missed a change of the cluster, or lost it with its disk, may take itself for all of it.
+  const bool is_fit = status && status->health == "ok" && status->generation >= config_.cluster.generation;
+  return !is_fit && passed_over_.insert(node()).second;
 }
 
 Error ClusterLink::Explained(Error error) const {

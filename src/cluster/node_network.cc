@@ -122,6 +122,7 @@ Result<> NodeNetwork::Apply(const ClusterConfig& cluster) {
   membership_->SetPublishing(cluster.PublishesRoster(config_.id));
   if (member_ && position == config_.cluster.EtcdPosition(config_.id)) {
     if (cluster.etcd != config_.cluster.etcd) member_->Reseat(cluster.etcd);
+    member_->SetLeaving(cluster.NodesIn(NodeState::kDraining));
     return {};
   }
   if (member_) {
@@ -145,6 +146,7 @@ Result<> NodeNetwork::TakeSeat(const ClusterConfig& cluster) {
   }
   auto member =
       TRY(etcd::Member::Open({cluster.etcd, *position, config_.listen.host, folder, credentials_}, *transport_));
+  member->SetLeaving(cluster.NodesIn(NodeState::kDraining));
   const std::lock_guard lock(mutex_);
   member_ = std::move(member);
   return {};

@@ -14,7 +14,9 @@ constexpr std::size_t kFewestToAcknowledge = 3;
 std::size_t SeatsFor(const ClusterConfig& cluster) {
   if (cluster.site_etcd) return 0;
   const std::size_t active = cluster.NodesIn(NodeState::kActive).size();
-  return active >= 5 ? 5 : active >= 3 ? 3 : 1;
+  // Not three of four: two old disks would be a majority, and could forget a run whose third copy is on the fourth
+  // node.
+  return active >= 3 ? std::min<std::size_t>(active, 5) : 1;
 }
 
 Result<HostPort> TakeFreePort(HostPort address, std::set<HostPort>& taken) {
@@ -110,7 +112,10 @@ Result<> ChangeOneSeat(ClusterConfig& cluster, const std::set<NodeId>& ready, st
     seats.pop_back();
     return {};
   }
-  if (seats.size() < SeatsFor(cluster) && voting == seats.size()) {
+  // Three of four are as much a quorum as two of three, so a dead node need not be removed before its successor is
+  // added.
+  const bool can_grow = voting == seats.size() || (seats.size() == 3 && voting == 2 && fresh);
+  if (seats.size() < SeatsFor(cluster) && can_grow) {
     seats.push_back(TRY(fresh));
     return {};
   }

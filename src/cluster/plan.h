@@ -8,7 +8,7 @@
 
 namespace tine {
 
-// etcd has five members from five active nodes up, three for three or four, and otherwise one. They go on different
+// etcd has a member on each active node, up to five; but only one if there are fewer than three. They go on different
 // hosts where there are enough, at the first ports above their nodes' that the cluster leaves free. With a
 // `site_etcd` it has none.
 Result<ClusterConfig> PlanCluster(std::vector<HostPort> nodes, std::optional<etcd::SiteEtcd> site_etcd = {});
@@ -24,8 +24,8 @@ Result<> DrainNodes(ClusterConfig& cluster, std::span<const NodeId> nodes);
 // Whether etcd has as many members as it should, all on active nodes.
 bool IsWellSeated(const ClusterConfig& cluster);
 // One step towards that: a seat is moved, or the last is added or dropped. Most members are always among the `ready`
-// nodes and untouched, so that etcd keeps its quorum. kUnavailable if there is no such step. After a recovery, etcd
-// does not count the `vacant` seats of those that have not come back.
+// nodes and untouched, so that etcd keeps its quorum. kUnavailable if there is no such step. etcd does not count
+// the `vacant` seats: see Member::vacant_seats.
 Result<> ChangeOneSeat(ClusterConfig& cluster, const std::set<NodeId>& ready, std::size_t vacant = 0);
 
 }  // namespace tine

@@ -44,12 +44,13 @@ TEST(Plan, AThousandNodesRenewTheirLeasesNoMoreOftenInAllThanHalfAsMany) {
 
 TEST(Plan, SizesEtcdToTheCluster) {
   EXPECT_EQ(Plan({"a", "b"}).etcd.size(), 1);
-  EXPECT_EQ(Plan({"a", "b", "c", "d"}).etcd.size(), 3);
+  EXPECT_EQ(Plan({"a", "b", "c", "d"}).etcd.size(), 4);
   EXPECT_EQ(Plan({"a", "b", "c", "d", "e", "f"}).etcd.size(), 5);
 }
 
 TEST(Plan, SpreadsEtcdOverHostsAtPortsThatAreFree) {
-  EXPECT_THAT(EtcdPeers(Plan({"a:1", "a:2", "b:1", "c:1"})), ElementsAre("a:4", "b:3", "c:3"));
+  EXPECT_THAT(EtcdPeers(Plan({"a:1", "a:2", "b:1", "c:1", "d:1", "e:1"})),
+              ElementsAre("a:4", "b:3", "c:3", "d:3", "e:3"));
   EXPECT_THAT(EtcdPeers(Plan({"a:1", "a:2", "a:3"})), ElementsAre("a:5", "a:7", "a:9"));
   EXPECT_FALSE(PlanCluster({{"a", 1}, {"a", 1}}));
   EXPECT_FALSE(PlanCluster({{"a", 65535}}));
@@ -60,14 +61,26 @@ TEST(Plan, EtcdGrowsAndShrinksByOneSeatAtATime) {
   for (const char* host : {"b", "c", "d", "e"}) ASSERT_TRUE(AddNode(cluster, {host, 7420}));
   EXPECT_THAT(Reseat(cluster), ElementsAre("ab", "abc", "abcd", "abcde"));
   ASSERT_TRUE(DrainNodes(cluster, std::array{NodeId{1}}));
-  EXPECT_THAT(Reseat(cluster), ElementsAre("abcd", "aecd", "aec"));
+  EXPECT_THAT(Reseat(cluster), ElementsAre("abcd", "aecd"));
+  ASSERT_TRUE(DrainNodes(cluster, std::array{NodeId{2}}));
+  EXPECT_THAT(Reseat(cluster), ElementsAre("aec", "aed"));
 }
 
 TEST(Plan, NoSeatIsMovedAtTheCostOfTheQuorum) {
-  ClusterConfig cluster = Plan({"a", "b", "c", "d"});
+  ClusterConfig cluster = Plan({"a", "b", "c"});
+  ASSERT_TRUE(AddNode(cluster, {"d", 7420}));
   ASSERT_TRUE(DrainNodes(cluster, std::array{NodeId{1}}));
   EXPECT_THAT(Reseat(cluster, /*down=*/{0}), ElementsAre());
   EXPECT_THAT(Reseat(cluster, /*down=*/{1}), ElementsAre("adc"));
+}
+
+TEST(Plan, FourSeatsBecomeThreePastADeadNodeOnlyOnceThatHasBeenEvicted) {
+  ClusterConfig cluster = Plan({"a", "b", "c"});
+  ASSERT_TRUE(AddNode(cluster, {"d", 7420}));
+  EXPECT_THAT(Reseat(cluster, /*down=*/{1}), ElementsAre("abcd"));
+  ASSERT_TRUE(DrainNodes(cluster, std::array{NodeId{1}}));
+  EXPECT_THAT(Reseat(cluster, /*down=*/{1}), ElementsAre());
+  EXPECT_THAT(Reseat(cluster, /*down=*/{1}, /*vacant=*/1), ElementsAre("abc", "adc"));
 }
 
 TEST(Plan, AfterARecoveryOnlyTheSeatsOfNodesThatAreLeavingCountAsVacant) {

@@ -68,6 +68,10 @@ std::optional<std::size_t> Council::BestSurvivor() const {
   return std::get<bool>(merit(*best)) ? std::optional<std::size_t>(best - charters_.begin()) : std::nullopt;
 }
 
+bool Council::OthersHaveLog() const {
+  return Count([&](const Charter& charter) { return &charter != &own() && charter.has_log(); }) > 0;
+}
+
 Charter Council::Restoring(std::uint64_t now_seconds) const {
   Charter charter = own();
   charter.lineage.restorations = std::max(charter.lineage.restorations + 1, now_seconds);

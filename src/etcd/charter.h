@@ -73,6 +73,7 @@ class Council {
   Charter Informed() const;
   // Of those that have been heard from, the one to start over from if the administrator says to.
   std::optional<std::size_t> BestSurvivor() const;
+  bool OthersHaveLog() const;
   // Ours, for doing that. Of two that do so unknown to each other, the one with the later `now_seconds` prevails.
   Charter Restoring(std::uint64_t now_seconds) const;
 

@@ -173,6 +173,7 @@ Result<NodeId> Member::Recover() {
 }
 
 void Member::Run(const std::stop_token& stop) {
+  stop_ = stop;
   seat_ = std::make_unique<Seat>(options_, stop);
   std::string last_problem;
   Deadline last_voted = std::chrono::steady_clock::now();
@@ -208,6 +209,11 @@ void Member::Reseat(std::vector<MemberAddress> members) {
   if (members.size() < options_.members.size()) evicting_ = true;
   new_seats_ = std::move(members);
   news_.notify_one();
+}
+
+void Member::SetLeaving(std::vector<NodeId> nodes) {
+  const std::lock_guard lock(mutex_);
+  leaving_ = std::move(nodes);
 }
 
 void Member::TakeNewSeats(const std::stop_token& stop) {
@@ -379,9 +385,7 @@ Result<> Member::Attend() {
     failures_ = failures_with_log_ = rejoinings_ = 0;
     promotion_due_.reset();
     SetTrouble("");
-    if (const auto voters = charter_.lineage.restorations > 0 ? seat_->CountVoters() : options_.members.size()) {
-      vacant_seats_ = options_.members.size() - std::min(*voters, options_.members.size());
-    }
+    TendVacancies();
   }
   const Result<> stamped =
       changed || Passed(next_stamp_) ? Restamp(applied ? Phase::kMember : charter_.phase) : Result<>();
@@ -397,6 +401,30 @@ Result<> Member::Attend() {
     return Forget("it does not catch up: " + (asked ? applied.error() : asked.error()).message);
   }
   return {};
+}
+
+// Only the last seat can be dropped, and its member stops at once. Of four, with another dead, that would cost the
+// quorum. So there a member that is leaving and does not vote is evicted first.
+void Member::TendVacancies() {
+  const std::size_t seats = options_.members.size();
+  std::optional<std::size_t> absent;
+  std::unique_lock lock(mutex_);
+  for (std::size_t seat = 0; seats == 4 && seat < seats; ++seat) {
+    const std::optional<Heard>& heard = heard_[seat];
+    const bool votes = seat == options_.self || (heard && heard->voting && !Passed(heard->at + kMissedAfter));
+    if (!votes && !new_seats_ && std::ranges::count(leaving_, options_.members[seat].node) > 0) absent = seat;
+  }
+  lock.unlock();
+
+  const Result<std::size_t> voters = absent || charter_.lineage.restorations > 0 ? seat_->CountVoters() : seats;
+  if (!voters) return;
+  vacant_seats_ = seats - std::min(*voters, seats);
+  // Not in the first beat with a quorum, when the others have yet to say that they vote.
+  if (!absent || *voters != seats || !voting_) return;
+  MemberOptions without = options_;
+  without.members.erase(without.members.begin() + static_cast<std::ptrdiff_t>(*absent));
+  without.self -= *absent < without.self;
+  std::ignore = Seat(without, stop_).EvictStrangers();  // If it fails, the next beat tries again.
 }
 
 Result<> Member::Audit() {
@@ -424,7 +452,12 @@ Result<> Member::Restore() {
   server_.Kill();
   voting_ = false;
   SetCleared(false);
-  TRY(server_.PrepareRestoredLog(HashValues("restored", restoring.lineage).Hex()));
+  const Result<> prepared = server_.PrepareRestoredLog(HashValues("restored", restoring.lineage).Hex());
+  // Or it would be chosen again and again, though a sound log is to be had. Forgetting deletes nothing yet.
+  if (!prepared && prepared.error().kind == ErrorKind::kUnavailable && server_.HasRoom() && council().OthersHaveLog()) {
+    return Forget("etcd cannot start over from it");
+  }
+  TRY(prepared);
   spdlog::warn("as the administrator has asked, etcd starts over from this node's log, which may lack the last writes");
   // In this order, so that the new log, which is a quorum by itself, is never run under the old lineage.
   TRY(Adopt(restoring));

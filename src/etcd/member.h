@@ -36,6 +36,8 @@ class Member {
   void AuditSoon() { doubted_ = true; }
   // One seat has gone to another node, or the last has been added or dropped. Ours is as it was.
   void Reseat(std::vector<MemberAddress> members);
+  // The nodes that are being drained.
+  void SetLeaving(std::vector<NodeId> nodes);
 
   // Whether it was part of a quorum when last checked, which is every second, and no dropped seat still counts.
   bool voting() const { return voting_ && !evicting_ && !is_stalled(); }
@@ -47,7 +49,8 @@ class Member {
     bool needs_recover = false;  // Nobody is left to wait for.
   };
   Wait wait() const;
-  // How many seats have not been taken since etcd was started over, and so do not count towards its quorum.
+  // How many seats do not count towards etcd's quorum: they have not been taken since it was started over, or their
+  // nodes are leaving, and have been evicted early.
   std::size_t vacant_seats() const { return vacant_seats_; }
 
   // For the administrator: goes on without proof that nothing is forgotten. Returns the node with the best log among
@@ -81,6 +84,7 @@ class Member {
   Result<> KeepRunning();
   void NoteFailure();
   Result<> Attend();
+  void TendVacancies();
   Result<> Audit();
   Result<> Restamp(Charter::Phase phase);
   Result<> Restore();
@@ -105,6 +109,7 @@ class Member {
 
   // The thread's own.
   ServerProcess server_;
+  std::stop_token stop_;
   std::unique_ptr<Seat> seat_;
   Deadline next_start_;
   Deadline next_stamp_;
@@ -125,6 +130,7 @@ class Member {
   LogReport report_;
   Deadline last_quorum_;  // When it last knew of one, or else started.
   bool restore_ordered_ = false;
+  std::vector<NodeId> leaving_;
   std::optional<std::vector<MemberAddress>> new_seats_;
   std::vector<std::optional<Heard>> heard_;
   std::string trouble_;

@@ -30,7 +30,7 @@ void CensusTaker::Run(const std::stop_token& stop) {
       continue;
     }
     if (const Result<> saved = eras_.Save(); !saved) spdlog::debug("cannot save the era: {}", saved.error().message);
-    if (std::exchange(unheard, census->unheard) == census->unheard) continue;
+    if (std::exchange(unheard, census->unheard) == census->unheard || eras_.is_first_era()) continue;
     if (const Result<Census> complete = catalog_.census.ReadComplete(); !complete) {
       spdlog::warn("{}", complete.error().message);
     } else {
@@ -96,7 +96,7 @@ Result<> CensusTaker::PutBackAll(etcd::Era era) {
     std::ranges::copy_if(owed, std::back_inserter(waiting), [&](RunId run) { return !written.contains(run); });
     count += written.size();
   }
-  spdlog::info("put back {} runs that etcd had lost", count);
+  if (!eras_.is_first_era()) spdlog::info("put back {} runs that etcd had lost", count);
   return {};
 }
 

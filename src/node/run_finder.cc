@@ -90,12 +90,23 @@ std::unexpected<Error> BeingPutBack(RunId run) {
               ToString(run));
 }
 
+// A run can come out of the bin unknown to a holder that is down, or after a backup of etcd was taken. So only etcd can
+// say that it is there, and only once every node has put back what etcd had forgotten.
+std::unexpected<Error> ConfirmRemoved(const Catalog& catalog, RunId run) {
+  const Result<Census> census = catalog.census.ReadComplete();
+  if (!census) return std::unexpected(census.error());
+  const Result<StoredEntry> stored = catalog.table.Read(run);
+  if (!stored) return std::unexpected(stored.error());
+  if (!stored->entry.removed() || catalog.census.era() != census->era) return BeingPutBack(run);
+  return NoSuchRun(ToString(run));
+}
+
 }  // namespace
 
 Result<RunEntry> FindEntry(const Catalog& catalog, RunId run) {
   const Result<StoredEntry> stored = catalog.table.Read(run);
   const RunEntry known = stored ? stored->entry : RunEntry{.id = run};
-  if (known.stage == RunStage::kRemoved) return NoSuchRun(ToString(run));
+  if (known.removed()) return ConfirmRemoved(catalog, run);
   const bool present = stored && stored->revision != 0;
   const bool settled = known.stage == RunStage::kSettled;
   const bool is_current = known.era() >= catalog.census.era() && !WasGivenUp(known);
@@ -105,6 +116,7 @@ Result<RunEntry> FindEntry(const Catalog& catalog, RunId run) {
 
   if (std::optional<RunEntry> recalled = Recall(catalog, known); recalled && (!settled || IsAnswer(recalled->status))) {
     if (stored) catalog.peers.Tell(recalled->Holders(), ReviewRun{run});
+    if (recalled->removed()) return stored ? ConfirmRemoved(catalog, run) : std::unexpected(stored.error());
     return *std::move(recalled);
   }
   if (settled) return known;
@@ -133,6 +145,8 @@ Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog) {
   const std::size_t expected = std::min(view->hosts.size() - view->inactive.size(), kNodesToRecallFrom);
   for (const RunId run : left_out) {
     Recollection found = Ask(catalog, run, {}, EveryNode(catalog), kNodesToRecallFrom);
+    // The holder may have missed its coming out of the bin.
+    if (found.settled && found.settled->removed()) return BeingPutBack(run);
     if (found.settled) {
       spdlog::warn("run {}: its entry in etcd is damaged; listing it by a holder's copy", ToString(run));
       entries.push_back({*std::move(found.settled)});

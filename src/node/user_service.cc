@@ -43,6 +43,14 @@ Part PartOf(const FileRef& file, std::span<const Part> stored, const ClusterView
   return part;
 }
 
+// Only a new entry is held to the limit, which leaves room for what is added later. No holder may keep one that is
+// over it, or it would have to put that back if etcd lost its runs.
+Result<> CheckSize(const RunEntry& entry) {
+  if (EncodeEntry(entry).size() <= RunTable::kMaxEntryBytes) return {};
+  return Fail(ErrorKind::kBadInput, "the job's arguments and list of inputs pass {} KiB; pack them into one input",
+              RunTable::kMaxEntryBytes >> 10);
+}
+
 std::vector<Part> PartsOf(const SubmitRun& request, const ClusterView& view) {
   std::vector<Part> parts;
   for (const FileRef& file : Manifest{.spec = request.spec}.Files()) {
@@ -134,6 +142,7 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
       // It was submitted long ago, so its retention would otherwise run from its lead's clock alone.
       entry.start_time = catalog_.bin.LatestClock();
     }
+    TRY(CheckSize(entry));
     TRY(catalog_.Secure(entry, {}));
     // Securing may have taken long, and shown some node to be unfit.
     const std::shared_ptr<const ClusterView> later = catalog_.peers.view();

@@ -64,6 +64,7 @@ void SimulatedProcess::OnConfig(std::string_view value) {
   membership_.SetPublishing(position.has_value());
   if (member_ && position == cluster().EtcdPosition(config_.id)) {
     if (next->etcd != cluster().etcd) member_->Reseat(next->etcd);
+    member_->SetLeaving(next->NodesIn(NodeState::kDraining));
   } else {
     if (member_) std::exchange(member_, nullptr)->Stop();
     if (const Result<> seated = TakeSeat(*next); !seated) spdlog::error("{}", seated.error().message);
@@ -84,6 +85,7 @@ Result<> SimulatedProcess::TakeSeat(const ClusterConfig& cluster) {
   const std::filesystem::path folder = config_.data_dir / kEtcdFolder;
   if (const std::optional<std::size_t> position = cluster.EtcdPosition(config_.id)) {
     member_ = TRY(etcd::Member::Open({cluster.etcd, *position, "", folder}, wire_));
+    member_->SetLeaving(cluster.NodesIn(NodeState::kDraining));
   } else if (cluster.generation > 0) {
     std::filesystem::remove_all(folder);
     etcd_.DropLog(config_.id);

@@ -1,0 +1,45 @@
+# When the cluster may say that there is no such run
+
+A reading of the code behind [forgetting.md](forgetting.md) suggested ways to deny an acknowledged run, and each below was then reproduced on a real
+cluster at 62afba3. [test_denials.py](../tests/test_denials.py) has them.
+
+## Four nodes, four members
+
+With n0 down, a run was acknowledged on n1, n2 and n3. Then n1 and n2 came back with old disks, beside n0 and without n3. All three members of etcd
+reported, so it ran. One run was denied, and **another was computed again and acknowledged with another hash**. The restart rule allows for a minority of
+old disks, which is one of three, but the promise is two. Three nodes are safe, since each has every run, and so are five.
+
+| Option | Verdict |
+|---|---|
+| The fourth node as a witness of each power cut | What it has saved of etcd lags by seconds, and a lead could finish before it had compared its vault |
+| A new era after each power cut | Aborts the jobs in flight at every `down` and `up` |
+| **A member on each of the four** | Chosen. A commit is on three, and all four must report, so one sound log has it |
+
+The price: any two of four emptied disks need `recover`, where half of the pairs did; and while one node is down, another that restarts waits for it.
+
+Only the last seat can be dropped, and its member stops at once, so a dead node in another seat could never have been removed: two of four are no quorum. Now the
+members first evict one that is being drained and does not vote. Letting the last member run until it was evicted would have left a crash at that moment fatal.
+
+## A first era has a census too
+
+A node with an empty disk that found etcd empty took the cluster for new, and denied every run while the others were down. Waiting for *every* node would
+let one host that is dead on arrival block `ls` in a new cluster. But any node that remembers an earlier era ends this one, and only two disks may be empty, so three
+nodes are enough. It takes three to acknowledge anything anyway.
+
+## The bin is believed only from etcd
+
+A holder that was down during `bin restore`, or a backup from before it, said that the run was in the bin, and that became "no such run". Being in the bin is
+not final, so no old word of it counts: it takes etcd, and a complete census. Otherwise the cluster cannot tell.
+
+## Three ways to stop for good
+
+- A job that was refused as too large had already been kept by its holders. After etcd went back they could never put it back, so the census never ended. The size is now checked first.
+- A wrong byte in the era's own key, on the one survivor of `recover`, stopped every job. It is now mended from a second key. We had also tried opening a new era
+  after 10 s, which worked, but aborted the jobs in flight.
+- `recover` chose a member whose database could not be read, again and again. That member now gives up its log if another has one, and the command asks again.
+
+## Still open
+
+A node knows of the others only from its disk and its `cluster.toml`. If a cluster grew from one or two nodes, and n0's disk is emptied, n0 founds an etcd of its own. We saw it
+deny runs for over 10 s, until another node came across that etcd and wrote the configuration there. Clients now pass over a node whose configuration is older than theirs, but
+one that reaches no other is still misled. By our reading, two disks from before a cluster grew from three, beside a third node that was down meanwhile, can do the same, and worse.

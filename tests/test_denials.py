@@ -1,0 +1,146 @@
+"""Rule 19: the cluster says that there is no such run only if it knows, and no one fault stops it for good."""
+
+import shutil
+
+import pytest
+
+from harness.build import REPO
+from harness.etcd import Member, SiteEtcd
+from harness.forgetting import all_ready, assert_cannot_tell, assert_kept, back_up, data_of, listed, restart_together
+from harness.processes import wait_until
+
+
+@pytest.fixture
+def stamped(compile_program):
+    return compile_program(REPO / "tests/faults/stamped.cc")
+
+
+def empty(site):
+    site.kill(0)
+    shutil.rmtree(site.data_dir(0))
+    site.start()
+
+
+def test_two_old_disks_of_four_do_not_outvote_the_node_that_knows(start_cluster, stamped):
+    cluster = start_cluster(4, "--slots", 1)
+    cluster.kill("n0")
+    restore = back_up(cluster, ["n1", "n2"])
+    before = cluster.run(stamped, "--", 0)
+    cluster.down()
+    restore()
+    restart_together(cluster, "n0", "n1", "n2")
+    assert_cannot_tell(cluster, [("wait", before.result["run"]), ("ls",)], naming="n3")
+    cluster.restart("n3")
+    assert_kept(cluster, before)
+
+
+def test_a_dead_node_of_four_is_removed(start_cluster, stamped):
+    cluster = start_cluster(4, "--slots", 1)
+    before = cluster.run(stamped, "--", 0)
+    cluster.destroy("n1")
+    cluster.check("cluster", "remove", "--node", "n1")
+    assert [node["id"] for node in cluster.nodes() if node["etcd"]] == ["n0", "n2", "n3"]
+    assert_kept(cluster, before, cluster.run(stamped, "--", 0))
+
+
+def test_empty_disks_do_not_take_an_emptied_etcd_for_a_new_cluster(start_cluster, stamped, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        before = cluster.run(stamped, "--", 0)
+        wait_until((data_of(cluster, "n2") / "era").exists, "n2 remembers the era")
+        cluster.down()
+        empty(site)
+        for node_id in ("n0", "n1"):
+            shutil.rmtree(data_of(cluster, node_id))
+        restart_together(cluster, "n0", "n1")
+        assert_cannot_tell(cluster, [("wait", before.result["run"]), ("ls",)], naming="emptied")
+        cluster.restart("n2")
+        assert_kept(cluster, before)
+
+
+def test_a_client_passes_over_an_emptied_node_that_takes_itself_for_the_whole_cluster(start_cluster, stamped):
+    """Its host has the configuration from before the cluster grew."""
+    cluster = start_cluster(1, "--slots", 1)
+    original = (file := cluster.dir / "nodes/n0/cluster.toml").read_text()
+    cluster.check("cluster", "add", "--nodes", 2)
+    before = cluster.run(stamped, "--", 0)
+    cluster.destroy("n0")
+    # With another port for its etcd, no other node comes across that.
+    port = original.split('client = ')[1].split("\n")[0].strip("'\"").split(":")[1]
+    file.write_text(original.replace(f":{port}", f":{int(port) + 50}"))
+    cluster.start("node", "--config", file.with_name("node.toml"))
+    wait_until(lambda: cluster.node("n0")["ready"], "it has founded an etcd of its own")
+    assert_kept(cluster, *[before] * 20)
+
+
+def test_a_holder_that_missed_a_restore_from_the_bin_does_not_deny_the_run(start_cluster, stamped):
+    cluster = start_cluster(3, "--slots", 1)
+    run = cluster.run(stamped, "--", 0).result["run"]
+    index = lambda: [file.read_bytes() for file in sorted(data_of(cluster, "n2").glob("vault/index.db*"))]
+    wait_until(lambda: not list(cluster.dir.glob("nodes/*/data/input-logs/*")), "the holders have reviewed the run")
+    unbinned = index()
+    cluster.check("rm", run)
+    wait_until(lambda: index() != unbinned, "n2 has heard")
+    cluster.kill("n2")
+    cluster.check("bin", "restore", run)
+    for node_id in ("n0", "n1"):
+        cluster.kill(node_id)
+    cluster.restart("n2")
+    assert cluster.wait(run).code in (0, 4)
+
+
+def test_a_backup_from_when_a_run_was_in_the_bin_does_not_deny_it(start_cluster, stamped, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        before = cluster.run(stamped, "--", 0)
+        cluster.check("cluster", "add")  # n3 has no copy from which to put it back.
+        cluster.check("rm", run := before.result["run"])
+        site.back_up()
+        cluster.check("bin", "restore", run)
+        assert_kept(cluster, before)
+        for node_id in ("n0", "n1", "n2"):
+            cluster.kill(node_id)
+        assert cluster("ls").code == 0  # So that n3 has seen a write that the backup lacks.
+        site.restore()
+        wait_until(lambda: "etcd has gone back" in cluster.node_logs(), "n3 has noticed")
+        assert_cannot_tell(cluster, [("wait", run)], naming="n0, n1, n2")
+
+
+def test_a_job_that_was_refused_as_too_large_does_not_hold_up_the_census(start_cluster, stamped, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        before = cluster.run(stamped, "--", 0)
+        refused = cluster("submit", stamped, "--", *["x" * 100_000] * 6)
+        assert refused.code == 2 and "512 KiB" in refused.stderr, refused
+        empty(site)
+        wait_until(lambda: cluster("ls").code == 0, "every node has been heard", timeout_s=60)
+        assert listed(cluster) == {before.result["run"]: ("ok", True)}
+
+
+def test_a_damaged_record_of_the_era_is_replaced(start_cluster, stamped):
+    """On every member, as after `recover` from one that had a wrong byte."""
+    cluster = start_cluster(3, "--slots", 1)
+    before, member = cluster.run(stamped, "--", 0), Member(cluster, "n0")
+    key, value = member.get(b"/tine/era")
+    member.put(key, bytes([value[0] ^ 1]) + value[1:])
+    wait_until(lambda: cluster("ls").code == 0, "it has been replaced", timeout_s=60)
+    assert_kept(cluster, before, cluster.run(stamped, "--", 0))
+
+
+def test_recover_passes_over_a_member_whose_database_is_broken(start_cluster, stamped):
+    cluster = start_cluster(3, "--slots", 1)
+    before = cluster.run(stamped, "--", 0)
+    cluster.kill("n1")
+    charter = data_of(cluster, "n0") / "etcd/charter"
+    for _ in range(2):
+        earlier = charter.read_bytes()
+        wait_until(lambda: charter.read_bytes() != earlier, "n0's log is known to be at least as good as n1's")
+    cluster.down()
+    shutil.rmtree(data_of(cluster, "n2"))
+    with open(data_of(cluster, "n0") / "etcd/data/member/snap/db", "r+b") as database:
+        database.write(bytes(8192))
+    restart_together(cluster, "n0", "n1")
+    assert "from the log of n1" in cluster("cluster", "recover").stderr
+    cluster.restart("n2")
+    wait_until(lambda: all_ready(cluster), "all are ready")
+    assert_kept(cluster, before, cluster.run(stamped, "--", 0))
