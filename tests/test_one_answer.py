@@ -219,7 +219,11 @@ def test_a_sites_etcd_is_not_believed_while_all_who_could_contradict_it_are_down
         cluster.restart("n1")
         assert_kept(cluster, *past.outcomes)
         assert cluster.run(stamped, "--", 0).result["acknowledged"]
-        assert cluster.node_logs().count(f"run {past.runs[0]}: leading it") == 1
+        # A run that is put back is led once more, only to be settled. One that was computed again would have another answer.
+        restart_together(cluster, "n0", "n2")
+        wait_until(lambda: cluster("ls").code == 0, "every node has been heard")
+        assert_kept(cluster, *past.outcomes)
+        assert "another answer" not in cluster.node_logs()
 
 
 def test_going_on_with_a_sites_etcd_without_proof_gives_no_run_a_second_answer(start_cluster, stamped, tmp_path):
