@@ -67,8 +67,12 @@ std::string_view LastPartOf(std::string_view name) {
 // Whether a symbol is internal to the runtime or the C library. They have plain names, such as `table` and `running`,
 // and would stand in for a variable of the program's that is a local, or that the optimiser has removed.
 bool IsLibrarysOwn(const ElfFile::Symbol& symbol, const DwarfFile& dwarf) {
-  if (symbol.name.starts_with("_Z"))
-    return symbol.name.starts_with("_ZN4tine5guest") || symbol.name.starts_with("_ZN4tine6marked");
+  if (symbol.name.starts_with("_Z")) {
+    std::string_view scope = symbol.name;
+    // Before the outermost namespace come the signs of a function's static, of its guard and of a const member.
+    scope.remove_prefix(std::min(scope.find_first_not_of("_ZGVNK"), scope.size()));
+    return scope.starts_with("4tine5guest") || scope.starts_with("4tine6marked");
+  }
   // A static of the program's is unmangled only if it is in C.
   return symbol.local &&
          std::ranges::count(VariablesNamed(dwarf, symbol.name), symbol.address, &Variable::address) == 0;
