@@ -43,7 +43,7 @@ def test_nor_can_it_from_another_node_or_by_filling_a_disk(resource, small_disks
 
 
 def run_on_a_small_node(tine, program):
-    """Gives the exit code and the messages. The peak is read once the node has ended, as an attempt outlasts its run."""
+    """Gives the exit code and the messages. An attempt can outlast its run, so the peak is read at the very end."""
     command = [TINE, "run", "--slots", "1", "--memory", "128M", program]
     environment = os.environ | {"TINE_HOME": str(tine.home)}
     with subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as run:
