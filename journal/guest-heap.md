@@ -67,6 +67,12 @@ fork it keeps the blocks that came into use after it, and the freed ones that it
 block is held back only while some fork falls between its allocation and its free. A discarded block may be lent to any
 later fork, but is never granted to an earlier one, for which it is not zero or has been written.
 
+## A cap on a family
+
+Eight children of a task capped at 4 MiB each kept 3 MiB, and nothing failed: each starts with all that its parent has left. Dividing the
+budget would fail a family in which one child needs most of it, and a shared counter would depend on timing. So the join that takes the
+task past its cap throws `std::bad_alloc`, after merging. Until then the children can together hold more than the cap.
+
 ## Still weak
 
 While one fork stays outstanding, the node remembers a mask for every write and merge since, to judge that one join.

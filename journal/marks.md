@@ -11,8 +11,17 @@ with one. So that one function is exempted by name, before inlining. Locals whos
 **The C library.** Calls and addresses of the functions in `abi/marked_functions.h` are renamed to wrappers. `--wrap`
 would have caught the libraries' own calls too, and those must be judged by net change. A long `memset` or `memcpy` is
 filled and marked 256 KiB at a time, so that a range larger than the sandbox's window is not brought in twice. Known gaps,
-where only net change is seen: bytes after a NUL that `fgets` read, `printf`'s `%n`, the wide `scanf` functions, and stores
-in inline assembly.
+where only net change is seen: bytes after a NUL that `fgets` read, `printf`'s `%n`, and stores in inline assembly.
+
+A testbench's own `unsigned read(unsigned address)`, defined in another file, went through the wrapper too, which marked memory at
+a wild address. The pass cannot see other files, so for the names that ISO C leaves free it now compares the prototype.
+LLVM's own table of prototypes lacks several of them, such as `getline`.
+
+**One address for a function.** Inline functions and templates are renamed, so that a marked file never gets an unmarked copy. That
+gave one function two addresses: callbacks compared unequal, and `any_cast` failed under `-fno-rtti`. One whose address is taken now
+keeps its name. Doing only that would let the order of the link drop its marks, so the marked copy is made a strong symbol, in a
+group of its own. The price: unmarked files then call that copy too, and a specialisation that no header declares is a link error.
+Still open: an unmarked file that takes the address of a marked file's explicit instantiation can supply the copy.
 
 **Making it cheaper.** Measured outside a sandbox, on a loop that adds to each element of an array, as a ratio to plain
 code (best of 7, taking turns, on a busy machine):

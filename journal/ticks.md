@@ -73,3 +73,5 @@ Wrong guesses:
 - That scalar evolution's count can be believed. It assumes that nothing overflows, so `for (int i = 0; i != n; i += 2)` "ends" for
   an odd `n`. Unless the test cannot be missed, the loop's preheader now checks that the last turn really meets it.
 - That only loops and recursion are exponential. `-O3` unrolled nine nested loops of 50 calls into straight code, and the test hung.
+- That `strstr`, `strcmp` and their like need not count, since their string was paid for. A loop that polled 8 MB with one was still
+  running after 5 s under a cap of 100,000. They count now, at the price of a second pass for a comparison or a failed search (not timed).

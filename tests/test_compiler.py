@@ -71,6 +71,65 @@ def test_an_aligned_thread_local_displaces_no_other(tine, compile_program, align
     assert tine.run(program).stdout == "7 0 1.5"
 
 
+@pytest.mark.parametrize("flags", ["-O0", "-O2 -fno-tine-marks"])
+def test_a_function_has_one_address_and_keeps_its_marks(tine, tmp_path, flags):
+    (tmp_path / "shared.h").write_text("""
+        #include <any>
+        inline void Store(int* place) { *place = 0; }
+        template <class T> void Tag() {}
+        bool Knows(void (*store)(int*), void (*tag)(), const std::any& number);
+    """)
+    (tmp_path / "other.cc").write_text("""
+        #include "shared.h"
+        template void Tag<int>();
+        bool Knows(void (*store)(int*), void (*tag)(), const std::any& number) {
+          return store == Store && tag == Tag<int> && std::any_cast<int>(&number);
+        }
+    """)
+    (tmp_path / "main.cc").write_text("""
+        #include <tine/tine.h>
+        #include <cassert>
+        #include "shared.h"
+        int shared;
+        void (*volatile store)(int*) = Store;
+        int main() {
+          assert(Knows(Store, Tag<int>, 5));
+          tine::parallel_for(2, [](std::size_t) { store(&shared); });
+        }
+    """)
+    sh(tmp_path, COMPILER, "-fno-rtti", *flags.split(), "-c", "other.cc")
+    sh(tmp_path, COMPILER, "-fno-rtti", "-O2", "other.o", "main.cc", "-o", "prog")
+    assert tine.run(tmp_path / "prog").result["status"] == "conflict"
+
+
+def test_a_program_may_have_its_own_read(tine, tmp_path):
+    declarations = 'extern "C" { unsigned read(unsigned address); unsigned swab(unsigned word); }\n'
+    (tmp_path / "bus.cc").write_text(declarations + """
+        unsigned read(unsigned address) { return 0x11223340 + address; }
+        unsigned swab(unsigned word) { return __builtin_bswap32(word); }
+    """)
+    (tmp_path / "main.cc").write_text(declarations + 'int main() { __builtin_printf("%x", swab(read(4))); }')
+    sh(tmp_path, COMPILER, "-O2", "bus.cc", "main.cc", "-o", "prog")
+    assert tine.run(tmp_path / "prog").stdout == "44332211"
+
+
+def test_the_librarys_own_read_and_its_like_are_still_marked(tmp_path):
+    names = "asprintf bcopy bzero explicit_bzero gcvt getdelim getline pread pread64 read readv swab vasprintf".split()
+    headers = "".join(f"#include <{name}.h>\n" for name in ("stdio", "stdlib", "string", "sys/uio", "unistd"))
+    (tmp_path / "all.cc").write_text(headers + "".join(f"auto* to_{name} = {name};\n" for name in names))
+    assembly = sh(tmp_path, COMPILER, "-S", "all.cc", "-o", "-").stdout
+    assert [name for name in names if f"__tine_marked_{name}\n" not in assembly] == []
+
+
+def test_the_undefined_behaviour_sanitizer_passes_a_correct_program(tine, compile_program):
+    program = compile_program("""
+        #include <iostream>
+        int main() { std::cout << 7 << std::flush; }
+    """, "-fsanitize=undefined")
+    outcome = tine.run(program)
+    assert outcome.code == 0 and outcome.stdout == "7", outcome
+
+
 def test_the_same_command_makes_the_same_file(sources):
     for name in ("first", "second"):
         sh(sources, COMPILER, "-O2", "-g", "main.cc", "store.cc", "-o", name)

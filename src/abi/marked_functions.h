@@ -30,6 +30,8 @@ inline constexpr const char* kMarkedFunctions[] = {
     "wcstol", "wcstoul", "wcstoll", "wcstoull", "wcstof", "wcstod", "wcstold",
     // scanning.cc
     "__isoc99_scanf", "__isoc99_fscanf", "__isoc99_sscanf", "__isoc99_vscanf", "__isoc99_vfscanf", "__isoc99_vsscanf",
+    "__isoc99_wscanf", "__isoc99_fwscanf", "__isoc99_swscanf",
+    "__isoc99_vwscanf", "__isoc99_vfwscanf", "__isoc99_vswscanf",
 };
 // clang-format on
 

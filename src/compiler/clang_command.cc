@@ -58,7 +58,12 @@ bool Names(std::string_view argument, std::string_view option) {
   return fmt::format(",{},", argument.substr(equals + 1)).contains(fmt::format(",{},", option.substr(equals + 1)));
 }
 
+constexpr std::string_view kSanitize = "-fsanitize=";
+
 Result<> CheckAllowed(std::string_view argument) {
+  if (const std::size_t comma = argument.find(','); argument.starts_with(kSanitize) && comma != argument.npos) {
+    TRY(CheckAllowed(std::string(kSanitize).append(argument.substr(comma + 1))));
+  }
   for (const auto& [option, remedy] : kRefusals) {
     if (Names(argument, option)) {
       return Fail(ErrorKind::kBadInput, "{} is not supported: {}", option, remedy);
@@ -135,6 +140,8 @@ Result<ClangCommand> MakeClangCommand(const Toolchain& toolchain, const Argument
       kept.push_back(*++it);
     } else if (!IsIgnored(*it)) {
       kept.push_back(*it);
+      // That check makes a pipe, to learn whether an address can be read.
+      if (it->starts_with(kSanitize)) kept.emplace_back("-fno-sanitize=vptr");
     }
   }
   AddQuietly(command.arguments, Defaults(given));

@@ -73,6 +73,7 @@ TEST(ClangCommand, RefusesWhatCannotBeAProgram) {
   EXPECT_THAT(CommandFor({"-shared"}).error().message, HasSubstr("static library"));
   EXPECT_FALSE(CommandFor({"-fsanitize=address,undefined"}));
   EXPECT_FALSE(CommandFor({"-fsanitize=undefined,address"}));
+  EXPECT_FALSE(CommandFor({"-fsanitize=undefined,address"}));
 }
 
 TEST(ResponseFiles, AreReplacedByTheirArguments) {

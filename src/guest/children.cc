@@ -131,6 +131,7 @@ std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::b
   AddressSpace& space = task.heap.space();
   std::vector<TaskFailed> failures;
   std::optional<Range> grant;
+  std::int64_t gained_bytes = 0;
   while (fork.joined < end) {
     const PrivateVector<char> answer =
         CallJoin({fork.first_child, end - fork.joined, grant.has_value(), grant.value_or(Range{})});
@@ -142,7 +143,9 @@ std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::b
     // Nothing may be allocated until all that the children kept is known.
     for (const Report& report : reports) {
       if (report.kind != JoinReport::kMessage) continue;
+      const std::int64_t budget_bytes = task.heap.budget_bytes();
       std::ranges::copy(std::as_bytes(ExecuteWill(fork, report.bytes, borrowed)).first(value.size()), value.begin());
+      gained_bytes += budget_bytes - task.heap.budget_bytes();
     }
     borrowed.CheckNoneWasDestroyed();
     RegisterJoinedExitHandlers();
@@ -153,6 +156,8 @@ std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::b
   }
   AfterJoiningText();
   if (end == fork.count) Retire(fork);
+  // Each child may use all that its parent had left, since none sees what its siblings take.
+  if (gained_bytes > 0 && task.heap.budget_bytes() < 0) throw std::bad_alloc();
   return failures;
 }
 

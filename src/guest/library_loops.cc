@@ -1,10 +1,12 @@
 // The libraries' functions that can run for long without calling the program, made to count their work. Each has a
 // line in link_flags.txt, so that the libraries' calls of each other count too.
+#include <printf.h>
 #include <pthread.h>
 
 #include <algorithm>
 #include <bit>
 #include <cstddef>
+#include <cstring>
 #include <list>
 #include <set>
 
@@ -35,6 +37,15 @@ int Compare(const Element* a, const Element* b, size_t count, int (*compare)(con
   }
   SpendOnBytes(count, sizeof(Element));
   return compare(a, b, count);
+}
+
+// Pays for as much of two strings as a comparison will pass over.
+void SpendOnPrefix(const char* a, const char* b, size_t count, int (*compare)(const char*, const char*, size_t)) {
+  constexpr size_t kPiece = abi::kWorkPerTick * abi::kBytesPerWork;
+  for (size_t at = 0; count - at > kPiece; at += kPiece) {
+    if (compare(a + at, b + at, kPiece) != 0 || strnlen(a + at, kPiece) < kPiece) return;
+    SpendWork(abi::kWorkPerTick);
+  }
 }
 
 void SpendOnSorting(size_t count, size_t bytes_each) {
@@ -104,6 +115,9 @@ extern "C" const char* __wrap_rawmemchr(const char* first, int wanted) {
   return __wrap_memchr(first, wanted, SIZE_MAX);
 }
 
+// How sscanf finds the end of its text.
+extern "C" const char* __wrap___rawmemchr(const char* first, int wanted) { return __wrap_rawmemchr(first, wanted); }
+
 WRAP(const char*, memmem, const char* first, size_t count, const char* wanted, size_t wanted_count) {
   return Search(first, count, [=](size_t some) {
     return __real_memmem(first, some + std::min(count - some, wanted_count), wanted, wanted_count);
@@ -123,6 +137,43 @@ WRAP(size_t, strlen, const char* text) {
   SpendOnBytes(length);
   return length;
 }
+
+#define SEARCHES_STRING(name, Wanted)                                    \
+  WRAP(const char*, name, const char* text, Wanted wanted) {             \
+    const char* found = __real_##name(text, wanted);                     \
+    SpendOnBytes(found != nullptr ? found - text : __real_strlen(text)); \
+    return found;                                                        \
+  }
+SEARCHES_STRING(strchr, int)
+SEARCHES_STRING(strstr, const char*)
+SEARCHES_STRING(strcasestr, const char*)
+SEARCHES_STRING(strpbrk, const char*)
+
+WRAP(const char*, strrchr, const char* text, int wanted) {
+  SpendOnBytes(__real_strlen(text));
+  return __real_strrchr(text, wanted);
+}
+
+#define SPANS_STRING(name)                                \
+  WRAP(size_t, name, const char* text, const char* set) { \
+    const size_t length = __real_##name(text, set);       \
+    SpendOnBytes(length);                                 \
+    return length;                                        \
+  }
+SPANS_STRING(strspn)
+SPANS_STRING(strcspn)
+
+#define COMPARES_STRINGS(name, bounded)                            \
+  WRAP(int, bounded, const char* a, const char* b, size_t count) { \
+    SpendOnPrefix(a, b, count, __real_##bounded);                  \
+    return __real_##bounded(a, b, count);                          \
+  }                                                                \
+  WRAP(int, name, const char* a, const char* b) {                  \
+    SpendOnPrefix(a, b, SIZE_MAX, __real_##bounded);               \
+    return __real_##name(a, b);                                    \
+  }
+COMPARES_STRINGS(strcmp, strncmp)
+COMPARES_STRINGS(strcasecmp, strncasecmp)
 
 WRAP(void, qsort, void* first, size_t count, size_t bytes_each, void* compare) {
   SpendOnSorting(count, bytes_each);
@@ -145,6 +196,12 @@ extern "C" [[gnu::weak]] std::ptrdiff_t __real__IO_padn(void* file, int padding,
 extern "C" std::ptrdiff_t __wrap__IO_padn(void* file, int padding, std::ptrdiff_t count) {
   if (count > 0) SpendWork(count);
   return __real__IO_padn(file, padding, count);
+}
+
+// How printf writes a floating-point number. A precision that is garbage asks for up to 2^31 digits.
+WRAP(int, __printf_fp, void* file, const printf_info* format, const void* arguments) {
+  if (format->prec > 0) SpendWork(format->prec);
+  return __real___printf_fp(file, format, arguments);
 }
 
 // Every other lock ends up waiting in a system call, which says the same.

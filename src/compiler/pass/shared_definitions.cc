@@ -9,10 +9,20 @@ bool IsVirtualTable(const llvm::GlobalVariable& variable) {
 }
 
 // An explicit instantiation is not `linkonce`, and keeps its name: other files refer to it without having a copy.
-void RenameIfShared(llvm::GlobalObject& definition, llvm::StringRef suffix) {
-  if (!definition.hasLinkOnceODRLinkage()) return;
+bool IsShared(const llvm::GlobalObject& definition) {
   const llvm::Comdat* group = definition.getComdat();
-  if (group == nullptr || group->getUsers().size() > 1) return;
+  return definition.hasLinkOnceODRLinkage() && group != nullptr && group->getUsers().size() == 1;
+}
+
+// Makes the linker take this copy, or another marked one, wherever it comes on the command line.
+void Prefer(llvm::Function& function) {
+  // One with C linkage may rightly have an ordinary definition too, in a file of C.
+  if (!function.getName().starts_with("_Z")) return;
+  function.setLinkage(llvm::GlobalValue::ExternalLinkage);
+  function.setComdat(function.getParent()->getOrInsertComdat((function.getName() + ".preferred").str()));
+}
+
+void Rename(llvm::GlobalObject& definition, llvm::StringRef suffix) {
   definition.setName(definition.getName() + suffix);
   definition.setComdat(definition.getParent()->getOrInsertComdat(definition.getName()));
 }
@@ -21,11 +31,16 @@ void RenameIfShared(llvm::GlobalObject& definition, llvm::StringRef suffix) {
 
 void SeparateSharedDefinitions(llvm::Module& module, bool with_marks) {
   const llvm::StringRef suffix = with_marks ? ".marked" : ".unmarked";
-  for (llvm::Function& function : module) RenameIfShared(function, suffix);
+  for (llvm::Function& function : module) {
+    if (!IsShared(function)) continue;
+    const bool has_identity = function.hasAddressTaken() && !function.hasGlobalUnnamedAddr();
+    if (!has_identity) Rename(function, suffix);
+    if (has_identity && with_marks) Prefer(function);
+  }
   // Marked tables keep their names, by which gdb finds an object's dynamic type.
   if (with_marks) return;
   for (llvm::GlobalVariable& variable : module.globals()) {
-    if (IsVirtualTable(variable)) RenameIfShared(variable, suffix);
+    if (IsVirtualTable(variable) && IsShared(variable)) Rename(variable, suffix);
   }
 }
 

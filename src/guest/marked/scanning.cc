@@ -1,7 +1,9 @@
 // Wrappers of the scanf family. They go through the format again to find the targets that were assigned.
 
+#include <climits>
 #include <cstdio>
 #include <cstdlib>
+#include <cwchar>
 
 #include "guest/marked/mark.h"
 #include "guest/marked/variadic.h"
@@ -21,20 +23,23 @@ struct Conversion {
   char letter = 0;
 };
 
-bool Take(const char*& format, const char* choices) {
-  const bool found = *format != 0 && strchr(choices, *format) != nullptr;
+// A format is of char or of wchar_t.
+bool Take(const auto*& format, const char* choices) {
+  const bool found = *format > 0 && *format <= SCHAR_MAX && strchr(choices, *format) != nullptr;
   format += found;
   return found;
 }
 
-size_t TakeNumber(const char*& format) {
+void SkipSpace(const auto*& format) { while (Take(format, " \t\n")); }
+
+size_t TakeNumber(const auto*& format) {
   size_t number = 0;
   while (Take(format, "0123456789")) number = 10 * number + (format[-1] - '0');
   return number;
 }
 
 // `format` starts just after the %.
-Conversion TakeConversion(const char*& format) {
+Conversion TakeConversion(const auto*& format) {
   Conversion conversion;
   conversion.width = TakeNumber(format);
   if (Take(format, "$")) {
@@ -47,11 +52,11 @@ Conversion TakeConversion(const char*& format) {
   while (Take(format, "h")) --conversion.longness;
   while (Take(format, "ljzt")) ++conversion.longness;
   if (Take(format, "Lq")) conversion.longness = 2;
-  conversion.letter = *format;
+  conversion.letter = static_cast<char>(*format);
   if (Take(format, "[")) {
     Take(format, "^");
     Take(format, "]");
-    format += strcspn(format, "]");
+    while (*format != 0 && *format != ']') ++format;
   }
   format += *format != 0;
   conversion.is_assigned &= conversion.letter != '%';
@@ -83,9 +88,9 @@ void* ArgumentAt(va_list arguments, size_t position) {
 }
 
 // `assigned` is what scanf returned, which does not count %n. That is marked only if scanf certainly reached it.
-void MarkTargets(const char* format, va_list arguments, int assigned) {
+void MarkTargets(const auto* format, va_list arguments, int assigned) {
   size_t position = 0;
-  for (format += strspn(format, " \t\n"); *format != 0 && assigned >= 0; format += strspn(format, " \t\n")) {
+  for (SkipSpace(format); *format != 0 && assigned >= 0; SkipSpace(format)) {
     const Conversion conversion = *format++ == '%' ? TakeConversion(format) : Conversion{.is_assigned = false};
     if (conversion.letter != 'n' && assigned == 0) return;
     if (!conversion.is_assigned) continue;
@@ -95,8 +100,8 @@ void MarkTargets(const char* format, va_list arguments, int assigned) {
   }
 }
 
-template <class Source>
-int Scan(int (*scan)(Source, const char*, va_list), Source source, const char* format, va_list arguments) {
+template <class Source, class Char>
+int Scan(int (*scan)(Source, const Char*, va_list), Source source, const Char* format, va_list arguments) {
   va_list copy;
   va_copy(copy, arguments);
   const int assigned = scan(source, format, copy);
@@ -124,6 +129,26 @@ int MARKED(__isoc99_fscanf)(FILE* stream, const char* format, ...) {
   RETURN_WITH_ARGUMENTS(Scan(vfscanf, stream, format, arguments));
 }
 int MARKED(__isoc99_scanf)(const char* format, ...) { RETURN_WITH_ARGUMENTS(Scan(vfscanf, stdin, format, arguments)); }
+
+int MARKED(__isoc99_vswscanf)(const wchar_t* text, const wchar_t* format, va_list arguments) {
+  return Scan(vswscanf, text, format, arguments);
+}
+int MARKED(__isoc99_vfwscanf)(FILE* stream, const wchar_t* format, va_list arguments) {
+  return Scan(vfwscanf, stream, format, arguments);
+}
+int MARKED(__isoc99_vwscanf)(const wchar_t* format, va_list arguments) {
+  return Scan(vfwscanf, stdin, format, arguments);
+}
+
+int MARKED(__isoc99_swscanf)(const wchar_t* text, const wchar_t* format, ...) {
+  RETURN_WITH_ARGUMENTS(Scan(vswscanf, text, format, arguments));
+}
+int MARKED(__isoc99_fwscanf)(FILE* stream, const wchar_t* format, ...) {
+  RETURN_WITH_ARGUMENTS(Scan(vfwscanf, stream, format, arguments));
+}
+int MARKED(__isoc99_wscanf)(const wchar_t* format, ...) {
+  RETURN_WITH_ARGUMENTS(Scan(vfwscanf, stdin, format, arguments));
+}
 
 }  // extern "C"
 

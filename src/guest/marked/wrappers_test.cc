@@ -79,6 +79,7 @@ TEST(Wrappers, MarkTheTargetsThatScanningAssigns) {
   EXPECT_EQ(scan("1"), "XX..............");
   EXPECT_EQ(scan(""), "................");
   EXPECT_EQ(MarksOf(to, [&] { sscanf("abc 1", "%2$3c %1$hhd", to.word + 5, to.word); }), "..XXX..X........");
+  EXPECT_EQ(MarksOf(to, [&] { swscanf(L"1 ab,", L"%hd %[^,]", &to.number, to.word); }), "XXXXX...........");
 }
 
 TEST(Wrappers, MarkStoresToLargeAtomics) {

@@ -44,4 +44,17 @@ int main() {
       .join();
   assert(!tine::fork([] { return CanKeep(17 * kMiB); }, {.keep = tine::only(), .heap_bytes = 16 * kMiB}).join());
   assert(tine::fork([] { return CanKeep(100) && !CanKeep(8192); }, {.heap_bytes = 4096}).join());
+  tine::fork(
+      [] {
+        tine::parallel_for(3, [](size_t) { assert(CanKeep(4 * kMiB)); });
+        bool is_full = false;
+        try {
+          tine::parallel_for(3, [](size_t) { assert(CanKeep(2 * kMiB)); });  // Each fits, but not all together.
+        } catch (const std::bad_alloc&) {
+          is_full = true;
+        }
+        assert(is_full);
+      },
+      capped)
+      .join();
 }

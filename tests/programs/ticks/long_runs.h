@@ -53,6 +53,16 @@ inline void Branch(int depth) {
   sink = 2;
 }
 
+// Too few calls to pass the cap, unless each pays for its bytes.
+inline void Poll(size_t (*look)(const char* text, const char* same)) {
+  const std::string text(1 << 20, 'x'), same = text;
+  for (int i = 0; i < 100; ++i) {
+    Use(&text);
+    sink = look(text.c_str(), same.c_str());
+  }
+}
+#define POLLING(call) {#call, [] { Poll([](const char* a, [[maybe_unused]] const char* b) { return size_t(call); }); }}
+
 struct Bug {
   const char* name;
   void (*run)();
@@ -112,6 +122,10 @@ inline const Bug kBugs[] = {
     {"wmemcpy", [] { Use(wmemcpy(HugeWide(), HugeWide(), terabyte / 4)); }},
     {"wcsncpy", [] { Use(wcsncpy(HugeWide(), L"abc", terabyte / 4)); }},
     {"strlen of a long string", [] { for (const std::string text(16 << 20, 'x');; Use(&text)) sink = strlen(text.c_str()); }},
+    POLLING(strstr(a, "done")), POLLING(strcasestr(a, "done")), POLLING(strchr(a, '!')), POLLING(strrchr(a, '!')),
+    POLLING(strpbrk(a, "!?")), POLLING(strspn(a, "xy")), POLLING(strcspn(a, "!?")), POLLING(sscanf(a, "%*c")),
+    POLLING(strcmp(a, b)), POLLING(strncmp(a, b, terabyte)), POLLING(strcasecmp(a, b)),
+    {"a huge precision", [] { char text[9]; sink = snprintf(text, sizeof text, "%.*f", int(seven << 20), 1.0); }},
     {"a wide field", [] { for (char text[9];;) sink = snprintf(text, sizeof text, "%*d", int(INT_MAX - seven), 1); }},
     {"a wide field in a stream", [] { std::ofstream("/dev/null") << std::setw(INT_MAX) << std::string(); }},
     {"a string", [] { Use(std::string(terabyte, 'x').data()); }},
