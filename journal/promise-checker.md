@@ -149,13 +149,13 @@ one answer, the three copies, repair and the lasting faults. Its audit was stopp
 |---|---|---|
 | 235d75e | 26 of `corruption` | All held. Damage was mended within 10 s |
 | ffcce35 | 129, with no damage to a running vault | No answer was wrong or lost. But after `cluster recover` the nodes took up to 59 s to put back 2,600 runs, and five restores said "cannot tell" meanwhile |
-| c47188f | The default mix, seed 2 | **Rule 19 broke**: a run was restored from the bin as the cluster split, and `wait` then said that there was no such run. By the code, the side without etcd believed the holders' old word |
+| c47188f | The default mix, seed 2: 325, and 4,186 jobs | **Rule 19 broke**: a run was restored from the bin as the cluster split, and `wait` then said that there was no such run. By the code, the side without etcd believed the holders' old word. Nothing else broke, but putting back 7,000 runs was still going on 93 s after every node was ready |
 
 The five restores failed the check as it was first written, which took the cluster for sound once every node was ready. Rule 19 allows that answer, so the
 check now gives a recovery 90 s more, and in exchange demands that `ls` then works. That is a loosening after a failure, made by the checker's author.
 
-**It is no quicker.** The aim was 300 faults in 20 minutes. A fault fell every 5.3 s, which makes 29 minutes with the 25 that come on top. The two places were busy for 93% of the
-time, mostly with the holds of the clean faults, which were not to be shortened.
+**It is no quicker.** The aim was 300 faults in 20 minutes. With the 25 that come on top they took 34, and the audit 4 more. In the first half the two places were busy for 93% of the
+time, mostly with the holds of the clean faults, which were not to be shortened. The last minutes went on faults that had waited for a disk.
 
 ## Fault tests that were changed
 
