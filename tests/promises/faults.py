@@ -103,9 +103,20 @@ def jump_clock(scene):
 
 
 def full_disk(scene):
+    """Other faults may have every host whose disk can be filled, or may have removed them. Then a disk stalls."""
     candidates = [host for host in scene.hosts if host.has_small_disk]
-    with scene.claim(*scene.random.sample(candidates, len(candidates))).disk_full():
+    deadline = time.monotonic() + 2 * LEASE_S
+    while candidates and not any(map(scene.can_lose, candidates)) and time.monotonic() < deadline:
+        time.sleep(0.1)
+    host = scene.claim(*scene.random.sample(candidates, len(candidates)))
+    if host.has_small_disk:
+        with host.disk_full():
+            scene.hold_past_the_lease()
+    else:
+        scene.notes.append("stalled, not filled")
+        host.set_disk_delay(3600, 0)
         scene.hold_past_the_lease()
+        host.set_disk_delay(0, 0)
 
 
 def cut_off(scene):
