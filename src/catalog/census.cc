@@ -68,14 +68,13 @@ Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::func
     const auto [before, revision] = TRY(Read());
     Census census = before;
     const bool is_new = before.era != era();
-    if (is_new) census = {.era = era(), .lost_disks = before.may_have_lost_runs() ? before.lost_disks : 0};
+    // The disks that it counted will not be counted again.
+    const bool carries_over = before.may_have_lost_runs() || !before.unheard.empty();
+    if (is_new) census = {.era = era(), .lost_disks = carries_over ? before.lost_disks : 0};
     if (is_new || !census.unheard.empty()) census.Follow(cluster);
     change(census);
-    // A node that remembered an earlier era would have ended this one. Two blank disks may have been emptied, but three
-    // are taken for a new cluster.
-    if (store_.is_first_era() && census.era == era() && census.may_have_lost_runs()) {
-      census = {.era = census.era, .listed = census.listed};
-    }
+    // A node that remembered an earlier era would have ended this one. So the disks were blank because they are new.
+    if (store_.is_first_era() && census.era == era() && census.unheard.empty()) census.lost_disks = 0;
     if (census == before) return census;
     const etcd::Put put{kKey, std::string(AsText(Encode(kVersion, census)))};
     if (TRY(store_.Commit({{{kKey, revision}}, {put}})).succeeded) return census;
@@ -85,13 +84,11 @@ Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::func
 Result<Census> CensusTable::ReadComplete() {
   Census census = TRY(Read()).census;
   if (census.era == era() && census.unheard.empty()) return census;
-  if (store_.is_first_era()) {
-    return Fail(ErrorKind::kUnavailable,
-                "the cluster cannot tell yet whether it is new, or its etcd has been emptied; start more of its nodes");
-  }
   return Fail(ErrorKind::kUnavailable,
-              "the cluster cannot tell yet: etcd has gone back to an earlier state, and waits for {} to say which runs "
-              "they keep; start them, or if they are lost for good, use `tine cluster remove --force`",
+              "the cluster cannot tell yet{}, and waits for {} to say which runs they keep; start them, or if they are "
+              "lost for good, use `tine cluster remove --force`",
+              store_.is_first_era() ? " whether it is new, or its etcd has been emptied"
+                                    : ": etcd has gone back to an earlier state",
               census.era == era() ? NameNodes(census.unheard) : "the nodes");
 }
 

@@ -41,7 +41,7 @@ class CensusTable {
   // Whether the run was unfinished when etcd went back, and nobody has put it back since.
   bool IsInDoubt(const RunEntry& entry) const { return entry.stage < RunStage::kSettled && entry.era() < era(); }
 
-  // Applies `change` to the present era's, and returns that. In a cluster's first era three nodes are enough.
+  // Applies `change` to the present era's, and returns that. A first era has one too: etcd may have been emptied.
   Result<Census> Update(const ClusterConfig& cluster, const std::function<void(Census&)>& change);
   // kUnavailable, which says for whom, until every node has been heard.
   Result<Census> ReadComplete();

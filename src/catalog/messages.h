@@ -11,6 +11,7 @@
 #include "catalog/run_entry.h"
 #include "catalog/weight_table.h"
 #include "cluster/config.h"
+#include "etcd/survivor.h"
 #include "schedule/ticket.h"
 
 namespace tine {
@@ -388,6 +389,12 @@ struct RecoverEtcd {
   TINE_FIELDS()
 };
 
+// Only for the administrator, and to a node that runs a member of etcd. It fails if that could not start etcd over.
+struct ShowCandidate {
+  using Reply = etcd::Candidate;
+  TINE_FIELDS()
+};
+
 // What still depends on these nodes.
 struct CountDuties {
   struct Reply {
@@ -408,6 +415,6 @@ struct CountShortRuns {
 
 using UserRequest =
     std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes, ReadConfig,
-                 WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun, PurgeRuns>;
+                 WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun, PurgeRuns, ShowCandidate>;
 
 }  // namespace tine

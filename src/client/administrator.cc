@@ -16,36 +16,26 @@ constexpr auto kPollInterval = 300ms;
 constexpr auto kQuietTime = 2s;  // Between two reports, and before the first.
 constexpr auto kRecoveryPatience = 90s;
 
-Result<NodeId> AskToRecover(const ClientConfig& client, NodeId node) {
+template <class Request>
+Result<typename Request::Reply> Ask(const ClientConfig& client, NodeId node, Request request) {
   const Deadline deadline = After(3s);
   ClientConnection connection =
       TRY(ClientConnection::Open(node, client.cluster.address(node), client.credentials, deadline));
-  return DecodeReply<NodeId>(TRY(connection.Call(EncodeRequest(UserRequest(RecoverEtcd())), deadline)));
+  return DecodeReply<typename Request::Reply>(TRY(connection.Call(EncodeRequest(UserRequest(request)), deadline)));
 }
 
-// The first member that answers names the best, which must agree.
-Result<NodeId> OrderRecovery(const ClientConfig& client, std::span<const NodeReport> members) {
-  Result<NodeId> best = Fail(ErrorKind::kAbort,
-                             "no node that runs a member of etcd answers; start at least one, or if all are lost, "
-                             "start them all on machines that can take their addresses");
+Result<etcd::Candidate> FindSurvivor(const ClientConfig& client, std::span<const NodeReport> members) {
+  std::vector<etcd::Candidate> candidates;
   for (const NodeReport& member : members) {
     if (member.state != NodeReport::State::kUp) continue;
-    best = AskToRecover(client, member.id);
-    if (best == member.id) return best;
-    if (best) break;
+    Result<etcd::Candidate> candidate = Ask(client, member.id, ShowCandidate());
+    if (!candidate && candidate.error().kind == ErrorKind::kBadInput) return candidate;
+    if (candidate) candidates.push_back(*std::move(candidate));
   }
-  if (TRY(AskToRecover(client, TRY(best))) == best) return best;
-  return Fail(ErrorKind::kUnavailable, "the members of etcd do not agree on which has the best log");
-}
-
-// The `chosen` member gives up a log that proves to be broken, and the others then name another.
-NodeId Reconsider(const ClientConfig& client, std::vector<NodeReport> members, NodeId chosen) {
-  std::erase_if(members,
-                [&](const NodeReport& one) { return one.id == chosen || one.state != NodeReport::State::kUp; });
-  if (members.empty()) return chosen;
-  const NodeId best = AskToRecover(client, members.front().id).value_or(chosen);
-  if (best == chosen || best == members.front().id) return best;
-  return AskToRecover(client, best) == best ? best : chosen;
+  if (!candidates.empty()) return etcd::ChooseSurvivor(candidates, members.size());
+  return Fail(ErrorKind::kAbort,
+              "no node that runs a member of etcd answers and has a working disk; start at least one, on any machine "
+              "that can take its address");
 }
 
 }  // namespace
@@ -59,29 +49,33 @@ Result<std::optional<NodeId>> RecoverCluster(const ClusterFolder& folder) {
   }
   // This also gives members that have only just started the time to prove themselves.
   const Result<ClusterConfig> read = ClusterLink(client).Call(ReadConfig());
-  if (read) return std::nullopt;
-  if (read.error().kind != ErrorKind::kUnavailable) return std::unexpected(read.error());
+  if (!read && read.error().kind != ErrorKind::kUnavailable) return std::unexpected(read.error());
 
   std::vector<NodeId> members;
   for (const etcd::MemberAddress& member : client.cluster.etcd) members.push_back(member.node);
-  Result<NodeId> survivor = std::unexpected(read.error());
+  Result<NodeId> ordered = Fail(ErrorKind::kUnavailable, "etcd has not finished starting over; try again");
   for (const Deadline give_up = After(kRecoveryPatience); !Passed(give_up);
        std::this_thread::sleep_for(kPollInterval)) {
     const std::vector<NodeReport> reports = Survey(folder, client, members);
-    const auto is_ready = [&](const NodeReport& report) { return report.status.ready; };
-    if (survivor ? is_ready(*std::ranges::find(reports, *survivor, &NodeReport::id))
-                 : std::ranges::any_of(reports, is_ready)) {
-      return survivor ? std::optional(*survivor) : std::nullopt;
+    const auto is_ready = [](const NodeReport& report) { return report.status.ready; };
+    // A quorum may be one member that the others cannot reach. But one that has only just formed must be left alone.
+    if (read && !ordered && std::ranges::none_of(reports, is_ready)) return std::nullopt;
+    const etcd::Candidate best = TRY(FindSurvivor(client, reports));
+    if (best.state == etcd::Candidate::State::kVoting) {
+      if (!ordered) return std::nullopt;
+      if (is_ready(*std::ranges::find(reports, best.node, &NodeReport::id))) return *ordered;
+    } else if (Result<NodeId> taken = Ask(client, best.node, RecoverEtcd()); taken || !ordered) {
+      ordered = std::move(taken);
     }
-    survivor = survivor ? Reconsider(client, reports, *survivor) : OrderRecovery(client, reports);
-    if (!survivor && survivor.error().kind != ErrorKind::kUnavailable) break;
   }
   return Fail(ErrorKind::kUnavailable, "etcd has not started over from the log of {}; see that node's own log",
-              ToString(TRY(survivor)));
+              ToString(TRY(ordered)));
 }
 
 Result<> RefreshConfig(const ClusterFolder& folder, ClientConfig& client) {
   ClusterConfig latest = TRY(ClusterLink(client).Call(ReadConfig()));
+  // etcd has gone back, and the nodes that heard of the last change are out of reach, or they would have put it back.
+  if (latest.generation < client.cluster.generation) TRY(ClusterLink(client).Call(WriteConfig{client.cluster}));
   if (latest.generation <= client.cluster.generation) return {};
   client.cluster.Adopt(std::move(latest));
   return folder.Update(client.cluster);

@@ -8,10 +8,11 @@
 
 namespace tine {
 
-// Gets the cluster's latest configuration into `client`, and into the files of its folder.
+// Gets the cluster's latest configuration into `client`, and into the files of its folder; or, if that
+// is where the latest is, into etcd.
 Result<> RefreshConfig(const ClusterFolder& folder, ClientConfig& client);
 
-// Starts etcd over from the best log among the members that answer, and returns that one's node once it votes. Nothing
+// Starts etcd over from the best of the members that answer, and returns that one's node once it votes. Nothing
 // if etcd has a quorum as it is.
 Result<std::optional<NodeId>> RecoverCluster(const ClusterFolder& folder);
 

@@ -164,6 +164,11 @@ Result<NodeId> NodeNetwork::RecoverEtcd() {
   return Fail(ErrorKind::kUnavailable, "{} runs no member of etcd", ToString(transport_->self()));
 }
 
+Result<etcd::Candidate> NodeNetwork::DescribeMember() const {
+  if (const std::shared_ptr<etcd::Member> own = member()) return own->Describe();
+  return Fail(ErrorKind::kUnavailable, "{} runs no member of etcd", ToString(transport_->self()));
+}
+
 bool NodeNetwork::removed() const {
   const std::lock_guard lock(mutex_);
   return config_.cluster.state(config_.id) == NodeState::kRemoved;

@@ -9,6 +9,7 @@
 #include "cluster/config.h"
 #include "etcd/key_value_store.h"
 #include "etcd/membership.h"
+#include "etcd/survivor.h"
 #include "net/tls_transport.h"
 
 namespace tine {
@@ -44,6 +45,7 @@ class NodeNetwork {
   std::uint64_t CountEtcdBreaks();
   // See etcd::Member::Recover.
   Result<NodeId> RecoverEtcd();
+  Result<etcd::Candidate> DescribeMember() const;
 
   void Start();
   // Once it returns no handler of the transport or the membership runs, and calls to the store fail at once.

@@ -59,21 +59,18 @@ Charter Council::Informed() const {
   return charter;
 }
 
-std::optional<std::size_t> Council::BestSurvivor() const {
-  const auto merit = [](const std::optional<Charter>& charter) {
-    if (!charter || !charter->has_log()) return std::tuple(false, std::uint64_t{0}, Revision{0});
-    return std::tuple(true, charter->lineage.restorations, charter->revision);
-  };
-  const auto best = std::ranges::max_element(charters_, {}, merit);
-  return std::get<bool>(merit(*best)) ? std::optional<std::size_t>(best - charters_.begin()) : std::nullopt;
-}
-
 bool Council::OthersHaveLog() const {
   return Count([&](const Charter& charter) { return &charter != &own() && charter.has_log(); }) > 0;
 }
 
 Charter Council::Restoring(std::uint64_t now_seconds) const {
   Charter charter = own();
+  if (!charter.has_log()) {
+    charter.phase = Phase::kFounding;
+    // It takes the place of the history that it hears of, if any, so that those who have that give it up.
+    charter.lineage = Elder() != nullptr ? Elder()->lineage : Lineage{.founders = {charter.nonce}};
+    charter = WithKnownStamps(charter);
+  }
   charter.lineage.restorations = std::max(charter.lineage.restorations + 1, now_seconds);
   return charter;
 }

@@ -49,6 +49,8 @@ struct Charter {
   // Keeps the later of each two stamps, if they can be compared.
   void LearnStamps(const Charter& other);
   bool has_log() const { return phase == Phase::kMember; }
+  // It has no other seat, or the administrator has had it start over with no log.
+  bool founds_alone() const { return phase == Phase::kFounding && (stamps.size() == 1 || lineage.restorations > 0); }
 };
 
 // The charters of the members that have been heard from lately, by position, with one's own.
@@ -71,10 +73,10 @@ class Council {
   Charter Rejoined() const;
   // Ours, with the latest stamps that we have heard of for the others.
   Charter Informed() const;
-  // Of those that have been heard from, the one to start over from if the administrator says to.
-  std::optional<std::size_t> BestSurvivor() const;
+  bool AnyHasLog() const { return own().has_log() || OthersHaveLog(); }
   bool OthersHaveLog() const;
-  // Ours, for doing that. Of two that do so unknown to each other, the one with the later `now_seconds` prevails.
+  // Ours, for starting over if the administrator says to; as a lone founder, if we have no log. Of two that do so
+  // unknown to each other, the one with the later `now_seconds` prevails.
   Charter Restoring(std::uint64_t now_seconds) const;
 
  private:

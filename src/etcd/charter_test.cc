@@ -60,9 +60,14 @@ TEST(Council, ADiskFromAnEarlierFoundingYieldsAndMisleadsNobody) {
   EXPECT_EQ(Council(1, {ancient, Settled(), Settled()}).Informed().stamps, Settled().stamps);
 }
 
-TEST(Council, OnlyAMemberWithALogIsASurvivor) {
-  EXPECT_EQ(Council(0, {Empty(98), kUnheard, Settled()}).BestSurvivor(), 2);
-  EXPECT_FALSE(Council(0, {Empty(98), kUnheard, Empty(99)}).BestSurvivor());
+TEST(Council, AMemberWithNoLogStartsOverAloneAndTheOthersFollowIt) {
+  Charter founding = Council(0, {Empty(98), Empty(99), Settled()}).Restoring(1000);
+  EXPECT_TRUE(founding.founds_alone());
+  EXPECT_EQ(Council(0, {founding, Empty(99), Settled()}).NextStep(), Step::kRun);
+  EXPECT_EQ(Council(1, {founding, Empty(99), kUnheard}).NextStep(), Step::kWait);
+  EXPECT_EQ(Council(2, {founding, Empty(99), Settled()}).NextStep(), Step::kForget);
+  founding.phase = Phase::kMember;
+  EXPECT_EQ(Council(1, {founding, Empty(99), kUnheard}).NextStep(), Step::kRejoin);
 }
 
 TEST(Council, TheBestSurvivorRestoresAndTheOthersFollowIt) {
@@ -71,7 +76,6 @@ TEST(Council, TheBestSurvivorRestoresAndTheOthersFollowIt) {
   behind.lineage = ahead.lineage = {{1, 2, 3, 4, 5}};
   ahead.revision = 7;
   const Charter lost = Charter::Empty(5, 99);
-  EXPECT_EQ(Council(0, {behind, ahead, lost, lost, lost}).BestSurvivor(), 1);
   const Charter restoring = Council(1, {behind, ahead, lost, lost, lost}).Restoring(1000);
   EXPECT_EQ(Council(0, {behind, restoring, lost, lost, lost}).NextStep(), Step::kForget);
   EXPECT_EQ(Council(2, {behind, restoring, lost, lost, lost}).Rejoined().lineage, restoring.lineage);

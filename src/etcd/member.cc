@@ -29,6 +29,7 @@ constexpr milliseconds kMissedAfter{4000};
 constexpr std::chrono::seconds kLongestStep{20};  // A step makes a few requests, of some seconds each.
 constexpr std::chrono::seconds kLongWithoutQuorum{20};
 static_assert(kMissedAfter > 2 * kBeat && kMissedAfter < kStaleAfter);
+constexpr std::chrono::seconds kTimeToStartOver{10};  // From when the new log is in place, until it votes.
 // A learner that is still not promoted after this long starts over. It too grows each time.
 constexpr std::chrono::seconds kWaitForPromotion{25};
 constexpr unsigned kFailuresBeforeRejoining = 3;
@@ -80,7 +81,7 @@ Result<Charter> LoadCharter(const MemberOptions& options, bool has_log) {
   // An empty member draws a new nonce at each start: this disk may be a copy from before it became a founder.
   if (!sealed || sealed->charter.phase == Phase::kEmpty) return NewEmptyCharter(options);
   // So does a founder that got no further. A lone one does not trust a log that it may not have finished making.
-  if (sealed->charter.phase == Phase::kFounding && (!has_log || options.members.size() == 1))
+  if (sealed->charter.phase == Phase::kFounding && (!has_log || sealed->charter.founds_alone()))
     return NewEmptyCharter(options);
   Charter charter = sealed->charter;
   charter.stamps.resize(options.members.size());
@@ -95,6 +96,7 @@ Member::Member(MemberOptions options, Transport& transport, ServerProcess server
       options_(std::move(options)),
       life_(NewLife()),
       last_quorum_(std::chrono::steady_clock::now()),
+      last_hopeful_(last_quorum_),
       heard_(options_.members.size()) {}
 
 Member::~Member() { Stop(); }
@@ -142,7 +144,7 @@ Member::Wait Member::wait() const {
                     "lost for good, use `tine cluster recover`",
                     fmt::join(missing, ", "))};
   }
-  if (heard_.size() - emptied.size() >= QuorumOf(heard_.size()) || !CouncilLocked().BestSurvivor()) {
+  if (heard_.size() - emptied.size() >= QuorumOf(heard_.size()) || !CouncilLocked().AnyHasLog()) {
     if (!Passed(last_quorum_ + kLongWithoutQuorum)) return {};
     return {
         "etcd has no quorum, though all its nodes answer; check their disks and etcd's ports, and failing that use "
@@ -154,22 +156,43 @@ Member::Wait Member::wait() const {
           /*needs_recover=*/true};
 }
 
+Result<Candidate> Member::Describe() const {
+  const std::lock_guard lock(mutex_);
+  const NodeId self = options_.own().node;
+  if (is_stalled()) return Fail(ErrorKind::kUnavailable, "the member of etcd on {} is stuck", ToString(self));
+  Candidate candidate{.node = self,
+                      .has_log = charter_.has_log(),
+                      .restorations = charter_.lineage.restorations,
+                      .revision = charter_.revision};
+  if (!Passed(starting_over_until_)) candidate.state = Candidate::State::kStartingOver;
+  if (voting_) {
+    candidate.state = Candidate::State::kVoting;
+    candidate.voters = 1 + OtherVotersLocked();
+  }
+  for (std::size_t seat = 0; seat < heard_.size(); ++seat) {
+    const std::optional<Heard>& heard = heard_[seat];
+    if (heard && !heard->message.empty() && !Passed(heard->at + kMissedAfter))
+      candidate.hears.push_back(options_.members[seat].node);
+  }
+  return candidate;
+}
+
 Result<NodeId> Member::Recover() {
   const std::lock_guard lock(mutex_);
-  if (is_stalled())
-    return Fail(ErrorKind::kUnavailable, "the member of etcd on {} is stuck", ToString(options_.own().node));
-  if (voting_ || OthersVoteLocked()) return Fail(ErrorKind::kUnavailable, "etcd seems to have a quorum");
-  // Or a better log might be passed over, only because its member has not spoken yet.
-  if (!Passed(last_quorum_ + kMissedAfter)) return Fail(ErrorKind::kUnavailable, "etcd may yet find a quorum");
-  const std::optional<std::size_t> best = CouncilLocked().BestSurvivor();
-  if (!best) {
-    return Fail(ErrorKind::kAbort,
-                "no member of etcd that answers has a log; start all its nodes, on any machines that "
-                "can take their addresses");
-  }
-  restore_ordered_ |= best == options_.self;
+  if (!Passed(starting_over_until_)) return options_.own().node;
+  TRY(CheckMayRecoverLocked());
+  restore_ordered_ = true;
+  starting_over_until_ = Deadline::max();
   news_.notify_one();
-  return options_.members[*best].node;
+  return options_.own().node;
+}
+
+Result<> Member::CheckMayRecoverLocked() const {
+  if (voting_ || OtherVotersLocked() >= QuorumOf(heard_.size())) {
+    return Fail(ErrorKind::kUnavailable, "etcd seems to have a quorum");
+  }
+  if (!Passed(last_hopeful_ + kMissedAfter)) return Fail(ErrorKind::kUnavailable, "etcd may yet find a quorum");
+  return {};
 }
 
 void Member::Run(const std::stop_token& stop) {
@@ -193,7 +216,9 @@ void Member::Run(const std::stop_token& stop) {
     if (voting_) last_voted = now;
     const auto pause = voting_ ? kBeat : std::clamp<Deadline::duration>((now - last_voted) / 20, kQuickBeat, kBeat / 4);
     std::unique_lock lock(mutex_);
-    if (voting_ || OthersVoteLocked()) last_quorum_ = now;
+    if (voting_ || OtherVotersLocked() > 0) last_quorum_ = now;
+    if (voting_) last_hopeful_ = now;
+    if (voting_ && !restore_ordered_) starting_over_until_ = {};
     news_.wait_for(lock, stop, pause, [&, step = CouncilLocked().NextStep()] {
       if (restore_ordered_ || IsReportDueLocked()) return true;
       const Council::Step next = CouncilLocked().NextStep();
@@ -251,9 +276,13 @@ void Member::Report() {
 
 Result<> Member::Step() {
   if (std::unique_lock lock(mutex_); std::exchange(restore_ordered_, false)) {
-    last_quorum_ = std::chrono::steady_clock::now();  // So that an order which is repeated finds it under way.
+    // Its thread may have been stuck since the order came, while another member took over.
+    Result<> restored = CheckMayRecoverLocked();
     lock.unlock();
-    TRY(Restore());
+    if (restored) restored = Restore();
+    lock.lock();
+    starting_over_until_ = restored && charter_.phase != Phase::kEmpty ? After(kTimeToStartOver) : Deadline();
+    TRY(restored);
   }
   const Council now = council();
   switch (now.NextStep()) {
@@ -276,7 +305,7 @@ Result<> Member::Step() {
 bool Member::SeekClearance() {
   std::unique_lock lock(mutex_);
   const bool by_reports = options_.members.size() == 1 || IsClearedByReportsLocked();
-  const bool others_vote = OthersVoteLocked();
+  const bool others_vote = OtherVotersLocked() > 0;
   lock.unlock();
   if (!by_reports && !(others_vote && seat_->OthersCommit())) return false;
   SetCleared(true);
@@ -286,7 +315,10 @@ bool Member::SeekClearance() {
 void Member::SetCleared(bool cleared) {
   const std::lock_guard lock(mutex_);
   report_.cleared = cleared;
-  if (cleared) return;
+  if (cleared) {
+    last_hopeful_ = std::chrono::steady_clock::now();
+    return;
+  }
   // Others may have been cleared, or not, because of our last report. All must report again.
   life_ = NewLife();
   report_ = {};
@@ -342,7 +374,7 @@ Result<> Member::KeepRunning() {
     return Forget("etcd cannot run with it");
   }
   std::ignore = Restamp(charter_.phase);  // On a full disk, etcd may still have room in its log.
-  Bootstrap bootstrap = Bootstrap::Of(options_.members);
+  Bootstrap bootstrap = Bootstrap::Of(charter_.founds_alone() ? std::vector{options_.own()} : options_.members);
   if (charter_.phase == Phase::kFounding) bootstrap.founding_token = HashValues("founders", charter_.lineage).Hex();
   return server_.Start(bootstrap);
 }
@@ -403,28 +435,35 @@ Result<> Member::Attend() {
   return {};
 }
 
-// Only the last seat can be dropped, and its member stops at once. Of four, with another dead, that would cost the
-// quorum. So there a member that is leaving and does not vote is evicted first.
+// Only the last seat can be dropped, and its member stops at once. With one of four dead, or two of five, that would
+// cost the quorum. So members that are leaving and do not vote are evicted first.
 void Member::TendVacancies() {
   const std::size_t seats = options_.members.size();
-  std::optional<std::size_t> absent;
+  MemberOptions staying = options_;
+  std::size_t leaving_voters = 0;
   std::unique_lock lock(mutex_);
-  for (std::size_t seat = 0; seats == 4 && seat < seats; ++seat) {
+  for (std::size_t seat = seats; seats >= 4 && !new_seats_ && seat-- > 0;) {
+    if (std::ranges::count(leaving_, options_.members[seat].node) == 0) continue;
     const std::optional<Heard>& heard = heard_[seat];
-    const bool votes = seat == options_.self || (heard && heard->voting && !Passed(heard->at + kMissedAfter));
-    if (!votes && !new_seats_ && std::ranges::count(leaving_, options_.members[seat].node) > 0) absent = seat;
+    if (seat == options_.self || (heard && heard->voting && !Passed(heard->at + kMissedAfter))) {
+      ++leaving_voters;
+    } else {
+      staying.members.erase(staying.members.begin() + static_cast<std::ptrdiff_t>(seat));
+      staying.self -= seat < staying.self;
+    }
   }
+  const std::size_t heard_voters = 1 + OtherVotersLocked();
   lock.unlock();
 
-  const Result<std::size_t> voters = absent || charter_.lineage.restorations > 0 ? seat_->CountVoters() : seats;
+  const bool any_absent = staying.members.size() < seats;
+  const Result<std::size_t> voters = any_absent || charter_.lineage.restorations > 0 ? seat_->CountVoters() : seats;
   if (!voters) return;
-  vacant_seats_ = seats - std::min(*voters, seats);
+  // One that votes is at least as good as an empty seat, though the administrator may not be able to reach it.
+  const bool all_are_heard = *voters == heard_voters;
+  vacant_seats_ = seats - std::min(*voters, seats) + (all_are_heard ? leaving_voters : 0);
   // Not in the first beat with a quorum, when the others have yet to say that they vote.
-  if (!absent || *voters != seats || !voting_) return;
-  MemberOptions without = options_;
-  without.members.erase(without.members.begin() + static_cast<std::ptrdiff_t>(*absent));
-  without.self -= *absent < without.self;
-  std::ignore = Seat(without, stop_).EvictStrangers();  // If it fails, the next beat tries again.
+  if (!any_absent || *voters <= heard_voters || !voting_) return;
+  std::ignore = Seat(staying, stop_).EvictStrangers();  // If it fails, the next beat tries again.
 }
 
 Result<> Member::Audit() {
@@ -448,10 +487,16 @@ Result<> Member::Restamp(Phase phase) {
 }
 
 Result<> Member::Restore() {
-  const Charter restoring = council().Restoring(std::chrono::floor<std::chrono::seconds>(WallClock()).count());
+  const std::uint64_t now_seconds = std::chrono::floor<std::chrono::seconds>(WallClock()).count();
+  if (charter_.has_log() && !server_.HasLog()) return Forget("it is gone");  // So that one which has a log is chosen.
   server_.Kill();
   voting_ = false;
   SetCleared(false);
+  failures_ = failures_with_log_ = 0;
+  joining_.reset();
+  promotion_due_.reset();
+  if (!charter_.has_log()) return StartEmpty(now_seconds);
+  const Charter restoring = council().Restoring(now_seconds);
   const Result<> prepared = server_.PrepareRestoredLog(HashValues("restored", restoring.lineage).Hex());
   // Or it would be chosen again and again, though a sound log is to be had. Forgetting deletes nothing yet.
   if (!prepared && prepared.error().kind == ErrorKind::kUnavailable && server_.HasRoom() && council().OthersHaveLog()) {
@@ -462,8 +507,15 @@ Result<> Member::Restore() {
   // In this order, so that the new log, which is a quorum by itself, is never run under the old lineage.
   TRY(Adopt(restoring));
   TRY(server_.UseRestoredLog());
-  failures_ = failures_with_log_ = 0;
-  promotion_due_.reset();
+  SetCleared(true);
+  return {};
+}
+
+Result<> Member::StartEmpty(std::uint64_t now_seconds) {
+  TRY(MakeSyncedFolder(options_.folder));
+  TRY(server_.SetLogAside());
+  spdlog::warn("as the administrator has asked, etcd starts over on this node, empty");
+  TRY(Adopt(council().Restoring(now_seconds)));
   SetCleared(true);
   return {};
 }
@@ -559,9 +611,9 @@ bool Member::IsClearedByReportsLocked() const {
   return IsClearedByReports(options_.self, reports);
 }
 
-bool Member::OthersVoteLocked() const {
-  return std::ranges::any_of(heard_,
-                             [](const auto& one) { return one && one->voting && !Passed(one->at + kMissedAfter); });
+std::size_t Member::OtherVotersLocked() const {
+  return std::ranges::count_if(heard_,
+                               [](const auto& one) { return one && one->voting && !Passed(one->at + kMissedAfter); });
 }
 
 Council Member::CouncilLocked() const {

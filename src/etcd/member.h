@@ -9,6 +9,7 @@
 #include "etcd/charter.h"
 #include "etcd/restart_rule.h"
 #include "etcd/server_process.h"
+#include "etcd/survivor.h"
 #include "net/deadline.h"
 #include "net/transport.h"
 
@@ -50,11 +51,12 @@ class Member {
   };
   Wait wait() const;
   // How many seats do not count towards etcd's quorum: they have not been taken since it was started over, or their
-  // nodes are leaving, and have been evicted early.
+  // nodes are leaving, and have been evicted early or still vote.
   std::size_t vacant_seats() const { return vacant_seats_; }
 
-  // For the administrator: goes on without proof that nothing is forgotten. Returns the node with the best log among
-  // those that answer. If that is this one, it starts etcd over from it, and the others then rejoin.
+  // For the administrator, who goes on without proof that nothing is forgotten. See survivor.h.
+  Result<Candidate> Describe() const;
+  // Starts etcd over from this member's log, or empty if it has none, and the others then rejoin. Returns this node.
   Result<NodeId> Recover();
 
  private:
@@ -88,6 +90,7 @@ class Member {
   Result<> Audit();
   Result<> Restamp(Charter::Phase phase);
   Result<> Restore();
+  Result<> StartEmpty(std::uint64_t now_seconds);
 
   Result<> Adopt(const Charter& charter);
   void SetTrouble(std::string trouble);
@@ -96,7 +99,8 @@ class Member {
   std::vector<Life> LivesLocked() const;
   bool IsReportDueLocked() const;
   bool IsClearedByReportsLocked() const;
-  bool OthersVoteLocked() const;
+  std::size_t OtherVotersLocked() const;
+  Result<> CheckMayRecoverLocked() const;
   Council CouncilLocked() const;
   Council council() const;
 
@@ -128,8 +132,10 @@ class Member {
   Charter charter_;        // As on the disk.
   Life life_;
   LogReport report_;
-  Deadline last_quorum_;  // When it last knew of one, or else started.
+  Deadline last_quorum_;   // When it last knew of one, or else started.
+  Deadline last_hopeful_;  // When it last voted, or started, or was cleared to run.
   bool restore_ordered_ = false;
+  Deadline starting_over_until_;
   std::vector<NodeId> leaving_;
   std::optional<std::vector<MemberAddress>> new_seats_;
   std::vector<std::optional<Heard>> heard_;

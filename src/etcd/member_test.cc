@@ -181,5 +181,18 @@ TEST_F(MemberTest, StartsOverFromTheSurvivorOnlyWhenToldTo) {
   EXPECT_TRUE(Mirror(client_, "k").Becomes({{"k", "kept"}}));
 }
 
+TEST_F(MemberTest, StartsOverEmptyIfToldToAndTheMemberWithTheLogFollows) {
+  etcd_.Stop(2);
+  Wipe(0);
+  Wipe(1);
+  etcd_.Start(0);
+  etcd_.Start(1);
+  ASSERT_TRUE(Eventually([&] { return etcd_.member(1).Recover().has_value(); }));
+  ASSERT_TRUE(Eventually([&] { return etcd_.voting(0); }));
+  etcd_.StartAll();
+  PutSurely(client_, "k2", "new");
+  EXPECT_TRUE(Mirror(client_, "k").Becomes({{"k2", "new"}}));
+}
+
 }  // namespace
 }  // namespace tine::etcd

@@ -27,7 +27,7 @@ Result<> HandOverIfLeading(Gateway& own, const MemberAddress& successor, const C
   Gateway next({successor}, 0, credentials);
   const Json request = {{"targetID", IdIn(TRY(StatusOf(next, stop)))}};
   TRY(own.Call("maintenance/transfer-leadership", request, Gateway::Repeat::kNever, stop));
-  spdlog::info("{} leads etcd in place of this node, which is not healthy", ToString(successor.node));
+  spdlog::info("{} leads etcd in place of this node, which is not healthy or is leaving", ToString(successor.node));
   return {};
 }
 

@@ -51,9 +51,10 @@ void Monitor::Stop() {
   rpc_.Cancel();
 }
 
-Verdicts Monitor::Update(const etcd::LiveNodes& live, const etcd::HealthReports& reports, std::size_t spare) {
+Verdicts Monitor::Update(const etcd::LiveNodes& live, const etcd::HealthReports& reports, std::size_t spare,
+                         const std::set<NodeId>& leaving) {
   Reports decoded = DecodeReports(reports);
-  Verdicts verdicts = Weigh(live, decoded, spare);
+  Verdicts verdicts = Weigh(live, decoded, spare, leaving);
   const MutexLock lock(mutex_);
   judge_.SetCluster(live, std::move(decoded), verdicts, After(0s));
   live_nodes_ = live.size();
@@ -84,10 +85,15 @@ void Monitor::Suspect(NodeId node) {
 }
 
 Verdict Monitor::own_verdict() const {
-  const DiskProbe::Reading disk = disk_.Read();
+  const Verdict disk = own_disk_verdict();
   const MutexLock lock(mutex_);
+  const auto judged = judge_.verdicts().find(transport_.self());
+  return disk.standing == Standing::kFailed || judged == judge_.verdicts().end() ? disk : judged->second;
+}
+
+Verdict Monitor::own_disk_verdict() const {
+  const DiskProbe::Reading disk = disk_.Read();
   if (std::string failure = DiskFailure(disk); !failure.empty()) return {Standing::kFailed, std::move(failure)};
-  if (judge_.verdicts().contains(transport_.self())) return judge_.verdicts().at(transport_.self());
   if (disk.unexplained < Judge::kDiskStall) return {};
   return {Standing::kSlow, fmt::format("its disk takes {} s or more to sync; check the disk", disk.wait / 1s)};
 }

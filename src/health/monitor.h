@@ -28,7 +28,8 @@ class Monitor {
   void Stop();
 
   // For each change of the membership or of the reports. See Weigh.
-  Verdicts Update(const etcd::LiveNodes& live, const etcd::HealthReports& reports, std::size_t spare);
+  Verdicts Update(const etcd::LiveNodes& live, const etcd::HealthReports& reports, std::size_t spare,
+                  const std::set<NodeId>& leaving);
 
   // Gives a callback that passes on to `done` the reply to a request or, if that comes first, the news that `node`
   // makes no progress. See Judge::OnSent.
@@ -37,6 +38,7 @@ class Monitor {
 
   // The cluster's verdict on this node or, if that is worse, what it knows of its own disk.
   Verdict own_verdict() const;
+  Verdict own_disk_verdict() const;
   Standing StandingOf(NodeId node) const;
   Verdicts verdicts() const;
   Duration disk_wait() const { return disk_.Read().wait; }

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
 
 namespace tine::health {
 namespace {
@@ -72,13 +71,17 @@ Verdicts BlameLinks(Graph accusers, Standing standing) {
 
 }  // namespace
 
-Verdicts Weigh(const etcd::LiveNodes& live, const Reports& reports, std::size_t spare) {
+Verdicts Weigh(const etcd::LiveNodes& live, const Reports& reports, std::size_t spare,
+               const std::set<NodeId>& leaving) {
   Verdicts verdicts;
   for (const auto& [node, report] : reports) {
     if (live.contains(node) && !report.disk_failure.empty()) verdicts[node] = {Standing::kFailed, report.disk_failure};
   }
+  const auto cost = [&](const Verdicts& some) -> std::size_t {
+    return std::ranges::count_if(some, [&](const auto& verdict) { return !leaving.contains(verdict.first); });
+  };
   const auto accept = [&](Verdicts blamed, std::size_t most) {
-    if (blamed.size() <= most && verdicts.size() + blamed.size() <= spare) verdicts.merge(blamed);
+    if (cost(blamed) <= most && cost(verdicts) + cost(blamed) <= spare) verdicts.merge(blamed);
   };
   for (const Standing standing : {Standing::kFailed, Standing::kSlow}) {
     // Load makes nodes slow, but does not stop them for the length of a lease.

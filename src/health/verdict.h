@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "health/report.h"
@@ -26,7 +27,9 @@ using Verdicts = std::map<NodeId, Verdict>;
 //   settles a partial cut, where nobody is at fault.
 // - When too many are accused at once, the trouble is load, and none of them is blamed.
 //
-// `spare` is how many of the live nodes the cluster could do without. Only failed disks go beyond it.
-Verdicts Weigh(const etcd::LiveNodes& live, const Reports& reports, std::size_t spare);
+// `spare` is how many of the live nodes the cluster could do without. Only failed disks go beyond it, and nodes that
+// are `leaving`, which it does without already.
+Verdicts Weigh(const etcd::LiveNodes& live, const Reports& reports, std::size_t spare,
+               const std::set<NodeId>& leaving = {});
 
 }  // namespace tine::health

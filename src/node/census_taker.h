@@ -17,6 +17,8 @@ class CensusTaker {
   void CheckSoon() { wakeup_.Ring(); }
   // Whether this node has put back all that it keeps, in the present era. Until then it must let go of nothing.
   bool has_reported() const { return reported_in_ == eras_.era() && reported_in_ != etcd::Era::kUnknown; }
+  // False while a node that started with a blank disk has yet to report. If it stopped now, a new cluster would wait.
+  bool is_introduced() const { return !started_blank_ || reported_in_ != etcd::Era::kUnknown; }
   // For an entry that this node kept as settled before it asked etcd. True if etcd turns out to have gone back.
   Result<bool> DetectLoss(const RunEntry& held);
 
@@ -29,6 +31,7 @@ class CensusTaker {
   const Catalog& catalog_;
   etcd::EraStore& eras_;
   ConfigRelay& configs_;
+  const bool started_blank_ = eras_.era() == etcd::Era::kUnknown;
   std::atomic<etcd::Era> reported_in_ = etcd::Era::kUnknown;
   bool is_enrolled_ = false;  // It belongs to `thread_`.
   Wakeup wakeup_;

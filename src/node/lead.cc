@@ -67,6 +67,12 @@ TimeOfDay TimeOfClaim(Peers& peers, const RunEntry& entry, const std::stop_token
   return {clocks[(clocks.size() - 1) / 2], clocks[clocks.size() / 2]};
 }
 
+// A run that was settled once has been put back with every holder that the census found. If one of its files is on none
+// of them, as after a purge that etcd forgot, waiting would only keep the rest from being repaired or freed.
+bool IsPastMending(const RunEntry& recorded, const Error& error, CensusTable& census) {
+  return recorded.end_time.count() != 0 && error.kind == ErrorKind::kNotFound && census.ReadComplete();
+}
+
 unsigned TriesFor(RunStatus status) { return IsAnswer(status) ? UINT_MAX : kTriesWithoutAnswer; }
 
 // Even an aborted run's text is saved, on three disks, so endless text must be stopped long before they are full.
@@ -240,6 +246,7 @@ Result<> Lead::Settle() {
     return Write(RunStage::kRecorded, [&](RunEntry& entry) -> Result<> {
       entry.MarkSettled(WallClock());
       const Result<> secured = catalog_.Secure(entry, life_.get_token());
+      if (!secured && IsPastMending(recorded, secured.error(), catalog_.census)) return {};
       if (secured || tries == 1) return {};  // The write may yet fail, and the next try must give up too.
       --tries;
       // The result has been chosen, so even a full disk can only delay it.

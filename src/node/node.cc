@@ -29,10 +29,12 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, Web web) {
   std::unique_ptr<Roles> roles =
       TRY(Roles::Start(config, {network->transport(), network->store(), network->membership(), Engine::Start,
                                 health::DiskProbe::ProcessTraffic, std::bind_front(&NodeNetwork::Avoid, network.get()),
-                                std::bind_front(&NodeNetwork::RecoverEtcd, network.get()), count_breaks}));
+                                std::bind_front(&NodeNetwork::RecoverEtcd, network.get()),
+                                std::bind_front(&NodeNetwork::DescribeMember, network.get()), count_breaks}));
   network->transport().ServeClients(std::bind_front(&Roles::Serve, roles.get()));
   network->transport().ServeProbes([&network = *network, &roles = *roles] {
     NodeStatus status = network.Status();
+    status.ready &= roles.is_introduced();
     if (const auto proved = roles.proved_store().Check(); !proved) {
       status.ready = false;
       status.waiting = proved.error().message;

@@ -71,7 +71,8 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       scrubber_(*vault_, logs_, config.scrub_bytes_per_second),
       gauge_{catalog_, *engine_, leads_, repairer_, disk_watcher_, scrubber_, mender_, config.memory_bytes},
       user_service_(catalog_, weights_, configs_,
-                    proved_.needs_proof() ? std::bind_front(&Roles::Overrule, this) : surroundings.recover) {}
+                    proved_.needs_proof() ? std::bind_front(&Roles::Overrule, this) : surroundings.recover,
+                    surroundings.describe_member) {}
 
 Roles::~Roles() {
   health_.Stop();
@@ -107,7 +108,8 @@ void Roles::OnHealthReports(const etcd::HealthReports& reports) {
 bool Roles::WeighHealth() {
   const ClusterView all = ViewOf(cluster_, registered_);
   const std::size_t active = std::ranges::count_if(all.LiveNodes(), [&](NodeId node) { return all.IsWilling(node); });
-  const health::Verdicts verdicts = health_.Update(all.live, reports_, active - std::min(active, kCopies));
+  const health::Verdicts verdicts =
+      health_.Update(all.live, reports_, active - std::min(active, kCopies), all.inactive);
   const auto standing = [](const auto& entry) { return std::pair(entry.first, entry.second.standing); };
   return !std::ranges::equal(std::exchange(verdicts_, verdicts), verdicts, {}, standing, standing);
 }
@@ -124,6 +126,7 @@ void Roles::ApplyView() {
   }
   std::set<NodeId> unfit = failed_;
   unfit.insert(view.slow.begin(), view.slow.end());
+  unfit.insert(view.inactive.begin(), view.inactive.end());
   if (on_unfit_) on_unfit_(std::move(unfit));
   engine_->SetDraining(view.inactive.contains(self) || failed_.contains(self));
   // One that was never judged, because it lost its lease first, may have tasks that wait for a disk which hangs. But if

@@ -20,8 +20,9 @@ class Roles {
     etcd::Membership& membership;
     std::function<decltype(Engine::Start)> start_engine;
     health::DiskProbe::Traffic disk_traffic;
-    std::function<void(std::set<NodeId>)> on_unfit;  // May be null. It is told which nodes are slow or have failed.
+    std::function<void(std::set<NodeId>)> on_unfit;  // May be null. It is told which nodes are slow, failed or leaving.
     UserService::Recover recover;                    // May be empty.
+    UserService::Describe describe_member;           // Likewise.
     // Only for a site's etcd. See etcd::Continuity.
     std::function<std::uint64_t()> count_etcd_breaks;
   };
@@ -35,6 +36,7 @@ class Roles {
   const health::Monitor& health() const { return health_; }
   const Vault& vault() const { return *vault_; }
   const etcd::ProvedStore& proved_store() const { return proved_; }
+  bool is_introduced() const { return census_taker_.is_introduced(); }
   Holdings& holdings() { return holdings_; }
   SharedLogReplica& logs() { return logs_; }
 

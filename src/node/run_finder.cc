@@ -75,6 +75,11 @@ Result<RunEntry> ConfirmRecorded(const Catalog& catalog, const StoredEntry& stor
   const std::vector<NodeId> holders = entry.Holders();
   Recollection found = Ask(catalog, entry.id, holders, catalog.peers.view()->LiveNodes(), kLikelyReplacements);
   const auto is_unaware = [&](NodeId node) { return std::ranges::count(found.unaware, node) > 0; };
+  // It was settled once, and has been put back, whatever has become of its holders since.
+  if (!found.settled && entry.end_time.count() != 0) {
+    found.settled.emplace(entry).stage = RunStage::kSettled;
+    return *std::move(found.settled);
+  }
   if (!found.settled && std::ranges::all_of(holders, is_unaware)) return entry;
   if (found.settled && found.settled->era() < entry.era()) return *std::move(found.settled);  // It has been put back.
 

@@ -51,7 +51,7 @@ Result<> Steward::Resolve(const StoredEntry& stored, const Census& census) {
   const StoredEntry after = TRY(catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
     if (!catalog_.census.IsInDoubt(entry) || census.era != catalog_.census.era()) return false;
     ResolveDoubt(entry, census);
-    entry.end_time = WallClock();
+    if (entry.stage == RunStage::kSettled) entry.end_time = WallClock();
     return true;
   }));
   if (after.entry.status == RunStatus::kAborted)

@@ -4,6 +4,7 @@
 #include "catalog/transfer.h"
 #include "node/succession.h"
 #include "run/task_log.h"
+#include "schedule/lead_trouble.h"
 
 namespace tine {
 namespace {
@@ -71,6 +72,7 @@ class AttemptLog : public TaskLog, private LogStore, private World {
       if (reply.error().kind == ErrorKind::kAbort) return std::unexpected(reply.error());
       // The attempt will start again, and must not spin while the run has no lead.
       if (!Sleep(kRetryPause, stop_)) return Fail(ErrorKind::kCancelled, "stopped");
+      if (reply.error().kind == ErrorKind::kUnavailable) return schedule::LeadOutOfReach(reply.error());
       return Fail(ErrorKind::kUnavailable, "{}", reply.error().message);
     }
   }

@@ -18,6 +18,10 @@ std::unexpected<Error> NotJoined() {
   return Fail(ErrorKind::kUnavailable, "the node has not joined the cluster; see `tine cluster status`");
 }
 
+std::unexpected<Error> MayNotRecover() {
+  return Fail(ErrorKind::kBadInput, "only the administrator can recover the cluster; use the cluster's own folder");
+}
+
 Result<> CheckMayUseBin(const std::string& user) {
   if (user == kAdministrator) return {};
   return Fail(ErrorKind::kBadInput,
@@ -63,11 +67,13 @@ std::vector<Part> PartsOf(const SubmitRun& request, const ClusterView& view) {
 
 }  // namespace
 
-UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover)
+UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover,
+                         Describe describe)
     : catalog_(catalog),
       weights_(weights),
       configs_(configs),
       recover_(std::move(recover)),
+      describe_(std::move(describe)),
       workers_(kThreads, kMaxQueued) {}
 
 void UserService::Handle(const ClientRequest& client) {
@@ -291,10 +297,19 @@ Result<Done> UserService::Serve(const std::string& user, const WriteConfig& requ
 }
 
 Result<NodeId> UserService::Serve(const std::string& user, RecoverEtcd /*request*/) {
-  if (user != kAdministrator || !recover_) {
-    return Fail(ErrorKind::kBadInput, "only the administrator can recover the cluster; use the cluster's own folder");
-  }
+  if (user != kAdministrator || !recover_) return MayNotRecover();
   return recover_();
+}
+
+Result<etcd::Candidate> UserService::Serve(const std::string& user, ShowCandidate /*request*/) {
+  if (user != kAdministrator || !describe_) return MayNotRecover();
+  const health::Verdict disk = catalog_.peers.health().own_disk_verdict();
+  if (disk.standing == health::Standing::kFailed) {
+    return Fail(ErrorKind::kUnavailable, "{}: {}", ToString(catalog_.peers.self()), disk.reason);
+  }
+  etcd::Candidate candidate = TRY(describe_());
+  candidate.has_slow_disk = disk.standing == health::Standing::kSlow;
+  return candidate;
 }
 
 Result<std::uint64_t> UserService::Serve(const std::string& /*user*/, const CountShortRuns& request) {

@@ -10,9 +10,10 @@ namespace tine {
 // Answers clients. It remembers nothing of them, so a client may take any request to any node.
 class UserService {
  public:
-  using Recover = std::function<Result<NodeId>()>;  // See RecoverEtcd.
+  using Recover = std::function<Result<NodeId>()>;            // See RecoverEtcd.
+  using Describe = std::function<Result<etcd::Candidate>()>;  // See ShowCandidate.
 
-  UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover);
+  UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover, Describe describe);
 
   // For TlsTransport::ServeClients.
   void Handle(const ClientRequest& client);
@@ -33,6 +34,7 @@ class UserService {
   Result<ClusterConfig> Serve(const std::string& /*user*/, ReadConfig /*request*/) { return configs_.Read(); }
   Result<Done> Serve(const std::string& user, const WriteConfig& request);
   Result<NodeId> Serve(const std::string& user, RecoverEtcd request);
+  Result<etcd::Candidate> Serve(const std::string& user, ShowCandidate request);
   Result<std::uint64_t> Serve(const std::string& user, const CountShortRuns& request);
   Result<CountDuties::Reply> Serve(const std::string& user, CountDuties request);
 
@@ -44,6 +46,7 @@ class UserService {
   WeightTable& weights_;
   ConfigTable& configs_;
   const Recover recover_;
+  const Describe describe_;
   WorkerPool workers_;
 };
 

@@ -1,5 +1,7 @@
 #include "schedule/forks.h"
 
+#include "schedule/lead_trouble.h"
+
 namespace tine::schedule {
 namespace {
 
@@ -389,7 +391,8 @@ std::optional<Error> Forks::RetryOrGiveUp(const TaskId& task, const Error& error
   if (error.kind == ErrorKind::kAbort || error.kind == ErrorKind::kBadInput) return error;
   // Without a lead no logged call can succeed, and that is no reason to give up on the task.
   const bool leaderless =
-      link_.unanswered_since() && link_.now() - *link_.unanswered_since() > link_.peers().patience();
+      IsLeadOutOfReach(error) ||
+      (link_.unanswered_since() && link_.now() - *link_.unanswered_since() > link_.peers().patience());
   int& failures = failures_[task];
   if (!leaderless || failures < kMostFailures / 2) ++failures;
   if (failures > kMostFailures) {

@@ -16,6 +16,7 @@ constexpr auto kHasteWithEtcd = 5s;
 void Administration::StandBy(bool is_hasty) {
   Threads& threads = cluster_.threads();
   if (!cluster_.has_site_etcd()) threads.Start(cluster_.client_host(), [=, this] { RecoverWhenStuck(is_hasty); });
+  if (cluster_.has_site_etcd()) threads.Start(cluster_.client_host(), [this] { OverruleWhenStuck(); });
   threads.Start(cluster_.client_host(), [this] { RemoveTheLost(); });
 }
 
@@ -38,13 +39,35 @@ void Administration::RecoverWhenStuck(bool is_hasty) {
   }
 }
 
-// Once etcd has gone back, the census waits for every node.
+// A site's etcd is proved by all nodes but two. Drained nodes that were stopped can bring the lost ones to three.
+void Administration::OverruleWhenStuck() {
+  ModelAdministrator administrator(cluster_, budget_.broken());
+  for (Time fine_at = cluster_.now();; cluster_.threads().Sleep(1s)) {
+    const std::vector<NodeId> nodes = cluster_.config().AllNodes();
+    const auto is_lost = [&](NodeId node) { return IsLost(node); };
+    const auto is_struck = [&](NodeId node) { return IsLost(node) || budget_.damaged_at().contains(node); };
+    const bool may_lack_proof =
+        std::ranges::any_of(nodes, is_lost) && std::ranges::count_if(nodes, is_struck) >= std::ptrdiff_t{kCopies};
+    if (!may_lack_proof) fine_at = cluster_.now();
+    const NodeId node = may_lack_proof ? cluster_.AnyNode() : NodeId();
+    if (!may_lack_proof || IsLost(node)) continue;
+    if (!administrator.IsToldToRecover(node)) fine_at = cluster_.now();
+    if (cluster_.now() < fine_at + kPatienceWithEtcd) continue;
+    has_recovered_ = true;
+    if (administrator.Overrule(node)) fine_at = cluster_.now();
+  }
+}
+
+// The census waits for every node: in a new cluster, and once etcd has gone back.
 void Administration::RemoveTheLost() {
   ModelAdministrator administrator(cluster_, budget_.broken());
   for (;; cluster_.threads().Sleep(1s)) {
     std::vector<NodeId> lost = cluster_.config().AllNodes();
     std::erase_if(lost, [&](NodeId node) { return !IsLost(node); });
-    if (lost.empty() || !has_started_over()) continue;
+    const auto is_awaited = [&](NodeId node) { return cluster_.IsAwaited(node); };
+    // etcd may have forgotten that they were removed. The message then says to remove them again.
+    if (lost.empty() && std::ranges::any_of(stopped_, is_awaited)) std::ignore = administrator.Refresh();
+    if (lost.empty() || !(has_started_over() || std::ranges::any_of(lost, is_awaited))) continue;
     administrator.Drain(lost);
     administrator.Remove(lost);
     // A removed node is shunned by all, and ends when it hears so.

@@ -27,6 +27,7 @@ class Administration {
 
  private:
   void RecoverWhenStuck(bool is_hasty);
+  void OverruleWhenStuck();
   void RemoveTheLost();
   void Drain(std::size_t count);
 

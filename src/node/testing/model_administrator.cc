@@ -9,9 +9,9 @@ namespace tine::simulation {
 using namespace std::chrono_literals;
 
 template <class Request>
-Result<typename Request::Reply> ModelAdministrator::Call(Request request) {
+Result<typename Request::Reply> ModelAdministrator::Call(NodeId node, Request request) {
   const Bytes bytes = EncodeRequest(UserRequest(std::move(request)));
-  return DecodeReply<typename Request::Reply>(TRY(cluster_.Ask(cluster_.AnyNode(), bytes, kAdministrator)));
+  return DecodeReply<typename Request::Reply>(TRY(cluster_.Ask(node, bytes, kAdministrator)));
 }
 
 void ModelAdministrator::Persist(const std::function<Result<>()>& attempt) {
@@ -21,7 +21,9 @@ void ModelAdministrator::Persist(const std::function<Result<>()>& attempt) {
 Result<> ModelAdministrator::Change(const std::function<Result<>(ClusterConfig&)>& change) {
   ClusterConfig& config = cluster_.config();
   // A write that seemed to fail may have been made.
-  if (ClusterConfig latest = TRY(Call(ReadConfig())); latest.generation > config.generation) config = latest;
+  const ClusterConfig latest = TRY(Call(ReadConfig()));
+  if (latest.generation > config.generation) config = latest;
+  if (latest.generation < config.generation) TRY(Call(WriteConfig{config}));
   ClusterConfig next = config;
   TRY(change(next));
   if (next == config) return {};
@@ -42,9 +44,10 @@ void ModelAdministrator::SeatEtcd() {
   Persist([&]() -> Result<> {
     TRY(Change([&](ClusterConfig& next) -> Result<> {
       const auto is_active = [&](NodeId node) { return !next.inactive.contains(node) && next.CheckHas(node); };
-      if (const auto broken = std::ranges::find_if(broken_, is_active); broken != broken_.end()) {
-        return DrainNodes(next, {&*broken, 1});
-      }
+      std::vector<NodeId> broken;
+      std::ranges::copy_if(broken_, std::back_inserter(broken), is_active);
+      if (!broken.empty()) return DrainNodes(next, broken);
+      if (cluster_.has_site_etcd()) return {};
       std::set<NodeId> ready;
       std::ranges::copy_if(next.AllNodes(), std::inserter(ready, ready.end()), [&](NodeId id) { return IsReady(id); });
       for (const etcd::MemberAddress& seat : next.etcd) {
@@ -59,6 +62,7 @@ void ModelAdministrator::SeatEtcd() {
       }
       return IsWellSeated(next) ? Result<>() : ChangeOneSeat(next, ready, vacant.value_or(0));
     }));
+    if (cluster_.has_site_etcd()) return {};
     if (IsWellSeated(cluster_.config()) && settled == cluster_.config().etcd) return {};
     return Fail(ErrorKind::kUnavailable, "etcd's seats are being moved");
   });
@@ -111,20 +115,38 @@ void ModelAdministrator::Remove(const std::vector<NodeId>& nodes) {
   Persist([&] {
     return Change([&](ClusterConfig& next) -> Result<> {
       for (const NodeId node : nodes) next.inactive[node] = NodeState::kRemoved;
+      if (cluster_.has_site_etcd())
+        std::erase_if(next.etcd, [&](const auto& seat) { return !next.CheckHas(seat.node); });
       return {};
     });
   });
 }
 
+Result<> ModelAdministrator::Refresh() {
+  return Change([](ClusterConfig& /*next*/) { return Result<>(); });
+}
+
+bool ModelAdministrator::IsToldToRecover(NodeId node) {
+  const Result<Weights> weights = Call(node, WeighUsers());
+  return !weights && weights.error().message.contains("tine cluster recover");
+}
+
+Result<> ModelAdministrator::Overrule(NodeId node) {
+  TRY(Call(node, RecoverEtcd()));
+  return {};
+}
+
 Result<> ModelAdministrator::Recover() {
-  const auto ask = [&](NodeId node) -> Result<NodeId> {
-    return DecodeReply<NodeId>(TRY(cluster_.Ask(node, EncodeRequest(UserRequest(RecoverEtcd())), kAdministrator)));
-  };
-  const std::vector<etcd::MemberAddress>& members = cluster_.config().etcd;
-  const NodeId first = members[cluster_.Below(members.size())].node;
-  const NodeId best = TRY(ask(first));
-  if (best != first && TRY(ask(best)) != best) return Fail(ErrorKind::kUnavailable, "the members do not agree");
-  spdlog::info("the administrator has etcd start over from {}", ToString(best));
+  const std::vector<etcd::MemberAddress> members = cluster_.config().etcd;
+  std::vector<etcd::Candidate> candidates;
+  for (const etcd::MemberAddress& member : members) {
+    if (const Result<etcd::Candidate> candidate = Call(member.node, ShowCandidate())) candidates.push_back(*candidate);
+  }
+  if (candidates.empty()) return Fail(ErrorKind::kUnavailable, "no member answers");
+  const etcd::Candidate& best = etcd::ChooseSurvivor(candidates, members.size());
+  if (best.state != etcd::Candidate::State::kWaiting) return Fail(ErrorKind::kUnavailable, "there is nothing to do");
+  TRY(Call(best.node, RecoverEtcd()));
+  spdlog::info("the administrator has etcd start over from {}", ToString(best.node));
   return {};
 }
 

@@ -18,15 +18,24 @@ class ModelAdministrator {
   void AwaitIdle(const std::vector<NodeId>& nodes);
   void Resume(const std::vector<NodeId>& nodes);
   void Remove(const std::vector<NodeId>& nodes);
+  // What every command does first, even one that is repeated and has nothing left to change.
+  Result<> Refresh();
   // Tries once to start etcd over.
   Result<> Recover();
+  // The two halves of that, for a site's etcd.
+  bool IsToldToRecover(NodeId node);
+  Result<> Overrule(NodeId node);
 
   // Why it last had to wait.
   const std::string& obstacle() const { return obstacle_; }
 
  private:
   template <class Request>
-  Result<typename Request::Reply> Call(Request request);
+  Result<typename Request::Reply> Call(NodeId node, Request request);
+  template <class Request>
+  Result<typename Request::Reply> Call(Request request) {
+    return Call(cluster_.AnyNode(), std::move(request));
+  }
   void Persist(const std::function<Result<>()>& attempt);
   Result<> Change(const std::function<Result<>(ClusterConfig&)>& change);
   void SeatEtcd();

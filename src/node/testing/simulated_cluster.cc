@@ -1,5 +1,7 @@
 #include "node/testing/simulated_cluster.h"
 
+#include <spdlog/spdlog.h>
+
 #include "cluster/plan.h"
 #include "node/testing/round_trip.h"
 #include "run/run_id.h"
@@ -20,10 +22,14 @@ ClusterConfig PlanFor(std::uint32_t nodes) {
   return config;
 }
 
+ByteView Unsealed(const std::string& value) {
+  constexpr std::size_t kSealBytes = 16;
+  return AsBytes(value).first(value.size() - kSealBytes);
+}
+
 std::optional<RunEntry> EntryIn(const std::string& key, const std::string& value) {
   if (!key.starts_with("/tine/runs/")) return std::nullopt;
-  constexpr std::size_t kSealBytes = 16;
-  return DecodeEntry(AsBytes(value).first(value.size() - kSealBytes)).value();
+  return DecodeEntry(Unsealed(value)).value();
 }
 
 // What is wrong with one write of a run's entry, if anything.
@@ -31,7 +37,9 @@ std::string_view FaultOf(NodeId writer, const RunEntry& before, const RunEntry& 
   // In a new era, a run that was unfinished is put back or given up, by whoever finds it.
   if (after.era() > before.era() && before.stage < RunStage::kSettled) return {};
   const bool is_put_back = after.stage == RunStage::kRecorded && (after.era() > before.era() || may_be_damaged);
-  if (after.stage < before.stage && !(is_put_back && before.stage == RunStage::kSettled)) return "its stage went back";
+  // Nobody can know that a damaged entry was a tombstone.
+  const bool may_go_back = before.stage == RunStage::kSettled || (before.stage == RunStage::kRemoved && may_be_damaged);
+  if (after.stage < before.stage && !(is_put_back && may_go_back)) return "its stage went back";
   if (after.stage == RunStage::kRemoved) return {};
   if (after.epoch < before.epoch) return "its epoch went back";
   if (before.results() != nullptr && (after.results() == nullptr || after.results()->file != before.results()->file)) {
@@ -166,17 +174,27 @@ void SimulatedCluster::ReadClock(NodeId node, const RunTicket& ticket, const sch
 }
 
 void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
+  if (put.key == "/tine/census") {
+    census_ = Decode<std::pair<std::uint8_t, tine::Census>>(Unsealed(put.value), "census").value().second;
+  }
   const std::optional<RunEntry> written = EntryIn(put.key, put.value);
   if (!written) return;
   const RunEntry& entry = *written;
   RunEntry& known = entries_.try_emplace(entry.id, entry).first->second;
+  spdlog::debug("run {}: {} writes stage {} after {}, in version {:x} after {:x}", ToString(entry.id), ToString(writer),
+                std::to_underlying(entry.stage), std::to_underlying(known.stage), entry.version, known.version);
   const std::string_view fault = FaultOf(writer, std::exchange(known, entry), entry, etcd_.has_flipped());
   // What etcd has lost is put back by whoever has it. Of such a run, only what clients are told can be judged.
   if (!fault.empty() && !forgotten_.contains(entry.id)) Breach(fmt::format("run {}: {}", ToString(entry.id), fault));
   const auto is_short = [&](const Part& part) {
     return part.holders.size() < std::min(kCopies, config_.AllNodes().size());
   };
-  if ((entry.stage == RunStage::kOpen || IsAnswer(entry.status)) && std::ranges::any_of(entry.parts, is_short)) {
+  // One that was being aborted makes do with fewer, and is put back as open if etcd forgets it, only to be aborted
+  // again.
+  const bool may_be_put_back =
+      forgotten_.contains(entry.id) && entry.epoch > Epoch{} && census_ && entry.era() < census_->era;
+  const bool needs_copies = entry.stage == RunStage::kOpen ? !may_be_put_back : IsAnswer(entry.status);
+  if (needs_copies && std::ranges::any_of(entry.parts, is_short)) {
     Breach(fmt::format("run {}: it was written with too few copies", ToString(entry.id)));
   }
 }

@@ -42,6 +42,8 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   const std::map<RunId, RunEntry>& entries() const { return entries_; }
   // Whether etcd has ever lost a write to one of those.
   bool has_forgotten() const { return !forgotten_.empty(); }
+  // Whether the census that was last written waits for it.
+  bool IsAwaited(NodeId node) const { return !census_ || std::ranges::count(census_->unheard, node) > 0; }
 
   // The first broken promise ends the simulation.
   void Breach(std::string what);
@@ -73,6 +75,7 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   std::deque<Disk> disks_;
   std::vector<SimulatedProcess*> processes_;  // Null until it has started. One that crashes is left as it was.
   std::map<RunId, RunEntry> entries_;
+  std::optional<tine::Census> census_;
   std::map<std::tuple<RunId, TaskId, std::uint32_t>, Duration> used_readings_;
   std::optional<std::string> breach_;
 };

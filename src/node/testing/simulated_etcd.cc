@@ -121,9 +121,24 @@ void SimulatedEtcd::Elect(Server& leader) {
   leader.log.last = latest_ = &entries_.emplace_back(last, ++serial_, last->index + 1, last->seats);
   Save(leader);
   Replicate(leader);
-  if (!forgets) return;
+  if (forgets) OnForgotten();
+}
+
+// After `recover`, the old history may still have a leader. What either writes, the other lacks.
+void SimulatedEtcd::FollowHistoryOf(const Server& leader) {
+  if (!leader.log.last->Follows(std::exchange(latest_, leader.log.last))) OnForgotten();
+}
+
+void SimulatedEtcd::OnForgotten() {
   hooks_.on_forgotten(Contents());
   for (const auto& [prefix, count] : changes_) OnChanged(prefix);
+}
+
+void SimulatedEtcd::HandOver(NodeId host, NodeId successor) {
+  const Result<Server*> leader = LeaderFor(successor);
+  if (!leader || (*leader)->host != host) return;
+  (*leader)->state.reset();
+  Elect(servers_.at(successor));
 }
 
 bool SimulatedEtcd::IsAwake(const Server& server) const {
@@ -182,6 +197,7 @@ Result<SimulatedEtcd::Server*> SimulatedEtcd::LeaderFor(NodeId host) {
 }
 
 void SimulatedEtcd::Append(Server& leader, EtcdLogEntry::Change change, std::optional<EtcdSeats> seats) {
+  FollowHistoryOf(leader);
   const EtcdLogEntry* last = leader.log.last;
   leader.log.last = latest_ =
       &entries_.emplace_back(last, last->term, last->index + 1, seats.value_or(last->seats), std::move(change));
@@ -201,6 +217,7 @@ Result<Outcome> SimulatedEtcd::Commit(NodeId host, NodeId writer, const Transact
   bool writes = false;
   for (const Operation& operation : outcome.succeeded ? transaction.then : transaction.otherwise) {
     writes |= !std::holds_alternative<Get>(operation);
+    if (writes) FollowHistoryOf(leader);
     if (const auto* put = std::get_if<Put>(&operation)) hooks_.on_write(writer, *put);
     if (!std::holds_alternative<Get>(operation))
       std::visit([&](const auto& write) { OnChanged(write.key); }, operation);

@@ -36,6 +36,8 @@ class SimulatedEtcd {
   void Restore(NodeId host);
   void Start(NodeId host);
   void Kill(NodeId host) { servers_.erase(host); }
+  // Does nothing unless the first leads, and the second votes and has caught up.
+  void HandOver(NodeId host, NodeId successor);
   // Of any server.
   std::uint64_t starts() const { return starts_; }
   bool IsRunning(NodeId host) const;
@@ -92,6 +94,8 @@ class SimulatedEtcd {
   Result<Server*> LeaderFor(NodeId host);
   void Append(Server& leader, EtcdLogEntry::Change change, std::optional<EtcdSeats> seats = {});
   void Save(const Server& server) const;
+  void FollowHistoryOf(const Server& leader);
+  void OnForgotten();
   void OnChanged(std::string_view key);
 
   static inline SimulatedEtcd* instance_ = nullptr;

@@ -16,7 +16,7 @@ SimulatedProcess::SimulatedProcess(SimulatedEtcd& etcd, NodeConfig config, std::
                   [this](NodeId member) {
                     if (!site_etcd_) wire_.Send(member, Channel::kEtcd, {});
                   }),
-      membership_(store_, {config_.id, cluster().lease, cluster().EtcdPosition(config_.id).has_value()}) {}
+      membership_(store_, {config_.id, cluster().lease, PublishesRoster(cluster())}) {}
 
 Result<> SimulatedProcess::Open(schedule::testing::SimulatedNode& scheduler) {
   Connect(cluster());
@@ -35,22 +35,39 @@ Result<> SimulatedProcess::Open(schedule::testing::SimulatedNode& scheduler) {
     if (const std::shared_ptr<etcd::Member> member = member_) return member->Recover();
     return Fail(ErrorKind::kUnavailable, "it runs no member of etcd");
   };
+  const auto describe = [this]() -> Result<etcd::Candidate> {
+    if (const std::shared_ptr<etcd::Member> member = member_) return member->Describe();
+    return Fail(ErrorKind::kUnavailable, "it runs no member of etcd");
+  };
+  const auto avoid = [this](std::set<NodeId> unfit) { unfit_ = std::move(unfit); };
   std::function<std::uint64_t()> count_breaks;
   if (site_etcd_) count_breaks = [this] { return etcd_.starts(); };
-  roles_ = TRY(Roles::Start(config_, {wire_, store_, membership_, start_engine, {}, {}, recover, count_breaks}));
+  roles_ = TRY(
+      Roles::Start(config_, {wire_, store_, membership_, start_engine, {}, avoid, recover, describe, count_breaks}));
   return {};
 }
 
 void SimulatedProcess::Start() {
   if (member_) member_->Start();
   membership_.Start();
+  if (!site_etcd_) etcd_.threads().Start(config_.id, [this] { HandOverWhileUnfit(); });
+}
+
+// As AvoidUnfitMembers does.
+void SimulatedProcess::HandOverWhileUnfit() {
+  for (std::size_t round = 0;; etcd_.threads().Sleep(std::chrono::seconds(1))) {
+    if (!unfit_.contains(config_.id)) continue;
+    std::vector<etcd::MemberAddress> fit = cluster().etcd;
+    std::erase_if(fit, [&](const auto& member) { return unfit_.contains(member.node); });
+    if (!fit.empty()) etcd_.HandOver(config_.id, fit[round++ % fit.size()].node);
+  }
 }
 
 bool SimulatedProcess::ready() const {
   const std::optional<etcd::Registration> registration = membership_.registration();
   const etcd::LiveNodes live = membership_.live();
   return registration && live.contains(config_.id) && live.at(config_.id) == registration->incarnation &&
-         votes_if_seated();
+         votes_if_seated() && roles_->is_introduced();
 }
 
 void SimulatedProcess::OnConfig(std::string_view value) {
@@ -61,7 +78,7 @@ void SimulatedProcess::OnConfig(std::string_view value) {
   std::ignore = WriteSyncedFile(config_.data_dir / kClusterFile, next->ToToml());
   Connect(*next);
   const std::optional<std::size_t> position = next->EtcdPosition(config_.id);
-  membership_.SetPublishing(position.has_value());
+  membership_.SetPublishing(PublishesRoster(*next));
   if (member_ && position == cluster().EtcdPosition(config_.id)) {
     if (next->etcd != cluster().etcd) member_->Reseat(next->etcd);
     member_->SetLeaving(next->NodesIn(NodeState::kDraining));
@@ -72,6 +89,11 @@ void SimulatedProcess::OnConfig(std::string_view value) {
   }
   spdlog::info("the cluster's configuration is at generation {}", generation);
   config_.cluster = *next;
+}
+
+bool SimulatedProcess::PublishesRoster(ClusterConfig cluster) const {
+  if (site_etcd_) cluster.etcd.clear();
+  return cluster.PublishesRoster(config_.id);
 }
 
 void SimulatedProcess::Connect(const ClusterConfig& cluster) {

@@ -13,7 +13,7 @@ namespace tine::simulation {
 // destroyed.
 class SimulatedProcess {
  public:
-  // With `site_etcd`, that host runs etcd. The seats in the configuration then only say who publishes the roster.
+  // With `site_etcd`, that host runs etcd. The seats in the configuration then mean nothing.
   SimulatedProcess(SimulatedEtcd& etcd, NodeConfig config, std::optional<NodeId> site_etcd, Wire::Directory directory);
 
   // On a thread of the node. Between these two, it must be entered in the directory.
@@ -33,6 +33,8 @@ class SimulatedProcess {
 
  private:
   void OnConfig(std::string_view value);
+  bool PublishesRoster(ClusterConfig cluster) const;
+  void HandOverWhileUnfit();
   void Connect(const ClusterConfig& cluster);
   Result<> TakeSeat(const ClusterConfig& cluster);
 
@@ -44,6 +46,7 @@ class SimulatedProcess {
   etcd::SealedStore store_{connection_};
   etcd::Membership membership_;
   std::shared_ptr<etcd::Member> member_;
+  std::set<NodeId> unfit_;
   ModelEngine* engine_ = nullptr;
   std::unique_ptr<Roles> roles_;
 };

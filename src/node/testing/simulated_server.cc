@@ -91,8 +91,12 @@ Result<> ServerProcess::SetLogAside() const {
   return {};
 }
 
+Result<> ServerProcess::PrepareRestoredLog(const std::string& /*founding_token*/) const {
+  if (!HasLog()) return Fail(ErrorKind::kUnavailable, "the log is gone");
+  return {};
+}
+
 // NOLINTBEGIN(readability-convert-member-functions-to-static): the shipped ones are not.
-Result<> ServerProcess::PrepareRestoredLog(const std::string& /*founding_token*/) const { return {}; }
 bool ServerProcess::HasRoom() const { return true; }
 std::string ServerProcess::LastComplaint() const { return "it has been removed, or its log or its disk is bad"; }
 void ServerProcess::TrimOutput() {}
