@@ -45,7 +45,7 @@ std::set<NodeId> Removed(const ClusterConfig& cluster) {
 }  // namespace
 
 NodeNetwork::NodeNetwork(NodeConfig config, Credentials credentials)
-    : credentials_(std::move(credentials)), config_(std::move(config)) {}
+    : credentials_(std::move(credentials)), config_(std::move(config)), heard_(config_.cluster) {}
 
 NodeNetwork::~NodeNetwork() {
   if (membership_) Stop();
@@ -100,26 +100,31 @@ void NodeNetwork::Connect(const ClusterConfig& cluster) {
 
 void NodeNetwork::OnConfig(std::string_view value) {
   std::optional<ClusterConfig> cluster = ConfigTable::Parse(value);
-  if (cluster) cluster->site_etcd = config_.cluster.site_etcd;
+  if (cluster) cluster->site_etcd = heard_.site_etcd;
   const std::uint64_t generation = cluster ? cluster->generation : 0;
   // etcd has been founded afresh, or restored from a member that lagged.
-  if (generation < config_.cluster.generation) std::ignore = ConfigTable(*store_, {}).Write(config_.cluster);
-  if (generation <= config_.cluster.generation) return;
-  const Result<> applied = Apply(*cluster);
-  if (applied) spdlog::info("the cluster's configuration is at generation {}", generation);
+  if (generation < heard_.generation) std::ignore = ConfigTable(*store_, {}).Write(heard_);
+  if (generation <= heard_.generation) return;
+  heard_ = *std::move(cluster);
+  transport_->SetNodes(heard_.nodes, Removed(heard_));
+  if (!heard_.site_etcd) client_->SetMembers(heard_.etcd);
+  membership_->SetPublishing(heard_.PublishesRoster(config_.id));
+  adopter_.Post(std::bind_front(&NodeNetwork::Adopt, this, heard_));
+}
+
+void NodeNetwork::Adopt(const ClusterConfig& cluster) {
+  const Result<> applied = Apply(cluster);
+  if (applied) spdlog::info("the cluster's configuration is at generation {}", cluster.generation);
   if (!applied) spdlog::error("cannot run a member of etcd: {}", applied.error().message);
   const std::lock_guard lock(mutex_);
-  config_.cluster = *cluster;
+  config_.cluster = cluster;
   trouble_ = applied ? "" : applied.error().message;
 }
 
 Result<> NodeNetwork::Apply(const ClusterConfig& cluster) {
   const Result<> saved = WriteSyncedFile(config_.data_dir / kClusterFile, cluster.ToToml());
   if (!saved) spdlog::warn("cannot save the cluster's configuration: {}", saved.error().message);
-  transport_->SetNodes(cluster.nodes, Removed(cluster));
-  if (!cluster.site_etcd) client_->SetMembers(cluster.etcd);
   const std::optional<std::size_t> position = cluster.EtcdPosition(config_.id);
-  membership_->SetPublishing(cluster.PublishesRoster(config_.id));
   if (member_ && position == config_.cluster.EtcdPosition(config_.id)) {
     if (cluster.etcd != config_.cluster.etcd) member_->Reseat(cluster.etcd);
     member_->SetLeaving(cluster.NodesIn(NodeState::kDraining));
@@ -178,8 +183,8 @@ etcd::KeyValueStore& NodeNetwork::store() { return *store_; }
 
 void NodeNetwork::Avoid(std::set<NodeId> unfit) {
   if (std::exchange(unfit_, std::move(unfit)) == unfit_) return;
-  avoider_ = StartThread(std::bind_front(etcd::AvoidUnfitMembers, std::ref(*client_), config_.id, config_.cluster.etcd,
-                                         unfit_, credentials_));
+  avoider_ = StartThread(
+      std::bind_front(etcd::AvoidUnfitMembers, std::ref(*client_), config_.id, heard_.etcd, unfit_, credentials_));
 }
 
 void NodeNetwork::Start() {
@@ -191,6 +196,7 @@ void NodeNetwork::Start() {
 void NodeNetwork::Stop() {
   client_->Cancel();
   membership_->Stop();
+  adopter_.Stop();
   avoider_ = {};
   if (member_) member_->Stop();
   transport_->Stop();

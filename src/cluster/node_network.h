@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/fd.h"
+#include "base/worker_pool.h"
 #include "cluster/config.h"
 #include "etcd/key_value_store.h"
 #include "etcd/membership.h"
@@ -55,6 +56,8 @@ class NodeNetwork {
   NodeNetwork(NodeConfig config, Credentials credentials);
   void Connect(const ClusterConfig& cluster);
   void OnConfig(std::string_view value);
+  // The part of a change that needs the disk: saving it, and then moving etcd's member.
+  void Adopt(const ClusterConfig& cluster);
   Result<> Apply(const ClusterConfig& cluster);
   Result<> TakeSeat(const ClusterConfig& cluster);
   std::shared_ptr<etcd::Member> member() const;
@@ -66,13 +69,17 @@ class NodeNetwork {
   std::unique_ptr<etcd::KeyValueStore> store_;
   std::unique_ptr<etcd::Membership> membership_;
 
-  mutable std::mutex mutex_;  // Only the membership's handler changes these.
+  mutable std::mutex mutex_;  // Only Adopt changes these.
   NodeConfig config_;
   std::shared_ptr<etcd::Member> member_;
   std::string trouble_;
 
-  std::set<NodeId> unfit_;  // These belong to the membership's handlers.
+  ClusterConfig heard_;  // These belong to the membership's handlers.
+  std::set<NodeId> unfit_;
   std::jthread avoider_;
+
+  // A handler that waited for a hung disk would leave the node acting for good on a view that has gone stale.
+  WorkerPool adopter_{1};
 };
 
 }  // namespace tine

@@ -38,6 +38,12 @@ TEST(Weigh, BelievesANodeWhoseDiskHasFailedEvenIfItCannotBeSpared) {
               ElementsAre(std::pair(NodeId{1}, Verdict{Standing::kFailed, "gone"})));
 }
 
+TEST(Weigh, CanAlwaysSpareANodeThatIsLeaving) {
+  const Reports reports = {{NodeId{1}, {{{NodeId{0}, kLife, Resource::kLink, Standing::kFailed}}}}};
+  EXPECT_THAT(Weigh(Nodes(4), reports, 0, {NodeId{0}}), ElementsAre(Key(NodeId{0})));
+  EXPECT_THAT(Weigh(Nodes(4), reports, 0, {NodeId{3}}), IsEmpty());
+}
+
 TEST(Weigh, HearsOnlyTheLive) {
   const Reports reports = {{NodeId{8}, {{{NodeId{0}, kLife, Resource::kLink, Standing::kFailed}}}}};
   EXPECT_THAT(Weigh(Nodes(9), reports, 5), ElementsAre(Key(NodeId{0})));

@@ -270,6 +270,27 @@ TEST(WholeNodes, DrainedNodesCanAllBeLostAtOnce) {
   });
 }
 
+// Otherwise it would go on as a steward, and undo the repairs of those who know better.
+TEST(WholeNodes, ANodeThatCannotSaveTheConfigurationStillFollowsTheCluster) {
+  ForEachSeed(4, [](std::uint64_t seed) {
+    Check(seed, 6, [&](SimulatedCluster& cluster) {
+      constexpr NodeId kHung{0};
+      SaveOneRun(cluster, seed);
+      cluster.Afflict(kHung, {.until = kForever, .delay = kForever, .everywhere = seed % 2 == 0});
+      cluster.threads().Start(cluster.client_host(), [&] {
+        ClusterConfig config = cluster.config();
+        ++config.generation;
+        std::ignore = cluster.Ask(NodeId{1}, EncodeRequest(UserRequest(WriteConfig{config})), kAdministrator);
+      });
+      const auto has_heard = [&] {
+        return cluster.roles(kHung)->health().StandingOf(kHung) == health::Standing::kFailed;
+      };
+      if (!cluster.RunUntil(has_heard, 1min)) cluster.Breach("it never heard that it has failed");
+      if (cluster.process(NodeId{1})->cluster().generation == 0) cluster.Breach("the configuration never changed");
+    });
+  });
+}
+
 TEST(WholeNodes, NoRunExpiresByTwoWrongClocks) {
   ForEachSeed(10, [](std::uint64_t seed) {
     Check(seed, 5, [&](SimulatedCluster& cluster) {

@@ -5,6 +5,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "schedule/lead_trouble.h"
+
 namespace tine::schedule {
 namespace {
 
@@ -193,6 +195,16 @@ TEST_F(Lead, GivesUpOnATaskThatCanNeverBeRun) {
     Pass(20s);
   }
   EXPECT_EQ(RootError().message, "task 0 could not be run in 11 attempts: the sandbox was killed");
+}
+
+TEST_F(Lead, NeverGivesUpOnATaskForWantOfItsLead) {
+  std::vector<StartAttempt> starts{{root_}};
+  for (int failures = 0; failures < 30; ++failures, starts = Take<StartAttempt>()) {
+    ASSERT_EQ(starts.size(), 1);
+    scheduler_.Finish(starts[0].id, LeadOutOfReach({ErrorKind::kUnavailable, "lost the connection"}).error(), {});
+    Pass(20s);
+  }
+  EXPECT_THAT(Take<RootEnded>(), IsEmpty());
 }
 
 TEST_F(Lead, EndsARunThatItsNodeAborts) {

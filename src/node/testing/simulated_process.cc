@@ -57,7 +57,7 @@ void SimulatedProcess::Start() {
 void SimulatedProcess::HandOverWhileUnfit() {
   for (std::size_t round = 0;; etcd_.threads().Sleep(std::chrono::seconds(1))) {
     if (!unfit_.contains(config_.id)) continue;
-    std::vector<etcd::MemberAddress> fit = cluster().etcd;
+    std::vector<etcd::MemberAddress> fit = heard_.etcd;
     std::erase_if(fit, [&](const auto& member) { return unfit_.contains(member.node); });
     if (!fit.empty()) etcd_.HandOver(config_.id, fit[round++ % fit.size()].node);
   }
@@ -73,22 +73,27 @@ bool SimulatedProcess::ready() const {
 void SimulatedProcess::OnConfig(std::string_view value) {
   const std::optional<ClusterConfig> next = ConfigTable::Parse(value);
   const std::uint64_t generation = next ? next->generation : 0;
-  if (generation < cluster().generation) std::ignore = ConfigTable(store_, {}).Write(cluster());
-  if (generation <= cluster().generation) return;
-  std::ignore = WriteSyncedFile(config_.data_dir / kClusterFile, next->ToToml());
-  Connect(*next);
-  const std::optional<std::size_t> position = next->EtcdPosition(config_.id);
-  membership_.SetPublishing(PublishesRoster(*next));
+  if (generation < heard_.generation) std::ignore = ConfigTable(store_, {}).Write(heard_);
+  if (generation <= heard_.generation) return;
+  heard_ = *next;
+  Connect(heard_);
+  membership_.SetPublishing(PublishesRoster(heard_));
+  adopter_.Post(std::bind_front(&SimulatedProcess::Adopt, this, heard_));
+}
+
+void SimulatedProcess::Adopt(const ClusterConfig& next) {
+  std::ignore = WriteSyncedFile(config_.data_dir / kClusterFile, next.ToToml());
+  const std::optional<std::size_t> position = next.EtcdPosition(config_.id);
   if (member_ && position == cluster().EtcdPosition(config_.id)) {
-    if (next->etcd != cluster().etcd) member_->Reseat(next->etcd);
-    member_->SetLeaving(next->NodesIn(NodeState::kDraining));
+    if (next.etcd != cluster().etcd) member_->Reseat(next.etcd);
+    member_->SetLeaving(next.NodesIn(NodeState::kDraining));
   } else {
     if (member_) std::exchange(member_, nullptr)->Stop();
-    if (const Result<> seated = TakeSeat(*next); !seated) spdlog::error("{}", seated.error().message);
+    if (const Result<> seated = TakeSeat(next); !seated) spdlog::error("{}", seated.error().message);
     if (member_) member_->Start();
   }
-  spdlog::info("the cluster's configuration is at generation {}", generation);
-  config_.cluster = *next;
+  spdlog::info("the cluster's configuration is at generation {}", next.generation);
+  config_.cluster = next;
 }
 
 bool SimulatedProcess::PublishesRoster(ClusterConfig cluster) const {

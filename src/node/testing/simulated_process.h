@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/worker_pool.h"
 #include "etcd/member.h"
 #include "etcd/sealed_store.h"
 #include "node/roles.h"
@@ -33,6 +34,7 @@ class SimulatedProcess {
 
  private:
   void OnConfig(std::string_view value);
+  void Adopt(const ClusterConfig& next);
   bool PublishesRoster(ClusterConfig cluster) const;
   void HandOverWhileUnfit();
   void Connect(const ClusterConfig& cluster);
@@ -40,6 +42,8 @@ class SimulatedProcess {
 
   SimulatedEtcd& etcd_;
   NodeConfig config_;
+  ClusterConfig heard_ = config_.cluster;
+  WorkerPool adopter_{1};
   const std::optional<NodeId> site_etcd_;
   Wire wire_;
   EtcdConnection connection_;
