@@ -22,9 +22,9 @@ members first evict one that is being drained and does not vote. Letting the las
 
 ## A first era has a census too
 
-A node with an empty disk that found etcd empty took the cluster for new, and denied every run while the others were down. Waiting for *every* node would
-let one host that is dead on arrival block `ls` in a new cluster. But any node that remembers an earlier era ends this one, and only two disks may be empty, so three
-nodes are enough. It takes three to acknowledge anything anyway.
+A node with an empty disk that found etcd empty took the cluster for new, and denied every run while the others were down. At first three nodes were enough to end the wait, so that
+one host that is dead on arrival would not block `ls` in a new cluster. But with three empty disks the simulator still had a run denied while a fourth node kept it, and rule 19 has no exception
+for that. So it waits for every node, or for its removal; jobs run meanwhile. A node with a blank disk is not ready until it has been counted, so `up` and `add` leave nobody to wait for.
 
 ## The bin is believed only from etcd
 

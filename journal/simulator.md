@@ -113,12 +113,7 @@ The planted bugs ([promises.md](../docs/promises.md)) are the cleaner evidence.
 | `changes` with `slow-disk` | A spare copy was never freed. By reading: a repair proposed it, and was then not needed | Its holder raises the entry's version. `ACopyThatWasProposedAndNeverNeededIsFreed` |
 | `hung-disk` | A client waited for a day on a node whose own disk hung; a hung member went on claiming a quorum, so `recover` refused | See [forgetting.md](forgetting.md) and the judge of health |
 
-**Still open.** If every member's log is empty, etcd is founded afresh; and if the first node to look has an empty disk too, it takes this for the cluster's first era, in which no census is
-taken. `ls` then leaves out acknowledged runs, until a node that remembers asks etcd anything. About one seed in 1,500 comes to that with two lost disks, because a run was acknowledged just after
-`recover`, while etcd had one voter. A census in the first era too would close it. Also, a seat that is being moved leaves a voter fewer, so one lost disk can then call for `recover`.
-
-The sweep of seeds 0 to 1,624 at 442b7b6 had four failures. Seed 501 is that first era. In seeds 422 and 733, `recover` chose for its good log a member whose port was closed or whose links were cut.
-The one could not be given the order; the other took it, and then nobody could rejoin. In seed 1153, `recover` under a lasting split left the census waiting for a node on the far side. We read their traces and no more.
+[recover.md](recover.md) has what the larger sweeps found. A seat that is being moved leaves a voter fewer, so one lost disk can then call for `recover`.
 
 **False alarms.** A node that hung while starting still borrowed tasks, since its scheduler lives outside its process. The model client drew a new node for every call, and so hardly
 ever finished a read with two nodes gone. A broken node was expected to tidy up. A slow member of etcd was never waited for, even when it was the only one, and a leader that removed itself told nobody.

@@ -167,7 +167,8 @@ struct SealLog {
   using Reply = SealedPage;
   LogName name;
   std::uint64_t offset = 0;
-  TINE_FIELDS(name, offset)
+  std::optional<NodeId> replica;  // If given, the receiver passes this on to it, for a sender that cannot reach it.
+  TINE_FIELDS(name, offset, replica)
 };
 
 // ---- To a node that might lead a run.

@@ -118,8 +118,6 @@ Result<bool> EraStore::Check(const Known& known, Outcome& outcome) {
   const bool is_behind = std::tie(record.era, last_write) < std::tie(memory.era, memory.last_write);
   const bool was_emptied = record.first && memory.era != Era::kUnknown && memory.era != record.era;
   if (!found || record.cluster != outcome.cluster || is_behind || was_emptied) {
-    spdlog::debug("etcd has era {} and its last write at {}; this node remembers era {} and {}",
-                  std::to_underlying(record.era), last_write, std::to_underlying(memory.era), memory.last_write);
     TRY(Open(known, record, found ? found->modified : 0, outcome.cluster));
     return false;
   }

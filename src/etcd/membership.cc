@@ -107,13 +107,20 @@ bool Membership::EndOutdatedRegistration() {
 
 void Membership::StayRegistered(const std::stop_token& stop) {
   bool was_fine = true;
+  std::optional<Incarnation> unlisted;              // As of the last check.
   Deadline next_check = After(2 * options_.lease);  // Seldom, since a slow read holds up the next renewal.
   for (Deadline next; PauseUntil(next, stop);) {
     const Deadline began = std::chrono::steady_clock::now();
     const Result<> fine = EndOutdatedRegistration() ? Fail(ErrorKind::kCancelled, "suspended") : RegisterOrRenew();
     if (const std::optional<Registration> current = registration(); fine && current && Passed(next_check)) {
       next_check = After(2 * options_.lease);
-      if (IsRegistrationDamaged(*current)) {
+      // A publisher that was once served a wrong byte in our key learns better only when the key is written again.
+      const LiveNodes roster = live();
+      const bool is_listed = roster.contains(options_.self) && roster.at(options_.self) == current->incarnation;
+      const bool was_unlisted = unlisted == current->incarnation;
+      unlisted = is_listed ? std::nullopt : std::optional(current->incarnation);
+      // etcd is asked only if the roster lacks us, so that a large idle cluster reads nothing.
+      if (!is_listed && (was_unlisted || IsRegistrationDamaged(*current))) {
         const std::lock_guard lock(mutex_);
         registration_.reset();
       }
@@ -125,13 +132,9 @@ void Membership::StayRegistered(const std::stop_token& stop) {
   }
 }
 
-// etcd is asked only if the roster lacks us, so that a large idle cluster reads nothing.
 bool Membership::IsRegistrationDamaged(const Registration& current) {
-  const LiveNodes roster = live();
-  if (const auto own = roster.find(options_.self); own != roster.end() && own->second == current.incarnation)
-    return false;
   const Result<std::optional<Entry>> found = store_.Read(RegistrationKey(options_.self));
-  return found && (!*found || (*found)->damaged);
+  return found && (!*found || (*found)->damaged || Incarnation((*found)->modified) != current.incarnation);
 }
 
 Result<> Membership::RegisterOrRenew() {

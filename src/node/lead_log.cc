@@ -14,18 +14,38 @@ using namespace std::chrono_literals;
 constexpr std::size_t kPageBytes = 4 << 20;
 constexpr auto kHold = 2s;
 constexpr auto kRetryPause = 500ms;
+constexpr auto kPatienceWithReplicas = 5s;
+constexpr std::size_t kGoBetweensAtOnce = 8;
 
 // A copy whose later pages cannot be read counts as no answer.
-Result<SealedCopy> ReadRest(Courier& courier, NodeId replica, const LogName& name, SealedPage page) {
+Result<SealedCopy> ReadRest(Courier& courier, NodeId asked, SealLog request, SealedPage page) {
   if (!page.bytes) return SealedCopy();
   SealedCopy copy{page.bytes, page.unbroken};
   while (page.bytes->size() == SealedPage::kBytes) {
-    page = TRY(courier.Ask(replica, SealLog{name, copy.stream->size()}));
+    request.offset = copy.stream->size();
+    page = TRY(courier.Ask(asked, request));
     if (!page.bytes) return SealedCopy();
     Append(*copy.stream, *page.bytes);
     copy.unbroken &= page.unbroken;
   }
   return copy;
+}
+
+// A cut may leave the replica on the far side, where only some other nodes reach it. Each round tries others.
+Result<SealedCopy> ReadThroughOthers(Peers& peers, Courier& courier, const SealLog& request, std::uint64_t round) {
+  const std::shared_ptr<const ClusterView> view = peers.view();
+  std::vector<NodeId> others;
+  for (std::uint32_t id = 0; id < view->hosts.size(); ++id) {
+    const NodeId node{id};
+    if (node != peers.self() && node != request.replica && !view->silent.contains(node)) others.push_back(node);
+  }
+  others = Rank(PlacementKey{round}, std::move(others));
+  others.resize(std::min(others.size(), kGoBetweensAtOnce));
+  auto pages = courier.AskAll(others, request);
+  for (std::size_t i = 0; i < pages.size(); ++i) {
+    if (pages[i]) return ReadRest(courier, others[i], request, *std::move(pages[i]));
+  }
+  return Fail(ErrorKind::kUnavailable, "no node reaches {}", ToString(*request.replica));
 }
 
 Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& place, const std::stop_token& stop) {
@@ -35,12 +55,15 @@ Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& 
   // At first only the live ones are asked: the last lead is often a replica, and may take seconds to not answer.
   std::vector<NodeId> replicas = NodesOf(place.replicas);
   std::erase_if(replicas, [view = peers.view()](NodeId node) { return !view->live.contains(node); });
+  std::uint64_t rounds = 0;
   do {
     std::vector<SealedCopy> copies;
     auto pages = errand.AskAll(replicas, SealLog{name});
     for (std::size_t i = 0; i < pages.size(); ++i) {
-      if (!pages[i]) continue;
-      if (auto copy = ReadRest(errand, replicas[i], name, *std::move(pages[i]))) copies.push_back(*std::move(copy));
+      if (!pages[i] && !Passed(start + kPatienceWithReplicas)) continue;
+      Result<SealedCopy> copy = pages[i] ? ReadRest(errand, replicas[i], {name}, *std::move(pages[i]))
+                                         : ReadThroughOthers(peers, errand, {name, 0, replicas[i]}, ++rounds);
+      if (copy) copies.push_back(*std::move(copy));
     }
     auto adopted = AdoptLog(place.replicas.size(), copies, After(0s) - start);
     if (adopted || adopted.error().kind != ErrorKind::kUnavailable) return adopted;

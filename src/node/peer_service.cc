@@ -123,6 +123,14 @@ void PeerService::Serve(ExtendLog request, Respond<ExtendLog> respond) {
 }
 
 void PeerService::Serve(SealLog request, Respond<SealLog> respond) {
+  if (const std::optional<NodeId> replica = std::exchange(request.replica, std::nullopt)) {
+    if (std::to_underlying(*replica) >= catalog_.peers.view()->hosts.size()) {
+      return respond(Fail(ErrorKind::kUnavailable, "this node does not know of {}", ToString(*replica)));
+    }
+    return catalog_.peers.Scatter({&*replica, 1}, request, [respond](const std::vector<Bytes>& replies) {
+      respond(DecodeReply<SealedPage>(replies[0]));
+    });
+  }
   RespondFrom(log_writes_, std::move(respond), [this, request] {
     return logs_.With([&](LogReplica& logs) { return logs.Seal(request.name, request.offset); });
   });

@@ -101,6 +101,7 @@ void Disk::AddDurable(const fs::path& folder, Files& files) const {
 }
 
 void Disk::FlipBit(const fs::path& file, std::size_t bit) {
+  ++injuries_;
   if (replacement_) return Flip(replacement_->at(file), bit);
   std::string contents = Contents(folder_ / file);
   Flip(contents, bit);
@@ -111,7 +112,7 @@ void Disk::FlipBit(const fs::path& file, std::size_t bit) {
 }
 
 void Disk::Erase(const fs::path& path) {
-  ++erasures_;
+  ++injuries_;
   if (path.empty()) model_state_.reset();
   if (replacement_) {
     std::erase_if(*replacement_, [&](const auto& file) { return file.first.native().starts_with(path.native()); });

@@ -35,7 +35,8 @@ class Disk {
   void FlipBit(const std::filesystem::path& file, std::size_t bit);
   // A file, or a folder with all that is in it. An empty path is the whole disk.
   void Erase(const std::filesystem::path& path);
-  unsigned erasures() const { return erasures_; }
+  // How often either of those has been done.
+  unsigned injuries() const { return injuries_; }
 
   // These three are for a node that is down.
   void LoseUnsyncedWrites() { replacement_ = Durable(); }
@@ -55,7 +56,7 @@ class Disk {
   std::filesystem::path root_;
   std::filesystem::path folder_;
   unsigned mounts_ = 0;
-  unsigned erasures_ = 0;
+  unsigned injuries_ = 0;
   std::optional<Files> replacement_ = Files();  // What the next life finds, if not what the last one left.
   std::map<ino_t, std::string> synced_files_;
   std::map<ino_t, Listing> synced_folders_;

@@ -5,8 +5,17 @@
 #include "cluster/plan.h"
 
 namespace tine::simulation {
+namespace {
 
 using namespace std::chrono_literals;
+
+// Another command may have removed one meanwhile. The shipped command then says so, and is given again without it.
+std::vector<NodeId> NotRemoved(const ClusterConfig& cluster, std::vector<NodeId> nodes) {
+  std::erase_if(nodes, [&](NodeId node) { return cluster.state(node) == NodeState::kRemoved; });
+  return nodes;
+}
+
+}  // namespace
 
 template <class Request>
 Result<typename Request::Reply> ModelAdministrator::Call(NodeId node, Request request) {
@@ -86,7 +95,7 @@ void ModelAdministrator::Add() {
 
 void ModelAdministrator::Drain(const std::vector<NodeId>& nodes) {
   for (const NodeId node : nodes) spdlog::info("draining {}", ToString(node));
-  Persist([&] { return Change([&](ClusterConfig& next) { return DrainNodes(next, nodes); }); });
+  Persist([&] { return Change([&](ClusterConfig& next) { return DrainNodes(next, NotRemoved(next, nodes)); }); });
   SeatEtcd();
 }
 
@@ -104,7 +113,7 @@ void ModelAdministrator::AwaitIdle(const std::vector<NodeId>& nodes) {
 void ModelAdministrator::Resume(const std::vector<NodeId>& nodes) {
   Persist([&] {
     return Change([&](ClusterConfig& next) -> Result<> {
-      for (const NodeId node : nodes) next.inactive.erase(node);
+      for (const NodeId node : NotRemoved(next, nodes)) next.inactive.erase(node);
       return {};
     });
   });

@@ -120,7 +120,7 @@ void SimulatedCluster::OnRestart(NodeId node) {
 void SimulatedCluster::Boot(NodeId id) {
   threads_.Start(id, [=, this, folder = disk(id).Mount()] {
     while (std::to_underlying(id) >= config_.nodes.size()) threads_.Sleep(1s);
-    const unsigned erasures = disk(id).erasures();
+    const unsigned injuries = disk(id).injuries();
     const NodeConfig config{.id = id,
                             .data_dir = folder,
                             .slots = slots(),
@@ -130,8 +130,8 @@ void SimulatedCluster::Boot(NodeId id) {
         [this](NodeId node) { return process(node) != nullptr ? &process(node)->wire() : nullptr; });
     if (const Result<> opened = started->Open(node(id)); !opened) {
       const DiskTrouble* trouble = disk_trouble(id);
-      // Only a disk that is failing, or that lost files during this very start, is an excuse.
-      if ((trouble != nullptr && trouble->fails) || disk(id).erasures() != erasures) {
+      // Only a disk that is failing, or that lost files or rotted during this very start, is an excuse.
+      if ((trouble != nullptr && trouble->fails) || disk(id).injuries() != injuries) {
         return At({}, [=, this] { Crash(id, kRestartPause); });
       }
       return Breach(fmt::format("{} cannot start: {}", ToString(id), opened.error().message));

@@ -23,6 +23,23 @@ std::pair<std::uint64_t, std::uint64_t> Standing(const EtcdLogEntry* last) {
   return last != nullptr ? std::pair(last->term, last->index) : std::pair(0UL, 0UL);
 }
 
+// A node's thread may call the model directly, and could be switched out wherever the model's store takes its lock. One
+// that holds a lock is not, so this makes a step of the model one event, as it is when a message causes it.
+class OneStep {
+ public:
+  explicit OneStep(Threads& threads) : thread_(threads.current()) {
+    if (thread_ != nullptr) ++thread_->locks_held;
+  }
+  OneStep(const OneStep&) = delete;
+  OneStep& operator=(const OneStep&) = delete;
+  ~OneStep() {
+    if (thread_ != nullptr) --thread_->locks_held;
+  }
+
+ private:
+  Threads::Thread* const thread_;
+};
+
 }  // namespace
 
 SimulatedEtcd::SimulatedEtcd(Threads& threads, Hooks hooks)
@@ -114,6 +131,7 @@ void SimulatedEtcd::Campaign(Server& candidate) {
 }
 
 void SimulatedEtcd::Elect(Server& leader) {
+  const OneStep step(threads_);
   const EtcdLogEntry* last = leader.log.last;
   const bool forgets = !last->Follows(latest_);
   spdlog::info("etcd on {} leads{}", ToString(leader.host), forgets ? ", and lacks what was committed" : "");
@@ -211,6 +229,7 @@ void SimulatedEtcd::Save(const Server& server) const {
 }
 
 Result<Outcome> SimulatedEtcd::Commit(NodeId host, NodeId writer, const Transaction& transaction) {
+  const OneStep step(threads_);
   Server& leader = *TRY(LeaderFor(host));
   Outcome outcome = TRY(leader.state->store.Commit(transaction));
   outcome.cluster = leader.log.history;
@@ -300,6 +319,7 @@ bool SimulatedEtcd::IsCorrupt(NodeId host) {
 }
 
 std::vector<Entry> SimulatedEtcd::Contents() {
+  const OneStep step(threads_);
   return EtcdState::Replay(latest_, world_.now())->store.List("")->entries;
 }
 

@@ -1,0 +1,42 @@
+# What `recover` starts from, and what else the sweeps found
+
+**The problem.** At 442b7b6, 57 of 20,000 seeds of unclean faults failed. We read about forty traces. The commonest cause was `recover` under a fault that lasts. It took the
+member with the best log, as named by whichever member it asked first. One that was cut off named itself. One that was deaf was heard by all, so all gave up their logs for its
+own, and none could rejoin it. One whose port was closed could not be given the order. After that no member that worked had a log, and the command had nothing to start from.
+
+| Option | Verdict, by argument |
+|---|---|
+| Pass over members that are judged failed | Verdicts are in etcd, which is what is missing |
+| Keep one's log until the survivor has been reached | Two histories would live side by side, and a cut can come a second later |
+| Have the members agree on who is well connected | One that is cut off agrees with itself |
+| **The command asks every member whom it hears, and chooses** | Chosen. It alone sees both sides of a cut |
+
+Being in touch with a quorum comes first, and the log second: the vaults are the truth anyway, and a log that lags costs only removals and weights. For the same reason, when no
+such member has a log, **etcd starts empty**. A member that votes alone, out of reach of the rest, no longer counts as a quorum. An order is checked again when it is carried
+out, since the thread may have been stuck meanwhile.
+
+## The other causes
+
+Scenarios are in `src/node/recovery_test.cc`.
+
+| Bug | Fix |
+|---|---|
+| With three or more empty disks and an empty etcd, a run was denied while its holder was down | A first era's census waits for every node ([denials.md](denials.md)) |
+| A run that was put back, and whose holders were then emptied, was listed as running | One that was ever settled is shown so. No scenario |
+| One that was put back with a file lost was never settled, so its other parts were never repaired or freed | It is settled once the census is complete |
+| A copy for a proposal that etcd had forgotten was kept for ever | Its holder raises the entry's version past it |
+| A change of the cluster was written to a history that was then given up, and the command waited for it | Every command writes its own configuration back if etcd's is older. No scenario |
+| Two dead members of five could not be removed | Members that are leaving and do not vote are evicted first |
+| A node that was cut off and draining could not be judged, for want of spare nodes; and it went on leading etcd | One that is leaving costs no spare, and hands over |
+| A wrong byte in a node's key in etcd left it out of the roster for good, even once that member was rebuilt | A node that the roster lacks for two checks registers again |
+| A job was aborted because its input log was on the far side of a split | The new lead reads it through other nodes |
+| A job was aborted after 11 attempts at a task, whose node could not reach the lead | Those attempts do not count |
+
+**Errors of the simulator.** A node's thread could be switched out in the middle of a step of the model of etcd. That looked like a stage going back, and once like a member that hung;
+we suspected the census for a long time, and found it only by listing where each thread had last waited. A site's etcd had seats, which the model administrator tried to move. That
+administrator did not `recover` a site's etcd when told to. Writes to two histories of etcd were judged as one. And a damaged tombstone, or an abort that etcd forgot, may rightly be put back.
+
+## Still open
+
+A client can be told that a run is acknowledged while one holder has not heard so. If the other two are then emptied, and `recover` starts from a log that lacks the result, the run is aborted
+as one of which the cluster cannot tell, although that holder has the files. We saw it once, with three members on four nodes. The census could adopt such a result.

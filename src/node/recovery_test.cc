@@ -1,0 +1,177 @@
+// Scenarios on whole nodes, each for a bug that a sweep of unclean faults found. See journal/recover.md.
+#include <gtest/gtest.h>
+
+#include "node/testing/model_administrator.h"
+#include "node/testing/model_client.h"
+#include "node/testing/trial.h"
+#include "simulation/seeds.h"
+
+namespace tine::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+class Scenario {
+ public:
+  explicit Scenario(SimulatedCluster& cluster) : cluster_(cluster) {}
+
+  // `body` runs on the client host.
+  void Finish(const std::string& what, const std::function<void()>& body) {
+    const auto done = std::make_shared<bool>();
+    cluster_.threads().Start(cluster_.client_host(), [=] { body(), *done = true; });
+    Await(what, [=] { return *done; });
+  }
+  void Await(const std::string& what, const std::function<bool()>& condition) {
+    if (!cluster_.RunUntil([&] { return cluster_.breach() || condition(); }, 2min)) cluster_.Breach("never: " + what);
+  }
+
+  ModelClient& NewClient() {
+    return clients_.emplace_back(cluster_, WithLoggedCalls(schedule::testing::RandomProgram(cluster_.dice().Roll())));
+  }
+  ModelClient& SaveRun() {
+    ModelClient& client = NewClient();
+    Finish("a job is acknowledged", [this, &client] {
+      client.Submit();
+      if (!client.Wait().acknowledged()) cluster_.Breach("a job was aborted");
+    });
+    cluster_.RunFor(3s);
+    return client;
+  }
+  RunEntry EntryOf(const ModelClient& client) const { return cluster_.entries().at(client.run()); }
+
+  void Recover() {
+    Finish("etcd is started over", [this] {
+      while (!administrator_.Recover()) cluster_.threads().Sleep(1s);
+    });
+  }
+  void Empty(NodeId node) {
+    cluster_.Crash(node, 500ms);
+    cluster_.disk(node).Empty();
+  }
+  void EmptySiteEtcd() {
+    cluster_.etcd().Kill(cluster_.etcd_host());
+    cluster_.etcd().Found(cluster_.etcd_host(), "another", {cluster_.etcd_host()});
+    cluster_.etcd().Start(cluster_.etcd_host());
+  }
+  ModelAdministrator& administrator() { return administrator_; }
+
+ private:
+  SimulatedCluster& cluster_;
+  std::deque<ModelClient> clients_;
+  const std::set<NodeId> none_;
+  ModelAdministrator administrator_{cluster_, none_};
+};
+
+void Check(std::uint64_t seeds, std::uint32_t nodes, const std::function<void(SimulatedCluster&, Scenario&)>& script) {
+  ForEachSeed(seeds, [&](std::uint64_t seed) {
+    const auto breach = RunTrial(seed, nodes, [&](SimulatedCluster& cluster) {
+                          Scenario scenario(cluster);
+                          script(cluster, scenario);
+                        }).breach;
+    if (breach) ADD_FAILURE() << *breach;
+  });
+}
+
+TEST(Recovery, PassesOverTheOnlyLogIfItsMemberIsDeafOrCannotBeDialled) {
+  Check(6, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    const auto broken = NodeId(cluster.Below(5));
+    if (cluster.dice().OneIn(2)) {
+      cluster.ClosePort(broken, kForever);
+    } else {
+      cluster.Partition([=](NodeId from, NodeId to) { return to == broken && from < NodeId{5} && from != to; }, kForever);
+    }
+    for (const NodeId node : cluster.config().AllNodes()) {
+      if (node != broken) scenario.Empty(node);
+    }
+    scenario.Recover();
+    scenario.SaveRun();
+  });
+}
+
+TEST(Recovery, TwoDeadMembersOfFiveCanBeRemoved) {
+  Check(6, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    std::vector<NodeId> dead = Rank(PlacementKey{cluster.dice().Roll()}, cluster.config().AllNodes());
+    dead.resize(2);
+    for (const NodeId node : dead) cluster.Destroy(node);
+    scenario.Finish("their seats are given up", [&] { scenario.administrator().Drain(dead); });
+    scenario.SaveRun();
+  });
+}
+
+TEST(Recovery, AnyNumberOfEmptyDisksWaitForTheOneThatHasTheRun) {
+  Check(3, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.SaveRun();
+    const NodeId holder = scenario.EntryOf(client).results()->holders[0].node;
+    cluster.Crash(holder, 20s);
+    for (const NodeId node : cluster.config().AllNodes()) {
+      if (node != holder) scenario.Empty(node);
+    }
+    scenario.EmptySiteEtcd();
+    cluster.threads().Start(cluster.client_host(), [&] { client.KeepAsking(1s); });
+    scenario.Await("it is put back", [&] { return cluster.entries().contains(client.run()); });
+  });
+}
+
+TEST(Recovery, ARunThatIsPutBackIsSettledEvenIfItsProgramIsLost) {
+  Check(6, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    const ModelClient& client = scenario.SaveRun();
+    const RunEntry entry = scenario.EntryOf(client);
+    const auto with_program = NodesOf(std::ranges::find(entry.parts, entry.spec.job.program, &Part::file)->holders);
+    if (std::ranges::is_permutation(with_program, NodesOf(entry.results()->holders))) return;
+    for (const NodeId node : with_program) scenario.Empty(node);
+    scenario.EmptySiteEtcd();
+    scenario.Await("it is settled", [&] {
+      return cluster.entries().contains(client.run()) && scenario.EntryOf(client).stage == RunStage::kSettled;
+    });
+  });
+}
+
+TEST(Recovery, ACopyForAProposalThatEtcdHasForgottenIsFreed) {
+  Check(4, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    RunEntry proposed = scenario.EntryOf(scenario.SaveRun());
+    std::vector<NodeId> others = cluster.config().AllNodes();
+    std::erase_if(others, [&](NodeId node) { return std::ranges::count(proposed.Keepers(), node) > 0; });
+    if (others.empty()) return;
+    proposed.version += 5;
+    proposed.stage = RunStage::kRecorded;
+    bool freed = false;
+    cluster.threads().Start(others[0], [&] {
+      Holdings& holdings = cluster.roles(others[0])->holdings();
+      if (!holdings.Keep(proposed) || !holdings.Find(proposed.id)) cluster.Breach("it was never kept");
+      while (holdings.Find(proposed.id)) cluster.threads().Sleep(1s);
+      freed = true;
+    });
+    cluster.RunFor(1s);
+    cluster.etcd().Kill(cluster.etcd_host());
+    cluster.etcd().Restore(cluster.etcd_host());
+    cluster.etcd().Start(cluster.etcd_host());
+    scenario.Await("it is freed", [&] { return freed; });
+  });
+}
+
+TEST(Recovery, AnInputLogIsReadAcrossACutThroughANodeThatReachesBothSides) {
+  Check(10, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.NewClient();
+    cluster.threads().Start(cluster.client_host(), [&] { client.Submit(); });
+    scenario.Await("it has a log",
+                   [&] { return cluster.entries().contains(client.run()) && scenario.EntryOf(client).log; });
+    const RunEntry entry = scenario.EntryOf(client);
+    std::set<NodeId> far = {entry.lead.node};
+    for (const NodeId node : NodesOf(entry.log->replicas)) far.insert(node);
+    NodeId bridge{};
+    while (far.contains(bridge)) bridge = NodeId(std::to_underlying(bridge) + 1);
+    const auto has_side = [=](NodeId node) { return node != bridge && node < NodeId{9}; };
+    cluster.Partition(
+        [=](NodeId from, NodeId to) { return has_side(from) && has_side(to) && far.contains(from) != far.contains(to); },
+        kForever);
+    cluster.Crash(entry.lead.node, 10s);
+    scenario.Await("it is acknowledged", [&] { return scenario.EntryOf(client).acknowledged(); });
+  });
+}
+
+}  // namespace
+}  // namespace tine::simulation
