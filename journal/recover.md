@@ -26,7 +26,7 @@ Scenarios are in `src/node/recovery_test.cc`.
 | One that was put back with a file lost was never settled, so its other parts were never repaired or freed | It is settled once the census is complete |
 | A copy for a proposal that etcd had forgotten was kept for ever | Its holder raises the entry's version past it |
 | A change of the cluster was written to a history that was then given up, and the command waited for it | Every command writes its own configuration back if etcd's is older. No scenario |
-| Two dead members of five could not be removed | Members that are leaving and do not vote are evicted first |
+| Two dead members of five could not be removed | Members that are leaving and do not vote are evicted first. One that still votes counts, but only if heard since the change: our first version counted one that had died 2 s before, and lost the quorum |
 | A node that was cut off and draining could not be judged, for want of spare nodes; and it went on leading etcd | One that is leaving costs no spare, and hands over |
 | A wrong byte in a node's key in etcd left it out of the roster for good, even once that member was rebuilt | A node that the roster lacks for two checks registers again |
 | A job was aborted because its input log was on the far side of a split | The new lead reads it through other nodes |

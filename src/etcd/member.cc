@@ -239,6 +239,8 @@ void Member::Reseat(std::vector<MemberAddress> members) {
 void Member::SetLeaving(std::vector<NodeId> nodes) {
   const std::lock_guard lock(mutex_);
   leaving_ = std::move(nodes);
+  leaving_set_at_ = std::chrono::steady_clock::now();
+  vacant_seats_ = 0;
 }
 
 void Member::TakeNewSeats(const std::stop_token& stop) {
@@ -441,12 +443,14 @@ void Member::TendVacancies() {
   const std::size_t seats = options_.members.size();
   MemberOptions staying = options_;
   std::size_t leaving_voters = 0;
+  bool may_have_just_died = false;
   std::unique_lock lock(mutex_);
   for (std::size_t seat = seats; seats >= 4 && !new_seats_ && seat-- > 0;) {
     if (std::ranges::count(leaving_, options_.members[seat].node) == 0) continue;
     const std::optional<Heard>& heard = heard_[seat];
     if (seat == options_.self || (heard && heard->voting && !Passed(heard->at + kMissedAfter))) {
       ++leaving_voters;
+      may_have_just_died |= seat != options_.self && !(heard->IsDirectAndFresh() && heard->at > leaving_set_at_);
     } else {
       staying.members.erase(staying.members.begin() + static_cast<std::ptrdiff_t>(seat));
       staying.self -= seat < staying.self;
@@ -459,7 +463,7 @@ void Member::TendVacancies() {
   const Result<std::size_t> voters = any_absent || charter_.lineage.restorations > 0 ? seat_->CountVoters() : seats;
   if (!voters) return;
   // One that votes is at least as good as an empty seat, though the administrator may not be able to reach it.
-  const bool all_are_heard = *voters == heard_voters;
+  const bool all_are_heard = *voters == heard_voters && !may_have_just_died;
   vacant_seats_ = seats - std::min(*voters, seats) + (all_are_heard ? leaving_voters : 0);
   // Not in the first beat with a quorum, when the others have yet to say that they vote.
   if (!any_absent || *voters <= heard_voters || !voting_) return;

@@ -137,6 +137,7 @@ class Member {
   bool restore_ordered_ = false;
   Deadline starting_over_until_;
   std::vector<NodeId> leaving_;
+  Deadline leaving_set_at_;
   std::optional<std::vector<MemberAddress>> new_seats_;
   std::vector<std::optional<Heard>> heard_;
   std::string trouble_;

@@ -80,7 +80,8 @@ TEST(Recovery, PassesOverTheOnlyLogIfItsMemberIsDeafOrCannotBeDialled) {
     if (cluster.dice().OneIn(2)) {
       cluster.ClosePort(broken, kForever);
     } else {
-      cluster.Partition([=](NodeId from, NodeId to) { return to == broken && from < NodeId{5} && from != to; }, kForever);
+      cluster.Partition([=](NodeId from, NodeId to) { return to == broken && from < NodeId{5} && from != to; },
+                        kForever);
     }
     for (const NodeId node : cluster.config().AllNodes()) {
       if (node != broken) scenario.Empty(node);
@@ -166,7 +167,9 @@ TEST(Recovery, AnInputLogIsReadAcrossACutThroughANodeThatReachesBothSides) {
     while (far.contains(bridge)) bridge = NodeId(std::to_underlying(bridge) + 1);
     const auto has_side = [=](NodeId node) { return node != bridge && node < NodeId{9}; };
     cluster.Partition(
-        [=](NodeId from, NodeId to) { return has_side(from) && has_side(to) && far.contains(from) != far.contains(to); },
+        [=](NodeId from, NodeId to) {
+          return has_side(from) && has_side(to) && far.contains(from) != far.contains(to);
+        },
         kForever);
     cluster.Crash(entry.lead.node, 10s);
     scenario.Await("it is acknowledged", [&] { return scenario.EntryOf(client).acknowledged(); });

@@ -38,8 +38,8 @@ std::string_view FaultOf(NodeId writer, const RunEntry& before, const RunEntry& 
   if (after.era() > before.era() && before.stage < RunStage::kSettled) return {};
   const bool is_put_back = after.stage == RunStage::kRecorded && (after.era() > before.era() || may_be_damaged);
   // Nobody can know that a damaged entry was a tombstone.
-  const bool may_go_back = before.stage == RunStage::kSettled || (before.stage == RunStage::kRemoved && may_be_damaged);
-  if (after.stage < before.stage && !(is_put_back && may_go_back)) return "its stage went back";
+  if (before.stage == RunStage::kRemoved && after.stage == RunStage::kRecorded && may_be_damaged) return {};
+  if (after.stage < before.stage && !(is_put_back && before.stage == RunStage::kSettled)) return "its stage went back";
   if (after.stage == RunStage::kRemoved) return {};
   if (after.epoch < before.epoch) return "its epoch went back";
   if (before.results() != nullptr && (after.results() == nullptr || after.results()->file != before.results()->file)) {
