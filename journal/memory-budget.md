@@ -36,6 +36,8 @@ Each was measured on a node of 64 or 128 MiB, on a busy host.
 | 83 of 64 MiB | Saving a run's text: five messages of 4 MiB on their way, each in several copies | A message is a 256th of the budget, at most 1 MiB |
 | 71 of 64 MiB | By our reading, a vector had doubled, and was filled after the last measurement | What is allocated counts, resident or not |
 | 85 of 64 MiB | A root that fills memory with small integers kept an 8 KiB mask for each block, which nobody needed; the trail then encoded them all at once | Such a block is kept whole, and can spill; the trail gives up first |
+| 69.8 of 64 MiB once; 65.3, 62.2 and 62.0 in three of six runs pinned to a few cores | We suspected the scrubber, direct reads and new threads. A log of each large allocation showed `garbage_at_the_gate` reading a `--live` file with a name of 4.9 MiB. Room was asked for two copies; on a node other than the lead, the request and its message made seven more | A name has at most 4,096 bytes |
+| None yet | That log also showed the input log being encoded whole, in a buffer of 16 MiB, just after it had filled the node | It is saved an entry at a time |
 | An honest job aborted | Forty nested tasks each kept a small window while they waited | Deep tasks keep theirs only on a large node |
 | An honest job aborted | A rerun decoded all of its input log, of which nearly all was an unjoined child's endless chain | A given log stays encoded, at a seventh of the size |
 

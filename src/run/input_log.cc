@@ -32,7 +32,15 @@ bool InputLog::Append(const TaskId& task, const Hash& head, std::span<const LogE
 
 Result<FileRef> InputLog::Save(BlobSink& sink) const {
   if (chains_.empty()) return FileRef();
-  return WriteFile(sink, Encode(kFormatVersion, *this));
+  // Encode(kFormatVersion, *this), an entry at a time: the log may already be as large as the node has room for.
+  FileWriter file(sink);
+  TRY(file.Append(Encode(kFormatVersion, chains_.size())));
+  for (const auto& [task, chain] : chains_) {
+    TRY(file.Append(Encode(task, chain.entries.size())));
+    for (const LogEntry& entry : chain.entries) TRY(file.Append(Encode(entry)));
+    TRY(file.Append(Encode(chain.head)));
+  }
+  return std::move(file).Finish();
 }
 
 Result<InputLog> InputLog::Load(BlobSource& source, const FileRef& file) {

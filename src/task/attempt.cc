@@ -251,14 +251,14 @@ Result<> Attempt::RouteText(const abi::RouteText& route) {
   }
   Transcriber::Route to = std::monostate();
   if (route.kind == abi::RouteText::kToStream) to = route.stream;
-  if (route.kind == abi::RouteText::kToEndOfFile) to = TRY(guest_.ReadText(route.file));
+  if (route.kind == abi::RouteText::kToEndOfFile) to = TRY(guest_.ReadName(route.file));
   transcriber_.SetRoute(route.from, std::move(to));
   return {};
 }
 
 Result<std::uint64_t> Attempt::FindInput(Address arguments) {
   const AddressMap::Input* input =
-      stage_.map.FindInput(TRY(guest_.ReadText(TRY(guest_.Read<abi::FindInput>(arguments)).name)));
+      stage_.map.FindInput(TRY(guest_.ReadName(TRY(guest_.Read<abi::FindInput>(arguments)).name)));
   if (input == nullptr) return 0;
   TRY(guest_.Write(arguments + offsetof(abi::FindInput, bytes), BytesOf(input->bytes)));
   return 1;
@@ -272,10 +272,10 @@ Result<std::uint64_t> Attempt::ListFiles(abi::Folder folder) {
 }
 
 Result<std::uint64_t> Attempt::AccessFile(abi::Call call, const abi::FileAccess& access) {
-  const std::string name = TRY(guest_.ReadText(access.name));
+  const std::string name = TRY(guest_.ReadName(access.name));
   if (call == abi::Call::kFileSize) return TRY(files_.Size(name)).value_or(abi::kNoFile);
   if (call == abi::Call::kRemoveFile) return TRY(files_.Remove(name)) ? 1 : 0;
-  if (call == abi::Call::kRenameFile) return TRY(files_.Rename(name, TRY(guest_.ReadText(access.data)))) ? 1 : 0;
+  if (call == abi::Call::kRenameFile) return TRY(files_.Rename(name, TRY(guest_.ReadName(access.data)))) ? 1 : 0;
   if (call == abi::Call::kReadFile) return ReadFile(name, access.offset, access.data);
 
   std::uint64_t offset = access.offset;
@@ -302,7 +302,7 @@ Result<std::uint64_t> Attempt::ReadFile(const std::string& name, std::uint64_t o
 }
 
 Result<std::uint64_t> Attempt::ReadLive(const abi::ReadLive& read) {
-  const std::string name = TRY(guest_.ReadText(read.name));
+  const std::string name = TRY(guest_.ReadName(read.name));
   Bytes all;
   while (true) {
     const std::uint64_t size = std::min(read.size - all.size(), kMostBytesPerLoggedRead);

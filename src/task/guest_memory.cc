@@ -64,6 +64,13 @@ Result<std::string> GuestMemory::ReadText(abi::Buffer buffer) const {
   return std::string(text.begin(), text.end());
 }
 
+Result<std::string> GuestMemory::ReadName(abi::Buffer buffer) const {
+  if (buffer.size > kMostNameBytes) {
+    throw TaskFault{fmt::format("the name of a file has {} bytes; it may have {}", buffer.size, kMostNameBytes)};
+  }
+  return ReadText(buffer);
+}
+
 Result<RangeSet> GuestMemory::ReadRanges(abi::Array<abi::Range> array) const {
   RangeSet set;
   for (const abi::Range& range : TRY(Read(array))) {

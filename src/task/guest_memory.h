@@ -33,10 +33,13 @@ class GuestMemory {
     return values;
   }
   Result<std::string> ReadText(abi::Buffer buffer) const;
+  // Of a file. A name is copied into tables, logs and messages that the budget is not asked about, so it must be short.
+  Result<std::string> ReadName(abi::Buffer buffer) const;
   Result<RangeSet> ReadRanges(abi::Array<abi::Range> array) const;
 
  private:
   static constexpr std::uint64_t kMostArrayBytes = 64 << 20;
+  static constexpr std::uint64_t kMostNameBytes = 4096;  // Linux's PATH_MAX.
 
   Result<> ReadInto(Address address, MutableByteView out) const;
 
