@@ -72,6 +72,8 @@ later fork, but is never granted to an earlier one, for which it is not zero or 
 Eight children of a task capped at 4 MiB each kept 3 MiB, and nothing failed: each starts with all that its parent has left. Dividing the
 budget would fail a family in which one child needs most of it, and a shared counter would depend on timing. So the join that takes the
 task past its cap throws `std::bad_alloc`, after merging. Until then the children can together hold more than the cap.
+At first that lost the list of failed children which `join_all` would have returned. Returning the list, and leaving the next allocation to throw,
+would let a task end over its cap unnoticed. So the exception carries the list.
 
 ## Still weak
 

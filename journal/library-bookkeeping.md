@@ -61,9 +61,12 @@ that out would have been one more silent drop. We had only two choices for a byt
   children conflicted in a locale's count.
 
 The rest was pointers from private state to the program's memory. A lent buffer's contents are indeterminate, so a fork simply
-moves the stream to its own (`stream_buffers.h`). For `cout.rdbuf`, `tie` and `putenv` the parent checks at each join that the child
+moves the stream to its own (`stream_buffers.h`). For `cout.rdbuf`, `tie`, `putenv` and `initstate` the parent checks at each join that the child
 neither freed the object nor changed its vtable (`borrowed_objects.h`). Searching all private data for such pointers would
 be more general, but it is full of stale ones, such as `strtok`'s.
+
+A child's `fclose` or `freopen` of an inherited `FILE` stays its own. Passing it up would make two children that each send `stdout` to a log
+conflict, or take their parent's away; the contract gives each task its own open files.
 
 A free `shared_mutex` is put back as it was made, so that it has no net change.
 
@@ -73,7 +76,9 @@ A free `shared_mutex` is put back as it was made, so that it has no net change.
   of the host's are not on it.
 - An object of the program's own that a library changes for good is judged by net change, as the contract says: a
   `regex_t` that two children match with, or a `DIR`. So are the counters of `--coverage`.
-- A child's `close`, `fclose` or `freopen`, and its changes to the format of a file stream or a standard stream, are its own.
-- The borrowed pointers are a list too. It lacks `initstate`'s array, and a file stream's `tie`.
+- A child's changes to the format of a file stream or a standard stream are its own.
+- The borrowed pointers are a list too.
+- `initstate`'s array is the program's, but the position in it is each task's own. Two children that draw from it conflict, and one
+  changes what its parent draws next.
 - A facet that exists at a fork is never destroyed.
 - A file that a child opened cannot be used by its parent: descriptors are private. Trying to fails the task.

@@ -21,7 +21,10 @@ LLVM's own table of prototypes lacks several of them, such as `getline`.
 gave one function two addresses: callbacks compared unequal, and `any_cast` failed under `-fno-rtti`. One whose address is taken now
 keeps its name. Doing only that would let the order of the link drop its marks, so the marked copy is made a strong symbol, in a
 group of its own. The price: unmarked files then call that copy too, and a specialisation that no header declares is a link error.
-Still open: an unmarked file that takes the address of a marked file's explicit instantiation can supply the copy.
+That left three ways for an unmarked file, linked first, to supply code that a marked file also has: an explicit instantiation, its
+virtual table, and an inline function with C linkage. Now everything in a marked file that keeps its name is strong. One with C linkage
+cannot be, since a file of C may define it too, so its unmarked copy calls the marked one if the program has that. Under `extern template`, a file has no
+copy: if the only instantiation is unmarked, it is judged by net change, like any unmarked function.
 
 **Making it cheaper.** Measured outside a sandbox, on a loop that adds to each element of an array, as a ratio to plain
 code (best of 7, taking turns, on a busy machine):

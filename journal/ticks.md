@@ -75,3 +75,5 @@ Wrong guesses:
 - That only loops and recursion are exponential. `-O3` unrolled nine nested loops of 50 calls into straight code, and the test hung.
 - That `strstr`, `strcmp` and their like need not count, since their string was paid for. A loop that polled 8 MB with one was still
   running after 5 s under a cap of 100,000. They count now, at the price of a second pass for a comparison or a failed search (not timed).
+- That the narrow functions were all that mattered. The wide ones, the `strtol` and `strtod` families, and `jn` and `yn` (a step for each order) count too.
+  We wrap glibc's inner names for the last two groups: one covers many callers, and a program may have its own `yn`.

@@ -102,6 +102,60 @@ def test_a_function_has_one_address_and_keeps_its_marks(tine, tmp_path, flags):
     assert tine.run(tmp_path / "prog").result["status"] == "conflict"
 
 
+@pytest.mark.parametrize("level", ["-O0", "-O2"])
+def test_an_unmarked_file_never_supplies_what_a_marked_one_has(tine, tmp_path, level):
+    (tmp_path / "shared.h").write_text("""
+        #include <cstdarg>
+        template <class T> [[gnu::noinline]] void Store(T* place, T value) { *place = value; }
+        template <class T> struct Virtual { virtual void Store(T* place, T value) { *place = value; } };
+        template <class T> struct Made { [[gnu::noinline]] Made(T* place, T value) { *place = value; } };
+        extern "C" inline void StoreInC(int* place, int value) { *place = value; }
+        extern "C" inline void StoreNext(int* place, ...) {
+          va_list rest;
+          va_start(rest, place);
+          *place = va_arg(rest, int);
+          va_end(rest);
+        }
+    """)
+    (tmp_path / "unmarked.cc").write_text("""
+        #include "shared.h"
+        template struct Virtual<int>;
+        template struct Made<int>;
+        void (*taken[])(int*, int) = {Store<int>, StoreInC};
+        auto* taken_too = StoreNext;
+    """)
+    (tmp_path / "instances.cc").write_text('#include "shared.h"\ntemplate void Store(int*, int); template struct Made<int>;')
+    (tmp_path / "main.cc").write_text("""
+        #include <tine/tine.h>
+        #include <cassert>
+        #include "shared.h"
+        extern template void Store(int*, int);
+        extern template struct Made<int>;
+        extern void (*taken[])(int*, int);
+        int shared;
+        Virtual<int>* volatile object = new Virtual<int>;
+        auto* volatile in_c = StoreInC;
+        auto* volatile variadic = StoreNext;
+        int main(int, char** argv) {
+          assert(taken[0] == Store<int> && taken[1] == in_c);
+          tine::parallel_for(2, [way = *argv[1]](std::size_t i) {
+            const int value = i == 0 ? 1 : 256;
+            if (way == 'e') Store(&shared, value);
+            if (way == 'v') object->Store(&shared, value);
+            if (way == 'm') Made<int>(&shared, value);
+            if (way == 'c') in_c(&shared, value);
+            if (way == '.') variadic(&shared, value);
+            assert(shared == value);
+          });
+        }
+    """)
+    sh(tmp_path, COMPILER, level, "-fno-tine-marks", "-c", "unmarked.cc")
+    sh(tmp_path, COMPILER, level, "unmarked.o", "instances.cc", "main.cc", "-o", "prog")
+    ways = ["explicit", "virtual", "made", "c", "..."]
+    statuses = {way: tine.run(tmp_path / "prog", "--", way).result["status"] for way in ways}
+    assert statuses == dict.fromkeys(ways, "conflict")
+
+
 def test_a_program_may_have_its_own_read(tine, tmp_path):
     declarations = 'extern "C" { unsigned read(unsigned address); unsigned swab(unsigned word); }\n'
     (tmp_path / "bus.cc").write_text(declarations + """

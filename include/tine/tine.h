@@ -13,6 +13,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <new>
 #include <span>
 #include <stdexcept>
 #include <string>
@@ -83,6 +84,17 @@ struct TaskFailed : std::runtime_error {
 
   std::string task;   // "0.17"
   std::size_t index;  // Its position in its Group; 0 for a single fork.
+};
+
+// Children have together kept more than the joining task's heap_bytes allows. The join is complete, and merged them.
+struct HeapCapPassed : std::bad_alloc {
+  explicit HeapCapPassed(std::vector<TaskFailed> failed) : failures(std::move(failed)) {}
+  const char* what() const noexcept override {
+    return failures.empty() ? "std::bad_alloc: children together passed heap_bytes"
+                            : "std::bad_alloc: children together passed heap_bytes, and others failed";
+  }
+
+  std::vector<TaskFailed> failures;  // What join_all would have returned.
 };
 
 // One child. If it is never joined, it has no effect and is not waited for.

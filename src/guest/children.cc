@@ -157,7 +157,7 @@ std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::b
   AfterJoiningText();
   if (end == fork.count) Retire(fork);
   // Each child may use all that its parent had left, since none sees what its siblings take.
-  if (gained_bytes > 0 && task.heap.budget_bytes() < 0) throw std::bad_alloc();
+  if (gained_bytes > 0 && task.heap.budget_bytes() < 0) throw HeapCapPassed(std::move(failures));
   return failures;
 }
 

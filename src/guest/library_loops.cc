@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstddef>
+#include <cstdlib>
 #include <cstring>
 #include <list>
 #include <set>
@@ -17,7 +18,18 @@ namespace tine::guest {
 namespace {
 
 using std::size_t;
+using Word = std::uintptr_t;
 using TreeNode = std::_Rb_tree_node_base;
+
+extern "C" size_t __real_strlen(const char* text);
+extern "C" size_t __real_wcslen(const wchar_t* text);
+extern "C" size_t __real_strnlen(const char* text, size_t most);
+extern "C" size_t __real_wcsnlen(const wchar_t* text, size_t most);
+
+size_t UnpaidLength(const char* text) { return __real_strlen(text); }
+size_t UnpaidLength(const wchar_t* text) { return __real_wcslen(text); }
+size_t UnpaidLength(const char* text, size_t most) { return __real_strnlen(text, most); }
+size_t UnpaidLength(const wchar_t* text, size_t most) { return __real_wcsnlen(text, most); }
 
 // A search may be given any length if it is sure to find something, so it pays afterwards.
 template <class Element>
@@ -40,12 +52,22 @@ int Compare(const Element* a, const Element* b, size_t count, int (*compare)(con
 }
 
 // Pays for as much of two strings as a comparison will pass over.
-void SpendOnPrefix(const char* a, const char* b, size_t count, int (*compare)(const char*, const char*, size_t)) {
-  constexpr size_t kPiece = abi::kWorkPerTick * abi::kBytesPerWork;
+template <class Char>
+void SpendOnPrefix(const Char* a, const Char* b, size_t count, int (*compare)(const Char*, const Char*, size_t)) {
+  constexpr size_t kPiece = abi::kWorkPerTick * abi::kBytesPerWork / sizeof(Char);
   for (size_t at = 0; count - at > kPiece; at += kPiece) {
-    if (compare(a + at, b + at, kPiece) != 0 || strnlen(a + at, kPiece) < kPiece) return;
+    if (compare(a + at, b + at, kPiece) != 0 || UnpaidLength(a + at, kPiece) < kPiece) return;
     SpendWork(abi::kWorkPerTick);
   }
+}
+
+// Where a number was sought and not found, the blanks before it have still been passed over.
+template <class Char>
+void SpendOnNumber(const Char* text, const Char* end) {
+  if (end == text) {
+    while (*end == ' ' || (*end >= '\t' && *end <= '\r')) ++end;
+  }
+  SpendOnBytes(end - text, sizeof(Char));
 }
 
 void SpendOnSorting(size_t count, size_t bytes_each) {
@@ -81,6 +103,11 @@ TreeNode* Previous(TreeNode* node) {
 // Declares the real function, and starts to define its wrapper.
 #define WRAP(Result, name, ...)                 \
   extern "C" Result __real_##name(__VA_ARGS__); \
+  extern "C" Result __wrap_##name(__VA_ARGS__)
+
+// The same, with a weak reference, which draws nothing into a program.
+#define WRAP_IF_LINKED(Result, name, ...)                     \
+  extern "C" [[gnu::weak]] Result __real_##name(__VA_ARGS__); \
   extern "C" Result __wrap_##name(__VA_ARGS__)
 
 #define FILLS(name, Element, Source)                             \
@@ -131,49 +158,104 @@ WRAP(const char*, memrchr, const char* first, int wanted, size_t count) {
   return found;
 }
 
-// It stops at the end of what has been written, which was paid for. But a loop may call it again and again.
-WRAP(size_t, strlen, const char* text) {
-  const size_t length = __real_strlen(text);
-  SpendOnBytes(length);
-  return length;
-}
-
-#define SEARCHES_STRING(name, Wanted)                                    \
-  WRAP(const char*, name, const char* text, Wanted wanted) {             \
-    const char* found = __real_##name(text, wanted);                     \
-    SpendOnBytes(found != nullptr ? found - text : __real_strlen(text)); \
-    return found;                                                        \
+// These stop at the end of what has been written, which was paid for. But a loop may call them again and again.
+#define MEASURES_STRING(name, bounded, Char)             \
+  WRAP(size_t, name, const Char* text) {                 \
+    const size_t length = UnpaidLength(text);            \
+    SpendOnBytes(length, sizeof(Char));                  \
+    return length;                                       \
+  }                                                      \
+  WRAP(size_t, bounded, const Char* text, size_t most) { \
+    const size_t length = UnpaidLength(text, most);      \
+    SpendOnBytes(length, sizeof(Char));                  \
+    return length;                                       \
   }
-SEARCHES_STRING(strchr, int)
-SEARCHES_STRING(strstr, const char*)
-SEARCHES_STRING(strcasestr, const char*)
-SEARCHES_STRING(strpbrk, const char*)
+MEASURES_STRING(strlen, strnlen, char)
+MEASURES_STRING(wcslen, wcsnlen, wchar_t)
 
-WRAP(const char*, strrchr, const char* text, int wanted) {
-  SpendOnBytes(__real_strlen(text));
-  return __real_strrchr(text, wanted);
-}
+#define SEARCHES_STRING(name, Char, Wanted)                                           \
+  WRAP(const Char*, name, const Char* text, Wanted wanted) {                          \
+    const Char* found = __real_##name(text, wanted);                                  \
+    SpendOnBytes(found != nullptr ? found - text : UnpaidLength(text), sizeof(Char)); \
+    return found;                                                                     \
+  }
+SEARCHES_STRING(strchr, char, int)
+SEARCHES_STRING(strchrnul, char, int)
+SEARCHES_STRING(strstr, char, const char*)
+SEARCHES_STRING(strcasestr, char, const char*)
+SEARCHES_STRING(strpbrk, char, const char*)
+SEARCHES_STRING(wcschr, wchar_t, wchar_t)
+SEARCHES_STRING(wcsstr, wchar_t, const wchar_t*)
+SEARCHES_STRING(wcspbrk, wchar_t, const wchar_t*)
 
-#define SPANS_STRING(name)                                \
-  WRAP(size_t, name, const char* text, const char* set) { \
+#define SEARCHES_WHOLE_STRING(name, Char)                 \
+  WRAP(const Char*, name, const Char* text, int wanted) { \
+    SpendOnBytes(UnpaidLength(text), sizeof(Char));       \
+    return __real_##name(text, wanted);                   \
+  }
+SEARCHES_WHOLE_STRING(strrchr, char)
+SEARCHES_WHOLE_STRING(wcsrchr, wchar_t)
+
+#define SPANS_STRING(name, Char)                          \
+  WRAP(size_t, name, const Char* text, const Char* set) { \
     const size_t length = __real_##name(text, set);       \
-    SpendOnBytes(length);                                 \
+    SpendOnBytes(length, sizeof(Char));                   \
     return length;                                        \
   }
-SPANS_STRING(strspn)
-SPANS_STRING(strcspn)
+SPANS_STRING(strspn, char)
+SPANS_STRING(strcspn, char)
+SPANS_STRING(wcsspn, wchar_t)
+SPANS_STRING(wcscspn, wchar_t)
 
-#define COMPARES_STRINGS(name, bounded)                            \
-  WRAP(int, bounded, const char* a, const char* b, size_t count) { \
+#define COMPARES_STRINGS(name, bounded, Char)                      \
+  WRAP(int, bounded, const Char* a, const Char* b, size_t count) { \
     SpendOnPrefix(a, b, count, __real_##bounded);                  \
     return __real_##bounded(a, b, count);                          \
   }                                                                \
-  WRAP(int, name, const char* a, const char* b) {                  \
+  WRAP(int, name, const Char* a, const Char* b) {                  \
     SpendOnPrefix(a, b, SIZE_MAX, __real_##bounded);               \
     return __real_##name(a, b);                                    \
   }
-COMPARES_STRINGS(strcmp, strncmp)
-COMPARES_STRINGS(strcasecmp, strncasecmp)
+COMPARES_STRINGS(strcmp, strncmp, char)
+COMPARES_STRINGS(strcasecmp, strncasecmp, char)
+COMPARES_STRINGS(wcscmp, wcsncmp, wchar_t)
+COMPARES_STRINGS(wcscasecmp, wcsncasecmp, wchar_t)
+
+// What strtol, atoi, strtod, std::stoi and their like call. The rest of their arguments are integers and pointers.
+#define READS_NUMBER(Number, name, Char)                                                             \
+  WRAP_IF_LINKED(Number, name, const Char* text, const Char** end, Word a, Word b, Word c, Word d) { \
+    const Char* stop = nullptr;                                                                      \
+    const Number number = __real_##name(text, &stop, a, b, c, d);                                    \
+    if (stop == nullptr) return number; /* The base was invalid. */                                  \
+    SpendOnNumber(text, stop);                                                                       \
+    if (end != nullptr) *end = stop;                                                                 \
+    return number;                                                                                   \
+  }
+READS_NUMBER(long, ____strtol_l_internal, char)
+READS_NUMBER(unsigned long, ____strtoul_l_internal, char)
+READS_NUMBER(float, ____strtof_l_internal, char)
+READS_NUMBER(double, ____strtod_l_internal, char)
+READS_NUMBER(long double, ____strtold_l_internal, char)
+READS_NUMBER(long, ____wcstol_l_internal, wchar_t)
+READS_NUMBER(unsigned long, ____wcstoul_l_internal, wchar_t)
+READS_NUMBER(float, ____wcstof_l_internal, wchar_t)
+READS_NUMBER(double, ____wcstod_l_internal, wchar_t)
+READS_NUMBER(long double, ____wcstold_l_internal, wchar_t)
+
+// What jn and yn call. They take a step for each order up to the one that is asked for.
+#define BESSEL(Real, name)                        \
+  WRAP_IF_LINKED(Real, name, int order, Real x) { \
+    SpendWork(std::abs(std::int64_t{order}));     \
+    return __real_##name(order, x);               \
+  }
+BESSEL(float, __ieee754_jnf)
+BESSEL(float, __ieee754_ynf)
+BESSEL(double, __ieee754_jn)
+BESSEL(double, __ieee754_yn)
+BESSEL(long double, __ieee754_jnl)
+BESSEL(long double, __ieee754_ynl)
+BESSEL(__float128, __ieee754_jnf128)
+BESSEL(__float128, __ieee754_ynf128)
 
 WRAP(void, qsort, void* first, size_t count, size_t bytes_each, void* compare) {
   SpendOnSorting(count, bytes_each);

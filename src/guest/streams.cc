@@ -194,6 +194,19 @@ std::array<const std::ios*, 8> StandardStreams() {
           ios_of(&wide_input),     ios_of(&wide_output),     ios_of(&wide_error),     ios_of(&wide_log)};
 }
 
+PrivateVector<std::pair<Address, const std::ios*>> ForkedFileStreams() {
+  PrivateVector<std::pair<Address, const std::ios*>> streams;
+  if (!filebufs.made()) return streams;
+  for (const auto& [buffer, listing] : *filebufs) {
+    const Range ios = listing.left_out[kIosPart];
+    if (ios.empty() || !StillExists(buffer)) continue;
+    streams.emplace_back(AddressOf(buffer), reinterpret_cast<const std::ios*>(ios.begin));
+  }
+  return streams;
+}
+
+bool IsForkedFileStream(Address filebuf) { return filebufs->contains(reinterpret_cast<std::filebuf*>(filebuf)); }
+
 PrivateVector<StreamFile> RemoveStreams(RangeSet& kept) {
   for (std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
     GiveOwnBuffer(*file);

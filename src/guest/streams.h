@@ -26,6 +26,11 @@ void UnbufferOwnFiles();
 // cin, cout and the rest, each null unless it has been constructed. A wide one's pointers lie where a narrow one's do.
 std::array<const std::ios*, 8> StandardStreams();
 
+// The file streams that a fork has left out, each with the address of its filebuf.
+PrivateVector<std::pair<Address, const std::ios*>> ForkedFileStreams();
+// False once a join has brought its end.
+bool IsForkedFileStream(Address filebuf);
+
 // What a file stream is open on. Its position and format are each task's own, and so is closing it.
 struct StreamFile {
   Address filebuf;

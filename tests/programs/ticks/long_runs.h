@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <climits>
+#include <cmath>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
@@ -54,14 +55,18 @@ inline void Branch(int depth) {
 }
 
 // Too few calls to pass the cap, unless each pays for its bytes.
-inline void Poll(size_t (*look)(const char* text, const char* same)) {
-  const std::string text(1 << 20, 'x'), same = text;
+template <class Char>
+void Poll(Char fill, size_t (*look)(const Char* text, const Char* same)) {
+  const std::basic_string<Char> text((1 << 20) / sizeof(Char), fill), same = text;
   for (int i = 0; i < 100; ++i) {
     Use(&text);
     sink = look(text.c_str(), same.c_str());
   }
 }
-#define POLLING(call) {#call, [] { Poll([](const char* a, [[maybe_unused]] const char* b) { return size_t(call); }); }}
+#define POLLING_IN(fill, call) \
+  {#call, [] { Poll<decltype(fill)>(fill, [](auto* a, [[maybe_unused]] auto* b) { return size_t(call); }); }}
+#define POLLING(call) POLLING_IN('x', call)
+#define POLLING_WIDE(call) POLLING_IN(L'x', call)
 
 struct Bug {
   const char* name;
@@ -125,6 +130,15 @@ inline const Bug kBugs[] = {
     POLLING(strstr(a, "done")), POLLING(strcasestr(a, "done")), POLLING(strchr(a, '!')), POLLING(strrchr(a, '!')),
     POLLING(strpbrk(a, "!?")), POLLING(strspn(a, "xy")), POLLING(strcspn(a, "!?")), POLLING(sscanf(a, "%*c")),
     POLLING(strcmp(a, b)), POLLING(strncmp(a, b, terabyte)), POLLING(strcasecmp(a, b)),
+    POLLING(strnlen(a, terabyte)), POLLING(strchrnul(a, '!')), POLLING(strcoll(a, b)),
+    POLLING_WIDE(wcslen(a)), POLLING_WIDE(wcsnlen(a, terabyte)), POLLING_WIDE(wcschr(a, '!')), POLLING_WIDE(wcsrchr(a, '!')),
+    POLLING_WIDE(wcsstr(a, L"done")), POLLING_WIDE(wcspbrk(a, L"!?")), POLLING_WIDE(wcsspn(a, L"xy")), POLLING_WIDE(wcscspn(a, L"!?")),
+    POLLING_WIDE(wcscmp(a, b)), POLLING_WIDE(wcsncmp(a, b, terabyte)), POLLING_WIDE(wcscasecmp(a, b)),
+    POLLING_IN('0', strtol(a, nullptr, 10)), POLLING_IN(' ', strtoull(a, nullptr, 16)), POLLING_IN('0', atoi(a)),
+    POLLING_IN('0', strtod(a, nullptr)), POLLING_IN(' ', strtold(a, nullptr)), POLLING_IN(L'0', wcstol(a, nullptr, 10)),
+    {"jn", [] { sink = jn(seven << 20, 1e9) > 0; }},
+    {"ynf", [] { sink = ynf(-int(seven << 20), 1e9) > 0; }},
+    {"jnl", [] { sink = jnl(seven << 20, 1e9) > 0; }},
     {"a huge precision", [] { char text[9]; sink = snprintf(text, sizeof text, "%.*f", int(seven << 20), 1.0); }},
     {"a wide field", [] { for (char text[9];;) sink = snprintf(text, sizeof text, "%*d", int(INT_MAX - seven), 1); }},
     {"a wide field in a stream", [] { std::ofstream("/dev/null") << std::setw(INT_MAX) << std::string(); }},
