@@ -83,7 +83,12 @@ bool Council::IsOutdated() const {
   const auto is_stranger = [&](const Charter& other) {
     return !IsEmpty(other) && other.lineage.founders != own().lineage.founders;
   };
-  return Count(knows_better) > 0 || Most(is_stranger);
+  // One that started over empty may not have heard of our founders. Either history can be a quorum by itself.
+  const auto started_over_later = [&](const Charter& other) {
+    return is_stranger(other) && own().lineage.restorations > 0 &&
+           other.lineage.restorations > own().lineage.restorations;
+  };
+  return Count(knows_better) > 0 || Count(started_over_later) > 0 || Most(is_stranger);
 }
 
 // Only once the first founder has its log. A new etcd asks the others about itself before it answers anyone, so those

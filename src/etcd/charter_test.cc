@@ -70,6 +70,13 @@ TEST(Council, AMemberWithNoLogStartsOverAloneAndTheOthersFollowIt) {
   EXPECT_EQ(Council(1, {founding, Empty(99), kUnheard}).NextStep(), Step::kRejoin);
 }
 
+TEST(Council, OfTwoThatStartedOverApartTheLaterPrevails) {
+  const Charter earlier = Council(0, {Settled(), kUnheard, kUnheard}).Restoring(1000);
+  const Charter later = Council(1, {kUnheard, Empty(99), kUnheard}).Restoring(2000);
+  EXPECT_EQ(Council(0, {earlier, later, kUnheard}).NextStep(), Step::kForget);
+  EXPECT_EQ(Council(1, {earlier, later, kUnheard}).NextStep(), Step::kRun);
+}
+
 TEST(Council, TheBestSurvivorRestoresAndTheOthersFollowIt) {
   Charter behind = Charter::Empty(5, 1), ahead = behind;
   behind.phase = ahead.phase = Phase::kMember;

@@ -27,6 +27,7 @@ void CensusTaker::Run(const std::stop_token& stop) {
     const Result<Census> census = Report(cluster);
     if (!census) {
       configs_.CatchUp(stop);
+      if (!is_introduced()) pause /= 8;  // It is not ready until then.
       continue;
     }
     if (const Result<> saved = eras_.Save(); !saved) spdlog::debug("cannot save the era: {}", saved.error().message);

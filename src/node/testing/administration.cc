@@ -45,7 +45,10 @@ void Administration::OverruleWhenStuck() {
   for (Time fine_at = cluster_.now();; cluster_.threads().Sleep(1s)) {
     const std::vector<NodeId> nodes = cluster_.config().AllNodes();
     const auto is_lost = [&](NodeId node) { return IsLost(node); };
-    const auto is_struck = [&](NodeId node) { return IsLost(node) || budget_.damaged_at().contains(node); };
+    // A new node that has yet to be counted looks like one that was emptied.
+    const auto is_struck = [&](NodeId node) {
+      return IsLost(node) || budget_.damaged_at().contains(node) || cluster_.IsAwaited(node);
+    };
     const bool may_lack_proof =
         std::ranges::any_of(nodes, is_lost) && std::ranges::count_if(nodes, is_struck) >= std::ptrdiff_t{kCopies};
     if (!may_lack_proof) fine_at = cluster_.now();
