@@ -40,6 +40,4 @@ not final, so no old word of it counts: it takes etcd, and a complete census. Ot
 
 ## Still open
 
-A node knows of the others only from its disk and its `cluster.toml`. If a cluster grew from one or two nodes, and n0's disk is emptied, n0 founds an etcd of its own. We saw it
-deny runs for over 10 s, until another node came across that etcd and wrote the configuration there. Clients now pass over a node whose configuration is older than theirs, but
-one that reaches no other is still misled. By our reading, two disks from before a cluster grew from three, beside a third node that was down meanwhile, can do the same, and worse.
+See the end of [stale-nodes.md](stale-nodes.md).

@@ -1,6 +1,7 @@
 """Rule 19: the cluster says that there is no such run only if it knows, and no one fault stops it for good."""
 
 import shutil
+import tomllib
 
 import pytest
 
@@ -71,6 +72,115 @@ def test_a_client_passes_over_an_emptied_node_that_takes_itself_for_the_whole_cl
     cluster.start("node", "--config", file.with_name("node.toml"))
     wait_until(lambda: cluster.node("n0")["ready"], "it has founded an etcd of its own")
     assert_kept(cluster, *[before] * 20)
+
+
+def test_a_client_does_not_believe_such_a_node_when_it_is_the_only_one_up(start_cluster, stamped):
+    cluster = start_cluster(1, "--slots", 1)
+    original = (file := cluster.dir / "nodes/n0/cluster.toml").read_text()
+    cluster.check("cluster", "add", "--nodes", 2)
+    before = cluster.run(stamped, "--", 0)
+    cluster.down()
+    shutil.rmtree(data_of(cluster, "n0"))
+    file.write_text(original)
+    cluster.restart("n0")
+    assert_cannot_tell(cluster, [("wait", before.result["run"]), ("ls",), ("submit", stamped, "--", 0)], naming="n0")
+    restart_together(cluster, "n1", "n2")
+    assert_kept(cluster, before)
+
+
+def on_other_hosts(cluster, *node_ids):
+    """Gives these nodes a cluster.toml that the administrator's commands do not reach. Returns a user's folder of which
+    the same is true."""
+    for node_id in node_ids:
+        folder = cluster.dir / "nodes" / node_id
+        shutil.copy(folder / "cluster.toml", folder / "given.toml")
+        (folder / "node.toml").write_text((folder / "node.toml").read_text() + '\ncluster = "given.toml"\n')
+        cluster.restart(node_id)
+    user = cluster.new_folder()
+    shutil.copy(cluster.dir / "cluster.toml", user)
+    shutil.copytree(cluster.dir / "credentials", user / "credentials")
+    return user
+
+
+def await_saved(cluster, *node_ids):
+    generation = lambda folder: tomllib.loads((folder / "cluster.toml").read_text())["generation"]
+    wait_until(lambda: all(generation(data_of(cluster, n)) == generation(cluster.dir) for n in node_ids), "they have saved it")
+
+
+def test_an_emptied_first_node_remembers_that_the_cluster_has_grown(start_cluster, stamped, tine):
+    cluster = start_cluster(1, "--slots", 1)
+    user = on_other_hosts(cluster, "n0")
+    cluster.check("cluster", "add", "--nodes", 2)
+    before = cluster.run(stamped, "--", 0)
+    await_saved(cluster, "n0")
+    cluster.down()
+    shutil.rmtree(data_of(cluster, "n0"))
+    cluster.restart("n0")
+    assert tine("wait", "--cluster", user, before.result["run"]).code == 4
+    restart_together(cluster, "n1", "n2")
+    wait_until(lambda: all_ready(cluster), "all are ready")
+    assert tine("wait", "--cluster", user, before.result["run"]).code == 0
+
+
+def test_two_disks_from_before_a_cluster_of_three_grew_are_no_quorum(start_cluster, stamped, tine):
+    cluster = start_cluster(3, "--slots", 1)
+    user = on_other_hosts(cluster, "n0", "n1", "n2")
+    cluster.kill("n2")
+    restore = back_up(cluster, ["n0", "n1"])
+    cluster.check("cluster", "replace", "--node", "n2")
+    before = cluster.run(stamped, "--", 0)
+    await_saved(cluster, "n0", "n1")
+    cluster.down()
+    restore()
+    cluster.start("node", "--config", cluster.dir / "nodes/n2/node.toml")  # Nobody has told it that it was removed.
+    restart_together(cluster, "n0", "n1")
+    for command in ("wait", before.result["run"]), ("ls",):
+        assert tine(*command, "--cluster", user).code == 4
+
+
+def remove_and_await(cluster, run, *holders):
+    wait_until(lambda: not list(cluster.dir.glob("nodes/*/data/input-logs/*")), "the holders have reviewed the run")
+    index = lambda holder: [file.read_bytes() for file in sorted(data_of(cluster, holder).glob("vault/index.db*"))]
+    unbinned = {holder: index(holder) for holder in holders}
+    cluster.check("rm", run)
+    wait_until(lambda: all(index(holder) != unbinned[holder] for holder in holders), "they have heard")
+
+
+def test_a_holder_that_missed_a_restore_does_not_mend_the_entry_by_itself(start_cluster, stamped, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        before = cluster.run("--name", "a needle", stamped, "--", 0)
+        remove_and_await(cluster, run := before.result["run"], "n0")
+        cluster.kill("n0")
+        cluster.check("bin", "restore", run)
+        for node_id in ("n1", "n2"):
+            cluster.kill(node_id)
+        site.damage(0, b"a needle")
+        cluster.restart("n0")
+        for _ in range(2):
+            assert cluster.wait(run).code == 4
+        assert f"run {run}: its entry in etcd is damaged" in (cluster.dir / "nodes/n0/log").read_text()
+        cluster.restart("n1")
+        wait_until(lambda: cluster.wait(run).code != 4, "it has been mended")
+        assert_kept(cluster, before)
+
+
+def test_a_restore_from_the_bin_is_not_confirmed_until_holders_have_saved_it(start_cluster, stamped, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        before = cluster.run(stamped, "--", 0)
+        cluster.check("cluster", "add")  # n3 has no copy.
+        remove_and_await(cluster, run := before.result["run"], "n0", "n1", "n2")
+        for node_id in ("n0", "n1", "n2"):
+            cluster.kill(node_id)
+        assert cluster("bin", "restore", run).code == 4
+        restart_together(cluster, "n0", "n1", "n2")
+        cluster.check("bin", "restore", run)
+        cluster.down()
+        empty(site)
+        restart_together(cluster, "n0", "n1", "n2", "n3")
+        wait_until(lambda: cluster("ls").code == 0, "every node has been heard", timeout_s=60)
+        assert_kept(cluster, before)
 
 
 def test_a_holder_that_missed_a_restore_from_the_bin_does_not_deny_the_run(start_cluster, stamped):

@@ -7,6 +7,9 @@ namespace {
 
 // Starting such a run again costs less than waiting to see whether its lead has failed.
 constexpr std::chrono::seconds kYoungRun{10};
+constexpr std::chrono::minutes kLeastSubmitTime{10};
+constexpr std::chrono::hours kLongestCopying{24};
+constexpr std::uint64_t kSlowestBytesPerSecond = 1 << 20;
 
 // Not by who is silent, on which nodes do not agree.
 std::vector<NodeId> FitForDuty(const ClusterView& view) {
@@ -153,6 +156,13 @@ Verdict Judge(NodeId self, const RunEntry& held, const StoredEntry& current) {
 
 bool IsObsolete(const LogGeneration& generation, const StoredEntry& current) {
   return current.entry.stage != RunStage::kOpen || (current.entry.log && generation < current.entry.log->generation);
+}
+
+std::chrono::seconds SubmitTime(const RunEntry& entry) {
+  std::uint64_t bytes = 0;
+  for (const Part& part : entry.parts) bytes += part.bytes();
+  const std::chrono::seconds copying(bytes / kSlowestBytesPerSecond);
+  return kLeastSubmitTime + std::min<std::chrono::seconds>(copying, kLongestCopying);
 }
 
 }  // namespace tine

@@ -77,4 +77,8 @@ Verdict Judge(NodeId self, const RunEntry& held, const StoredEntry& current);
 // Whether no lead will ever look for this generation of the run's log.
 bool IsObsolete(const LogGeneration& generation, const StoredEntry& current);
 
+// For how long a holder keeps an open run that etcd does not have, from when it was last asked to. Its submission may
+// be copying files to the other holders all that time.
+std::chrono::seconds SubmitTime(const RunEntry& entry);
+
 }  // namespace tine

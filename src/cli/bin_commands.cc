@@ -52,11 +52,16 @@ std::string Table(Items items) {
   return text;
 }
 
+std::vector<RunId> IdsOf(Items items) {
+  std::vector<RunId> runs;
+  for (const ListBin::Item& item : items) runs.push_back(item.run.id);
+  return runs;
+}
+
 // Fails, before anything is done, unless each name is that of a run in the bin.
-Result<std::vector<RunId>> Chosen(const Flags& flags, Items items) {
-  std::vector<RunId> binned, chosen;
-  for (const ListBin::Item& item : items) binned.push_back(item.run.id);
+Result<std::vector<RunId>> Chosen(const Flags& flags, const std::vector<RunId>& binned) {
   if (flags.all) return binned;
+  std::vector<RunId> chosen;
   for (const std::string& name : flags.runs) {
     const Result<RunId> run = FindRunId(name, binned);
     if (!run && run.error().kind == ErrorKind::kNotFound) {
@@ -81,7 +86,16 @@ Result<> List(ClusterLink& /*link*/, const Flags& flags, Items items, Console& c
 }
 
 Result<> Restore(ClusterLink& link, const Flags& flags, Items items, Console& console) {
-  const std::vector<RunId> runs = TRY(Chosen(flags, items));
+  std::vector<RunId> candidates = IdsOf(items);
+  // A restore that failed may have reached etcd and not the holders, so it can be repeated by the run's full id.
+  for (const std::string& name : flags.runs) {
+    const std::optional<RunId> run = ParseRunId(name);
+    if (!run || std::ranges::count(candidates, *run) > 0) continue;
+    const Result<RunEntry> entry = link.Call(FindRun{*run});
+    if (!entry && entry.error().kind != ErrorKind::kNotFound) return std::unexpected(entry.error());
+    if (entry && entry->restore_time.count() != 0) candidates.push_back(*run);
+  }
+  const std::vector<RunId> runs = TRY(Chosen(flags, candidates));
   for (const RunId run : runs) TRY(link.Call(RestoreRun{run}));
   PrintDone(runs, flags, "restored", console);
   return {};
@@ -89,7 +103,7 @@ Result<> Restore(ClusterLink& link, const Flags& flags, Items items, Console& co
 
 // It names each run, so that --all never takes one that arrived after the listing.
 Result<> Purge(ClusterLink& link, const Flags& flags, Items items, Console& console) {
-  const std::vector<RunId> runs = TRY(Chosen(flags, items));
+  const std::vector<RunId> runs = TRY(Chosen(flags, IdsOf(items)));
   std::vector<RunId> purged;
   for (std::span<const RunId> rest = runs; !rest.empty();) {
     const std::span<const RunId> some = rest.first(std::min(rest.size(), PurgeRuns::kMaxRuns));

@@ -81,11 +81,22 @@ std::vector<Bytes> ClusterLink::Exchange(std::span<const NodeId> nodes, PeerRequ
   }
 }
 
-Result<Bytes> ClusterLink::CallOnce(ByteView request, bool first_try) {
+Result<Bytes> ClusterLink::CallOnce(ByteView request, bool first_try, bool any_node_will_do) {
   if (door_) return door_(request);
   if (lost_) return std::unexpected(*lost_);
   if (!connection_) TRY(Connect());
+  if (!any_node_will_do) TRY(CheckNodeIsCurrent());
   return connection_->Call(request, After(kLongestCall), first_try ? kFirstSilence : ClientConnection::kPatience);
+}
+
+Result<> ClusterLink::CheckNodeIsCurrent() {
+  if (generation_of_node_ >= config_.cluster.generation) return {};
+  generation_of_node_ = TRY(connection_->Probe(After(kLongestConnectTime))).generation;
+  if (generation_of_node_ >= config_.cluster.generation) return {};
+  return Fail(ErrorKind::kUnavailable,
+              "the cluster cannot tell: {0} has missed a change of its configuration; start the other nodes, or copy "
+              "cluster.toml to {0} and restart it",
+              ToString(node()));
 }
 
 Result<> ClusterLink::Connect() {
@@ -95,6 +106,7 @@ Result<> ClusterLink::Connect() {
   for (std::size_t left = nodes_.size(); left > 0 && !Passed(end) && !stop_.stop_requested(); --left) {
     const Deadline deadline = After(time);
     Result<ClientConnection> opened = Dial(deadline);
+    generation_of_node_ = 0;
     if (opened && PassesOver(*opened, deadline)) {
       left = nodes_.size() + 1;  // It comes round to this node again, if no other will do.
       std::ranges::rotate(nodes_, nodes_.begin() + 1);
@@ -132,7 +144,7 @@ Result<ClientConnection> ClusterLink::Dial(Deadline deadline) {
 bool ClusterLink::PassesOver(ClientConnection& connection, Deadline deadline) {
   if (nodes_.size() == 1 || passed_over_.contains(node())) return false;
   const Result<NodeStatus> status = connection.Probe(deadline);
-  // One that has missed a change of the cluster, or lost it with its disk, may take itself for all of it.
+  if (status) generation_of_node_ = status->generation;
   const bool is_fit = status && status->health == "ok" && status->generation >= config_.cluster.generation;
   return !is_fit && passed_over_.insert(node()).second;
 }

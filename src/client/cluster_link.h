@@ -25,9 +25,12 @@ class ClusterLink : public Courier {
   template <class Request>
   Result<typename Request::Reply> Call(Request request) {
     const Bytes bytes = EncodeRequest(UserRequest(std::move(request)));
+    // These are how a cluster that has lost its configuration is given it again.
+    constexpr bool kAnyNodeWillDo = std::is_same_v<Request, ReadConfig> || std::is_same_v<Request, WriteConfig> ||
+                                    std::is_same_v<Request, RecoverEtcd>;
     std::optional<Deadline> give_up;
     while (true) {
-      const Result<Bytes> encoded = CallOnce(bytes, /*first_try=*/!give_up);
+      const Result<Bytes> encoded = CallOnce(bytes, /*first_try=*/!give_up, kAnyNodeWillDo);
       auto reply = encoded ? DecodeReply<typename Request::Reply>(*encoded) : std::unexpected(encoded.error());
       if (reply || reply.error().kind != ErrorKind::kUnavailable) return reply;
       TRY(MoveOn(reply.error(), give_up));
@@ -50,8 +53,11 @@ class ClusterLink : public Courier {
 
  private:
   std::vector<Bytes> Exchange(std::span<const NodeId> nodes, PeerRequest request) override;
-  Result<Bytes> CallOnce(ByteView request, bool first_try);
+  Result<Bytes> CallOnce(ByteView request, bool first_try, bool any_node_will_do);
   Result<> Connect();
+  // A node that has missed a change of the cluster, or lost it with its disk, may take itself for all of it. Then it
+  // would deny runs, and acknowledge others with too few copies.
+  Result<> CheckNodeIsCurrent();
   Result<ClientConnection> Dial(Deadline deadline);
   bool PassesOver(ClientConnection& connection, Deadline deadline);
   // Adds for whom etcd is waiting, if one of its members says.
@@ -61,6 +67,7 @@ class ClusterLink : public Courier {
   const Door door_;
   std::vector<NodeId> nodes_;  // In the order in which they are tried.
   std::optional<ClientConnection> connection_;
+  std::uint64_t generation_of_node_ = 0;  // As far as it has said on this connection.
   std::set<NodeId> passed_over_;
   bool insists_ = true;
   bool ever_connected_ = false;

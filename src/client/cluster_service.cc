@@ -33,6 +33,11 @@ class RunBlobs : public BlobSource {
       link_.SetInsisting(insists_);
       Result<Blob> blob = remote_->Get(ref);
       link_.SetInsisting(true);
+      if (!blob && blob.error().kind == ErrorKind::kNotFound && tries >= kReadTries && is_settled_) {
+        return Fail(ErrorKind::kAbort,
+                    "part of run {} is lost on all its holders ({}); put their disks back, or run the job again",
+                    ToString(run_), blob.error().message);
+      }
       if (blob || (tries >= kReadTries && blob.error().kind != ErrorKind::kUnavailable)) return blob;
       TRY(link_.MoveOn(blob.error(), give_up));
       Locate(TRY(link_.Call(FindRun{run_})));
@@ -43,7 +48,8 @@ class RunBlobs : public BlobSource {
  private:
   void Locate(const RunEntry& entry) {
     std::vector<NodeId> nodes = entry.Holders();
-    if (entry.stage < RunStage::kSettled) nodes.insert(nodes.begin(), entry.lead.node);
+    is_settled_ = entry.stage == RunStage::kSettled;
+    if (!is_settled_) nodes.insert(nodes.begin(), entry.lead.node);
     // The node that we are talking to is known to be alive.
     if (const auto here = std::ranges::find(nodes, link_.node()); here != nodes.end()) {
       std::rotate(nodes.begin(), here, here + 1);
@@ -55,6 +61,7 @@ class RunBlobs : public BlobSource {
   const RunId run_;
   std::optional<RemoteBlobs> remote_;
   bool insists_ = false;
+  bool is_settled_ = false;
 };
 
 // Its text and steps, which a running run shows too, but not its answer.

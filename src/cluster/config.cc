@@ -276,7 +276,8 @@ Result<NodeConfig> NodeConfig::Load(const fs::path& path) {
   if (const auto mib = TRY(file.Count("scrub_mib_per_second", kMaxScrubMebibytes))) {
     config.scrub_bytes_per_second = *mib * kMebibyte;
   }
-  config.cluster = TRY(ClusterConfig::Load(TRY(file.Path("cluster", kClusterFile))));
+  config.cluster_file = TRY(file.Path("cluster", kClusterFile));
+  config.cluster = TRY(ClusterConfig::Load(config.cluster_file));
   const Result<ClusterConfig> saved = ClusterConfig::Load(config.data_dir / kClusterFile);
   if (saved && saved->generation > config.cluster.generation) config.cluster.Adopt(*saved);
   config.id = TRY(file.Node(root, "id", config.cluster.nodes.size()));

@@ -85,7 +85,8 @@ struct NodeConfig {
   unsigned slots = 0;              // If the file does not say: one for each processor, if the memory allows.
   std::uint64_t memory_bytes = 0;  // If the file does not say: half of the host's, or of the control group's.
   std::uint64_t scrub_bytes_per_second = 16 << 20;
-  ClusterConfig cluster;  // Or, if that is later, the one that the node last saved in `data_dir`.
+  ClusterConfig cluster;               // Or, if that is later, the one that the node last saved in `data_dir`.
+  std::filesystem::path cluster_file;  // The one that node.toml names.
 
   static Result<NodeConfig> Load(const std::filesystem::path& file);
 };

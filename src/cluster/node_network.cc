@@ -37,6 +37,19 @@ Result<Fd> LockDataFolder(const std::filesystem::path& folder) {
   return lock;
 }
 
+// A node whose data folder is emptied or goes back starts from this file. If that were from before the cluster grew,
+// the first nodes would have a quorum of etcd among themselves.
+Result<> UpdateClusterFile(const NodeConfig& config, const ClusterConfig& later) {
+  ClusterConfig given = TRY(ClusterConfig::Load(config.cluster_file));
+  if (given.generation >= later.generation || (given.nodes == later.nodes && given.etcd == later.etcd)) return {};
+  given.Adopt(later);
+  // Under a name of its own, since the administrator or another node may be writing the same file.
+  const std::string draft = fmt::format("{}.{}", config.cluster_file.native(), ToString(config.id));
+  TRY(WriteSyncedFile(draft, given.ToToml()));
+  if (rename(draft.c_str(), config.cluster_file.c_str()) != 0) return FailWithErrno("cannot rename " + draft);
+  return SyncFolder(config.cluster_file.parent_path());
+}
+
 std::set<NodeId> Removed(const ClusterConfig& cluster) {
   const std::vector<NodeId> nodes = cluster.NodesIn(NodeState::kRemoved);
   return {nodes.begin(), nodes.end()};
@@ -122,6 +135,10 @@ void NodeNetwork::Adopt(const ClusterConfig& cluster) {
 }
 
 Result<> NodeNetwork::Apply(const ClusterConfig& cluster) {
+  if (const Result<> updated = UpdateClusterFile(config_, cluster); !updated) {
+    spdlog::warn("cannot update {}: {}; copy it from the cluster's folder", config_.cluster_file.native(),
+                 updated.error().message);
+  }
   const Result<> saved = WriteSyncedFile(config_.data_dir / kClusterFile, cluster.ToToml());
   if (!saved) spdlog::warn("cannot save the cluster's configuration: {}", saved.error().message);
   const std::optional<std::size_t> position = cluster.EtcdPosition(config_.id);

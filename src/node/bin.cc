@@ -63,7 +63,20 @@ Result<> Bin::Restore(RunId run) {
   }));
   spdlog::info("run {}: restored from the bin", ToString(run));
   peers_.Tell(after.entry.Keepers(), ReviewRun{run});
-  return {};
+  if (after.entry.stage != RunStage::kSettled) return {};  // Its holders will hear when it is settled.
+
+  // Otherwise it would be purged after all if etcd were lost.
+  const std::vector<NodeId> holders = after.entry.Holders();
+  std::vector<NodeId> unaware;
+  const auto replies = Errand(peers_).AskAll(holders, KeepRun{after.entry});
+  for (std::size_t i = 0; i < holders.size(); ++i) {
+    if (!replies[i] || !replies[i]->empty()) unaware.push_back(holders[i]);
+  }
+  if (2 * unaware.size() < holders.size() || !IsAnswer(after.entry.status)) return {};
+  return Fail(ErrorKind::kUnavailable,
+              "run {0} is out of the bin, but {1} could not save that; start them or wait for repair, and then repeat "
+              "`tine bin restore {0}`",
+              ToString(run), NameNodes(unaware));
 }
 
 Result<std::vector<RunId>> Bin::Purge(std::span<const RunId> runs) {

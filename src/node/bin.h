@@ -31,6 +31,7 @@ class Bin {
   std::chrono::milliseconds LatestClock();
 
   Result<ListBin::Reply> List();
+  // It succeeds once etcd and most of the run's holders have saved that.
   Result<> Restore(RunId run);
   // See PurgeRuns.
   Result<std::vector<RunId>> Purge(std::span<const RunId> runs);

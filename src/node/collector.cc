@@ -18,8 +18,50 @@ constexpr std::size_t kLikelyHolders = 32;
 // A full review comes this long after the last, and later for each run, which bounds each node's load on etcd.
 constexpr auto kFullReviewInterval = 15s;
 constexpr auto kFullReviewIntervalPerRun = 1s;
-// An open run that etcd has not had for this long was never submitted, or was lost with etcd before it had a result.
-constexpr auto kSubmitTime = 10min;
+
+std::vector<NodeId> LikelyHolders(const ClusterView& view, RunId run) {
+  std::vector<NodeId> nodes = Rank(KeyOf(run), view.LiveNodes());
+  nodes.resize(std::min(nodes.size(), kLikelyHolders));
+  return nodes;
+}
+
+// A holder that was down may have missed the run's coming out of the bin. Most holders had saved that, so most are
+// asked; and so are the nodes to which their copies may have moved.
+Result<> AskAboutRestores(const Catalog& catalog, RunEntry& held) {
+  const std::shared_ptr<const ClusterView> view = catalog.peers.view();
+  const std::vector<NodeId> holders = held.Holders();
+  const std::vector<NodeId> nodes = view->LiveFirst(holders, LikelyHolders(*view, held.id));
+  const auto replies = Errand(catalog.peers).AskAll(nodes, RecallRun{held.id});
+  std::size_t copies = 0;
+  std::vector<NodeId> unheard;
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (replies[i]) held.LearnOfRestore(*replies[i]);
+    if (std::ranges::count(holders, nodes[i]) == 0) continue;
+    if (replies[i]) {
+      ++copies;
+    } else if (replies[i].error().kind != ErrorKind::kNotFound && !view->inactive.contains(nodes[i])) {
+      unheard.push_back(nodes[i]);
+    }
+  }
+  if (!held.binned || unheard.empty() || 2 * copies > holders.size()) return {};
+  return Fail(ErrorKind::kUnavailable, "only {} can say whether it is still in the bin; start them, or remove them",
+              NameNodes(unheard));
+}
+
+// A copy that does not name this node came with another node's disk. If its other holders' disks have been mixed up
+// too, what etcd says of its copies is not true, so it stays until the holders themselves say that they have the run.
+Result<> CheckHoldersHaveMisplacedCopy(const Catalog& catalog, const RunEntry& entry) {
+  const auto names_self = [&](const RunEntry& one) {
+    return std::ranges::count(one.Keepers(), catalog.peers.self()) > 0;
+  };
+  if (entry.stage != RunStage::kSettled || !IsAnswer(entry.status) || names_self(entry)) return {};
+  const RunEntry held = TRY(catalog.holdings.Find(entry.id)).entry;
+  if (names_self(held)) return {};
+  const auto replies = Errand(catalog.peers).AskAll(entry.Holders(), RecallRun{entry.id});
+  if (std::ranges::all_of(replies, [](const Result<RunEntry>& reply) { return reply.has_value(); })) return {};
+  return Fail(ErrorKind::kUnavailable, "this vault was that of one of {}, which may lack the run; put the disk back",
+              NameNodes(held.Keepers()));
+}
 
 }  // namespace
 
@@ -99,19 +141,36 @@ Result<> Collector::ReviewDue() {
   return {};
 }
 
+void Collector::Renew(RunId run) {
+  const MutexLock lock(abandoning_);
+  unknown_since_.erase(run);
+}
+
+// It was never submitted, or was lost with etcd before it had a result.
+Result<bool> Collector::AbandonIfOverdue(const StoredEntry& current) {
+  const RunId run = current.entry.id;
+  if (current.revision != 0) {
+    Renew(run);
+    return false;
+  }
+  const Result<Holdings::Held> held = catalog_.holdings.Find(run);
+  if (!held && held.error().kind == ErrorKind::kUnavailable) return std::unexpected(held.error());
+  const MutexLock lock(abandoning_);
+  const Deadline since = unknown_since_.try_emplace(run, After(0s)).first->second;
+  if (!Passed(since + SubmitTime(held ? held->entry : current.entry))) return false;
+  unknown_since_.erase(run);
+  if (held) TRY(catalog_.holdings.Abandon(run));
+  return true;
+}
+
 Result<> Collector::Review(const StoredEntry& current, std::span<const LogName> logs) {
   const RunId run = current.entry.id;
-  if (current.revision != 0) unknown_since_.erase(run);
-  const bool abandoned =
-      current.revision == 0 && Passed(unknown_since_.try_emplace(run, After(0s)).first->second + kSubmitTime);
+  const bool abandoned = TRY(AbandonIfOverdue(current));
   for (const LogName& log : logs) {
     if (log.run != run || !(abandoned || IsObsolete(log.generation, current))) continue;
     logs_.With([&](LogReplica& replica) { replica.Remove(log); });
   }
-  if (abandoned) {
-    unknown_since_.erase(run);
-    TRY(catalog_.holdings.Abandon(run));
-  }
+  TRY(CheckHoldersHaveMisplacedCopy(catalog_, current.entry));
   const Verdict verdict = TRY(catalog_.holdings.Review(current));
   if (verdict == Verdict::kTrim || verdict == Verdict::kRelease) last_unpinned_ = After(0s);
   if (verdict == Verdict::kLeave) return EndForsakenProposal(current);
@@ -148,14 +207,13 @@ Result<> Collector::MendEntry(RunId run, bool tell_others) {
   }
   if (!tell_others) return {};
   spdlog::error("run {}: its entry in etcd is damaged; asking its holders to put it back", ToString(run));
-  std::vector<NodeId> nodes = Rank(KeyOf(run), catalog_.peers.view()->LiveNodes());
-  nodes.resize(std::min(nodes.size(), kLikelyHolders));
-  catalog_.peers.Tell(nodes, ReviewRun{run});
+  catalog_.peers.Tell(LikelyHolders(*catalog_.peers.view(), run), ReviewRun{run});
   return {};
 }
 
 Result<> Collector::Restore(const StoredEntry& current) {
-  const RunEntry held = TRY(catalog_.holdings.Find(current.entry.id)).entry;
+  RunEntry held = TRY(catalog_.holdings.Find(current.entry.id)).entry;
+  if (held.binned) TRY(AskAboutRestores(catalog_, held));
   const StoredEntry restored = TRY(catalog_.table.Update(current, [&](RunEntry& entry) -> Result<bool> {
     if (entry.version != current.entry.version + 1) return false;
     entry = Restored(held, current.entry, catalog_.census.era());

@@ -5,6 +5,7 @@
 #include <set>
 #include <thread>
 
+#include "base/mutex.h"
 #include "base/wakeup.h"
 #include "node/catalog.h"
 #include "node/census_taker.h"
@@ -23,11 +24,14 @@ class Collector {
   void Hint(RunId run);
   // The node has been away, and may have missed hints.
   void ReviewAll();
+  // For before a holder keeps a run: its SubmitTime starts again. This may wait for the disk.
+  void Renew(RunId run);
 
  private:
   void Run(const std::stop_token& stop);
   Result<> ReviewDue();
   Result<> CollectIfDue();
+  Result<bool> AbandonIfOverdue(const StoredEntry& current);
   Result<> Review(const StoredEntry& current, std::span<const LogName> logs);
   Result<> EndForsakenProposal(const StoredEntry& current);
   Result<> MendEntry(RunId run, bool tell_others);
@@ -38,8 +42,10 @@ class Collector {
   const Leads& leads_;
   CensusTaker& census_taker_;
 
+  Mutex abandoning_;  // Held from deciding to abandon a run until it has gone.
+  std::map<RunId, Deadline> unknown_since_ GUARDED_BY(abandoning_);  // Runs that etcd does not have.
+
   // These belong to `thread_`.
-  std::map<RunId, Deadline> unknown_since_;  // Runs that etcd does not have.
   Deadline last_unpinned_;
   Deadline last_collected_;
 

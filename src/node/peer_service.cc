@@ -86,6 +86,7 @@ void PeerService::Serve(KeepRun request, Respond<KeepRun> respond) {
   std::uint64_t bytes = 0;
   for (const Part& part : request.entry.parts) bytes += part.bytes();
   RespondFrom(PoolToProve(bytes), std::move(respond), [this, entry = std::move(request.entry)] {
+    if (entry.stage == RunStage::kOpen) collector_.Renew(entry.id);
     Result<std::vector<FileRef>> lacking = catalog_.holdings.Keep(entry);
     if (!lacking && lacking.error().kind == ErrorKind::kCancelled) collector_.Hint(entry.id);
     return lacking;

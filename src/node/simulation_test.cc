@@ -97,6 +97,45 @@ TEST(WholeNodes, APausedLeadIsReplacedBeforeItsLeaseRunsOut) {
   });
 }
 
+// The node that takes the submission stands still for longer than the holders wait for etcd to have the run.
+TEST(WholeNodes, ASlowSubmissionIsAcceptedOnlyWithAllItsCopies) {
+  ForEachSeed(10, [](std::uint64_t seed) {
+    Check(seed, 5, [](SimulatedCluster& cluster) {
+      const std::vector<NodeId> nodes = cluster.config().AllNodes();
+      cluster.RunFor(20s);
+      const RunId run{cluster.dice().Roll() >> 16};
+      cluster.Define(run, schedule::testing::FlatProgram(2, 2));
+      MemoryBlobs files;
+      const Bytes program = Encode(run);
+      SubmitRun submission{run};
+      submission.spec.job.program = WriteFile(files, program).value();
+      // Each node stores the program, and says when it keeps the run.
+      std::set<NodeId> keepers;
+      for (const NodeId node : nodes) {
+        cluster.threads().Start(node, [&, node] {
+          Holdings& holdings = cluster.roles(node)->holdings();
+          EXPECT_TRUE(holdings.Put({program}));
+          for (const Time end = cluster.now() + 1s; cluster.now() < end; cluster.threads().Sleep(100us)) {
+            if (holdings.Find(run)) return void(keepers.insert(node));
+          }
+        });
+      }
+      cluster.RunFor(200ms);
+      cluster.threads().Start(cluster.client_host(),
+                              [&] { std::ignore = cluster.Ask(nodes[0], EncodeRequest(UserRequest(submission))); });
+      if (!cluster.RunUntil([&] { return !keepers.empty(); }, 1s)) return cluster.Breach("nobody keeps the run");
+      cluster.Pause(nodes[0], 12min);
+      if (!cluster.RunUntil([&] { return cluster.entries().contains(run); }, 13min)) return;
+      for (const NodeId node : cluster.entries().at(run).Holders()) {
+        cluster.threads().Start(node, [&, node] {
+          if (!cluster.roles(node)->holdings().Find(run)) cluster.Breach(ToString(node) + " has let go of the run");
+        });
+      }
+      cluster.RunFor(1s);
+    });
+  });
+}
+
 // It has left the roster, so nobody judges it.
 TEST(WholeNodes, AJobDoesNotWaitForAnUnregisteredWorkerWhoseDiskHangs) {
   ForEachSeed(10, [](std::uint64_t seed) {

@@ -55,6 +55,16 @@ Result<> CheckSize(const RunEntry& entry) {
               RunTable::kMaxEntryBytes >> 10);
 }
 
+// If that takes long, the first holders may have given up by the time that the last has its files. So all are asked
+// again, until there is time to spare for the write to etcd.
+Result<> SecureSubmission(const Catalog& catalog, RunEntry& entry) {
+  while (true) {
+    const Deadline in_time = After(SubmitTime(entry) / 2);
+    TRY(catalog.Secure(entry, {}));
+    if (!Passed(in_time)) return {};
+  }
+}
+
 std::vector<Part> PartsOf(const SubmitRun& request, const ClusterView& view) {
   std::vector<Part> parts;
   for (const FileRef& file : Manifest{.spec = request.spec}.Files()) {
@@ -149,7 +159,7 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
       entry.start_time = catalog_.bin.LatestClock();
     }
     TRY(CheckSize(entry));
-    TRY(catalog_.Secure(entry, {}));
+    TRY(SecureSubmission(catalog_, entry));
     // Securing may have taken long, and shown some node to be unfit.
     const std::shared_ptr<const ClusterView> later = catalog_.peers.view();
     entry.lead = ChooseLead(catalog_.peers, later->live.empty() ? *view : *later, request.run);

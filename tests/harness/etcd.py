@@ -99,6 +99,17 @@ class SiteEtcd:
     def data_dir(self, member):
         return self._folder / f"m{member}.etcd"
 
+    def damage(self, member, found):
+        """Flips a bit of each copy of these bytes in the member's database, once all that it was sent is there."""
+        database = self.data_dir(member) / "member/snap/db"
+        assert self._control("put", "a marker", "").returncode == 0
+        wait_until(lambda: b"a marker" in database.read_bytes(), "all is in the database")
+        with open(database, "r+b", buffering=0) as file:
+            stored, at = file.read(), -1
+            while (at := stored.find(found, at + 1)) >= 0:
+                file.seek(at)
+                file.write(bytes([stored[at] ^ 1]))
+
     def back_up(self):
         """For an etcd of one member, as is `restore`."""
         assert self._control("snapshot", "save", self._folder / "backup").returncode == 0
