@@ -66,8 +66,9 @@ void ModelAdministrator::SeatEtcd() {
       settled = next.etcd;
       std::optional<std::size_t> vacant;
       for (const NodeId node : ready) {
-        if (next.EtcdPosition(node))
-          vacant = std::min(vacant.value_or(SIZE_MAX), cluster_.process(node)->vacant_seats());
+        const SimulatedProcess* process = cluster_.process(node);
+        if (process == nullptr) return Fail(ErrorKind::kUnavailable, "{} has just crashed", ToString(node));
+        if (next.EtcdPosition(node)) vacant = std::min(vacant.value_or(SIZE_MAX), process->vacant_seats());
       }
       return IsWellSeated(next) ? Result<>() : ChangeOneSeat(next, ready, vacant.value_or(0));
     }));

@@ -21,15 +21,25 @@ constexpr auto kLearnerPatience = 20s;
 
 SimulatedEtcd& Etcd() { return SimulatedEtcd::instance(); }
 
-// Tries each of the other members, or ours if it is alone.
+// Each seed is a process of its own.
+NodeId& LastToAnswer(NodeId asker) {
+  static std::map<NodeId, NodeId> members;
+  return members[asker];
+}
+
+// Tries each of the other members, or ours if it is alone. Like a Gateway, it begins with the one that answered last.
 template <class T>
 Result<T> AskAnother(const MemberOptions& options, const std::function<Result<T>(NodeId host)>& act) {
   Result<T> result = Fail(ErrorKind::kUnavailable, "there is no other member");
-  for (const MemberAddress& member : options.members) {
+  std::vector<MemberAddress> members = options.members;
+  std::ranges::rotate(members, std::ranges::find(members, LastToAnswer(options.own().node), &MemberAddress::node));
+  for (const MemberAddress& member : members) {
     if (member == options.own() && options.members.size() > 1) continue;
     result = simulation::RoundTrip<T>(Etcd().threads(), member.node, simulation::Line::kEtcd, kPatience,
                                       [act, host = member.node](const auto& reply) { reply(act(host)); });
-    if (result) return result;
+    if (!result) continue;
+    LastToAnswer(options.own().node) = member.node;
+    return result;
   }
   Etcd().threads().Sleep(kPatience);
   return result;
