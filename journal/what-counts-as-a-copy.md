@@ -49,6 +49,29 @@ entries, and repair treats that as it does a restart. The holder also fetches th
 A failed vault's refusal was at first that of a full disk. Reading on showed that this aborts jobs on three nodes, for a
 fault that may last two seconds. It is now that of a node that is down.
 
+## Damage that the node forgot
+
+A holder knows which runs to stop counting only by their pins on files that are not whole. Twice that knowledge was lost, and
+etcd went on counting a damaged copy for good. Each time `cluster status` said that no run was short, and losing the other two holders then lost the run.
+
+**Repair unpinned the damaged file.** One byte of an input is wrong while its other two holders are down. Repair cannot get the input, so it
+asks the holder to keep the rest of the run. A manifest could pin only whole files, so the new one left the input out. If repair was the first to read the
+byte, that came before the holder's next look for damage, a second later. Either way the log said "mended", and the sound chunks were collected.
+With the byte flipped between two passes of the scrubber, five of five runs ended with two copies.
+
+| Option | |
+|---|---|
+| Refuse to add to a manifest with a damaged pin | Then the run's other parts cannot be proved on that node |
+| Keep the pins of just the parts that repair left | A proposal that moves the part away, and then fails, drops the pin too |
+| **Adding never unpins; only the files just proved must be whole** | Chosen. Only a review against etcd unpins, so damage now prompts one |
+
+A damaged trail is still dropped, since nobody counts on it.
+
+**A full disk could not record the damage.** The reserve serves once; whatever keeps the disk full then takes that room too. The second wrong byte was found
+at every try of the scrubber, which got no further. We considered a list of damaged chunks in memory, but every query of the index would have to consult it.
+Instead the vault fails, so all its copies are made elsewhere. The price is that the node stays out until its disk has room for a salvage.
+For the same reason, a checkpoint that fails for want of room no longer stops the scrubber at a page of the index.
+
 ## Scrubbing
 
 It went by runs and files, through the page cache, for 1% of the time, and began again at each restart. Now it goes by
@@ -59,6 +82,7 @@ them are looked at each second.
 
 - Blobs under 64 KiB lie in the index, which a proof reads past SQLite's cache but through the kernel's. Rot beneath that is
   found by the scrubber, which reads the index from the disk at the start of each pass.
+- SQLite maps `index.db-shm`, so cutting that file short kills the node, which must be started again.
 - Nothing was measured at 200 GB, or on a spinning disk. `O_DIRECT` does not get past a drive's or a controller's cache.
 - A submission returns on an earlier reading and the packs' stamps. Only the acknowledgement waits for a fresh one.
 - `cluster status` lists every run in etcd to count the short ones. It leaves out entries that cannot be read.

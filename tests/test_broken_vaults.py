@@ -190,6 +190,31 @@ def test_the_last_copy_is_salvaged_from_a_vault_whose_index_is_gone(start_cluste
     wait_until_repaired(cluster, [before])
 
 
+def test_a_copy_that_rots_while_the_other_two_are_down_is_kept_and_mended(start_cluster, new_job, tmp_path):
+    cluster, away, rotten = start_cluster(5, "--slots", 1), {"n0", "n1"}, []
+    for seed in itertools.count():
+        (tmp_path / "data").write_bytes(data := random.Random(seed).randbytes(4 * CHUNK_BYTES))
+        run = cluster.run("--input", f"data={tmp_path / 'data'}", *new_job(1000)).result["run"]
+        if away < (nodes := holders(cluster, run, data)):
+            rotten.append((run, data, *(nodes - away)))
+        if len(rotten) == 4:
+            break
+    for node_id in away:
+        cluster.kill(node_id)
+    for run, data, last in rotten:
+        flip_chunk(packs(data_dir(cluster, last)), data[:CHUNK_BYTES])
+
+    # Repair cannot get those inputs, and goes on with the rest of each run.
+    put_off = lambda: sum(map(int, re.findall(r"put off (\d+)", cluster.node_logs())))
+    wait_until(lambda: put_off() >= 3 * len(rotten), "repair has tried a few times", REPAIR_S)
+    for run, data, last in rotten:
+        with VaultReader(data_dir(cluster, last)) as vault:
+            assert File.of(data) in vault.pinned(run)
+    cluster.up(5, "--slots", 1)
+    for run, data, _ in rotten:
+        wait_until(lambda: len(holders(cluster, run, data)) >= 3, f"{run} is repaired", REPAIR_S)
+
+
 def test_a_damaged_input_log_is_copied_afresh_while_its_job_runs(start_cluster, compile_program, tmp_path):
     cluster, job = start_cluster(3, "--slots", 1), GatedJob(compile_program, tmp_path, 1000)
     client, logs = job.start_held(cluster), data_dir(cluster, "n1") / "input-logs"
@@ -256,6 +281,21 @@ def test_a_copy_that_its_node_cannot_mend_is_made_elsewhere(start_cluster, new_j
             file.write(bytes(pack.stat().st_size))
     fill(folder_of(cluster, "n5"))
     wait_until_repaired(cluster, [before], folder_of=folder_of)
+
+
+@pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
+def test_a_copy_is_made_elsewhere_if_its_disk_is_too_full_to_record_the_damage(start_cluster, new_job):
+    cluster = start_cluster(6, "--slots", 1)
+    folder_of = restart_on_own_disk(cluster, "n5", "mount -t tmpfs -o size=64m disk")
+    before = run_until_held_by(cluster, "n5", new_job, count=1)[-1]
+    folder = folder_of(cluster, "n5")
+    # Whatever fills the disk has taken the reserve too, and will take any room that is made.
+    (folder / "vault/reserve").rename(folder / "taken")
+    fill(folder)
+    flip_chunk(packs(folder), before.files["words"][:CHUNK_BYTES])
+    run = before.result["run"]
+    is_repaired = lambda: fill(folder) and len(holders(cluster, run, before.files["words"], folder_of) - {"n5"}) == 3
+    wait_until(is_repaired, f"{run} is repaired", REPAIR_S)
 
 
 needs_loop_device = pytest.mark.skipif(

@@ -107,8 +107,17 @@ Result<> Holdings::Pin(std::span<const Stock> stocks) {
   std::vector<std::unique_lock<std::mutex>> locks;
   for (std::mutex* mutex : mutexes) locks.emplace_back(*mutex);
   std::vector<Manifest> manifests;
-  for (const Stock& stock : stocks) manifests.push_back(TRY(WithHeld(stock)));
-  return Save(manifests);
+  std::vector<FileRef> pins;
+  std::vector<FileRef> proved;
+  for (const Stock& stock : stocks) {
+    manifests.push_back(TRY(WithHeld(stock)));
+    std::ranges::copy(manifests.back().share->files, std::back_inserter(pins));
+    std::ranges::copy(stock.files, std::back_inserter(proved));
+  }
+  SortAndDeduplicate(proved);
+  std::erase_if(pins,
+                [&](const FileRef& file) { return std::ranges::binary_search(proved, OrderOf(file), {}, OrderOf); });
+  return Save(manifests, /*may_be_damaged=*/pins);
 }
 
 Result<Manifest> Holdings::WithHeld(const Stock& stock) {
@@ -119,8 +128,11 @@ Result<Manifest> Holdings::WithHeld(const Stock& stock) {
   if (Contradicts(stock.entry, held->entry)) {
     return Fail(ErrorKind::kCancelled, "{} already keeps another answer of the run", ToString(self_));
   }
-  std::ranges::copy_if(held->pins, std::back_inserter(files),
-                       [&](const FileRef& file) { return vault_.HasFile(file).value_or(true); });
+  // Nobody counts on a trail, or can mend it.
+  const std::vector<FileRef> trail = held->entry.trail ? held->entry.trail->files.Files() : std::vector<FileRef>();
+  std::ranges::copy_if(held->pins, std::back_inserter(files), [&](const FileRef& file) {
+    return std::ranges::count(trail, file) == 0 || vault_.HasFile(file).value_or(true);
+  });
   SortAndDeduplicate(files);
   RunEntry entry = Supersedes(stock.entry, held->entry) ? stock.entry : held->entry;
   entry.LearnOfRestore(held->entry);
@@ -162,8 +174,8 @@ Result<> Holdings::Abandon(RunId run) {
   return vault_.RemoveManifest(run);
 }
 
-Result<> Holdings::Save(std::span<const Manifest> manifests) {
-  if (const Result<> saved = vault_.SaveManifests(manifests); !saved) {
+Result<> Holdings::Save(std::span<const Manifest> manifests, std::span<const FileRef> may_be_damaged) {
+  if (const Result<> saved = vault_.SaveManifests(manifests, may_be_damaged); !saved) {
     if (saved.error().kind == ErrorKind::kNotFound) return Fail(ErrorKind::kUnavailable, "{}", saved.error().message);
     return Refusal(saved.error());
   }

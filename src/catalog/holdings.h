@@ -38,7 +38,7 @@ class Holdings {
   // One for each entry.
   std::vector<Result<Stock>> TakeStock(std::span<const RunEntry> entries, const Proofs::Freshness& freshness = {});
   // Syncs and pins shares that lack nothing, all or none. Pins are only ever added, since an earlier Proposal may be
-  // counting on them.
+  // counting on them. That goes for a damaged file too: its pin is how the node knows that the copy must not count.
   Result<> Pin(std::span<const Stock> stocks);
   // See KeepRun. A settled entry is what acknowledges a run, so for that every file is proved by a recent reading,
   // begun since this node first heard of the run. For an earlier entry those readings are only started.
@@ -73,7 +73,7 @@ class Holdings {
   std::vector<FileRef> WithTrail(std::vector<FileRef> files, const RunEntry& entry);
   // `stock`, added to what is kept of its run. The run's mutex is held.
   Result<Manifest> WithHeld(const Stock& stock);
-  Result<> Save(std::span<const Manifest> manifests);
+  Result<> Save(std::span<const Manifest> manifests, std::span<const FileRef> may_be_damaged = {});
   std::unexpected<Error> Refusal(const Error& error);
   std::mutex& RunMutex(RunId run) { return run_mutexes_[std::to_underlying(run) % run_mutexes_.size()]; }
 

@@ -23,7 +23,8 @@ bool HasPart(Vault& vault, const Part& part) {
 
 }  // namespace
 
-CopyMender::CopyMender(const Catalog& catalog) : catalog_(catalog), thread_(std::bind_front(&CopyMender::Run, this)) {}
+CopyMender::CopyMender(const Catalog& catalog, Collector& collector)
+    : catalog_(catalog), collector_(collector), thread_(std::bind_front(&CopyMender::Run, this)) {}
 
 void CopyMender::Run(const std::stop_token& stop) {
   while (Sleep(kRoundInterval, stop)) {
@@ -50,6 +51,7 @@ Result<> CopyMender::Round(const std::stop_token& stop) {
       spdlog::error("run {}: cannot tell etcd that the copy here is damaged: {}", ToString(run), entry.error().message);
       etcd_answers = false;
     }
+    if (entry) collector_.Hint(run);  // The damaged file may no longer be this node's to keep.
     if (entry && entry->stage != RunStage::kRemoved) runs.push_back({*entry});
     // Mending does not need etcd.
     if (const Result<Holdings::Held> held = catalog_.holdings.Find(run); held && !entry) runs.push_back({held->entry});

@@ -5,6 +5,7 @@
 
 #include "base/worker_pool.h"
 #include "node/catalog.h"
+#include "node/collector.h"
 
 namespace tine {
 
@@ -12,7 +13,7 @@ namespace tine {
 // those copies from counting, so that repair goes around them if need be; then it fetches what they lack.
 class CopyMender {
  public:
-  explicit CopyMender(const Catalog& catalog);
+  CopyMender(const Catalog& catalog, Collector& collector);
 
   std::uint64_t damaged_copies() const { return damaged_copies_; }  // Now. A copy is this node's share of one run.
   std::uint64_t mended_copies() const { return mended_copies_; }    // Since the process started.
@@ -27,6 +28,7 @@ class CopyMender {
   void Fetch(std::span<const MendRuns::Run> runs, const std::stop_token& stop) const;
 
   const Catalog& catalog_;
+  Collector& collector_;
 
   // These belong to `thread_`.
   std::uint64_t next_packs_ = 0;

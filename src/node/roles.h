@@ -83,7 +83,7 @@ class Roles {
   Collector collector_{catalog_, logs_, leads_, census_taker_};
   DiskWatcher disk_watcher_;
   Scrubber scrubber_;
-  CopyMender mender_{catalog_};
+  CopyMender mender_{catalog_, collector_};
   const Gauge gauge_;
   PeerService peer_service_{catalog_, logs_, leads_, collector_, repairer_, gauge_, config_relay_, witness_};
   UserService user_service_;

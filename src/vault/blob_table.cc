@@ -192,7 +192,7 @@ Result<> BlobTable::WriteGroup(Database& database, const Group& group) {
 Result<> BlobTable::Forget(std::uint64_t pack, std::span<const Hash> hashes) {
   if (hashes.empty()) return {};
   std::uint64_t forgotten = 0;
-  TRY(index_.WriteToFreeSpace(kUnsynced, [&](Database& database) -> Result<> {
+  TRY(index_.RecordDamage([&](Database& database) -> Result<> {
     forgotten = 0;
     for (const Hash& hash : hashes) {
       // Since it was read, it may have been collected and put again somewhere else.

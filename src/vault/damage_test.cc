@@ -7,6 +7,7 @@
 #include <fstream>
 #include <random>
 
+#include "base/testing/refused_calls.h"
 #include "store/memory_blobs.h"
 #include "vault/vault_scrub.h"
 
@@ -180,6 +181,15 @@ TEST_F(VaultDamage, OneWrongByteInAPackFailsTheProofAndIsFoundByTheScrub) {
     EXPECT_EQ(vault->damaged_blobs(), 1);
     EXPECT_EQ(vault->ListDamagedRuns(), std::vector{RunId{2}});
   });
+}
+
+TEST_F(VaultDamage, AFullDiskDoesNotHideAWrongByte) {
+  for (const bool in_pack : {true, false}) {
+    const std::unique_ptr<Vault> vault = OpenFilled();
+    Flip(in_pack ? AnyPack() : folder_ / "index.db", 5000);
+    WithCallsRefused({SYS_pwrite64}, ENOSPC, [&] { EXPECT_FALSE(ScrubAll(*vault)); }).join();
+    EXPECT_FALSE(vault->state()) << "in a pack: " << in_pack;
+  }
 }
 
 TEST_F(VaultDamage, APackThatIsGoneOrCutShortIsFoundWithoutReading) {

@@ -165,8 +165,15 @@ Result<> VaultIndex::CheckCommitIsSafe() {
 
 Result<> VaultIndex::WriteToFreeSpace(Database::Durability durability, const std::function<Result<>(Database&)>& body) {
   const Result<> written = Write(durability, body);
-  if (written || !alarm_->Check() || unlink((file_.parent_path() / kReserveFile).c_str()) != 0) return written;
+  if (written || !alarm_->Check()) return written;
+  unlink((file_.parent_path() / kReserveFile).c_str());  // Another thread may have, just now.
   return Write(durability, body);
+}
+
+Result<> VaultIndex::RecordDamage(const std::function<Result<>(Database&)>& body) {
+  const Result<> written = WriteToFreeSpace(Database::Durability::kUnsynced, body);
+  if (written || !alarm_->is_watched()) return written;
+  return alarm_->Raise("a chunk is damaged, and that cannot be recorded: " + written.error().message);
 }
 
 void VaultIndex::Reserve() const {
@@ -234,13 +241,18 @@ Result<std::uint64_t> VaultIndex::ScrubPages(std::uint64_t offset) {
 Result<> VaultIndex::RecheckPage(std::uint64_t offset) {
   const MutexLock lock(writer_mutex_);
   TRY(CheckMayWrite());
-  const auto [is_busy, frames, moved] =
-      TRY(writer_.Rows<std::uint64_t, std::uint64_t, std::uint64_t>("PRAGMA wal_checkpoint(PASSIVE)")).at(0);
+  // On a full disk it fails, which must not keep the scrubber at this page for ever.
+  const auto checkpoint = writer_.Rows<std::uint64_t, std::uint64_t, std::uint64_t>("PRAGMA wal_checkpoint(PASSIVE)");
+  bool is_complete = false;
+  if (checkpoint) {
+    const auto [is_busy, frames, moved] = checkpoint->at(0);
+    is_complete = is_busy == 0 && moved == frames;
+  }
   log_index_hash_ = HashOfLogIndex(writer_.LogIndex());
   Bytes buffer;
   const Result<MutableByteView> page = pages_.Read(offset, kIndexPageBytes, buffer);
   if (!page) return Noted(page.error());
-  const bool may_be_a_hole = (is_busy != 0 || moved != frames) && std::ranges::count(*page, 0) == std::ssize(*page);
+  const bool may_be_a_hole = !is_complete && std::ranges::count(*page, 0) == std::ssize(*page);
   if (may_be_a_hole || (page->empty() && offset > 0) || IsIntact(*page)) return alarm_->Check();
   return alarm_->Raise(fmt::format("{}: the page at byte {} is damaged", file_.native(), offset));
 }

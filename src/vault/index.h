@@ -33,6 +33,8 @@ class VaultIndex {
 
   // For a write that deletes. Even that takes room, so if it fails, it is tried again in room that was set aside.
   Result<> WriteToFreeSpace(Database::Durability durability, const std::function<Result<>(Database&)>& body);
+  // Likewise, unsynced. Damage that cannot be recorded would go on counting as a copy, so that raises a watched alarm.
+  Result<> RecordDamage(const std::function<Result<>(Database&)>& body);
   // Sets that room aside again, as far as the disk allows.
   void Reserve() const;
 

@@ -55,13 +55,13 @@ Result<EnteredFile> EnterFile(Database& database, const FileRef& file, std::span
   return EnteredFile{id, true};
 }
 
-Result<std::optional<FileRef>> EnterManifest(Database& database, const Manifest& manifest, const ListedFiles& files) {
+Result<std::vector<FileRef>> EnterManifest(Database& database, const Manifest& manifest, const ListedFiles& files) {
   const std::uint64_t run = std::to_underlying(manifest.id);
   TRY(Unpin(database, manifest.id));
-  std::optional<FileRef> incomplete;
+  std::vector<FileRef> incomplete;
   for (const auto& [file, hashes] : files) {
     const EnteredFile entered = TRY(EnterFile(database, file, hashes));
-    if (!entered.whole) incomplete = file;
+    if (!entered.whole) incomplete.push_back(file);
     TRY(database.Run("INSERT INTO pins VALUES(?, ?)", run, entered.id));
   }
   TRY(database.Run("REPLACE INTO manifests VALUES(?, ?, ?)", run, Seal(manifest.Summary()), Seal(manifest)));

@@ -23,8 +23,8 @@ Result<EnteredFile> EnterFile(Database& database, const FileRef& file, std::span
 
 // Each with what EnterFile needs to be given.
 using ListedFiles = std::vector<std::pair<FileRef, std::vector<Hash>>>;
-// Adds or replaces it, and pins its files. Returns one of them that is not whole, if there is any.
-Result<std::optional<FileRef>> EnterManifest(Database& database, const Manifest& manifest, const ListedFiles& files);
+// Adds or replaces it, and pins its files. Returns those that are not whole.
+Result<std::vector<FileRef>> EnterManifest(Database& database, const Manifest& manifest, const ListedFiles& files);
 
 Result<> DeleteManifest(Database& database, RunId run);
 

@@ -118,7 +118,7 @@ class Draft {
         listed.emplace_back(file, files_.ListUnlessWhole(file).value_or(std::vector<Hash>()));
       }
       TRY(files_.index->Write(kUnsynced, [&](Database& database) -> Result<> {
-        whole_runs += !TRY(EnterManifest(database, manifest, listed));
+        whole_runs += TRY(EnterManifest(database, manifest, listed)).empty();
         return {};
       }));
     }

@@ -238,19 +238,24 @@ Result<> Vault::CopyFile(const FileRef& file, BlobSource& source) {
   return Fail(ErrorKind::kUnavailable, "{}", NotAllHere(file).error().message);
 }
 
-Result<> Vault::SaveManifests(std::span<const Manifest> manifests) {
+Result<> Vault::SaveManifests(std::span<const Manifest> manifests, std::span<const FileRef> may_be_damaged) {
   const std::shared_ptr<VaultFiles> open = files();
+  const auto must_be_whole = [&](const FileRef& file) { return std::ranges::count(may_be_damaged, file) == 0; };
   TRY(open->blobs->Flush());
   std::vector<ListedFiles> listings;
   for (const Manifest& manifest : manifests) {
     ListedFiles& listed = listings.emplace_back();
-    for (const FileRef& file : manifest.Files())
-      listed.emplace_back(file, TRY(open->Doubted(open->ListUnlessWhole(file))));
+    for (const FileRef& file : manifest.Files()) {
+      Result<std::vector<Hash>> hashes = open->Doubted(open->ListUnlessWhole(file));
+      if (!hashes && hashes.error().kind == ErrorKind::kNotFound && !must_be_whole(file)) hashes.emplace();
+      listed.emplace_back(file, TRY(std::move(hashes)));
+    }
   }
   TRY(open->index->Write(kSynced, [&](Database& database) -> Result<> {
     for (std::size_t i = 0; i < manifests.size(); ++i) {
-      if (const auto incomplete = TRY(EnterManifest(database, manifests[i], listings[i])))
-        return NotAllHere(*incomplete);
+      for (const FileRef& incomplete : TRY(EnterManifest(database, manifests[i], listings[i]))) {
+        if (must_be_whole(incomplete)) return NotAllHere(incomplete);
+      }
     }
     return {};
   }));

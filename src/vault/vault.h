@@ -80,8 +80,8 @@ class Vault : public BlobSource, public BlobSink {
   // Adds the manifest or replaces the run's last, and pins its Files(). When this returns they are all synced.
   // kNotFound, and no change, if one of their blobs is not here: put it, and save again.
   Result<> SaveManifest(const Manifest& manifest) { return SaveManifests({&manifest, 1}); }
-  // The same for all or none of them, with one sync.
-  Result<> SaveManifests(std::span<const Manifest> manifests);
+  // The same for all or none of them, with one sync. The files in `may_be_damaged` are pinned in whatever state.
+  Result<> SaveManifests(std::span<const Manifest> manifests, std::span<const FileRef> may_be_damaged = {});
   // kNotFound if there is none, and kBadInput if it is damaged.
   Result<Manifest> LoadManifest(RunId run);
   // Leaves out damaged manifests.

@@ -1,0 +1,53 @@
+#include "catalog/holdings.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <random>
+
+namespace tine {
+namespace {
+
+using namespace std::chrono_literals;
+namespace fs = std::filesystem;
+
+class HoldingsTest : public testing::Test {
+ protected:
+  static constexpr NodeId kSelf{0};
+
+  ~HoldingsTest() override { fs::remove_all(folder_); }
+
+  Part PartOf(const Bytes& bytes) { return {.file = *WriteFile(*vault_, bytes), .holders = {{kSelf}}}; }
+
+  const fs::path folder_ = fs::path(testing::TempDir()) / fmt::format("holdings-test-{}", getpid());
+  const std::unique_ptr<Vault> vault_ = Vault::Open(folder_).value();
+  Holdings holdings_{kSelf, *vault_};
+};
+
+TEST_F(HoldingsTest, ADamagedFileStaysPinnedUntilEtcdGivesItToAnother) {
+  Bytes input(2 * kChunkBytes);
+  std::ranges::generate(input, std::mt19937_64(1));
+  RunEntry entry{.id = RunId{1}, .version = 1, .stage = RunStage::kSettled};
+  entry.parts = {PartOf(input), PartOf(Bytes(100, 1))};
+  ASSERT_EQ(holdings_.Keep(entry), std::vector<FileRef>());
+  std::fstream(fs::directory_iterator(folder_ / "packs")->path()).write("rotten", 6);
+  ASSERT_FALSE(holdings_.Scrub(entry.parts[0].file));
+
+  // A proposal, which may fail, leaves that part out.
+  ++entry.version;
+  entry.parts[0].holders = {{NodeId{1}}};
+  ASSERT_EQ(holdings_.Keep(entry), std::vector<FileRef>());
+  ASSERT_TRUE(vault_->Collect(0s));
+  EXPECT_EQ(vault_->ListDamagedRuns(), std::vector{entry.id});
+  const auto has_chunk = [&](std::size_t i) {
+    return *vault_->Contains(HashBytes(ByteView(input).subspan(i * kChunkBytes, kChunkBytes)));
+  };
+  EXPECT_TRUE(has_chunk(0) || has_chunk(1));
+
+  EXPECT_EQ(holdings_.Review({entry, /*revision=*/1}), Verdict::kTrim);
+  EXPECT_EQ(vault_->ListDamagedRuns(), std::vector<RunId>());
+}
+
+}  // namespace
+}  // namespace tine
