@@ -16,6 +16,13 @@ was 42. `blame` said that no step wrote a variable which `peek` showed to have c
 arithmetic in DWARF. We could have evaluated that. But `--raw`, `blame` and conflict reports use the bytes, and with `-g0` nothing says that
 they are not the variable. So the compiler pass forbids the change, for static integers that are not merely read. We did not measure what that costs.
 
+**The static that was in pieces.** That fixed the case and not the class. The optimiser also splits a static struct or array into
+its members, and replaces a static pointer by its `malloc` block, and the pieces keep the variable's name with a suffix. `peek bench::errors`
+showed the bytes of `errors[2]`, and a conflict there was reported without its offset. We could have refused names with a suffix, but
+then a plain array of counters could not be looked at, and the report would still lack the offset. Listing every static as used would stop the
+optimiser from knowing that no pointer reaches it. Instead each static gets one use at an unknown offset, in a function that exists only while
+the optimiser runs. That forbids all three changes, and replaces the earlier mechanism. Its cost was not measured either.
+
 **The static that lost half its stores.** If nothing reads a static that holds a pointer, the optimiser removes the stores of
 constants, and for the sake of leak checkers keeps the variable and the other stores. `peek` and gdb showed a pointer that the program had
 since cleared. We could have kept every such static as if it were public, but that would slow those that are read. So once the optimiser

@@ -82,3 +82,8 @@ A free `shared_mutex` is put back as it was made, so that it has no net change.
   changes what its parent draws next.
 - A facet that exists at a fork is never destroyed.
 - A file that a child opened cannot be used by its parent: descriptors are private. Trying to fails the task.
+
+**A logger behind `cout`.** Text in a `streambuf` of the program's was lost if the child failed or used `only`, and what the parent had
+left there was printed again by each child. Such a buffer is now flushed with the others. Calling its `sync` every time would be simpler, but
+a `sync` usually stores, so siblings that print nothing would conflict. It is called only if the put area has grown. So text that a buffer
+keeps in a string of its own is still not seen.

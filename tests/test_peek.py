@@ -129,6 +129,30 @@ def test_peek_never_shows_what_the_optimiser_keeps_in_place_of_a_variable(tine, 
         assert refused.code == 2 and "optimiser" in refused.stderr, refused
 
 
+@pytest.mark.parametrize("debug_flag", ["-g", "-g0"])
+def test_no_part_of_a_static_stands_in_for_the_whole(tine, compile_program, debug_flag):
+    code = """#include <tine/tine.h>
+    #include <cstdio>
+    #include <cstdlib>
+    namespace bench {
+    static struct { char sent, lost; } packets;
+    static char errors[4], *line;
+    }
+    using namespace bench;
+    int main(int count, char**) {
+      line = static_cast<char*>(std::malloc(8));
+      tine::fork([count] { packets.sent = count, packets.lost += 2 * count, *line = errors[2] += 3 * count; }).join();
+      std::printf("%d %d %d", packets.lost, errors[2], *line);
+      tine::parallel_for(2, [](size_t) { ++errors[2]; });
+    }"""
+    result = tine.run(compile_program(code, debug_flag)).result
+    assert story.peek(tine, result["run"], 1, "bench::packets") == bytes([1, 2])
+    assert story.peek(tine, result["run"], 1, "bench::errors") == bytes([0, 0, 3, 0])
+    line = int.from_bytes(story.peek(tine, result["run"], 1, "bench::line"), "little")
+    assert story.peek(tine, result["run"], 1, f"{line:#x}:1") == bytes([3])
+    assert result["conflict"]["symbol"] == "bench::errors+2"
+
+
 @pytest.mark.parametrize("flags", ["-O0", "-O2", "-O2 -g0"])
 def test_peek_never_shows_a_variable_that_has_lost_some_of_its_stores(tine, compile_program, flags):
     code = """#include <tine/tine.h>

@@ -11,6 +11,7 @@
 #include <ostream>
 
 #include "guest/gate.h"
+#include "guest/image.h"
 #include "guest/linux/descriptors.h"
 #include "guest/malloc.h"
 #include "guest/stream_buffers.h"
@@ -157,6 +158,22 @@ void OnDestroyed(std::filebuf* buffer) {
   }
 }
 
+// A tee or a logger that the program gave to cout or its like. One with nothing new in its put area is left alone: its
+// sync may store, and so conflict.
+void FlushProgramsOwnBuffers() {
+  constinit static std::array<const char*, std::tuple_size_v<decltype(StandardStreams())>> synced_to{};
+  const char** synced = synced_to.data();
+  for (const std::ios* stream : StandardStreams()) {
+    const char*& position = *synced++;
+    std::streambuf* buffer = stream != nullptr && stream->good() ? stream->rdbuf() : nullptr;
+    if (buffer == nullptr || LibraryData().Contains(AddressOf(buffer))) continue;
+    if (!Constants().Contains(AddressOf(VtableOf(buffer)))) continue;  // Its memory was reused.
+    if (buffer->pptr() <= buffer->pbase() || buffer->pptr() == position) continue;
+    buffer->pubsync();
+    position = buffer->pptr();
+  }
+}
+
 }  // namespace
 
 void SetStandardBuffers() {
@@ -165,6 +182,7 @@ void SetStandardBuffers() {
 }
 
 void FlushStreams() {
+  FlushProgramsOwnBuffers();
   if (filebufs.made()) {
     for (const auto& [buffer, listing] : *filebufs) {
       if (buffer->pptr() > buffer->pbase() && StillExists(buffer)) buffer->pubsync();

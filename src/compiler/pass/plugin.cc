@@ -23,6 +23,14 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
 
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& /*analyses*/) {
     for (llvm::Function& function : module) ExemptReferenceCounts(function);
+    return llvm::PreservedAnalyses::none();
+  }
+};
+
+struct KeepWholePass : llvm::PassInfoMixin<KeepWholePass> {
+  static bool isRequired() { return true; }
+
+  static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& /*analyses*/) {
     KeepVariablesWhole(module);
     return llvm::PreservedAnalyses::none();
   }
@@ -33,7 +41,7 @@ struct HidePass : llvm::PassInfoMixin<HidePass> {
 
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& /*analyses*/) {
     HideUnreadVariables(module);
-    return llvm::PreservedAnalyses::all();
+    return llvm::PreservedAnalyses::none();
   }
 };
 
@@ -70,6 +78,7 @@ void AddIfOptimised(llvm::ModulePassManager& passes, llvm::OptimizationLevel lev
 extern "C" llvm::PassPluginLibraryInfo llvmGetPassPluginInfo() {
   return {LLVM_PLUGIN_API_VERSION, "tine", "1", [](llvm::PassBuilder& builder) {
             builder.registerPipelineStartEPCallback(tine::Add<tine::PreparePass>);
+            builder.registerPipelineStartEPCallback(tine::AddIfOptimised<tine::KeepWholePass>);
             builder.registerOptimizerLastEPCallback(tine::AddIfOptimised<tine::HidePass>);
             builder.registerOptimizerLastEPCallback(tine::Add<tine::InstrumentPass>);
           }};
