@@ -22,7 +22,9 @@ configuration and `recover` are exempt, since that is how a cluster gets its con
 ## A submission that takes long
 
 A holder let go of an open run that etcd had lacked for 10 minutes. But etcd hears of a run only once the last holder has its files, and those who had already
-answered were not asked again. In the simulator, a submission that stood still for 12 minutes was written to etcd with holders that had let go.
+answered were not asked again. In the simulator, a submission that stood still for 12 minutes was written to etcd with holders that had let go
+(`ASlowSubmissionIsAcceptedOnlyWithAllItsCopies`, seed 9, with the second asking taken out). Our first test paused it too early, so its requests timed out and it asked again anyway:
+that test could not fail. Mending it showed that choosing the lead had to count towards the time too. We did not try a real input of 200 GB.
 
 Now a holder waits a second longer for each MiB, up to a day, counted from when it was last asked. That only saves copying twice. What makes it right is that a submission which
 took more than half of that time asks all its holders again. A tombstone, written before letting go, would need no clock, but would make every slow submission fail.

@@ -99,8 +99,8 @@ TEST(WholeNodes, APausedLeadIsReplacedBeforeItsLeaseRunsOut) {
 
 // The node that takes the submission stands still for longer than the holders wait for etcd to have the run.
 TEST(WholeNodes, ASlowSubmissionIsAcceptedOnlyWithAllItsCopies) {
-  ForEachSeed(10, [](std::uint64_t seed) {
-    Check(seed, 5, [](SimulatedCluster& cluster) {
+  ForEachSeed(20, [](std::uint64_t seed) {
+    Check(seed, 5, [&](SimulatedCluster& cluster) {
       const std::vector<NodeId> nodes = cluster.config().AllNodes();
       cluster.RunFor(20s);
       const RunId run{cluster.dice().Roll() >> 16};
@@ -123,7 +123,8 @@ TEST(WholeNodes, ASlowSubmissionIsAcceptedOnlyWithAllItsCopies) {
       cluster.RunFor(200ms);
       cluster.threads().Start(cluster.client_host(),
                               [&] { std::ignore = cluster.Ask(nodes[0], EncodeRequest(UserRequest(submission))); });
-      if (!cluster.RunUntil([&] { return !keepers.empty(); }, 1s)) return cluster.Breach("nobody keeps the run");
+      if (!cluster.RunUntil([&] { return keepers.size() == kCopies; }, 1s)) return cluster.Breach("it is not kept");
+      cluster.RunFor(cluster.dice().Below(1ms * (1 << seed % 5)));
       cluster.Pause(nodes[0], 12min);
       if (!cluster.RunUntil([&] { return cluster.entries().contains(run); }, 13min)) return;
       for (const NodeId node : cluster.entries().at(run).Holders()) {

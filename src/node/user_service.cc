@@ -55,12 +55,15 @@ Result<> CheckSize(const RunEntry& entry) {
               RunTable::kMaxEntryBytes >> 10);
 }
 
-// If that takes long, the first holders may have given up by the time that the last has its files. So all are asked
+// Also chooses its lead. If all that takes long, the first holders may have given up meanwhile. So they are all asked
 // again, until there is time to spare for the write to etcd.
-Result<> SecureSubmission(const Catalog& catalog, RunEntry& entry) {
+Result<> SecureSubmission(const Catalog& catalog, const ClusterView& view, RunEntry& entry) {
   while (true) {
     const Deadline in_time = After(SubmitTime(entry) / 2);
     TRY(catalog.Secure(entry, {}));
+    // Securing may have shown some node to be unfit.
+    const std::shared_ptr<const ClusterView> later = catalog.peers.view();
+    entry.lead = ChooseLead(catalog.peers, later->live.empty() ? view : *later, entry.id);
     if (!Passed(in_time)) return {};
   }
 }
@@ -159,10 +162,7 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
       entry.start_time = catalog_.bin.LatestClock();
     }
     TRY(CheckSize(entry));
-    TRY(SecureSubmission(catalog_, entry));
-    // Securing may have taken long, and shown some node to be unfit.
-    const std::shared_ptr<const ClusterView> later = catalog_.peers.view();
-    entry.lead = ChooseLead(catalog_.peers, later->live.empty() ? *view : *later, request.run);
+    TRY(SecureSubmission(catalog_, *view, entry));
     return true;
   });
   if (!accepted) {
