@@ -30,13 +30,25 @@ Scenarios are in `src/node/recovery_test.cc`.
 | A node that was cut off and draining could not be judged, for want of spare nodes; and it went on leading etcd | One that is leaving costs no spare, and hands over |
 | A wrong byte in a node's key in etcd left it out of the roster for good, even once that member was rebuilt | A node that the roster lacks for two checks registers again |
 | A job was aborted because its input log was on the far side of a split | The new lead reads it through other nodes |
+| A node whose disk hung stopped following the cluster at the next change of configuration, which it saved on the membership's thread. As a steward it then undid every repair | Saving, and moving etcd's member, have a thread of their own. `ANodeThatCannotSaveTheConfigurationStillFollowsTheCluster` |
 | A job was aborted after 11 attempts at a task, whose node could not reach the lead | Those attempts do not count |
 
 **Errors of the simulator.** A node's thread could be switched out in the middle of a step of the model of etcd. That looked like a stage going back, and once like a member that hung;
 we suspected the census for a long time, and found it only by listing where each thread had last waited. A site's etcd had seats, which the model administrator tried to move. That
 administrator did not `recover` a site's etcd when told to. Writes to two histories of etcd were judged as one. And a damaged tombstone, or an abort that etcd forgot, may rightly be put back.
 
-## Still open
+## A result that its last holder knows only as proposed
 
-A client can be told that a run is acknowledged while one holder has not heard so. If the other two are then emptied, and `recover` starts from a log that lacks the result, the run is aborted
-as one of which the cluster cannot tell, although that holder has the files. We saw it once, with three members on four nodes. The census could adopt such a result.
+A client can be told that a run is acknowledged while one holder has not heard so. If the other two were then emptied, and etcd lost the result too, the run was aborted as one of which
+the cluster cannot tell, although that holder had the files. We saw it in one seed.
+
+| Option | Verdict, by argument |
+|---|---|
+| Tell no client until every holder has heard | Without etcd, one holder cannot know that; so a result could not be read with two nodes down |
+| Always adopt a proposal | With three disks lost it may be one that lost to another: a second answer |
+| **Adopt the latest, if one or two disks were lost** | Chosen. Nothing else is proposed after a result has been chosen, and one of its three holders is left |
+
+With no disk lost there is no need, and the proposal could be the loser's in a run that was purged since. That can still come back if a disk is lost as well; rule 19 ends with the removal.
+The simulated catastrophe no longer demands that a mere proposal is served once three disks have been emptied.
+
+**Still open.** A disk that was rolled back is not counted as lost. If both holders that had heard were, and etcd forgets the run too, it is still aborted.

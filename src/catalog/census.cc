@@ -13,6 +13,7 @@ constexpr std::size_t kMostNodesNamed = 10;
 constexpr const char* kCannotTell =
     "etcd went back to an earlier state, and the cluster cannot tell how this run ended, if it did: no node that is "
     "left has its result; submit it again";
+constexpr const char* kOnlyProposed = "etcd went back to an earlier state, and a node has a result that was proposed";
 
 // Either list of holders may be the later one, so both are kept, as places to look. True if that adds any.
 bool AddHolders(RunEntry& entry, const RunEntry& other) {
@@ -118,6 +119,25 @@ std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& curre
   return Restored(held, current.entry, now);
 }
 
+std::optional<RunEntry> PutBackProposal(NodeId self, const RunEntry& held, const StoredEntry& current, etcd::Era now) {
+  if (held.stage != RunStage::kRecorded || !IsAnswer(held.status) || held.era() >= now) return std::nullopt;
+  if (held.results() == nullptr || std::ranges::count(held.results()->holders, self, &Member::node) == 0) {
+    return std::nullopt;
+  }
+  // The holder of an input may have put the same version back as open.
+  const RunEntry& entry = current.entry;
+  const bool is_later = entry.stage == RunStage::kOpen ? held.version >= entry.version : held.version > entry.version;
+  if (current.revision != 0 && (entry.stage >= RunStage::kSettled || !is_later)) return std::nullopt;
+  RunEntry proposal = held;
+  proposal.reason = kOnlyProposed;
+  AddHolders(proposal, entry);
+  return proposal;
+}
+
+bool IsOnlyProposed(const RunEntry& entry) {
+  return entry.stage == RunStage::kRecorded && entry.reason == kOnlyProposed;
+}
+
 RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now) {
   const bool is_later = current.stage >= RunStage::kRecorded && current.HasResultsOf(held) &&
                         current.status == held.status && current.version > held.version;
@@ -135,7 +155,11 @@ RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now) 
 
 void ResolveDoubt(RunEntry& entry, const Census& census) {
   // A lead that had not yet noticed may have recorded it afresh. But then the first answer would have been put back.
-  if (entry.stage == RunStage::kRecorded && !census.may_have_lost_runs()) {
+  // With no disk lost, nobody has been told of a mere proposal, which may be the loser's in a run that was purged
+  // since.
+  const bool is_needless = IsOnlyProposed(entry) && census.lost_disks == 0;
+  if (entry.stage == RunStage::kRecorded && !census.may_have_lost_runs() && !is_needless) {
+    if (IsOnlyProposed(entry)) entry.reason.clear();
     entry = Restored(entry, entry, census.era);
     return;
   }

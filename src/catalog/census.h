@@ -59,6 +59,14 @@ class CensusTable {
 // What a node that keeps `held` should write in place of `current`, when it first hears of era `now`.
 std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& current, etcd::Era now);
 
+// Comes before Reconcile. A client may have been told a result that this holder knows only as proposed, since the
+// others can hear first that it is settled. So the latest proposal goes back as recorded, still in doubt. No other
+// result is proposed after one has been chosen; so unless a run's three disks may all be lost, this is the chosen one,
+// if any is.
+std::optional<RunEntry> PutBackProposal(NodeId self, const RunEntry& held, const StoredEntry& current, etcd::Era now);
+// Whether it came from that.
+bool IsOnlyProposed(const RunEntry& entry);
+
 // A settled entry, to be put back in place of `current`. It goes back as recorded, not settled: its holders must prove
 // their shares before anyone relies on it to let go of one.
 RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now);

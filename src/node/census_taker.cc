@@ -87,7 +87,8 @@ Result<> CensusTaker::PutBackAll(etcd::Era era) {
       const Result<Holdings::Held> held = catalog_.holdings.Find(read.entry.id);
       // A manifest that is damaged is as lost as one on an emptied disk.
       if (!held && held.error().kind != ErrorKind::kUnavailable) continue;
-      std::optional<RunEntry> next = Reconcile(TRY(held).entry, read, era);
+      std::optional<RunEntry> next = PutBackProposal(catalog_.peers.self(), TRY(held).entry, read, era);
+      if (!next) next = Reconcile(held->entry, read, era);
       if (!next) continue;
       owed.push_back(next->id);
       bytes += EncodeEntry(*next).size();

@@ -72,6 +72,24 @@ void Check(std::uint64_t seeds, std::uint32_t nodes, const std::function<void(Si
   });
 }
 
+TEST(Recovery, KeepsAResultWhoseLastHolderNeverHeardThatItWasSettled) {
+  Check(4, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.NewClient();
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
+    const auto last = NodeId((std::to_underlying(scenario.EntryOf(client).lead.node) + 1) % 3);
+    cluster.Crash(last, 30s);
+    scenario.Finish("a client is told", [&] { client.Wait(); });
+    for (const NodeId node : cluster.config().AllNodes()) {
+      if (node != last) scenario.Empty(node);
+    }
+    scenario.EmptySiteEtcd();
+    scenario.Finish("it is served again", [&] {
+      while (!client.Verify()) cluster.threads().Sleep(1s);
+    });
+  });
+}
+
 TEST(Recovery, PassesOverTheOnlyLogIfItsMemberIsDeafOrCannotBeDialled) {
   Check(6, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     cluster.RunEtcdOnNodes();

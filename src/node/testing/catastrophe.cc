@@ -45,11 +45,12 @@ class Catastrophe {
       if (dice_.OneIn(5)) continue;
       cluster_.Crash(node, dice_.Below(dice_.OneIn(2) ? 1000ms : kLongestAbsence));
       const bool is_emptied = !dice_.OneIn(3);
+      emptied_ += is_emptied;
       if (is_emptied) spdlog::info("the disk of {} is emptied", ToString(node));
       is_emptied ? cluster_.disk(node).Empty() : cluster_.disk(node).LoseUnsyncedWrites();
     }
     for (ModelClient& client : clients_)
-      cluster_.threads().Start(cluster_.client_host(), [&] { client.OnDisksLost(); });
+      cluster_.threads().Start(cluster_.client_host(), [&] { client.OnDisksLost(emptied_); });
     cluster_.RunFor(dice_.Below(2 * kLongestAbsence));
   }
 
@@ -76,6 +77,7 @@ class Catastrophe {
   SimulatedCluster& cluster_;
   Dice& dice_;
   std::deque<ModelClient> clients_;
+  std::size_t emptied_ = 0;
 };
 
 }  // namespace

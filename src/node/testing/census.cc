@@ -23,4 +23,9 @@ Result<> Census::CheckCopy(NodeId node, RunId run, const Part& part) {
   return {};
 }
 
+bool Census::IsSettledOn(NodeId node, RunId run) {
+  const Manifest manifest = vaults_.at(node).value()->LoadManifest(run).value();
+  return DecodeEntry(manifest.share->entry).value().stage == RunStage::kSettled;
+}
+
 }  // namespace tine::simulation

@@ -13,6 +13,8 @@ class Census {
 
   // An error says why that node has no whole copy that the run pins.
   Result<> CheckCopy(NodeId node, RunId run, const Part& part);
+  // Whether a node that has passed CheckCopy knows that this result was chosen.
+  bool IsSettledOn(NodeId node, RunId run);
 
  private:
   const std::filesystem::path folder_;

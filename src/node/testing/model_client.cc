@@ -131,13 +131,16 @@ void ModelClient::KeepAsking(std::chrono::milliseconds longest_pause) {
   }
 }
 
-void ModelClient::OnDisksLost() {
+void ModelClient::OnDisksLost(std::size_t emptied) {
   const unsigned loss = ++losses_;
   if (!std::exchange(acknowledged_, false)) return;
   is_served_ = true;
   const std::vector<NodeId> nodes = cluster_.config().AllNodes();
   Census census(cluster_, nodes);
-  const auto has_copy = [&](NodeId node) { return census.CheckCopy(node, run_, *answer_->results()).has_value(); };
+  // With three disks gone, nobody can tell a result that was only proposed from one that lost to another.
+  const auto has_copy = [&](NodeId node) {
+    return census.CheckCopy(node, run_, *answer_->results()) && (emptied < kCopies || census.IsSettledOn(node, run_));
+  };
   if (std::ranges::none_of(nodes, has_copy) || losses_ != loss) return;
   acknowledged_ = true;
   is_served_ = false;

@@ -33,7 +33,8 @@ class ModelClient : private Courier {
   // Looks the run up now and then, and never returns.
   void KeepAsking(std::chrono::milliseconds longest_pause);
   // For a loss beyond what is promised. If no disk has the results any more, the run may be denied or called aborted.
-  void OnDisksLost();
+  // `emptied` counts the disks that have been so far.
+  void OnDisksLost(std::size_t emptied);
   // Whether it has been told the acknowledged answer since then, if it has a right to be.
   bool is_served() const { return is_served_; }
   bool may_be_in_bin() const { return may_be_removed_ && !may_be_purged_; }

@@ -52,6 +52,13 @@ std::string_view FaultOf(NodeId writer, const RunEntry& before, const RunEntry& 
   return {};
 }
 
+// A holder cannot know whether etcd has forgotten choosing its proposal. It must never replace a result that was
+// chosen.
+bool PutsBackProposal(NodeId writer, const RunEntry& before, const RunEntry& after) {
+  return IsOnlyProposed(after) && (before.stage == RunStage::kOpen || IsOnlyProposed(before)) &&
+         std::ranges::count(after.results()->holders, writer, &Member::node) > 0;
+}
+
 }  // namespace
 
 SimulatedCluster::SimulatedCluster(std::uint64_t seed, std::uint32_t nodes, std::uint32_t slots,
@@ -183,7 +190,10 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
   RunEntry& known = entries_.try_emplace(entry.id, entry).first->second;
   spdlog::debug("run {}: {} writes stage {} after {}, in version {:x} after {:x}", ToString(entry.id), ToString(writer),
                 std::to_underlying(entry.stage), std::to_underlying(known.stage), entry.version, known.version);
-  const std::string_view fault = FaultOf(writer, std::exchange(known, entry), entry, etcd_.has_flipped());
+  const RunEntry before = std::exchange(known, entry);
+  const bool is_in_doubt = census_ && entry.era() < census_->era;
+  const std::string_view fault =
+      is_in_doubt && PutsBackProposal(writer, before, entry) ? "" : FaultOf(writer, before, entry, etcd_.has_flipped());
   // What etcd has lost is put back by whoever has it. Of such a run, only what clients are told can be judged.
   if (!fault.empty() && !forgotten_.contains(entry.id)) Breach(fmt::format("run {}: {}", ToString(entry.id), fault));
   const auto is_short = [&](const Part& part) {
@@ -191,8 +201,7 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
   };
   // One that was being aborted makes do with fewer, and is put back as open if etcd forgets it, only to be aborted
   // again.
-  const bool may_be_put_back =
-      forgotten_.contains(entry.id) && entry.epoch > Epoch{} && census_ && entry.era() < census_->era;
+  const bool may_be_put_back = forgotten_.contains(entry.id) && entry.epoch > Epoch{} && is_in_doubt;
   const bool needs_copies = entry.stage == RunStage::kOpen ? !may_be_put_back : IsAnswer(entry.status);
   if (needs_copies && std::ranges::any_of(entry.parts, is_short)) {
     Breach(fmt::format("run {}: it was written with too few copies", ToString(entry.id)));
