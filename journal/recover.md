@@ -1,4 +1,4 @@
-# What `recover` starts from, and what else the sweeps found
+#What `recover` starts from, and what else the sweeps found
 
 **The problem.** At 442b7b6, 57 of 20,000 seeds of unclean faults failed. We read about forty traces. The commonest cause was `recover` under a fault that lasts. It took the
 member with the best log, as named by whichever member it asked first. One that was cut off named itself. One that was deaf was heard by all, so all gave up their logs for its
@@ -31,6 +31,7 @@ Scenarios are in `src/node/recovery_test.cc`.
 | A wrong byte in a node's key in etcd left it out of the roster for good, even once that member was rebuilt | A node that the roster lacks for two checks registers again |
 | A job was aborted because its input log was on the far side of a split | The new lead reads it through other nodes |
 | A node whose disk hung stopped following the cluster at the next change of configuration, which it saved on the membership's thread. As a steward it then undid every repair | Saving, and moving etcd's member, have a thread of their own. `ANodeThatCannotSaveTheConfigurationStillFollowsTheCluster` |
+| A lead that was replaced while its thread was stuck on its disk went on answering a worker, which therefore never freed the run | It resigns as soon as it hears |
 | A job was aborted after 11 attempts at a task, whose node could not reach the lead | Those attempts do not count |
 
 **Errors of the simulator.** A node's thread could be switched out in the middle of a step of the model of etcd. That looked like a stage going back, and once like a member that hung;
@@ -44,11 +45,18 @@ the cluster cannot tell, although that holder had the files. We saw it in one se
 
 | Option | Verdict, by argument |
 |---|---|
-| Tell no client until every holder has heard | Without etcd, one holder cannot know that; so a result could not be read with two nodes down |
-| Always adopt a proposal | With three disks lost it may be one that lost to another: a second answer |
-| **Adopt the latest, if one or two disks were lost** | Chosen. Nothing else is proposed after a result has been chosen, and one of its three holders is left |
+| Tell no client until every holder has heard | Without etcd, one holder cannot know that;
+so a result could not be read with two nodes down | | Always adopt a proposal |
+    With three disks lost it may be one that lost to another : a second answer | | **Adopt the latest,
+    if one or two disks were lost** | Chosen.Nothing else is proposed after a result has been chosen,
+    and one of its three holders is left |
 
-With no disk lost there is no need, and the proposal could be the loser's in a run that was purged since. That can still come back if a disk is lost as well; rule 19 ends with the removal.
-The simulated catastrophe no longer demands that a mere proposal is served once three disks have been emptied.
+        With no disk lost there is no need,
+    and the proposal could be the
+            loser's in a run that was purged since. That can still come back if a disk is lost as well; rule 19 ends with the removal. The
+                simulated catastrophe no longer demands that a mere proposal is served once three disks have been
+                    emptied.
 
-**Still open.** A disk that was rolled back is not counted as lost. If both holders that had heard were, and etcd forgets the run too, it is still aborted.
+                        ** Still open.*
+        *A disk that was rolled back is not counted as lost.If both holders that had heard were,
+    and etcd forgets the run too, it is still aborted.

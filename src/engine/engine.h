@@ -70,6 +70,9 @@ class LedRun : public BlobSource {
   // The same and much more, which takes some milliseconds to copy.
   virtual Activity Observe() const = 0;
 
+  // Stops leading, and leaves what has been computed for a later epoch. The destructor does the same.
+  virtual void Resign() = 0;
+
   // The run is over for good: stops its tasks and frees its blobs on every node. Blocked and later calls fail with
   // kCancelled, but for those two.
   virtual void End() = 0;

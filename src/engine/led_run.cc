@@ -65,7 +65,9 @@ class Led final : public LedRun {
         leadership_(std::move(leadership)),
         reader_(driver, site_, *leadership_, leadership_->lost()) {}
 
-  ~Led() override {
+  ~Led() override { Resign(); }
+
+  void Resign() override {
     driver_.Tell([&](Scheduler& scheduler) { scheduler.Resign(run_, epoch_); });
   }
 

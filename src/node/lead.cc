@@ -287,7 +287,12 @@ void Lead::Learn(const StoredEntry& news) {
   lock.unlock();
   // Its own thread would see to this, but may be stuck on the disk, and the clients must look for the next lead.
   if (superseded_) Close();
-  if (finished || superseded_) return Quit();
+  if (finished || superseded_) {
+    Quit();
+    // Likewise: a worker that has missed the next epoch keeps the run for as long as this lead answers it.
+    if (const auto running = computation(); running && superseded_) (*running)->run().Resign();
+    return;
+  }
   if (entry.cancelled) Abort({ErrorKind::kAbort, "cancelled"});
 }
 

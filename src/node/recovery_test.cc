@@ -90,6 +90,20 @@ TEST(Recovery, KeepsAResultWhoseLastHolderNeverHeardThatItWasSettled) {
   });
 }
 
+TEST(Recovery, ALeadThatIsReplacedWhileStuckOnItsDiskLetsGoOfTheRun) {
+  Check(4, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(20, 50));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is led", [&] { return scenario.EntryOf(client).epoch > Epoch{}; });
+    cluster.Afflict(scenario.EntryOf(client).lead.node, {.until = kForever, .delay = kForever, .everywhere = true});
+    scenario.Await("it is acknowledged", [&] { return scenario.EntryOf(client).acknowledged(); });
+    const auto is_free = [&](NodeId node) { return cluster.node(node).empty(); };
+    if (!cluster.RunUntil([&] { return std::ranges::all_of(cluster.config().AllNodes(), is_free); }, 5min)) {
+      cluster.Breach("a scheduler never freed it");
+    }
+  });
+}
+
 TEST(Recovery, PassesOverTheOnlyLogIfItsMemberIsDeafOrCannotBeDialled) {
   Check(6, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     cluster.RunEtcdOnNodes();

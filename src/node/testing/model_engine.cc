@@ -17,6 +17,8 @@ class ModelEngine::Led : public LedRun {
         leadership_(engine.leaderships_[{run, epoch}]) {}
   ~Led() override { Tell(&Scheduler::Resign); }
 
+  void Resign() override { Tell(&Scheduler::Resign); }
+
   Result<TaskResult> Compute(const std::stop_token& stop, const Publish& /*publish*/,
                              const Witness& /*witness*/) override {
     Tell(&Scheduler::StartRoot);
