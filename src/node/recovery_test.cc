@@ -92,9 +92,11 @@ TEST(Recovery, KeepsAResultWhoseLastHolderNeverHeardThatItWasSettled) {
 
 TEST(Recovery, ALeadThatIsReplacedWhileStuckOnItsDiskLetsGoOfTheRun) {
   Check(4, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
-    ModelClient client(cluster, schedule::testing::FlatProgram(20, 50));
+    ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));
     scenario.Finish("it is submitted", [&] { client.Submit(); });
     scenario.Await("it is led", [&] { return scenario.EntryOf(client).epoch > Epoch{}; });
+    // A young run would be moved while its lead was still live, and so would hear of the next epoch.
+    cluster.RunFor(11s);
     cluster.Afflict(scenario.EntryOf(client).lead.node, {.until = kForever, .delay = kForever, .everywhere = true});
     scenario.Await("it is acknowledged", [&] { return scenario.EntryOf(client).acknowledged(); });
     const auto is_free = [&](NodeId node) { return cluster.node(node).empty(); };
