@@ -51,6 +51,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [What `recover` starts from, and what else the sweeps found](recover.md)
 - [Nodes that do not know what they have missed](stale-nodes.md)
 - [When the cluster may say that there is no such run](denials.md)
+- [When etcd restarts, and nobody asks what it forgot](hidden-restarts.md)
 - [Who leads a run, and who notices when it dies](leads.md)
 - [The input log on a cluster](input-log.md)
 - [The vault: packs under an SQLite index](vault.md)

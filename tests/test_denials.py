@@ -1,12 +1,14 @@
 """Rule 19: the cluster says that there is no such run only if it knows, and no one fault stops it for good."""
 
+import os
 import shutil
+import signal
 import tomllib
 
 import pytest
 
 from harness.build import REPO
-from harness.etcd import Member, SiteEtcd
+from harness.etcd import Member, SiteEtcd, key_of
 from harness.forgetting import all_ready, assert_cannot_tell, assert_kept, back_up, data_of, listed, restart_together
 from harness.processes import wait_until
 
@@ -254,3 +256,40 @@ def test_recover_passes_over_a_member_whose_database_is_broken(start_cluster, st
     cluster.restart("n2")
     wait_until(lambda: all_ready(cluster), "all are ready")
     assert_kept(cluster, before, cluster.run(stamped, "--", 0))
+
+
+def test_a_wrong_key_in_a_sites_etcd_does_not_hide_a_run_of_an_earlier_era(start_cluster, stamped, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        runs = [cluster.run(stamped, "--", 0).result["run"] for _ in range(10)]
+        wait_until(lambda: not list(cluster.dir.glob("nodes/*/data/input-logs/*")), "the holders have reviewed the runs")
+        site.back_up()
+        cluster.run(stamped, "--", 0)
+        site.restore()
+        wait_until(lambda: "etcd has gone back" in cluster.node_logs() and cluster("ls").code == 0, "every node has been heard")
+        site.compact()
+        site.kill(0)
+        database = site.data_dir(0) / "member/snap/db"
+        database.write_bytes(database.read_bytes().replace(key := key_of(runs[0]), key.replace(b"runs", b"rtns")))
+        site.start()
+        listing = wait_until(lambda: cluster("ls").stdout, "it lists the runs", timeout_s=60)
+        assert runs[0] in listing
+
+
+def test_a_sites_etcd_that_is_restored_during_a_short_pause_is_not_believed(start_cluster, stamped, tmp_path):
+    """No dial of theirs is refused, and they were not silent for long. They only find their connections closed."""
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(6, "--slots", 1, *site.flags)
+        cluster.run(stamped, "--", 0)
+        pids = {node["id"]: node["pid"] for node in cluster.nodes()}
+        paused = [pids.pop(node_id) for node_id in ("n3", "n4", "n5")]
+        site.back_up()
+        for pid in paused:
+            os.killpg(pid, signal.SIGSTOP)
+        run = cluster.run(stamped, "--", 0).result["run"]
+        for pid in pids.values():
+            os.killpg(pid, signal.SIGKILL)
+        site.restore()
+        for pid in paused:
+            os.killpg(pid, signal.SIGCONT)
+        assert_cannot_tell(cluster, [("wait", run), ("ls",)], naming="n0, n1, n2")

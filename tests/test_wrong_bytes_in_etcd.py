@@ -109,3 +109,17 @@ def test_a_member_whose_folder_is_removed_under_it_is_rebuilt(start_cluster, job
     assert "etcd has ended" not in cluster.node_logs(), "it went on voting until etcd itself noticed"
     cluster.kill("n1")
     assert listed(cluster) == {before.result["run"]: True, after.result["run"]: True}
+
+
+def test_a_member_that_has_stopped_applying_its_log_is_rebuilt(start_cluster, job):
+    """Its database says that it has applied millions of entries already. All that it does have is right."""
+    cluster = start_cluster(3, "--slots", 1)
+    member = Member(cluster, "n0")
+    wait_until(lambda: b"consistent_index" in (cluster.dir / "nodes/n0/data/etcd/data/member/snap/db").read_bytes(), "it is on the disk")
+    cluster.kill("n0")
+    assert member.flip(b"consistent_index", len(b"consistent_index") + 4) > 0
+    cluster.restart("n0")
+    run = cluster.run(*job).result["run"]
+    log = cluster.dir / "nodes/n0/log"
+    wait_until(lambda: "votes" in log.read_text().partition("giving up")[2], "the member is rebuilt", timeout_s=60)
+    assert member.get(key_of(run)) == Member(cluster, "n1").get(key_of(run))

@@ -127,6 +127,10 @@ Result<Gateway::Line> Gateway::Open(const std::stop_token& stop, milliseconds pa
 
 void Gateway::Abandon(NodeId member) {
   const std::lock_guard lock(mutex_);
+  // These may be the only sign that it has restarted.
+  for (const auto& connection : idle_[member]) {
+    if (!connection->Reusable()) continuity_.OnClosed(std::chrono::steady_clock::now());
+  }
   idle_.erase(member);
   const auto found = std::ranges::find(members_, member, &MemberAddress::node);
   const bool was_first = found == members_.begin();
@@ -155,6 +159,11 @@ milliseconds Gateway::FirstPatience() {
 void Gateway::NoteFailure(Deadline began, milliseconds allowed) {
   const std::lock_guard lock(mutex_);
   if (!Passed(began + allowed)) continuity_.OnClosed(std::chrono::steady_clock::now());
+}
+
+void Gateway::NoteClosed() {
+  const std::lock_guard lock(mutex_);
+  continuity_.OnClosed(std::chrono::steady_clock::now());
 }
 
 std::uint64_t Gateway::CountBreaks() {

@@ -59,6 +59,8 @@ class Gateway {
   // Puts the member last, unless someone already has. The more fail in a row, the later the next is dialled: a slow
   // etcd would never catch up with the handshakes of clients that keep giving up on it.
   void Abandon(NodeId member);
+  // A connection that was had from Open has been lost, so the next answer may be another etcd's. See continuity.h.
+  void NoteClosed();
   std::vector<NodeId> members();
   bool is_sites() const { return std::holds_alternative<SiteEtcd>(access_); }
 

@@ -2,11 +2,11 @@
 
 #include <nmmintrin.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <fstream>
 #include <optional>
-#include <set>
 #include <string>
 
 namespace tine::etcd {
@@ -62,11 +62,27 @@ std::uint32_t ExtendCrc32c(std::uint32_t checksum, std::string_view bytes) {
   return ~static_cast<std::uint32_t>(state);
 }
 
+// The checksum does not cover a record's type, so one wrong byte could pass an entry off as something else.
+bool HasShapeOf(std::uint64_t type, const Message& body) {
+  const bool is_like_hard_state = body.bytes.empty() && body.numbers[1] != 0;  // Its term, or else an entry's kind.
+  if (type == kEntry) return !is_like_hard_state && body.numbers[3] != 0;
+  if (type == kHardState) return is_like_hard_state;
+  return type != kSnapshot || body.numbers[3] == 0;
+}
+
+bool HasOnlyZerosLeft(std::ifstream& file) {
+  const std::string zeros(1 << 16, '\0');
+  for (std::string block = zeros; file;) {
+    file.read(block.data(), std::ssize(block));
+    if (block != zeros) return false;
+  }
+  return file.eof() && !file.bad();
+}
+
 class LogReader {
  public:
-  // False if the file has a bad record.
-  bool Read(const fs::path& path) {
-    std::ifstream file(path, std::ios::binary);
+  // Up to the mark of its end. False if the file has a bad record.
+  bool Read(std::ifstream& file) {
     std::string frame;
     // Each record follows a word with its length, and in the top byte how much padding comes after it.
     for (std::uint64_t word = 0; file.read(reinterpret_cast<char*>(&word), sizeof word) && word != 0;) {
@@ -88,7 +104,7 @@ class LogReader {
     const std::uint64_t type = record->numbers[1];
     checksum_ = type == kChecksumSeed ? record->numbers[2] : ExtendCrc32c(checksum_, record->bytes);
     const std::optional<Message> body = Parse(record->bytes);
-    if (!body || checksum_ != record->numbers[2]) return false;
+    if (!body || checksum_ != record->numbers[2] || !HasShapeOf(type, *body)) return false;
     // A later entry replaces any that had its index or a higher one.
     if (type == kEntry) entry_ = {.term = body->numbers[2], .index = body->numbers[3]};
     if (type == kSnapshot) snapshot_ = {.term = body->numbers[2], .index = body->numbers[1]};
@@ -104,17 +120,30 @@ class LogReader {
 
 }  // namespace
 
-LogPosition ReadLogPosition(const fs::path& folder) {
-  std::set<fs::path> files;
+std::vector<fs::path> ListLogFiles(const fs::path& folder) {
+  std::vector<fs::path> files;
   std::error_code error;
   for (fs::directory_iterator entry(folder, error); entry != end(entry); entry.increment(error)) {
-    if (entry->path().extension() == ".wal") files.insert(entry->path());
+    if (entry->path().extension() == ".wal") files.push_back(entry->path());
   }
+  std::ranges::sort(files);
+  return files;
+}
+
+LogPosition ReadLogPosition(const fs::path& folder) {
   LogReader reader;
-  for (const fs::path& file : files) {
-    if (!reader.Read(file)) break;
+  for (const fs::path& path : ListLogFiles(folder)) {
+    if (std::ifstream file(path, std::ios::binary); !reader.Read(file)) break;
   }
   return reader.position();
+}
+
+bool IsLogWhole(const fs::path& folder) {
+  LogReader reader;
+  for (const fs::path& path : ListLogFiles(folder)) {
+    if (std::ifstream file(path, std::ios::binary); !reader.Read(file) || !HasOnlyZerosLeft(file)) return false;
+  }
+  return true;
 }
 
 }  // namespace tine::etcd

@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <vector>
 
 #include "base/fields.h"
 
@@ -19,5 +20,12 @@ struct LogPosition {
 // From the folder of etcd's write-ahead log, since etcd cannot be asked without letting it vote. It may be running.
 // Reading stops at the first record that is cut or damaged, so the answer may be too low, and is never too high.
 LogPosition ReadLogPosition(const std::filesystem::path& folder);
+
+// Whether every record there is sound, and only zeros follow the last. etcd itself takes some damage for the log's end,
+// and silently drops the rest. It must not be running.
+bool IsLogWhole(const std::filesystem::path& folder);
+
+// Oldest first.
+std::vector<std::filesystem::path> ListLogFiles(const std::filesystem::path& folder);
 
 }  // namespace tine::etcd

@@ -354,7 +354,14 @@ Result<> Member::Rejoin() {
 }
 
 Result<> Member::KeepRunning() {
+  const bool was_started = server_.started();
   if (server_.Reap()) NoteFailure();
+  // What it had accepted was in its memory, and is now only on its disk.
+  if (was_started && !server_.started() && !server_.HasLeftWholeLog()) {
+    spdlog::error("etcd's log was damaged or replaced under it, so it may not vote until that is proved harmless");
+    voting_ = false;
+    SetCleared(false);
+  }
   if (voting_ && !server_.HasLog()) {
     // It would go on saying that it had saved what it wrote to files which have no names.
     spdlog::error("etcd's log has been removed under it; check the disk");

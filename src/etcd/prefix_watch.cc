@@ -54,6 +54,7 @@ Result<> PrefixWatch::Follow(const std::stop_token& stop) {
   while (true) {
     const Result<Json> message = line.connection->Next(stopped.token());
     const std::optional<Refusal> refusal = message ? ToRefusal(*message) : Refusal{message.error()};
+    if (!message && !stopped.token().stop_requested()) gateway_.NoteClosed();
     if (refusal && !stopped.token().stop_requested()) gateway_.Abandon(line.member);
     if (refusal) return std::unexpected(refusal->error);
 

@@ -5,12 +5,14 @@
 #include <random>
 
 #include "etcd/gateway_json.h"
+#include "etcd/restart_rule.h"
 
 namespace tine::etcd {
 namespace {
 
 // etcd 3.4 allows one learner at a time. One that is never promoted must not keep the others out.
 constexpr std::chrono::seconds kLearnerPatience{20};
+constexpr std::chrono::milliseconds kPollPatience{500};  // One that is slower is asked again at the next audit.
 
 std::vector<MemberAddress> Others(const MemberOptions& options) {
   std::vector<MemberAddress> others = options.members;
@@ -52,8 +54,27 @@ Result<std::size_t> Seat::CountVoters() {
   return std::ranges::count(ToListed(response), false, &Listed::learner);
 }
 
+// etcd skips the entries that its database says it has applied, so one wrong byte can stop it at a revision for good.
+// Reads are linearizable: ours, asked second, can be behind only if one of the two is damaged.
+bool Seat::IsLeftBehind() {
+  const std::size_t quorum = QuorumOf(options_.members.size());
+  const std::vector<MemberAddress> others = Others(options_);
+  const Json read = ToJson({.then = {Get{"quorum"}}});
+  std::size_t ahead = 0;
+  for (std::size_t i = 0; ahead < quorum && ahead + others.size() - i >= quorum; ++i) {
+    Gateway gateway({others[i]}, 0, options_.credentials);
+    const Result<Json> theirs = gateway.Call("kv/txn", read, Gateway::Repeat::kNever, stop_, kPollPatience);
+    if (!theirs) continue;
+    const Result<Revision> ours = CheckVoting();
+    if (!ours) return false;
+    ahead += RevisionOf(*theirs) > *ours;
+  }
+  return ahead >= quorum;
+}
+
 bool Seat::IsCorrupt(Revision revision) {
   if (options_.members.size() == 1) return false;
+  if (IsLeftBehind()) return true;
   const Result<Hash> ours = HashContents(options_.own(), revision);
   if (!ours) return false;
   std::map<Hash, std::vector<NodeId>> votes;

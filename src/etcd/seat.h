@@ -27,7 +27,7 @@ class Seat {
   Result<std::size_t> CountVoters();
 
   // Whether ours should be rebuilt, since others agree on other contents at `revision`. etcd's database has no
-  // checksums.
+  // checksums. Or since most have applied writes that ours never will.
   bool IsCorrupt(Revision revision);
 
   // Has etcd remove the members that no longer have a seat.
@@ -52,6 +52,7 @@ class Seat {
 
   Result<nlohmann::json> AskOthers(std::string_view method, const nlohmann::json& request, Gateway::Repeat repeat);
   Result<Revision> ReadThroughQuorum(Gateway& gateway, Gateway::Repeat repeat);
+  bool IsLeftBehind();
   Result<Hash> HashContents(const MemberAddress& member, Revision revision);
   static std::vector<Listed> ToListed(const nlohmann::json& response);
   Result<std::vector<Listed>> List();

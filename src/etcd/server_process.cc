@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -90,6 +91,8 @@ Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
                                                            .environment = std::vector<std::string>{"GOMAXPROCS=4"},
                                                            .log = output_file(),
                                                            .die_with_thread = true})));
+  log_path_.clear();
+  FollowLog();
   running_->alone = options_.members.size() == 1;
   running_->pause_watch = StartThread([&running = *running_](const std::stop_token& stop) {
     if (!AwaitLongPause(stop)) return;
@@ -100,7 +103,26 @@ Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
   return {};
 }
 
+void ServerProcess::FollowLog() {
+  const std::vector<fs::path> files = ListLogFiles(data_folder() / kLogFolder);
+  if (files.empty() || files.back() == log_path_ || !IsLogFileInPlace()) return;
+  Result<Fd> newest = Fd::Open(files.back(), O_RDONLY);
+  if (!newest) return;
+  log_path_ = files.back();
+  log_file_ = *std::move(newest);
+}
+
+bool ServerProcess::IsLogFileInPlace() const {
+  struct stat held{};
+  struct stat named{};
+  return log_path_.empty() || (fstat(log_file_.get(), &held) == 0 && stat(log_path_.c_str(), &named) == 0 &&
+                               held.st_dev == named.st_dev && held.st_ino == named.st_ino);
+}
+
+bool ServerProcess::HasLeftWholeLog() const { return IsLogFileInPlace() && IsLogWhole(data_folder() / kLogFolder); }
+
 bool ServerProcess::Reap() {
+  if (running_) FollowLog();
   return running_ && running_->process.ended() && !std::exchange(running_, nullptr)->was_paused;
 }
 

@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/fd.h"
 #include "base/process.h"
 #include "etcd/log_position.h"
 #include "etcd/member_address.h"
@@ -61,6 +62,8 @@ class ServerProcess {
   void Kill();
 
   bool HasLog() const;
+  // Whether the log that etcd has just left has all that it wrote there: it is neither damaged nor another copy.
+  bool HasLeftWholeLog() const;
   LogPosition ReadPosition() const;
   // Moves the log and the database aside, in place of those that were moved last time.
   Result<> SetLogAside() const;
@@ -92,11 +95,16 @@ class ServerProcess {
   std::filesystem::path restored_folder() const { return options_.folder / "restored"; }
   std::filesystem::path discarded_folder() const { return options_.folder / "discarded"; }
   Result<> CheckPorts() const;
+  void FollowLog();
+  bool IsLogFileInPlace() const;
   std::vector<std::string> Arguments(const Bootstrap& bootstrap) const;
 
   MemberOptions options_;
   std::string program_;
   std::unique_ptr<Running> running_;
+  // The newest file of the log when etcd was last seen running. It is kept open, so that no other can have its inode.
+  std::filesystem::path log_path_;
+  Fd log_file_;
   std::uintmax_t earlier_output_bytes_ = 0;
 };
 

@@ -97,9 +97,11 @@ std::optional<std::vector<NodeId>> Witness::Canvass(const std::stop_token& stop)
 // What the node remembers of etcd would not do: it is saved only now and then, and a holder need not have read etcd.
 Result<> Witness::CompareVaultWithEtcd() {
   const etcd::Era era = eras_.era();
+  const bool has_all_been_put_back = catalog_.census.ReadComplete().has_value();
   const auto is_missed = [&](const RunEntry& held, const StoredEntry& current) {
-    return held.stage == RunStage::kSettled && held.era() == era &&
-           (Judge(catalog_.peers.self(), held, current) == Verdict::kRestore || Contradicts(current.entry, held));
+    if (held.stage != RunStage::kSettled) return false;
+    if (held.era() < era) return has_all_been_put_back && current.revision == 0;
+    return Judge(catalog_.peers.self(), held, current) == Verdict::kRestore || Contradicts(current.entry, held);
   };
   for (const StoredEntry& read : TRY(unproved_table_.Read(TRY(catalog_.holdings.List())))) {
     const Result<Holdings::Held> held = catalog_.holdings.Find(read.entry.id);

@@ -122,6 +122,12 @@ class SiteEtcd:
         assert restored.returncode == 0, restored
         self.start()
 
+    def compact(self):
+        """Leaves one version of each key in its database."""
+        revision = json.loads(self._control("get", "any", "-w", "json").stdout)["header"]["revision"]
+        assert self._control("compact", str(revision), "--physical").returncode == 0
+        assert self._control("defrag").returncode == 0
+
     def keys(self):
         return self._control("get", "", "--prefix", "--keys-only").stdout.split()
 

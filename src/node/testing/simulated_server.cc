@@ -107,6 +107,7 @@ Result<> ServerProcess::PrepareRestoredLog(const std::string& /*founding_token*/
 }
 
 // NOLINTBEGIN(readability-convert-member-functions-to-static): the shipped ones are not.
+bool ServerProcess::HasLeftWholeLog() const { return true; }
 bool ServerProcess::HasRoom() const { return true; }
 std::string ServerProcess::LastComplaint() const { return "it has been removed, or its log or its disk is bad"; }
 void ServerProcess::TrimOutput() {}
