@@ -286,6 +286,7 @@ Result<> Member::Step() {
     starting_over_until_ = restored && charter_.phase != Phase::kEmpty ? After(kTimeToStartOver) : Deadline();
     TRY(restored);
   }
+  if (IsSuperseded()) return Forget("etcd has been started over empty");
   const Council now = council();
   switch (now.NextStep()) {
     case Council::Step::kForget:
@@ -302,6 +303,20 @@ Result<> Member::Step() {
     case Council::Step::kRun:
       return report_.cleared || SeekClearance() ? KeepRunning() : Result<>();
   }
+}
+
+// By an etcd that started over without hearing of our founders. Its charter alone could be that of a very old disk,
+// which must not end the present history; but such a disk is not cleared to vote unless ours has a quorum.
+bool Member::IsSuperseded() const {
+  const std::lock_guard lock(mutex_);
+  if (!charter_.has_log() || voting_ || !Passed(last_hopeful_ + kMissedAfter)) return false;
+  const auto votes_in_later = [&](const std::optional<Heard>& one) {
+    return one && one->voting && !Passed(one->at + kMissedAfter) &&
+           one->charter.lineage.founders != charter_.lineage.founders &&
+           one->charter.lineage.restorations > charter_.lineage.restorations;
+  };
+  const std::size_t voters = std::ranges::count_if(heard_, votes_in_later);
+  return voters > 0 && voters == OtherVotersLocked();
 }
 
 bool Member::SeekClearance() {

@@ -79,6 +79,7 @@ class Member {
   bool is_stalled() const;
   void Report();
   Result<> Step();
+  bool IsSuperseded() const;
   bool SeekClearance();
   void SetCleared(bool cleared);
   Result<> Forget(std::string_view why);

@@ -125,6 +125,18 @@ TEST(Recovery, PassesOverTheOnlyLogIfItsMemberIsDeafOrCannotBeDialled) {
   });
 }
 
+TEST(Recovery, MembersThatWereAwayFollowAnEtcdThatStartedOverEmpty) {
+  Check(3, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    cluster.Destroy(NodeId{0});
+    for (const NodeId node : {NodeId{1}, NodeId{2}}) scenario.Empty(node);
+    for (const NodeId node : {NodeId{3}, NodeId{4}}) cluster.Crash(node, 30s);
+    scenario.Recover();
+    scenario.Await("they vote", [&] { return cluster.process(NodeId{4}) && cluster.process(NodeId{4})->votes(); });
+  });
+}
+
 TEST(Recovery, TwoDeadMembersOfFiveCanBeRemoved) {
   Check(6, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     cluster.RunEtcdOnNodes();
