@@ -29,6 +29,7 @@ Scenarios are in `src/node/recovery_test.cc`. Our first six each failed with the
 | Two dead members of five could not be removed | Members that are leaving and do not vote are evicted first. One that still votes counts, but only if heard since the change: our first version counted one that had died 2 s before, and lost the quorum |
 | A node that was cut off and draining could not be judged, for want of spare nodes; and it went on leading etcd | One that is leaving costs no spare, and hands over |
 | A wrong byte in a node's key in etcd left it out of the roster for good, even once that member was rebuilt | A node that the roster lacks for two checks registers again. No scenario |
+| A member whose disk failed took the one place for a learner again and again, so another never rejoined | After a failure it writes its charter first |
 | A job was aborted because its input log was on the far side of a split | The new lead reads it through other nodes |
 | A node whose disk hung stopped following the cluster at the next change of configuration, which it saved on the membership's thread. As a steward it then undid every repair | Saving, and moving etcd's member, have a thread of their own. `ANodeThatCannotSaveTheConfigurationStillFollowsTheCluster` |
 | A lead that was replaced while its thread was stuck on its disk went on answering a worker, which therefore never freed the run | It resigns as soon as it hears |

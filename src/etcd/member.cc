@@ -357,6 +357,8 @@ Result<> Member::Forget(std::string_view why) {
 
 Result<> Member::Rejoin() {
   if (!Passed(next_start_)) return {};
+  // There is room for one learner. With a disk that fails, we would take that again and again, and keep the others out.
+  if (!trouble().empty()) TRY(Adopt(Charter(charter_)));
   TRY(server_.SetLogAside());
   Bootstrap bootstrap = TRY(seat_->Vacate());
   const Council now = council();  // That may have taken seconds.

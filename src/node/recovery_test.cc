@@ -137,6 +137,19 @@ TEST(Recovery, MembersThatWereAwayFollowAnEtcdThatStartedOverEmpty) {
   });
 }
 
+TEST(Recovery, AMemberWhoseDiskFailsDoesNotKeepAnotherFromRejoining) {
+  Check(3, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    scenario.Empty(NodeId{2});
+    scenario.Await("it has started", [&] { return cluster.process(NodeId{2}) != nullptr; });
+    cluster.Afflict(NodeId{2}, {.until = kForever, .fails = true});
+    scenario.Empty(NodeId{1});
+    scenario.Await("the other votes",
+                   [&] { return cluster.process(NodeId{1}) && cluster.process(NodeId{1})->votes(); });
+  });
+}
+
 TEST(Recovery, TwoDeadMembersOfFiveCanBeRemoved) {
   Check(6, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     cluster.RunEtcdOnNodes();
