@@ -61,3 +61,9 @@ so a result could not be read with two nodes down | | Always adopt a proposal |
                         ** Still open.*
         *A disk that was rolled back is not counted as lost.If both holders that had heard were,
     and etcd forgets the run too, it is still aborted.
+
+## Open: an incarnation can repeat
+
+An incarnation is a revision of etcd, so an etcd that has gone back can give the same one again. In one seed a run was acknowledged 0.7 s after etcd was emptied, naming a holder by its
+incarnation from before. That holder's disk was then emptied, it registered at that very revision, and its missing copy went on counting. Entries that are put back have their incarnations
+cleared, but this one was new. A random part in each incarnation would close it.
