@@ -33,6 +33,7 @@ Scenarios are in `src/node/recovery_test.cc`. Our first six each failed with the
 | A job was aborted because its input log was on the far side of a split | The new lead reads it through other nodes |
 | A node whose disk hung stopped following the cluster at the next change of configuration, which it saved on the membership's thread. As a steward it then undid every repair | Saving, and moving etcd's member, have a thread of their own. `ANodeThatCannotSaveTheConfigurationStillFollowsTheCluster` |
 | A lead that was replaced while its thread was stuck on its disk went on answering a worker, which therefore never freed the run | It resigns as soon as it hears |
+| Each look at a run that had been given up spread a holder's outdated entry to a node that had let go of it | Only an answer is spread over what etcd has settled. No scenario |
 | A job was aborted after 11 attempts at a task, whose node could not reach the lead | Those attempts do not count |
 
 **Errors of the simulator.** A node's thread could be switched out in the middle of a step of the model of etcd. That looked like a stage going back, and once like a member that hung;

@@ -50,6 +50,8 @@ std::vector<NodeId> EveryNode(const Catalog& catalog) {
 std::optional<RunEntry> Recall(const Catalog& catalog, const RunEntry& known) {
   Recollection found = Ask(catalog, known.id, known.Holders(), EveryNode(catalog), kNodesToRecallFrom);
   if (!found.settled) return std::nullopt;
+  // Only an answer outranks what etcd has settled. To spread anything else would give back copies that were let go.
+  if (known.stage == RunStage::kSettled && !IsAnswer(found.settled->status)) return std::nullopt;
   return Spread(catalog, std::move(found));
 }
 
@@ -119,7 +121,7 @@ Result<RunEntry> FindEntry(const Catalog& catalog, RunId run) {
     return ConfirmRecorded(catalog, *stored);
   }
 
-  if (std::optional<RunEntry> recalled = Recall(catalog, known); recalled && (!settled || IsAnswer(recalled->status))) {
+  if (std::optional<RunEntry> recalled = Recall(catalog, known)) {
     if (stored) catalog.peers.Tell(recalled->Holders(), ReviewRun{run});
     if (recalled->removed()) return stored ? ConfirmRemoved(catalog, run) : std::unexpected(stored.error());
     return *std::move(recalled);
