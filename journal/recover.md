@@ -68,3 +68,11 @@ so a result could not be read with two nodes down | | Always adopt a proposal |
 An incarnation is a revision of etcd, so an etcd that has gone back can give the same one again. In one seed a run was acknowledged 0.7 s after etcd was emptied, naming a holder by its
 incarnation from before. That holder's disk was then emptied, it registered at that very revision, and its missing copy went on counting. Entries that are put back have their incarnations
 cleared, but this one was new. A random part in each incarnation would close it.
+
+## Open: three seeds of the last 6,000
+
+We read only the ends of their traces.
+
+- **A run was computed and settled twice.** It had been settled, etcd forgot it, and its submission was then repeated and taken as new before the holders had put it back. That client had seen no
+  answer, but another could have. A submission does not ask the census or the holders.
+- Two runs stay recorded for ever. One waits for a file from a node that is lost, which is never a plain "not found". The other was put back with a file lost and, it seems, had never been settled.
