@@ -8,7 +8,7 @@ A hung test must fail the same way on every run, so no execution may go on for l
 |---|---|
 | A loop that scalar evolution cannot bound, or bounds only by a constant above 2^40 | Its back edges |
 | A cycle made with `goto` | The edges that a depth-first search finds going back |
-| `longjmp` | Each return from `setjmp` |
+| `longjmp` | Each return from `setjmp`, which is known by its name too: under `-fno-builtin` clang does not mark it, and such a cycle ran for ever |
 | Tail calls | Those that are indirect, to another file, or within a cycle of this file's functions |
 | Other recursion | Nowhere: it overflows the stack |
 

@@ -113,15 +113,23 @@ bool IsOpaque(const llvm::CallBase& call, const llvm::TargetLibraryInfo& library
   return callee->isDeclarationForLinker() && !library.getLibFunc(*callee, known);
 }
 
+// Under -fno-builtin or -ffreestanding clang does not say that setjmp returns twice. Switching contexts needs no
+// such care: it makes a system call, which counts.
+bool MayReturnAgain(const llvm::CallInst& call) {
+  constexpr llvm::StringLiteral kNames[] = {"setjmp", "_setjmp", "__sigsetjmp"};
+  if (call.canReturnTwice() || call.getIntrinsicID() == llvm::Intrinsic::eh_sjlj_setjmp) return true;
+  const llvm::Function* callee = call.getCalledFunction();
+  // Nothing may follow a call that must be a tail call.
+  return callee != nullptr && !call.isMustTailCall() && llvm::is_contained(kNames, callee->getName());
+}
+
 // `cycle` is the function, and those in its file that it calls and is called by, directly or not.
 void PlanCalls(llvm::Function& function, const Functions& cycle, const llvm::TargetLibraryInfo& library,
                Charges& charges) {
   for (llvm::Instruction& instruction : llvm::instructions(function)) {
     auto* call = dyn_cast<llvm::CallInst>(&instruction);
     if (call == nullptr || call->isInlineAsm()) continue;
-    if (call->canReturnTwice() || call->getIntrinsicID() == llvm::Intrinsic::eh_sjlj_setjmp) {
-      Charge(charges, call->getNextNode());
-    }
+    if (MayReturnAgain(*call)) Charge(charges, call->getNextNode());
     if (!call->isTailCall() || llvm::isa<llvm::IntrinsicInst>(call)) continue;
     if (!IsOpaque(*call, library) && !cycle.contains(call->getCalledFunction())) continue;
     if (call->isMustTailCall() || IsLastAction(*call)) {
