@@ -263,7 +263,7 @@ def test_nodes_that_have_lost_their_vaults_do_not_vouch_that_a_run_never_was(sta
         has_joined = lambda: all((data_of(cluster, node_id) / "era").exists() for node_id in nodes) and all_ready(cluster)
         wait_until(has_joined, "every node has used etcd")
         site.back_up()
-        run = cluster.run(stamped, "--", 0).result["run"]
+        before = cluster.run(stamped, "--", 0)
         if loss == "vault":
             for node_id in nodes:
                 (data_of(cluster, node_id) / "vault").rename(tmp_path / node_id)
@@ -276,7 +276,8 @@ def test_nodes_that_have_lost_their_vaults_do_not_vouch_that_a_run_never_was(sta
         site.restore()
         wait_until(lambda: "etcd has gone back" in cluster.node_logs() and cluster("ls").code == 0, "every node has been heard")
         # Salvage or repair may have saved this one's entry. Of another that they had not, the nodes would know as little.
-        assert "there is no run" not in cluster("wait", run).stderr
+        after = cluster.wait(before.result["run"])
+        assert (after.code == 4 and not after.stdout and "there is no run" not in after.stderr) or after.answer == before.answer, after
         assert_cannot_tell(cluster, [("wait", "a00000000000")], naming="no node keeps it")
 
 

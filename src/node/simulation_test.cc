@@ -99,7 +99,7 @@ TEST(WholeNodes, APausedLeadIsReplacedBeforeItsLeaseRunsOut) {
 
 // The node that takes the submission stands still for longer than the holders wait for etcd to have the run.
 TEST(WholeNodes, ASlowSubmissionIsAcceptedOnlyWithAllItsCopies) {
-  ForEachSeed(20, [](std::uint64_t seed) {
+  ForEachSeed(30, [](std::uint64_t seed) {
     Check(seed, 5, [&](SimulatedCluster& cluster) {
       const std::vector<NodeId> nodes = cluster.config().AllNodes();
       cluster.RunFor(20s);
@@ -123,8 +123,11 @@ TEST(WholeNodes, ASlowSubmissionIsAcceptedOnlyWithAllItsCopies) {
       cluster.RunFor(200ms);
       cluster.threads().Start(cluster.client_host(),
                               [&] { std::ignore = cluster.Ask(nodes[0], EncodeRequest(UserRequest(submission))); });
-      if (!cluster.RunUntil([&] { return keepers.size() == kCopies; }, 1s)) return cluster.Breach("it is not kept");
-      cluster.RunFor(cluster.dice().Below(1ms * (1 << seed % 5)));
+      // It stops once all the holders have the run, or else as soon as one has.
+      const bool is_late = seed % 30 < 20;
+      const auto is_kept = [&] { return is_late ? keepers.size() == kCopies : !keepers.empty(); };
+      if (!cluster.RunUntil(is_kept, 1s)) return cluster.Breach("it is not kept");
+      if (is_late) cluster.RunFor(cluster.dice().Below(1ms * (1 << seed % 5)));
       cluster.Pause(nodes[0], 12min);
       if (!cluster.RunUntil([&] { return cluster.entries().contains(run); }, 13min)) return;
       for (const NodeId node : cluster.entries().at(run).Holders()) {

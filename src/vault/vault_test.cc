@@ -63,6 +63,15 @@ TEST_F(VaultTest, KeepsASavedRunOfAnySize) {
   EXPECT_EQ(Open()->ListManifests()->size(), 5);
 }
 
+TEST_F(VaultTest, VouchesForHavingKeptAllOnlyFromItsMarkUntilItIsSalvaged) {
+  EXPECT_FALSE(Open()->HasKeptAll().value());
+  ASSERT_TRUE(Open()->MarkKeptAll());
+  const std::unique_ptr<Vault> vault = Open();
+  EXPECT_TRUE(vault->HasKeptAll().value());
+  ASSERT_TRUE(vault->Recover({}));
+  EXPECT_FALSE(vault->HasKeptAll().value());
+}
+
 TEST_F(VaultTest, OneOfAnotherVersionIsRefusedAndNotTakenForDamaged) {
   ASSERT_TRUE(SaveRun(*Open(), 1, RandomBytes(100, 1)));
   ASSERT_TRUE(Database::Open(folder_ / "index.db")->RunScript("PRAGMA user_version = 1"));

@@ -33,6 +33,8 @@ def summary(history):
     yield from (f"not accepted: {job}: {describe(job.commands[0])}" for job in refused[:20])
     aims = collections.Counter(note for fault in history.faults for note in fault["notes"])
     yield f"{aims['aimed']} aims were found and {aims['missed']} missed; {aims['turned aside']} nodes had to be spared"
+    if stalled := aims["stalled, not filled"]:
+        yield f"{stalled} disks were stalled in place of being filled"
     for fault in history.lasting:
         start, end = fault["lasted"]
         jobs = [job for job in history.jobs if start < job.start < end]

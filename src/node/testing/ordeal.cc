@@ -50,7 +50,7 @@ class Ordeal {
     if (!faults_.empty() && !budget_.is_all_taken() && dice_.OneIn(2)) LoseTwoMore();
     RestoreWhatIsInTheBin();
     // With fewer members, two old disks are more than etcd's own proof allows for.
-    if (cluster_.has_forgotten() && !administration_.has_started_over() && cluster_.config().etcd.size() == 5 &&
+    if (cluster_.has_forgotten() && !administration_.has_started_over() && cluster_.config().etcd.size() >= 4 &&
         !faults_.contains(Fault::kChanges)) {
       cluster_.Breach("etcd forgot a write, and nobody had told it to go on without proof");
     }

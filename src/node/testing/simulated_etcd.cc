@@ -299,7 +299,7 @@ Result<> SimulatedEtcd::Promote(NodeId host, MemberId id) {
 void SimulatedEtcd::FlipBit(NodeId host, const Entry& entry, std::size_t bit) {
   if (!IsRunning(host)) return;
   Server& server = servers_.at(host);
-  has_flipped_ = true;
+  flipped_.insert(entry.key);
   Entry& served = server.log.flip.emplace(entry, entry).served;
   char& byte = bit / 8 < entry.value.size() ? served.value[bit / 8] : served.key[bit / 8 - entry.value.size()];
   byte = static_cast<char>(byte ^ (1 << bit % 8));

@@ -58,7 +58,7 @@ class SimulatedEtcd {
   // the value, and then through the key.
   void FlipBit(NodeId host, const etcd::Entry& entry, std::size_t bit);
   std::vector<etcd::Entry> AsServedBy(NodeId host, std::vector<etcd::Entry> entries) const;
-  bool has_flipped() const { return has_flipped_; }
+  bool has_flipped(const std::string& key) const { return flipped_.contains(key); }
   bool IsCorrupt(NodeId host);
   // All that the latest leader has.
   std::vector<etcd::Entry> Contents();
@@ -110,7 +110,7 @@ class SimulatedEtcd {
   const EtcdLogEntry* latest_ = nullptr;        // The last that was committed anywhere.
   std::uint64_t serial_ = 0;                    // For terms, histories and ids.
   std::map<std::string, std::uint64_t> changes_;
-  bool has_flipped_ = false;
+  std::set<std::string> flipped_;
   std::uint64_t starts_ = 0;
 };
 
