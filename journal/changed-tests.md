@@ -32,6 +32,36 @@ All figures were taken at a load of 60 to 110 on 32 cores.
 | Checker: `restore` may say "cannot tell" for 90 s after `recover` | Rule 19 allows the reply, but the limit was set after waits of 42 to 59 s. Putting runs back has since been batched. **It should be measured and lowered** |
 | Formats, addresses, a sixth channel, the planted patches | They follow the code |
 
+## Later changes
+
+A second reader, who had written none of them, read the changes from c92bc4b to 8a30a7a, and some of those above again.
+
+| Change | Verdict |
+|---|---|
+| The first reader's tightenings | Sound. One case is left: a checker that has never seen a file pinned cannot miss it, unless a client sent it or was given it |
+| `moved_and_unopened_streams`, `child_puts_something_in_a_streams_place` | They were wrong: they demanded that a child's `open` be lost at the join, against rule 3. As strict, and another program demands that using such a stream fails |
+| `plan_test`, `test_cluster_commands`: four nodes have four members | Overtaken by rule 19. The cases on spreading and on keeping the quorum were rebuilt so that they still choose. But the simulator demanded that etcd forget nothing only of five members. **Now of four too** |
+| `era_store_test` lost `is_disk_blank` | That moved to `Vault::HasKeptAll`, which had no unit test. **Added** |
+| `charter_test` lost `BestSurvivor` | It moved to `survivor_test`. That a member with no log may be chosen is new, and is tested |
+| `frame_test`, `wire.py` | They follow the format, and ask more |
+| `an_entry_that_no_member_can_read...` | It failed, and the system was changed, not the test |
+| A restored etcd: the run "is led once" | Wrong, since settling a run that is put back takes a lead. It now compares the answers again with every node back. That is what rule 19 promises, but it would miss a needless second computation whose result was dropped |
+| Lost vaults: `wait` does not say "there is no run" | Too weak: another answer would have passed. **Now the same answer, or exit code 4 and no text** |
+| A lone member's flipped key | Stricter: the job must still be running. It steers clear of a write that is only in etcd's log, which would lose the job. One node acknowledges nothing |
+| `ASlowSubmissionIsAcceptedOnlyWithAllItsCopies` pauses later | The new moment is a good one, but the old one had gone. **It has both** |
+| `ALeadThatIsReplacedWhileStuckOnItsDisk...` has a longer job, and strikes later | The same demands. By its author it had passed without the fix |
+| Simulator: a purged run may be put back if its entry was damaged | Rule 19 ends with the removal. But one flip excused every run, here and for settled ones. **Now only the run whose entry was flipped** |
+| Simulator: a forgotten run may be put back with too few copies; a holder may put back its proposal | Narrow: only in a later era, never over a chosen result, and an answer still needs three copies |
+| Simulator: with three disks emptied, a result that is only proposed need not be served | **A loosening after a failure**, beside a fix for one or two. It is beyond the promise of two disks. It counts disks over the whole seed, and one disk twice, which is wide. Left |
+| The model of etcd: atomic steps, two histories, handing over, the order of asking, a log that is gone | Each brings it nearer to the shipped code. Writes to two histories now count as forgotten, which is itself a breach unless `recover` was given or the seats changed |
+| The model administrator recovers a site's etcd, and removes lost nodes that the census awaits | It does what the messages say, and recovers only with three nodes struck. From then on the seed's aborts are excused, as after any `recover` |
+| Checker: any record of the same answer is a copy | Sound. One record, with all that it names, must have three copies; records are not pooled |
+| Checker: up to 40 s between lost disks beside a slow disk or a lasting cut | These faults are new, so nothing that was tested has been loosened. The wait ends with the repair, which must still take under 60 s. Nothing shows that 20 s would do there |
+| Checker: `full_disk` stalls a disk if no small one is free | The old one could never end. But a run could have filled no disk unnoticed. **The summary now counts the stalls** |
+| Checker: 90 s of "cannot tell" after `recover` | Rule 19 allows it, and only exit code 4 is excused. It was fitted to a failure, and **has still not been measured** since the batching. One run of 7,000 had needed over 93 s before that |
+
+With the tighter checks, 500 seeds of the default unclean faults passed, as did 200 of `old-minority` and 200 of `etcd-flip,bin`.
+
 ## Findings
 
 We ran each finding's own program or script against c92bc4b. **All 19 programs do what their headers expect, and all nine scripts exit with 0**,

@@ -192,8 +192,9 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
                 std::to_underlying(entry.stage), std::to_underlying(known.stage), entry.version, known.version);
   const RunEntry before = std::exchange(known, entry);
   const bool is_in_doubt = census_ && entry.era() < census_->era;
-  const std::string_view fault =
-      is_in_doubt && PutsBackProposal(writer, before, entry) ? "" : FaultOf(writer, before, entry, etcd_.has_flipped(put.key));
+  const std::string_view fault = is_in_doubt && PutsBackProposal(writer, before, entry)
+                                     ? ""
+                                     : FaultOf(writer, before, entry, etcd_.has_flipped(put.key));
   // What etcd has lost is put back by whoever has it. Of such a run, only what clients are told can be judged.
   if (!fault.empty() && !forgotten_.contains(entry.id)) Breach(fmt::format("run {}: {}", ToString(entry.id), fault));
   const auto is_short = [&](const Part& part) {
