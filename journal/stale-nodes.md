@@ -19,6 +19,11 @@ were all three members of the old configuration. They denied a run. The [restart
 The price of the second: while etcd is away, a node that missed any change, even of the retention, no longer hands out the runs that it keeps. Reading and writing the
 configuration and `recover` are exempt, since that is how a cluster gets its configuration back. Tests: `test_denials.py`.
 
+A job that was running while the cluster grew from one node kept its input log on that node alone: a new generation began only when a replica was lost, slow or
+drained. Five nodes were up and `status` had no run short of copies, yet losing the one file aborted the job. With an old copy of it the job took new values, and `run` exited with 0 after
+printing other text than `wait` then gave. Now a log with too few replicas moves too. It waits until enough nodes are live, since on real hosts they may be started hours after
+`cluster add`, and the job would stand still meanwhile. Tests, in `log_test.cc` and `test_jobs_in_flight.py`; the second fails at b1fbe8c.
+
 ## A submission that takes long
 
 A holder let go of an open run that etcd had lacked for 10 minutes. But etcd hears of a run only once the last holder has its files, and those who had already

@@ -237,3 +237,20 @@ def test_a_job_outlasts_stopping_the_drained_replicas_of_its_log_and_losing_its_
     assert outcome.result["status"] == "ok" and outcome.result["acknowledged"], outcome
     first, second = outcome.stdout.split()
     assert first == second
+
+
+def test_a_job_that_began_on_one_node_outlasts_that_node_once_the_cluster_has_grown(start_cluster, compile_program):
+    cluster = start_cluster(1, "--slots", 1)
+    (gate := cluster.new_folder() / "gate").write_text("0")
+    running = cluster.start_run("--live", f"gate={gate}", compile_program(LOGS_AND_WAITS, "-I", REPO / "tests/faults"))
+    wait_until(running.text_so_far, "the time is in the log")
+    (first_copy,) = cluster.dir.glob(f"nodes/n0/data/input-logs/{running.run_id()}-*")
+    cluster.check("cluster", "add", "--nodes", 4)
+    wait_until(lambda: not first_copy.exists(), "etcd names a later generation of the log")
+    restart_empty(cluster, "n0")  # The client, which began before the cluster grew, knows no other node.
+    with open(gate, "r+") as file:
+        file.write("1")
+    outcome = running.wait()
+    assert outcome.result["status"] == "ok" and outcome.result["acknowledged"], outcome
+    first, second = outcome.stdout.split()
+    assert first == second

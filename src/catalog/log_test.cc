@@ -62,6 +62,20 @@ TEST(InputLog, AnAppendIsSafeOnlyOnceEtcdNamesItsReplicas) {
   EXPECT_EQ(writer.safe(), writer.PositionOf(TaskId::Root()));
 }
 
+TEST(InputLog, ItGetsThreeReplicasOnceTheClusterHasGrown) {
+  for (const std::uint32_t nodes : {1, 2}) {
+    LogWriter writer(kRun, Epoch{1}, {});
+    ASSERT_TRUE(writer.Append(NextAppend({}, TaskId::Root(), 1)));
+    ASSERT_THAT(std::get<LogWriter::Write>(*writer.Next(ViewOf(nodes))).place.replicas, SizeIs(nodes));
+    writer.OnWritten({});
+    writer.OnNamed();
+    ClusterView not_yet_started = ViewOf(5);
+    not_yet_started.live = ViewOf(nodes).live;
+    EXPECT_TRUE(std::holds_alternative<LogWriter::Idle>(*writer.Next(not_yet_started)));
+    EXPECT_THAT(std::get<LogWriter::Write>(*writer.Next(ViewOf(5))).place.replicas, SizeIs(3));
+  }
+}
+
 TEST(InputLog, ARestartSealsAReplica) {
   MemoryDisk disk;
   ASSERT_TRUE(LogReplica(disk).Extend({}, 0, Bytes{1}));

@@ -64,7 +64,9 @@ void LogWriter::OnNamed() {
 bool LogWriter::NeedsNewGeneration(const ClusterView& view) const {
   if (!generation_) return true;
   const std::vector<Member>& replicas = generation_->place.replicas;
-  return CountUnwanted(replicas, view) > generation_->unwanted ||
+  // The cluster may have grown from one node or two. Until enough of the new ones have started, the log stays.
+  const bool can_have_more = replicas.size() < view.copies() && view.live.size() >= view.copies();
+  return can_have_more || CountUnwanted(replicas, view) > generation_->unwanted ||
          !std::ranges::all_of(replicas, [&](const Member& replica) { return view.IsLive(replica); });
 }
 

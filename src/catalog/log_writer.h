@@ -11,9 +11,9 @@ namespace tine {
 
 // The lead's side of the input log: puts appends in order, and gets them onto every replica, many at a time.
 //
-// Nothing is ever sent to a replica twice. After any doubt about one, or when one is drained, the whole log is copied
-// to a new generation, which counts once etcd names it. So the generation that etcd names always has every safe append
-// on each of its replicas.
+// Nothing is ever sent to a replica twice. After any doubt about one, when one is drained, or when the cluster has
+// grown and can keep more, the whole log is copied to a new generation, which counts once etcd names it. So the
+// generation that etcd names always has every safe append on each of its replicas.
 //
 // Call Next, do what it says, report back, and repeat. Appends may come at any time.
 class LogWriter {
