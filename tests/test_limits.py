@@ -3,6 +3,7 @@
 import os
 import re
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -19,6 +20,12 @@ LONG_NAME = (
 [[gnu::noinline]] void crash(T27*, volatile int* p) { *p = 1; }
 int main(int argc, char**) { crash(nullptr, reinterpret_cast<int*>(8L * argc)); }"""
 )
+
+# A process's peak starts at that of the one which started it, and pytest's may be gigabytes. So a small one does that.
+MEASURE = """
+import resource, subprocess, sys
+print(subprocess.call(sys.argv[1:], stdout=sys.stderr), resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss)
+"""
 
 WIDE_REDUCER = """
 #include <tine/tine.h>
@@ -46,11 +53,12 @@ def run_on_a_small_node(tine, program):
     """Gives the exit code and the messages. An attempt can outlast its run, so the peak is read at the very end."""
     command = [TINE, "run", "--slots", "1", "--memory", "128M", program]
     environment = os.environ | {"TINE_HOME": str(tine.home)}
-    with subprocess.Popen(command, env=environment, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as run:
-        messages = run.stderr.read()
-        _, status, usage = os.wait4(run.pid, 0)
-    assert usage.ru_maxrss << 10 < 256 << 20, messages  # This counts shared code too.
-    return os.waitstatus_to_exitcode(status), messages
+    done = subprocess.run(
+        [sys.executable, "-c", MEASURE, *command], env=environment, stdin=subprocess.DEVNULL, capture_output=True, text=True
+    )
+    code, peak_kib = map(int, done.stdout.split())
+    assert peak_kib << 10 < 256 << 20, done.stderr  # This counts shared code too.
+    return code, done.stderr
 
 
 def test_a_name_that_is_huge_when_spelt_out_is_cut_short(tine, compile_program):
