@@ -146,7 +146,8 @@ Result<std::optional<CrossCheck::Reading>> CrossCheck::AskAnother(const Json& re
     return NoAgreement();
   }
   if (!uncontested) return NoAgreement();
-  if (TRY(IsOnlyVoter(asked.front(), stop))) return std::nullopt;
+  // If the first has gone too, as a damaged one does, this node lacks a second member all the same.
+  if (IsOnlyVoter(asked.front(), stop).value_or(false)) return std::nullopt;
   const Error error{ErrorKind::kUnavailable,
                     "only one member of etcd answers this node, and it takes two to be sure; check the network"};
   if (!lacks_second_member_.exchange(true)) spdlog::warn("{}", error.message);
