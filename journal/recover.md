@@ -63,11 +63,20 @@ so a result could not be read with two nodes down | | Always adopt a proposal |
         *A disk that was rolled back is not counted as lost.If both holders that had heard were,
     and etcd forgets the run too, it is still aborted.
 
-## Open: an incarnation can repeat
+## An incarnation could repeat
 
-An incarnation is a revision of etcd, so an etcd that has gone back can give the same one again. In one seed a run was acknowledged 0.7 s after etcd was emptied, naming a holder by its
+An incarnation was a revision of etcd, so an etcd that had gone back could give the same one again. In one seed a run was acknowledged 0.7 s after etcd was emptied, naming a holder by its
 incarnation from before. That holder's disk was then emptied, it registered at that very revision, and its missing copy went on counting. Entries that are put back have their incarnations
-cleared, but this one was new. A random part in each incarnation would close it.
+cleared, but this one was new.
+
+| Option | Verdict, by argument |
+|---|---|
+| Clear the incarnations in entries of an earlier era | This entry was of the new era. Only its writer's roster was old |
+| Put the era in the incarnation | A node may register before anybody has noticed that etcd went back |
+| **Follow the revision with 23 bits of a nonce's hash** | Chosen. Incarnations still rise, and keep their size. It covers leads and the replicas of logs too |
+
+Two lives of a node that register at the same revision are still confused once in 8 million times. `AnIncarnationDoesNotRepeatAfterEtcdHasBeenEmptied` fails without the nonce.
+The seed proves nothing now: other changes had already made it pass.
 
 ## Open: three seeds of the last 6,000
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
 #include "etcd/pause.h"
 #include "etcd/roster.h"
 
@@ -17,6 +18,12 @@ constexpr std::string_view kHealthPrefix = "nodes/roster/health/";
 
 std::optional<NodeId> ReporterOf(std::string_view key) {
   return key.starts_with(kHealthPrefix) ? ParseNodeId(key.substr(kHealthPrefix.size())) : std::nullopt;
+}
+
+// It repeats only if etcd's lease and both of this node's clocks do. Unlike a random one, a simulation can replay it.
+std::string NewNonce(LeaseId lease) {
+  const std::int64_t uptime = std::chrono::steady_clock::now().time_since_epoch().count();
+  return std::string(AsText(Encode(lease, std::int64_t{WallClock().count()}, uptime)));
 }
 
 // Nothing if the key is as it was; and empty if it is not there.
@@ -101,7 +108,7 @@ bool Membership::EndOutdatedRegistration() {
   lock.unlock();
   // If this fails, its lease runs out, or the next registration replaces it.
   const std::string key = RegistrationKey(options_.self);
-  if (outdated) std::ignore = store_.Commit({{{key, std::to_underlying(outdated->incarnation)}}, {Delete{key}}});
+  if (outdated) std::ignore = store_.Commit({{{key, RevisionOf(outdated->incarnation)}}, {Delete{key}}});
   return suspended;
 }
 
@@ -134,7 +141,7 @@ void Membership::StayRegistered(const std::stop_token& stop) {
 
 bool Membership::IsRegistrationDamaged(const Registration& current) {
   const Result<std::optional<Entry>> found = store_.Read(RegistrationKey(options_.self));
-  return found && (!*found || (*found)->damaged || Incarnation((*found)->modified) != current.incarnation);
+  return found && (!*found || (*found)->damaged || (*found)->modified != RevisionOf(current.incarnation));
 }
 
 Result<> Membership::RegisterOrRenew() {
@@ -147,15 +154,17 @@ Result<> Membership::RegisterOrRenew() {
   const LeaseId lease = TRY(store_.GrantLease(options_.lease));
   // The condition keeps an attempt that we gave up on from landing on top of a later one.
   const std::string key = RegistrationKey(options_.self);
-  Transaction claim{{{key, 0}}, {Put{key, "", lease}}, {Get{key}}};
+  const std::string nonce = NewNonce(lease);
+  Transaction claim{{{key, 0}}, {Put{key, nonce, lease}}, {Get{key}}};
   Outcome outcome = TRY(store_.Commit(claim));
   while (!outcome.succeeded) {
     claim.conditions[0].modified = outcome.entries.empty() ? 0 : outcome.entries[0].modified;
     outcome = TRY(store_.Commit(claim));
   }
-  spdlog::info("registered as incarnation {} of {}", outcome.revision, ToString(options_.self));
+  const Incarnation incarnation = IncarnationOf(outcome.revision, nonce);
+  spdlog::info("registered as incarnation {} of {}", std::to_underlying(incarnation), ToString(options_.self));
   const std::lock_guard lock(mutex_);
-  registration_ = {Incarnation{outcome.revision}, lease};
+  registration_ = {incarnation, lease};
   return {};
 }
 

@@ -11,7 +11,7 @@ namespace {
 
 // Holds while that incarnation of the node is registered. For incarnation 0: while none is.
 Unchanged IsRegistered(NodeId node, Incarnation incarnation) {
-  return {RegistrationKey(node), std::to_underlying(incarnation)};
+  return {RegistrationKey(node), RevisionOf(incarnation)};
 }
 
 // Nodes 0 and 1 publish the roster.
@@ -77,6 +77,17 @@ TEST_F(MembershipTest, ANodeThatStartsWithoutAQuorumRegistersOnceThereIsOne) {
   EXPECT_EQ(nodes_.at(NodeId{4}).live(), LiveNodes());
   store_.SetQuorum(true);
   EXPECT_TRUE(AllAgree());
+}
+
+TEST(Membership, AnIncarnationDoesNotRepeatAfterEtcdHasBeenEmptied) {
+  const auto register_in_empty_store = [] {
+    MemoryStore store;
+    Membership node(store, {NodeId{3}});
+    node.Start();
+    EXPECT_TRUE(Eventually([&] { return node.registration().has_value(); }));
+    return node.registration().value().incarnation;
+  };
+  EXPECT_NE(register_in_empty_store(), register_in_empty_store());
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "etcd/roster.h"
 
 #include "base/codec.h"
+#include "base/hash.h"
 #include "base/threads.h"
 
 namespace tine::etcd {
@@ -11,12 +12,20 @@ constexpr const char* kNodesPrefix = "nodes/";
 constexpr std::chrono::microseconds kIntervalPerNode{1000};
 constexpr std::chrono::milliseconds kRetryInterval{200};
 constexpr std::uint8_t kRosterVersion = 1;
+constexpr int kNonceBits = 23;  // That leaves 40 for the revision, as EraStore does.
 
 std::optional<NodeId> NodeOf(std::string_view key) { return ParseNodeId(key.substr(key.find('/') + 1)); }
 
 }  // namespace
 
 std::string RegistrationKey(NodeId node) { return kNodesPrefix + ToString(node); }
+
+Incarnation IncarnationOf(Revision registered_at, std::string_view nonce) {
+  const std::size_t hash = std::hash<Hash>()(HashValues("incarnation", std::string(nonce)));
+  return Incarnation{registered_at << kNonceBits | static_cast<Revision>(hash % (1 << kNonceBits))};
+}
+
+Revision RevisionOf(Incarnation incarnation) { return std::to_underlying(incarnation) >> kNonceBits; }
 
 LiveNodes DecodeRoster(std::string_view value) {
   const auto roster = Decode<std::pair<std::uint8_t, LiveNodes>>(AsBytes(value), "roster");
@@ -39,7 +48,9 @@ void RosterPublisher::OnChanges(const Changes& changes) {
   }
   for (const Entry& entry : changes.written) {
     // A damaged registration may name the wrong node. Its own node misses itself, and registers again.
-    if (const auto node = NodeOf(entry.key); node && !entry.damaged) registered_[*node] = Incarnation{entry.modified};
+    if (const auto node = NodeOf(entry.key); node && !entry.damaged) {
+      registered_[*node] = IncarnationOf(entry.modified, entry.value);
+    }
     if (entry.key != kRosterKey) continue;
     published_ = DecodeRoster(entry.value);
     published_at_ = entry.modified;

@@ -14,6 +14,11 @@ namespace tine::etcd {
 inline constexpr const char* kRosterKey = "nodes/roster";
 std::string RegistrationKey(NodeId node);
 
+// An incarnation is the revision of a registration, followed by bits of the hash of its value, which is a nonce. The
+// revision puts incarnations in order. The nonce tells them apart when an etcd that has gone back repeats a revision.
+Incarnation IncarnationOf(Revision registered_at, std::string_view nonce);
+Revision RevisionOf(Incarnation incarnation);
+
 // Empty if `value` is malformed, which a publisher then puts right.
 LiveNodes DecodeRoster(std::string_view value);
 
