@@ -78,6 +78,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Testing the contract from outside](contract-tests.md)
 - [The promise checker](promise-checker.md)
 - [The seeded simulator](simulator.md)
+- [Attacks by people who had not seen the fixes](attacks.md)
 - [Tests that changed, and the test for each finding](changed-tests.md)
 - [Installing, services and batch jobs](installing.md)
 

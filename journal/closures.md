@@ -16,7 +16,7 @@ captures, and costs 60,000 copies of a large one. So it depends on the type (`in
 | Mutable, or a `std::function`, in `fork_each` | A copy of the child's own | Freed before the child ends |
 
 `std::function` is singled out because its const call runs a mutable target. A mutable closure that cannot be copied
-runs in place, and its children conflict if two change what it owns.
+runs in place, and its children conflict if two change what it owns. Two that both move the same capture out do not, and then both own it: that is not mended.
 
 ## A const closure can still change
 

@@ -81,3 +81,17 @@ On a quiet machine of 8 cores the benchmark met its aim in every case but one: w
 20.3 s against a dead node's 9.9 (once each). A dead node's copies had been made again long before. The slow node's still counted, so our reading is
 that some runs were left with only that copy, to be read at its pace. Now a node that has been slow for 20 s is relieved of its copies. The risk is a
 cascade, since copying slows others; so only the two that have been slow for longest are.
+
+The whole benchmark, once, on that machine (8 cores, 60 s of small jobs). The last two rows are after that change.
+
+| Node | Commit | Jobs | 99%, s | Slowest, s | Repair, s | 99% over dead | Repair over dead |
+|---|---|---|---|---|---|---|---|
+| Dead | c931f35 | 1,519 | 0.28 | 0.7 | 9.9 | | |
+| Hung disk | c931f35 | 1,281 | 0.31 | 4.8 | 9.2 | 1.08 | 0.93 |
+| Slow disk | c931f35 | 1,270 | 0.23 | **22.4** | 20.3 | 0.82 | **2.05** |
+| Deaf | c931f35 | 1,321 | 0.29 | 6.1 | 9.8 | 1.01 | 0.99 |
+| Cannot dial | c931f35 | 1,732 | 0.23 | 1.7 | 9.8 | 0.81 | 0.99 |
+| Dead | 7373a78 | 1,984 | 0.17 | 0.7 | 9.5 | | |
+| Slow disk | 7373a78 | 1,900 | 0.15 | **10.2** | 9.0 | 0.87 | 0.95 |
+
+The percentile flatters us: there are four clients, so only four jobs can be under way when the fault begins. We did not trace the slowest.

@@ -1,4 +1,4 @@
-#What `recover` starts from, and what else the sweeps found
+# What `recover` starts from, and what else the sweeps found
 
 **The problem.** At 442b7b6, 57 of 20,000 seeds of unclean faults failed. We read about forty traces. The commonest cause was `recover` under a fault that lasts. It took the
 member with the best log, as named by whichever member it asked first. One that was cut off named itself. One that was deaf was heard by all, so all gave up their logs for its
@@ -47,21 +47,14 @@ the cluster cannot tell, although that holder had the files. We saw it in one se
 
 | Option | Verdict, by argument |
 |---|---|
-| Tell no client until every holder has heard | Without etcd, one holder cannot know that;
-so a result could not be read with two nodes down | | Always adopt a proposal |
-    With three disks lost it may be one that lost to another : a second answer | | **Adopt the latest,
-    if one or two disks were lost** | Chosen.Nothing else is proposed after a result has been chosen,
-    and one of its three holders is left |
+| Tell no client until every holder has heard | Without etcd, one holder cannot know that; so a result could not be read with two nodes down |
+| Always adopt a proposal | With three disks lost it may be one that lost to another: a second answer |
+| **Adopt the latest, if one or two disks were lost** | Chosen. Nothing else is proposed after a result has been chosen, and one of its three holders is left |
 
-        With no disk lost there is no need,
-    and the proposal could be the
-            loser's in a run that was purged since. That can still come back if a disk is lost as well; rule 19 ends with the removal. The
-                simulated catastrophe no longer demands that a mere proposal is served once three disks have been
-                    emptied.
+With no disk lost there is no need, and the proposal could be the loser's in a run that was purged since. That can still come back if a disk is lost as well; rule 19 ends with the removal. The
+simulated catastrophe no longer demands that a mere proposal is served once three disks have been emptied.
 
-                        ** Still open.*
-        *A disk that was rolled back is not counted as lost.If both holders that had heard were,
-    and etcd forgets the run too, it is still aborted.
+**Still open.** A disk that was rolled back is not counted as lost. If both holders that had heard were, and etcd forgets the run too, it is still aborted.
 
 ## An incarnation could repeat
 

@@ -81,7 +81,7 @@ def test_a_user_cannot_speak_as_a_node(cluster):
     assert ask_as(cluster, "alice", listing) is not None
     for channel in range(6):
         assert ask_as(cluster, "alice", wire.frame(wire.MESSAGE, b"x", channel), listing) is None
-    for request in REVIEW_RUN + b"\x01", SEAL_LOG + b"\x01\x01\x00\x00":
+    for request in REVIEW_RUN + b"\x01", SEAL_LOG + b"\x01\x01\x00\x00\x00":
         assert b"may not" in ask_as(cluster, "alice", wire.request(wire.RELAY, TO_N0 + request))
 
 

@@ -1,0 +1,69 @@
+# Attacks by people who had not seen the fixes
+
+**The problem.** At 1d053b8 our tests, simulator and checker all passed, and outsiders then broke the gate in some thirty ways. Mending
+those would show nothing about the next. So each pass below was made by someone new, who had the source, the manual and a build, but not the
+history, the journal or anyone's findings. Each had about twenty minutes to read for weak spots and aim at them, on the real command.
+
+Grade **A** is a result that is lost, changed or denied, a wrong answer, or a false value in a debugger. **B** is a lasting stall, a false
+conflict or failure, or a hang that escapes `max_ticks`. Only what was reproduced is counted.
+
+| Pass | Commit | Aim | Tried | A | B |
+|---|---|---|---|---|---|
+| 1 | 2fba161 | Answers | 65 programs, 18 hangs, 19 sets of flags, 35 peeks, 18 random fork trees | 6 | 5 |
+| 1 | 2fba161 | Timing in results | 26 random programs on 1 to 5 nodes, 8 of them under faults; 720 overruns; 45 peeks | 0 | 2 |
+| 1 | 62afba3 | Storage | 17 aimed scenarios, 101 random faults of files | 7 | 2 |
+| 1 | 62afba3 | etcd | 12 aimed scenarios | 6 | 3 |
+| 2 | c92bc4b | Answers | 115 programs, 12 sets of flags, 55 peeks, 14 random fork trees | 3 | 4 |
+| 2 | a55414d | Storage | 4 aimed scenarios, with no job in flight | 2 | 1 |
+| 2 | a55414d | etcd | 11 aimed scenarios, with few jobs | 4 | 1 |
+| 3 | a55414d | Answers | 63 programs, 27 hangs, 30 peeks, one Verilated model | 2 | 1 |
+| 3 | b1fbe8c | Storage | 26 damaged logs, 45 paused leads, 14 pairs of spoilt vaults under load | 1 | 0 |
+| 4 | 47e3697 | Answers | 130 programs, 100 peeks, 7 blames, 3 gdb sessions | **0** | 2 |
+
+**The passes on answers have come to one that found nothing of grade A. Those on faults have not.** None of them aimed cuts, closed ports,
+or slow or hung disks; only the tests, the checker and the simulator have used those. No pass saw timing leak into a task's result.
+
+## Grade A
+
+| Pass | Finding | Cause |
+|---|---|---|
+| 1 | `peek` and gdb showed false values for a static that holds a pointer and is never read | The optimiser deletes some of its stores, and keeps the variable |
+| 1 | `peek table` showed a library's variable when the program's was a local | A name was looked for everywhere |
+| 1 | After a leaked `#pragma pack`, `only()` and reducers dropped everything | The options crossed into the runtime with another layout |
+| 1 | `only(x)` dropped the other members of a struct that is also a range | Being a range won over being an object |
+| 1 | A child's `open` of an inherited `fstream`, and its writes to a closed stream's buffer, were lost (two findings) | They were left out as [bookkeeping](library-bookkeeping.md) |
+| 1 | With a site's etcd, one wrong byte in one node's `cluster.toml` **purged an acknowledged run**, cut runs to two copies, or hid them (three) | Its checksum was skipped, or did not cover that value |
+| 1 | A holder that missed `bin restore` denied the run, or put it back in the bin, where it was **purged** (four) | A stale mark of the bin was believed |
+| 1 | One wrong byte in an etcd of one member made `ls` omit a run (found twice) | A listing left out what it could not read |
+| 1 | One slow clock expired an imported run at once | It had only that one recent time |
+| 1 | On four nodes, two old disks gave a run **a second answer** | They were most of three members |
+| 1 | A blank node beside an emptied etcd, or in a cluster that had grown, denied runs (two) | A first era had [no census](denials.md) |
+| 2 | One inline function had two addresses | The pass renamed it in marked files |
+| 2 | `swscanf` merged 1 and 256 to 257 | It had no marks, as marks.md had admitted |
+| 2 | Children together passed `heap_bytes` | Each was given all that remained |
+| 2 | One wrong byte while the other holders were down left **a copy that counted and was gone** | Repair unpinned a file that it could not mend |
+| 2 | A full disk hid rot for ever | The scrubber could not record it |
+| 2 | Pauses and one wrong byte in a member's log gave a run **a second answer** | A [hidden restart](hidden-restarts.md) skipped the proof |
+| 2 | A site's etcd that was restored during a pause, or had a wrong key, denied runs (two) | The proof did not cover those cases |
+| 2 | **Open:** a site's etcd is restored, one holder has an old disk, and the other two are down: "no run" | The proof goes on without two nodes, and an old disk passes for a sound one |
+| 3 | `peek` showed one member of a static as all of it | The optimiser splits statics; our first fix had covered only integers |
+| 3 | Text in a logger behind `cout` was lost | Only the library's own buffers were flushed |
+| 3 | A job that began on one node kept its input log there as the cluster grew | Only a change of its replicas moved a log |
+
+## Still open
+
+- The finding marked above. Waiting for every node mends it in one line, but then a power cut with one dead node needs the administrator, and
+  two seeds and a test stall. Rule 19 says to wait. That fix should go in, with the simulator's administrator taught to follow.
+- Two rolled-back disks, after etcd has gone back, can still have an acknowledged run called aborted ([recover.md](recover.md), which also has the seeds that fail).
+- A node that loses its data and gets its first `cluster.toml` back denies runs to a client whose folder is as old ([stale-nodes.md](stale-nodes.md)).
+- If all three copies of a log are spoilt, `run` can print other text than `wait`. The client should compare what it showed with the record.
+- A `streambuf` that keeps text in a string of its own is not flushed. Two children of a move-only `fork_each` closure can both move the same capture out, with no conflict.
+- Grade B: `regexec` on an inherited `regex_t`, and an inherited `DIR`, conflict falsely. Truncating `index.db-shm` kills a node.
+- Suspected: a read that hangs on one pack stops the scrubber unnoticed. If every node restarts and one replica of a log never returns, the job is aborted.
+
+## What we learnt
+
+- **Most of grade A in faults was in the fixes themselves**: the bin, a site's etcd, eras and the census, all new. Each added a state that a stale node could be
+  believed about. A site's etcd alone had a part in ten findings, since it has no witness of its own.
+- **Small and changing clusters were our blind spot.** One member, four nodes, and a cluster that has grown each broke an argument made for five.
+- We guessed that leaks of timing would be the danger. None was found; the wrong answers were all repeatable, and came from the optimiser and the libraries.
