@@ -71,10 +71,25 @@ cleared, but this one was new.
 Two lives of a node that register at the same revision are still confused once in 8 million times. `AnIncarnationDoesNotRepeatAfterEtcdHasBeenEmptied` fails without the nonce.
 The seed proves nothing now: other changes had already made it pass.
 
-## Open: three seeds of the last 6,000
+## A submission that is repeated after etcd has gone back
+
+In one seed a run was settled, etcd forgot it, and its submission was repeated and taken as new before the holders had put it back. So it was computed and settled twice.
+
+| Option | Verdict, by argument |
+|---|---|
+| Every submission waits for the census | No job would run while one node is down after `recover` |
+| A repeat asks the holders | They may be down, as they were in that seed |
+| Every repeat waits for the census | So would one whose first try merely met a dead node |
+| **The client reads the era before its first try, and a submission from another era waits** | Chosen. It costs one round trip and one read of etcd |
+
+If the census then finds that runs may have been lost, the run is aborted, like any other in doubt. That branch has no scenario.
+
+The extra round trip moved a scenario onto an older race, which 8 of its first 200 seeds had hit before. After etcd started over empty, the blank nodes took the era for the first and
+accepted a job; 0.3 s later a node that remembered another era ended it, and the job was aborted. Now a node holds submissions for up to 3 s, once, while a first era's census is
+incomplete, and all 200 seeds pass. A node that comes later than that still aborts the jobs in flight.
+
+## Open: two seeds of the last 6,000
 
 We read only the ends of their traces.
 
-- **A run was computed and settled twice.** It had been settled, etcd forgot it, and its submission was then repeated and taken as new before the holders had put it back. That client had seen no
-  answer, but another could have. A submission does not ask the census or the holders.
 - Two runs stay recorded for ever. One waits for a file from a node that is lost, which is never a plain "not found". The other was put back with a file lost and, it seems, had never been settled.

@@ -38,6 +38,7 @@ class CensusTable {
 
   // As of this node's last call to etcd.
   etcd::Era era() const { return store_.era(); }
+  bool is_first_era() const { return store_.is_first_era(); }
   // Whether the run was unfinished when etcd went back, and nobody has put it back since.
   bool IsInDoubt(const RunEntry& entry) const { return entry.stage < RunStage::kSettled && entry.era() < era(); }
 

@@ -290,6 +290,12 @@ struct PlaceFile {
   TINE_FIELDS(file, failures)
 };
 
+// The present era, from etcd.
+struct ReadEra {
+  using Reply = etcd::Era;
+  TINE_FIELDS()
+};
+
 // kNotFound if no node has one of its files any more: nothing pins an upload. Put them again.
 struct SubmitRun {
   using Reply = RunEntry;
@@ -305,7 +311,9 @@ struct SubmitRun {
   RunSpec spec;
   std::vector<Part> stored;        // Where the client has put its files.
   std::optional<Ending> imported;  // The run has been made elsewhere, and is only to be kept.
-  TINE_FIELDS(run, spec, stored, imported)
+  // From ReadEra, before the first try. If etcd has gone back since, it may have forgotten that one was accepted.
+  etcd::Era era{};
+  TINE_FIELDS(run, spec, stored, imported, era)
 };
 
 // From etcd or, failing that, from any node that keeps the run as settled.
@@ -414,8 +422,8 @@ struct CountShortRuns {
   TINE_FIELDS(absent)
 };
 
-using UserRequest =
-    std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes, ReadConfig,
-                 WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun, PurgeRuns, ShowCandidate>;
+using UserRequest = std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes,
+                                 ReadConfig, WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun,
+                                 PurgeRuns, ShowCandidate, ReadEra>;
 
 }  // namespace tine

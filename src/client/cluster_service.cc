@@ -227,6 +227,10 @@ class ClusterService : public RunService {
   // there for another run, and that has been removed.
   Result<> SubmitUploads(SubmitRun request) {
     std::vector<Upload> uploads = std::exchange(uploads_, {});
+    link_.BeginWait({});
+    const Result<etcd::Era> era = link_.Call(ReadEra());
+    link_.EndWait();
+    request.era = TRY(era);
     for (unsigned tries = 1;; ++tries) {
       request.stored.clear();
       for (const Upload& upload : uploads) {

@@ -176,6 +176,21 @@ TEST(Recovery, AnyNumberOfEmptyDisksWaitForTheOneThatHasTheRun) {
   });
 }
 
+TEST(Recovery, ARepeatedSubmissionDoesNotComputeARunThatEtcdHasForgotten) {
+  Check(4, 14, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.SaveRun();
+    const RunEntry first = scenario.EntryOf(client);
+    for (const NodeId node : first.Keepers()) cluster.Crash(node, 40s);
+    scenario.EmptySiteEtcd();
+    cluster.threads().Start(cluster.client_host(), [&] { client.Submit(); });
+    const auto is_back = [&] {
+      return cluster.entries().contains(client.run()) && scenario.EntryOf(client).era() != first.era();
+    };
+    scenario.Await("etcd has it again", is_back);
+    if (is_back() && !scenario.EntryOf(client).HasResultsOf(first)) cluster.Breach("it was taken for a new run");
+  });
+}
+
 TEST(Recovery, ARunThatIsPutBackIsSettledEvenIfItsProgramIsLost) {
   Check(6, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
     const ModelClient& client = scenario.SaveRun();

@@ -1,5 +1,6 @@
 #include "node/user_service.h"
 
+#include "base/wakeup.h"
 #include "net/authority.h"
 #include "node/dispatch.h"
 #include "node/lead_choice.h"
@@ -13,6 +14,8 @@ constexpr std::size_t kThreads = 16;
 constexpr std::size_t kMaxQueued = 4096;
 // A thousand new connections at once take so long that all their nodes would seem silent.
 constexpr std::size_t kNodesSurveyedAtOnce = 32;
+constexpr std::chrono::seconds kFirstEraWait{3};
+constexpr std::chrono::milliseconds kCensusPollInterval{100};
 
 std::unexpected<Error> NotJoined() {
   return Fail(ErrorKind::kUnavailable, "the node has not joined the cluster; see `tine cluster status`");
@@ -142,6 +145,19 @@ Result<std::vector<Member>> UserService::Serve(const std::string& /*user*/, cons
   return holders;
 }
 
+// An era that looks like the first ends as soon as a node that remembers another reaches etcd, which aborts the jobs in
+// flight. So those that have not been heard get a moment; but only once, since they may be dead.
+Result<etcd::Era> UserService::Serve(const std::string& user, ReadEra /*request*/) {
+  for (Wakeup pause;; pause.Sleep(kCensusPollInterval, {})) {
+    TRY(weights_.Of(user));  // Any read brings the era up to date.
+    if (!catalog_.census.is_first_era() || catalog_.census.ReadComplete()) break;
+    const etcd::Era era = catalog_.census.era();
+    const MutexLock lock(mutex_);
+    if (Passed(first_era_waits_.try_emplace(era, After(kFirstEraWait)).first->second)) break;
+  }
+  return catalog_.census.era();
+}
+
 Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) {
   if (request.spec.job.program.size == 0) return Fail(ErrorKind::kBadInput, "the program is empty");
   request.spec.user = user;
@@ -151,7 +167,8 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
     if (entry.version > 1) return false;  // This is a retry.
     const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
     if (view->live.empty()) return NotJoined();
-    entry.version = RunEntry::FirstVersionOf(catalog_.census.era());  // As of reading the weight.
+    const etcd::Era era = catalog_.census.era();  // As of reading the weight.
+    entry.version = RunEntry::FirstVersionOf(era);
     entry.spec = request.spec;
     entry.parts = PartsOf(request, *view);
     if (const auto& imported = request.imported) {
@@ -160,6 +177,10 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
       entry.gist = imported->gist;
       // It was submitted long ago, so its retention would otherwise run from its lead's clock alone.
       entry.start_time = catalog_.bin.LatestClock();
+    } else if (request.era != era) {
+      // An earlier try may have led to an answer. If a holder puts that back, this write fails.
+      const Census census = TRY(catalog_.census.ReadComplete());
+      if (census.may_have_lost_runs()) ResolveDoubt(entry, census);
     }
     TRY(CheckSize(entry));
     TRY(SecureSubmission(catalog_, *view, entry));

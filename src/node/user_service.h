@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+
+#include "base/mutex.h"
 #include "base/worker_pool.h"
 #include "cluster/config_table.h"
 #include "net/tls_transport.h"
@@ -22,6 +25,7 @@ class UserService {
   void PassOn(const std::string& user, Relay relay, const Respond<Relay>& respond);
 
   Result<std::vector<Member>> Serve(const std::string& user, const PlaceFile& request);
+  Result<etcd::Era> Serve(const std::string& user, ReadEra request);
   Result<RunEntry> Serve(const std::string& user, SubmitRun request);
   Result<RunEntry> Serve(const std::string& user, FindRun request);
   Result<std::vector<RunSummary>> Serve(const std::string& user, ListRuns request);
@@ -47,6 +51,8 @@ class UserService {
   ConfigTable& configs_;
   const Recover recover_;
   const Describe describe_;
+  Mutex mutex_;
+  std::map<etcd::Era, Deadline> first_era_waits_ GUARDED_BY(mutex_);
   WorkerPool workers_;
 };
 

@@ -79,6 +79,8 @@ void ModelClient::Submit() {
       Persist([&] { return (holders = Store(file)) ? Result<>() : std::unexpected(holders.error()); });
       submission.stored.emplace_back(file, false, *holders);
     }
+    if (!era_) era_ = TRY(Call(ReadEra()));
+    submission.era = *era_;
     Hear(TRY(Call(std::move(submission))), /*was_promised=*/false);
     return {};
   });

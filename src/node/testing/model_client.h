@@ -70,6 +70,7 @@ class ModelClient : private Courier {
   std::set<NodeId> passed_over_;
   std::optional<RunEntry> answer_;  // The first that it heard of.
   bool acknowledged_ = false;
+  std::optional<etcd::Era> era_;  // In which it was first submitted.
   bool may_be_removed_ = false;
   bool may_be_purged_ = false;
   unsigned losses_ = 0;
