@@ -71,7 +71,10 @@ bool NeedsAnotherLead(const RunEntry& entry, const ClusterView& view, std::chron
 }
 
 bool NeedsRepair(const RunEntry& entry, const ClusterView& view, const std::set<NodeId>& lost) {
-  if (entry.stage == RunStage::kRecorded) return false;
+  // A recorded run is about to be settled by its lead. But all the runs that were put back after etcd had forgotten
+  // them wait for leads at once, for minutes, and each may have been acknowledged.
+  const bool was_put_back = entry.end_time.count() != 0;
+  if (entry.stage == RunStage::kRecorded && !was_put_back) return false;
   if (entry.Holders().empty()) return false;  // All of it has been given up.
   return std::ranges::any_of(entry.parts, [&](const Part& part) {
     const Copies copies = CopiesOf(part, view);
