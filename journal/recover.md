@@ -93,3 +93,9 @@ incomplete, and all 200 seeds pass. A node that comes later than that still abor
 We read only the ends of their traces.
 
 - Two runs stay recorded for ever. One waits for a file from a node that is lost, which is never a plain "not found". The other was put back with a file lost and, it seems, had never been settled.
+
+## Open: six seeds of 20,000, at 624157c
+
+Seeds 3,000,000 to 3,019,999. Three jobs never finished (3000530, 3005935, 3006272), one change of the cluster did not (3009270), one copy was never freed (3015915), and **one copy that counted was not there** (3017088).
+The last kind outlived the new incarnations: it is seed 7105 at 5e5fb82, the only one that we traced. etcd is restored to before a repair, and the same repair is made again before the census is complete. It writes the
+same version, of the old era, as the one that was forgotten. Our reading is that holders cannot tell the two apart, so one lets go of a copy that the entry names. A repair should write a version of the present era. That is not mended.

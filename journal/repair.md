@@ -132,3 +132,13 @@ holders were chosen anew, or after its entry changed; each is numbered, and such
 
 **`drain` forgot input logs.** It counted only the holders of parts. Now a lead copies its log away from a drained replica, and `drain`
 waits until etcd names no log there. All else that a drained node has is a cache: trails, tasks' results, and uploads that no run has pinned.
+
+## Runs that were put back were outside repair
+
+The checker then **lost 32 acknowledged runs** (a55414d, seed 202, on 8 cores at a load of 55). After `cluster recover`, every run that etcd had forgotten, or whose entry differed, is put back as
+*recorded*, and waits for a lead to settle it again. Repair skipped recorded runs, since a lead is normally about to secure them. But here thousands waited at once, each for a lead of its own, and their
+leads kept being killed. More than three minutes later some were still waiting, and three more disks had been emptied. The five lost runs that we looked up were all among them.
+
+Repair now takes a recorded run that was once settled. A lead's write and a repair's are each a compare-and-set, and the lead secures the holders afresh if it loses. That mends the cause that we read;
+**the same check has not been run again**. Settling each such run by a lead is still the wrong tool, and repair should settle them by the batch. Repair also passed its 60 s in that run and in seed 200,
+with 6,000 runs or so stored; we did not find out whether that is all the starved host's doing.
