@@ -120,9 +120,11 @@ The suspicions' tests use new interfaces, so we did not run them against 1d053b8
 
 ## After both reviews
 
-These have not been checked by anyone but their authors.
+A third reader found the first two, and the change to `membership_test.cc`, as strict as before. Nobody else has checked the rest.
 
 - `test_limits.py` read a run's peak from `wait4`, which once said 8 GB. A child starts with its parent's peak, and that was pytest's; a plain `true` shows it. A small process now starts
   the run. The limit is the same, and the three cases still fail at 1d053b8.
 - The test of a log that moves as its cluster grows was rewritten to restart the first node empty, where it had destroyed it.
 - `test_security.py` spells a `SealLog` by hand, and that request gained a field. `membership_test.cc` takes the revision out of an incarnation, which now has a nonce.
+- `test_debug.py` interrupted a task once it saw the word "spinning", but gdb's listing of the source has that word, so the signal could come before the loop. It now waits for the task's own output,
+  and looks for the loop's line in a backtrace.

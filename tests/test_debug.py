@@ -186,8 +186,9 @@ def test_an_aborted_run_can_be_debugged_and_a_hung_task_interrupted(tine, resume
     assert result["status"] == "aborted"
     assert line("closure") in gdb(tine, result["run"], "0.1")
 
-    debugging = start_gdb(tine, result["run"], "0.5", resume, "print spin")
-    wait_until(lambda: "spinning" in debugging.text_so_far(), "the task has been continued")
+    debugging = start_gdb(tine, result["run"], "0.5", resume, "backtrace", "print spin")
+    # Its output starts with padding. It may still be inside printf, which is why gdb shows a backtrace.
+    wait_until(lambda: " " * 1000 in debugging.text_so_far(), "the task has been continued")
     (debugger,) = (pid for pid in descendants(debugging.pid) if open(f"/proc/{pid}/comm").read() == "gdb\n")
     os.kill(debugger, signal.SIGINT)
     outcome = debugging.wait()
