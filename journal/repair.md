@@ -141,4 +141,4 @@ leads kept being killed. More than three minutes later some were still waiting, 
 
 Repair now takes a recorded run that was once settled. A lead's write and a repair's are each a compare-and-set, and the lead secures the holders afresh if it loses. That mends the cause that we read;
 **the same check has not been run again**. Settling each such run by a lead is still the wrong tool, and repair should settle them by the batch. Repair also passed its 60 s in that run and in seed 200,
-with 6,000 runs or so stored; we did not find out whether that is all the starved host's doing.
+late in each, with thousands of runs stored; we did not find out whether that is all the starved host's doing.
