@@ -6,7 +6,7 @@ JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 SOURCES = $(shell git ls-files '*.cc' '*.h')
 
-.PHONY: all product install deb packages bench-packages test-packages bench-growth bench-peers peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead night test unit-test system-test fuzz format lint clean
+.PHONY: all product install deb packages bench-packages test-packages bench-growth bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead night test unit-test system-test fuzz format lint clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -80,6 +80,10 @@ bench-half-working bench-losses bench-repair bench-waits: bench-%: all
 bench-long-tasks: $(BUILD)/plain/long_tasks
 $(BUILD)/plain/long_tasks: bench/scale/long_tasks.cc | packages
 	mkdir -p $(@D) && $(PLAIN_CXX) -O2 -DYARDSTICK $< -o $@
+
+# make bench-shapes ARGS="transpose depths --nodes 4"
+bench-shapes: product
+	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/shapes/shapes.py $(ARGS)
 
 # make bench-growth ARGS="--scale 0.1"
 bench-growth: examples
