@@ -85,5 +85,17 @@ A free `shared_mutex` is put back as it was made, so that it has no net change.
 
 **A logger behind `cout`.** Text in a `streambuf` of the program's was lost if the child failed or used `only`, and what the parent had
 left there was printed again by each child. Such a buffer is now flushed with the others. Calling its `sync` every time would be simpler, but
-a `sync` usually stores, so siblings that print nothing would conflict. It is called only if the put area has grown. So text that a buffer
-keeps in a string of its own is still not seen.
+a `sync` usually stores, so siblings that print nothing would conflict. At first it was called only if the put area had grown, which missed
+a buffer that keeps text in a string of its own. None of these options was timed:
+
+| Option | Against |
+|---|---|
+| Always call `sync` | That conflict, and a logger that prints a prefix would print one for every task |
+| Compare the buffer's bytes with what they were | Its size is unknown, and the text may be behind a pointer |
+| Wrap the stream's `sentry` | The library calls it within one object file, where `--wrap` does not reach. And `sputn` needs none |
+| Put a buffer of ours in front, or change its vtable | `rdbuf()` and `dynamic_cast` would show it |
+| **The compiler's pass makes each override of `overflow` and `xsputn` report, and each `sync` clear that** | Chosen (`own_buffers.h`). Text reaches a buffer only through those or its put area. It costs a call for each |
+
+They report as they return, since an `overflow` may call `sync` and then keep its character. One that ends by calling `sync` thus gets one more, with
+nothing to say; a stream may flush at any time. Text that `sync` itself holds back, such as half a line, stays the program's memory: we cannot tell it from
+text that the program means to capture.

@@ -14,6 +14,7 @@
 #include "guest/image.h"
 #include "guest/linux/descriptors.h"
 #include "guest/malloc.h"
+#include "guest/own_buffers.h"
 #include "guest/stream_buffers.h"
 #include "guest/task.h"
 #include "guest/text.h"
@@ -158,22 +159,6 @@ void OnDestroyed(std::filebuf* buffer) {
   }
 }
 
-// A tee or a logger that the program gave to cout or its like. One with nothing new in its put area is left alone: its
-// sync may store, and so conflict.
-void FlushProgramsOwnBuffers() {
-  constinit static std::array<const char*, std::tuple_size_v<decltype(StandardStreams())>> synced_to{};
-  const char** synced = synced_to.data();
-  for (const std::ios* stream : StandardStreams()) {
-    const char*& position = *synced++;
-    std::streambuf* buffer = stream != nullptr && stream->good() ? stream->rdbuf() : nullptr;
-    if (buffer == nullptr || LibraryData().Contains(AddressOf(buffer))) continue;
-    if (!Constants().Contains(AddressOf(VtableOf(buffer)))) continue;  // Its memory was reused.
-    if (buffer->pptr() <= buffer->pbase() || buffer->pptr() == position) continue;
-    buffer->pubsync();
-    position = buffer->pptr();
-  }
-}
-
 }  // namespace
 
 void SetStandardBuffers() {
@@ -182,7 +167,7 @@ void SetStandardBuffers() {
 }
 
 void FlushStreams() {
-  FlushProgramsOwnBuffers();
+  FlushOwnBuffers();
   if (filebufs.made()) {
     for (const auto& [buffer, listing] : *filebufs) {
       if (buffer->pptr() > buffer->pbase() && StillExists(buffer)) buffer->pubsync();

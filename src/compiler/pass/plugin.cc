@@ -8,6 +8,7 @@
 #include "compiler/pass/library_calls.h"
 #include "compiler/pass/marks.h"
 #include "compiler/pass/shared_definitions.h"
+#include "compiler/pass/stream_buffers.h"
 #include "compiler/pass/ticks.h"
 #include "compiler/pass/visible_stores.h"
 #include "compiler/pass/whole_variables.h"
@@ -22,7 +23,10 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
   static bool isRequired() { return true; }
 
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& /*analyses*/) {
-    for (llvm::Function& function : module) ExemptReferenceCounts(function);
+    for (llvm::Function& function : module) {
+      ExemptReferenceCounts(function);
+      ReportStreamBufferUse(function);
+    }
     return llvm::PreservedAnalyses::none();
   }
 };
