@@ -16,7 +16,7 @@ captures, and costs 60,000 copies of a large one. So it depends on the type (`in
 | Mutable, or a `std::function`, in `fork_each` | A copy of the child's own | Freed before the child ends |
 
 `std::function` is singled out because its const call runs a mutable target. A mutable closure that cannot be copied
-runs in place, and its children conflict if two change what it owns. Two that both move the same capture out do not, and then both own it: that is not mended.
+runs in place, and its children conflict if two change what it owns.
 
 ## A const closure can still change
 
@@ -34,6 +34,23 @@ If two children change it so, the parent combines their versions word by word, o
 fails if each gave up a different one as well as changing the same. At first we never destroyed such a closure, which silently
 kept a captured `shared_ptr`'s object. If they change the same buffer, they conflict, and the cure is to mark
 the lambda `mutable`, which gives each a copy.
+
+## Two children take one capture
+
+Two children that each did `out[i] = std::move(owned)` wrote no byte in common, and the parent got two owners of one object.
+
+| Option | Why not |
+|---|---|
+| Refuse to compile a mutable closure that cannot be copied | Most are sound, and a `mutable` member gets past it |
+| Merge its bytes | Counters would conflict, as above |
+| Giving up a pointer writes the byte that it points to, as a free does | A real conflict report, but the end of a vector points at its neighbour |
+| **Each child lists the words that stopped pointing to their object. The parent fails at the second for one word** | Chosen. Only a child that changed its closure pays |
+
+We cannot see which pointers own. One that stays within its object is taken for an iterator, and so is one that the children all leave at the same
+inherited object. Any other counts, so two children that walk a captured list pointer to different nodes fail too, with a message that says to use a local copy.
+A closure's memory is zeroed first, or a stale pointer in the unused part of a short string could count. A capture that owns something by a number, and not a pointer, is not seen.
+
+## The rest
 
 Keeping the closure until the join also keeps a captured `shared_ptr`'s count level in every child.
 

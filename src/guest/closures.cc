@@ -4,6 +4,8 @@
 #include <cstring>
 
 #include "guest/exit.h"
+#include "guest/heap/span.h"
+#include "guest/malloc.h"
 
 namespace tine::guest {
 namespace {
@@ -27,6 +29,28 @@ bool ChangesAPointerToTheHeap(std::span<const char> before, std::span<const char
   return false;
 }
 
+// An empty string or map points into itself.
+bool PointsOutOfClosure(const Fork& fork, Address word) {
+  return kProgramHeap.Contains(word) && word - fork.body.unmerged.address >= fork.body.unmerged.size;
+}
+
+// The nearest object that starts at or below `address`, or nothing if that is over a span away.
+Range ObjectBelow(Address address) {
+  for (Address start = RoundDown(address, kMinAlignment); address - start < kSpanBytes; start -= kMinAlignment) {
+    if (const std::uint64_t size_bytes = AllocatedBytesAt(start)) return {start, start + size_bytes};
+  }
+  return {};
+}
+
+// As an iterator, a view or the end of a vector moves. The end of one object may be the start of the next.
+bool MovedWithinOneObject(Address was, Address is) {
+  if (!kProgramHeap.Contains(is) || task.heap.Owns(is)) return false;
+  if (AllocatedBytesAt(was) != 0 && AllocatedBytesAt(is) != 0) return false;
+  const auto [low, high] = std::minmax(was, is);
+  const Range object = ObjectBelow(low);
+  return object.empty() || high <= object.end;  // No owner points so deep into a large object.
+}
+
 }  // namespace
 
 void RememberClosure(Fork& fork) {
@@ -44,6 +68,27 @@ std::span<const char> ChangedClosure() {
   return may_own_other ? after : std::span<const char>();
 }
 
+PrivateVector<Release> ReleasesOfClosure() {
+  const Fork& fork = *task.origin;
+  PrivateVector<Release> releases;
+  for (std::size_t at = 0; at + sizeof(Address) <= fork.closure_at_fork.size(); at += sizeof(Address)) {
+    const Address was = WordAt(fork.closure_at_fork, at), is = WordAt(ClosureOf(fork), at);
+    if (was != is && PointsOutOfClosure(fork, was) && !MovedWithinOneObject(was, is)) releases.push_back({at, is});
+  }
+  return releases;
+}
+
+void CheckReleases(Fork& fork, std::span<const Release> releases) {
+  for (const auto [offset, replacement] : releases) {
+    const auto [earlier, is_first] = fork.closure_releases.emplace(offset, replacement);
+    // Two owners could have got the same object only from one place, and would have conflicted there.
+    if (is_first || (earlier->second == replacement && PointsOutOfClosure(fork, replacement))) continue;
+    FailTask(
+        "two children each took or replaced the same capture of their closure, so both may own it: give each child "
+        "its own element, or if it is a pointer that owns nothing, change a local copy");
+  }
+}
+
 void AdoptClosure(Fork& fork, std::span<const char> bytes, bool child_freed_memory) {
   const std::span<const char> before = fork.closure_at_fork;
   const std::span<char> held = ClosureOf(fork);
@@ -54,8 +99,7 @@ void AdoptClosure(Fork& fork, std::span<const char> bytes, bool child_freed_memo
     const bool is_pointer =
         kProgramHeap.Contains(was) || kProgramHeap.Contains(in_held) || kProgramHeap.Contains(in_new);
     overlap |= is_pointer && in_held != was && in_new != was;
-    // An empty string or map points into itself.
-    if (!kProgramHeap.Contains(was) || was - fork.body.unmerged.address < before.size()) continue;
+    if (!PointsOutOfClosure(fork, was)) continue;
     new_releases |= in_new != was;
     only_new_releases |= in_new != was && in_held == was;
     only_held_releases |= in_held != was && in_new == was;

@@ -15,6 +15,19 @@ void RememberClosure(Fork& fork);
 // In a child that is ending: its closure, if it may now own something else than it did. Otherwise nothing.
 std::span<const char> ChangedClosure();
 
+// A word of a closure that pointed to an object on the heap, and no longer does.
+struct Release {
+  std::uint64_t offset;
+  Address replacement;
+};
+
+// In a child that is ending, if it has a ChangedClosure.
+PrivateVector<Release> ReleasesOfClosure();
+
+// In the parent. Fails the task if an earlier child released one of the same words: each may have moved that object to
+// somewhere that is merged, and nothing else would show that it has two owners.
+void CheckReleases(Fork& fork, std::span<const Release> releases);
+
 // In the parent, which will destroy the closure as that child left it. Children that changed different pointers are
 // combined. Of two that changed the same, it takes the one that may have freed what it pointed to, and what the other
 // allocated is lost. If neither version is safe to destroy, the task fails.

@@ -31,10 +31,11 @@ struct Fork {
   std::uint16_t x87_control;
   Loan loan;
 
-  PrivateVector<Address> reduced_places;  // Where each begins, in order.
-  Address freed_place = 0;                // One of those that the parent has freed since.
-  PrivateVector<char> closure_at_fork;    // Empty unless the closure owns something, yet is not merged.
-  int closure_claim = 0;                  // See AdoptClosure.
+  PrivateVector<Address> reduced_places;                // Where each begins, in order.
+  Address freed_place = 0;                              // One of those that the parent has freed since.
+  PrivateVector<char> closure_at_fork;                  // Empty unless the closure owns something, yet is not merged.
+  int closure_claim = 0;                                // See AdoptClosure.
+  PrivateMap<std::uint64_t, Address> closure_releases;  // Those of the joined children: see CheckReleases.
 
   // What `keep` leaves out although the parent can see it. A child compares these as it ends, and its will says what
   // differs.

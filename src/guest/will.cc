@@ -21,6 +21,7 @@ struct Header {
   std::uint64_t files = 0;
   std::uint64_t formats = 0;
   std::uint64_t locales = 0;
+  std::uint64_t closure_releases = 0;
   std::uint64_t closure_bytes = 0;
 };
 
@@ -88,6 +89,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   std::span<const ExitHandler> handlers;
   if (task.origin->keeps_heap && task.exit_handlers.made()) handlers = *task.exit_handlers;
   const std::span<const char> closure = ChangedClosure();
+  const PrivateVector<Release> releases = closure.empty() ? PrivateVector<Release>() : ReleasesOfClosure();
   Legacy legacy = FinishHeap();
   WrittenWill will = {.unused = std::move(legacy.unused)};
   if (value.empty() && freed.empty() && streams.empty() && handlers.empty() && closure.empty() && library.empty() &&
@@ -104,6 +106,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
       .files = library.files.size(),
       .formats = library.formats.size(),
       .locales = library.locales.size(),
+      .closure_releases = releases.size(),
       .closure_bytes = closure.size()};
   Append(will.message, std::span(&header, 1));
   Append<Range>(will.message, legacy.kept_blocks);
@@ -118,6 +121,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   Append<StreamFile>(will.message, library.files);
   Append<FormatChange>(will.message, library.formats);
   Append<Address>(will.message, library.locales);
+  Append<Release>(will.message, releases);
   Append(will.message, closure);
   Append(will.message, value);
   return will;
@@ -137,6 +141,7 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   for (const StreamFile& file : Consume<StreamFile>(message, header.files)) AdoptStream(file, fork.files, fork.moment);
   for (const FormatChange& change : Consume<FormatChange>(message, header.formats)) AdoptFormat(change, fork.moment);
   for (const Address locale : Consume<Address>(message, header.locales)) AdoptLocale(locale);
+  CheckReleases(fork, Consume<Release>(message, header.closure_releases));
   if (header.closure_bytes != 0) AdoptClosure(fork, Consume<char>(message, header.closure_bytes), !freed.empty());
   for (const Address object : freed) borrowed.CheckNotIn(object);
   for (const Address object : freed) FreeForChild(object);

@@ -23,13 +23,26 @@ inline constexpr bool kIsFunctionWrapper = false;
 template <class Signature>
 inline constexpr bool kIsFunctionWrapper<std::function<Signature>> = true;
 
+// The runtime looks for pointers in a closure, so the bytes that its constructor leaves alone must hold no stale ones.
+template <class F>
+struct KeptClosure {
+  explicit KeptClosure(F& from) : f((Zero(this), std::move(from))) {}
+  static void Zero(void* place) {
+    __builtin_memset(place, 0, sizeof(F));
+    asm volatile("" : : "r"(place) : "memory");
+  }
+  F f;
+};
+
 // A closure that owns nothing runs where it is, and the parent need not keep it. Any other must outlive its children.
 template <class F>
 Body BodyOf(F& f, void (*run)(void*, std::size_t)) {
   if constexpr (PlainData<F>) {
     return {.run = run, .closure = std::addressof(f)};
   } else {
-    return {.run = run, .closure = new F(std::move(f)), .destroy = [](void* kept) { delete static_cast<F*>(kept); }};
+    return {.run = run, .closure = new KeptClosure<F>(f), .destroy = [](void* kept) {
+              delete static_cast<KeptClosure<F>*>(kept);
+            }};
   }
 }
 
