@@ -286,6 +286,8 @@ Result<> Member::Step() {
     starting_over_until_ = restored && charter_.phase != Phase::kEmpty ? After(kTimeToStartOver) : Deadline();
     TRY(restored);
   }
+  // Each try is a new life, on which all members report. A disk that fails at once must not set the pace of that.
+  if (!forgotten_ && !report_.cleared && !Passed(next_forgetting_)) return forgotten_;
   if (IsSuperseded()) return Forget("etcd has been started over empty");
   const Council now = council();
   switch (now.NextStep()) {
@@ -345,8 +347,10 @@ Result<> Member::Forget(std::string_view why) {
   server_.Kill();
   voting_ = false;
   SetCleared(false);
-  TRY(MakeSyncedFolder(options_.folder));
-  TRY(Adopt(NewEmptyCharter(options_)));
+  forgotten_ = MakeSyncedFolder(options_.folder);
+  if (forgotten_) forgotten_ = Adopt(NewEmptyCharter(options_));
+  next_forgetting_ = After(kBeat);
+  if (!forgotten_) return forgotten_;
   spdlog::warn("giving up this node's log of etcd, because {}", why);
   failures_with_log_ = 0;
   revision_ = 0;

@@ -117,6 +117,8 @@ class Member {
   std::stop_token stop_;
   std::unique_ptr<Seat> seat_;
   Deadline next_start_;
+  Result<> forgotten_;  // How the last try to give up the log went.
+  Deadline next_forgetting_;
   Deadline next_stamp_;
   Deadline next_audit_;
   Deadline earliest_audit_;

@@ -150,6 +150,23 @@ TEST(Recovery, AMemberWhoseDiskFailsDoesNotKeepAnotherFromRejoining) {
   });
 }
 
+TEST(Recovery, AMemberWhoseDiskFailsDoesNotFloodTheOthers) {
+  Check(2, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    const auto count_messages = [&] {
+      const std::uint64_t before = cluster.messages_sent();
+      cluster.RunFor(20s);
+      return cluster.messages_sent() - before;
+    };
+    const std::uint64_t usual = count_messages();
+    cluster.Afflict(NodeId{2}, {.until = kForever, .everywhere = true, .fails = true});
+    if (const std::uint64_t sent = count_messages(); sent > 10 * usual) {
+      cluster.Breach(fmt::format("{} messages were sent, against {} before", sent, usual));
+    }
+  });
+}
+
 TEST(Recovery, TwoDeadMembersOfFiveCanBeRemoved) {
   Check(6, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     cluster.RunEtcdOnNodes();

@@ -47,7 +47,9 @@ bool Threads::Await(const void* key, std::optional<Duration> limit) {
   if (limit) ResumeAfter(std::max(*limit, Duration()) + world_.dice().Below(50us), thread);
   thread.scheduler = std::move(thread.scheduler).resume();
   if (thread.awaited == nullptr) return true;
-  std::erase(waiting_[key], &thread);
+  const auto waiters = waiting_.find(key);
+  std::erase(waiters->second, &thread);
+  if (waiters->second.empty()) waiting_.erase(waiters);
   return false;
 }
 
@@ -61,6 +63,7 @@ void Threads::Wake(const void* key, std::size_t most) {
     ResumeAfter(world_.dice().Below(50us), *waiters.back());
     waiters.pop_back();
   }
+  if (waiters.empty()) waiting_.erase(found);
 }
 
 void Threads::MaybeYield() {

@@ -36,6 +36,7 @@ void World::AtNode(NodeId node, Duration delay, Action action) {
 }
 
 bool World::Transmit(NodeId from, NodeId to, const Action& deliver, Line line) {
+  ++messages_sent_;
   if (!Reaches(from, to) || !PassesFirewalls(from, to, line) || dice_.Chance(weather_.loss)) return false;
   for (int copies = 1 + dice_.Chance(weather_.duplication); copies > 0; --copies) {
     const Duration delay = 100us + dice_.Below(dice_.Chance(weather_.long_delay) ? 2'000'000us : 200us);

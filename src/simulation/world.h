@@ -84,6 +84,8 @@ class World {
   const DiskTrouble* disk_trouble(NodeId node) const;
   // Rises at each crash.
   std::uint64_t life(NodeId node) const { return host(node).life; }
+  // Including those that were lost.
+  std::uint64_t messages_sent() const { return messages_sent_; }
   // A digest of when every event so far took place.
   std::uint64_t trace() const { return trace_; }
 
@@ -110,6 +112,7 @@ class World {
   Dice dice_;
   Time now_{};
   std::uint64_t trace_ = 0;
+  std::uint64_t messages_sent_ = 0;
   std::multimap<Time, Action> events_;
   std::vector<Host> hosts_;
   std::set<NodeId> gone_;
