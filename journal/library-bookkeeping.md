@@ -68,14 +68,19 @@ be more general, but it is full of stale ones, such as `strtok`'s.
 A child's `fclose` or `freopen` of an inherited `FILE` stays its own. Passing it up would make two children that each send `stdout` to a log
 conflict, or take their parent's away; the contract gives each task its own open files.
 
+**`DIR` and `regex_t`.** Two children that read one `DIR`, or matched with one `regex_t`, conflicted. A `DIR` is one allocation and is a
+position, so it is left out like a `FILE`; the entry that `readdir` points to is thus the child's own. We first meant to do the same for what `regcomp` and `regexec` allocate. But a
+parent does not learn of a child's library objects, so an automaton that a child compiled and its parent grew would be half merged. Instead `regcomp` keeps
+the pattern, and a child compiles its own copy at its first match, and frees it as it ends (`regexes.h`).
+
 A free `shared_mutex` is put back as it was made, so that it has no net change.
 
 ## Still weak
 
 - The wrapped calls are a list, made from the members of libc that free something. Those that need a network or files
   of the host's are not on it.
-- An object of the program's own that a library changes for good is judged by net change, as the contract says: a
-  `regex_t` that two children match with, or a `DIR`. So are the counters of `--coverage`.
+- An object of the program's own that a library changes for good is judged by net change, as the contract says: an
+  `iconv_t`, say, or a pattern of GNU's `re_compile_pattern`. So are the counters of `--coverage`.
 - A child's changes to the format of a file stream or a standard stream are its own.
 - The borrowed pointers are a list too.
 - `initstate`'s array is the program's, but the position in it is each task's own. Two children that draw from it conflict, and one

@@ -8,6 +8,7 @@
 
 #include "guest/gate.h"
 #include "guest/numbers.h"
+#include "guest/regexes.h"
 #include "guest/streams.h"
 #include "guest/task.h"
 #include "guest/text.h"
@@ -76,6 +77,7 @@ void ExitWithStatus(int status) {
 void FinishChild(std::span<const char> value) {
   FlushStreams();
   if (task.origin->keeps_heap) UnbufferOwnFiles();
+  FreeRegexCopies();
   const Range slice = task.heap.slice();
   const std::optional<WrittenWill> will = WriteWill(value);
   if (!will) Exit({.drop = {AddressOf(&slice), slice.empty() ? 0U : 1U}});

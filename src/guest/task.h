@@ -1,6 +1,8 @@
 // What the runtime knows about the task that it is running. A child starts by replacing its copy of its parent's.
 #pragma once
 
+#include <regex.h>
+
 #include <cstdint>
 #include <span>
 
@@ -57,6 +59,7 @@ struct ThisTask {
   Lazy<PrivateVector<FormerStream>> former_streams;
   Lazy<PrivateVector<ExitHandler>> exit_handlers;                      // On their way to the root.
   Lazy<PrivateSet<std::pair<Address, std::uint64_t>>> reduced_places;  // Of `forks`, each with its key there.
+  Lazy<PrivateMap<Address, regex_t>> regex_copies;  // By the automaton of the original. See regexes.h.
 
   bool is_root() const { return origin == nullptr; }
   // Whether a write there reaches the parent. Not for the root.
