@@ -59,7 +59,8 @@ or slow or hung disks; only the tests, the checker and the simulator have used t
 - Two rolled-back disks, after etcd has gone back, can still have an acknowledged run called aborted ([recover.md](recover.md), which also has the seeds that fail).
 - A node that loses its data and gets its first `cluster.toml` back denies runs to a client whose folder is as old ([stale-nodes.md](stale-nodes.md)).
 - If all three copies of a log are spoilt, `run` can print other text than `wait`. The client should compare what it showed with the record.
-- Grade B: `regexec` on an inherited `regex_t`, and an inherited `DIR`, conflict falsely. Truncating `index.db-shm` kills a node.
+- A wild load, or an unmarked store, that lands exactly in mapped marks or in the monitor is not seen ([wild-addresses.md](wild-addresses.md)).
+- Grade B: truncating `index.db-shm` kills a node.
 - Suspected: a read that hangs on one pack stops the scrubber unnoticed. If every node restarts and one replica of a log never returns, the job is aborted.
 
 ## What we learnt

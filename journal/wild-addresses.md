@@ -21,6 +21,23 @@ globals, the stacks and the first 480 GiB of the heap is above 0x7f, which is no
 the offset are as they were, for [AMD's sake](overhead.md); we did not measure that again. The kernel's vsyscall page, which a few
 hosts let a process read, is still a way for hosts to differ.
 
+**A store that lands is caught by its mark.** Its mark would lie beyond the address space, so that always faults. We had
+missed that this was already a failure, but with another reason than the store's own fault: two answers, by what was mapped. It now aborts
+the job, with a message. That is one test on a path that only crashes take, and it knows nothing of the pager.
+
+**A load that lands is still not seen**, nor is an unmarked store. The processor has no page that can be written and not read, and none
+that only `%gs` can reach. These are by argument:
+
+| Option | Why not |
+|---|---|
+| One reason, with no address or place, for every access above the task's memory | It mends only stores, and every smashed pointer would lose its report |
+| Run the task again with its marks elsewhere, so that the store faults | The same answer in place of an abort, but again only stores, and the offset becomes a variable in the pager |
+| A random offset for each sandbox | A test that aimed at the marks would pass by missing. A random address hits as often as before, and text would start to |
+| Check each load in the compiler's pass | It is the hot path, and the libraries have no checks |
+| Marks that act as memory | See the first table |
+
+The risk is in proportion to the marks that are mapped, so a design with a bounded log of stores would bound it too.
+
 **A wrong turn.** A masked store cannot be volatile. Given the same address in `%gs`, the code generator took the mark for a
 later store to the same place, and deleted the program's own store. An existing test caught it. The address now passes through an
 empty `asm`.

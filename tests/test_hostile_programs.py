@@ -51,6 +51,16 @@ def test_garbage_at_the_gate_has_one_answer(seed, tine, hostile, tmp_path):
     assert tine.run("--slots", 4, "--input-log", first.result["run"], *command).answer == first.answer
 
 
+@pytest.mark.parametrize("how", ["store", "memset"])
+def test_a_wild_store_never_gives_an_answer_that_depends_on_what_is_mapped(how, tine, hostile):
+    program = hostile("store_in_the_runtime")
+    faulted = tine.run(program, "--", "unmapped", how)
+    assert faulted.result["failure"]["reason"].startswith("bad access to address"), faulted
+    for target in ["mapped", "monitor"]:
+        landed = tine.run(program, "--", target, how)
+        assert landed.result["status"] == "aborted" and "wild pointer" in landed.stderr, landed
+
+
 def test_a_wrecked_monitor_costs_only_its_job(tine, hostile):
     for seed in range(40):
         assert_node_survived(tine.run("--seed", seed, "--timeout", 2, hostile("wreck_the_monitor")))

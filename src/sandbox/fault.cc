@@ -51,9 +51,15 @@ Crash BadJump(abi::Address target) {
 }
 
 // Likewise, such an address is a page fault on one host and a protection fault, which has no address, on another.
-Crash BadOperand(const Program& program, abi::Address at) {
+Result<Stop> BadOperand(const Program& program, abi::Address at) {
+  // A mark follows its store, so that succeeded, and yet was too high to have a mark: it hit marks or the monitor. Had
+  // they not been mapped, the task would have failed there, for another reason. So we must not give this as its answer.
+  if (program.IsCode(at) && IsMark(program.OriginalAt(at))) {
+    return Fail(ErrorKind::kAbort, "a task stored through a wild pointer into Tine's own memory, just before it was {}",
+                program.DescribeCode(at));
+  }
   if (Instruction::Decode(program.OriginalAt(at)).kind == Kind::kBranch) return BadJump(monitor::kAddressLimit);
-  return {fmt::format("bad access to an invalid or misaligned address {}", program.DescribeCode(at)), SIGSEGV};
+  return Crash{fmt::format("bad access to an invalid or misaligned address {}", program.DescribeCode(at)), SIGSEGV};
 }
 
 Result<Stop> DiagnoseAccess(const Program& program, const Fault& fault) {
