@@ -5,7 +5,7 @@ include(cmake/Targets.cmake)
 enable_testing()
 
 # Lowest layer first. A folder includes only from those listed before it.
-foreach(folder base memory simulation store workspace program dwarf sandbox task run vault net schedule engine trail
+foreach(folder base memory profile simulation store workspace program dwarf sandbox task run vault net schedule engine trail
                etcd health cluster catalog node client replay debug report dashboard compiler guest doctor cli)
   add_subdirectory(src/${folder})
 endforeach()

@@ -15,6 +15,10 @@ from harness.build import REPO
 USERS = [f"user{number}" for number in range(20)]
 ISCAS = REPO.parent / "shared/data/iscas/s38417.bench"  # See examples/README.md.
 NETLIST = ISCAS if ISCAS.exists() else REPO / "examples/fault_campaign/accumulator.bench"
+WITHOUT_ISCAS = (
+    f"warning: {ISCAS} is missing (see examples/README.md), so the fault campaigns run on a tiny netlist."
+    " This night has about a tenth less work, and its figures cannot be compared with those of a full one."
+)
 
 
 @dataclasses.dataclass

@@ -111,6 +111,11 @@ def check(night, finished, plains):
     return useful_s.total()
 
 
+def warn_if_incomplete():
+    if jobs.NETLIST != jobs.ISCAS:
+        print(jobs.WITHOUT_ISCAS, flush=True)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--scale", type=float, default=1, help="of the number of jobs; 1 suits 32 cores and 128 GiB")
@@ -129,6 +134,7 @@ def main():
         faults.enter_own_network()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 
+    warn_if_incomplete()
     night, plains = yardstick.load(options.yardstick) if options.yardstick else (jobs.night(options.scale), None)
     if options.save_yardstick:
         return yardstick.save(options.save_yardstick, night, yardstick.measure(night))
@@ -138,6 +144,7 @@ def main():
     print(f"last job acknowledged after {last_s:.2f} s", flush=True)
     useful_s = check(night, finished, plains or yardstick.measure(night))
     print(f"efficiency {useful_s / (options.nodes * options.slots * last_s):.3f}")
+    warn_if_incomplete()  # Again, beside the figure that gets quoted.
 
 
 if __name__ == "__main__":

@@ -1,10 +1,11 @@
-// `tine logs`, `steps`, `cancel` and `rm`.
+// `tine logs`, `steps`, `profile`, `cancel` and `rm`.
 #include "cli/command_line.h"
 #include "cli/console.h"
 #include "cli/open_service.h"
 #include "replay/saved_run.h"
 #include "report/json.h"
 #include "report/outcome_text.h"
+#include "report/profile.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -53,6 +54,18 @@ Result<> Steps(RunService& service, const Flags& flags, Console& console) {
   return {};
 }
 
+Result<> ShowProfile(RunService& service, const Flags& flags, Console& console) {
+  const Manifest manifest = TRY(service.Describe(TRY(ResolveRun(service, flags.run))));
+  const RunRecord& record = manifest.record;
+  if (!IsFinished(record.status)) {
+    return Fail(ErrorKind::kBadInput, "run {0} is still {1}; `tine wait {0}` first", ToString(manifest.id),
+                ToString(record.status));
+  }
+  const ProfileReport report = MakeProfileReport(record.stats, manifest.epoch);
+  console.Print(kStdout, flags.json ? Dump(ProfileJson(report), 2) : ProfileText(report));
+  return {};
+}
+
 Result<> Cancel(RunService& service, const Flags& flags, Console& /*console*/) {
   return service.Cancel(TRY(ResolveRun(service, flags.run)));
 }
@@ -84,6 +97,10 @@ void AddSavedRunCommands(CommandLine& command_line) {
   CLI::App& steps = add("steps", "List a run's joins, in program order", Steps);
   AddRunArgument(steps, flags->run);
   steps.add_flag("--json", flags->json, "One JSON object a line");
+
+  CLI::App& profile = add("profile", "Show where a run's time went, and what to change", ShowProfile);
+  AddRunArgument(profile, flags->run);
+  profile.add_flag("--json", flags->json, "As one JSON object");
 
   AddRunArgument(add("cancel", "Abort a run, unless it has finished", Cancel), flags->run);
   AddRunArgument(add("rm", "Cancel a run, and put it in the cluster's bin; with no cluster, delete it", Remove),

@@ -55,7 +55,7 @@ class Supervisor {
   Result<> Save(RunRecord record) {
     const Activity activity = run_.Observe();
     record.SetStats(Clock::now() - start_, activity.progress.task_cpu, activity.progress.attempts,
-                    TRY(WriteFile(home_.vault(), Encode(activity.timeline))));
+                    TRY(WriteFile(home_.vault(), Encode(activity.timeline))), activity.profile());
     manifest_.record = std::move(record);
     // After the record was made, so that the log has all that its steps rest on.
     if (!manifest_.spec.given_log) manifest_.input_log = TRY(node_.SaveLog());

@@ -1,6 +1,7 @@
 #include "dashboard/run_views.h"
 
 #include "report/outcome_text.h"
+#include "report/profile.h"
 
 namespace tine {
 namespace {
@@ -67,6 +68,8 @@ Result<Json> RunView(RunService& service, RunId run) {
     const Progress& now = activity.progress;
     view["progress"] = {{"forked", now.forked}, {"done", now.done}, {"running", now.running}, {"retried", now.retried}};
     view["waiting_for"] = activity.waiting_for;
+  } else {
+    view["profile"] = ProfileJson(MakeProfileReport(record.stats, manifest.epoch));
   }
   if (activity.timeline.spans.empty()) activity.timeline = TRY(SavedTimeline(record.stats.timeline, *blobs));
   view["timeline"] = TimelineJson(activity.timeline);

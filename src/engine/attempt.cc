@@ -34,11 +34,10 @@ Attempt::Attempt(Driver& driver, std::shared_ptr<Site> site, schedule::StartAtte
 Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
   const Account::Scope scope(&site_->cache->account());
   Outcome outcome;
-  const auto start = std::chrono::steady_clock::now();
+  stopwatch_.emplace();
   Result<schedule::Answer> answer = RunAndPack(pooled, outcome.cost);
   driver_.Start(std::move(held_));
   FinishPublishing();
-  outcome.cost.wall = std::chrono::steady_clock::now() - start;
   outcome.cost.made = std::move(made_);
   // A node that is alone shares its output with the job.
   if (!answer && !stop_.stop_requested() && !driver_.alone()) {
@@ -47,7 +46,24 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
   }
   outcome.ending = answer ? schedule::Ending(*std::move(answer)) : std::move(answer).error();
   log_.reset();
+  StopTiming(outcome);
   return outcome;
+}
+
+void Attempt::StopTiming(Outcome& outcome) {
+  used_.node = stopwatch_->ReadProcessorTime();
+  const PhaseTimes read = stopwatch_->Read();
+  stopwatch_.reset();
+  outcome.cost.wall = read.own() + read[Phase::kJoin];
+  outcome.cost.cpu = used_.total();
+  outcome.cost.phases = Apportion(read, read, used_);
+  if (auto* answer = std::get_if<schedule::Answer>(&outcome.ending)) {
+    answer->path = std::make_shared<const CriticalPath>(std::move(path_).Finish(read, used_));
+  }
+}
+
+void Attempt::FollowPath(const TaskId& child, const schedule::Answer& answer) {
+  if (answer.path && !answer.needs_heap) path_.OnJoin(child, *answer.path, stopwatch_->Read());
 }
 
 Result<schedule::Answer> Attempt::RunAndPack(PooledRunner& pooled, schedule::Cost& cost) {
@@ -56,8 +72,7 @@ Result<schedule::Answer> Attempt::RunAndPack(PooledRunner& pooled, schedule::Cos
     pooled = TRY(driver_.runners().Take(site_, start_.ticket->job, start_.spec, reader_));
   }
   const Result<TaskResult> result = pooled.runner->Run(start_.spec, *this, stop_.get_token());
-  const schedule::Duration counted = std::exchange(pooled.cpu_counted, pooled.runner->cpu_time());
-  cost.cpu = std::max(pooled.cpu_counted - counted, {});
+  used_ = pooled.runner->TakeProcessorTime();
   cost.faulted_bytes = pooled.runner->faulted_bytes();
   if (!result) {
     pooled.runner.reset();
@@ -94,6 +109,7 @@ std::vector<Edit> Attempt::Fold(std::span<const Reducer> reducers, std::vector<R
 
 Result<> Attempt::Fork(std::shared_ptr<const ForkSpec> fork) {
   driver_.Start(std::move(held_));
+  path_.OnFork(fork->first_child, fork->count, stopwatch_->Read());
   const bool hold = quick_joins_.OnFork(fork->count, std::chrono::steady_clock::now());
   driver_.Tell([&](Scheduler& scheduler) { scheduler.Fork(id(), fork); }, hold ? &held_ : nullptr);
   if (held_) driver_.TakeBackIfSlow(held_);
@@ -123,6 +139,7 @@ std::optional<Siblings> Attempt::LookAhead(const Join& join) {
   for (const schedule::Answer& answer : preview.answers) {
     std::optional<TaskResult> result = UnpackIfInline(answer);
     if (!result) break;
+    FollowPath(id().task.Child(join.first_child + shown.first + shown.results.size()), answer);
     shown.results.push_back(std::make_shared<const TaskResult>(*std::move(result)));
     if ((bytes += answer.bytes->size()) >= kMostBytesUnpackedAtOnce) break;
   }
@@ -142,6 +159,7 @@ Result<Siblings> Attempt::Await(const Join& join) {
     if (held_) driver_.Start(std::exchange(started, std::move(held_)));
     RunIfAwaited(std::move(started), only_child);
     if (!taken_.empty()) break;
+    const PhaseScope phase(Phase::kJoin);
     CoreSeat::Leave();
     if (!woken_.Wait(stop_.get_token())) return Stopped();
     CoreSeat::Take();
@@ -152,11 +170,16 @@ Result<Siblings> Attempt::Await(const Join& join) {
     const TaskId child = id().task.Child(join.first_child + join.index + next.results.size());
     next.results.push_back(std::make_shared<const TaskResult>(TRY(UnpackResult(taken_.back(), child, reader_))));
     bytes += UnpackedBytes(taken_.back());
+    FollowPath(child, std::get<schedule::Answer>(taken_.back()));
+  }
+  if (next.results.back()->outcome != tine::Outcome::kNeedsHeap) {
+    path_.OnJoinedUpTo(join.first_child, join.index + next.results.size());
   }
   return next;
 }
 
 void Attempt::Skip(const Join& join) {
+  path_.OnJoinedUpTo(join.first_child, join.end);
   driver_.Tell([&](Scheduler& scheduler) { scheduler.Skip(id(), join); });
 }
 
@@ -166,6 +189,7 @@ Result<> Attempt::Grant(std::uint32_t first_child, std::uint32_t index, Range gr
 }
 
 void Attempt::Abandon(std::uint32_t first_child) {
+  path_.OnAbandon(first_child);
   driver_.Tell([&](Scheduler& scheduler) { scheduler.Abandon(id(), first_child); });
 }
 
@@ -187,6 +211,7 @@ Result<> Attempt::AwaitTurn() {
   };
   if (ask()) return {};
   driver_.Start(std::move(held_));
+  const PhaseScope phase(Phase::kJoin);
   SetFetching(true);
   while (Sleep(kPauseWhileShort, stop_.get_token()) && !ask() && (IsRunShort() || site_->cache->IsCramped())) continue;
   SetFetching(false);
@@ -239,6 +264,7 @@ Result<std::chrono::nanoseconds> Attempt::Now() {
 }
 
 Result<std::optional<Bytes>> Attempt::ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) {
+  const PhaseScope phase(Phase::kData);
   TaskLog* log = TRY(OpenLog());
   SetFetching(true);
   auto bytes = log->ReadLive(name, offset, size);
@@ -248,11 +274,18 @@ Result<std::optional<Bytes>> Attempt::ReadLive(const std::string& name, std::uin
 }
 
 Result<Bytes> Attempt::ReadStdin(std::uint64_t size) {
+  const PhaseScope phase(Phase::kData);
   TaskLog* log = TRY(OpenLog());
   SetFetching(true);
   auto bytes = log->ReadStdin(size);
   SetFetching(false);
   return bytes;
+}
+
+Result<> Attempt::Commit() {
+  if (!log_) return {};
+  const PhaseScope phase(Phase::kData);
+  return log_->Commit();
 }
 
 Result<TaskLog*> Attempt::OpenLog() {

@@ -6,6 +6,8 @@
 #include "engine/quick_joins.h"
 #include "engine/runners.h"
 #include "engine/site_reader.h"
+#include "profile/critical_path.h"
+#include "profile/stopwatch.h"
 #include "run/input_log.h"
 #include "schedule/effects.h"
 
@@ -46,6 +48,8 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   };
 
   Result<schedule::Answer> RunAndPack(PooledRunner& pooled, schedule::Cost& cost);
+  void StopTiming(Outcome& outcome);
+  void FollowPath(const TaskId& child, const schedule::Answer& answer);
   void SetFetching(bool fetching);
   // Runs it on this thread, which has nothing else to do, if it is just that child; otherwise on another.
   void RunIfAwaited(std::shared_ptr<Lane> lane, const std::optional<TaskId>& child);
@@ -83,7 +87,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   // These wait for a client, so the slot is given up meanwhile.
   Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override;
   Result<Bytes> ReadStdin(std::uint64_t size) override;
-  Result<> Commit() override { return log_ ? log_->Commit() : Result<>(); }
+  Result<> Commit() override;
 
   Driver& driver_;
   std::shared_ptr<Site> site_;
@@ -96,6 +100,9 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   bool is_awaited_ = false;
   std::uint32_t turns_ = 0;
   schedule::MadeBlobs made_;
+  std::optional<Stopwatch> stopwatch_;  // While it runs.
+  ProcessorTime used_;
+  CriticalPathFinder path_;
   QuickJoins quick_joins_;
   std::shared_ptr<Lane> held_;  // The child just forked, if it is left for this thread to run at its join.
   std::shared_ptr<const RunTicket> log_ticket_;

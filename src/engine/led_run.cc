@@ -81,6 +81,9 @@ class Led final : public LedRun {
       ending = Error{ErrorKind::kCancelled, "the run was stopped"};
     }
     leadership_->SetPublisher(nullptr, nullptr);
+    if (const auto* answer = std::get_if<schedule::Answer>(&*ending)) {
+      driver_.Tell([&](Scheduler& /*scheduler*/) { path_ = answer->path; });
+    }
     return UnpackResult(*ending, TaskId::Root(), *this);
   }
 
@@ -96,7 +99,11 @@ class Led final : public LedRun {
   }
 
   Activity Observe() const override {
-    return driver_.Tell([&](Scheduler& scheduler) { return scheduler.Observe(run_, epoch_).value_or(last_); });
+    return driver_.Tell([&](Scheduler& scheduler) {
+      Activity activity = scheduler.Observe(run_, epoch_).value_or(last_);
+      if (path_) activity.path = *path_;
+      return activity;
+    });
   }
 
   void End() override {
@@ -116,7 +123,8 @@ class Led final : public LedRun {
   std::shared_ptr<Site> site_;
   std::shared_ptr<Leadership> leadership_;
   LeadReader reader_;
-  Activity last_;  // As of End. Under the driver's lock.
+  Activity last_;                             // As of End. Under the driver's lock.
+  std::shared_ptr<const CriticalPath> path_;  // The root's. Likewise.
 };
 
 }  // namespace

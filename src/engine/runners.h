@@ -10,7 +10,6 @@ struct PooledRunner {
   std::shared_ptr<Site> site;
   std::unique_ptr<Runner> runner;
   std::shared_ptr<const ForkSpec> last_fork;
-  std::chrono::nanoseconds cpu_counted{};
   std::chrono::steady_clock::time_point idle_since{};
 };
 

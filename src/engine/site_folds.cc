@@ -1,6 +1,7 @@
 #include "engine/site_folds.h"
 
 #include "engine/driver.h"
+#include "profile/stopwatch.h"
 
 namespace tine::engine {
 namespace {
@@ -35,6 +36,7 @@ FoldPeers::Replies SiteFolds::Ask(std::span<const FoldRequest> requests) {
 }
 
 std::optional<FoldReply> SiteFolds::Await(const Asked& asked) {
+  const PhaseScope phase(Phase::kData);
   const auto is_suspect = [&](Scheduler& scheduler) { return scheduler.peers().IsSuspect(asked.node); };
   do {
     if (std::optional<FoldReply> reply = asked.arrival->WaitFor(stop_, kLookPeriod)) return reply;

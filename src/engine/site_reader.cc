@@ -1,6 +1,7 @@
 #include "engine/site_reader.h"
 
 #include "engine/driver.h"
+#include "profile/stopwatch.h"
 
 namespace tine::engine {
 namespace {
@@ -33,6 +34,7 @@ void SiteReader::Prefetch(std::span<const Ref> refs) {
 }
 
 Result<> SiteReader::Fetch(const Ref& ref, Mailbox<Result<>>& arrival) {
+  const PhaseScope phase(Phase::kData);
   const auto ask = [&] { driver_.Tell([&](Scheduler& scheduler) { scheduler.Fetch(site_->run, ref); }); };
   ask();
   std::optional<Result<>> outcome = arrival.WaitFor(stop_, kPromptWait);

@@ -43,7 +43,7 @@ Result<RunRecord> Computation::SoFar(RunStatus status, std::string reason) {
 Result<FileRef> Computation::SaveResults(RunRecord& record, std::chrono::nanoseconds wall_time) {
   const Activity activity = run_->Observe();
   record.SetStats(wall_time, activity.progress.task_cpu, activity.progress.attempts,
-                  TRY(WriteFile(vault_, Encode(activity.timeline))));
+                  TRY(WriteFile(vault_, Encode(activity.timeline))), activity.profile());
   return SavedResults{record, TRY(log_->Save(vault_))}.Save(vault_);
 }
 

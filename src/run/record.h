@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "profile/profile.h"
 #include "task/result.h"
 
 namespace tine {
@@ -39,7 +40,8 @@ struct RunStats {
   std::uint64_t tasks = 0;
   std::uint64_t attempts = 0;
   FileRef timeline;  // An encoded Timeline, as the last lead saw it.
-  TINE_FIELDS(wall_time, task_cpu_time, tasks, attempts, timeline)
+  Profile profile;
+  TINE_FIELDS(wall_time, task_cpu_time, tasks, attempts, timeline, profile)
 };
 
 // What went wrong first.
@@ -95,8 +97,9 @@ struct RunRecord {
 
   // The tasks are the root and those that were joined. A node that was lost takes its own counts with it.
   void SetStats(std::chrono::nanoseconds wall_time, std::chrono::nanoseconds task_cpu_time, std::uint64_t attempts,
-                const FileRef& timeline) {
-    stats = {wall_time, task_cpu_time, step_count + 1, std::max(attempts, step_count + 1), timeline};
+                const FileRef& timeline, Profile profile) {
+    stats = {wall_time, task_cpu_time,     step_count + 1, std::max(attempts, step_count + 1),
+             timeline,  std::move(profile)};
   }
 
   // Every file named above.

@@ -14,6 +14,19 @@ extern "C" const std::uint8_t tine_monitor_begin[], tine_monitor_end[];
 namespace tine {
 namespace {
 
+// The low bits of the id of a process's clock, in Linux.
+constexpr clockid_t kAllTicksClock = 0;
+constexpr clockid_t kUserTicksClock = 1;
+constexpr clockid_t kExactClock = 2;
+constexpr std::chrono::milliseconds kLeastCpuBetweenSamples{1};  // So that tiny tasks seldom pay for one.
+constexpr std::chrono::milliseconds kEnoughTicks{40};
+
+std::chrono::nanoseconds ReadClock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
 constexpr unsigned kMemfdExec = 0x10;  // MFD_EXEC, which Linux has had since 6.3.
 
 // A copy whose number is none of those that the monitor's files are given.
@@ -149,10 +162,21 @@ std::unexpected<Error> MonitorProcess::FailAsEnded() const {
 
 void MonitorProcess::Kill() const { kill(pid_, SIGKILL); }
 
-std::chrono::nanoseconds MonitorProcess::cpu_time() const {
-  timespec time{};
-  clock_gettime(cpu_clock_, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+std::chrono::nanoseconds MonitorProcess::cpu_time() const { return ReadClock(cpu_clock_); }
+
+ProcessorTime MonitorProcess::TakeProcessorTime() {
+  const std::chrono::nanoseconds now = std::max(cpu_time(), cpu_taken_);
+  if (now - cpu_at_sample_ >= kLeastCpuBetweenSamples) {
+    cpu_at_sample_ = now;
+    const auto user = ReadClock(cpu_clock_ ^ kExactClock ^ kUserTicksClock);
+    const ProcessorTime ticks{.program = user, .kernel = ReadClock(cpu_clock_ ^ kExactClock ^ kAllTicksClock) - user};
+    const std::chrono::duration<double> lately = ticks.total() - ticks_before_.total();
+    if (lately.count() > 0) kernel_share_ = std::clamp((ticks.kernel - ticks_before_.kernel) / lately, 0.0, 1.0);
+    if (lately >= kEnoughTicks) ticks_before_ = ticks;
+  }
+  const std::chrono::nanoseconds used = now - std::exchange(cpu_taken_, now);
+  const auto kernel = std::chrono::duration_cast<std::chrono::nanoseconds>(used * kernel_share_);
+  return {.program = used - kernel, .kernel = kernel};
 }
 
 }  // namespace tine

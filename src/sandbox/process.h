@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/fd.h"
+#include "profile/phase_times.h"
 #include "sandbox/control.h"
 #include "sandbox/hand_over.h"
 
@@ -34,6 +35,9 @@ class MonitorProcess {
   void Kill() const;
   std::chrono::nanoseconds cpu_time() const;
 
+  // What it has used since the last call. The sum is exact; the kernel's share is sampled at the host's clock ticks.
+  ProcessorTime TakeProcessorTime();
+
  private:
   struct Pipe {
     static Result<Pipe> Make();
@@ -47,6 +51,10 @@ class MonitorProcess {
   monitor::Control& control_;
   pid_t pid_ = 0;  // Not reaped before the destructor, so it cannot come to name another process.
   clockid_t cpu_clock_ = 0;
+  std::chrono::nanoseconds cpu_taken_{};
+  std::chrono::nanoseconds cpu_at_sample_{};
+  ProcessorTime ticks_before_;  // Those that `kernel_share_` no longer looks at.
+  double kernel_share_ = 0;
   Pipe orders_;  // We keep the reader too, so that ringing for a dead process raises no SIGPIPE.
   Fd reports_;
   Fd lifeline_;

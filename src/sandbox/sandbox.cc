@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "base/check.h"
+#include "profile/stopwatch.h"
 #include "sandbox/emulation.h"
 #include "sandbox/fault.h"
 
@@ -124,6 +125,7 @@ Result<Report> Sandbox::Exchange(const Order& order) {
 }
 
 Result<Stop> Sandbox::Run(Order order) {
+  const PhaseScope phase(Phase::kProgram);
   for (;;) {
     const Report report = TRY(Exchange(order));
     if (report.event == Report::Event::kGateCall) return GateCall{report.call, report.address};

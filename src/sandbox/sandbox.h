@@ -48,6 +48,8 @@ class Sandbox {
   Result<Stop> Return(std::uint64_t value);  // After a GateCall.
   Result<Stop> Continue();                   // After a PageFault, or a Tracer's trap.
 
+  ProcessorTime TakeProcessorTime() { return process_->TakeProcessorTime(); }
+
   // These are thread-safe.
   void Kill() { process_->Kill(); }
   std::chrono::nanoseconds cpu_time() const { return process_->cpu_time(); }

@@ -54,6 +54,7 @@ Progress Crew::Total() const {
     total.retried += share.retried;
     total.attempts += share.attempts;
     total.task_cpu += share.task_cpu;
+    total.usage += share.usage;
     if (link_.peers().HeardSince(node, link_.now() - kIdlePulse)) total.running += share.running;
   }
   return total;

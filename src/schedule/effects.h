@@ -28,7 +28,8 @@ struct StartAttempt {
 // What an attempt took.
 struct Cost {
   Duration wall{};
-  Duration cpu{};
+  Duration cpu{};  // Its sandbox's, and its thread's on the node.
+  PhaseTimes phases;
   std::uint64_t faulted_bytes = 0;  // What a node with a cold cache would have had to fetch, at least.
   MadeBlobs made;
 };

@@ -48,9 +48,10 @@ bool Lineage::Note(const Finished& finished, NodeId holder, bool preferred) {
     family->grants[index] = finished.grants;
   }
   // A new lead runs the root again in any case, for what it publishes on the way.
-  const std::uint64_t cost = answer.bytes->size() + 2 * kAllocationBytes;
+  const std::uint64_t cost = answer.bytes->size() + sizeof(CriticalPath) + 2 * kAllocationBytes;
   if (finished.task.is_root() || answer_bytes_ + cost > link_.options().result_bytes) {
     record.answer.bytes = nullptr;
+    record.answer.path = nullptr;
   } else {
     answer_bytes_ += cost;
   }

@@ -22,7 +22,9 @@ struct Answer {
   std::shared_ptr<const Bytes> bytes;
   Fingerprint fingerprint{};
   bool needs_heap = false;  // The task will run again with one more grant.
-  TINE_FIELDS(bytes, fingerprint, needs_heap)
+  std::shared_ptr<const CriticalPath>
+      path;  // It differs between attempts, so it is beside the fingerprint. May be null.
+  TINE_FIELDS(bytes, fingerprint, needs_heap, path)
   bool Valid() const { return bytes != nullptr; }
 };
 

@@ -197,6 +197,7 @@ void Scheduler::Finish(const AttemptId& id, Ending ending, const Cost& cost) {
   Run* run = Find(id.run);
   if (run == nullptr) return;
   run->link().progress().task_cpu += cost.cpu;
+  run->link().progress().usage.Count(id.task, cost.phases, node_.options.slots);
   run->tasks().Finish(id, std::move(ending), cost);
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/ids.h"
+#include "profile/profile.h"
 #include "schedule/timeline.h"
 #include "task/spec.h"
 
@@ -35,7 +36,8 @@ struct Progress {
   std::uint64_t retried = 0;  // Tasks given out again because an attempt or its result was lost or late.
   std::uint64_t attempts = 0;
   std::chrono::nanoseconds task_cpu{};
-  TINE_FIELDS(forked, done, running, retried, attempts, task_cpu)
+  Usage usage;
+  TINE_FIELDS(forked, done, running, retried, attempts, task_cpu, usage)
   bool operator==(const Progress&) const = default;
 };
 
@@ -43,8 +45,11 @@ struct Progress {
 struct Activity {
   Progress progress;
   Timeline timeline;
-  std::string waiting_for;  // Such as "task 0.17, which n3 has had for 12 s".
-  TINE_FIELDS(progress, timeline, waiting_for)
+  std::string waiting_for;           // Such as "task 0.17, which n3 has had for 12 s".
+  std::optional<CriticalPath> path;  // Once the root has ended.
+  TINE_FIELDS(progress, timeline, waiting_for, path)
+
+  Profile profile() const { return {progress.usage, path}; }
 };
 
 // One node's work on all runs.

@@ -1,5 +1,6 @@
 #include "task/children.h"
 
+#include "profile/stopwatch.h"
 #include "task/task_fault.h"
 
 namespace tine {
@@ -26,6 +27,7 @@ std::vector<Ref> ContributionsLeftBehind(std::span<const std::shared_ptr<const T
 }  // namespace
 
 Result<> Children::Fork(ForkSpec fork) {
+  const PhaseScope phase(Phase::kMerging);
   if (!fork.Valid() || fork.first_child < forked_) throw TaskFault{"the task asked for a fork that is out of order"};
   if (fork.parent.depth() >= abi::kMaxDepth) {
     throw TaskFault{fmt::format("forks nest more than {} deep", abi::kMaxDepth)};
@@ -53,6 +55,7 @@ Result<> Children::Fork(ForkSpec fork) {
 }
 
 Result<Children::Joined> Children::Join(const abi::Join& join) {
+  const PhaseScope phase(Phase::kMerging);
   OpenFork& fork = Find(join.first_child);
   const ForkSpec& spec = *fork.spec;
   if (join.count > spec.count - fork.next || (join.granting != 0) != fork.next_needs_heap ||

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "profile/stopwatch.h"
 
 namespace tine {
 namespace {
@@ -57,6 +58,7 @@ Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size
 }
 
 Result<> Pager::Revalidate() {
+  const PhaseScope phase(Phase::kPaging);
   read_ahead_.Forget();
   for (const BlockIndex block : KeysIn(readable_.entries())) {
     const std::optional<Leaf>& leaf = readable_.entries().at(block).leaf;
@@ -77,6 +79,7 @@ Result<> Pager::Revalidate() {
 }
 
 Result<bool> Pager::Fault(Address address, bool write) {
+  const PhaseScope phase(Phase::kPaging);
   if (address >= abi::kHeap.end + abi::kMarksOffset) return false;
   // A block's marks come and go with the block. They fault by themselves only if it was evicted just after the store.
   const bool is_mark = address >= abi::kMemoryLimit;
@@ -270,6 +273,7 @@ Result<> Pager::Reload(BlockIndex block, WritableBlock& writable) {
 }
 
 Result<> Pager::EvictWritable(std::span<const BlockIndex> blocks) {
+  const PhaseScope phase(Phase::kMerging);
   for (const BlockIndex block : blocks) {
     WritableBlock& writable = *writable_.Find(block);
     if (writable.TakeChanges(changes_)) TRY(SetAside(block, writable));

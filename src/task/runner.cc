@@ -36,7 +36,7 @@ Result<TaskResult> Runner::Run(const TaskSpec& task, TaskHost& host, const std::
   return result;
 }
 
-std::chrono::nanoseconds Runner::cpu_time() const { return state_->sandbox->cpu_time(); }
+ProcessorTime Runner::TakeProcessorTime() { return state_->sandbox->TakeProcessorTime(); }
 
 std::uint64_t Runner::faulted_bytes() const { return state_->pager.faulted_bytes(); }
 

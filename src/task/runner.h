@@ -4,6 +4,7 @@
 #include <memory>
 #include <stop_token>
 
+#include "profile/phase_times.h"
 #include "program/program.h"
 #include "store/cache.h"
 #include "task/host.h"
@@ -33,8 +34,8 @@ class Runner {
   // task's own code, but the host must interrupt its own calls. After an error the Runner must be destroyed.
   Result<TaskResult> Run(const TaskSpec& task, TaskHost& host, const std::stop_token& stop);
 
-  // The sandbox's processor time so far. Thread-safe.
-  std::chrono::nanoseconds cpu_time() const;
+  // The sandbox's, since the last call.
+  ProcessorTime TakeProcessorTime();
   // How much of its snapshot and inputs the last task read that the one before had not.
   std::uint64_t faulted_bytes() const;
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "profile/stopwatch.h"
+
 namespace tine {
 
 TaskMemory::TaskMemory(const TaskSpec& task, const Ref& snapshot, SnapshotTrees& trees, TaskBlobs& blobs, Pager& pager,
@@ -84,6 +86,7 @@ Result<> TaskMemory::Discard(Range range) {
 }
 
 Result<Delta> TaskMemory::Finish(const RangeSet& dropped) {
+  const PhaseScope phase(Phase::kMerging);
   writes_->Drop(dropped);
   TRY(Absorb(pager_.TakeEvicted()));
   TRY(pager_.Finish(&*writes_));

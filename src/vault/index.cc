@@ -11,7 +11,7 @@
 namespace tine {
 namespace {
 
-constexpr std::uint64_t kFormatVersion = 3;
+constexpr std::uint64_t kFormatVersion = 4;
 constexpr char kReserveFile[] = "reserve";
 constexpr off_t kReserveBytes = 1 << 20;
 constexpr std::size_t kScrubBytes = 64 * kIndexPageBytes;
@@ -34,7 +34,7 @@ constexpr char kSchema[] = R"sql(
   CREATE TABLE manifests(run INTEGER PRIMARY KEY, summary BLOB, manifest BLOB);
   CREATE TABLE pins(run INTEGER, file INTEGER REFERENCES files, PRIMARY KEY(run, file)) WITHOUT ROWID;
   CREATE INDEX pins_by_file ON pins(file);
-  PRAGMA user_version = 3;
+  PRAGMA user_version = 4;
   COMMIT;
 )sql";
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "profile/stopwatch.h"
+
 namespace tine {
 namespace {
 
@@ -64,6 +66,7 @@ Result<> Recipe::Materialize(BlobSource& source, Block& out) const {
     if (blob.bytes().size() != out.size()) return Fail(ErrorKind::kBadInput, "a block has the wrong size");
     std::ranges::copy(blob.bytes(), out.begin());
   }
+  const PhaseScope phase(Phase::kMerging);
   for (const Edit& edit : edits) TRY(edit.ApplyTo(out, source));
   return {};
 }

@@ -1,9 +1,10 @@
-// One run: its progress or its outcome, its timeline, the task that has been picked, and its steps.
+// One run: its progress or its outcome, its timeline, its profile, the task that has been picked, and its steps.
 
 import {get, poll} from './api.js';
 import {count, duration, moment} from './format.js';
 import {badge, command, fill, h, meter, pager, table, tile} from './parts.js';
 import {Plot} from './plot.js';
+import {profileCard} from './profile.js';
 import {Timeline} from './timeline.js';
 
 const taskLink = (task, pick) => h('a.mono', {onclick: () => pick(task)}, task);
@@ -127,11 +128,11 @@ export function showRun(main, signal, id) {
     taskCard.show(task, timeline);
     taskCard.element.scrollIntoView({block: 'nearest'});
   };
-  const [top, tiles, news] = [h('div'), h('div.tiles'), h('div')];
+  const [top, tiles, news, profile] = [h('div'), h('div.tiles'), h('div'), h('div')];
   const plot = new Plot(pick, signal);
   const taskCard = new TaskCard(id);
   const steps = new StepsCard(id, pick);
-  const body = [top, tiles, news, plot.element, taskCard.element, steps.element];
+  const body = [top, tiles, news, plot.element, taskCard.element, profile, steps.element];
   fill(main, h('p.faint', `Looking for run ${id}.`));
 
   poll(`run/${id}`, signal, (run) => {
@@ -141,6 +142,7 @@ export function showRun(main, signal, id) {
     fill(tiles, totals(run, timeline));
     fill(news, outcome(run, pick));
     plot.show(timeline, run.epoch > 1 ? 'The run changed its lead, and this is what the last one saw.' : '');
+    fill(profile, profileCard(run, (task) => taskLink(task, pick)));
     steps.show();
     return !run.progress;
   });
