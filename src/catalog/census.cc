@@ -110,12 +110,13 @@ std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& curre
     DropResults(entry);
     return entry;
   }
-  const bool settled = entry.stage == RunStage::kSettled;
-  const bool decided = settled || (entry.stage == RunStage::kRecorded && entry.era() >= now);
-  if (!decided || (IsAnswer(held.status) && !IsAnswer(entry.status))) return Restored(held, entry, now);
-  // If it has been settled in this era, its copies have been proved.
-  if (!entry.HasResultsOf(held) || (settled && entry.era() >= now)) return std::nullopt;
-  if (!AddHolders(entry, held) && held.version <= entry.version) return std::nullopt;
+  const bool is_decided =
+      entry.stage == RunStage::kSettled || (entry.stage == RunStage::kRecorded && entry.era() >= now);
+  if (!is_decided || (IsAnswer(held.status) && !IsAnswer(entry.status))) return Restored(held, entry, now);
+  if (!entry.HasResultsOf(held)) return std::nullopt;
+  // Even if it is just as it is kept here: a holder that it names may have let go for a write that was forgotten.
+  if (entry.stage != RunStage::kSettled || entry.era() < now) return Restored(held, entry, now);
+  if (std::ranges::all_of(entry.parts, &Part::is_proved) || !AddHolders(entry, held)) return std::nullopt;
   return Restored(held, current.entry, now);
 }
 
@@ -145,11 +146,9 @@ RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now) 
   if (current.HasResultsOf(held)) AddHolders(entry, is_later ? held : current);
   if (current.stage != RunStage::kRemoved) entry.LearnOfRestore(is_later ? held : current);
   entry.version = std::max({held.version, current.version, RunEntry::FirstVersionOf(now)}) + 1;
-  entry.stage = RunStage::kRecorded;
-  // etcd may have given the same numbers to other lives since.
-  for (Part& part : entry.parts) {
-    for (Member& holder : part.holders) holder.incarnation = {};
-  }
+  entry.reason = held.reason;
+  if (held.stage == RunStage::kSettled) entry.MarkSettled(held.end_time);
+  entry.ForgetProofs();
   return entry;
 }
 
@@ -163,9 +162,19 @@ void ResolveDoubt(RunEntry& entry, const Census& census) {
     entry = Restored(entry, entry, census.era);
     return;
   }
-  DropResults(entry);
   // Past every proposal, forgotten or made by a submission that was repeated, so that those who kept one let go of it.
   entry.version = RunEntry::FirstVersionOf(census.era) + 1;
+  GiveUp(entry);
+}
+
+bool IsUnconfirmed(const RunEntry& entry) {
+  const auto is_unproven = [](const Member& holder) { return holder.incarnation == kUnproven; };
+  return entry.stage == RunStage::kRecorded && entry.results() != nullptr &&
+         std::ranges::all_of(entry.results()->holders, is_unproven);
+}
+
+void GiveUp(RunEntry& entry) {
+  DropResults(entry);
   entry.EndWithoutResults(RunStatus::kAborted, kCannotTell);
 }
 

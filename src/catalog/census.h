@@ -68,13 +68,17 @@ std::optional<RunEntry> PutBackProposal(NodeId self, const RunEntry& held, const
 // Whether it came from that.
 bool IsOnlyProposed(const RunEntry& entry);
 
-// A settled entry, to be put back in place of `current`. It goes back as recorded, not settled: its holders must prove
-// their shares before anyone relies on it to let go of one.
+// What to put back in place of `current`. It is at the stage of `held`, in the present era, and names the holders of
+// both. None of their copies counts until repair has proved it.
 RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now);
 
 // Decides a run that is still in doubt when the census is complete.
 void ResolveDoubt(RunEntry& entry, const Census& census);
-// Whether that aborted it. A lead that was cut off may yet have settled it on a holder, which then puts it back.
+// Whether that adopted its result, and no copy has been found since. A mere proposal may never have been whole.
+bool IsUnconfirmed(const RunEntry& entry);
+// Aborts it, as a run of which the cluster cannot tell.
+void GiveUp(RunEntry& entry);
+// Whether it was. A lead that was cut off may yet have settled it on a holder, which then puts it back.
 bool WasGivenUp(const RunEntry& entry);
 
 }  // namespace tine

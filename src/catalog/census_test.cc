@@ -86,10 +86,12 @@ TEST(Census, ASettledManifestOutranksWhateverEtcdHadBefore) {
   aborted.EndWithoutResults(RunStatus::kAborted, "cancelled");
   for (const StoredEntry& current : {StoredEntry(), InEtcd(Entry(kOpen, kBefore, 9)), InEtcd(other), InEtcd(aborted)}) {
     const RunEntry back = Reconcile(held, current, kNow).value();
-    EXPECT_TRUE(back.HasResultsOf(held) && back.stage == kRecorded && back.era() == kNow);
+    EXPECT_TRUE(back.HasResultsOf(held) && back.stage == kSettled && back.era() == kNow);
     EXPECT_EQ(back.results()->holders[0].incarnation, etcd::Incarnation());
   }
-  EXPECT_FALSE(Reconcile(held, InEtcd(held), kNow));
+  const RunEntry again = Reconcile(held, InEtcd(held), kNow).value();
+  EXPECT_TRUE(again.era() == kNow && std::ranges::none_of(again.parts, &Part::is_proved));
+  EXPECT_FALSE(Reconcile(held, InEtcd(again), kNow));
   RunEntry tombstone = held.Tombstone();
   EXPECT_TRUE(Reconcile(held, InEtcd(tombstone), kNow)) << "it was written by an etcd that had forgotten this version";
   ++tombstone.version;

@@ -157,8 +157,12 @@ Result<Verdict> Holdings::Review(const StoredEntry& current) {
   const std::lock_guard lock(RunMutex(run));
   const Held held = TRY(Find(run));
   const Verdict verdict = Judge(self_, held.entry, current);
-  if (verdict == Verdict::kRelease) TRY(vault_.RemoveManifest(run));
-  if (verdict != Verdict::kTrim) return verdict;
+  if (verdict != Verdict::kTrim && verdict != Verdict::kRelease) return verdict;
+  if (RunEntry offered = current.entry; OfferCopies(self_, held.pins, offered)) return Verdict::kOffer;
+  if (verdict == Verdict::kRelease) {
+    TRY(vault_.RemoveManifest(run));
+    return verdict;
+  }
   const std::vector<FileRef> files = TRY(ShareOf(current.entry));
   const std::vector<FileRef> pins = WithTrail(files, current.entry);
   if (pins == held.pins && EncodeEntry(held.entry) == EncodeEntry(current.entry)) return Verdict::kLeave;

@@ -43,7 +43,8 @@ class Holdings {
   // See KeepRun. A settled entry is what acknowledges a run, so for that every file is proved by a recent reading,
   // begun since this node first heard of the run. For an earlier entry those readings are only started.
   Result<std::vector<FileRef>> Keep(const RunEntry& entry);
-  // Lets go of what Judge says to, and returns what it said; but kLeave for a kTrim that found nothing to unpin.
+  // Lets go of what Judge and OfferCopies say to, and returns the verdict; but kLeave for a kTrim that found nothing to
+  // unpin.
   Result<Verdict> Review(const StoredEntry& current);
   // Lets go of a run whose submission never reached etcd.
   Result<> Abandon(RunId run);

@@ -36,7 +36,7 @@ TEST_F(HoldingsTest, ADamagedFileStaysPinnedUntilEtcdGivesItToAnother) {
 
   // A proposal, which may fail, leaves that part out.
   ++entry.version;
-  entry.parts[0].holders = {{NodeId{1}}};
+  entry.parts[0].holders = {{NodeId{1}, etcd::Incarnation{1}}};
   ASSERT_EQ(holdings_.Keep(entry), std::vector<FileRef>());
   ASSERT_TRUE(vault_->Collect(0s));
   EXPECT_EQ(vault_->ListDamagedRuns(), std::vector{entry.id});
@@ -47,6 +47,16 @@ TEST_F(HoldingsTest, ADamagedFileStaysPinnedUntilEtcdGivesItToAnother) {
 
   EXPECT_EQ(holdings_.Review({entry, /*revision=*/1}), Verdict::kTrim);
   EXPECT_EQ(vault_->ListDamagedRuns(), std::vector<RunId>());
+}
+
+TEST_F(HoldingsTest, ACopyIsNotLetGoWhileTheHoldersThatEtcdNamesAreUnproved) {
+  RunEntry entry{.id = RunId{1}, .version = 1, .stage = RunStage::kSettled, .parts = {PartOf(Bytes(100, 1))}};
+  ASSERT_EQ(holdings_.Keep(entry), std::vector<FileRef>());
+  ++entry.version;
+  entry.parts[0].holders = {{NodeId{1}, etcd::Incarnation{1}}, {NodeId{2}, kUnproven}};
+  EXPECT_EQ(holdings_.Review({entry, /*revision=*/1}), Verdict::kOffer);
+  entry.parts[0].holders[1].incarnation = etcd::Incarnation{1};
+  EXPECT_EQ(holdings_.Review({entry, /*revision=*/1}), Verdict::kRelease);
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
-// In place of a holder's incarnation, once it has found its copy damaged. No node ever has it.
+// In place of a holder's incarnation, once it has found its copy damaged or etcd has gone back. No node ever has it.
 inline constexpr etcd::Incarnation kUnproven{};
 
 std::vector<NodeId> NodesOf(std::span<const Member> members);
@@ -39,6 +39,7 @@ struct ClusterView {
   std::set<NodeId> silent;           // To this node. They are chosen only for want of others.
   std::set<NodeId> slow;             // By the cluster's verdict. Likewise.
   std::set<NodeId> inactive;         // Those that are being drained, of which the same is true; or have been removed.
+  std::set<NodeId> removed;
 
   std::size_t copies() const { return std::min(kCopies, hosts.size() - inactive.size()); }
   bool IsWilling(NodeId node) const {

@@ -108,10 +108,12 @@ std::vector<Member> Proposal::HoldersInRepair(std::size_t part, const ClusterVie
     std::vector<Member> others = Place(view, key, preferred, declined_);
     if (IsAsGood(others, holders, view)) holders = std::move(others);
   }
-  // Not view.copies(), which is too few if this node's configuration is from before the cluster grew.
+  // Not view.copies(), which is too few if this node's configuration is from before the cluster grew. And of a run
+  // that was put back, any of the many places to look may be the one that has it.
+  const std::size_t wanted = holders.size() < view.copies() ? std::max(kCopies, before.size()) : kCopies;
   for (const Member& stayer : before) {
     const bool listed = std::ranges::count(holders, stayer.node, &Member::node) > 0;
-    if (!listed && holders.size() < kCopies) holders.push_back(stayer);
+    if (!listed && holders.size() < wanted) holders.push_back(stayer);
   }
   return holders;
 }

@@ -165,6 +165,17 @@ TEST(Proposal, ARepairByANodeThatKnowsOfTooFewNodesTakesNoCopyAway) {
   EXPECT_TRUE(repair.entry().acknowledged());
 }
 
+TEST(Proposal, ARepairThatFallsShortKeepsEveryPlaceToLook) {
+  RunEntry entry = AnsweredRun(RunStage::kSettled);
+  for (Part& part : entry.parts) {
+    for (std::uint32_t id = 0; id < 6; ++id) part.holders.push_back({NodeId{id}, kUnproven});
+  }
+  Proposal repair = Proposal::ForRepair(entry);
+  for (std::uint32_t id = 0; id < 6; ++id) repair.OnFailure(NodeId{id}, kSilent);
+  ASSERT_TRUE(std::holds_alternative<Proposal::Secured>(*repair.Next(ViewOf(6))));
+  EXPECT_EQ(repair.entry().parts, entry.parts);
+}
+
 TEST(Proposal, TwoNodesNeverAcknowledge) {
   EXPECT_FALSE(CarryOut(AnsweredRun(RunStage::kSettled), ViewOf(2))->acknowledged());
 }

@@ -81,9 +81,15 @@ void RunEntry::LearnOfRestore(const RunEntry& other) {
   binned = other.binned;
 }
 
+void RunEntry::ForgetProofs() {
+  for (Part& part : parts) {
+    for (Member& holder : part.holders) holder.incarnation = kUnproven;
+  }
+}
+
 void RunEntry::MarkSettled(std::chrono::milliseconds now) {
   stage = RunStage::kSettled;
-  if (end_time.count() == 0) end_time = now;  // It may have been settled before, and put back.
+  end_time = now;
   log.reset();
 }
 

@@ -34,6 +34,8 @@ struct Part {
   // With no holders yet. `file` holds a SavedResults.
   static Result<Part> OfResults(const FileRef& file, BlobSource& source);
   std::uint64_t bytes() const { return file.size + named_bytes; }
+  // False if some holder is only a place to look. No other node may then let go of its copy.
+  bool is_proved() const { return std::ranges::count(holders, kUnproven, &Member::incarnation) == 0; }
 };
 
 struct SavedResults {
@@ -98,7 +100,8 @@ struct RunEntry {
   TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, end_time, log, status,
               reason, gist, trail, excerpt, binned, restore_time)
 
-  // In which it was submitted, or last put back. So no version is ever one that etcd has forgotten.
+  // In which it was submitted, or last put back. A version of an earlier era may repeat one that etcd has forgotten, so
+  // a holder puts the run back before it lets go of anything.
   etcd::Era era() const { return static_cast<etcd::Era>(version >> 32); }
   static std::uint64_t FirstVersionOf(etcd::Era era) { return std::uint64_t{std::to_underlying(era)} << 32 | 1; }
 
@@ -120,6 +123,8 @@ struct RunEntry {
   // If `other` has come out of the bin since this copy last did, takes its word on the bin. The versions cannot tell:
   // whichever copy is put back into etcd first outranks all the others, however old it is.
   void LearnOfRestore(const RunEntry& other);
+  // No copy counts until repair has proved it again.
+  void ForgetProofs();
   // For a recorded run. `now` is since 1970.
   void MarkSettled(std::chrono::milliseconds now);
   // Ends an open run with nothing to show, which needs no disk but etcd's.

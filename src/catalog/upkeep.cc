@@ -44,6 +44,15 @@ std::vector<unsigned> StewardedShards(const ClusterView& view, NodeId self) {
   return shards;
 }
 
+std::vector<NodeId> Stewards(const ClusterView& view) {
+  const std::vector<NodeId> live = FitForDuty(view);
+  std::set<NodeId> stewards;
+  for (unsigned shard = 0; shard < RunTable::kShards && !live.empty(); ++shard) {
+    stewards.insert(*First(PlacementKey{shard}, live));
+  }
+  return {stewards.begin(), stewards.end()};
+}
+
 RepairDuty RepairDutyOf(const ClusterView& view, NodeId self) {
   constexpr std::size_t kDeputies = 2;
   RepairDuty duty;
@@ -71,10 +80,8 @@ bool NeedsAnotherLead(const RunEntry& entry, const ClusterView& view, std::chron
 }
 
 bool NeedsRepair(const RunEntry& entry, const ClusterView& view, const std::set<NodeId>& lost) {
-  // A recorded run is about to be settled by its lead. But all the runs that were put back after etcd had forgotten
-  // them wait for leads at once, for minutes, and each may have been acknowledged.
-  const bool was_put_back = entry.end_time.count() != 0;
-  if (entry.stage == RunStage::kRecorded && !was_put_back) return false;
+  // Its lead is securing it. And a holder that may have told a client must stay listed, so that it is asked.
+  if (entry.stage == RunStage::kRecorded) return false;
   if (entry.Holders().empty()) return false;  // All of it has been given up.
   return std::ranges::any_of(entry.parts, [&](const Part& part) {
     const Copies copies = CopiesOf(part, view);
@@ -155,6 +162,17 @@ Verdict Judge(NodeId self, const RunEntry& held, const StoredEntry& current) {
   // `held` was proposed as that version. Until etcd has reached it, the proposal may yet succeed.
   if (entry.stage != RunStage::kSettled || entry.version < held.version) return Verdict::kLeave;
   return std::ranges::count(entry.Keepers(), self) > 0 ? Verdict::kTrim : Verdict::kRelease;
+}
+
+bool OfferCopies(NodeId self, std::span<const FileRef> pins, RunEntry& entry) {
+  bool offered = false;
+  for (Part& part : entry.parts) {
+    if (part.is_proved() || std::ranges::count(pins, part.file) == 0) continue;
+    if (std::ranges::count(part.holders, self, &Member::node) > 0) continue;
+    part.holders.push_back({self, kUnproven});
+    offered = true;
+  }
+  return offered;
 }
 
 bool IsObsolete(const LogGeneration& generation, const StoredEntry& current) {

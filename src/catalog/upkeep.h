@@ -12,6 +12,8 @@ namespace tine {
 // The shards of the RunTable that `self` looks after. While views differ a shard may have two stewards or none, which
 // costs only time.
 std::vector<unsigned> StewardedShards(const ClusterView& view, NodeId self);
+// The nodes that have any.
+std::vector<NodeId> Stewards(const ClusterView& view);
 
 // Repair cannot wait for the lease of a steward that is paused or cut off. So the next two nodes in line for each shard
 // are its deputies, and one repairs the shard too while all that are ahead of it are silent.
@@ -67,12 +69,17 @@ enum class Verdict : std::uint8_t {
   kTrim,     // Keep the share that etcd's entry gives this node, and no more.
   kRelease,  // Unpin it all.
   kRestore,  // etcd has lost a settled run. Keep it, and put it back.
+  kOffer,    // Keep it all, and see OfferCopies.
 };
 
 // What `self`, which keeps `held`, does on reading `current` from etcd. It gives up a file only if no Proposal that
 // counted on it can still be written, and if the copies that etcd names have been proved since. Its evidence
 // is always an entry, no older than `held`, that is a tombstone or names other holders: never the lack of one.
 Verdict Judge(NodeId self, const RunEntry& held, const StoredEntry& current);
+
+// Overrules kTrim and kRelease. A part whose holders are not all proved may have its last copy among the `pins` of a
+// node that it does not name. This adds `self` to each such part, as a place to look. False if there is none.
+bool OfferCopies(NodeId self, std::span<const FileRef> pins, RunEntry& entry);
 
 // Whether no lead will ever look for this generation of the run's log.
 bool IsObsolete(const LogGeneration& generation, const StoredEntry& current);

@@ -65,16 +65,6 @@ TEST(Upkeep, ADrainingHolderIsReplacedOnceAnotherCanTakeItsPlace) {
   }
 }
 
-TEST(Upkeep, ARunThatWasPutBackIsRepairedWithoutWaitingForALead) {
-  ClusterView view = ViewOf(4);
-  view.live.erase(kHolder);
-  RunEntry entry = HeldRun(kRecorded, 4);
-  EXPECT_FALSE(NeedsRepair(entry, view, {kHolder}));
-  entry.MarkSettled(std::chrono::seconds(1));
-  entry.stage = kRecorded;
-  EXPECT_TRUE(NeedsRepair(entry, view, {kHolder}));
-}
-
 TEST(Upkeep, AHolderThatStaysSlowIsReplacedOnlyByAQuickOne) {
   const RunEntry entry = HeldRun(kSettled, 4);
   ClusterView view = ViewOf(4);

@@ -59,7 +59,9 @@ Result<> Bin::Restore(RunId run) {
   const StoredEntry after = TRY(table_.Update(before, [&](RunEntry& entry) -> Result<bool> {
     if (before.revision == 0 || entry.stage == RunStage::kRemoved) return NoSuchRun(ToString(run));
     entry.restore_time = std::max(now, entry.restore_time + std::chrono::milliseconds(1));
-    return std::exchange(entry.binned, std::nullopt).has_value();
+    // Written even if it is not in the bin: etcd may have forgotten a removal that a holder has yet to put back.
+    entry.binned.reset();
+    return true;
   }));
   spdlog::info("run {}: restored from the bin", ToString(run));
   peers_.Tell(after.entry.Keepers(), ReviewRun{run});

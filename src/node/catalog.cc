@@ -38,8 +38,11 @@ Result<> Catalog::Secure(RunEntry& entry, const std::stop_token& stop, const Fai
     if (const auto* ask = std::get_if<Proposal::AskToKeep>(&step)) {
       TRY(Perform(*ask, proposal, errand));
     } else if (const auto* copy = std::get_if<Proposal::Copy>(&step)) {
-      RemoteBlobs source(errand, peers.view()->LiveFirst(entry.Holders(), proposal.entry().Holders()),
-                         leads ? &vault : nullptr);
+      const std::shared_ptr<const ClusterView> view = peers.view();
+      std::vector<NodeId> sources = view->LiveFirst(entry.Holders(), proposal.entry().Holders());
+      // Or a file that went with them would never be known to be lost.
+      std::erase_if(sources, [&](NodeId node) { return view->removed.contains(node); });
+      RemoteBlobs source(errand, std::move(sources), leads ? &vault : nullptr);
       TRY(Perform(*copy, proposal, errand, source));
     } else {
       entry = proposal.entry();
@@ -48,6 +51,14 @@ Result<> Catalog::Secure(RunEntry& entry, const std::stop_token& stop, const Fai
   }
   return Fail(ErrorKind::kCancelled, "stopped");
 }
+
+Result<> Catalog::SecureAsSettled(RunEntry& entry, const std::stop_token& stop) const {
+  if (IsUnconfirmed(entry)) TRY(Secure(entry, stop));
+  entry.MarkSettled(WallClock());
+  return Secure(entry, stop);
+}
+
+void Catalog::AskForRepair() const { peers.Tell(Stewards(*peers.view()), RepairSoon()); }
 
 void Catalog::TellLeadOf(const StoredEntry& stored) const {
   peers.Tell({&stored.entry.lead.node, 1}, TellLead{stored});

@@ -24,6 +24,12 @@ struct Catalog {
   // worth asking. kCancelled if a holder keeps another answer.
   Result<> Secure(RunEntry& entry, const std::stop_token& stop, const Failures& failures = {}) const;
 
+  // Marks a recorded entry as settled, and secures that. Any holder that hears so may tell a client, so an unconfirmed
+  // one is first secured as it is; if that fails, it is left recorded.
+  Result<> SecureAsSettled(RunEntry& entry, const std::stop_token& stop) const;
+
+  // For a change that leaves runs short of copies, with no change of view to show it.
+  void AskForRepair() const;
   // Sends the entry to the node that it names as lead.
   void TellLeadOf(const StoredEntry& stored) const;
 };

@@ -98,7 +98,9 @@ Result<> CensusTaker::PutBackAll(etcd::Era era) {
     std::ranges::copy_if(owed, std::back_inserter(waiting), [&](RunId run) { return !written.contains(run); });
     count += written.size();
   }
-  if (!eras_.is_first_era()) spdlog::info("put back {} runs that etcd had lost", count);
+  if (eras_.is_first_era() && count == 0) return {};
+  spdlog::info("put back {} runs", count);
+  catalog_.AskForRepair();
   return {};
 }
 

@@ -174,6 +174,7 @@ Result<> Collector::Review(const StoredEntry& current, std::span<const LogName> 
   const Verdict verdict = TRY(catalog_.holdings.Review(current));
   if (verdict == Verdict::kTrim || verdict == Verdict::kRelease) last_unpinned_ = After(0s);
   if (verdict == Verdict::kLeave) return EndForsakenProposal(current);
+  if (verdict == Verdict::kOffer) return Offer(current);
   if (verdict != Verdict::kRestore || TRY(census_taker_.DetectLoss(TRY(catalog_.holdings.Find(run)).entry))) return {};
   return Restore(current);
 }
@@ -195,6 +196,15 @@ Result<> Collector::EndForsakenProposal(const StoredEntry& current) {
     return std::exchange(next.version, held.version) == entry.version + 1;
   }));
   Hint(entry.id);
+  return {};
+}
+
+Result<> Collector::Offer(const StoredEntry& current) {
+  const std::vector<FileRef> pins = TRY(catalog_.holdings.Find(current.entry.id)).pins;
+  TRY(catalog_.table.Update(current, [&](RunEntry& entry) -> Result<bool> {
+    return entry.stage == RunStage::kSettled && OfferCopies(catalog_.peers.self(), pins, entry);
+  }));
+  catalog_.AskForRepair();
   return {};
 }
 
@@ -222,6 +232,7 @@ Result<> Collector::Restore(const StoredEntry& current) {
     return true;
   }));
   catalog_.TellLeadOf(restored);
+  catalog_.AskForRepair();
   return {};
 }
 

@@ -42,8 +42,6 @@ Result<> CopyMender::Round(const std::stop_token& stop) {
 
   // Each try disowns them again, since a repair that was under way may have listed them as proven.
   std::vector<MendRuns::Run> runs;
-  std::set<NodeId> stewards;
-  const std::vector<NodeId> live = catalog_.peers.view()->LiveNodes();
   bool etcd_answers = true;
   for (const RunId run : damaged_) {
     const Result<RunEntry> entry = etcd_answers ? Disown(run) : NoSuchRun(ToString(run));
@@ -55,12 +53,9 @@ Result<> CopyMender::Round(const std::stop_token& stop) {
     if (entry && entry->stage != RunStage::kRemoved) runs.push_back({*entry});
     // Mending does not need etcd.
     if (const Result<Holdings::Held> held = catalog_.holdings.Find(run); held && !entry) runs.push_back({held->entry});
-    if (const auto steward = First(PlacementKey{std::to_underlying(run) % RunTable::kShards}, live))
-      stewards.insert(*steward);
     if (stop.stop_requested()) return {};
   }
-  const std::vector<NodeId> to_tell(stewards.begin(), stewards.end());
-  catalog_.peers.Tell(to_tell, RepairSoon());
+  if (!damaged_.empty()) catalog_.AskForRepair();
   fetcher_.Post([this, runs = std::move(runs), stop] { Fetch(runs, stop); });
   next_try_ = After(kRetryInterval);
   return {};

@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 constexpr std::uint32_t kMaxHandovers = 3;
 // A run with no answer is worth this many tries at saving what it has to show.
 constexpr unsigned kTriesWithoutAnswer = 3;
+// A file is taken to be lost once all its holders have said so this often in a row, which takes some seconds.
+constexpr unsigned kTriesAtLostFile = 10;
 
 // Calls `attempt` until it gives anything but kUnavailable, at most `tries` times.
 Result<> Persist(RunId run, const std::stop_token& stop, unsigned tries, const std::function<Result<>()>& attempt) {
@@ -65,12 +67,6 @@ TimeOfDay TimeOfClaim(Peers& peers, const RunEntry& entry, const std::stop_token
   if (clocks.empty()) clocks.push_back(WallClock());
   std::ranges::sort(clocks);
   return {clocks[(clocks.size() - 1) / 2], clocks[clocks.size() / 2]};
-}
-
-// A run that was settled once has been put back with every holder that the census found. If one of its files is on none
-// of them, as after a purge that etcd forgot, waiting would only keep the rest from being repaired or freed.
-bool IsPastMending(const RunEntry& recorded, const Error& error, CensusTable& census) {
-  return recorded.end_time.count() != 0 && error.kind == ErrorKind::kNotFound && census.ReadComplete();
 }
 
 unsigned TriesFor(RunStatus status) { return IsAnswer(status) ? UINT_MAX : kTriesWithoutAnswer; }
@@ -241,20 +237,28 @@ Result<> Lead::HandOver() {
 
 Result<> Lead::Settle() {
   const RunEntry recorded = known().entry;
-  unsigned tries = TriesFor(recorded.status);
+  unsigned failures = 0;
+  unsigned misses = 0;
   TRY(Persist(run_, life_.get_token(), UINT_MAX, [&] {
     return Write(RunStage::kRecorded, [&](RunEntry& entry) -> Result<> {
-      entry.MarkSettled(WallClock());
-      const Result<> secured = catalog_.Secure(entry, life_.get_token());
-      if (!secured && IsPastMending(recorded, secured.error(), catalog_.census)) return {};
-      if (secured || tries == 1) return {};  // The write may yet fail, and the next try must give up too.
-      --tries;
+      const Result<> secured = catalog_.SecureAsSettled(entry, life_.get_token());
+      if (secured) return {};
+      misses = secured.error().kind == ErrorKind::kNotFound ? misses + 1 : 0;
       // The result has been chosen, so even a full disk can only delay it.
-      return Fail(ErrorKind::kUnavailable, "{}", secured.error().message);
+      if (++failures < TriesFor(recorded.status) && misses < kTriesAtLostFile) {
+        return Fail(ErrorKind::kUnavailable, "{}", secured.error().message);
+      }
+      // Waiting any longer would only keep its other parts from being repaired or freed.
+      spdlog::warn("run {}: {}", ToString(run_), secured.error().message);
+      if (IsUnconfirmed(entry) && IsAnswer(entry.status)) GiveUp(entry);
+      entry.MarkSettled(WallClock());
+      entry.ForgetProofs();
+      return {};
     });
   }));
+  if (failures > 0) catalog_.AskForRepair();
   if (recorded.log) catalog_.peers.Tell(NodesOf(recorded.log->replicas), ReviewRun{run_});
-  spdlog::info("run {}: {}", ToString(run_), ToString(recorded.status));
+  spdlog::info("run {}: {}", ToString(run_), ToString(known().entry.status));
   return {};
 }
 

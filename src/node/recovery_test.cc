@@ -53,6 +53,12 @@ class Scenario {
     cluster_.etcd().Found(cluster_.etcd_host(), "another", {cluster_.etcd_host()});
     cluster_.etcd().Start(cluster_.etcd_host());
   }
+  // From a backup that lacks nothing. It begins a new era all the same.
+  void RestoreSiteEtcd() {
+    cluster_.etcd().Kill(cluster_.etcd_host());
+    cluster_.etcd().Restore(cluster_.etcd_host());
+    cluster_.etcd().Start(cluster_.etcd_host());
+  }
   ModelAdministrator& administrator() { return administrator_; }
 
  private:
@@ -222,6 +228,129 @@ TEST(Recovery, ARunThatIsPutBackIsSettledEvenIfItsProgramIsLost) {
   });
 }
 
+TEST(Recovery, ARunThatIsPutBackIsSettledAndRepairedWithNoLead) {
+  Check(3, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.SaveRun();
+    const RunEntry before = scenario.EntryOf(client);
+    cluster.Destroy(before.results()->holders[0].node);
+    scenario.EmptySiteEtcd();
+    scenario.Await("it is put back", [&] {
+      return cluster.entries().contains(client.run()) && scenario.EntryOf(client).era() > before.era();
+    });
+    if (!scenario.EntryOf(client).acknowledged()) return cluster.Breach("it went back unsettled");
+    const auto is_proved = [&] { return std::ranges::all_of(scenario.EntryOf(client).parts, &Part::is_proved); };
+    if (!cluster.RunUntil(is_proved, 20s)) cluster.Breach("it was not repaired soon");
+  });
+}
+
+TEST(Recovery, AHolderThatLetGoForAWriteThatEtcdHasForgottenStopsCounting) {
+  Check(3, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.SaveRun();
+    const RunEntry before = scenario.EntryOf(client);
+    const NodeId relieved = before.results()->holders[0].node;
+    RunEntry forgotten = before.Tombstone();
+    ++forgotten.version;
+    cluster.threads().Start(relieved, [&] {
+      const auto verdict = cluster.roles(relieved)->holdings().Review({forgotten, /*revision=*/1});
+      if (verdict != Verdict::kRelease) cluster.Breach("it did not let go");
+    });
+    cluster.RunFor(1s);
+    scenario.RestoreSiteEtcd();
+    scenario.Finish("each copy that counts is there", [&] {
+      while (!client.Audit(cluster.config().AllNodes(), {}, false)) cluster.threads().Sleep(4s);
+    });
+  });
+}
+
+TEST(Recovery, ACopyThatAStaleEntryDoesNotNameIsFoundAndNotLetGo) {
+  Check(3, 8, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.SaveRun();
+    // A node that holds none of the results is left with an entry that names only other such nodes for them.
+    RunEntry stale = scenario.EntryOf(client);
+    const std::vector<NodeId> holders = NodesOf(stale.results()->holders);
+    std::vector<NodeId> others = cluster.config().AllNodes();
+    std::erase_if(others, [&](NodeId node) { return std::ranges::count(holders, node) > 0; });
+    ++stale.version;
+    stale.parts.back().holders = {{others[1]}, {others[2]}, {others[3]}};
+    cluster.threads().Start(others[0], [&] { std::ignore = cluster.roles(others[0])->holdings().Keep(stale); });
+    cluster.RunFor(100ms);
+    for (const NodeId node : holders) cluster.Crash(node, 40s);
+    scenario.EmptySiteEtcd();
+    cluster.RunFor(45s);
+    scenario.Finish("it is whole", [&] {
+      while (!client.Audit(cluster.config().AllNodes(), {}, false)) cluster.threads().Sleep(4s);
+    });
+  });
+}
+
+TEST(Recovery, ARunThatComesOutOfTheBinJustAfterItIsPutBackIsNotDenied) {
+  Check(8, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.SaveRun();
+    scenario.Finish("it is removed", [&] { client.Stop(/*remove=*/true); });
+    cluster.RunFor(3s);
+    scenario.EmptySiteEtcd();
+    scenario.Finish("it is restored and found", [&] {
+      client.Restore();
+      for (Result<RunEntry> found = client.Find(); !found; found = client.Find()) {
+        if (found.error().kind == ErrorKind::kNotFound) return cluster.Breach("it was denied");
+        cluster.threads().Sleep(100ms);
+      }
+    });
+  });
+}
+
+TEST(Recovery, ARunDoesNotStayRecordedOnceItsFilesAreLost) {
+  Check(4, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.NewClient();
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
+    const RunEntry recorded = scenario.EntryOf(client);
+    const std::vector<NodeId> lost = NodesOf(recorded.results()->holders);
+    if (std::ranges::count(lost, recorded.lead.node) == 0) scenario.Empty(recorded.lead.node);
+    if (cluster.dice().OneIn(2)) {
+      for (const NodeId node : lost) scenario.Empty(node);
+    } else {
+      for (const NodeId node : lost) cluster.Destroy(node);
+      scenario.Finish("they are removed", [&] { scenario.administrator().Remove(lost); });
+    }
+    scenario.Await("it is settled", [&] { return scenario.EntryOf(client).stage == RunStage::kSettled; });
+  });
+}
+
+TEST(Recovery, AProposalThatIsAdoptedWithoutItsResultsIsNeverAcknowledged) {
+  Check(3, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is led", [&] { return scenario.EntryOf(client).epoch > Epoch{}; });
+    // The only node that has the proposal puts it back, and is emptied before the last node is heard.
+    RunEntry proposed = scenario.EntryOf(client);
+    const NodeId holder = NodeId((std::to_underlying(proposed.lead.node) + 1) % 9);
+    ++proposed.version;
+    proposed.stage = RunStage::kRecorded;
+    proposed.status = RunStatus::kOk;
+    cluster.threads().Start(holder, [&] {
+      MemoryBlobs blobs;
+      const FileRef results = SavedResults().Save(blobs).value();
+      proposed.parts.push_back({results,
+                                /*is_results=*/true,
+                                {{holder}, {proposed.lead.node}, {NodeId((std::to_underlying(holder) + 1) % 9)}}});
+      Holdings& holdings = cluster.roles(holder)->holdings();
+      const bool is_put = holdings.Put({FileReader(blobs, results).ReadAll().value()}).has_value();
+      if (!is_put || holdings.Keep(proposed) != std::vector<FileRef>()) cluster.Breach("it was never kept");
+    });
+    cluster.RunFor(1s);
+    cluster.Crash(proposed.lead.node, 20s);
+    scenario.EmptySiteEtcd();
+    scenario.Await("it is put back", [&] {
+      return cluster.entries().contains(client.run()) && IsOnlyProposed(scenario.EntryOf(client));
+    });
+    scenario.Empty(holder);
+    scenario.Finish("it is given up", [&] {
+      if (!WasGivenUp(client.Wait())) cluster.Breach("a client was told of a result that is on no disk");
+    });
+  });
+}
+
 TEST(Recovery, ACopyForAProposalThatEtcdHasForgottenIsFreed) {
   Check(4, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
     RunEntry proposed = scenario.EntryOf(scenario.SaveRun());
@@ -238,9 +367,7 @@ TEST(Recovery, ACopyForAProposalThatEtcdHasForgottenIsFreed) {
       freed = true;
     });
     cluster.RunFor(1s);
-    cluster.etcd().Kill(cluster.etcd_host());
-    cluster.etcd().Restore(cluster.etcd_host());
-    cluster.etcd().Start(cluster.etcd_host());
+    scenario.RestoreSiteEtcd();
     scenario.Await("it is freed", [&] { return freed; });
   });
 }

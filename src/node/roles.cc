@@ -20,6 +20,7 @@ ClusterView ViewOf(const ClusterConfig& cluster, const etcd::LiveNodes& register
   for (const HostPort& node : cluster.nodes)
     view.hosts.push_back(numbers.try_emplace(node.host, numbers.size()).first->second);
   for (const auto& [node, state] : cluster.inactive) view.inactive.insert(node);
+  for (const NodeId node : cluster.NodesIn(NodeState::kRemoved)) view.removed.insert(node);
   for (const auto& [node, verdict] : verdicts) {
     if (verdict.standing == health::Standing::kSlow) view.slow.insert(node);
     if (verdict.standing == health::Standing::kFailed) view.live.erase(node);

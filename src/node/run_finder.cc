@@ -59,8 +59,7 @@ std::optional<RunEntry> Recall(const Catalog& catalog, const RunEntry& known) {
 Result<RunEntry> Settle(const Catalog& catalog, const StoredEntry& recorded) {
   const StoredEntry after = TRY(catalog.table.Update(recorded, [&](RunEntry& entry) -> Result<bool> {
     if (entry.stage != RunStage::kRecorded || catalog.census.IsInDoubt(entry)) return false;
-    entry.MarkSettled(WallClock());
-    TRY(catalog.Secure(entry, {}));
+    TRY(catalog.SecureAsSettled(entry, {}));
     return true;
   }));
   if (after.entry.stage != RunStage::kSettled) return Fail(ErrorKind::kUnavailable, "it has just changed");
@@ -77,17 +76,15 @@ Result<RunEntry> ConfirmRecorded(const Catalog& catalog, const StoredEntry& stor
   const std::vector<NodeId> holders = entry.Holders();
   Recollection found = Ask(catalog, entry.id, holders, catalog.peers.view()->LiveNodes(), kLikelyReplacements);
   const auto is_unaware = [&](NodeId node) { return std::ranges::count(found.unaware, node) > 0; };
-  // It was settled once, and has been put back, whatever has become of its holders since.
-  if (!found.settled && entry.end_time.count() != 0) {
-    found.settled.emplace(entry).stage = RunStage::kSettled;
-    return *std::move(found.settled);
-  }
   if (!found.settled && std::ranges::all_of(holders, is_unaware)) return entry;
-  if (found.settled && found.settled->era() < entry.era()) return *std::move(found.settled);  // It has been put back.
 
   const Result<RunEntry> settled = Settle(catalog, stored);
   if (settled) return settled;
-  if (found.settled) return Spread(catalog, std::move(found));
+  if (found.settled) {
+    RunEntry told = Spread(catalog, std::move(found));
+    told.binned = entry.binned;  // A holder may have missed a removal or a restore.
+    return told;
+  }
   return Fail(ErrorKind::kUnavailable, "the cluster cannot tell yet whether run {} has been acknowledged: {}",
               ToString(entry.id), settled.error().message);
 }

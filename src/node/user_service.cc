@@ -309,6 +309,10 @@ Result<ListBin::Reply> UserService::Serve(const std::string& user, ListBin /*req
 
 Result<Done> UserService::Serve(const std::string& user, RestoreRun request) {
   TRY(CheckMayUseBin(user));
+  const Result<> restored = catalog_.bin.Restore(request.run);
+  if (restored || restored.error().kind != ErrorKind::kNotFound) return AsDone(restored);
+  // A holder may have yet to put it back.
+  TRY(FindEntry(catalog_, request.run));
   return AsDone(catalog_.bin.Restore(request.run));
 }
 

@@ -18,6 +18,7 @@ class ModelClient : private Courier {
   // These two are the administrator's, for a run that has been removed.
   void Purge();
   void Restore();
+  Result<RunEntry> Find();
   // Waits for the run to be settled.
   RunEntry Wait();
   // Reads all that the run has saved, and replays it serially from its input log. A wrong answer is a breach; an error
@@ -54,7 +55,6 @@ class ModelClient : private Courier {
   void Persist(const std::function<Result<>()>& attempt);
   Result<> Replay(const SavedResults& results, BlobSource& source);
   Result<std::vector<Member>> Store(const FileRef& file);
-  Result<RunEntry> Find();
   void List();
   void Hear(const RunEntry& entry, bool was_promised);
   Result<> CountCopies(const RunEntry& entry, const std::set<NodeId>& useless);
