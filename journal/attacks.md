@@ -54,8 +54,7 @@ or slow or hung disks; only the tests, the checker and the simulator have used t
 
 - The finding marked above. Waiting for every node mends it in one line, but then a power cut with one dead node needs the administrator, and
   two seeds and a test stall. Rule 19 says to wait. That fix should go in, with the simulator's administrator taught to follow.
-- The checker lost runs after `cluster recover`; the [fix](repair.md#runs-that-were-put-back-were-outside-repair) has not had the same check. After a restored etcd, a copy can count and be gone.
-- Just after `recover`, `wait` can deny a run that `bin restore` has just brought back (the checker, seed 315, `--only go_on_without_proof --faults 2 --jobs 100`).
+- The checker lost runs after `cluster recover`; the [fix](putting-back.md) has not had the same long check (seed 202).
 - Two rolled-back disks, after etcd has gone back, can still have an acknowledged run called aborted ([recover.md](recover.md), which also has the seeds that fail).
 - A node that loses its data and gets its first `cluster.toml` back denies runs to a client whose folder is as old ([stale-nodes.md](stale-nodes.md)).
 - If all three copies of a log are spoilt, `run` can print other text than `wait`. The client should compare what it showed with the record.

@@ -76,7 +76,7 @@ the finding the third copy was the old disk.
 | **Never run it again: put it back, or abort it** | Chosen. No epoch or log of it is ever used twice. The price is that the jobs in flight must be submitted again |
 
 A run's version carries its era, so later entries always outrank forgotten ones. So do the revisions that writes are conditional on. An entry that is put back
-has its holders' incarnations cleared, and their lists merged with etcd's, since copies may have moved since a backup.
+has its holders' incarnations cleared, and their lists merged with etcd's, since copies may have moved since a backup. [More on that](putting-back.md).
 
 In the simulator, an administrator who recovers after only 5 s found that holders never let go of a run that had been aborted in this way, since they had been offered a later
 version than etcd's. The abort now belongs to the new era. It also showed a run that was removed and freed coming back as aborted: a removal can be forgotten.

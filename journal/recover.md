@@ -23,7 +23,7 @@ Scenarios are in `src/node/recovery_test.cc`. Our first six each failed with the
 |---|---|
 | With three or more empty disks and an empty etcd, a run was denied while its holder was down | A first era's census waits for every node ([denials.md](denials.md)) |
 | A run that was put back, and whose holders were then emptied, was listed as running | One that was ever settled is shown so. No scenario |
-| One that was put back with a file lost was never settled, so its other parts were never repaired or freed | It is settled once the census is complete |
+| One that was put back with a file lost was never settled, so its other parts were never repaired or freed | It [goes back as settled](putting-back.md) |
 | A copy for a proposal that etcd had forgotten was kept for ever | Its holder raises the entry's version past it |
 | A change of the cluster was written to a history that was then given up, and the command waited for it | Every command writes its own configuration back if etcd's is older. No scenario |
 | Two dead members of five could not be removed | Members that are leaving and do not vote are evicted first. One that still votes counts, but only if heard since the change: our first version counted one that had died 2 s before, and lost the quorum |
@@ -88,14 +88,7 @@ The extra round trip moved a scenario onto an older race, which 8 of its first 2
 accepted a job; 0.3 s later a node that remembered another era ended it, and the job was aborted. Now a node holds submissions for up to 3 s, once, while a first era's census is
 incomplete, and all 200 seeds pass. A node that comes later than that still aborts the jobs in flight.
 
-## Open: two seeds of the last 6,000
-
-We read only the ends of their traces.
-
-- Two runs stay recorded for ever. One waits for a file from a node that is lost, which is never a plain "not found". The other was put back with a file lost and, it seems, had never been settled.
-
 ## Open: six seeds of 20,000, at 624157c
 
 Seeds 3,000,000 to 3,019,999. Three jobs never finished (3000530, 3005935, 3006272), one change of the cluster did not (3009270), one copy was never freed (3015915), and **one copy that counted was not there** (3017088).
-The last kind outlived the new incarnations: it is seed 7105 at 5e5fb82, the only one that we traced. etcd is restored to before a repair, and the same repair is made again before the census is complete. It writes the
-same version, of the old era, as the one that was forgotten. Our reading is that holders cannot tell the two apart, so one lets go of a copy that the entry names. A repair should write a version of the present era. That is not mended.
+The last kind is [mended](putting-back.md), as are two earlier seeds in which a run stayed recorded for ever.

@@ -139,6 +139,5 @@ The checker then **lost 32 acknowledged runs** (a55414d, seed 202, on 8 cores at
 *recorded*, and waits for a lead to settle it again. Repair skipped recorded runs, since a lead is normally about to secure them. But here thousands waited at once, each for a lead of its own, and their
 leads kept being killed. More than three minutes later some were still waiting, and three more disks had been emptied. The five lost runs that we looked up were all among them.
 
-Repair now takes a recorded run that was once settled. A lead's write and a repair's are each a compare-and-set, and the lead secures the holders afresh if it loses. That mends the cause that we read;
-**the same check has not been run again**. Settling each such run by a lead is still the wrong tool, and repair should settle them by the batch. Repair also passed its 60 s in that run and in seed 200,
+5e5fb82 let repair take such runs. Now they [go back as settled](putting-back.md), and need no lead. Repair also passed its 60 s in that run and in seed 200,
 late in each, with thousands of runs stored; we did not find out whether that is all the starved host's doing.
