@@ -120,7 +120,7 @@ The suspicions' tests use new interfaces, so we did not run them against 1d053b8
 
 ## After both reviews
 
-A third reader found the first two, and the change to `membership_test.cc`, as strict as before. Nobody else has checked the rest.
+A third reader found the first two, and the change to `membership_test.cc`, as strict as before. A fourth checked the `SealLog` and `test_debug.py`; see below.
 
 - `test_limits.py` read a run's peak from `wait4`, which once said 8 GB. A child starts with its parent's peak, and that was pytest's; a plain `true` shows it. A small process now starts
   the run. The limit is the same, and the three cases still fail at 1d053b8.
@@ -128,3 +128,14 @@ A third reader found the first two, and the change to `membership_test.cc`, as s
 - `test_security.py` spells a `SealLog` by hand, and that request gained a field. `membership_test.cc` takes the revision out of an incarnation, which now has a nonce.
 - `test_debug.py` interrupted a task once it saw the word "spinning", but gdb's listing of the source has that word, so the signal could come before the loop. It now waits for the task's own output,
   and looks for the loop's line in a backtrace.
+
+**The `SealLog` is as strict as before.** The new byte is the absent `replica`. A request that cannot be decoded is answered with "malformed", not "may not", so the test cannot pass
+by misspelling it. With `SealLog` added to `MayRelay`, it fails.
+
+**`test_debug.py` had become a little weaker, and is mended.** It had required that gdb stop *at* the loop's line. A backtrace has that line wherever below the closure gdb stops.
+The backtrace is gone, and the assertion is the old one. To keep the race away, the test waits for the task's output and then for 0.2 s of processor time, which only the loop can use.
+A first try waited for the end of the output, and hung: under the debugger, the last part of a page is shown only when the task stops.
+
+Nobody but their author has checked that mend, or this one:
+
+- `test_morning_report.py` read a terminal once, and on a busy host got only the heading. It now reads to the end, so its checks for no colour see all of the text too.

@@ -12,7 +12,7 @@ import pytest
 from harness.build import TINE, compile_program
 from harness.command import Tine
 from harness.debugger import SUBJECT, assert_in_order, gdb, line, start_gdb
-from harness.processes import descendants, is_running, wait_until
+from harness.processes import cpu_seconds_below, descendants, is_running, wait_until
 
 NOBODY = 65534
 EITHER_BUILD = pytest.mark.parametrize("optimise", ["-O0", "-O2"])
@@ -186,9 +186,12 @@ def test_an_aborted_run_can_be_debugged_and_a_hung_task_interrupted(tine, resume
     assert result["status"] == "aborted"
     assert line("closure") in gdb(tine, result["run"], "0.1")
 
-    debugging = start_gdb(tine, result["run"], "0.5", resume, "backtrace", "print spin")
-    # Its output starts with padding. It may still be inside printf, which is why gdb shows a backtrace.
+    debugging = start_gdb(tine, result["run"], "0.5", resume, "print spin")
+    # Its output starts with padding. The word itself is also in gdb's listing of the source.
     wait_until(lambda: " " * 1000 in debugging.text_so_far(), "the task has been continued")
+    # It may still be inside printf, but only its loop can take this long.
+    used = cpu_seconds_below(debugging.pid)
+    wait_until(lambda: cpu_seconds_below(debugging.pid) > used + 0.2, "the task is in its loop")
     (debugger,) = (pid for pid in descendants(debugging.pid) if open(f"/proc/{pid}/comm").read() == "gdb\n")
     os.kill(debugger, signal.SIGINT)
     outcome = debugging.wait()

@@ -1,5 +1,6 @@
 """`tine ls`, and the comforts of a terminal."""
 
+import contextlib
 import json
 import os
 import pty
@@ -71,8 +72,13 @@ def test_colour_is_only_for_a_terminal_that_wants_it(tine, bugs):
         ours, theirs = pty.openpty()
         subprocess.run([TINE, "ls"], stdout=theirs, env=tine.env | {"TERM": "xterm", "NO_COLOR": ""} | env, check=True)
         os.close(theirs)
-        with open(ours, "rb", buffering=0) as terminal:
-            return terminal.read(1 << 16)
+        text = b""
+        # One read may give only a part. The end of a terminal is an error.
+        with open(ours, "rb", buffering=0) as terminal, contextlib.suppress(OSError):
+            while more := terminal.read(1 << 16):
+                text += more
+        assert b"failed" in text
+        return text
 
     run(tine, bugs, "mismatch", 4)
     assert b"\033[31mfailed" in on_terminal()

@@ -35,6 +35,16 @@ def is_running(pid):
         return False
 
 
+def cpu_seconds_below(pid):
+    """The processor time that the living descendants of `pid` have used."""
+    ticks = 0
+    for process in descendants(pid):
+        with contextlib.suppress(OSError):
+            user, system = Path(f"/proc/{process}/stat").read_text().rpartition(")")[2].split()[11:13]
+            ticks += int(user) + int(system)
+    return ticks / os.sysconf("SC_CLK_TCK")
+
+
 def send_signal(pid, number):
     """Signals a process that may have just ended."""
     with contextlib.suppress(ProcessLookupError):
