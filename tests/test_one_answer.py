@@ -238,6 +238,22 @@ def test_going_on_with_a_sites_etcd_without_proof_gives_no_run_a_second_answer(s
         assert "nothing to recover" in cluster("cluster", "recover").stderr
 
 
+def test_an_old_disk_does_not_prove_a_sites_etcd_while_the_other_holders_are_down(start_cluster, stamped, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        cluster.run(stamped, "--", 0)
+        restore = back_up(cluster, ["n0"])
+        site.back_up()
+        before = cluster.run(stamped, "--", 0)
+        cluster.down()
+        restore()
+        site.restore()
+        cluster.restart("n0")
+        assert_cannot_tell(cluster, [("wait", before.result["run"]), ("ls",)], naming="n1, n2")
+        cluster.restart("n1")
+        assert_kept(cluster, before)
+
+
 def test_a_sites_etcd_that_merely_restarts_costs_no_run_and_needs_no_administrator(start_cluster, stamped, tmp_path):
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(6, "--slots", 1, *site.flags)
@@ -246,10 +262,13 @@ def test_a_sites_etcd_that_merely_restarts_costs_no_run_and_needs_no_administrat
             cluster.kill(node_id)
         site.kill(0)
         site.start()
+        assert_cannot_tell(cluster, [("ls",)], naming="n0, n1")
+        restart_together(cluster, "n0", "n1")
         assert cluster.wait(run).result["acknowledged"]
-        # With three down, a node that restarts has only the word of one that has stayed in touch.
-        cluster.kill("n2")
-        cluster.kill("n3")
+        # With others down, a node that restarts has only the word of one that has stayed in touch.
+        wait_until(lambda: all_ready(cluster), "all are ready")
+        for node_id in ("n0", "n1", "n2", "n3"):
+            cluster.kill(node_id)
         cluster.restart("n3")
         wait_until(lambda: cluster.node("n3")["ready"], "n3 is ready")
         assert cluster.run(stamped, "--", 0).result["acknowledged"]

@@ -12,6 +12,7 @@ import pytest
 
 from harness.build import REPO
 from harness.etcd import SiteEtcd
+from harness.forgetting import add_bystander, restart_together
 from harness.processes import descendants, wait_until
 
 
@@ -120,12 +121,15 @@ def test_a_holder_that_missed_a_restore_does_not_send_the_run_back_to_the_bin(st
             wait_until(lambda: not any(holds(node["data_dir"], later) for node in cluster.nodes() if node["state"] == "up"), "they hear")
 
         spares = [cluster.run(*job).result["run"] for _ in range(2)]
+        if fate == "damaged":
+            add_bystander(cluster)
         cluster.check("rm", run)
         let_holders_hear()
         cluster.kill("n0")
         cluster.check("bin", "restore", run)
         let_holders_hear()
-        cluster.down()
+        for node_id in ("n1", "n2"):
+            cluster.kill(node_id)
 
         if fate == "emptied":
             site.kill(0)
@@ -137,7 +141,7 @@ def test_a_holder_that_missed_a_restore_does_not_send_the_run_back_to_the_bin(st
                     os.pwrite(database.fileno(), b"m", found.start())
         cluster.restart("n0")
         wait_until(lambda: re.search("put back [1-9]|putting back the copy", cluster.node_logs()), "n0 is first")
-        cluster.up(3)
+        restart_together(cluster, "n1", "n2")
         wait_until(lambda: cluster.wait(run).code == before.code, "the run is back", timeout_s=40)
         assert cluster.wait(run).answer == before.answer and run not in cluster.check("bin", "list")
 

@@ -120,14 +120,16 @@ std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& curre
   return Restored(held, current.entry, now);
 }
 
+bool IsProposalKeptBy(NodeId self, const RunEntry& held) {
+  return held.stage == RunStage::kRecorded && IsAnswer(held.status) && held.results() != nullptr &&
+         std::ranges::count(held.results()->holders, self, &Member::node) > 0;
+}
+
 std::optional<RunEntry> PutBackProposal(NodeId self, const RunEntry& held, const StoredEntry& current, etcd::Era now) {
-  if (held.stage != RunStage::kRecorded || !IsAnswer(held.status) || held.era() >= now) return std::nullopt;
-  if (held.results() == nullptr || std::ranges::count(held.results()->holders, self, &Member::node) == 0) {
-    return std::nullopt;
-  }
-  // The holder of an input may have put the same version back as open.
+  if (!IsProposalKeptBy(self, held) || held.era() >= now) return std::nullopt;
+  // The version of an open entry says nothing: repair may have raised it since etcd went back.
   const RunEntry& entry = current.entry;
-  const bool is_later = entry.stage == RunStage::kOpen ? held.version >= entry.version : held.version > entry.version;
+  const bool is_later = entry.stage == RunStage::kOpen ? entry.era() < now : held.version > entry.version;
   if (current.revision != 0 && (entry.stage >= RunStage::kSettled || !is_later)) return std::nullopt;
   RunEntry proposal = held;
   proposal.reason = kOnlyProposed;
@@ -154,10 +156,8 @@ RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now) 
 
 void ResolveDoubt(RunEntry& entry, const Census& census) {
   // A lead that had not yet noticed may have recorded it afresh. But then the first answer would have been put back.
-  // With no disk lost, nobody has been told of a mere proposal, which may be the loser's in a run that was purged
-  // since.
-  const bool is_needless = IsOnlyProposed(entry) && census.lost_disks == 0;
-  if (entry.stage == RunStage::kRecorded && !census.may_have_lost_runs() && !is_needless) {
+  // A mere proposal is adopted even if no disk was found lost, since those that had it as settled may be old.
+  if (entry.stage == RunStage::kRecorded && !census.may_have_lost_runs()) {
     if (IsOnlyProposed(entry)) entry.reason.clear();
     entry = Restored(entry, entry, census.era);
     return;

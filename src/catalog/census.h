@@ -60,6 +60,8 @@ class CensusTable {
 // What a node that keeps `held` should write in place of `current`, when it first hears of era `now`.
 std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& current, etcd::Era now);
 
+// Whether `held` is an answer of which `self` has the files, and has not heard that it is settled.
+bool IsProposalKeptBy(NodeId self, const RunEntry& held);
 // Comes before Reconcile. A client may have been told a result that this holder knows only as proposed, since the
 // others can hear first that it is settled. So the latest proposal goes back as recorded, still in doubt. No other
 // result is proposed after one has been chosen; so unless a run's three disks may all be lost, this is the chosen one,

@@ -57,23 +57,26 @@ TEST(Census, AHolderThatMissedARestoreCannotSendTheRunBackToTheBin) {
   }
 }
 
-TEST(Census, TheLatestProposalIsAdoptedIfOneOrTwoDisksAreLost) {
+TEST(Census, TheLatestProposalIsAdoptedUnlessThreeDisksAreLost) {
   const RunEntry held = Entry(kRecorded, kBefore, 4);
   RunEntry earlier = Entry(kRecorded, kBefore, 3);
   earlier.parts.back().file = FileNamed("other results");
-  for (const StoredEntry& current : {StoredEntry(), InEtcd(Entry(kOpen, kBefore, 4)), InEtcd(earlier)}) {
-    RunEntry adopted = PutBackProposal(NodeId{2}, held, current, kNow).value();
-    for (const std::uint32_t lost_disks : {0, 3}) {
-      RunEntry given_up = adopted;
-      ResolveDoubt(given_up, {.era = kNow, .lost_disks = lost_disks});
-      EXPECT_TRUE(WasGivenUp(given_up));
+  for (const StoredEntry& current :
+       {StoredEntry(), InEtcd(Entry(kOpen, kBefore, 4)), InEtcd(Entry(kOpen, kBefore, 6)), InEtcd(earlier)}) {
+    const RunEntry proposal = PutBackProposal(NodeId{2}, held, current, kNow).value();
+    RunEntry given_up = proposal;
+    ResolveDoubt(given_up, {.era = kNow, .lost_disks = 3});
+    EXPECT_TRUE(WasGivenUp(given_up));
+    for (const std::uint32_t lost_disks : {0, 1, 2}) {
+      RunEntry adopted = proposal;
+      ResolveDoubt(adopted, {.era = kNow, .lost_disks = lost_disks});
+      EXPECT_TRUE(adopted.HasResultsOf(held) && adopted.stage == kRecorded && adopted.era() == kNow);
+      EXPECT_EQ(adopted.reason, "");
     }
-    ResolveDoubt(adopted, {.era = kNow, .lost_disks = 2});
-    EXPECT_TRUE(adopted.HasResultsOf(held) && adopted.stage == kRecorded && adopted.era() == kNow);
-    EXPECT_EQ(adopted.reason, "");
   }
   EXPECT_FALSE(PutBackProposal(NodeId{2}, earlier, InEtcd(held), kNow));
   EXPECT_FALSE(PutBackProposal(NodeId{2}, held, InEtcd(held), kNow));
+  EXPECT_FALSE(PutBackProposal(NodeId{2}, held, InEtcd(Entry(kOpen, kNow, 0)), kNow));
   EXPECT_FALSE(PutBackProposal(NodeId{2}, held, InEtcd(Entry(kSettled, kBefore, 3)), kNow));
   EXPECT_FALSE(PutBackProposal(NodeId{3}, held, StoredEntry(), kNow)) << "it does not have the results";
 }

@@ -52,7 +52,6 @@ struct ShowConfig {
 struct Vouch {
   enum class Standing : std::uint8_t {
     kUnsure,
-    kBlank,     // It misses no run in etcd, but may have lost some itself.
     kCompared,  // It misses no run in etcd.
     kProved,
     kLast = kProved,

@@ -96,6 +96,53 @@ TEST(Recovery, KeepsAResultWhoseLastHolderNeverHeardThatItWasSettled) {
   });
 }
 
+// Only one holder is left that has the result, and it never heard that it was settled. The other two disks, and etcd,
+// go back to before the job was submitted, or to when it had its log.
+void CheckTwoOldDisks(bool etcd_keeps_its_id, bool was_running) {
+  Check(6, 3, [=](SimulatedCluster& cluster, Scenario& scenario) {
+    using namespace schedule::testing;
+    scenario.SaveRun();
+    ModelClient client(
+        cluster,
+        WithLoggedCalls(ByDepth({{{Op::kFork, 1}, {Op::kJoin}, {Op::kCompute, 6'000}}, {{Op::kCompute, 10}}})));
+    const auto submit = [&] { scenario.Finish("it is submitted", [&] { client.Submit(); }); };
+    if (was_running) {
+      submit();
+      scenario.Await("it has a log", [&] { return scenario.EntryOf(client).log.has_value(); });
+    }
+    for (const NodeId host : {NodeId{0}, NodeId{1}, NodeId{2}, cluster.etcd_host()}) cluster.disk(host).TakeCopy();
+    if (!was_running) submit();
+    scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
+    const auto last = NodeId((std::to_underlying(scenario.EntryOf(client).lead.node) + 1) % 3);
+    const RunEntry recorded = scenario.EntryOf(client);
+    cluster.Crash(last, 30s);
+    // What it remembers of etcd is saved only now and then.
+    if (etcd_keeps_its_id) cluster.disk(last).Erase("era");
+    scenario.Finish("a client is told", [&] { client.Wait(); });
+    for (const NodeId node : cluster.config().AllNodes()) {
+      if (node == last) continue;
+      cluster.Crash(node, 500ms);
+      cluster.disk(node).RollBack();
+    }
+    cluster.etcd().Kill(cluster.etcd_host());
+    cluster.disk(cluster.etcd_host()).RollBack();
+    if (!etcd_keeps_its_id) cluster.etcd().Restore(cluster.etcd_host());
+    cluster.etcd().Start(cluster.etcd_host());
+    scenario.Finish("it is served again", [&] {
+      while (!client.Verify()) cluster.threads().Sleep(1s);
+    });
+    if (!cluster.breach() && !scenario.EntryOf(client).HasResultsOf(recorded)) cluster.Breach("it was computed again");
+  });
+}
+
+TEST(Recovery, TwoOldDisksDoNotHaveAnAcknowledgedRunAborted) {
+  for (const bool was_running : {false, true}) CheckTwoOldDisks(/*etcd_keeps_its_id=*/false, was_running);
+}
+
+TEST(Recovery, TwoOldDisksDoNotProveThatASitesEtcdHasForgottenNothing) {
+  for (const bool was_running : {false, true}) CheckTwoOldDisks(/*etcd_keeps_its_id=*/true, was_running);
+}
+
 TEST(Recovery, ALeadThatIsReplacedWhileStuckOnItsDiskLetsGoOfTheRun) {
   Check(4, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));

@@ -20,6 +20,19 @@ constexpr std::size_t kCanvassers = 3;
 constexpr std::size_t kAnswerThreads = 4;
 constexpr std::size_t kMaxQueued = 1024;
 
+// Whether `held` is an answer that the present lead has proposed on top of `current`, and `self` has its files.
+bool IsNextWrite(NodeId self, const RunEntry& held, const StoredEntry& current) {
+  return IsProposalKeptBy(self, held) && current.revision != 0 && current.entry.stage == RunStage::kOpen &&
+         held.version == current.entry.version + 1 && held.lead == current.entry.lead;
+}
+
+// Whether a proposal builds on a write that etcd lacks. An import builds on nothing.
+bool IsAheadOf(const RunEntry& held, const RunEntry& entry) {
+  if (held.version == RunEntry::FirstVersionOf(held.era())) return false;
+  const bool could_be_next = entry.stage == RunStage::kOpen || entry.HasResultsOf(held);
+  return held.version > entry.version + (could_be_next ? 1 : 0);
+}
+
 }  // namespace
 
 Witness::Witness(const Catalog& catalog, etcd::EraStore& eras, etcd::ProvedStore& store, const ConfigRelay& configs)
@@ -39,8 +52,6 @@ void Witness::Run(const std::stop_token& stop) {
       }
       if (!Sleep(pause, stop)) return;
     }
-    const MutexLock lock(mutex_);
-    was_ever_proved_ = true;
   }
 }
 
@@ -73,7 +84,6 @@ std::optional<std::vector<NodeId>> Witness::Canvass(const std::stop_token& stop)
   const ClusterConfig cluster = configs_.config();
   const std::vector<NodeId> nodes = catalog_.peers.view()->LiveFirst(cluster.AllNodes());
   std::set<NodeId> unheard(nodes.begin(), nodes.end());
-  std::size_t blank_disks = 0;
   std::vector<Vouch::Reply> seniors;
   for (std::span<const NodeId> rest = nodes; !rest.empty();) {
     const std::span<const NodeId> some = rest.first(std::min(rest.size(), kNodesAskedAtOnce));
@@ -84,11 +94,10 @@ std::optional<std::vector<NodeId>> Witness::Canvass(const std::stop_token& stop)
       if (replies[i]->standing == kProved) return std::nullopt;
       // It knows of nodes that we do not. We soon will, since it puts its configuration back into etcd.
       if (replies[i]->generation > cluster.generation) return std::vector{some[i]};
-      if (replies[i]->standing != kUnsure) unheard.erase(some[i]);
-      blank_disks += replies[i]->standing == kBlank;
+      if (replies[i]->standing == kCompared) unheard.erase(some[i]);
       if (some[i] < catalog_.peers.self()) seniors.push_back(*replies[i]);
     }
-    if (unheard.empty() || unheard.size() + blank_disks < std::min(kCopies, nodes.size())) return std::nullopt;
+    if (unheard.empty()) return std::nullopt;
     if (seniors.size() >= kCanvassers && !rest.empty()) return seniors.front().unheard;
   }
   return std::vector(unheard.begin(), unheard.end());
@@ -99,17 +108,23 @@ Result<> Witness::CompareVaultWithEtcd() {
   const etcd::Era era = eras_.era();
   const bool has_all_been_put_back = catalog_.census.ReadComplete().has_value();
   const auto is_missed = [&](const RunEntry& held, const StoredEntry& current) {
+    if (held.era() < era) return held.stage == RunStage::kSettled && has_all_been_put_back && current.revision == 0;
+    if (held.stage == RunStage::kRecorded) return IsAheadOf(held, current.entry);
     if (held.stage != RunStage::kSettled) return false;
-    if (held.era() < era) return has_all_been_put_back && current.revision == 0;
     return Judge(catalog_.peers.self(), held, current) == Verdict::kRestore || Contradicts(current.entry, held);
   };
   for (const StoredEntry& read : TRY(unproved_table_.Read(TRY(catalog_.holdings.List())))) {
     const Result<Holdings::Held> held = catalog_.holdings.Find(read.entry.id);
     if (!held && held.error().kind == ErrorKind::kUnavailable) return std::unexpected(held.error());
-    // It is read again, since it may have been settled only just now.
-    if (!held || !is_missed(held->entry, read) || !is_missed(held->entry, TRY(unproved_table_.Read(read.entry.id))))
+    if (!held) continue;
+    if (held->entry.era() == era && IsNextWrite(catalog_.peers.self(), held->entry, read)) {
+      // Nobody can tell whether etcd has forgotten this write or never had it, and either way it may be made now.
+      TRY(unproved_table_.Replace({{held->entry, read.revision}}));
       continue;
-    spdlog::warn("run {}: it is settled here, but etcd has forgotten that", ToString(read.entry.id));
+    }
+    // It is read again, since it may have been settled only just now.
+    if (!is_missed(held->entry, read) || !is_missed(held->entry, TRY(unproved_table_.Read(read.entry.id)))) continue;
+    spdlog::warn("run {}: its result is kept here, but etcd has forgotten that", ToString(read.entry.id));
     eras_.End(era);
     break;
   }
@@ -130,9 +145,8 @@ Result<Vouch::Reply> Witness::Testify() {
   const Stretch stretch = TRY(Touch());
   Vouch::Reply reply{.standing = kProved, .generation = configs_.config().generation};
   if (store_.Check()) return reply;
-  const bool has_kept_all = TRY(catalog_.vault.HasKeptAll());
   const MutexLock lock(mutex_);
-  reply.standing = compared_in_ != stretch ? kUnsure : has_kept_all || was_ever_proved_ ? kCompared : kBlank;
+  reply.standing = compared_in_ == stretch ? kCompared : kUnsure;
   reply.unheard = unheard_;
   return reply;
 }

@@ -12,7 +12,8 @@ namespace tine {
 // Finds the proof that etcd/proved_store.h asks for, and helps other nodes to theirs. Either of these will do:
 //
 // - Another node has a proof, and no break since. That is so when only this one was away.
-// - All nodes but two have found in etcd every run that they keep as settled. An acknowledged run is on three.
+// - Every node has found in etcd every result that it keeps. An acknowledged run is on three, but two of those disks
+//   may be old without knowing it, and the third may know the result only as proposed.
 //
 // A node that misses a run opens a new era, which needs no proof, since the census hears every node.
 class Witness {
@@ -44,7 +45,6 @@ class Witness {
   Mutex mutex_;
   std::optional<Stretch> compared_in_ GUARDED_BY(mutex_);
   std::vector<NodeId> unheard_ GUARDED_BY(mutex_);
-  bool was_ever_proved_ GUARDED_BY(mutex_) = false;
 
   WorkerPool answers_;  // Its own, since they wait for etcd.
   std::jthread thread_;

@@ -35,6 +35,11 @@ def restart_together(cluster, *node_ids):
         assert running.wait().code == 0
 
 
+def add_bystander(cluster):
+    """Adds a node that is given no copies. While it stays up, it vouches for a site's etcd to nodes that restart."""
+    cluster.check("cluster", "drain", "--node", cluster.check("cluster", "add").strip())
+
+
 def all_ready(cluster):
     return all(node["ready"] for node in cluster.nodes())
 

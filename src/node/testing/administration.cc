@@ -39,18 +39,13 @@ void Administration::RecoverWhenStuck(bool is_hasty) {
   }
 }
 
-// A site's etcd is proved by all nodes but two. Drained nodes that were stopped can bring the lost ones to three.
+// A site's etcd is proved by every node. The administrator waits for those that will come back, and for no others.
 void Administration::OverruleWhenStuck() {
   ModelAdministrator administrator(cluster_, budget_.broken());
   for (Time fine_at = cluster_.now();; cluster_.threads().Sleep(1s)) {
     const std::vector<NodeId> nodes = cluster_.config().AllNodes();
     const auto is_lost = [&](NodeId node) { return IsLost(node); };
-    // A new node that has yet to be counted looks like one that was emptied.
-    const auto is_struck = [&](NodeId node) {
-      return IsLost(node) || budget_.damaged_at().contains(node) || cluster_.IsAwaited(node);
-    };
-    const bool may_lack_proof =
-        std::ranges::any_of(nodes, is_lost) && std::ranges::count_if(nodes, is_struck) >= std::ptrdiff_t{kCopies};
+    const bool may_lack_proof = std::ranges::any_of(nodes, is_lost);
     if (!may_lack_proof) fine_at = cluster_.now();
     const NodeId node = may_lack_proof ? cluster_.AnyNode() : NodeId();
     if (!may_lack_proof || IsLost(node)) continue;

@@ -47,7 +47,11 @@ std::string_view FaultOf(NodeId writer, const RunEntry& before, const RunEntry& 
   }
   const bool names_log = after.log && (!before.log || before.log->generation != after.log->generation);
   const bool records = before.results() == nullptr && after.results() != nullptr;
-  if ((names_log || records) && writer != before.lead.node) return "a lead that had been replaced wrote to it";
+  // After a break, a holder makes the write that the lead had proposed.
+  const bool is_for_lead = records && after.lead == before.lead && after.epoch == before.epoch &&
+                           after.version == before.version + 1 && IsProposalKeptBy(writer, after);
+  if ((names_log || records) && writer != before.lead.node && !is_for_lead)
+    return "a lead that had been replaced wrote to it";
   if (names_log && after.log->generation.epoch != after.epoch) return "its log is from an earlier epoch";
   return {};
 }
