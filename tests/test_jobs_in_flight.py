@@ -254,3 +254,20 @@ def test_a_job_that_began_on_one_node_outlasts_that_node_once_the_cluster_has_gr
     assert outcome.result["status"] == "ok" and outcome.result["acknowledged"], outcome
     first, second = outcome.stdout.split()
     assert first == second
+
+
+def test_run_says_so_if_it_has_shown_text_that_a_spoilt_log_could_not_repeat(start_cluster, compile_program):
+    cluster = start_cluster(3, "--slots", 1)
+    (gate := cluster.new_folder() / "gate").write_text("0")
+    running = cluster.start_run("--live", f"gate={gate}", compile_program(LOGS_AND_WAITS, "-I", REPO / "tests/faults"))
+    shown = wait_until(running.text_so_far, "the time is in the log")
+    run = running.run_id()
+    cluster.down()
+    for copy in cluster.dir.glob(f"nodes/*/data/input-logs/{run}-*"):
+        copy.write_bytes(b"")
+    gate.write_text("1")
+    cluster.up(3)
+    outcome = running.wait()
+    assert outcome.code == 4 and "not the run's" in outcome.stderr, outcome
+    first, second = cluster.wait(run).stdout.split()
+    assert first == second != shown.strip()

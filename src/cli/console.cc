@@ -53,8 +53,10 @@ Console::Console() : stdout_is_terminal_(isatty(STDOUT_FILENO)), stderr_is_termi
 void Console::PrintJobText(abi::Stream stream, std::uint64_t offset, ByteView text) {
   std::uint64_t& printed = printed_[stream];
   if (offset > printed || offset + text.size() <= printed) return;
-  Print(stream, AsText(text.subspan(printed - offset)));
-  printed = offset + text.size();
+  text = text.subspan(printed - offset);
+  Print(stream, AsText(text));
+  printed += text.size();
+  std::ignore = (stream == abi::Stream::kStdout ? printed_stdout_ : printed_stderr_).Append(text);  // It cannot fail.
 }
 
 Result<> Console::PrintRestOfJobText(const RunRecord& record, BlobSource& blobs) {
@@ -62,7 +64,13 @@ Result<> Console::PrintRestOfJobText(const RunRecord& record, BlobSource& blobs)
     PrintJobText(stream, printed_[stream], text);
     return {};
   };
-  return ReadText(record, blobs, print, printed_);
+  TRY(ReadText(record, blobs, print, printed_));
+  const FileRef out = TRY(std::move(printed_stdout_).Finish());
+  const FileRef err = TRY(std::move(printed_stderr_).Finish());
+  if (!IsAnswer(record.status) || (out == record.stdout_text && err == record.stderr_text)) return {};
+  return Fail(ErrorKind::kAbort,
+              "the text above is not the run's: part of it came from an attempt that was lost with its logged values; "
+              "discard it, and fetch the run again with `tine wait`");
 }
 
 void Console::Print(abi::Stream stream, std::string_view text) {

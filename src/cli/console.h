@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "client/run_service.h"
+#include "store/file.h"
 
 namespace tine {
 
@@ -15,7 +16,8 @@ class Console {
 
   // Prints whatever part of the text, which is at `offset` in the job's stream, comes next. So nothing is repeated.
   void PrintJobText(abi::Stream stream, std::uint64_t offset, ByteView text);
-  // Prints what the record has beyond that.
+  // Prints what the record has beyond that. Once only. kAbort if the run has an answer, and what has been printed is
+  // not its text: a lead that finds every copy of the input log spoilt can take other values than the one before it.
   Result<> PrintRestOfJobText(const RunRecord& record, BlobSource& blobs);
   void Print(abi::Stream stream, std::string_view text);
   // A line of our own, on stderr.
@@ -30,11 +32,19 @@ class Console {
  private:
   using Clock = std::chrono::steady_clock;
 
+  // Keeps nothing, for a file of which only the FileRef is wanted.
+  struct Hasher : BlobSink {
+    Result<Hash> Put(ByteView bytes) override { return HashBytes(bytes); }
+  };
+
   void EraseProgress();
 
   const bool stdout_is_terminal_;
   const bool stderr_is_terminal_;
   TextPosition printed_;
+  Hasher hasher_;
+  FileWriter printed_stdout_{hasher_};
+  FileWriter printed_stderr_{hasher_};
   bool in_mid_line_ = false;  // Where stderr goes.
   Result<> status_;
 
