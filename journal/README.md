@@ -52,6 +52,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Putting runs back](putting-back.md)
 - [Nodes that do not know what they have missed](stale-nodes.md)
 - [When the cluster may say that there is no such run](denials.md)
+- [A disk that lacks a run proves nothing](absence.md)
 - [When etcd restarts, and nobody asks what it forgot](hidden-restarts.md)
 - [Who leads a run, and who notices when it dies](leads.md)
 - [The input log on a cluster](input-log.md)

@@ -45,21 +45,17 @@ or slow or hung disks; only the tests, the checker and the simulator have used t
 | 2 | A full disk hid rot for ever | The scrubber could not record it |
 | 2 | Pauses and one wrong byte in a member's log gave a run **a second answer** | A [hidden restart](hidden-restarts.md) skipped the proof |
 | 2 | A site's etcd that was restored during a pause, or had a wrong key, denied runs (two) | The proof did not cover those cases |
-| 2 | **Open:** a site's etcd is restored, one holder has an old disk, and the other two are down: "no run" | The proof goes on without two nodes, and an old disk passes for a sound one |
+| 2 | A site's etcd is restored, one holder has an old disk, and the other two are down: "no run" | The proof went on without two nodes, and an old disk [passed for a sound one](absence.md) |
 | 3 | `peek` showed one member of a static as all of it | The optimiser splits statics; our first fix had covered only integers |
 | 3 | Text in a logger behind `cout` was lost | Only the library's own buffers were flushed |
 | 3 | A job that began on one node kept its input log there as the cluster grew | Only a change of its replicas moved a log |
 
 ## Still open
 
-- The finding marked above. Waiting for every node mends it in one line, but then a power cut with one dead node needs the administrator, and
-  two seeds and a test stall. Rule 19 says to wait. That fix should go in, with the simulator's administrator taught to follow.
 - The checker lost runs after `cluster recover`; the [fix](putting-back.md) has not had the same long check (seed 202).
-- Two rolled-back disks, after etcd has gone back, can still have an acknowledged run called aborted ([recover.md](recover.md), which also has the seeds that fail).
-- A node that loses its data and gets its first `cluster.toml` back denies runs to a client whose folder is as old ([stale-nodes.md](stale-nodes.md)).
-- If all three copies of a log are spoilt, `run` can print other text than `wait`. The client should compare what it showed with the record.
 - A wild load, or an unmarked store, that lands exactly in mapped marks or in the monitor is not seen ([wild-addresses.md](wild-addresses.md)).
 - Grade B: truncating `index.db-shm` kills a node.
+- A node that loses its data and gets its first `cluster.toml` back leaves runs out of `ls`, for a client whose folder is as old ([absence.md](absence.md), which has what else is left of rule 19).
 - Suspected: a read that hangs on one pack stops the scrubber unnoticed. If every node restarts and one replica of a log never returns, the job is aborted.
 
 ## What we learnt

@@ -51,10 +51,8 @@ the cluster cannot tell, although that holder had the files. We saw it in one se
 | Always adopt a proposal | With three disks lost it may be one that lost to another: a second answer |
 | **Adopt the latest, if one or two disks were lost** | Chosen. Nothing else is proposed after a result has been chosen, and one of its three holders is left |
 
-With no disk lost there is no need, and the proposal could be the loser's in a run that was purged since. That can still come back if a disk is lost as well; rule 19 ends with the removal. The
+A disk that was rolled back is not found lost, so the latest is [now adopted with none lost too](absence.md). It could be the loser's in a run that was purged since; rule 19 ends with the removal. The
 simulated catastrophe no longer demands that a mere proposal is served once three disks have been emptied.
-
-**Still open.** A disk that was rolled back is not counted as lost. If both holders that had heard were, and etcd forgets the run too, it is still aborted.
 
 ## An incarnation could repeat
 

@@ -39,7 +39,7 @@ def statuses(tine):
 
 
 def id_of(running):
-    return wait_until(lambda: re.search(r"run (\w{12})", running.text_so_far("stderr")), "the run has an id")[1]
+    return wait_until(lambda: re.search(r"run (\w{15})", running.text_so_far("stderr")), "the run has an id")[1]
 
 
 def start_hang(tine, program, *flags):

@@ -9,7 +9,7 @@ import pytest
 
 from harness.build import REPO
 from harness.etcd import Member, SiteEtcd, key_of
-from harness.forgetting import all_ready, assert_cannot_tell, assert_kept, back_up, data_of, listed, restart_together
+from harness.forgetting import add_bystander, all_ready, assert_cannot_tell, assert_kept, back_up, data_of, listed, restart_together
 from harness.processes import wait_until
 
 
@@ -56,7 +56,7 @@ def test_empty_disks_do_not_take_an_emptied_etcd_for_a_new_cluster(start_cluster
         for node_id in ("n0", "n1"):
             shutil.rmtree(data_of(cluster, node_id))
         restart_together(cluster, "n0", "n1")
-        assert_cannot_tell(cluster, [("wait", before.result["run"]), ("ls",)], naming="emptied")
+        assert_cannot_tell(cluster, [("wait", before.result["run"]), ("ls",)], naming="n2")
         cluster.restart("n2")
         assert_kept(cluster, before)
 
@@ -124,6 +124,24 @@ def test_an_emptied_first_node_remembers_that_the_cluster_has_grown(start_cluste
     assert tine("wait", "--cluster", user, before.result["run"]).code == 0
 
 
+def test_an_emptied_first_node_with_its_first_configuration_denies_no_run_to_a_user_who_knows_no_better(start_cluster, stamped, tine):
+    cluster = start_cluster(1, "--slots", 1)
+    user = on_other_hosts(cluster)
+    original = (file := cluster.dir / "nodes/n0/cluster.toml").read_text()
+    cluster.check("cluster", "add", "--nodes", 2)
+    run = cluster.run(stamped, "--", 0).result["run"]
+    cluster.down()
+    shutil.rmtree(data_of(cluster, "n0"))
+    file.write_text(original)
+    cluster.restart("n0")
+    wait_until(lambda: tine("ls", "--cluster", user).code == 0, "it has founded an etcd of its own")
+    for verb in ("wait", "logs", "steps", "replay", "cancel", "rm"):
+        outcome = tine(verb, "--cluster", user, run)
+        assert outcome.code == 4 and "cannot tell" in outcome.stderr, outcome
+    never_made = run[:-1] + ("1" if run[-1] == "0" else "0")
+    assert tine("wait", "--cluster", user, never_made).code == 2
+
+
 def test_two_disks_from_before_a_cluster_of_three_grew_are_no_quorum(start_cluster, stamped, tine):
     cluster = start_cluster(3, "--slots", 1)
     user = on_other_hosts(cluster, "n0", "n1", "n2")
@@ -152,6 +170,7 @@ def test_a_holder_that_missed_a_restore_does_not_mend_the_entry_by_itself(start_
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(3, "--slots", 1, *site.flags)
         before = cluster.run("--name", "a needle", stamped, "--", 0)
+        add_bystander(cluster)
         remove_and_await(cluster, run := before.result["run"], "n0")
         cluster.kill("n0")
         cluster.check("bin", "restore", run)

@@ -319,7 +319,8 @@ struct SubmitRun {
 struct FindRun {
   using Reply = RunEntry;
   RunId run{};
-  TINE_FIELDS(run)
+  bool was_accepted = false;  // The client knows that this cluster once had it. Then only a removal makes it kNotFound.
+  TINE_FIELDS(run, was_accepted)
 };
 
 struct ListRuns {

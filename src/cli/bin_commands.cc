@@ -39,7 +39,7 @@ Json ToJson(Items items) {
 
 std::string Table(Items items) {
   const auto row = [](const auto&... cells) {
-    return fmt::format("{:12}  {:8}  {:7}  {:16}  {:16}  {:>10}  {:10}  {}\n", cells...);
+    return fmt::format("{:15}  {:8}  {:7}  {:16}  {:16}  {:>10}  {:10}  {}\n", cells...);
   };
   const auto when = [](std::chrono::milliseconds time) { return fmt::format("{:%F %R}", fmt::localtime(time / 1s)); };
   std::string text = row("RUN", "STATUS", "WHY", "SINCE", "UNTIL", "MIB", "USER", "NAME");

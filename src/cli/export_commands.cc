@@ -28,10 +28,10 @@ Result<RunId> AddRun(RunService& service, ExportFile& file) {
   const Result<Manifest> present = service.Describe(manifest.id);
   if (!present && present.error().kind == ErrorKind::kUnavailable) return std::unexpected(present.error());
   const auto essence = [](const Manifest& run) { return Encode(run.spec.job, run.record, run.input_log); };
-  if (present && essence(*present) != essence(manifest)) manifest.id = NewRunId();
+  if (present && essence(*present) != essence(manifest)) manifest.id = service.NewId();
   Result<> added = service.Import(manifest, file);
   if (!added && added.error().kind == ErrorKind::kNotFound) {
-    manifest.id = NewRunId();
+    manifest.id = service.NewId();
     added = service.Import(manifest, file);
   }
   TRY(added);

@@ -99,7 +99,7 @@ Result<RunId> Job::Submit(RunService& service, bool attended) {
   for (const auto& [file, source] : files_) TRY(service.Store(file, *source));
   spec_.attended = attended;
   spec_.submit_time = WallClock();
-  const RunId run = NewRunId();
+  const RunId run = service.NewId();
   TRY(service.Submit(run, spec_));
   files_.clear();
   return run;

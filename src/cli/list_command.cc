@@ -31,7 +31,7 @@ std::string Counted(std::size_t count, std::string_view noun) {
 
 std::string Table(std::span<const RunSummary> runs, const Console& console) {
   const auto row = [](const auto&... cells) {
-    return fmt::format("{:12}  {}  {:3}  {:19}  {:10}  {:>4}  {}\n", cells...);
+    return fmt::format("{:15}  {}  {:3}  {:19}  {:10}  {:>4}  {}\n", cells...);
   };
   std::string text = row("RUN", "STATUS  ", "ACK", "SUBMITTED", "USER", "PRI", "NAME");
   for (const RunSummary& run : runs) {

@@ -31,11 +31,14 @@ std::string ClusterFlag(const std::string& cluster_folder) {
 
 Result<RunId> ResolveRun(RunService& service, const std::string& text) {
   // A whole id needs no list, which a cluster that has lost its quorum could not give.
-  if (const std::optional<RunId> whole = ParseRunId(text)) return *whole;
+  const std::optional<RunId> whole = ParseRunId(text);
+  if (whole && text.size() >= kRunIdDigits) return *whole;
   const std::vector<RunSummary> runs = TRY(service.List());
   std::vector<RunId> ids;
   std::ranges::transform(runs, std::back_inserter(ids), &RunSummary::id);
-  return FindRunId(text, ids);
+  const Result<RunId> found = FindRunId(text, ids);
+  // A list cannot say that runs may have been lost, so the service is asked about what could be an id.
+  return !found && found.error().kind == ErrorKind::kNotFound && whole ? *whole : found;
 }
 
 }  // namespace tine

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/small_file.h"
 #include "catalog/transfer.h"
 #include "client/attendant.h"
 #include "client/cluster_link.h"
@@ -40,7 +41,7 @@ class RunBlobs : public BlobSource {
       }
       if (blob || (tries >= kReadTries && blob.error().kind != ErrorKind::kUnavailable)) return blob;
       TRY(link_.MoveOn(blob.error(), give_up));
-      Locate(TRY(link_.Call(FindRun{run_})));
+      Locate(TRY(link_.Call(FindRun{run_, /*was_accepted=*/true})));
     }
   }
   void Prefetch(std::span<const Ref> refs) override { remote_->Prefetch(refs); }
@@ -125,8 +126,10 @@ class Following {
 
 class ClusterService : public RunService {
  public:
-  explicit ClusterService(ClientConfig config) : link_(std::move(config)) {}
+  ClusterService(ClientConfig config, const Hash& identity) : identity_(identity), link_(std::move(config)) {}
   ClusterService(NodeId self, ClusterLink::Door door) : link_(self, std::move(door)) {}
+
+  RunId NewId() const override { return NewRunId(identity_.value_or(Hash())); }
 
   Result<> Store(const FileRef& file, BlobSource& source) override {
     if (file.size == 0) return {};
@@ -158,7 +161,7 @@ class ClusterService : public RunService {
   }
 
   Result<Manifest> Describe(RunId run) override {
-    latest_ = TRY(link_.Call(FindRun{run}));
+    latest_ = TRY(Find(run));
     // While etcd was away, its holders may have told a client the result. It must not seem to have gone.
     if (latest_.stage == RunStage::kRecorded) TRY(AwaitSettled({}, After(kSettlingPatience)));
     return ManifestOfLatest();
@@ -197,6 +200,7 @@ class ClusterService : public RunService {
   Result<std::vector<SurveyedNode>> ListNodes() override { return link_.Call(SurveyNodes()); }
 
   Result<> Cancel(RunId run) override {
+    TRY(Find(run));  // Only that can tell a run that is lost from one that never was.
     TRY(link_.Call(StopRun{run}));
     TRY(Recollect(run));
     return AwaitSettled({}, After(kCancelPatience));
@@ -204,7 +208,7 @@ class ClusterService : public RunService {
 
   Result<> Remove(RunId run) override {
     // Looked for first, since a request that had to be repeated finds the run gone.
-    TRY(link_.Call(FindRun{run}));
+    TRY(Find(run));
     const Result<Done> removed = link_.Call(StopRun{run, true});
     if (!removed && removed.error().kind != ErrorKind::kNotFound) return std::unexpected(removed.error());
     latest_ = {};
@@ -217,6 +221,8 @@ class ClusterService : public RunService {
     std::vector<FileRef> files;
     BlobSource* source;
   };
+
+  Result<RunEntry> Find(RunId run) { return link_.Call(FindRun{run, identity_ && WasMadeFor(run, *identity_)}); }
 
   Result<> Put(Upload& upload) {
     upload.part.holders = TRY(StoreTogether(upload.files, *upload.source));
@@ -266,7 +272,7 @@ class ClusterService : public RunService {
 
   // Makes `latest_` an entry of this run, though perhaps an old one.
   Result<> Recollect(RunId run) {
-    if (latest_.version == 0 || latest_.id != run) latest_ = TRY(link_.Call(FindRun{run}));
+    if (latest_.version == 0 || latest_.id != run) latest_ = TRY(Find(run));
     return {};
   }
 
@@ -286,7 +292,7 @@ class ClusterService : public RunService {
       }
       if (news.error().kind == ErrorKind::kUnavailable) link_.Switch();
       std::this_thread::sleep_for(std::exchange(pause, std::min(2 * pause + 10ms, kLongestPause)));
-      latest_ = TRY(link_.Call(FindRun{run}));
+      latest_ = TRY(Find(run));
     }
     return {};
   }
@@ -315,6 +321,7 @@ class ClusterService : public RunService {
     return manifest;
   }
 
+  const std::optional<Hash> identity_;  // Of the cluster. A client inside a node has none.
   ClusterLink link_;
   std::vector<Upload> uploads_;  // Since the last Submit.
   RunEntry latest_;              // The last that we heard of, which saves asking again.
@@ -323,7 +330,10 @@ class ClusterService : public RunService {
 }  // namespace
 
 Result<std::unique_ptr<RunService>> ConnectToCluster(const std::filesystem::path& cluster_folder) {
-  return std::make_unique<ClusterService>(TRY(ClientConfig::Load(cluster_folder)));
+  ClientConfig config = TRY(ClientConfig::Load(cluster_folder));
+  // It is the same in every folder of the cluster, however old.
+  const std::string authority = TRY(ReadSmallFile(config.credentials.folder() / Credentials::kNodeAuthorityFile));
+  return std::make_unique<ClusterService>(std::move(config), HashBytes(AsBytes(authority)));
 }
 
 std::unique_ptr<RunService> ClusterFromInside(NodeId self, std::function<Bytes(ByteView)> door) {

@@ -7,6 +7,7 @@
 
 #include "catalog/node_load.h"
 #include "run/manifest.h"
+#include "run/run_id.h"
 #include "run/task_log.h"
 
 namespace tine {
@@ -36,6 +37,10 @@ struct Watcher {
 class RunService {
  public:
   virtual ~RunService() = default;
+
+  // For a run that is about to be submitted or imported. It must be shown to nobody until that has succeeded, since a
+  // cluster that has no trace of such an id takes it for one that it has lost.
+  virtual RunId NewId() const { return NewRunId(); }
 
   // Makes sure that the service has a file that a run is about to name, getting from `source` only what it lacks.
   // `source` may be read again until the next Submit returns.

@@ -105,9 +105,23 @@ std::unexpected<Error> ConfirmRemoved(const Catalog& catalog, RunId run) {
   return NoSuchRun(ToString(run));
 }
 
+std::unexpected<Error> NoTraceOf(RunId run, bool was_accepted, const Census& census, NodeId self) {
+  if (census.may_have_lost_runs()) {
+    return Fail(ErrorKind::kAbort,
+                "the cluster cannot tell whether there was a run '{}': no node keeps it, but some "
+                "were lost when etcd went back to an earlier state",
+                ToString(run));
+  }
+  if (!was_accepted) return NoSuchRun(ToString(run));
+  return Fail(ErrorKind::kAbort,
+              "the cluster cannot tell what became of run {}: its id shows that it was submitted here, but {} finds no "
+              "trace of it; start any nodes that are down, and check that this cluster.toml is the latest",
+              ToString(run), ToString(self));
+}
+
 }  // namespace
 
-Result<RunEntry> FindEntry(const Catalog& catalog, RunId run) {
+Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted) {
   const Result<StoredEntry> stored = catalog.table.Read(run);
   const RunEntry known = stored ? stored->entry : RunEntry{.id = run};
   if (known.removed()) return ConfirmRemoved(catalog, run);
@@ -130,11 +144,7 @@ Result<RunEntry> FindEntry(const Catalog& catalog, RunId run) {
   if (present || TRY(catalog.table.Read(run)).revision != 0 || catalog.census.era() != census.era) {
     return BeingPutBack(run);
   }
-  if (!census.may_have_lost_runs()) return NoSuchRun(ToString(run));
-  return Fail(ErrorKind::kAbort,
-              "the cluster cannot tell whether there was a run '{}': no node keeps it, but some "
-              "were lost when etcd went back to an earlier state",
-              ToString(run));
+  return NoTraceOf(run, was_accepted, census, catalog.peers.self());
 }
 
 Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog) {

@@ -7,8 +7,9 @@
 namespace tine {
 
 // kNotFound only if the run has been removed, or is known never to have been acknowledged. A settled run is found
-// without etcd too.
-Result<RunEntry> FindEntry(const Catalog& catalog, RunId run);
+// without etcd too. A removal leaves a tombstone for good, so a run that `was_accepted` and has left no trace shows
+// that something has been forgotten, whatever this node believes.
+Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted = false);
 
 // Every run, tombstones and all.
 Result<std::vector<RunEntry>> ListEntries(const Catalog& catalog);

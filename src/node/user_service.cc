@@ -232,7 +232,7 @@ StoredEntry UserService::Assign(const StoredEntry& stored) {
 }
 
 Result<RunEntry> UserService::Serve(const std::string& /*user*/, FindRun request) {
-  RunEntry entry = TRY(FindEntry(catalog_, request.run));
+  RunEntry entry = TRY(FindEntry(catalog_, request.run, request.was_accepted));
   if (entry.removed()) return NoSuchRun(ToString(request.run));
   return entry;
 }

@@ -4,12 +4,29 @@
 #include <random>
 
 namespace tine {
+namespace {
+
+constexpr int kCheckBits = 12;
+constexpr std::uint64_t kLeastStem = 0xa000'0000'0000;
+constexpr std::uint64_t kGreatestStem = 0xffff'ffff'ffff;
+
+RunId WithCheckDigits(std::uint64_t stem, const Hash& cluster) {
+  const Hash check = HashValues("run id", stem, cluster);
+  return RunId{stem << kCheckBits | (check.bytes[0] << 8 | check.bytes[1]) % (1 << kCheckBits)};
+}
+
+}  // namespace
 
 std::string ToString(RunId id) { return fmt::format("{:012x}", std::to_underlying(id)); }
 
-RunId NewRunId() {
+RunId NewRunId(const Hash& cluster) {
   std::random_device entropy;
-  return RunId{std::uniform_int_distribution<std::uint64_t>(0xa000'0000'0000, 0xffff'ffff'ffff)(entropy)};
+  return WithCheckDigits(std::uniform_int_distribution(kLeastStem, kGreatestStem)(entropy), cluster);
+}
+
+bool WasMadeFor(RunId id, const Hash& cluster) {
+  const std::uint64_t stem = std::to_underlying(id) >> kCheckBits;
+  return stem >= kLeastStem && WithCheckDigits(stem, cluster) == id;
 }
 
 std::optional<RunId> ParseRunId(std::string_view text) {

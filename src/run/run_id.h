@@ -6,14 +6,21 @@
 #include <string_view>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "base/ids.h"
 
 namespace tine {
 
-// Twelve hexadecimal digits, of which NewRunId makes the first a letter so that no tool takes an id for a number.
+// Of an id from NewRunId. The first is a letter, so that no tool takes an id for a number.
+inline constexpr std::size_t kRunIdDigits = 15;
+
+// In hexadecimal, and twelve digits at least.
 std::string ToString(RunId id);
-RunId NewRunId();
-// Only a whole id.
+// Twelve random digits, and three check digits that depend on `cluster`, which stands for the one it is submitted to.
+RunId NewRunId(const Hash& cluster = {});
+// Whether it came from NewRunId(cluster). One in 4,096 of the ids of other clusters passes too.
+bool WasMadeFor(RunId id, const Hash& cluster);
+// The inverse of ToString.
 std::optional<RunId> ParseRunId(std::string_view text);
 // The one run whose id starts with `prefix`.
 Result<RunId> FindRunId(std::string_view prefix, std::span<const RunId> runs);
