@@ -51,8 +51,8 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
 }
 
 void Attempt::StopTiming(Outcome& outcome) {
-  used_.node = stopwatch_->ReadProcessorTime();
   const PhaseTimes read = stopwatch_->Read();
+  used_.node = stopwatch_->TakeProcessorTime(used_.total());
   stopwatch_.reset();
   outcome.cost.wall = read.own() + read[Phase::kJoin];
   outcome.cost.cpu = used_.total();

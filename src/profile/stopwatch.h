@@ -21,8 +21,9 @@ class Stopwatch {
 
   // So far, by the wall clock.
   const PhaseTimes& Read();
-  // So far, without that of inner stopwatches. It costs a system call.
-  std::chrono::nanoseconds ReadProcessorTime() const;
+  // This thread's, up to the last Read, without that of inner stopwatches. Call it once, at the end. A tiny task is not
+  // worth a system call, so it is taken to have had a processor throughout: here, or for `in_sandbox` in its sandbox.
+  std::chrono::nanoseconds TakeProcessorTime(std::chrono::nanoseconds in_sandbox);
 
  private:
   friend class PhaseScope;
@@ -32,9 +33,9 @@ class Stopwatch {
 
   Stopwatch* const outer_;
   const Phase outer_phase_;
-  std::chrono::nanoseconds processor_start_;
   std::chrono::nanoseconds inner_processor_time_{};
   std::chrono::steady_clock::time_point switched_ = std::chrono::steady_clock::now();
+  const std::chrono::nanoseconds processor_start_;
   Phase phase_ = Phase::kOverhead;
   PhaseTimes times_;
 };

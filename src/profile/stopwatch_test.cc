@@ -1,6 +1,10 @@
 #include "profile/stopwatch.h"
 
 #include <gtest/gtest.h>
+#include <sys/prctl.h>
+
+#include <ctime>
+#include <thread>
 
 namespace tine {
 namespace {
@@ -8,8 +12,9 @@ namespace {
 using namespace std::chrono_literals;
 using enum Phase;
 
-void Spin(const Stopwatch& stopwatch, std::chrono::nanoseconds time) {
-  for (const auto end = stopwatch.ReadProcessorTime() + time; stopwatch.ReadProcessorTime() < end;) continue;
+void Spin(std::chrono::microseconds processor_time) {
+  static_assert(CLOCKS_PER_SEC == 1'000'000);
+  for (const auto end = std::clock() + processor_time.count(); std::clock() < end;) continue;
 }
 
 TEST(Stopwatch, OnlyTheInnermostScopeCounts) {
@@ -18,7 +23,7 @@ TEST(Stopwatch, OnlyTheInnermostScopeCounts) {
   {
     const PhaseScope data(kData);
     const auto before = stopwatch.Read()[kPaging];
-    Spin(stopwatch, 2ms);
+    Spin(2ms);
     EXPECT_EQ(stopwatch.Read()[kPaging], before);
   }
   const auto waited = stopwatch.Read()[kData];
@@ -28,14 +33,30 @@ TEST(Stopwatch, OnlyTheInnermostScopeCounts) {
 
 TEST(Stopwatch, AChildOnItsParentsThreadIsNotChargedToTheParent) {
   Stopwatch parent;
+  Spin(1ms);
   {
-    const Stopwatch child;
+    Stopwatch child;
     const PhaseScope paging(kPaging);
-    Spin(child, 50ms);
+    Spin(50ms);
+    child.Read();
+    EXPECT_GT(child.TakeProcessorTime(0ms), 49ms);
   }
   EXPECT_GT(parent.Read()[kJoin], 49ms);
   EXPECT_EQ(parent.Read()[kPaging], 0ms);
-  EXPECT_LT(parent.ReadProcessorTime(), 50ms);
+  EXPECT_LT(parent.TakeProcessorTime(0ms), 50ms);
+}
+
+TEST(Stopwatch, TinyTasksTogetherAreChargedNoMoreThanTheirThreadUsed) {
+  prctl(PR_SET_TIMERSLACK, 1);  // So that a sleep is short enough for a tiny task.
+  const auto start = std::clock();
+  std::chrono::nanoseconds charged{};
+  for (int i = 0; i < 1000; ++i) {
+    Stopwatch stopwatch;
+    std::this_thread::sleep_for(50us);
+    stopwatch.Read();
+    charged += stopwatch.TakeProcessorTime(0ms);
+  }
+  EXPECT_LT(charged, (std::clock() - start) * 1us + 5ms);
 }
 
 TEST(Apportion, TheSandboxsKernelTimeIsPagingAndTimeWithoutAProcessorIsAStall) {

@@ -29,7 +29,14 @@ constexpr std::array<Name, kPhases.size()> kNames = {{
 
 const Name& NameOf(Phase phase) { return kNames.at(std::to_underlying(phase)); }
 
-// Slots that ran a task were measured. The rest are shared out: first to the time when the root was not at a join, then
+// The root's time in a slot, less its forks and joins and their share of its stalls.
+Seconds RootAlone(const Usage& usage) {
+  const Seconds on_processor = usage.root.busy() - usage.root[kStalled];
+  if (usage.others.own() == 0s || on_processor <= 0s) return usage.root.busy();
+  return usage.root.busy() * (1 - usage.root[kMerging] / on_processor);
+}
+
+// Slots that ran a task were measured. The rest are shared out: first to the time when the root was working alone, then
 // to tasks' waits for data, and what is left to joins.
 void ShareOutSlots(ProfileReport& report) {
   const Usage& usage = report.usage;
@@ -42,10 +49,11 @@ void ShareOutSlots(ProfileReport& report) {
     empty -= taken;
     return std::chrono::duration_cast<std::chrono::nanoseconds>(taken);
   };
-  const Seconds joining = usage.others.own() > 0s ? usage.root[kJoin] + usage.root[kMerging] : 0s;
-  const Seconds root_alone = usage.root.own() + usage.root[kJoin] - joining;
-  report.idle = take((report.wall - joining) * usage.slots - root_alone);
-  times[kData] = take(times[kData]);
+  const Seconds root_wall = usage.root.own() + usage.root[kJoin];
+  const Seconds alone = RootAlone(usage);
+  report.idle = take((report.wall - root_wall) * usage.slots + alone * (static_cast<double>(usage.slots) - 1));
+  // While the root waits for data, there may be nothing for any slot to do.
+  times[kData] = take(usage.others[kData] + Seconds(usage.root[kData]) * usage.slots);
   times[kJoin] = take(empty);
 }
 

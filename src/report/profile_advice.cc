@@ -23,8 +23,8 @@ Phase Largest(const PhaseTimes& times, std::initializer_list<Phase> phases) {
 Advice ForPhase(Phase phase, const std::string& share) {
   switch (phase) {
     case kPaging:
-      return {"paging", fmt::format("Paging takes {}: have each task touch memory that lies close together, and "
-                                    "do more with it.",
+      return {"paging", fmt::format("Paging takes {}: give each task more work for the memory that it "
+                                    "touches, and keep that memory close together.",
                                     share)};
     case kMerging:
       return {"merging", fmt::format("Merging takes {}: have each task write less, in one contiguous range, and drop "
@@ -45,13 +45,27 @@ Advice ForPhase(Phase phase, const std::string& share) {
   }
 }
 
-// The run is little longer than its critical path, so only shortening that helps.
+// Slots are empty because of the critical path, so only shortening that helps.
 Advice ForPath(const ProfileReport& report, const CriticalPath& path) {
   const Seconds length = path.length();
   const Phase phase = Largest(path.times, {kProgram, kPaging, kMerging, kOverhead, kStalled, kData});
-  if (path.times[kProgram] < length / 2 && phase != kProgram) {
-    const std::string_view where = path.own > length / 2 ? ", which is mostly in the root" : "";
-    return ForPhase(phase, fmt::format("{} of the critical path{}", Percent(path.times[phase], length), where));
+  if (phase != kProgram) {
+    const std::string time =
+        fmt::format("{} of the run's {}", DescribeTime(report.usage.root[phase]), DescribeTime(report.wall));
+    const bool is_in_root = path.own > length / 2 && report.usage.root[phase] > path.times[phase] / 2;
+    if (is_in_root && (phase == kPaging || phase == kData)) {
+      return {"root_memory",
+              fmt::format("The root spends {} getting memory, on one core: let tasks fill, read and free the "
+                          "large data, and return only summaries.",
+                          time)};
+    }
+    if (is_in_root && phase == kMerging) {
+      return {"root_merging",
+              fmt::format("The root spends {} on forks and joins, on one core: fork fewer tasks, that each "
+                          "write one contiguous range.",
+                          time)};
+    }
+    return ForPhase(phase, Percent(path.times[phase], length) + " of the critical path");
   }
   if (path.own > length / 2 || path.longest.empty()) {
     return {"serial", fmt::format("The root's own work takes {} of the run's {}, on one core: move more of it into "
@@ -76,13 +90,15 @@ Advice ForEmptySlots(const ProfileReport& report) {
             "The run was stopped, and tasks that had not ended are not counted: let it finish, or try a "
             "smaller size."};
   }
-  if (report.path->length() > report.wall / 2) return ForPath(report, *report.path);
   const Seconds root = report.usage.root.own() + report.usage.root[kJoin];
-  if (root < report.wall / 2) {
+  // For how long all the slots might as well have been empty.
+  const Seconds lost = (report.slot_times[kJoin] + report.idle) / report.usage.slots;
+  if (report.wall - root > lost / 2) {
     return {"outside", fmt::format("Only {} of the run's {} was computing, and the rest was waiting to start and "
                                    "saving the results: write less output, or raise its priority.",
                                    DescribeTime(root), DescribeTime(report.wall))};
   }
+  if (report.path->length() > lost / 2) return ForPath(report, *report.path);
   return {"unused", fmt::format("{} of the core time went unused by this run, though its critical path is only {}: "
                                 "other runs had the slots, or its tasks did not spread in time, so fork the longest "
                                 "first or use fewer nodes.",
@@ -105,17 +121,21 @@ Advice Advise(const ProfileReport& report) {
                                 "add cores.",
                                 Percent(times[kProgram], report.core_time()))};
   }
-  const Seconds per_task =
-      report.usage.others[kProgram] / static_cast<double>(std::max<std::uint64_t>(report.tasks, 2) - 1);
-  const bool are_tasks_the_cost = report.usage.others.own() > report.usage.root[kProgram];
-  if (report.tasks > report.usage.slots && per_task < kTinyTask && are_tasks_the_cost) {
+  // Small tasks are to blame only if all that they cost is small. Otherwise the cost is in the bytes that they touch.
+  const PhaseTimes& children = report.usage.others;
+  const double count = std::max(static_cast<double>(report.tasks) - 1, 1.0);
+  const Seconds each = (children.busy() - children[kStalled]) / count;
+  if (each < kTinyTask && kTinyTask * count > report.wall / 2) {
     return {"tiny_tasks", fmt::format("Its {} tasks do only {} of their own work each: give each at least a "
                                       "millisecond's worth.",
-                                      report.tasks, DescribeTime(per_task))};
+                                      report.tasks, DescribeTime(children[kProgram] / count))};
   }
   const Seconds empty = times[kJoin] + report.idle;
-  if (empty > times.own() - times[kProgram]) return ForEmptySlots(report);
   const Phase phase = Largest(times, {kPaging, kMerging, kOverhead, kStalled, kData});
+  const bool waits_for_root =
+      phase == kData && Seconds(report.usage.root[kData]) * report.usage.slots > report.usage.others[kData];
+  if (waits_for_root && report.path) return ForPath(report, *report.path);
+  if (empty > times[phase] && report.usage.slots > 0) return ForEmptySlots(report);
   return ForPhase(phase, Percent(times[phase], report.core_time()) + " of the core time");
 }
 

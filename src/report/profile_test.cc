@@ -57,6 +57,33 @@ TEST(Profile, NamesThePhaseThatCostsMost) {
   }
 }
 
+TEST(Profile, BlamesTheRootForEmptySlotsThoughItIsLessThanHalfOfTheRun) {
+  RunStats stats = TenSeconds(0s, 10ms);
+  stats.profile.usage.root[kJoin] = 6s;
+  stats.profile.usage.root[kPaging] = stats.profile.path->times[kPaging] = stats.profile.path->own = 4s;
+  stats.profile.usage.others[kProgram] = 58s;
+  EXPECT_EQ(MakeProfileReport(stats, Epoch{1}).cause, "root_memory");
+}
+
+TEST(Profile, AllSlotsWaitForDataWhileTheRootDoes) {
+  RunStats stats = TenSeconds(0s, 10ms);
+  stats.profile.usage.root[kJoin] = 2s;
+  stats.profile.usage.root[kData] = stats.profile.path->times[kData] = stats.profile.path->own = 8s;
+  stats.profile.usage.others[kProgram] = 20s;
+  const ProfileReport report = MakeProfileReport(stats, Epoch{1});
+  EXPECT_EQ(report.slot_times[kData], 80s);
+  EXPECT_EQ(report.cause, "root_memory");
+}
+
+TEST(Profile, SmallTasksAreNotBlamedForTheCostOfTheirMemory) {
+  RunStats stats = TenSeconds(0s, 1ms);
+  stats.tasks = 100'001;
+  stats.profile.usage.others[kProgram] = 10s;
+  EXPECT_EQ(MakeProfileReport(stats, Epoch{1}).cause, "tiny_tasks");
+  stats.profile.usage.others[kPaging] = 80s;
+  EXPECT_EQ(MakeProfileReport(stats, Epoch{1}).cause, "paging");
+}
+
 TEST(Profile, ARunThatNeverStartedHasOneAllTheSame) {
   const ProfileReport report = MakeProfileReport({}, Epoch{1});
   EXPECT_EQ(report.cause, "unfinished");
