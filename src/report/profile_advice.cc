@@ -136,7 +136,14 @@ Advice Advise(const ProfileReport& report) {
       phase == kData && Seconds(report.usage.root[kData]) * report.usage.slots > report.usage.others[kData];
   if (waits_for_root && report.path) return ForPath(report, *report.path);
   if (empty > times[phase] && report.usage.slots > 0) return ForEmptySlots(report);
-  return ForPhase(phase, Percent(times[phase], report.core_time()) + " of the core time");
+  const auto blame = [&](Phase cost) {
+    return ForPhase(cost, Percent(times[cost], report.core_time()) + " of the core time");
+  };
+  Advice advice = blame(phase);
+  // A busy host must not hide what the program's author could change.
+  const Phase next = Largest(times, {kPaging, kMerging, kOverhead, kData});
+  if (phase == kStalled && times[next] > times[kProgram] / 2) advice.sentence += " " + blame(next).sentence;
+  return advice;
 }
 
 }  // namespace tine

@@ -75,6 +75,15 @@ TEST(Profile, AllSlotsWaitForDataWhileTheRootDoes) {
   EXPECT_EQ(report.cause, "root_memory");
 }
 
+TEST(Profile, ABusyHostDoesNotHideTheNextCause) {
+  RunStats stats = TenSeconds(0s, 10ms);
+  stats.profile.usage.others[kStalled] = 60s;
+  stats.profile.usage.others[kMerging] = 30s;
+  const ProfileReport report = MakeProfileReport(stats, Epoch{1});
+  EXPECT_EQ(report.cause, "stalled");
+  EXPECT_THAT(report.advice, testing::HasSubstr("Merging takes 30%"));
+}
+
 TEST(Profile, SmallTasksAreNotBlamedForTheCostOfTheirMemory) {
   RunStats stats = TenSeconds(0s, 1ms);
   stats.tasks = 100'001;

@@ -17,6 +17,7 @@ int main(int, char** argv) {
   const std::string_view kind = argv[1];
   std::vector<std::uint64_t> results(16);
   if (kind == "serial") results[0] = Work(1000);
+  if (kind == "chain") results[0] = tine::fork([] { return tine::fork([] { return Work(200); }).join(); }).join();
   if (kind == "nested") {
     tine::parallel_for(results.size(), [&](std::size_t i) {
       results[i] = i == 5 ? tine::fork([] { return Work(1000); }).join() : Work(1);
