@@ -31,7 +31,8 @@ def test_a_root_that_works_alone_leaves_the_other_slots_idle(tine, slow):
     result = tine.run("--slots", 4, slow, "--", "serial").result
     profile = profile_of(tine, result["run"])
     check_sums(profile, result)
-    assert profile["split"]["idle"] >= 0.749 * profile["core_seconds"]
+    loading_s = 4 * profile["root"]["waiting_for_data"]  # All slots wait for the program to be read.
+    assert profile["split"]["idle"] >= 0.749 * (profile["core_seconds"] - loading_s)
     assert profile["split"]["program"] > 0.8 * result["stats"]["task_cpu_seconds"]
     assert profile["critical_path"]["tasks"] == 1
     assert profile["advice"] in tine.check("profile", result["run"])

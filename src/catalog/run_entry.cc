@@ -5,7 +5,7 @@
 namespace tine {
 namespace {
 
-constexpr std::uint8_t kFormatVersion = 4;
+constexpr std::uint8_t kFormatVersion = 5;
 
 template <class T>
 Result<T> DecodeVersioned(ByteView bytes, std::string_view what) {

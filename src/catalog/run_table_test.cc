@@ -22,7 +22,7 @@ RunTable::Change MoveTo(RunStage stage) {
 TEST(RunTable, StoredFormatsChangeOnlyWithTheirVersions) {
   EXPECT_EQ(Encode(Part()).size(), 36) << "raise kFormatVersion in run_entry.cc";
   EXPECT_EQ(Encode(RunEntry()).size(), 69) << "raise kFormatVersion in run_entry.cc";
-  EXPECT_EQ(Encode(Manifest()).size(), 364) << "raise the versions in run_entry.cc, index.cc and export_file.cc";
+  EXPECT_EQ(Encode(Manifest()).size(), 381) << "raise the versions in run_entry.cc, index.cc and export_file.cc";
   Bytes older = EncodeEntry(RunEntry());
   --older[0];
   EXPECT_THAT(DecodeEntry(older).error().message, testing::HasSubstr("unknown format"));

@@ -11,7 +11,7 @@
 
 namespace tine {
 
-inline constexpr std::uint64_t kExportVersion = 2;
+inline constexpr std::uint64_t kExportVersion = 3;
 
 // The trail is left out if any of it cannot be read. The caller checks `out` for errors.
 Result<> WriteExport(SavedRun& saved, bool with_trail, std::ostream& out);
