@@ -43,6 +43,7 @@ user knows one thing more: the id. An id is shown only once its run has been acc
 | **Three more digits, a hash of the twelve and the cluster's authority** | Chosen. The client checks them, and tells the node |
 
 This does not depend on how the cluster came to forget, so it also stands behind the census and the proofs. One foreign or mistyped id in 4,096 gives 4 where it should give 2.
+A shortened id used to give 2 even after a census had found that runs may be lost, since it was only looked for in the list. It now gives 4 there, like a whole one.
 
 ## The screen is a trace
 
@@ -51,6 +52,6 @@ what it prints as a file is hashed, and compares that with the record. So it fet
 
 ## Still open
 
-- That emptied first node still leaves runs out of `ls`. And a shortened id is looked up in the list, so it gives 2 even where the whole one gives 4.
+- That emptied first node still leaves runs out of `ls`. A shortened id has no check digits, so there it gives 2.
 - After a node has been removed unheard, a mere proposal is given up although its holder is there, since two more disks may be old. The run is listed as aborted, and its reason says that the cluster cannot tell.
 - The simulator's random faults restore a site's etcd only under a new id. The same id has the scenarios and the system tests alone.

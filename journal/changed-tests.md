@@ -139,3 +139,15 @@ A first try waited for the end of the output, and hung: under the debugger, the 
 Nobody but their author has checked that mend, or this one:
 
 - `test_morning_report.py` read a terminal once, and on a busy host got only the heading. It now reads to the end, so its checks for no colour see all of the text too.
+
+## When a site's etcd came to be proved by every node
+
+See [absence.md](absence.md). Nobody but their author has checked these.
+
+- `test_a_sites_etcd_that_merely_restarts...` went on with two nodes down. It now demands that the cluster names them, starts them, and still demands the run, with no new era and no administrator.
+- Two tests of a holder that missed a restore from the bin had it use etcd alone. A drained node with no copies now stays up to vouch. One of them kills and restarts two nodes, where it used `down` and `up`.
+- `test_empty_disks_do_not_take_an_emptied_etcd...` looks for the absent node's name, and not the word "emptied": the proof now refuses before the census does.
+- The census's test of proposals expects one to be adopted with no disk lost.
+- The simulator's administrator overrules when one node is lost for good, where it took three that were struck. It must still have been told to for 15 s. After that, aborted jobs are no breach, so more seeds excuse them.
+- The simulator lets a holder write a result, if that is exactly the next write of the present lead.
+- `test_cli.py` looks for an id of 15 digits.

@@ -297,7 +297,7 @@ def test_nodes_that_have_lost_their_vaults_do_not_vouch_that_a_run_never_was(sta
         # Salvage or repair may have saved this one's entry. Of another that they had not, the nodes would know as little.
         after = cluster.wait(before.result["run"])
         assert (after.code == 4 and not after.stdout and "there is no run" not in after.stderr) or after.answer == before.answer, after
-        assert_cannot_tell(cluster, [("wait", "a00000000000")], naming="no node keeps it")
+        assert_cannot_tell(cluster, [("wait", "a00000000000000"), ("wait", "a00000000000"), ("wait", "a00000")], naming="no node keeps it")
 
 
 def test_a_run_that_its_holders_have_settled_is_never_called_running(start_cluster, stamped):

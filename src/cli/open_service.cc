@@ -37,8 +37,13 @@ Result<RunId> ResolveRun(RunService& service, const std::string& text) {
   std::vector<RunId> ids;
   std::ranges::transform(runs, std::back_inserter(ids), &RunSummary::id);
   const Result<RunId> found = FindRunId(text, ids);
-  // A list cannot say that runs may have been lost, so the service is asked about what could be an id.
-  return !found && found.error().kind == ErrorKind::kNotFound && whole ? *whole : found;
+  if (found || found.error().kind != ErrorKind::kNotFound) return found;
+  // A list does not say whether runs may have been lost. What the service says of an id that no run has does.
+  const Result<Manifest> none = service.Describe(RunId{});
+  if (none || none.error().kind == ErrorKind::kNotFound) return found;
+  if (none.error().kind != ErrorKind::kAbort) return std::unexpected(none.error());
+  return Fail(ErrorKind::kAbort,
+              "the cluster cannot tell whether there was a run '{}': no node keeps it, but some runs were lost", text);
 }
 
 }  // namespace tine
