@@ -17,6 +17,7 @@ a copy before a lead had proved the others. Four bugs came of that, or sat besid
 
 *Recorded* had also kept nodes from letting go. That is now a rule of its own: **a node keeps a part while any holder that etcd names for it is unproved**, and adds itself to
 the list. So an entry from a stale holder can cost no copy, and repair learns where to look. A repair that cannot make three copies drops no name from such a list.
+At first we forgot to shorten it later: three holders that were proved one by one left a dead fourth listed for ever (seed 9100438).
 
 ## The copy that counted and was gone
 
@@ -44,5 +45,8 @@ An adopted result is now secured once as it is, before any holder hears that it 
 
 A holder's word on the bin is no longer taken over etcd's for a recorded run. `bin restore` is written even if the run is not in the bin, since a holder may be about to put back a removal
 that etcd has forgotten; and it does not deny a run that has yet to be put back.
+
+**Checked**, on a loaded host. Five of the six new scenarios in `recovery_test.cc` fail at 0e5e4f8; the sixth guards the new rule. The checker with `--only go_on_without_proof` held with
+seed 315 (2 faults) and seed 202 (4 faults, 569 jobs), and every copy was seen whole within 2.1 s. Seed 315 also held once before the change, so only its scenario shows that cure.
 
 **Still weak.** While all three holders of one part of a recorded run are down, its other parts are not repaired. A run that is settled with a file lost is still listed as acknowledged.

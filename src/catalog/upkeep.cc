@@ -95,6 +95,8 @@ bool NeedsRepair(const RunEntry& entry, const ClusterView& view, const std::set<
     const auto stays_slow = [&](NodeId node) { return lost.contains(node) && view.slow.contains(node); };
     const auto would_be_better = [&](const auto& live) { return could_take_it(live) && view.IsWilling(live.first); };
     if (std::ranges::any_of(holders, stays_slow) && std::ranges::any_of(view.live, would_be_better)) return true;
+    // Places to look that are no longer needed.
+    if (holders.size() > kCopies && copies.proven >= view.copies()) return true;
     const bool is_short = holders.size() < view.copies() || std::ranges::any_of(holders, is_going);
     return copies.proven < copies.live || (is_short && std::ranges::any_of(view.live, could_take_it));
   });

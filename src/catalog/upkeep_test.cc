@@ -65,6 +65,16 @@ TEST(Upkeep, ADrainingHolderIsReplacedOnceAnotherCanTakeItsPlace) {
   }
 }
 
+TEST(Upkeep, AFourthHolderIsDroppedOnceThreeAreProved) {
+  ClusterView view = ViewOf(4);
+  view.live.erase(NodeId{3});
+  RunEntry entry = AnsweredRun(kSettled);
+  for (Part& part : entry.parts) part.holders = Place(view, PlacementKey{});
+  EXPECT_FALSE(NeedsRepair(entry, view, {}));
+  entry.parts[0].holders.push_back({NodeId{3}, kUnproven});
+  EXPECT_TRUE(NeedsRepair(entry, view, {}));
+}
+
 TEST(Upkeep, AHolderThatStaysSlowIsReplacedOnlyByAQuickOne) {
   const RunEntry entry = HeldRun(kSettled, 4);
   ClusterView view = ViewOf(4);
