@@ -9,7 +9,8 @@ Two sums beside the hash also locate one wrong byte, so it is undone as it is re
 
 Pages are not all. After a crash SQLite takes a bad frame for the end of its log, and silently drops every later commit;
 so a node reads the log's chain of sums after each synced commit. And it believes its `-shm` file; so a node hashes that after each
-write, and checks it before the next. A small save took 3.1 to 4.1 ms with those checks, and 1.2 to 2.7 ms without (means of
+write, and checks it before the next. (No longer. SQLite maps that file, so cutting it short killed the node with SIGBUS. A node now locks its
+database, with SQLite's `unix-excl`, which keeps that index in the process's own memory; the hashing went with the file.) A small save took 3.1 to 4.1 ms with those checks, and 1.2 to 2.7 ms without (means of
 100, three times, on 32 cores at a load of 73).
 
 **A wrong guess.** The checksum was at first simply hidden from SQLite. All the vault's own tests passed, but no other SQLite

@@ -61,8 +61,9 @@ struct File : sqlite3_file {
   }
 };
 
+template <Sharing kSharing>
 sqlite3_vfs* SystemVfs() {
-  static sqlite3_vfs* const vfs = sqlite3_vfs_find(nullptr);
+  static sqlite3_vfs* const vfs = sqlite3_vfs_find(kSharing == Sharing::kOneProcess ? "unix-excl" : "unix");
   return vfs;
 }
 
@@ -145,30 +146,38 @@ constexpr sqlite3_io_methods kMethods = {
     .xShmUnmap = kPassedOn<&sqlite3_io_methods::xShmUnmap>,
 };
 
+template <Sharing kSharing>
 int Open(sqlite3_vfs* /*vfs*/, const char* path, sqlite3_file* base, int flags, int* granted) {
+  sqlite3_vfs* const system = SystemVfs<kSharing>();
   if ((flags & (SQLITE_OPEN_MAIN_DB | SQLITE_OPEN_WAL)) == 0) {
-    return SystemVfs()->xOpen(SystemVfs(), path, base, flags, granted);
+    return system->xOpen(system, path, base, flags, granted);
   }
   File& file = *new (base) File{};
   file.path = path;
   file.database = (flags & SQLITE_OPEN_WAL) != 0 ? static_cast<File*>(sqlite3_database_file_object(path)) : &file;
-  const int status = SystemVfs()->xOpen(SystemVfs(), path, file.inner(), flags, granted);
+  const int status = system->xOpen(system, path, file.inner(), flags, granted);
   if (file.inner()->pMethods != nullptr) file.pMethods = &kMethods;
   return status;
 }
 
-}  // namespace
-
-const char* CheckedPagesVfs() {
-  static const sqlite3_vfs* const registered = [] {
-    static sqlite3_vfs vfs = *SystemVfs();
-    vfs.zName = "tine-checked-pages";
+template <Sharing kSharing>
+const char* RegisterOnce(const char* name) {
+  static const sqlite3_vfs* const registered = [name] {
+    static sqlite3_vfs vfs = *SystemVfs<kSharing>();
+    vfs.zName = name;
     vfs.szOsFile += sizeof(File);
-    vfs.xOpen = Open;
+    vfs.xOpen = Open<kSharing>;
     CHECK(sqlite3_vfs_register(&vfs, /*makeDflt=*/0) == SQLITE_OK);
     return &vfs;
   }();
   return registered->zName;
+}
+
+}  // namespace
+
+const char* CheckedPagesVfs(Sharing sharing) {
+  return sharing == Sharing::kOneProcess ? RegisterOnce<Sharing::kOneProcess>("tine-checked-pages-excl")
+                                         : RegisterOnce<Sharing::kManyProcesses>("tine-checked-pages");
 }
 
 void AttachAlarm(sqlite3* connection, DiskAlarm& alarm) {

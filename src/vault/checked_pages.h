@@ -11,8 +11,12 @@ namespace tine {
 
 inline constexpr std::size_t kIndexPageBytes = 4096;
 
+// Who may have a database open. Processes that share one map its `-shm` file, and die if that is cut short or cannot be
+// read. A process that has it alone locks it, and keeps the log's index in its own memory.
+enum class Sharing : std::uint8_t { kManyProcesses, kOneProcess };
+
 // The name to give to sqlite3_open_v2.
-const char* CheckedPagesVfs();
+const char* CheckedPagesVfs(Sharing sharing);
 
 // For a connection just opened with that. From now on, damage and failures of its disk raise `alarm`, even those that
 // SQLite keeps to itself, as it does in a checkpoint.

@@ -207,7 +207,7 @@ TEST_F(VaultDamage, APackThatIsGoneOrCutShortIsFoundWithoutReading) {
 }
 
 TEST_F(VaultDamage, NothingIsSavedToAFileThatHasBeenDeletedOrReplaced) {
-  for (const char* name : {"index.db", "index.db-wal", "index.db-shm", "packs"}) {
+  for (const char* name : {"index.db", "index.db-wal", "packs"}) {
     SCOPED_TRACE(name);
     for (const bool is_replaced : {false, true}) {
       const std::unique_ptr<Vault> vault = OpenFilled();
@@ -221,6 +221,18 @@ TEST_F(VaultDamage, NothingIsSavedToAFileThatHasBeenDeletedOrReplaced) {
       ExpectAllKept(*vault);
     }
   }
+}
+
+// A process that had it mapped would die of SIGBUS.
+TEST_F(VaultDamage, NothingThatHappensToTheSharedMemoryFileMatters) {
+  const std::unique_ptr<Vault> vault = OpenFilled();
+  fs::resize_file(folder_ / "index.db-shm", 0);
+  EXPECT_TRUE(SaveRun(*vault, kRuns + 1));
+  fs::remove(folder_ / "index.db-shm");
+  EXPECT_TRUE(SaveRun(*vault, kRuns + 2));
+  EXPECT_TRUE(ScrubAll(*vault) && vault->Check());
+  ExpectAllKept(*vault);
+  EXPECT_TRUE(Gives(*vault, kRuns + 1) && Gives(*vault, kRuns + 2));
 }
 
 TEST_F(VaultDamage, ChunksOutliveTheWholeIndex) {

@@ -2,8 +2,6 @@
 
 #include <sqlite3.h>
 
-#include "vault/checked_pages.h"
-
 namespace tine {
 namespace {
 
@@ -14,13 +12,14 @@ constexpr int kBusyTimeoutMs = 60'000;
 void Database::Closer::operator()(sqlite3* connection) const { sqlite3_close(connection); }
 void Database::Closer::operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
 
-Result<Database> Database::Open(const std::filesystem::path& file, std::shared_ptr<DiskAlarm> alarm) {
+Result<Database> Database::Open(const std::filesystem::path& file, std::shared_ptr<DiskAlarm> alarm, Sharing sharing) {
   Database database;
   database.file_ = file;
   database.alarm_ = std::move(alarm);
   sqlite3* connection = nullptr;
-  const int status = sqlite3_open_v2(
-      file.c_str(), &connection, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, CheckedPagesVfs());
+  const int status =
+      sqlite3_open_v2(file.c_str(), &connection, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX,
+                      CheckedPagesVfs(sharing));
   database.connection_.reset(connection);
   if (status != SQLITE_OK) return database.LastError();
   AttachAlarm(connection, *database.alarm_);
@@ -42,18 +41,14 @@ void Database::DropCache() {
   if (connection_) sqlite3_db_release_memory(connection_.get());
 }
 
-std::vector<ByteView> Database::LogIndex() const {
+ByteView Database::LogIndex() const {
   constexpr int kRegionBytes = 32 << 10;
-  std::vector<ByteView> regions;
+  if (!connection_) return {};
   sqlite3_file* file = nullptr;
-  if (connection_)
-    sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file));
-  for (int number = 0; file != nullptr; ++number) {
-    volatile void* region = nullptr;
-    if (file->pMethods->xShmMap(file, number, kRegionBytes, /*extend=*/0, &region) != SQLITE_OK || !region) break;
-    regions.emplace_back(static_cast<const std::uint8_t*>(const_cast<void*>(region)), kRegionBytes);
-  }
-  return regions;
+  sqlite3_file_control(connection_.get(), "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file));
+  volatile void* region = nullptr;
+  if (file->pMethods->xShmMap(file, 0, kRegionBytes, /*extend=*/0, &region) != SQLITE_OK || !region) return {};
+  return {static_cast<const std::uint8_t*>(const_cast<void*>(region)), kRegionBytes};
 }
 
 Result<> Database::RunScript(const char* sql) {

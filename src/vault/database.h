@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/hash.h"
-#include "vault/disk_alarm.h"
+#include "vault/checked_pages.h"
 
 struct sqlite3;
 struct sqlite3_stmt;
@@ -21,14 +21,15 @@ class Database {
  public:
   // Damage, and failures of the disk, raise `alarm`.
   static Result<Database> Open(const std::filesystem::path& file,
-                               std::shared_ptr<DiskAlarm> alarm = std::make_shared<DiskAlarm>());
+                               std::shared_ptr<DiskAlarm> alarm = std::make_shared<DiskAlarm>(),
+                               Sharing sharing = Sharing::kManyProcesses);
   // Writes nothing more, not even a checkpoint. Every later call fails.
   void Abandon();
 
   // So that the next statement reads the files.
   void DropCache();
-  // The regions of the `-shm` file, as SQLite has them mapped.
-  std::vector<ByteView> LogIndex() const;
+  // The start of the log's index, as SQLite has it in memory; or nothing.
+  ByteView LogIndex() const;
 
   // Any number of statements, compiled each time.
   Result<> RunScript(const char* sql);

@@ -59,8 +59,9 @@ Result<std::unique_ptr<VaultIndex>> VaultIndex::Open(const std::filesystem::path
   VaultIndex& index = *opened;
   index.file_ = file;
   index.alarm_ = alarm;
+  const Sharing sharing = alarm->is_watched() ? Sharing::kOneProcess : Sharing::kManyProcesses;
   const MutexLock writing(index.writer_mutex_);
-  index.writer_ = TRY(Database::Open(file, alarm));
+  index.writer_ = TRY(Database::Open(file, alarm, sharing));
   const std::uint64_t version = TRY(VersionOf(index.writer_));
   if (version == 0) {
     TRY(index.writer_.RunScript(kSchema));
@@ -71,21 +72,20 @@ Result<std::unique_ptr<VaultIndex>> VaultIndex::Open(const std::filesystem::path
   }
   TRY(index.writer_.RunScript("PRAGMA foreign_keys = ON"));
   const MutexLock reading(index.reader_mutex_);
-  index.reader_ = TRY(Database::Open(file, alarm));
+  index.reader_ = TRY(Database::Open(file, alarm, sharing));
   if (alarm->is_watched()) TRY(index.StartWatching());
   index.Reserve();
   return opened;
 }
 
 Result<> VaultIndex::StartWatching() {
-  for (const char* suffix : {"", "-wal", "-shm"}) {
+  for (const char* suffix : {"", "-wal"}) {
     const std::string path = file_.native() + suffix;
     struct stat status{};
     if (stat(path.c_str(), &status) != 0) return FailWithErrno(path);
     named_files_.push_back({path, status.st_dev, status.st_ino});
   }
   pages_ = TRY(UncachedFile::Open(file_));
-  log_index_hash_ = HashOfLogIndex(writer_.LogIndex());
   return {};
 }
 
@@ -118,30 +118,19 @@ std::unique_ptr<VaultIndex> VaultIndex::OpenToSalvage(const std::filesystem::pat
 
 VaultIndex::~VaultIndex() {
   // Or else the last connection makes a checkpoint as it closes.
-  const auto may_write = [this] {
-    const MutexLock lock(writer_mutex_);
-    return CheckMayWrite();
-  };
-  if (!may_write()) Abandon();
+  if (!alarm_->Check()) Abandon();
 }
 
 Result<> VaultIndex::Write(Database::Durability durability, const std::function<Result<>(Database&)>& body) {
   const MutexLock lock(writer_mutex_);
-  TRY(CheckMayWrite());
+  TRY(alarm_->Check());
   Database& database = writer_;
   const Result<> written = database.Transact(durability, [&]() -> Result<> {
     TRY(body(database));
     return alarm_->Check();
   });
-  if (alarm_->is_watched()) log_index_hash_ = HashOfLogIndex(writer_.LogIndex());
   TRY(alarm_->Check());
   return written && durability == Database::Durability::kSynced ? CheckCommitIsSafe() : written;
-}
-
-Result<> VaultIndex::CheckMayWrite() {
-  TRY(alarm_->Check());
-  if (named_files_.empty() || HashOfLogIndex(writer_.LogIndex()) == log_index_hash_) return {};
-  return alarm_->Raise(file_.native() + "-shm is damaged, or another process has written to the index");
 }
 
 // Through the page cache, since the log may have megabytes. What the disk itself has is for the scrubber.
@@ -185,7 +174,6 @@ Result<> VaultIndex::EmptyLog() {
   const MutexLock lock(writer_mutex_);
   TRY(writer_.RunScript("PRAGMA synchronous = FULL"));
   const auto [is_busy] = TRY(writer_.Rows<std::uint64_t>("PRAGMA wal_checkpoint(TRUNCATE)")).at(0);
-  if (alarm_->is_watched()) log_index_hash_ = HashOfLogIndex(writer_.LogIndex());
   if (is_busy != 0) return Fail(ErrorKind::kUnavailable, "{} is in use", file_.native());
   return alarm_->Check();
 }
@@ -212,7 +200,7 @@ Result<> VaultIndex::CheckFiles() const {
 
 Result<std::uint64_t> VaultIndex::ScrubLog() {
   const MutexLock lock(writer_mutex_);
-  TRY(CheckMayWrite());
+  TRY(alarm_->Check());
   const Result<UncachedFile> log = UncachedFile::Open(file_.native() + "-wal");
   if (!log) return Noted(log.error());
   Bytes buffer;
@@ -240,7 +228,7 @@ Result<std::uint64_t> VaultIndex::ScrubPages(std::uint64_t offset) {
 // A checkpoint may have been writing the page, or may have left a hole for it. None is left after a complete one.
 Result<> VaultIndex::RecheckPage(std::uint64_t offset) {
   const MutexLock lock(writer_mutex_);
-  TRY(CheckMayWrite());
+  TRY(alarm_->Check());
   // On a full disk it fails, which must not keep the scrubber at this page for ever.
   const auto checkpoint = writer_.Rows<std::uint64_t, std::uint64_t, std::uint64_t>("PRAGMA wal_checkpoint(PASSIVE)");
   bool is_complete = false;
@@ -248,7 +236,6 @@ Result<> VaultIndex::RecheckPage(std::uint64_t offset) {
     const auto [is_busy, frames, moved] = checkpoint->at(0);
     is_complete = is_busy == 0 && moved == frames;
   }
-  log_index_hash_ = HashOfLogIndex(writer_.LogIndex());
   Bytes buffer;
   const Result<MutableByteView> page = pages_.Read(offset, kIndexPageBytes, buffer);
   if (!page) return Noted(page.error());

@@ -10,7 +10,7 @@ namespace tine {
 
 // The vault's database, which says what it holds and where. Thread-safe. A read never waits for a write.
 //
-// Once `alarm` is raised, it writes nothing. If the alarm is watched, no other process may write: then a synced write
+// Once `alarm` is raised, it writes nothing. If the alarm is watched, no other process can open it, and a synced write
 // succeeds only if a process that opened the files afresh would find it.
 class VaultIndex {
  public:
@@ -58,8 +58,7 @@ class VaultIndex {
     std::uint64_t inode = 0;
   };
 
-  Result<> StartWatching() REQUIRES(writer_mutex_);
-  Result<> CheckMayWrite() REQUIRES(writer_mutex_);
+  Result<> StartWatching();
   Result<> CheckCommitIsSafe() REQUIRES(writer_mutex_);
   Result<> RecheckPage(std::uint64_t offset);
   // Raises the alarm, unless the error is only a shortage.
@@ -75,7 +74,6 @@ class VaultIndex {
   Database reader_ GUARDED_BY(reader_mutex_);
   Mutex writer_mutex_;
   Database writer_ GUARDED_BY(writer_mutex_);
-  Hash log_index_hash_ GUARDED_BY(writer_mutex_);  // As the last write left it.
 };
 
 // A time as the index stores it.

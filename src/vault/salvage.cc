@@ -183,7 +183,7 @@ Result<std::string> WriteDraft(const fs::path& folder, VaultFiles* failed, const
   if (failed != nullptr) {
     TRY(draft.TakeManifests(*failed->index));
     TRY(draft.TakeBlobs(*failed->index));
-    // Or a second connection would share its `-shm` file, which may be what is damaged.
+    // Or a second connection would share its index of the log, where it should read the log afresh.
     failed->index->Abandon();
   }
   if (const auto old = VaultIndex::OpenToSalvage(folder / VaultIndex::kFileName)) {

@@ -11,8 +11,6 @@ namespace {
 // Offsets in the log's index.
 constexpr std::size_t kFrameCountField = 16;
 constexpr std::size_t kIndexSaltField = 32;
-constexpr std::size_t kReadMarks = 100;
-constexpr std::size_t kPageNumbers = 136;
 
 constexpr std::size_t kLogHeaderBytes = 32;
 constexpr std::size_t kFrameHeaderBytes = 24;
@@ -49,17 +47,10 @@ std::unexpected<Error> DamagedAt(std::uint64_t offset) {
 
 }  // namespace
 
-Hash HashOfLogIndex(std::span<const ByteView> regions) {
-  if (regions.empty()) return {};
-  std::vector<Hash> hashes = {HashBytes(regions[0].first(kReadMarks)), HashBytes(regions[0].subspan(kPageNumbers))};
-  for (const ByteView region : regions.subspan(1)) hashes.push_back(HashBytes(region));
-  return HashValues("log index", hashes);
-}
-
-Result<> CheckLogIsRecoverable(std::span<const ByteView> regions, const LogReader& read) {
-  const std::size_t frames = regions.empty() ? 0 : WordAt(regions[0], kFrameCountField);
+Result<> CheckLogIsRecoverable(ByteView index, const LogReader& read) {
+  const std::size_t frames = index.empty() ? 0 : WordAt(index, kFrameCountField);
   if (frames == 0) return {};
-  const ByteView salt = regions[0].subspan(kIndexSaltField, 8);
+  const ByteView salt = index.subspan(kIndexSaltField, 8);
 
   const ByteView header = TRY(read(0, kLogHeaderBytes));
   if (header.size() != kLogHeaderBytes) return DamagedAt(0);
