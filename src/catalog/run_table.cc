@@ -1,7 +1,6 @@
 #include "catalog/run_table.h"
 
-#include <numeric>
-
+#include "etcd/era_store.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -14,8 +13,10 @@ constexpr std::size_t kEntriesPerWrite = 60;
 constexpr std::size_t kReadsPerTransaction = 2 * kEntriesPerWrite;
 static_assert(kReadsPerTransaction < etcd::Transaction::kMaxOperations);
 
+std::string ScopePrefix(RunTable::Scope scope) { return scope == kAll ? "/tine/runs/" : "/tine/unsettled/"; }
+
 std::string ShardPrefix(RunTable::Scope scope, unsigned shard) {
-  return fmt::format("/tine/{}/{}/", scope == kAll ? "runs" : "unsettled", shard);
+  return fmt::format("{}{}/", ScopePrefix(scope), shard);
 }
 
 std::string Key(RunTable::Scope scope, RunId run) {
@@ -55,6 +56,31 @@ Result<bool> IsAnyHidden(etcd::KeyValueStore& store, std::span<const RunId> runs
       reads.then.emplace_back(etcd::Get{Key(kUnsettled, run)});
   }
   return !reads.then.empty() && !TRY(store.Commit(reads)).entries.empty();
+}
+
+Result<std::vector<etcd::Entry>> ReadInPages(etcd::KeyValueStore& store, std::span<const std::string> prefixes) {
+  std::vector<etcd::Entry> all;
+  std::optional<etcd::Revision> first;
+  for (const std::string& prefix : prefixes) {
+    etcd::Get get{.key = prefix, .prefix = true, .limit = RunTable::kPageEntries};
+    for (bool is_last = false; !is_last;) {
+      etcd::Outcome page = TRY(store.Commit({.then = {get}}));
+      if (!first) first = page.revision;
+      if (!etcd::AreOfOneEra(*first, page.revision)) {
+        return Fail(ErrorKind::kUnavailable, "etcd has just gone back to an earlier state; try again");
+      }
+      is_last = page.entries.size() < get.limit;
+      // A damaged entry's key may be wrong, so the next page starts after a sound one.
+      while (!is_last && !page.entries.empty() && page.entries.back().damaged) page.entries.pop_back();
+      if (page.entries.empty()) {
+        get.limit *= 2;
+      } else if (!is_last) {
+        get.from = page.entries.back().key.substr(prefix.size()) + '\0';
+      }
+      std::ranges::move(page.entries, std::back_inserter(all));
+    }
+  }
+  return all;
 }
 
 etcd::Transaction CompareAndSet(const RunEntry& entry, etcd::Revision basis) {
@@ -117,23 +143,26 @@ Result<std::vector<StoredEntry>> RunTable::Read(std::span<const RunId> runs) {
 
 Result<std::vector<StoredEntry>> RunTable::List(std::span<const unsigned> shards, Scope scope,
                                                 std::set<RunId>* left_out) {
-  etcd::Transaction reads;
-  for (const unsigned shard : shards) reads.then.emplace_back(etcd::Get{ShardPrefix(scope, shard), true});
-  const etcd::Outcome outcome = TRY(store_.Commit(reads));
+  std::vector<std::string> prefixes;
+  for (const unsigned shard : shards) prefixes.push_back(ShardPrefix(scope, shard));
+  return ListUnder(prefixes, scope, left_out);
+}
+
+Result<std::vector<StoredEntry>> RunTable::ListAll(Scope scope, std::set<RunId>* left_out) {
+  return ListUnder(std::array{ScopePrefix(scope)}, scope, left_out);
+}
+
+Result<std::vector<StoredEntry>> RunTable::ListUnder(std::span<const std::string> prefixes, Scope scope,
+                                                     std::set<RunId>* left_out) {
+  const std::vector<etcd::Entry> all = TRY(ReadInPages(store_, prefixes));
   std::vector<StoredEntry> entries;
-  for (const etcd::Entry& found : outcome.entries) {
-    if (IsStray(found, outcome.entries, scope)) continue;
+  for (const etcd::Entry& found : all) {
+    if (IsStray(found, all, scope)) continue;
     Result<StoredEntry> entry = Parse(found);
     if (entry) entries.push_back(*std::move(entry));
     if (!entry && left_out != nullptr) left_out->merge(SuspectsOf(found));
   }
   return entries;
-}
-
-Result<std::vector<StoredEntry>> RunTable::ListAll(Scope scope, std::set<RunId>* left_out) {
-  std::array<unsigned, kShards> shards{};
-  std::iota(shards.begin(), shards.end(), 0);
-  return List(shards, scope, left_out);
 }
 
 Result<StoredEntry> RunTable::Update(StoredEntry known, const Change& change) {

@@ -20,6 +20,9 @@ class RunTable {
   // Runs are spread over shards, each of which can be listed alone.
   static constexpr unsigned kShards = 8;
   static constexpr std::size_t kMaxEntryBytes = 512 << 10;
+  // A listing reads this many entries at a time, and so is no snapshot. A member of etcd that is late with an answer is
+  // taken for a failed one, so no request may grow with the number of runs.
+  static constexpr std::size_t kPageEntries = 256;
 
   enum class Scope : std::uint8_t { kAll, kUnsettled };
 
@@ -54,6 +57,8 @@ class RunTable {
   Result<std::optional<etcd::Revision>> Mend(RunId run);
 
  private:
+  Result<std::vector<StoredEntry>> ListUnder(std::span<const std::string> prefixes, Scope scope,
+                                             std::set<RunId>* left_out);
   Result<StoredEntry> Parse(const etcd::Entry& found, std::optional<RunId> run = {});
 
   etcd::KeyValueStore& store_;

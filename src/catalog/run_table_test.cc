@@ -1,6 +1,7 @@
 #include "catalog/run_table.h"
 
 #include "catalog/example_cluster.h"
+#include "etcd/era_store.h"
 #include "etcd/memory_store.h"
 #include "etcd/sealed_store.h"
 
@@ -94,6 +95,57 @@ TEST(RunTable, NoTransactionIsTooLongForAnEtcdWithTheDefaultLimit) {
   for (std::uint64_t id = 0; id < 500; ++id) entries.push_back({{.id = runs.emplace_back(RunId{id})}});
   EXPECT_THAT(table.Replace(entries).value(), SizeIs(500));
   EXPECT_THAT(table.Read(runs).value(), SizeIs(500));
+}
+
+// Calls `on_outcome` with each.
+class ObservedStore : public etcd::MemoryStore {
+ public:
+  Result<etcd::Outcome> Commit(const etcd::Transaction& transaction) override {
+    etcd::Outcome outcome = TRY(MemoryStore::Commit(transaction));
+    on_outcome(outcome);
+    return outcome;
+  }
+  std::function<void(etcd::Outcome&)> on_outcome = [](etcd::Outcome& /*outcome*/) {};
+};
+
+void AddSettledRuns(RunTable& table, std::size_t count) {
+  std::vector<StoredEntry> entries;
+  for (std::uint64_t id = 0; id < count; ++id) entries.push_back({{.id = RunId{id}, .stage = RunStage::kSettled}});
+  ASSERT_THAT(table.Replace(entries).value(), SizeIs(count));
+}
+
+TEST(RunTable, NoAnswerOfEtcdGrowsWithTheNumberOfRuns) {
+  ObservedStore store;
+  RunTable table(store);
+  AddSettledRuns(table, 5000);
+  store.on_outcome = [](etcd::Outcome& outcome) { EXPECT_LE(outcome.entries.size(), RunTable::kPageEntries); };
+  EXPECT_THAT(*table.ListAll(), SizeIs(5000));
+  EXPECT_THAT(*table.List(std::array{1U, 7U}, RunTable::Scope::kAll), SizeIs(1250));
+}
+
+TEST(RunTable, AListingIsNotPiecedTogetherFromTwoEras) {
+  ObservedStore store;
+  etcd::EraStore eras(store, "/nonexistent");
+  RunTable table(eras);
+  AddSettledRuns(table, 1000);
+  store.on_outcome = [&](etcd::Outcome& outcome) {
+    if (outcome.entries.size() > RunTable::kPageEntries)
+      std::ignore = store.Commit({.then = {etcd::Delete{"/", true}}});
+  };
+  EXPECT_EQ(table.ListAll().error().kind, ErrorKind::kUnavailable);
+}
+
+TEST(RunTable, AWrongKeyAtTheEndOfAPageHidesNoOtherRun) {
+  ObservedStore store;
+  etcd::SealedStore sealed(store);
+  RunTable table(sealed);
+  AddSettledRuns(table, 1000);
+  const std::string last = store.List("/tine/runs/")->entries[RunTable::kPageEntries - 1].key;
+  store.on_outcome = [&](etcd::Outcome& outcome) {
+    for (etcd::Entry& entry : outcome.entries) entry.key[std::strlen("/tine/runs/")] ^= entry.key == last ? 4 : 0;
+  };
+  EXPECT_THAT(*table.ListAll(), SizeIs(999));
+  EXPECT_THAT(table.TakeUnreadable(), SizeIs(1));
 }
 
 class DamagedRunTable : public testing::Test {

@@ -60,6 +60,8 @@ std::optional<Entry> TakeFront(std::vector<Entry>& entries, std::string_view key
 
 }  // namespace
 
+bool AreOfOneEra(Revision a, Revision b) { return a >> kRevisionBits == b >> kRevisionBits; }
+
 EraStore::EraStore(KeyValueStore& store, std::filesystem::path file, std::function<void()> on_open)
     : store_(store), file_(std::move(file)), on_open_(std::move(on_open)) {
   const auto sealed = Decode<Sealed<Memory>>(AsBytes(ReadSmallFile(file_).value_or("")), "era");

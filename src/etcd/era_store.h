@@ -13,6 +13,9 @@ namespace tine::etcd {
 // Rises. It starts from the time of day, so that even an era which everybody has forgotten is not numbered again.
 enum class Era : std::uint32_t { kUnknown = 0 };
 
+// Of two revisions that an EraStore gave out.
+bool AreOfOneEra(Revision a, Revision b);
+
 // A view of a store that checks, with every transaction, that it has not gone back. A revision that it gives out is
 // good only for comparing, and matches nothing in a later era. A write may fail with kUnavailable as the era changes.
 // Leases and watches pass through unchanged.

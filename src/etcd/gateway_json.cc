@@ -39,7 +39,12 @@ std::string PrefixEnd(std::string prefix) {
   return prefix;
 }
 
-Json ToJson(const Get& get) { return {{"request_range", KeyRange(get.key, get.prefix)}}; }
+Json ToJson(const Get& get) {
+  Json range = KeyRange(get.key, get.prefix);
+  if (!get.from.empty()) range["key"] = ToBase64(get.key + get.from);
+  if (get.limit > 0) range["limit"] = get.limit;
+  return {{"request_range", std::move(range)}};
+}
 Json ToJson(const Delete& erase) { return {{"request_delete_range", KeyRange(erase.key, erase.prefix)}}; }
 Json ToJson(const Put& put) {
   return {{"request_put",

@@ -36,6 +36,10 @@ struct Unchanged {
 struct Get {
   std::string key;
   bool prefix = false;  // Every key that starts with `key`.
+  // Of those, only the ones in which what follows `key` is no less than `from`; and the first `limit`, unless that is
+  // 0.
+  std::string from;
+  std::size_t limit = 0;
 };
 struct Put {
   std::string key;

@@ -51,6 +51,15 @@ TYPED_TEST(KeyValueStoreTest, APrefixCoversExactlyTheKeysThatStartWithIt) {
   EXPECT_THAT(Must(this->store_.List("a")).entries, testing::IsEmpty());
 }
 
+TYPED_TEST(KeyValueStoreTest, APrefixCanBeReadInPages) {
+  this->Do({Put{"p/1", ""}, Put{"p/2", ""}, Put{"p/3", ""}, Put{"p/4", ""}, Put{"q", ""}});
+  const auto page = [&](const char* from) {
+    return Must(this->store_.Commit({.then = {Get{"p/", true, from, 2}}})).entries;
+  };
+  EXPECT_THAT(page("2"), ElementsAre(Field(&Entry::key, "p/2"), Field(&Entry::key, "p/3")));
+  EXPECT_THAT(page("3x"), ElementsAre(Field(&Entry::key, "p/4")));
+}
+
 TYPED_TEST(KeyValueStoreTest, OnlyTheFirstOfTwoClaimsSucceeds) {
   const auto claim = [&](Revision seen, const char* who) {
     return Must(this->store_.Commit({{{"lead", seen}}, {Put{"lead", who}}, {Get{"lead"}}}));

@@ -42,14 +42,14 @@ Result<Outcome> MemoryStore::Commit(const Transaction& transaction) {
   }
   for (const Operation& operation : operations) {
     if (const auto* get = std::get_if<Get>(&operation)) {
-      std::ranges::move(FindLocked(get->key, get->prefix), std::back_inserter(outcome.entries));
+      std::ranges::move(FindLocked(*get), std::back_inserter(outcome.entries));
     } else if (const auto* put = std::get_if<Put>(&operation)) {
       outcome.revision = revision_ + 1;
       const Revision created = keys_.contains(put->key) ? keys_.at(put->key).entry.created : outcome.revision;
       keys_[put->key] = {{put->key, put->value, created, outcome.revision}, put->lease};
     } else {
       const auto& [key, prefix] = std::get<Delete>(operation);
-      for (const Entry& entry : FindLocked(key, prefix)) {
+      for (const Entry& entry : FindLocked({key, prefix})) {
         keys_.erase(entry.key);
         outcome.revision = revision_ + 1;
       }
@@ -95,11 +95,12 @@ Result<> MemoryStore::CheckLocked(LeaseId lease) const {
   return {};
 }
 
-std::vector<Entry> MemoryStore::FindLocked(const std::string& key, bool prefix) const {
+std::vector<Entry> MemoryStore::FindLocked(const Get& get) const {
   std::vector<Entry> entries;
-  for (auto it = keys_.lower_bound(key); it != keys_.end(); ++it) {
-    if (prefix ? !it->first.starts_with(key) : it->first != key) break;
+  for (auto it = keys_.lower_bound(get.key + get.from); it != keys_.end(); ++it) {
+    if (get.prefix ? !it->first.starts_with(get.key) : it->first != get.key) break;
     entries.push_back(it->second.entry);
+    if (entries.size() == get.limit) break;
   }
   return entries;
 }
@@ -110,7 +111,7 @@ void MemoryStore::Follow(const std::stop_token& stop, const std::string& prefix,
   Revision seen = 0;
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [&] { return quorum_ && revision_ != seen; }) && !stop.stop_requested()) {
-    std::vector<Entry> current = FindLocked(prefix, true);
+    std::vector<Entry> current = FindLocked({prefix, true});
     Changes changes = Difference(known, current);
     changes.reset = seen == 0;
     changes.revision = seen = revision_;

@@ -10,7 +10,7 @@
 namespace tine::etcd {
 
 // A KeyValueStore for tests, which several nodes in one process can share. Its leases end only when they are told to.
-class MemoryStore final : public KeyValueStore {
+class MemoryStore : public KeyValueStore {
  public:
   Result<Outcome> Commit(const Transaction& transaction) override;
   Result<LeaseId> GrantLease(std::chrono::seconds time_to_live) override;
@@ -28,7 +28,7 @@ class MemoryStore final : public KeyValueStore {
   };
 
   Result<> CheckLocked(LeaseId lease) const;
-  std::vector<Entry> FindLocked(const std::string& key, bool prefix) const;
+  std::vector<Entry> FindLocked(const Get& get) const;
   void Follow(const std::stop_token& stop, const std::string& prefix,
               const std::function<void(const Changes&)>& handler);
 

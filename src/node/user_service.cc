@@ -348,11 +348,10 @@ Result<etcd::Candidate> UserService::Serve(const std::string& user, ShowCandidat
 }
 
 Result<std::uint64_t> UserService::Serve(const std::string& /*user*/, const CountShortRuns& request) {
-  const std::vector<StoredEntry> runs = TRY(catalog_.table.ListAll());
   ClusterView view = *catalog_.peers.view();
   if (view.live.empty()) return NotJoined();
   for (const NodeId node : request.absent) view.live.erase(node);
-  return std::ranges::count_if(runs, [&](const StoredEntry& run) { return IsShortOfCopies(run.entry, view); });
+  return short_runs_.Count(view);
 }
 
 Result<CountDuties::Reply> UserService::Serve(const std::string& /*user*/, CountDuties request) {

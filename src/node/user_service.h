@@ -7,6 +7,7 @@
 #include "cluster/config_table.h"
 #include "net/tls_transport.h"
 #include "node/catalog.h"
+#include "node/short_run_counter.h"
 
 namespace tine {
 
@@ -51,6 +52,7 @@ class UserService {
   ConfigTable& configs_;
   const Recover recover_;
   const Describe describe_;
+  ShortRunCounter short_runs_{catalog_.table};
   Mutex mutex_;
   std::map<etcd::Era, Deadline> first_era_waits_ GUARDED_BY(mutex_);
   WorkerPool workers_;

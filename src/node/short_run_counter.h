@@ -1,0 +1,33 @@
+#pragma once
+
+#include <optional>
+
+#include "base/mutex.h"
+#include "catalog/run_table.h"
+#include "net/deadline.h"
+
+namespace tine {
+
+// Counts the runs that are short of copies, for `cluster status`. That takes a listing of every run, and scripts poll
+// it. So while the same nodes are live, a count of many runs stands for several times as long as it took, up to a
+// few seconds. Thread-safe.
+class ShortRunCounter {
+ public:
+  explicit ShortRunCounter(RunTable& table) : table_(table) {}
+
+  Result<std::uint64_t> Count(const ClusterView& view);
+
+ private:
+  struct Counted {
+    etcd::LiveNodes live;
+    std::size_t copies = 0;
+    std::uint64_t short_runs = 0;
+    Deadline stands_until;
+  };
+
+  RunTable& table_;
+  Mutex mutex_;
+  std::optional<Counted> last_ GUARDED_BY(mutex_);
+};
+
+}  // namespace tine
