@@ -112,11 +112,11 @@ The suspicions' tests use new interfaces, so we did not run them against 1d053b8
 | Suspicion | Test |
 |---|---|
 | A blocking `getaddrinfo` | `TlsTransport.ANameThatCannotBeLookedUp...` |
-| The cache swallows a failed allocation | `CacheTest.KeepsASpilledBlob...`. The reader's loop has none |
+| The cache swallows a failed allocation | `CacheTest.KeepsASpilledBlob...`. The reader's loop: `DriverTest.AReaderDoesNotSpin...`, which spins without its fix |
 | A failed `madvise` leaks | `Arena.IsNotChargedForAFrame...` |
 | The tries wrap | Fixed, with **none** |
 | A thread that cannot start | `WorkerPool.RunsAJobThoughTheHostHasNoThreadForIt` |
-| What cannot be decoded is dropped | `DamagedRunTable.*`. The engine only logs it, and has none |
+| What cannot be decoded is dropped | `DamagedRunTable.*`. The engine logs it, and goes on: `DriverTest.AMessageThatCannotBeDecoded...` |
 
 ## After both reviews
 

@@ -1,0 +1,112 @@
+// An engine that leads one run, of which no task is started.
+#include "engine/driver.h"
+
+#include <gmock/gmock.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
+#include <spdlog/spdlog.h>
+#include <sys/syscall.h>
+
+#include "base/testing/refused_calls.h"
+#include "engine/site_reader.h"
+#include "engine/wire.h"
+#include "store/arena.h"
+
+namespace tine::engine {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr RunId kRun{7};
+constexpr NodeId kSelf{0};
+constexpr NodeId kPeer{1};
+
+class NoServices : public RunServices {
+  static std::unexpected<Error> Nothing() { return Fail(ErrorKind::kNotFound, "nothing is saved"); }
+
+  Result<Blob> FindSaved(const RunTicket& /*ticket*/, const Hash& /*hash*/) override { return Nothing(); }
+  Result<Blob> FetchSaved(const RunTicket& /*ticket*/, const Hash& /*hash*/, const std::stop_token& /*stop*/) override {
+    return Nothing();
+  }
+  Result<std::unique_ptr<TaskLog>> OpenLog(const RunTicket& /*ticket*/, const TaskId& /*task*/,
+                                           std::stop_token /*stop*/) override {
+    return Nothing();
+  }
+  void DoubtLead(const RunTicket& /*ticket*/) override {}
+};
+
+// The test calls its handlers. What is sent is lost.
+struct HandFedTransport : Transport {
+  NodeId self() const override { return kSelf; }
+  void Send(NodeId /*to*/, Channel /*channel*/, Bytes /*message*/) override {}
+  void Listen(Channel channel, Handler handler) override { handlers[channel] = std::move(handler); }
+  void OnLoss(LossHandler /*handler*/) override {}
+
+  std::map<Channel, Handler> handlers;
+};
+
+class PatientReader : public SiteReader {
+ public:
+  using SiteReader::SiteReader;
+
+ private:
+  Result<> OnSlow(schedule::Duration /*waited*/) override { return {}; }
+};
+
+class DriverTest : public testing::Test {
+ protected:
+  static constexpr std::uint64_t kMemoryBytes = 32 << 20;
+
+  DriverTest() { spdlog::default_logger()->sinks().push_back(log_); }
+  ~DriverTest() override { spdlog::default_logger()->sinks().pop_back(); }
+
+  std::size_t CountInLog(std::string_view text) const {
+    return std::ranges::count_if(log_->last_formatted(), [&](const std::string& line) { return line.contains(text); });
+  }
+
+  const std::shared_ptr<spdlog::sinks::ringbuffer_sink_mt> log_ =
+      std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(100);
+  NoServices services_;
+  HandFedTransport transport_;
+  Driver driver_{{kSelf, /*slots=*/1, kMemoryBytes, testing::TempDir()}, services_, &transport_};
+  const std::unique_ptr<LedRun> run_ = driver_.Lead({.run = kRun, .epoch = Epoch{1}, .lead = kSelf}).value();
+  const std::shared_ptr<Site> site_ = driver_.FindSite(kRun);
+};
+
+TEST_F(DriverTest, AReaderDoesNotSpinOnASpilledBlobThatThereIsNoMemoryToReadBack) {
+  std::vector<Hash> hashes;
+  for (std::uint64_t i = 0; i < 2 * kMemoryBytes / kFrameBytes; ++i) {
+    Bytes bytes(kFrameBytes);
+    std::ranges::copy(BytesOf(i), bytes.begin());
+    hashes.push_back(site_->cache->Put(bytes).value());
+  }
+  ASSERT_FALSE(site_->cache->IsInMemory(hashes[0]));
+  PatientReader reader(driver_, site_, {});
+  WithCallsRefused({SYS_madvise}, ENOMEM, [&] {
+    const Result<Blob> blob = reader.Get({hashes[0]});
+    EXPECT_TRUE(!blob && blob.error().kind == ErrorKind::kUnavailable);
+  }).join();
+  EXPECT_TRUE(reader.Get({hashes[0]}));
+}
+
+TEST_F(DriverTest, AMessageThatCannotBeDecodedIsReportedAndTheNextIsServed) {
+  const Bytes blob(100, 1);
+  const Bytes cargo = ToWire(Cargo{kRun, BlobCargo{blob}});
+  std::size_t sent = 0;
+  for (const auto& [channel, sound] : {std::pair(Channel::kSchedule, ToWire(Mail{kRun})), {Channel::kBlobs, cargo}}) {
+    Bytes of_another_version = sound;
+    ++of_another_version[0];
+    for (const Bytes& wrong : {Bytes(), Bytes(sound.begin(), sound.end() - 1), of_another_version}) {
+      transport_.handlers.at(channel)(kPeer, wrong);
+      ++sent;
+    }
+  }
+  while (CountInLog("from n1") < sent) std::this_thread::sleep_for(1ms);
+  EXPECT_FALSE(site_->cache->Contains(HashBytes(blob)));
+
+  transport_.handlers.at(Channel::kBlobs)(kPeer, cargo);
+  while (!site_->cache->Contains(HashBytes(blob))) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(CountInLog("from n1"), sent);
+}
+
+}  // namespace
+}  // namespace tine::engine
