@@ -82,7 +82,7 @@ void Judge::SetCluster(const etcd::LiveNodes& live, Reports reports, Verdicts ve
 }
 
 Judge::Request Judge::OnSent(NodeId node, Time due, Temper temper, Need need) {
-  const Standing tolerated = need == Need::kAnyNode ? Standing::kOk : StandingOf(node);
+  const Standing tolerated = need == Need::kAnyNode ? Standing::kOk : StandingOrFailed(node);
   return pending_.emplace(Request{++requests_}, Pending{node, due, temper, tolerated}).first->first;
 }
 
@@ -144,7 +144,7 @@ void Judge::GiveUpRequests(Time now, Due& due) {
     if (unanswered >= Patience(peer, any_silent ? Temper::kPatient : pending.temper)) {
       due.given_up.push_back({request, Resource::kLink});
       any_silent = peer.silent = true;
-    } else if (peer.disk.is_stalled() && StandingOf(pending.node) > pending.tolerated) {
+    } else if (peer.disk.is_stalled() && StandingOrFailed(pending.node) > pending.tolerated) {
       // Not before the verdict, which shows that other nodes can do better.
       due.given_up.push_back({request, Resource::kDisk});
     }
@@ -232,6 +232,10 @@ std::vector<Complaint> Judge::Complaints(Time now) const {
 Standing Judge::StandingOf(NodeId node) const {
   const auto verdict = verdicts_.find(node);
   return verdict == verdicts_.end() ? Standing::kOk : verdict->second.standing;
+}
+
+Standing Judge::StandingOrFailed(NodeId node) const {
+  return live_.contains(node) ? StandingOf(node) : Standing::kFailed;
 }
 
 Duration Judge::Patience(const Peer& peer, Temper temper) const {

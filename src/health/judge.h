@@ -90,6 +90,8 @@ class Judge {
     std::optional<Time> accused_since;
   };
 
+  // A node that has lost its lease gets no verdict, however bad its disk, and the cluster does without it already.
+  Standing StandingOrFailed(NodeId node) const;
   Duration Patience(const Peer& peer, Temper temper) const;
   Duration QuickestRoundTrip(NodeId except) const;
   Record::Limits limits() const;

@@ -167,6 +167,17 @@ TEST(Judge, GivesUpOnAHungDiskUnlessTheSenderKnewOfItAndNeedsThatNode) {
   EXPECT_THAT(cluster.given_up, ElementsAre(testing::_, Judge::GivenUp{write, Resource::kDisk}));
 }
 
+TEST(Judge, GivesUpOnAHungDiskWhoseNodeLosesItsLeaseBeforeAnyVerdict) {
+  Cluster cluster(9);
+  cluster.disk_waits[4] = 1h;
+  const Judge::Request write = cluster.Send(0, 4, Judge::Temper::kPatient, Judge::Need::kAnyNode);
+  cluster.live.erase(NodeId{4});
+  cluster.Publish();
+  cluster.Send(0, 4);  // It may have the last copy.
+  cluster.Run(10s);
+  EXPECT_THAT(cluster.given_up, ElementsAre(Judge::GivenUp{write, Resource::kDisk}));
+}
+
 TEST(Judge, WaitsForAHungDiskThatTheClusterCannotDoWithout) {
   Cluster cluster(3);
   cluster.disk_waits[1] = 1h;

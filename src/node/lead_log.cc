@@ -63,11 +63,14 @@ Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& 
       if (!pages[i] && !Passed(start + kPatienceWithReplicas)) continue;
       Result<SealedCopy> copy = pages[i] ? ReadRest(errand, replicas[i], {name}, *std::move(pages[i]))
                                          : ReadThroughOthers(peers, errand, {name, 0, replicas[i]}, ++rounds);
-      if (copy) copies.push_back(*std::move(copy));
+      if (!copy) continue;
+      copies.push_back(*std::move(copy));
+      // One may be enough, and the disk of the next may hang.
+      if (auto adopted = AdoptLog(place.replicas.size(), copies, 0s)) return adopted;
     }
     auto adopted = AdoptLog(place.replicas.size(), copies, After(0s) - start);
     if (adopted || adopted.error().kind != ErrorKind::kUnavailable) return adopted;
-    replicas = NodesOf(place.replicas);
+    replicas = peers.view()->LiveFirst(NodesOf(place.replicas));
   } while (Sleep(kRetryPause, stop));
   return Fail(ErrorKind::kCancelled, "stopped");
 }

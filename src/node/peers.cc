@@ -22,7 +22,7 @@ std::chrono::seconds Patience(const PeerRequest& request) {
           request))
     return 3s;
   if (IsOneOf<Ping>(request)) return 4s;
-  if (IsOneOf<GetBlobs, ShowRun, ObserveRun, ReadChain, AppendChain, SampleWorld>(request)) return 15s;
+  if (IsOneOf<GetBlobs, SealLog, ShowRun, ObserveRun, ReadChain, AppendChain, SampleWorld>(request)) return 15s;
   std::uint64_t bytes = 0;
   if (const auto* offer = std::get_if<OfferFiles>(&request)) {
     for (const FileRef& file : offer->files) bytes += file.size;

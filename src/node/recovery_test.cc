@@ -159,6 +159,23 @@ TEST(Recovery, ALeadThatIsReplacedWhileStuckOnItsDiskLetsGoOfTheRun) {
   });
 }
 
+TEST(Recovery, ANewLeadDoesNotWaitOutAReplicaOfTheLogWhoseDiskHangs) {
+  Check(6, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.NewClient();
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it has a log",
+                   [&] { return scenario.EntryOf(client).log || scenario.EntryOf(client).stage != RunStage::kOpen; });
+    const RunEntry before = scenario.EntryOf(client);
+    if (before.stage != RunStage::kOpen) return;
+    std::vector<NodeId> others = NodesOf(before.log->replicas);
+    std::erase(others, before.lead.node);
+    cluster.Destroy(before.lead.node);
+    cluster.Afflict(others[0], {.until = kForever, .delay = kForever, .everywhere = true});
+    for (const NodeId node : std::span(others).subspan(1)) cluster.Pause(node, 15s);
+    if (!cluster.RunUntil([&] { return scenario.EntryOf(client).acknowledged(); }, 50s)) cluster.Breach("it stalled");
+  });
+}
+
 TEST(Recovery, PassesOverTheOnlyLogIfItsMemberIsDeafOrCannotBeDialled) {
   Check(6, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     cluster.RunEtcdOnNodes();
