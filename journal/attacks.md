@@ -56,7 +56,8 @@ or slow or hung disks; only the tests, the checker and the simulator have used t
 - A wild load, or an unmarked store, that lands exactly in mapped marks or in the monitor is not seen ([wild-addresses.md](wild-addresses.md)).
 - Grade B: truncating `index.db-shm` kills a node.
 - A node that loses its data and gets its first `cluster.toml` back leaves runs out of `ls`, for a client whose folder is as old ([absence.md](absence.md), which has what else is left of rule 19).
-- Suspected: a read that hangs on one pack stops the scrubber unnoticed. If every node restarts and one replica of a log never returns, the job is aborted.
+- By choice: if every node restarts and one replica of a running job's log does not return within a minute, the job is aborted. The other two may both be old disks, and
+  going on from them could contradict text that was already shown.
 
 ## What we learnt
 

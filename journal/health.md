@@ -73,7 +73,8 @@ A hundred idle nodes sent 1.2 messages a second each, and eight wide jobs on the
 - A slow processor is not judged. It would be a third `Resource`, and a second number in the probe's reply.
 - A link that passes probes but not bulk data, or that loses only some packets, is not found.
 - A cut between nodes far apart in the ring is found only when a request crosses it. One that needs more than 256 complaints, or would leave fewer than three nodes, is not settled.
-- Reads that are slow while the probe's are quick, as on a few bad sectors, are only given up at the request's own limit.
+- Reads that are slow while the probe's are quick, as on a few bad sectors, are only given up at the request's own limit. Once one read of the vault has taken 20 s, the node
+  says that its disk hangs. Before that rule, a read that hung on one pack stopped the scrubber for good, and its copies went on counting.
 
 ## A disk that stays slow
 
@@ -95,3 +96,11 @@ The whole benchmark, once, on that machine (8 cores, 60 s of small jobs). The la
 | Slow disk | 7373a78 | 1,900 | 0.15 | **10.2** | 9.0 | 0.87 | 0.95 |
 
 The percentile flatters us: there are four clients, so only four jobs can be under way when the fault begins. We did not trace the slowest.
+
+## A job of 65 s beside a hung disk
+
+The promise checker met one (a55414d, seed 200). Its logs are gone, so we looked for requests that can wait out their 60 s, and found two. A test shows each; which one the checker met is not known.
+
+- A new lead first asks the live replicas of the input log. If none answers, as when one is paused just then, it asks all, and waited for all. A read of a node that has already
+  failed is never given up, since it may be for the last copy. Now that read has 15 s, as other reads do, and the lead goes on as soon as one copy is certain.
+- A request was given up on a verdict, but a node that loses its lease gets none. It now counts as failed for that purpose.

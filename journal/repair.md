@@ -141,3 +141,20 @@ leads kept being killed. More than three minutes later some were still waiting, 
 
 5e5fb82 let repair take such runs. Now they [go back as settled](putting-back.md), and need no lead. Repair also passed its 60 s in that run and in seed 200,
 late in each, with thousands of runs stored; we did not find out whether that is all the starved host's doing.
+
+## What grew with the number of runs
+
+We stored 5,000 trivial runs before letting the checker's faults fall (0e5e4f8, seed 200, 70 faults, 32 cores at a load of 50 to 85). No repair of the checker's own runs took over 9 s, so
+**we did not reproduce the late repairs**. But four costs were plain to see, and on a starved host each takes time from repair.
+
+| What grew | Seen | Now |
+|---|---|---|
+| A listing was one request to etcd, which is given 0.4 s before its member is dropped and the next is asked for the same | `cluster status` took 0.8 s in the median, and `ls` 1.1 s. With some ten times the runs, no member could answer within the 2.5 s that is the most | Pages of 256 entries. A listing that spans two eras fails |
+| Each `cluster status` listed every run, from two members or three. The checker polls it five times a second while a node starts | The member that was asked had used 55 s of processor in 120 s, and its node 33 | A count stands for eight times as long as it took, and 5 s at most, while the same nodes are live |
+| After a restart or a repair, a holder reviewed each run with a synced write, which also reads SQLite's whole log | That check led the nodes' profile. Each sync holds the lock that repair needs | A review is not synced. One that a power cut undoes is made again |
+| A damaged chunk of a program was disowned for one run at a time, with a read and a write of etcd for each, before anything was fetched | One chunk damaged 4,901 runs | 128 runs at a time |
+
+By reading, a fifth: each change of view made a steward list its runs again after 250 ms, and it writes one batch between two listings. It now works for twice as long as the listing took.
+
+We considered keeping the table in each node's memory, up to date by a watch. That would make all listings free, but a watch is believed from one member alone, and each node would hold every run.
+**A restart of a node that holds a common program still rewrites the entry of every run of it.** Only an entry for each file, in place of one for each run, would end that.

@@ -84,6 +84,17 @@ def test_a_node_whose_disk_hangs_says_so_is_repaired_around_and_comes_back(with_
     wait_until(lambda: hung in cluster.run(program, *SMALL).result["replicas"], "it is given copies again")
 
 
+def test_a_node_that_cannot_read_one_pack_says_so_and_is_repaired_around(with_bad_disks, program):
+    cluster = with_bad_disks(4)
+    before = cluster.run(program, *SMALL)
+    hung = next(node_id for node_id in cluster.holders_of(program) if node_id in before.result["replicas"])
+    cluster.hang_file(hung, next((cluster.dir / "nodes" / hung / "data/vault/packs").iterdir()))  # Only scrubbed.
+    wait_until(lambda: hung not in replicas_of(cluster, before), "the run is repaired", 2 * STUCK_S)
+    assert f"{hung} has failed: its disk hangs in a read" in cluster.node_logs()
+    cluster.set_disk(hung)
+    await_health(cluster)
+
+
 def test_repair_does_not_wait_for_a_node_whose_syncs_take_a_minute(with_bad_disks, program):
     cluster, slow, lost = with_bad_disks(9), "n8", {"n6", "n7"}
     outcomes = run_many(cluster, 32, cluster.run(program, *SMALL), program, *SMALL)

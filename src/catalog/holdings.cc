@@ -117,7 +117,7 @@ Result<> Holdings::Pin(std::span<const Stock> stocks) {
   SortAndDeduplicate(proved);
   std::erase_if(pins,
                 [&](const FileRef& file) { return std::ranges::binary_search(proved, OrderOf(file), {}, OrderOf); });
-  return Save(manifests, /*may_be_damaged=*/pins);
+  return Save(manifests, Durability::kSynced, /*may_be_damaged=*/pins);
 }
 
 Result<Manifest> Holdings::WithHeld(const Stock& stock) {
@@ -160,7 +160,7 @@ Result<Verdict> Holdings::Review(const StoredEntry& current) {
   if (verdict != Verdict::kTrim && verdict != Verdict::kRelease) return verdict;
   if (RunEntry offered = current.entry; OfferCopies(self_, held.pins, offered)) return Verdict::kOffer;
   if (verdict == Verdict::kRelease) {
-    TRY(vault_.RemoveManifest(run));
+    TRY(vault_.RemoveManifest(run, Durability::kUnsynced));
     return verdict;
   }
   const std::vector<FileRef> files = TRY(ShareOf(current.entry));
@@ -168,7 +168,7 @@ Result<Verdict> Holdings::Review(const StoredEntry& current) {
   if (pins == held.pins && EncodeEntry(held.entry) == EncodeEntry(current.entry)) return Verdict::kLeave;
   // While part of the share is missing, it may not all be known.
   if (!TRY(Lacking(files)).empty() || TRY(ShareOf(current.entry)) != files) return Verdict::kLeave;
-  TRY(Save(std::array{ManifestOf(current.entry, pins)}));
+  TRY(Save(std::array{ManifestOf(current.entry, pins)}, Durability::kUnsynced));
   return pins == held.pins ? Verdict::kLeave : Verdict::kTrim;
 }
 
@@ -178,8 +178,9 @@ Result<> Holdings::Abandon(RunId run) {
   return vault_.RemoveManifest(run);
 }
 
-Result<> Holdings::Save(std::span<const Manifest> manifests, std::span<const FileRef> may_be_damaged) {
-  if (const Result<> saved = vault_.SaveManifests(manifests, may_be_damaged); !saved) {
+Result<> Holdings::Save(std::span<const Manifest> manifests, Durability durability,
+                        std::span<const FileRef> may_be_damaged) {
+  if (const Result<> saved = vault_.SaveManifests(manifests, may_be_damaged, durability); !saved) {
     if (saved.error().kind == ErrorKind::kNotFound) return Fail(ErrorKind::kUnavailable, "{}", saved.error().message);
     return Refusal(saved.error());
   }

@@ -45,6 +45,7 @@ class Holdings {
   Result<std::vector<FileRef>> Keep(const RunEntry& entry);
   // Lets go of what Judge and OfferCopies say to, and returns the verdict; but kLeave for a kTrim that found nothing to
   // unpin.
+  // It does not sync: a review that a power cut undoes is made again, and a restart or a repair calls for thousands.
   Result<Verdict> Review(const StoredEntry& current);
   // Lets go of a run whose submission never reached etcd.
   Result<> Abandon(RunId run);
@@ -74,7 +75,8 @@ class Holdings {
   std::vector<FileRef> WithTrail(std::vector<FileRef> files, const RunEntry& entry);
   // `stock`, added to what is kept of its run. The run's mutex is held.
   Result<Manifest> WithHeld(const Stock& stock);
-  Result<> Save(std::span<const Manifest> manifests, std::span<const FileRef> may_be_damaged = {});
+  Result<> Save(std::span<const Manifest> manifests, Durability durability,
+                std::span<const FileRef> may_be_damaged = {});
   std::unexpected<Error> Refusal(const Error& error);
   std::mutex& RunMutex(RunId run) { return run_mutexes_[std::to_underlying(run) % run_mutexes_.size()]; }
 

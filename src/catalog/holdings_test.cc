@@ -1,10 +1,13 @@
 #include "catalog/holdings.h"
 
 #include <gtest/gtest.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <fstream>
 #include <random>
+
+#include "base/testing/refused_calls.h"
 
 namespace tine {
 namespace {
@@ -57,6 +60,20 @@ TEST_F(HoldingsTest, ACopyIsNotLetGoWhileTheHoldersThatEtcdNamesAreUnproved) {
   EXPECT_EQ(holdings_.Review({entry, /*revision=*/1}), Verdict::kOffer);
   entry.parts[0].holders[1].incarnation = etcd::Incarnation{1};
   EXPECT_EQ(holdings_.Review({entry, /*revision=*/1}), Verdict::kRelease);
+}
+
+TEST_F(HoldingsTest, AReviewWaitsForNoSync) {
+  RunEntry entry{.id = RunId{1}, .version = 1, .stage = RunStage::kSettled};
+  entry.parts = {PartOf(Bytes(100, 1)), PartOf(Bytes(100, 2))};
+  ASSERT_EQ(holdings_.Keep(entry), std::vector<FileRef>());
+  WithCallsRefused({SYS_fsync, SYS_fdatasync}, EIO, [&] {
+    for (const Verdict verdict : {Verdict::kTrim, Verdict::kRelease}) {
+      entry.parts[verdict == Verdict::kRelease].holders = {{NodeId{1}, etcd::Incarnation{1}}};
+      ++entry.version;
+      EXPECT_EQ(holdings_.Review({entry, /*revision=*/1}), verdict);
+    }
+  }).join();
+  EXPECT_EQ(holdings_.List(), std::vector<RunId>());
 }
 
 }  // namespace

@@ -20,10 +20,6 @@ constexpr Duration kPublicationPause = 300ms;
 
 Duration RoutineAge(std::size_t nodes) { return std::max(kRoutineAge, static_cast<int>(nodes) * kRoutineAgePerNode); }
 
-std::string DiskFailure(const DiskProbe::Reading& disk) {
-  return disk.unexplained >= kHungDisk ? "its disk hangs; check the disk" : disk.failure;
-}
-
 void LogChange(NodeId self, const Verdict& before, const Verdict& now) {
   if (now.standing == before.standing) return;
   if (now.standing == Standing::kOk) return spdlog::info("{} is healthy again", tine::ToString(self));
@@ -38,6 +34,7 @@ Monitor::Monitor(Options options, Transport& transport, etcd::KeyValueStore& sto
       store_(store),
       membership_(membership),
       disk_(options.data_dir, std::move(options.disk_traffic)),
+      longest_read_(std::move(options.longest_read)),
       judge_(transport.self(), options.lease),
       rpc_(transport, Channel::kHealth,
            [this](NodeId /*from*/, const Bytes& request, const Rpc::Reply& reply) { Answer(request, reply); }) {}
@@ -96,6 +93,11 @@ Verdict Monitor::own_disk_verdict() const {
   if (std::string failure = DiskFailure(disk); !failure.empty()) return {Standing::kFailed, std::move(failure)};
   if (disk.unexplained < Judge::kDiskStall) return {};
   return {Standing::kSlow, fmt::format("its disk takes {} s or more to sync; check the disk", disk.wait / 1s)};
+}
+
+std::string Monitor::DiskFailure(const DiskProbe::Reading& disk) const {
+  if (disk.unexplained >= kHungDisk) return "its disk hangs; check the disk";
+  return longest_read_() >= kHungDisk ? "its disk hangs in a read of the vault; check the disk" : disk.failure;
 }
 
 Standing Monitor::StandingOf(NodeId node) const {

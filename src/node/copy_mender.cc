@@ -14,11 +14,23 @@ using namespace std::chrono_literals;
 constexpr auto kRoundInterval = 1s;
 constexpr auto kRetryInterval = 10s;
 constexpr std::size_t kPacksPerRound = 512;  // 4 GiB of them.
-constexpr std::size_t kRunsPerMend = 128;
+constexpr std::size_t kRunsAtOnce = 128;
 
 bool HasPart(Vault& vault, const Part& part) {
   const Result<std::vector<FileRef>> files = ListFiles(part, vault);
   return files && vault.Lacking(*files) == std::vector<FileRef>();
+}
+
+// Marks as unproven each part that `self` is said to hold and does not. Returns whether there was any.
+bool Disown(RunEntry& entry, NodeId self, Vault& vault) {
+  bool changed = false;
+  for (Part& part : entry.parts) {
+    const auto holder = std::ranges::find(part.holders, self, &Member::node);
+    if (holder == part.holders.end() || holder->incarnation == kUnproven || HasPart(vault, part)) continue;
+    holder->incarnation = kUnproven;
+    changed = true;
+  }
+  return changed;
 }
 
 }  // namespace
@@ -42,17 +54,15 @@ Result<> CopyMender::Round(const std::stop_token& stop) {
 
   // Each try disowns them again, since a repair that was under way may have listed them as proven.
   std::vector<MendRuns::Run> runs;
-  bool etcd_answers = true;
+  const Result<std::map<RunId, RunEntry>> entries = DisownAll(stop);
+  if (!entries) spdlog::error("cannot tell etcd that copies here are damaged: {}", entries.error().message);
   for (const RunId run : damaged_) {
-    const Result<RunEntry> entry = etcd_answers ? Disown(run) : NoSuchRun(ToString(run));
-    if (!entry && entry.error().kind != ErrorKind::kNotFound) {
-      spdlog::error("run {}: cannot tell etcd that the copy here is damaged: {}", ToString(run), entry.error().message);
-      etcd_answers = false;
+    if (entries && entries->contains(run)) {
+      collector_.Hint(run);  // The damaged file may no longer be this node's to keep.
+      if (entries->at(run).stage != RunStage::kRemoved) runs.push_back({entries->at(run)});
+    } else if (const Result<Holdings::Held> held = catalog_.holdings.Find(run)) {
+      runs.push_back({held->entry});  // Mending does not need etcd.
     }
-    if (entry) collector_.Hint(run);  // The damaged file may no longer be this node's to keep.
-    if (entry && entry->stage != RunStage::kRemoved) runs.push_back({*entry});
-    // Mending does not need etcd.
-    if (const Result<Holdings::Held> held = catalog_.holdings.Find(run); held && !entry) runs.push_back({held->entry});
     if (stop.stop_requested()) return {};
   }
   if (!damaged_.empty()) catalog_.AskForRepair();
@@ -76,25 +86,34 @@ Result<> CopyMender::ListDamage() {
   return {};
 }
 
-Result<RunEntry> CopyMender::Disown(RunId run) {
-  const StoredEntry current = TRY(catalog_.table.Read(run));
-  if (current.revision == 0) return NoSuchRun(ToString(run));
-  const auto disown = [&](RunEntry& entry) -> Result<bool> {
-    bool changed = false;
-    for (Part& part : entry.parts) {
-      const auto self = std::ranges::find(part.holders, catalog_.peers.self(), &Member::node);
-      if (self == part.holders.end() || self->incarnation == kUnproven || HasPart(catalog_.vault, part)) continue;
-      self->incarnation = kUnproven;
-      changed = true;
+// Many at a time, since one damaged chunk of a program damages every run of it.
+Result<std::map<RunId, RunEntry>> CopyMender::DisownAll(const std::stop_token& stop) {
+  std::map<RunId, RunEntry> entries;
+  for (std::vector<RunId> waiting(damaged_.begin(), damaged_.end()); !waiting.empty() && !stop.stop_requested();) {
+    const std::size_t taken = std::min(waiting.size(), kRunsAtOnce);
+    const std::vector<StoredEntry> current = TRY(catalog_.table.Read(std::span(waiting).last(taken)));
+    waiting.resize(waiting.size() - taken);
+    std::vector<StoredEntry> writes;
+    std::vector<RunId> owed;
+    std::size_t bytes = 0;
+    for (const StoredEntry& read : current) {
+      if (read.revision == 0) continue;
+      RunEntry& entry = entries[read.entry.id] = read.entry;
+      if (!Disown(entry, catalog_.peers.self(), catalog_.vault)) continue;
+      ++entry.version;
+      owed.push_back(entry.id);
+      bytes += EncodeEntry(entry).size();
+      if (writes.empty() || bytes <= RunTable::kMaxEntryBytes) writes.push_back({entry, read.revision});
     }
-    return changed;
-  };
-  return TRY(catalog_.table.Update(current, disown)).entry;
+    const std::set<RunId> written = TRY(catalog_.table.Replace(std::move(writes)));
+    std::ranges::copy_if(owed, std::back_inserter(waiting), [&](RunId run) { return !written.contains(run); });
+  }
+  return entries;
 }
 
 void CopyMender::Fetch(std::span<const MendRuns::Run> runs, const std::stop_token& stop) const {
-  for (std::size_t first = 0; first < runs.size(); first += kRunsPerMend) {
-    const auto some = runs.subspan(first, std::min(kRunsPerMend, runs.size() - first));
+  for (std::size_t first = 0; first < runs.size(); first += kRunsAtOnce) {
+    const auto some = runs.subspan(first, std::min(kRunsAtOnce, runs.size() - first));
     const MendRuns::Reply outcomes = Mend(catalog_, {{some.begin(), some.end()}}, stop);
     for (std::size_t i = 0; i < outcomes.size() && !stop.stop_requested(); ++i) {
       const auto* unobtainable = std::get_if<MendRuns::Unobtainable>(&outcomes[i]);

@@ -10,6 +10,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto kLeastPause = 250ms;
+constexpr auto kLongestRest = 4s;
 constexpr auto kBusyInterval = 1500ms;
 constexpr auto kQuietInterval = 60s;
 // After its lease has run out, a node has this long to come back before its copies are made elsewhere.
@@ -51,15 +52,25 @@ void Repairer::OnViewChanged() {
 }
 
 void Repairer::Run(const std::stop_token& stop) {
+  Deadline rested;
   for (Deadline next_survey = After(1h); inbox_->wakeup.Sleep(next_survey - After(0s), stop);) {
     Replies replies;
     {
       const MutexLock lock(inbox_->mutex);
       replies.swap(inbox_->replies);
-      if (std::exchange(inbox_->view_changed, false)) next_survey = std::min(next_survey, After(kLeastPause));
+      if (std::exchange(inbox_->view_changed, false))
+        next_survey = std::min(next_survey, std::max(After(kLeastPause), rested));
     }
     for (const auto& [message, reply] : replies) queue_.OnReply(message, reply, *catalog_.peers.view());
-    if (Passed(next_survey)) next_survey = After(Survey());
+    if (Passed(next_survey)) {
+      const Deadline start = After(0s);
+      const std::chrono::nanoseconds stands = Survey();
+      // A survey grows with the number of runs, and nothing is sent or written meanwhile. Views may change without a
+      // break, so without this rest a backlog would get one write for each survey.
+      const std::chrono::nanoseconds rest = std::min<std::chrono::nanoseconds>(2 * (After(0s) - start), kLongestRest);
+      rested = After(backlog_ > 0 && short_runs_ >= 0 ? rest : 0s);
+      next_survey = std::max(After(stands), rested);
+    }
     SendMessages();
     // One write at a time, so that holders are kept busy in between.
     if (const std::vector<RunRepair> finished = queue_.TakeFinished(); !finished.empty()) {

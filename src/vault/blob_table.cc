@@ -8,7 +8,7 @@
 namespace tine {
 namespace {
 
-using enum Database::Durability;
+using enum Durability;
 
 // Large enough that the syncs cost little beside the writing, and small enough that a manifest never waits long.
 constexpr std::size_t kGroupBytes = 8 << 20;

@@ -76,7 +76,8 @@ bool IsOfAnEarlierFormat(ByteView page) {
 int Read(sqlite3_file* base, void* data, int size, sqlite3_int64 offset) {
   File& file = *static_cast<File*>(base);
   const auto read = [&](void* into, int count, sqlite3_int64 from) {
-    return file.Noted(file.inner()->pMethods->xRead(file.inner(), into, count, from));
+    const auto call = [&] { return file.inner()->pMethods->xRead(file.inner(), into, count, from); };
+    return file.Noted(file.database->alarm != nullptr ? file.database->alarm->Timed(call) : call());
   };
   const MutableByteView bytes(static_cast<std::uint8_t*>(data), size);
   if (file.database == &file && offset + bytes.size() < kIndexPageBytes) {

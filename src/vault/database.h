@@ -9,6 +9,7 @@
 
 #include "base/hash.h"
 #include "vault/checked_pages.h"
+#include "vault/durability.h"
 
 struct sqlite3;
 struct sqlite3_stmt;
@@ -52,8 +53,6 @@ class Database {
     return {};
   }
 
-  // A synced transaction makes all the earlier ones durable too. A power cut can undo later ones, each as a whole.
-  enum class Durability : std::uint8_t { kUnsynced, kSynced };
   // Runs `body` while no other connection, in any process, can write. An error undoes its changes.
   Result<> Transact(Durability durability, const std::function<Result<>()>& body);
 

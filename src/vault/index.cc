@@ -121,7 +121,7 @@ VaultIndex::~VaultIndex() {
   if (!alarm_->Check()) Abandon();
 }
 
-Result<> VaultIndex::Write(Database::Durability durability, const std::function<Result<>(Database&)>& body) {
+Result<> VaultIndex::Write(Durability durability, const std::function<Result<>(Database&)>& body) {
   const MutexLock lock(writer_mutex_);
   TRY(alarm_->Check());
   Database& database = writer_;
@@ -130,7 +130,7 @@ Result<> VaultIndex::Write(Database::Durability durability, const std::function<
     return alarm_->Check();
   });
   TRY(alarm_->Check());
-  return written && durability == Database::Durability::kSynced ? CheckCommitIsSafe() : written;
+  return written && durability == Durability::kSynced ? CheckCommitIsSafe() : written;
 }
 
 // Through the page cache, since the log may have megabytes. What the disk itself has is for the scrubber.
@@ -152,7 +152,7 @@ Result<> VaultIndex::CheckCommitIsSafe() {
   return CheckFiles();
 }
 
-Result<> VaultIndex::WriteToFreeSpace(Database::Durability durability, const std::function<Result<>(Database&)>& body) {
+Result<> VaultIndex::WriteToFreeSpace(Durability durability, const std::function<Result<>(Database&)>& body) {
   const Result<> written = Write(durability, body);
   if (written || !alarm_->Check()) return written;
   unlink((file_.parent_path() / kReserveFile).c_str());  // Another thread may have, just now.
@@ -160,7 +160,7 @@ Result<> VaultIndex::WriteToFreeSpace(Database::Durability durability, const std
 }
 
 Result<> VaultIndex::RecordDamage(const std::function<Result<>(Database&)>& body) {
-  const Result<> written = WriteToFreeSpace(Database::Durability::kUnsynced, body);
+  const Result<> written = WriteToFreeSpace(Durability::kUnsynced, body);
   if (written || !alarm_->is_watched()) return written;
   return alarm_->Raise("a chunk is damaged, and that cannot be recorded: " + written.error().message);
 }
@@ -207,7 +207,7 @@ Result<std::uint64_t> VaultIndex::ScrubLog() {
   std::uint64_t bytes = 0;
   const Result<> recoverable = CheckLogIsRecoverable(writer_.LogIndex(), [&](std::uint64_t offset, std::size_t size) {
     bytes += size;
-    return log->Read(offset, size, buffer);
+    return alarm_->Timed([&] { return log->Read(offset, size, buffer); });
   });
   if (!recoverable) return Noted(recoverable.error());
   return bytes;
@@ -215,7 +215,7 @@ Result<std::uint64_t> VaultIndex::ScrubLog() {
 
 Result<std::uint64_t> VaultIndex::ScrubPages(std::uint64_t offset) {
   Bytes buffer;
-  const Result<MutableByteView> pages = pages_.Read(offset, kScrubBytes, buffer);
+  const Result<MutableByteView> pages = alarm_->Timed([&] { return pages_.Read(offset, kScrubBytes, buffer); });
   if (!pages) return Noted(pages.error());
   for (std::size_t start = 0; start < pages->size(); start += kIndexPageBytes) {
     const MutableByteView page = pages->subspan(start, std::min(kIndexPageBytes, pages->size() - start));

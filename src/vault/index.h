@@ -29,10 +29,10 @@ class VaultIndex {
     const MutexLock lock(reader_mutex_);
     return body(reader_);
   }
-  Result<> Write(Database::Durability durability, const std::function<Result<>(Database&)>& body);
+  Result<> Write(Durability durability, const std::function<Result<>(Database&)>& body);
 
   // For a write that deletes. Even that takes room, so if it fails, it is tried again in room that was set aside.
-  Result<> WriteToFreeSpace(Database::Durability durability, const std::function<Result<>(Database&)>& body);
+  Result<> WriteToFreeSpace(Durability durability, const std::function<Result<>(Database&)>& body);
   // Likewise, unsynced. Damage that cannot be recorded would go on counting as a copy, so that raises a watched alarm.
   Result<> RecordDamage(const std::function<Result<>(Database&)>& body);
   // Sets that room aside again, as far as the disk allows.

@@ -54,7 +54,7 @@ Result<Bytes> PackFolder::Read(PackSlot slot) {
   const Result<Fd> file = Fd::Open(PathOf(slot.pack), O_RDONLY);
   if (!file) return ReadFailed(slot.pack, file.error());
   Bytes chunk(kChunkBytes);
-  if (const Result<> read = file->ReadAt(slot.position * kChunkBytes, chunk); !read) {
+  if (const Result<> read = alarm_->Timed([&] { return file->ReadAt(slot.position * kChunkBytes, chunk); }); !read) {
     return ReadFailed(slot.pack, read.error());
   }
   return chunk;
@@ -76,7 +76,7 @@ Result<> PackFolder::ReadUncached(std::uint64_t pack, std::span<const std::uint6
       ++end;
     } while (end < positions.size() && end - first < most_chunks && positions[end] == positions[end - 1] + 1);
     const Result<MutableByteView> read =
-        file->Read(positions[first] * kChunkBytes, (end - first) * kChunkBytes, buffer);
+        alarm_->Timed([&] { return file->Read(positions[first] * kChunkBytes, (end - first) * kChunkBytes, buffer); });
     if (!read) return ReadFailed(pack, read.error());
     ByteView rest = *read;
     for (std::size_t i = first; i < end; ++i) {

@@ -11,7 +11,7 @@ namespace tine {
 namespace {
 
 namespace fs = std::filesystem;
-using enum Database::Durability;
+using enum Durability;
 
 constexpr char kDraftName[] = "index.draft";
 constexpr char kFinishedName[] = "index.salvaged";

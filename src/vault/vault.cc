@@ -10,7 +10,7 @@
 namespace tine {
 namespace {
 
-using enum Database::Durability;
+using enum Durability;
 
 constexpr std::size_t kCopyAheadBlobs = 64;
 // A file is read back in pieces of this many blobs, a few at once: one thread cannot keep a fast disk busy.
@@ -99,6 +99,8 @@ Result<> Vault::Check() {
   open->index->Read([](Database& database) { database.DropCache(); });
   return open->index->CheckFiles();
 }
+
+std::chrono::nanoseconds Vault::LongestRead() const { return files()->alarm->LongestRead(); }
 
 void Vault::MarkFailed(std::string why) { std::ignore = files()->alarm->Raise(std::move(why)); }
 
@@ -238,7 +240,8 @@ Result<> Vault::CopyFile(const FileRef& file, BlobSource& source) {
   return Fail(ErrorKind::kUnavailable, "{}", NotAllHere(file).error().message);
 }
 
-Result<> Vault::SaveManifests(std::span<const Manifest> manifests, std::span<const FileRef> may_be_damaged) {
+Result<> Vault::SaveManifests(std::span<const Manifest> manifests, std::span<const FileRef> may_be_damaged,
+                              Durability durability) {
   const std::shared_ptr<VaultFiles> open = files();
   const auto must_be_whole = [&](const FileRef& file) { return std::ranges::count(may_be_damaged, file) == 0; };
   TRY(open->blobs->Flush());
@@ -251,7 +254,7 @@ Result<> Vault::SaveManifests(std::span<const Manifest> manifests, std::span<con
       listed.emplace_back(file, TRY(std::move(hashes)));
     }
   }
-  TRY(open->index->Write(kSynced, [&](Database& database) -> Result<> {
+  TRY(open->index->Write(durability, [&](Database& database) -> Result<> {
     for (std::size_t i = 0; i < manifests.size(); ++i) {
       for (const FileRef& incomplete : TRY(EnterManifest(database, manifests[i], listings[i]))) {
         if (must_be_whole(incomplete)) return NotAllHere(incomplete);
@@ -285,8 +288,9 @@ Result<std::vector<RunSummary>> Vault::ListManifests() {
   return summaries;
 }
 
-Result<> Vault::RemoveManifest(RunId run) {
-  return files()->index->WriteToFreeSpace(kSynced, [&](Database& database) { return DeleteManifest(database, run); });
+Result<> Vault::RemoveManifest(RunId run, Durability durability) {
+  return files()->index->WriteToFreeSpace(durability,
+                                          [&](Database& database) { return DeleteManifest(database, run); });
 }
 
 Result<> Vault::Collect(std::chrono::seconds grace, std::chrono::seconds put_grace) {

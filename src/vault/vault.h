@@ -12,6 +12,7 @@
 #include "base/mutex.h"
 #include "run/manifest.h"
 #include "store/file.h"
+#include "vault/durability.h"
 
 namespace tine {
 
@@ -37,6 +38,8 @@ class Vault : public BlobSource, public BlobSink {
   Result<> state() const;
   // The same, after a look at its files' names, which takes microseconds. Later reads of the index are of its files.
   Result<> Check();
+  // For how long the oldest read of its files that has not returned has been going on. It never waits.
+  std::chrono::nanoseconds LongestRead() const;
   // For what somebody else has found wrong with the disk.
   void MarkFailed(std::string why);
   // Starts afresh after a failure, with all that can be salvaged, if the disk works. Returns a line about that.
@@ -81,13 +84,14 @@ class Vault : public BlobSource, public BlobSink {
   // kNotFound, and no change, if one of their blobs is not here: put it, and save again.
   Result<> SaveManifest(const Manifest& manifest) { return SaveManifests({&manifest, 1}); }
   // The same for all or none of them, with one sync. The files in `may_be_damaged` are pinned in whatever state.
-  Result<> SaveManifests(std::span<const Manifest> manifests, std::span<const FileRef> may_be_damaged = {});
+  Result<> SaveManifests(std::span<const Manifest> manifests, std::span<const FileRef> may_be_damaged = {},
+                         Durability durability = Durability::kSynced);
   // kNotFound if there is none, and kBadInput if it is damaged.
   Result<Manifest> LoadManifest(RunId run);
   // Leaves out damaged manifests.
   Result<std::vector<RunSummary>> ListManifests();
   // Removing one that is not here is no error.
-  Result<> RemoveManifest(RunId run);
+  Result<> RemoveManifest(RunId run, Durability durability = Durability::kSynced);
 
   // Frees what no manifest pins, except blobs put and files asked for in the last `grace`, whose manifest may be on its
   // way. Too short a grace can make a SaveManifest fail, but can never harm a saved run.

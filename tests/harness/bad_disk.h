@@ -1,4 +1,5 @@
 // How bad a node's disk is. The link `disk-delay` in the node's folder says so: "SYNC_MS TRANSFER_MS".
+// If there is a link `bad-file` too, only the files whose paths start with its text are bad.
 #pragma once
 
 #include <unistd.h>
@@ -12,7 +13,8 @@ enum class DiskCall { kSync, kTransfer };
 
 class BadDisk {
  public:
-  explicit BadDisk(const std::string& node_folder) : link_(node_folder + "/disk-delay"), data_(node_folder + "/data") {}
+  explicit BadDisk(const std::string& node_folder)
+      : link_(node_folder + "/disk-delay"), bad_file_(node_folder + "/bad-file"), data_(node_folder + "/data") {}
 
   std::chrono::milliseconds Delay(DiskCall call) const {
     char text[64] = {};
@@ -24,8 +26,10 @@ class BadDisk {
   // Whether the descriptor is of a file on this disk. Most are of memory.
   bool Holds(int descriptor) const {
     char path[4096] = {};
+    char bad[4096] = {};
+    const std::string start = readlink(bad_file_.c_str(), bad, sizeof bad - 1) > 0 ? bad : data_;
     const std::string link = "/proc/self/fd/" + std::to_string(descriptor);
-    return readlink(link.c_str(), path, sizeof path - 1) > 0 && std::string_view(path).starts_with(data_);
+    return readlink(link.c_str(), path, sizeof path - 1) > 0 && std::string_view(path).starts_with(start);
   }
 
   // Returns early if the disk is mended meanwhile.
@@ -40,5 +44,6 @@ class BadDisk {
 
  private:
   std::string link_;
+  std::string bad_file_;
   std::string data_;
 };

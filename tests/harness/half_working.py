@@ -80,6 +80,11 @@ class HalfWorkingCluster(Cluster):
     def hang_disk(self, node_id):
         self.set_disk(node_id, FOR_EVER_MS, FOR_EVER_MS)
 
+    def hang_file(self, node_id, path):
+        """The rest of its disk works."""
+        (self.dir / "nodes" / node_id / "bad-file").symlink_to(path)
+        self.set_disk(node_id, transfer_ms=FOR_EVER_MS)
+
     def close_port(self, node_id):
         """Nobody can dial the node, clients included, and what was dialled is cut. It can still dial out."""
         self._nft(f"add rule ip faults out tcp dport {self._ports[node_id]} drop")
