@@ -149,7 +149,7 @@ We stored 5,000 trivial runs before letting the checker's faults fall (0e5e4f8, 
 
 | What grew | Seen | Now |
 |---|---|---|
-| A listing was one request to etcd, which is given 0.4 s before its member is dropped and the next is asked for the same | `cluster status` took 0.8 s in the median, and `ls` 1.1 s. With some ten times the runs, no member could answer within the 2.5 s that is the most | Pages of 256 entries. A listing that spans two eras fails |
+| A listing was one request to etcd, which is given 0.4 s before its member is dropped and the next is asked for the same | `cluster status` took 0.8 s in the median, and `ls` 1.1 s. With some ten times the runs, no member could answer within the 2.5 s that is the most | Pages of 1,000 entries (with 256, `ls` took 1.4 s). A listing that spans two eras fails |
 | Each `cluster status` listed every run, from two members or three. The checker polls it five times a second while a node starts | The member that was asked had used 55 s of processor in 120 s, and its node 33 | A count stands for eight times as long as it took, and 5 s at most, while the same nodes are live |
 | After a restart or a repair, a holder reviewed each run with a synced write, which also reads SQLite's whole log | That check led the nodes' profile. Each sync holds the lock that repair needs | A review is not synced. One that a power cut undoes is made again |
 | A damaged chunk of a program was disowned for one run at a time, with a read and a write of etcd for each, before anything was fetched | One chunk damaged 4,901 runs | 128 runs at a time |

@@ -127,7 +127,7 @@ TEST(RunTable, AListingIsNotPiecedTogetherFromTwoEras) {
   ObservedStore store;
   etcd::EraStore eras(store, "/nonexistent");
   RunTable table(eras);
-  AddSettledRuns(table, 1000);
+  AddSettledRuns(table, 2500);
   store.on_outcome = [&](etcd::Outcome& outcome) {
     if (outcome.entries.size() > RunTable::kPageEntries)
       std::ignore = store.Commit({.then = {etcd::Delete{"/", true}}});
@@ -139,12 +139,12 @@ TEST(RunTable, AWrongKeyAtTheEndOfAPageHidesNoOtherRun) {
   ObservedStore store;
   etcd::SealedStore sealed(store);
   RunTable table(sealed);
-  AddSettledRuns(table, 1000);
+  AddSettledRuns(table, 2500);
   const std::string last = store.List("/tine/runs/")->entries[RunTable::kPageEntries - 1].key;
   store.on_outcome = [&](etcd::Outcome& outcome) {
     for (etcd::Entry& entry : outcome.entries) entry.key[std::strlen("/tine/runs/")] ^= entry.key == last ? 4 : 0;
   };
-  EXPECT_THAT(*table.ListAll(), SizeIs(999));
+  EXPECT_THAT(*table.ListAll(), SizeIs(2499));
   EXPECT_THAT(table.TakeUnreadable(), SizeIs(1));
 }
 
