@@ -16,6 +16,9 @@ The proof went on without two nodes. If those were two holders, and the third ha
 The price is real. After a power cut, or a restart of all of a site's etcd, one dead node stops the cluster until it is back. The only other way on is `recover`, which aborts the jobs in flight.
 The simulator's administrator does that when it has been told to for 15 s, and a node is lost for good.
 
+Only the first three nodes ask everybody. One seed of the next 600 then stalled: a split kept three nodes from those, and the one node that reached both sides left the asking to them. Now a node that has waited
+for some seconds, and reaches those who are waited for, asks everybody itself. If no node reaches all the others, it takes `recover`.
+
 ## A proposal is a trace
 
 The one sound disk may be that of the holder which never heard that the run was settled. We expected one cause, and the scenario (`TwoOldDisks...` in `recovery_test.cc`) showed that there were more.

@@ -143,6 +143,14 @@ TEST(Recovery, TwoOldDisksDoNotProveThatASitesEtcdHasForgottenNothing) {
   for (const bool was_running : {false, true}) CheckTwoOldDisks(/*etcd_keeps_its_id=*/true, was_running);
 }
 
+TEST(Recovery, ASitesEtcdIsProvedByAnyNodeThatReachesAllTheOthers) {
+  Check(2, 10, [](SimulatedCluster& cluster, Scenario& scenario) {
+    const auto is_cut = [](NodeId one, NodeId other) { return one < NodeId{3} && other == NodeId{9}; };
+    cluster.Partition([=](NodeId from, NodeId to) { return is_cut(from, to) || is_cut(to, from); }, kForever);
+    scenario.SaveRun();
+  });
+}
+
 TEST(Recovery, ALeadThatIsReplacedWhileStuckOnItsDiskLetsGoOfTheRun) {
   Check(4, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));

@@ -44,7 +44,7 @@ void Witness::Run(const std::stop_token& stop) {
   while (store_.refusals().Sleep(kIdleInterval, stop)) {
     std::string reported;
     for (auto pause = kFirstPause; !store_.Check(); pause = std::min(2 * pause, kLongestPause)) {
-      const Result<> proved = SeekProof(stop);
+      const Result<> proved = SeekProof(/*is_late=*/pause == kLongestPause, stop);
       if (proved) continue;
       store_.OnNotProved(proved.error().message);
       if (pause == kLongestPause && std::exchange(reported, proved.error().message) != proved.error().message) {
@@ -55,9 +55,9 @@ void Witness::Run(const std::stop_token& stop) {
   }
 }
 
-Result<> Witness::SeekProof(const std::stop_token& stop) {
+Result<> Witness::SeekProof(bool is_late, const std::stop_token& stop) {
   const Stretch stretch = TRY(Touch());
-  const std::optional<std::vector<NodeId>> unheard = Canvass(stop);
+  const std::optional<std::vector<NodeId>> unheard = Canvass(is_late, stop);
   bool has_compared = false;
   {
     const MutexLock lock(mutex_);
@@ -80,11 +80,12 @@ Result<> Witness::SeekProof(const std::stop_token& stop) {
   return {};
 }
 
-std::optional<std::vector<NodeId>> Witness::Canvass(const std::stop_token& stop) {
+std::optional<std::vector<NodeId>> Witness::Canvass(bool is_late, const std::stop_token& stop) {
   const ClusterConfig cluster = configs_.config();
   const std::vector<NodeId> nodes = catalog_.peers.view()->LiveFirst(cluster.AllNodes());
   std::set<NodeId> unheard(nodes.begin(), nodes.end());
   std::vector<Vouch::Reply> seniors;
+  bool takes_over = false;
   for (std::span<const NodeId> rest = nodes; !rest.empty();) {
     const std::span<const NodeId> some = rest.first(std::min(rest.size(), kNodesAskedAtOnce));
     rest = rest.subspan(some.size());
@@ -98,9 +99,18 @@ std::optional<std::vector<NodeId>> Witness::Canvass(const std::stop_token& stop)
       if (some[i] < catalog_.peers.self()) seniors.push_back(*replies[i]);
     }
     if (unheard.empty()) return std::nullopt;
-    if (seniors.size() >= kCanvassers && !rest.empty()) return seniors.front().unheard;
+    if (takes_over || seniors.size() < kCanvassers || rest.empty()) continue;
+    // A cut may keep from the first few the very nodes that this one reaches.
+    takes_over = is_late && Reaches(seniors.front().unheard, stop);
+    if (!takes_over) return seniors.front().unheard;
   }
   return std::vector(unheard.begin(), unheard.end());
+}
+
+bool Witness::Reaches(std::span<const NodeId> nodes, const std::stop_token& stop) {
+  const auto replies =
+      Errand(catalog_.peers, stop).AskAll(nodes.first(std::min(nodes.size(), kNodesAskedAtOnce)), Vouch());
+  return std::ranges::all_of(replies, [](const Result<Vouch::Reply>& reply) { return reply.has_value(); });
 }
 
 // What the node remembers of etcd would not do: it is saved only now and then, and a holder need not have read etcd.

@@ -28,9 +28,11 @@ class Witness {
   using Stretch = etcd::ProvedStore::Stretch;
 
   void Run(const std::stop_token& stop);
-  Result<> SeekProof(const std::stop_token& stop);
+  Result<> SeekProof(bool is_late, const std::stop_token& stop);
   // Those who have yet to speak, or nothing if there is a proof.
-  std::optional<std::vector<NodeId>> Canvass(const std::stop_token& stop);
+  std::optional<std::vector<NodeId>> Canvass(bool is_late, const std::stop_token& stop);
+  // Whether the first few of them answer.
+  bool Reaches(std::span<const NodeId> nodes, const std::stop_token& stop);
   Result<> CompareVaultWithEtcd();
   // Reads etcd, so that any break until now is noticed.
   Result<Stretch> Touch();
