@@ -47,8 +47,8 @@ Verdicts BlameDisks(const Graph& accusers, Standing standing) {
   return blamed;
 }
 
-// A greedy vertex cover. Between equals, the accused goes and the accuser stays.
-Verdicts BlameLinks(Graph accusers, Standing standing) {
+// A greedy vertex cover, which starts with those of `first`. Between equals, the accused goes and the accuser stays.
+Verdicts BlameLinks(Graph accusers, Standing standing, const std::set<NodeId>& first = {}) {
   Graph links = accusers;
   for (const auto& [node, peers] : accusers) {
     for (const NodeId peer : peers) links[peer].insert(node);
@@ -56,7 +56,7 @@ Verdicts BlameLinks(Graph accusers, Standing standing) {
   Verdicts blamed;
   while (!links.empty()) {
     const auto worst = links.extract(std::ranges::max_element(links, {}, [&](const auto& entry) {
-      return std::tuple(entry.second.size(), accusers[entry.first].size(), entry.first);
+      return std::tuple(first.contains(entry.first), entry.second.size(), accusers[entry.first].size(), entry.first);
     }));
     for (const NodeId peer : worst.mapped()) {
       links.at(peer).erase(worst.key());
@@ -81,13 +81,17 @@ Verdicts Weigh(const etcd::LiveNodes& live, const Reports& reports, std::size_t 
     return std::ranges::count_if(some, [&](const auto& verdict) { return !leaving.contains(verdict.first); });
   };
   const auto accept = [&](Verdicts blamed, std::size_t most) {
-    if (cost(blamed) <= most && cost(verdicts) + cost(blamed) <= spare) verdicts.merge(blamed);
+    const bool is_affordable = cost(blamed) <= most && cost(verdicts) + cost(blamed) <= spare;
+    if (is_affordable) verdicts.merge(blamed);
+    return is_affordable;
   };
   for (const Standing standing : {Standing::kFailed, Standing::kSlow}) {
     // Load makes nodes slow, but does not stop them for the length of a lease.
     const std::size_t most = standing == Standing::kFailed ? spare : live.size() / 2;
     accept(BlameDisks(Accusers(live, reports, verdicts, Resource::kDisk, standing), standing), most);
-    accept(BlameLinks(Accusers(live, reports, verdicts, Resource::kLink, standing), standing), most);
+    const Graph links = Accusers(live, reports, verdicts, Resource::kLink, standing);
+    // Either end of a link will do, and one that is leaving costs nothing.
+    if (!accept(BlameLinks(links, standing), most)) accept(BlameLinks(links, standing, leaving), most);
   }
   return verdicts;
 }

@@ -44,6 +44,13 @@ TEST(Weigh, CanAlwaysSpareANodeThatIsLeaving) {
   EXPECT_THAT(Weigh(Nodes(4), reports, 0, {NodeId{3}}), IsEmpty());
 }
 
+TEST(Weigh, BlamesTheEndThatIsLeavingIfTheOtherCannotBeSpared) {
+  const Report report{{{NodeId{0}, kLife, Resource::kLink, Standing::kFailed}}};
+  EXPECT_THAT(Weigh(Nodes(4), {{NodeId{3}, report}}, 0, {NodeId{3}}), ElementsAre(Key(NodeId{3})));
+  // Not if that leaves a bad link: it may then be needed for the third copy.
+  EXPECT_THAT(Weigh(Nodes(4), {{NodeId{1}, report}, {NodeId{3}, report}}, 0, {NodeId{3}}), IsEmpty());
+}
+
 TEST(Weigh, HearsOnlyTheLive) {
   const Reports reports = {{NodeId{8}, {{{NodeId{0}, kLife, Resource::kLink, Standing::kFailed}}}}};
   EXPECT_THAT(Weigh(Nodes(9), reports, 5), ElementsAre(Key(NodeId{0})));
