@@ -30,6 +30,8 @@ void Administration::RecoverWhenStuck(bool is_hasty) {
       const SimulatedProcess* process = cluster_.process(member.node);
       has_quorum |= !IsLost(member.node) && process != nullptr && process->votes();
       lacks_proof |= IsLost(member.node) || (process != nullptr && process->needs_recover());
+      // A change may have been made although the command has not been told so.
+      lacks_proof |= process != nullptr && process->cluster().generation > 0 && budget_.has_damaged();
     }
     if (has_quorum || !lacks_proof) fine_at = cluster_.now();
     if (cluster_.now() < fine_at + (is_hasty ? kHasteWithEtcd : kPatienceWithEtcd)) continue;
