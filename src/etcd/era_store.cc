@@ -178,6 +178,13 @@ void EraStore::End(Era era) {
   known_.recorded_at = 0;
 }
 
+void EraStore::Remember(Era era) {
+  const MutexLock lock(mutex_);
+  if (known_.memory.era >= era) return;
+  known_.memory = {era};
+  known_.recorded_at = 0;
+}
+
 Result<> EraStore::Save() {
   const Memory memory = known().memory;
   {

@@ -39,6 +39,9 @@ class EraStore final : public KeyValueStore {
 
   // For a caller with evidence of its own that etcd has gone back during `era`. The next transaction opens another.
   void End(Era era);
+  // For a caller that finds something of `era`, which this node may have been in without ever saving that. If etcd's is
+  // earlier, the next transaction opens one that is later than both.
+  void Remember(Era era);
   // Writes the file, if there is news. From one thread.
   Result<> Save();
 

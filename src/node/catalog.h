@@ -5,6 +5,7 @@
 #include "catalog/census.h"
 #include "catalog/holdings.h"
 #include "catalog/run_table.h"
+#include "catalog/tombstones.h"
 #include "node/bin.h"
 #include "node/peers.h"
 
@@ -16,6 +17,7 @@ struct Catalog {
   Peers& peers;
   Vault& vault;
   Holdings& holdings;
+  Tombstones& tombstones;
   CensusTable& census;
   Bin& bin;
 

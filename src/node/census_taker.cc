@@ -75,6 +75,7 @@ Result<> CensusTaker::Enrol(etcd::Era era, bool was_counted) {
 
 // Many at a time, since no run can be listed or removed until every node has finished.
 Result<> CensusTaker::PutBackAll(etcd::Era era) {
+  TRY(PutBackTombstones());
   std::size_t count = 0;
   for (std::vector<RunId> waiting = TRY(catalog_.holdings.List()); !waiting.empty();) {
     const std::size_t taken = std::min(waiting.size(), kRunsAtOnce);
@@ -87,7 +88,8 @@ Result<> CensusTaker::PutBackAll(etcd::Era era) {
       const Result<Holdings::Held> held = catalog_.holdings.Find(read.entry.id);
       // A manifest that is damaged is as lost as one on an emptied disk.
       if (!held && held.error().kind != ErrorKind::kUnavailable) continue;
-      std::optional<RunEntry> next = PutBackProposal(catalog_.peers.self(), TRY(held).entry, read, era);
+      TRY(CheckEraOf(TRY(held).entry));
+      std::optional<RunEntry> next = PutBackProposal(catalog_.peers.self(), held->entry, read, era);
       if (!next) next = Reconcile(held->entry, read, era);
       if (!next) continue;
       owed.push_back(next->id);
@@ -102,6 +104,28 @@ Result<> CensusTaker::PutBackAll(etcd::Era era) {
   spdlog::info("put back {} runs", count);
   catalog_.AskForRepair();
   return {};
+}
+
+// Just as it was, so that a holder which knows that the run has come back since still outranks it.
+Result<> CensusTaker::PutBackTombstones() {
+  const std::map<RunId, RunEntry> tombstones = TRY(catalog_.tombstones.Load());
+  std::vector<RunId> runs;
+  for (const auto& [run, tombstone] : tombstones) runs.push_back(run);
+  for (const StoredEntry& current : TRY(catalog_.table.Read(runs))) {
+    TRY(catalog_.table.Update(current, [&](RunEntry& entry) -> Result<bool> {
+      if (!catalog_.census.IsInDoubt(entry)) return false;
+      entry = tombstones.at(entry.id);
+      return true;
+    }));
+  }
+  return {};
+}
+
+Result<> CensusTaker::CheckEraOf(const RunEntry& held) {
+  if (held.era() <= eras_.era()) return {};
+  eras_.Remember(held.era());
+  CheckSoon();
+  return Fail(ErrorKind::kUnavailable, "run {} is of a later era than this node knew of", ToString(held.id));
 }
 
 Result<bool> CensusTaker::DetectLoss(const RunEntry& held) {

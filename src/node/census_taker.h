@@ -19,6 +19,9 @@ class CensusTaker {
   bool has_reported() const { return reported_in_ == eras_.era() && reported_in_ != etcd::Era::kUnknown; }
   // False while a node that started with a blank disk has yet to report. If it stopped now, a new cluster would wait.
   bool is_introduced() const { return !started_blank_ || reported_in_ != etcd::Era::kUnknown; }
+  // Eras are numbered by clocks, so one that etcd has forgotten can have a higher number than the present one. Its
+  // versions would then outrank all others for ever. Fails if `held` may be such, and sees to it that an era follows.
+  Result<> CheckEraOf(const RunEntry& held);
   // For an entry that this node kept as settled before it asked etcd. True if etcd turns out to have gone back.
   Result<bool> DetectLoss(const RunEntry& held);
 
@@ -27,6 +30,7 @@ class CensusTaker {
   Result<Census> Report(const ClusterConfig& cluster);
   Result<> Enrol(etcd::Era era, bool was_counted);
   Result<> PutBackAll(etcd::Era era);
+  Result<> PutBackTombstones();
 
   const Catalog& catalog_;
   etcd::EraStore& eras_;

@@ -63,6 +63,15 @@ Result<> CheckHoldersHaveMisplacedCopy(const Catalog& catalog, const RunEntry& e
               NameNodes(held.Keepers()));
 }
 
+// Before the copy goes. A full disk must not keep it from going, so a failure is only reported.
+void KeepTombstoneIfNeeded(const Catalog& catalog, const RunEntry& held, const StoredEntry& current) {
+  if (current.entry.stage != RunStage::kRemoved || !Tombstones::IsNeededFor(held)) return;
+  if (Judge(catalog.peers.self(), held, current) != Verdict::kRelease) return;
+  if (const Result<> saved = catalog.tombstones.Save(current.entry); !saved) {
+    spdlog::warn("run {}: cannot keep its tombstone: {}", ToString(current.entry.id), saved.error().message);
+  }
+}
+
 }  // namespace
 
 Collector::Collector(const Catalog& catalog, SharedLogReplica& logs, const Leads& leads, CensusTaker& census_taker)
@@ -171,6 +180,9 @@ Result<> Collector::Review(const StoredEntry& current, std::span<const LogName> 
     logs_.With([&](LogReplica& replica) { replica.Remove(log); });
   }
   TRY(CheckHoldersHaveMisplacedCopy(catalog_, current.entry));
+  const RunEntry held = TRY(catalog_.holdings.Find(run)).entry;
+  TRY(census_taker_.CheckEraOf(held));
+  KeepTombstoneIfNeeded(catalog_, held, current);
   const Verdict verdict = TRY(catalog_.holdings.Review(current));
   if (verdict == Verdict::kTrim || verdict == Verdict::kRelease) last_unpinned_ = After(0s);
   if (verdict == Verdict::kLeave) return EndForsakenProposal(current);

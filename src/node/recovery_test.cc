@@ -423,6 +423,40 @@ TEST(Recovery, AProposalThatIsAdoptedWithoutItsResultsIsNeverAcknowledged) {
   });
 }
 
+TEST(Recovery, AReplacedLeadsResultDoesNotOutliveAPurgeThatEtcdForgets) {
+  Check(4, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(4, 2000));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is led", [&] { return scenario.EntryOf(client).epoch > Epoch{}; });
+    RunEntry loser = scenario.EntryOf(client);
+    const NodeId replaced = loser.lead.node;
+    cluster.Isolate(replaced, 30s);
+    scenario.Finish("it is acknowledged", [&] { client.Wait(); });
+    const std::vector<NodeId> keepers = scenario.EntryOf(client).Keepers();
+
+    bool is_kept = false;
+    cluster.threads().Start(replaced, [&] {
+      Vault& vault = cluster.roles(replaced)->vault();
+      ++loser.version;
+      loser.stage = RunStage::kRecorded;
+      loser.status = RunStatus::kOk;
+      const FileRef results = SavedResults{{.status = RunStatus::kOk}}.Save(vault).value();
+      loser.parts.push_back({results, /*is_results=*/true, {loser.lead}});
+      is_kept = cluster.roles(replaced)->holdings().Keep(loser) == std::vector<FileRef>();
+    });
+    scenario.Await("the loser is kept", [&] { return is_kept; });
+    cluster.Crash(replaced, 40s);
+    scenario.Finish("it is purged", [&] { client.Stop(/*remove=*/true), client.Purge(); });
+    cluster.RunFor(10s);
+    scenario.EmptySiteEtcd();
+    for (const NodeId node : std::span(keepers).first(2)) scenario.Empty(node);
+    cluster.RunFor(1min);
+    if (!cluster.entries().contains(client.run()) || scenario.EntryOf(client).stage != RunStage::kRemoved) {
+      cluster.Breach("it has not stayed purged");
+    }
+  });
+}
+
 TEST(Recovery, ACopyForAProposalThatEtcdHasForgottenIsFreed) {
   Check(4, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
     RunEntry proposed = scenario.EntryOf(scenario.SaveRun());
@@ -440,6 +474,26 @@ TEST(Recovery, ACopyForAProposalThatEtcdHasForgottenIsFreed) {
     });
     cluster.RunFor(1s);
     scenario.RestoreSiteEtcd();
+    scenario.Await("it is freed", [&] { return freed; });
+  });
+}
+
+// As a node has it that crashed before it could save the era, on the side of a split that was given up.
+TEST(Recovery, ACopyFromAForgottenEraWithAHigherNumberIsFreed) {
+  Check(4, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    RunEntry proposed = scenario.EntryOf(scenario.SaveRun());
+    std::vector<NodeId> others = cluster.config().AllNodes();
+    std::erase_if(others, [&](NodeId node) { return std::ranges::count(proposed.Keepers(), node) > 0; });
+    if (others.empty()) return;
+    proposed.version = RunEntry::FirstVersionOf(etcd::Era{std::to_underlying(proposed.era()) + 3600});
+    proposed.stage = RunStage::kOpen;
+    bool freed = false;
+    cluster.threads().Start(others[0], [&] {
+      Holdings& holdings = cluster.roles(others[0])->holdings();
+      if (!holdings.Keep(proposed) || !holdings.Find(proposed.id)) cluster.Breach("it was never kept");
+      while (holdings.Find(proposed.id)) cluster.threads().Sleep(1s);
+      freed = true;
+    });
     scenario.Await("it is freed", [&] { return freed; });
   });
 }

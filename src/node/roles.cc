@@ -9,6 +9,7 @@ namespace {
 
 constexpr const char* kVaultFolder = "vault";
 constexpr const char* kLogFolder = "input-logs";
+constexpr const char* kTombstoneFolder = "tombstones";
 constexpr const char* kEraFile = "era";
 constexpr const char* kSpillFolder = "spill";
 
@@ -54,6 +55,7 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       cluster_(config.cluster),
       vault_(std::move(vault)),
       holdings_(config.id, *vault_),
+      tombstones_(config.data_dir / kTombstoneFolder),
       logs_(config.data_dir / kLogFolder),
       eras_(surroundings.store, config.data_dir / kEraFile, [this] { proved_.OnProved(proved_.stretch()); }),
       proved_(eras_, surroundings.count_etcd_breaks),

@@ -34,7 +34,7 @@ class Roles {
 
   const Gauge& gauge() const { return gauge_; }
   const health::Monitor& health() const { return health_; }
-  const Vault& vault() const { return *vault_; }
+  Vault& vault() const { return *vault_; }
   const etcd::ProvedStore& proved_store() const { return proved_; }
   bool is_introduced() const { return census_taker_.is_introduced(); }
   Holdings& holdings() { return holdings_; }
@@ -61,6 +61,7 @@ class Roles {
   // Each uses only those above it, but for the handlers, which run only while the network does.
   std::unique_ptr<Vault> vault_;
   Holdings holdings_;
+  Tombstones tombstones_;
   SharedLogReplica logs_;
   etcd::EraStore eras_;
   etcd::ProvedStore proved_;
@@ -72,7 +73,7 @@ class Roles {
   Peers peers_;
   ConfigRelay config_relay_;
   Bin bin_{table_, peers_, cluster_.retention};
-  const Catalog catalog_{table_, peers_, *vault_, holdings_, census_, bin_};
+  const Catalog catalog_{table_, peers_, *vault_, holdings_, tombstones_, census_, bin_};
   TaskServices task_services_{catalog_};
   std::unique_ptr<Engine> engine_;
   Leads leads_;

@@ -1,0 +1,41 @@
+#include "catalog/tombstones.h"
+
+#include "base/check.h"
+#include "base/small_file.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+struct Sealed {
+  Bytes entry;
+  Hash checksum = HashBytes(entry);
+  TINE_FIELDS(entry, checksum)
+  bool Valid() const { return checksum == HashBytes(entry); }
+};
+
+Result<RunEntry> Unseal(std::string_view file) {
+  return DecodeEntry(TRY(Decode<Sealed>(AsBytes(file), "a tombstone")).entry);
+}
+
+}  // namespace
+
+Result<> Tombstones::Save(const RunEntry& tombstone) {
+  CHECK(tombstone.stage == RunStage::kRemoved);
+  return WriteSyncedFile(folder_ / ToString(tombstone.id), AsText(Encode(Sealed{EncodeEntry(tombstone)})));
+}
+
+Result<std::map<RunId, RunEntry>> Tombstones::Load() const {
+  std::map<RunId, RunEntry> tombstones;
+  std::error_code error;
+  for (std::filesystem::directory_iterator file(folder_, error); file != end(file); file.increment(error)) {
+    if (file->path().has_extension()) continue;  // A draft.
+    if (const Result<RunEntry> entry = Unseal(TRY(ReadSmallFile(*file)))) tombstones[entry->id] = *entry;
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return Fail(ErrorKind::kUnavailable, "cannot list {}: {}", folder_.native(), error.message());
+  }
+  return tombstones;
+}
+
+}  // namespace tine
