@@ -39,6 +39,9 @@ Result<> ModelAdministrator::Change(const std::function<Result<>(ClusterConfig&)
   ++next.generation;
   TRY(Call(WriteConfig{next}));
   config = next;
+  std::string seats;
+  for (const etcd::MemberAddress& seat : next.etcd) seats += " " + ToString(seat.node);
+  spdlog::info("generation {} seats{}", next.generation, seats);
   return {};
 }
 

@@ -1,5 +1,7 @@
 #include "node/testing/model_client.h"
 
+#include <spdlog/spdlog.h>
+
 #include "catalog/transfer.h"
 #include "node/testing/census.h"
 #include "run/run_id.h"
@@ -24,8 +26,11 @@ ModelClient::ModelClient(SimulatedCluster& cluster, schedule::testing::ModelProg
 template <class Request>
 Result<typename Request::Reply> ModelClient::Call(Request request) {
   const NodeId node = node_ ? *node_ : ChooseNode();
-  const Result<Bytes> bytes = cluster_.Ask(node, EncodeRequest(UserRequest(std::move(request))));
+  const UserRequest any(std::move(request));
+  spdlog::trace("run {}: its client makes request {} of {}", ToString(run_), any.index(), ToString(node));
+  const Result<Bytes> bytes = cluster_.Ask(node, EncodeRequest(any));
   auto reply = bytes ? DecodeReply<typename Request::Reply>(*bytes) : std::unexpected(bytes.error());
+  if (!reply) spdlog::trace("run {}: its client is told: {}", ToString(run_), reply.error().message);
   node_ = reply ? std::optional(node) : std::nullopt;
   return reply;
 }

@@ -55,7 +55,11 @@ class Ordeal {
       cluster_.Breach("etcd forgot a write, and nobody had told it to go on without proof");
     }
     const auto is_free = [&](NodeId node) { return !cluster_.up(node) || cluster_.node(node).empty(); };
-    Demand([&] { return std::ranges::all_of(SoundNodes(), is_free); }, [] { return "a scheduler never freed a run"; });
+    Demand([&] { return std::ranges::all_of(SoundNodes(), is_free); },
+           [&] {
+             const std::vector<NodeId> nodes = SoundNodes();
+             return "a scheduler never freed a run, on " + ToString(*std::ranges::find_if_not(nodes, is_free));
+           });
   }
 
  private:

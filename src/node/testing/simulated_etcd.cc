@@ -19,6 +19,12 @@ bool IsMajority(const EtcdSeats& seats, std::ptrdiff_t voters) {
   return 2 * voters > std::ranges::count_if(seats, [](const auto& seat) { return !seat.second.learner; });
 }
 
+std::string Describe(const EtcdSeats& seats) {
+  std::string text;
+  for (const auto& [id, seat] : seats) text += " " + ToString(seat.node) + (seat.learner ? " (a learner)" : "");
+  return text;
+}
+
 std::pair<std::uint64_t, std::uint64_t> Standing(const EtcdLogEntry* last) {
   return last != nullptr ? std::pair(last->term, last->index) : std::pair(0UL, 0UL);
 }
@@ -216,6 +222,7 @@ Result<SimulatedEtcd::Server*> SimulatedEtcd::LeaderFor(NodeId host) {
 
 void SimulatedEtcd::Append(Server& leader, EtcdLogEntry::Change change, std::optional<EtcdSeats> seats) {
   FollowHistoryOf(leader);
+  if (seats) spdlog::info("etcd's seats are now{}", Describe(*seats));
   const EtcdLogEntry* last = leader.log.last;
   leader.log.last = latest_ =
       &entries_.emplace_back(last, last->term, last->index + 1, seats.value_or(last->seats), std::move(change));
