@@ -143,7 +143,7 @@ Result<> NodeNetwork::Apply(const ClusterConfig& cluster) {
   if (!saved) spdlog::warn("cannot save the cluster's configuration: {}", saved.error().message);
   const std::optional<std::size_t> position = cluster.EtcdPosition(config_.id);
   if (member_ && position == config_.cluster.EtcdPosition(config_.id)) {
-    if (cluster.etcd != config_.cluster.etcd) member_->Reseat(cluster.etcd);
+    member_->Reseat(cluster.etcd, cluster.generation);
     member_->SetLeaving(cluster.NodesIn(NodeState::kDraining));
     return {};
   }
@@ -166,8 +166,8 @@ Result<> NodeNetwork::TakeSeat(const ClusterConfig& cluster) {
     if (cluster.generation > 0) std::filesystem::remove_all(folder, ignored);
     return {};
   }
-  auto member =
-      TRY(etcd::Member::Open({cluster.etcd, *position, config_.listen.host, folder, credentials_}, *transport_));
+  auto member = TRY(etcd::Member::Open(
+      {cluster.etcd, *position, config_.listen.host, folder, credentials_, cluster.generation}, *transport_));
   member->SetLeaving(cluster.NodesIn(NodeState::kDraining));
   const std::lock_guard lock(mutex_);
   member_ = std::move(member);

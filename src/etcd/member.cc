@@ -229,10 +229,11 @@ void Member::Run(const std::stop_token& stop) {
   voting_ = false;
 }
 
-void Member::Reseat(std::vector<MemberAddress> members) {
+void Member::Reseat(std::vector<MemberAddress> members, std::uint64_t generation) {
   const std::lock_guard lock(mutex_);
   if (members.size() < options_.members.size()) evicting_ = true;
   new_seats_ = std::move(members);
+  new_generation_ = generation;
   news_.notify_one();
 }
 
@@ -247,6 +248,7 @@ void Member::TakeNewSeats(const std::stop_token& stop) {
   const std::lock_guard lock(mutex_);
   if (!new_seats_) return;
   const std::vector<MemberAddress> earlier = std::exchange(options_.members, *std::exchange(new_seats_, {}));
+  options_.generation = new_generation_;
   const std::size_t seats = options_.members.size();
   charter_.stamps.resize(seats);
   heard_.resize(seats);

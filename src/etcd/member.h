@@ -35,8 +35,9 @@ class Member {
   void OnMessage(NodeId from, const Bytes& message);
   // A client has seen it contradict another member. If most members differ from it, it is rebuilt from them.
   void AuditSoon() { doubted_ = true; }
-  // One seat has gone to another node, or the last has been added or dropped. Ours is as it was.
-  void Reseat(std::vector<MemberAddress> members);
+  // For each new configuration. A seat may have gone to another node, or the last have been added or dropped. Ours is
+  // as it was.
+  void Reseat(std::vector<MemberAddress> members, std::uint64_t generation);
   // The nodes that are being drained.
   void SetLeaving(std::vector<NodeId> nodes);
 
@@ -142,6 +143,7 @@ class Member {
   std::vector<NodeId> leaving_;
   Deadline leaving_set_at_;
   std::optional<std::vector<MemberAddress>> new_seats_;
+  std::uint64_t new_generation_ = 0;
   std::vector<std::optional<Heard>> heard_;
   std::string trouble_;
   std::jthread thread_;

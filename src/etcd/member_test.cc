@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "base/small_file.h"
+#include "etcd/seat.h"
 #include "etcd/test_etcd.h"
 
 namespace tine::etcd {
@@ -50,6 +51,22 @@ TEST_F(FiveMemberTest, TwoEmptyMembersRejoinAndThenCountTowardsTheQuorum) {
 }
 
 // Were member 0 to vote, it and member 2 would be a quorum that has never heard of the write.
+TEST_F(MemberTest, OneWithAnOldConfigurationEvictsNobodyWhoJoinedUnderALaterOne) {
+  Wipe(2);
+  etcd_.Start(2, /*generation=*/5);
+  ASSERT_TRUE(Eventually([&] { return etcd_.voting(2); }));
+  const auto voters_after_evicting = [&](std::uint64_t generation) {
+    const std::vector<MemberAddress> members = {etcd_.addresses()[0], etcd_.addresses()[1]};
+    Seat seat({.members = members, .self = 1, .credentials = etcd_.ClientCredentials(), .generation = generation}, {});
+    EXPECT_TRUE(Eventually([&] { return seat.EvictStrangers().has_value(); }));
+    // Asked of the member that was told.
+    return Seat({.members = members, .credentials = etcd_.ClientCredentials()}, {}).CountVoters();
+  };
+  EXPECT_EQ(voters_after_evicting(4), 3);
+  etcd_.Stop(2);
+  EXPECT_EQ(voters_after_evicting(6), 2);
+}
+
 TEST_F(MemberTest, AnEmptyMemberMakesNoQuorumWithOneThatLags) {
   etcd_.Stop(2);
   PutSurely(client_, "k", "on 0 and 1 alone");

@@ -1,6 +1,7 @@
 #include "etcd/seat.h"
 
 #include <algorithm>
+#include <charconv>
 #include <map>
 #include <random>
 
@@ -21,9 +22,19 @@ std::vector<MemberAddress> Others(const MemberOptions& options) {
 }
 
 // etcd compares the user's name in a URL, and otherwise ignores it.
-std::string NewUrl(const HostPort& address) {
+std::string NewUrl(const HostPort& address, std::uint64_t generation) {
   std::random_device entropy;
-  return fmt::format("https://{:x}@{}", std::uniform_int_distribution<std::uint64_t>()(entropy), address.ToString());
+  return fmt::format("https://g{}-{:x}@{}", generation, std::uniform_int_distribution<std::uint64_t>()(entropy),
+                     address.ToString());
+}
+
+// 0 for a founder's.
+std::uint64_t GenerationOf(std::string_view url) {
+  constexpr std::string_view kPrefix = "https://g";
+  std::uint64_t generation = 0;
+  if (url.starts_with(kPrefix) && url.contains('@'))
+    std::from_chars(url.begin() + kPrefix.size(), url.end(), generation);
+  return generation;
 }
 
 }  // namespace
@@ -115,7 +126,8 @@ Result<Bootstrap> Seat::Vacate() {
     }
   }
   if (blocked) return Fail(ErrorKind::kUnavailable, "another member is rejoining first");
-  const Json learner = {{"peerURLs", Json::array({NewUrl(options_.own().peer)})}, {"isLearner", true}};
+  const Json learner = {{"peerURLs", Json::array({NewUrl(options_.own().peer, options_.generation)})},
+                        {"isLearner", true}};
   Bootstrap bootstrap;
   for (const Listed& member : ToListed(TRY(AskOthers("cluster/member/add", learner, Gateway::Repeat::kIfNoEffect)))) {
     for (const MemberAddress& seat : options_.members) {
@@ -169,6 +181,7 @@ Result<std::vector<Seat::Listed>> Seat::List() {
 }
 
 bool Seat::IsStranger(const Listed& member) const {
+  if (GenerationOf(member.peer_url) > options_.generation) return false;
   return std::ranges::none_of(options_.members, [&](const MemberAddress& seated) { return member.IsAt(seated); });
 }
 

@@ -30,7 +30,8 @@ class Seat {
   // checksums. Or since most have applied writes that ours never will.
   bool IsCorrupt(Revision revision);
 
-  // Has etcd remove the members that no longer have a seat.
+  // Has etcd remove the members that no longer have a seat. One that joined under a later configuration than ours is
+  // spared: it may have a seat that we have not heard of.
   Result<> EvictStrangers();
   // Has the others remove those and our old self, and add a learner. Returns what that must be started with.
   //

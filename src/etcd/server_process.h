@@ -24,6 +24,7 @@ struct MemberOptions {
   std::string listen_host;  // An IP address.
   std::filesystem::path folder;
   Credentials credentials;
+  std::uint64_t generation = 0;  // Of the configuration that lists `members`.
 
   const MemberAddress& own() const { return members[self]; }
 };

@@ -20,11 +20,11 @@ class TestEtcd {
     }
   }
 
-  void Start(std::uint32_t i) {
+  void Start(std::uint32_t i, std::uint64_t generation = 0) {
     Running& node = *(running_[i] = std::make_unique<Running>());
     node.transport = nodes_.Open(NodeId{i});
-    node.member = Must(
-        Member::Open({addresses_, i, addresses_[i].peer.host, folder(i), nodes_.Node(NodeId{i})}, *node.transport));
+    node.member = Must(Member::Open(
+        {addresses_, i, addresses_[i].peer.host, folder(i), nodes_.Node(NodeId{i}), generation}, *node.transport));
     node.transport->Listen(Channel::kEtcd, std::bind_front(&Member::OnMessage, node.member.get()));
     node.transport->Start();
     node.member->Start();

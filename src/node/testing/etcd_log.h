@@ -17,6 +17,7 @@ enum class MemberId : std::uint64_t {};
 struct EtcdSeat {
   NodeId node{};
   bool learner = false;
+  std::uint64_t generation = 0;  // Which a real one has in its URL.
 };
 using EtcdSeats = std::map<MemberId, EtcdSeat>;
 

@@ -276,14 +276,14 @@ Result<> SimulatedEtcd::RemoveSeat(NodeId host, MemberId id) {
   return {};
 }
 
-Result<MemberId> SimulatedEtcd::AddLearner(NodeId host, NodeId node) {
+Result<MemberId> SimulatedEtcd::AddLearner(NodeId host, NodeId node, std::uint64_t generation) {
   Server& leader = *TRY(LeaderFor(host));
   EtcdSeats seats = leader.log.last->seats;
   if (std::ranges::any_of(seats, [](const auto& seat) { return seat.second.learner; })) {
     return Fail(ErrorKind::kUnavailable, "too many learner members in cluster");
   }
   const MemberId id{++serial_};
-  seats[id] = {node, /*learner=*/true};
+  seats[id] = {node, /*learner=*/true, generation};
   learners_[id] = leader.log.history;
   Append(leader, {}, seats);
   return id;

@@ -48,7 +48,7 @@ class SimulatedEtcd {
   Result<> Renew(NodeId host, etcd::LeaseId lease);
   Result<EtcdSeats> Seats(NodeId host);
   Result<> RemoveSeat(NodeId host, MemberId id);
-  Result<MemberId> AddLearner(NodeId host, NodeId node);
+  Result<MemberId> AddLearner(NodeId host, NodeId node, std::uint64_t generation);
   Result<> Promote(NodeId host, MemberId id);
 
   // Rises, and is woken, whenever a key under the prefix may have changed.

@@ -85,7 +85,7 @@ void SimulatedProcess::Adopt(const ClusterConfig& next) {
   std::ignore = WriteSyncedFile(config_.data_dir / kClusterFile, next.ToToml());
   const std::optional<std::size_t> position = next.EtcdPosition(config_.id);
   if (member_ && position == cluster().EtcdPosition(config_.id)) {
-    if (next.etcd != cluster().etcd) member_->Reseat(next.etcd);
+    member_->Reseat(next.etcd, next.generation);
     member_->SetLeaving(next.NodesIn(NodeState::kDraining));
   } else {
     if (member_) std::exchange(member_, nullptr)->Stop();
@@ -111,7 +111,7 @@ Result<> SimulatedProcess::TakeSeat(const ClusterConfig& cluster) {
   if (site_etcd_) return {};
   const std::filesystem::path folder = config_.data_dir / kEtcdFolder;
   if (const std::optional<std::size_t> position = cluster.EtcdPosition(config_.id)) {
-    member_ = TRY(etcd::Member::Open({cluster.etcd, *position, "", folder}, wire_));
+    member_ = TRY(etcd::Member::Open({cluster.etcd, *position, "", folder, {}, cluster.generation}, wire_));
     member_->SetLeaving(cluster.NodesIn(NodeState::kDraining));
   } else if (cluster.generation > 0) {
     std::filesystem::remove_all(folder);

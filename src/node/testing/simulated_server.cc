@@ -148,6 +148,7 @@ bool Seat::IsCorrupt(Revision /*revision*/) { return Etcd().IsCorrupt(options_.o
 
 Result<> Seat::EvictStrangers() {
   for (const auto& [id, seat] : TRY(ListSeats(options_))) {
+    if (seat.generation > options_.generation) continue;
     if (std::ranges::count(options_.members, seat.node, &MemberAddress::node) == 0) TRY(RemoveSeat(options_, id));
   }
   return {};
@@ -164,8 +165,9 @@ Result<Bootstrap> Seat::Vacate() {
   for (const auto& [id, seat] : TRY(ListSeats(options_))) {
     if (seat.node == self || (seat.learner && is_stuck(id))) TRY(RemoveSeat(options_, id));
   }
-  const MemberId id =
-      TRY(AskAnother<MemberId>(options_, [self](NodeId host) { return Etcd().AddLearner(host, self); }));
+  const MemberId id = TRY(AskAnother<MemberId>(options_, [self, generation = options_.generation](NodeId host) {
+    return Etcd().AddLearner(host, self, generation);
+  }));
   return Bootstrap{{{self, std::to_string(std::to_underlying(id))}}};
 }
 

@@ -27,7 +27,9 @@ class TraceSink : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
 void PrepareProcess(std::uint32_t nodes) {
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<TraceSink>()));
   const char* trace = std::getenv("TINE_TRACE");
-  spdlog::set_level(trace == nullptr ? spdlog::level::off : *trace == '2' ? spdlog::level::trace : spdlog::level::debug);
+  spdlog::set_level(trace == nullptr ? spdlog::level::off
+                    : *trace == '2'  ? spdlog::level::trace
+                                     : spdlog::level::debug);
   // All the nodes share SQLite's own locks, and one must not die holding them.
   CHECK(sqlite3_config(SQLITE_CONFIG_SINGLETHREAD) == SQLITE_OK);
   CHECK(sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0) == SQLITE_OK);
