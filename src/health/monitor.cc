@@ -184,7 +184,7 @@ void Monitor::CheckEtcdIfDue(Time now) {
   if (now < next_etcd_check_ || live_nodes_ == 0) return;
   next_etcd_check_ = Time::max();
   etcd_calls_.Post([this] {
-    std::ignore = store_.Read(etcd::HealthReportKey(transport_.self()));
+    is_out_of_touch_ = !store_.Read(etcd::HealthReportKey(transport_.self()));
     const MutexLock lock(mutex_);
     next_etcd_check_ = After(RoutineAge(live_nodes_));
   });

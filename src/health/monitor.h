@@ -42,6 +42,8 @@ class Monitor {
   Verdict own_disk_verdict() const;
   Standing StandingOf(NodeId node) const;
   Verdicts verdicts() const;
+  // Whether its last routine call to etcd failed, so that the verdicts may be out of date.
+  bool is_out_of_touch() const { return is_out_of_touch_; }
   Duration disk_wait() const { return disk_.Read().wait; }
 
  private:
@@ -67,6 +69,7 @@ class Monitor {
   bool dozing_ GUARDED_BY(mutex_) = false;
   Time next_publication_ GUARDED_BY(mutex_);
   Time next_etcd_check_ GUARDED_BY(mutex_);
+  std::atomic<bool> is_out_of_touch_ = false;
 
   Wakeup wakeup_;
   Rpc rpc_;

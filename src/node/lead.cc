@@ -101,7 +101,8 @@ void Lead::Run(bool head_start) {
     computation.swap(computation_);
   }
   if (!computation) return;
-  if (known().entry.stage != RunStage::kOpen) computation->run().End();
+  // First, since closing the log may wait for the disk, and workers keep the run for as long as its lead answers.
+  known().entry.stage != RunStage::kOpen ? computation->run().End() : computation->run().Resign();
   computation->log().Close();
 }
 
@@ -263,7 +264,9 @@ Result<> Lead::Settle() {
 }
 
 Result<> Lead::Write(RunStage stage, const std::function<Result<>(RunEntry&)>& change) {
-  Learn(TRY(catalog_.table.Update(known(), [&](RunEntry& entry) -> Result<bool> {
+  // A lead that cannot hear that it has been replaced must not go on giving the holders copies.
+  if (write_failed_) Learn(TRY(catalog_.table.Read(run_)));
+  const Result<StoredEntry> written = catalog_.table.Update(known(), [&](RunEntry& entry) -> Result<bool> {
     if (entry.stage != stage) return false;
     if (catalog_.census.IsInDoubt(entry)) return Fail(ErrorKind::kCancelled, "etcd has gone back");
     {
@@ -277,7 +280,9 @@ Result<> Lead::Write(RunStage stage, const std::function<Result<>(RunEntry&)>& c
     const std::lock_guard lock(mutex_);
     epoch_ = entry.epoch;
     return true;
-  })));
+  });
+  write_failed_ = !written;
+  Learn(TRY(written));
   return {};
 }
 

@@ -56,6 +56,7 @@ class Lead {
   std::stop_source life_;  // Stopped when the run is settled, removed or another's.
   std::stop_source work_;  // Stopped then too, or to abort the run.
   std::atomic<bool> superseded_ = false;
+  std::atomic<bool> write_failed_ = false;
 
   mutable std::mutex mutex_;
   StoredEntry known_;

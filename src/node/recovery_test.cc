@@ -184,6 +184,75 @@ TEST(Recovery, ANewLeadDoesNotWaitOutAReplicaOfTheLogWhoseDiskHangs) {
   });
 }
 
+// Returns the lead of a job that has had time to spread, and whose tasks go on making logged calls.
+NodeId StartLongJob(SimulatedCluster& cluster, Scenario& scenario, ModelClient& client) {
+  scenario.Finish("it is submitted", [&] { client.Submit(); });
+  scenario.Await("it is led", [&] { return scenario.EntryOf(client).epoch > Epoch{}; });
+  cluster.RunFor(1s);
+  return scenario.EntryOf(client).lead.node;
+}
+
+void ExpectFreed(SimulatedCluster& cluster, NodeId except) {
+  const auto is_free = [&](NodeId node) { return node == except || cluster.node(node).empty(); };
+  if (!cluster.RunUntil([&] { return std::ranges::all_of(cluster.config().AllNodes(), is_free); }, 5min)) {
+    cluster.Breach("a scheduler never freed it");
+  }
+}
+
+TEST(Recovery, ALeadThatReachesOnlyAWorkerHearsFromItThatTheRunIsOver) {
+  Check(6, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, WithLoggedCalls(schedule::testing::FlatProgram(60, 3000)));
+    const NodeId lead = StartLongJob(cluster, scenario, client);
+    const auto worker = NodeId((std::to_underlying(lead) + 1 + cluster.Below(8)) % 9);
+    // So the next lead ends it at once, and no worker hears of that epoch.
+    cluster.Partition(
+        [=](NodeId from, NodeId to) { return (from == lead) != (to == lead) && from != worker && to != worker; },
+        kForever);
+    scenario.Finish("it is cancelled", [&] { client.Stop(/*remove=*/false), client.Wait(); });
+    ExpectFreed(cluster, lead);
+  });
+}
+
+TEST(Recovery, ALeadThatFindsItselfReplacedResignsThoughItsLogIsStuckOnItsDisk) {
+  Check(12, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, WithLoggedCalls(schedule::testing::FlatProgram(12, 1000)));
+    const NodeId lead = StartLongJob(cluster, scenario, client);
+    cluster.Afflict(lead, {.until = kForever, .delay = kForever, .everywhere = true});
+    cluster.Isolate(lead, 2s + cluster.dice().Below(2000ms));
+    scenario.Finish("it is cancelled", [&] { client.Stop(/*remove=*/false), client.Wait(); });
+    ExpectFreed(cluster, lead);
+  });
+}
+
+TEST(Recovery, ADeafLeadStopsHandingOutCopies) {
+  Check(4, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(1, 3000));
+    const NodeId lead = StartLongJob(cluster, scenario, client);
+    cluster.Partition([=](NodeId from, NodeId to) { return to == lead && from != lead; }, kForever);
+    scenario.Finish("it is purged", [&] { client.Wait(), client.Stop(/*remove=*/true), client.Purge(); });
+    cluster.RunFor(1min);
+    scenario.Finish("no node keeps it", [&] {
+      for (int looks = 0; looks < 30; ++looks, cluster.threads().Sleep(1s)) {
+        for (const NodeId node : cluster.config().AllNodes()) {
+          if (node != lead && cluster.roles(node)->holdings().Find(client.run())) cluster.Breach("a copy came back");
+        }
+      }
+    });
+  });
+}
+
+TEST(Recovery, ANodeThatIsCutOffFromEtcdPlacesNoFile) {
+  Check(2, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    const FileRef file = scenario.EntryOf(scenario.SaveRun()).spec.job.program;
+    cluster.CutOneWay(NodeId{0}, cluster.etcd_host(), kForever);
+    cluster.RunFor(20s);
+    scenario.Finish("it answers", [&] {
+      const Result<Bytes> reply = cluster.Ask(NodeId{0}, EncodeRequest(UserRequest(PlaceFile{file})));
+      if (DecodeReply<PlaceFile::Reply>(reply.value_or(Bytes()))) cluster.Breach("it chose from a stale list");
+    });
+  });
+}
+
 TEST(Recovery, PassesOverTheOnlyLogIfItsMemberIsDeafOrCannotBeDialled) {
   Check(6, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     cluster.RunEtcdOnNodes();
@@ -441,7 +510,7 @@ TEST(Recovery, AReplacedLeadsResultDoesNotOutliveAPurgeThatEtcdForgets) {
       loser.stage = RunStage::kRecorded;
       loser.status = RunStatus::kOk;
       const FileRef results = SavedResults{{.status = RunStatus::kOk}}.Save(vault).value();
-      loser.parts.push_back({results, /*is_results=*/true, {loser.lead}});
+      loser.parts.push_back({results, /*is_results=*/true, {loser.lead, {keepers[0]}, {keepers[1]}}});
       is_kept = cluster.roles(replaced)->holdings().Keep(loser) == std::vector<FileRef>();
     });
     scenario.Await("the loser is kept", [&] { return is_kept; });

@@ -31,6 +31,7 @@ Succession::~Succession() { stop_.request_stop(); }
 
 void Succession::Raise(Peers& peers, const DoubtLead& doubt) {
   peers.health().Suspect(doubt.lead);
+  if (const NodeId self = peers.self(); !peers.view()->live.contains(doubt.lead)) peers.Tell({&self, 1}, doubt);
   std::vector<NodeId> others = peers.view()->LiveNodes();
   std::erase_if(others, [&](NodeId node) { return node == peers.self() || node == doubt.lead; });
   if (others.empty() || doubt.epoch > kLastHastyEpoch) return;
@@ -48,10 +49,18 @@ void Succession::Consider(const DoubtLead& doubt) {
   if (posted) considering_.insert(doubt.run);
 }
 
+// A lead that reaches a worker, but neither etcd nor the run's steward, would go on for ever after it was replaced.
+Result<> Succession::BringUpToDate(const DoubtLead& doubt) {
+  const StoredEntry current = TRY(catalog_.table.Read(doubt.run));
+  if (current.revision != 0) catalog_.peers.Tell({&doubt.lead, 1}, TellLead{current});
+  return {};
+}
+
 Result<> Succession::TakeOverIfSilent(const DoubtLead& doubt) {
   const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
   Errand errand(catalog_.peers, stop_.get_token());
-  if (errand.Ask(doubt.lead, Ping()) || !Sleep(kGracePerNode * view->live.size(), stop_.get_token())) return {};
+  if (errand.Ask(doubt.lead, Ping())) return view->live.contains(doubt.lead) ? Result<>() : BringUpToDate(doubt);
+  if (!Sleep(kGracePerNode * view->live.size(), stop_.get_token())) return {};
   const Deadline refused_by = After(kLongestRefusal);
   if (errand.Ask(doubt.lead, Ping()) || stop_.stop_requested()) return {};
   const bool refused = !Passed(refused_by) && !catalog_.peers.view()->silent.contains(doubt.lead);

@@ -134,7 +134,9 @@ void UserService::PassOn(const std::string& user, Relay relay, const Respond<Rel
                          has_alternative ? Peers::Temper::kHasty : Peers::Temper::kPatient);
 }
 
-Result<std::vector<Member>> UserService::Serve(const std::string& /*user*/, const PlaceFile& request) {
+Result<std::vector<Member>> UserService::Serve(const std::string& user, const PlaceFile& request) {
+  // It might choose a node that has failed, and never hear the verdict that ends the wait for it.
+  if (catalog_.peers.health().is_out_of_touch()) TRY(weights_.Of(user));
   const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
   if (view->live.empty()) return NotJoined();
   std::vector<Member> holders = Place(*view, KeyOf(request.file), {}, request.failures);
