@@ -63,7 +63,7 @@ bool Council::OthersHaveLog() const {
   return Count([&](const Charter& charter) { return &charter != &own() && charter.has_log(); }) > 0;
 }
 
-Charter Council::Restoring(std::uint64_t now_seconds) const {
+Charter Council::Restoring(std::uint64_t now_us) const {
   Charter charter = own();
   if (!charter.has_log()) {
     charter.phase = Phase::kFounding;
@@ -71,7 +71,9 @@ Charter Council::Restoring(std::uint64_t now_seconds) const {
     charter.lineage = Elder() != nullptr ? Elder()->lineage : Lineage{.founders = {charter.nonce}};
     charter = WithKnownStamps(charter);
   }
-  charter.lineage.restorations = std::max(charter.lineage.restorations + 1, now_seconds);
+  // Two that start over from one history must not get the same number, even if a clock that was ahead gave the last.
+  constexpr std::uint64_t kSecondUs = 1'000'000;
+  charter.lineage.restorations = std::max(charter.lineage.restorations + 1 + now_us % kSecondUs, now_us);
   return charter;
 }
 

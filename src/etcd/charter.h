@@ -76,8 +76,8 @@ class Council {
   bool AnyHasLog() const { return own().has_log() || OthersHaveLog(); }
   bool OthersHaveLog() const;
   // Ours, for starting over if the administrator says to; as a lone founder, if we have no log. Of two that do so
-  // unknown to each other, the one with the later `now_seconds` prevails.
-  Charter Restoring(std::uint64_t now_seconds) const;
+  // unknown to each other, the one with the later `now_us` prevails.
+  Charter Restoring(std::uint64_t now_us) const;
 
  private:
   const Charter& own() const { return *charters_[self_]; }

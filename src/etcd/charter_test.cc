@@ -77,6 +77,14 @@ TEST(Council, OfTwoThatStartedOverApartTheLaterPrevails) {
   EXPECT_EQ(Council(1, {earlier, later, kUnheard}).NextStep(), Step::kRun);
 }
 
+TEST(Council, OneOfTwoThatStartedOverApartPrevailsThoughTheLastClockWasAhead) {
+  Charter common = Settled();
+  common.lineage.restorations = 9'000'000'000;
+  const Charter one = Council(0, {common, kUnheard, kUnheard}).Restoring(1'000'123'456);
+  const Charter other = Council(1, {kUnheard, common, kUnheard}).Restoring(2'000'654'321);
+  EXPECT_NE(Council(0, {one, other, kUnheard}).NextStep(), Council(1, {one, other, kUnheard}).NextStep());
+}
+
 TEST(Council, TheBestSurvivorRestoresAndTheOthersFollowIt) {
   Charter behind = Charter::Empty(5, 1), ahead = behind;
   behind.phase = ahead.phase = Phase::kMember;

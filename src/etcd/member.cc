@@ -521,7 +521,7 @@ Result<> Member::Restamp(Phase phase) {
 }
 
 Result<> Member::Restore() {
-  const std::uint64_t now_seconds = std::chrono::floor<std::chrono::seconds>(WallClock()).count();
+  const std::uint64_t now_us = std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
   if (charter_.has_log() && !server_.HasLog()) return Forget("it is gone");  // So that one which has a log is chosen.
   server_.Kill();
   voting_ = false;
@@ -529,8 +529,8 @@ Result<> Member::Restore() {
   failures_ = failures_with_log_ = 0;
   joining_.reset();
   promotion_due_.reset();
-  if (!charter_.has_log()) return StartEmpty(now_seconds);
-  const Charter restoring = council().Restoring(now_seconds);
+  if (!charter_.has_log()) return StartEmpty(now_us);
+  const Charter restoring = council().Restoring(now_us);
   const Result<> prepared = server_.PrepareRestoredLog(HashValues("restored", restoring.lineage).Hex());
   // Or it would be chosen again and again, though a sound log is to be had. Forgetting deletes nothing yet.
   if (!prepared && prepared.error().kind == ErrorKind::kUnavailable && server_.HasRoom() && council().OthersHaveLog()) {
@@ -545,11 +545,11 @@ Result<> Member::Restore() {
   return {};
 }
 
-Result<> Member::StartEmpty(std::uint64_t now_seconds) {
+Result<> Member::StartEmpty(std::uint64_t now_us) {
   TRY(MakeSyncedFolder(options_.folder));
   TRY(server_.SetLogAside());
   spdlog::warn("as the administrator has asked, etcd starts over on this node, empty");
-  TRY(Adopt(council().Restoring(now_seconds)));
+  TRY(Adopt(council().Restoring(now_us)));
   SetCleared(true);
   return {};
 }

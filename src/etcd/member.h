@@ -92,7 +92,7 @@ class Member {
   Result<> Audit();
   Result<> Restamp(Charter::Phase phase);
   Result<> Restore();
-  Result<> StartEmpty(std::uint64_t now_seconds);
+  Result<> StartEmpty(std::uint64_t now_us);
 
   Result<> Adopt(const Charter& charter);
   void SetTrouble(std::string trouble);
