@@ -9,6 +9,7 @@ namespace tine::health {
 namespace {
 
 constexpr std::size_t kDiskWitnesses = 2;
+constexpr std::size_t kLargestCoverSought = 8;  // The search takes twice as long for each.
 
 using Graph = std::map<NodeId, std::set<NodeId>>;
 
@@ -69,6 +70,22 @@ Verdicts BlameLinks(Graph accusers, Standing standing, const std::set<NodeId>& f
   return blamed;
 }
 
+// Adds to `cover` at most `budget` nodes, so that it has an end of every link. False, and as it was, if none will do.
+bool CompleteCover(const Graph& accusers, std::set<NodeId>& cover, std::size_t budget) {
+  for (const auto& [accused, peers] : accusers) {
+    const auto peer = std::ranges::find_if(peers, [&](NodeId node) { return !cover.contains(node); });
+    if (cover.contains(accused) || peer == peers.end()) continue;
+    if (budget == 0) return false;
+    for (const NodeId end : {accused, *peer}) {
+      cover.insert(end);
+      if (CompleteCover(accusers, cover, budget - 1)) return true;
+      cover.erase(end);
+    }
+    return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Verdicts Weigh(const etcd::LiveNodes& live, const Reports& reports, std::size_t spare,
@@ -90,8 +107,11 @@ Verdicts Weigh(const etcd::LiveNodes& live, const Reports& reports, std::size_t 
     const std::size_t most = standing == Standing::kFailed ? spare : live.size() / 2;
     accept(BlameDisks(Accusers(live, reports, verdicts, Resource::kDisk, standing), standing), most);
     const Graph links = Accusers(live, reports, verdicts, Resource::kLink, standing);
-    // Either end of a link will do, and one that is leaving costs nothing.
-    if (!accept(BlameLinks(links, standing), most)) accept(BlameLinks(links, standing, leaving), most);
+    if (accept(BlameLinks(links, standing), most)) continue;
+    // The greedy choice is not always the smallest, and does not know that a node which is leaving costs nothing.
+    std::set<NodeId> cover = leaving;
+    const std::size_t budget = std::min({most, spare - std::min(spare, cost(verdicts)), kLargestCoverSought});
+    if (CompleteCover(links, cover, budget)) accept(BlameLinks(links, standing, cover), most);
   }
   return verdicts;
 }

@@ -51,6 +51,15 @@ TEST(Weigh, BlamesTheEndThatIsLeavingIfTheOtherCannotBeSpared) {
   EXPECT_THAT(Weigh(Nodes(4), {{NodeId{1}, report}, {NodeId{3}, report}}, 0, {NodeId{3}}), IsEmpty());
 }
 
+TEST(Weigh, FindsACoverThatItCanAffordWhereTheGreedyOneIsTooLarge) {
+  // The path 0 - 3 - 4 - 1 - 2. Taking its middle first leaves both ends to be paid for.
+  Reports reports;
+  for (const auto& [accuser, accused] : {std::pair(0U, 3U), {3, 4}, {1, 4}, {2, 1}}) {
+    reports[NodeId{accuser}].complaints.push_back({NodeId{accused}, kLife, Resource::kLink, Standing::kFailed});
+  }
+  EXPECT_THAT(Weigh(Nodes(5), reports, 2), ElementsAre(Key(NodeId{1}), Key(NodeId{3})));
+}
+
 TEST(Weigh, HearsOnlyTheLive) {
   const Reports reports = {{NodeId{8}, {{{NodeId{0}, kLife, Resource::kLink, Standing::kFailed}}}}};
   EXPECT_THAT(Weigh(Nodes(9), reports, 5), ElementsAre(Key(NodeId{0})));
