@@ -21,9 +21,13 @@ std::optional<ClusterConfig> ConfigRelay::LaterThan(std::uint64_t generation) co
 
 void ConfigRelay::CatchUp(const std::stop_token& stop) {
   const ClusterConfig own = config();
-  std::vector<NodeId> members;
-  for (const etcd::MemberAddress& member : own.etcd) members.push_back(member.node);
-  for (const auto& reply : Errand(peers_, stop).AskAll(members, ShowConfig{own.generation})) {
+  constexpr std::size_t kOthersAsked = 3;
+  // The members may all have lost power before they saved it, or be out of reach.
+  std::vector<NodeId> nodes = Rank(KeyFor(PlacementKey{++rounds_}, peers_.self()), own.AllNodes());
+  std::erase_if(nodes, [&](NodeId node) { return node == peers_.self() || own.EtcdPosition(node); });
+  nodes.resize(std::min(nodes.size(), kOthersAsked));
+  for (const etcd::MemberAddress& member : own.etcd) nodes.push_back(member.node);
+  for (const auto& reply : Errand(peers_, stop).AskAll(nodes, ShowConfig{own.generation})) {
     if (reply && *reply && (*reply)->generation > config().generation)
       membership_.OfferConfig(ConfigTable::ValueOf(**reply));
   }

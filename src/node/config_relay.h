@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+
 #include "base/mutex.h"
 #include "cluster/config.h"
 #include "etcd/membership.h"
@@ -20,12 +22,13 @@ class ConfigRelay {
   // See ShowConfig.
   std::optional<ClusterConfig> LaterThan(std::uint64_t generation) const;
 
-  // Asks the nodes that it takes for etcd's members, and applies anything later. It blocks.
+  // Asks the nodes that it takes for etcd's members, and a few others, and applies anything later. It blocks.
   void CatchUp(const std::stop_token& stop);
 
  private:
   Peers& peers_;
   etcd::Membership& membership_;
+  std::atomic<std::uint64_t> rounds_ = 0;
   mutable Mutex mutex_;
   ClusterConfig config_ GUARDED_BY(mutex_);
 };

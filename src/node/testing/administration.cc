@@ -30,8 +30,10 @@ void Administration::RecoverWhenStuck(bool is_hasty) {
       const SimulatedProcess* process = cluster_.process(member.node);
       has_quorum |= !IsLost(member.node) && process != nullptr && process->votes();
       lacks_proof |= IsLost(member.node) || (process != nullptr && process->needs_recover());
-      // A change may have been made although the command has not been told so.
-      lacks_proof |= process != nullptr && process->cluster().generation > 0 && budget_.has_damaged();
+      if (process == nullptr) continue;
+      // It may know of a change whose reply was lost, or have lost power before it saved the last.
+      lacks_proof |= process->cluster().generation > 0 && budget_.has_damaged();
+      lacks_proof |= std::ranges::any_of(process->cluster().etcd, [&](const auto& seat) { return IsLost(seat.node); });
     }
     if (has_quorum || !lacks_proof) fine_at = cluster_.now();
     if (cluster_.now() < fine_at + (is_hasty ? kHasteWithEtcd : kPatienceWithEtcd)) continue;
