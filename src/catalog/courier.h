@@ -9,7 +9,7 @@
 
 namespace tine {
 
-inline constexpr std::uint8_t kCatalogProtocol = 2;
+inline constexpr std::uint8_t kCatalogProtocol = 3;
 
 // For a PeerRequest or a UserRequest.
 Bytes EncodeRequest(const auto& request) { return Encode(kCatalogProtocol, request); }
@@ -64,6 +64,12 @@ class Courier {
   template <class Request>
   Result<typename Request::Reply> Ask(NodeId node, Request request) {
     return std::move(AskAll(std::span(&node, 1), std::move(request)).front());
+  }
+
+  // For a holder that did not answer: asks it through a node that reaches both. The last resort, since it takes a
+  // while.
+  virtual Result<GetBlobs::Reply> AskAcrossCut(NodeId holder, GetBlobs /*request*/) {
+    return Fail(ErrorKind::kUnavailable, "{} does not answer", ToString(holder));
   }
 
  private:

@@ -94,7 +94,8 @@ struct GetBlobs {
   using Reply = std::vector<Bytes>;
   std::vector<Hash> hashes;
   bool only_if_healthy = false;  // For the node that relays it: the client has other holders to try.
-  TINE_FIELDS(hashes, only_if_healthy)
+  std::optional<NodeId> holder;  // To which the request is to be passed on, if it is not the node that is asked.
+  TINE_FIELDS(hashes, only_if_healthy, holder)
   bool Valid() const { return hashes.size() <= kMaxBlobs; }
 };
 

@@ -157,18 +157,24 @@ Result<> RemoteBlobs::Fetch(const Hash& hash) {
     }
   }
   Error error{ErrorKind::kNotFound, fmt::format("no node has the saved block {}", hash.Hex())};
+  const auto take = [&](std::vector<Bytes> blobs) {
+    blobs.resize(std::min(blobs.size(), request.hashes.size()));
+    for (Bytes& bytes : blobs) Remember(std::move(bytes));
+    return recent_.contains(hash);
+  };
+  std::vector<NodeId> unreached;
   for (auto node = nodes_.begin(); node != nodes_.end(); ++node) {
     Result<std::vector<Bytes>> blobs = courier_.Ask(*node, request);
     if (!blobs) {
       error = {ErrorKind::kUnavailable, "cannot read a saved file: " + blobs.error().message};
-      continue;
-    }
-    blobs->resize(std::min(blobs->size(), request.hashes.size()));
-    for (Bytes& bytes : *blobs) Remember(std::move(bytes));
-    if (recent_.contains(hash)) {
+      unreached.push_back(*node);
+    } else if (take(*std::move(blobs))) {
       std::rotate(nodes_.begin(), node, nodes_.end());
       return {};
     }
+  }
+  for (const NodeId node : unreached) {
+    if (take(courier_.AskAcrossCut(node, request).value_or(std::vector<Bytes>()))) return {};
   }
   return std::unexpected(std::move(error));
 }

@@ -14,6 +14,16 @@ constexpr std::size_t kMaxQueuedUploads = 16;  // Each holds a few MiB.
 // All that each shard's steward and one deputy may send.
 constexpr std::size_t kMaxQueuedRepairs = 2 * RunTable::kShards * RepairQueue::kMessagesPerHolder;
 
+template <class Request>
+void PassOn(Peers& peers, NodeId node, const Request& request, const Respond<Request>& respond) {
+  if (std::to_underlying(node) >= peers.view()->hosts.size()) {
+    return respond(Fail(ErrorKind::kUnavailable, "this node does not know of {}", ToString(node)));
+  }
+  peers.Scatter({&node, 1}, request, [respond](const std::vector<Bytes>& replies) {
+    respond(DecodeReply<typename Request::Reply>(replies[0]));
+  });
+}
+
 }  // namespace
 
 PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector,
@@ -71,6 +81,8 @@ void PeerService::Serve(PutBlobs request, const Respond<PutBlobs>& respond) {
 }
 
 void PeerService::Serve(GetBlobs request, Respond<GetBlobs> respond) {
+  if (const auto holder = std::exchange(request.holder, std::nullopt))
+    return PassOn(catalog_.peers, *holder, request, respond);
   RespondFrom(reads_, std::move(respond), [this, hashes = std::move(request.hashes)]() -> Result<std::vector<Bytes>> {
     std::vector<Bytes> blobs;
     for (const Hash& hash : hashes) {
@@ -124,14 +136,8 @@ void PeerService::Serve(ExtendLog request, Respond<ExtendLog> respond) {
 }
 
 void PeerService::Serve(SealLog request, Respond<SealLog> respond) {
-  if (const std::optional<NodeId> replica = std::exchange(request.replica, std::nullopt)) {
-    if (std::to_underlying(*replica) >= catalog_.peers.view()->hosts.size()) {
-      return respond(Fail(ErrorKind::kUnavailable, "this node does not know of {}", ToString(*replica)));
-    }
-    return catalog_.peers.Scatter({&*replica, 1}, request, [respond](const std::vector<Bytes>& replies) {
-      respond(DecodeReply<SealedPage>(replies[0]));
-    });
-  }
+  if (const auto replica = std::exchange(request.replica, std::nullopt))
+    return PassOn(catalog_.peers, *replica, request, respond);
   RespondFrom(log_writes_, std::move(respond), [this, request] {
     return logs_.With([&](LogReplica& logs) { return logs.Seal(request.name, request.offset); });
   });

@@ -120,6 +120,30 @@ std::vector<Bytes> Errand::Exchange(std::span<const NodeId> nodes, PeerRequest r
   return Await(Send(nodes, request));
 }
 
+Result<GetBlobs::Reply> Errand::AskAcrossCut(NodeId holder, GetBlobs request) {
+  const std::optional<NodeId> between = FindGoBetween(holder);
+  if (!between) return Courier::AskAcrossCut(holder, {});
+  request.holder = holder;
+  return Ask(*between, std::move(request));
+}
+
+// Each call tries other nodes.
+std::optional<NodeId> Errand::FindGoBetween(NodeId holder) {
+  constexpr std::size_t kTriedAtOnce = 32;
+  const std::shared_ptr<const ClusterView> view = peers_.view();
+  // One that has no lease is dead, as a rule.
+  if (!view->live.contains(holder) && peers_.health().StandingOf(holder) == health::Standing::kOk) return std::nullopt;
+  std::vector<NodeId> others = Rank(PlacementKey(After(0s).time_since_epoch().count()), view->LiveNodes());
+  std::erase_if(others,
+                [&](NodeId node) { return node == peers_.self() || node == holder || view->silent.contains(node); });
+  others.resize(std::min(others.size(), kTriedAtOnce));
+  const auto replies = AskAll(others, GetBlobs{.holder = holder});
+  for (std::size_t i = 0; i < others.size(); ++i) {
+    if (replies[i]) return others[i];
+  }
+  return std::nullopt;
+}
+
 struct Errand::Mailbox {
   std::size_t expected = 0;
   std::mutex mutex;

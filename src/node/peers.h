@@ -64,9 +64,12 @@ class Errand : public Courier {
     return replies;
   }
 
+  Result<GetBlobs::Reply> AskAcrossCut(NodeId holder, GetBlobs request) override;
+
  private:
   struct Mailbox;
 
+  std::optional<NodeId> FindGoBetween(NodeId holder);
   std::vector<Bytes> Exchange(std::span<const NodeId> nodes, PeerRequest request) override;
   std::shared_ptr<Mailbox> Send(std::span<const NodeId> nodes, const PeerRequest& request);
   std::vector<Bytes> Await(const std::shared_ptr<Mailbox>& mailbox);

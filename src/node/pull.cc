@@ -9,7 +9,7 @@
 namespace tine {
 namespace {
 
-// One call of PullFiles. A node that fails is left out from then on.
+// One call of PullFiles. A node that fails is asked again only through another, and only for want of any other source.
 class Pull {
  public:
   Pull(Errand& errand, std::span<const WantedFile> files, Vault& vault)
@@ -32,7 +32,7 @@ class Pull {
   struct WantedBlob {
     Hash hash;
     std::size_t file;
-    std::size_t source = 0;  // Which of the file's is next.
+    std::size_t source = 0;  // Which of the file's is next. They are gone through twice.
   };
 
   Result<> WantTheRest(std::size_t file) {
@@ -86,6 +86,10 @@ class Pull {
     while (blob.source < sources.size()) {
       if (const NodeId node = sources[blob.source++]; !failures_.contains(node)) return node;
     }
+    while (blob.source < 2 * sources.size()) {
+      const NodeId node = sources[blob.source++ - sources.size()];
+      if (failures_.contains(node) && !out_of_reach_.contains(node)) return node;
+    }
     const auto failed = std::ranges::find_if(sources, [&](NodeId node) { return failures_.contains(node); });
     outcomes_[blob.file] =
         failed == sources.end()
@@ -96,7 +100,14 @@ class Pull {
 
   Result<std::unordered_set<Hash>> Fetch(std::map<NodeId, GetBlobs> requests) {
     std::unordered_set<Hash> received;
-    for (const auto& [node, reply] : errand_.AskEach(std::move(requests))) {
+    std::map<NodeId, Result<GetBlobs::Reply>> replies;
+    for (const auto& [node, error] : failures_) {
+      if (auto request = requests.extract(node))
+        replies[node] = errand_.AskAcrossCut(node, std::move(request.mapped()));
+      if (replies.contains(node) && !replies[node]) out_of_reach_.insert(node);
+    }
+    replies.merge(errand_.AskEach(std::move(requests)));
+    for (const auto& [node, reply] : replies) {
       if (!reply) failures_.emplace(node, reply.error());
       for (std::size_t i = 0; reply && i < reply->size(); ++i) {
         if ((*reply)[i].size() <= kChunkBytes) received.insert(TRY(vault_.Put((*reply)[i])));
@@ -111,6 +122,7 @@ class Pull {
   std::vector<Result<>> outcomes_;
   std::deque<WantedBlob> waiting_;
   Failures failures_;
+  std::set<NodeId> out_of_reach_;  // Even through others.
 };
 
 }  // namespace

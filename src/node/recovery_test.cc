@@ -567,6 +567,21 @@ TEST(Recovery, ACopyFromAForgottenEraWithAHigherNumberIsFreed) {
   });
 }
 
+TEST(Recovery, AFileIsCopiedAcrossACutThroughANodeThatReachesBothSides) {
+  Check(8, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(2, 15'000));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    const RunEntry entry = scenario.EntryOf(client);
+    const auto far = NodesOf(std::ranges::find(entry.parts, entry.spec.job.program, &Part::file)->holders);
+    const NodeId bridge = Rank(KeyOf(entry.spec.job.program), cluster.config().AllNodes()).back();
+    const auto is_far = [=](NodeId node) { return std::ranges::count(far, node) > 0; };
+    const auto has_side = [=](NodeId node) { return node != bridge && node < NodeId{9}; };
+    cluster.Partition(
+        [=](NodeId from, NodeId to) { return has_side(from) && has_side(to) && is_far(from) != is_far(to); }, kForever);
+    scenario.Await("it is acknowledged", [&] { return scenario.EntryOf(client).acknowledged(); });
+  });
+}
+
 TEST(Recovery, AnInputLogIsReadAcrossACutThroughANodeThatReachesBothSides) {
   Check(10, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient& client = scenario.NewClient();
