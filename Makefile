@@ -105,13 +105,18 @@ night: examples plain-examples
 	$(PLAIN_CXX) -O2 -Ibench/plain bench/night/traces.cc -o $(BUILD)/plain/traces
 	TINE_BUILD=$(abspath $(BUILD)) PYTHONPATH=tests /usr/bin/python3 bench/night/night.py $(ARGS)
 
-test: unit-test system-test
+# A worker for each core keeps them all busy; more would starve the fault tests. See journal/test-time.md.
+PYTEST = TINE_BUILD=$(abspath $(BUILD)) /usr/bin/python3 -m pytest -q -n $$(( $(JOBS) < 16 ? $(JOBS) : 16 ))
+
+# Both kinds share one queue, so that neither leaves cores idle while its last tests end.
+test: all examples plain-examples | test-packages
+	$(PYTEST) tests -o python_files="test_*.py unit_tests.py"
 
 unit-test: all
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress
 
 system-test: all examples plain-examples | test-packages
-	TINE_BUILD=$(abspath $(BUILD)) /usr/bin/python3 -m pytest tests -q -n $$(( $(JOBS) < 24 ? $(JOBS) * 2 / 3 + 1 : 16 ))
+	$(PYTEST) tests
 
 # make fuzz FUZZ_SECONDS=600 FUZZERS="scheduler vault". What they learn and find is kept in build-asan/fuzz/.
 FUZZERS ?= $(shell grep -oP '^tine_fuzzer.\K\w+' fuzz/CMakeLists.txt)

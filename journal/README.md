@@ -82,6 +82,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [The seeded simulator](simulator.md)
 - [Attacks by people who had not seen the fixes](attacks.md)
 - [Tests that changed, and the test for each finding](changed-tests.md)
+- [How long the tests take](test-time.md)
 - [Installing, services and batch jobs](installing.md)
 
 **Measuring**

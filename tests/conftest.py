@@ -14,6 +14,8 @@ from harness import build
 from harness.cluster import Cluster
 from harness.command import Tine
 
+pytest_plugins = ["harness.scheduling"]
+
 FAILED = pytest.StashKey[bool]()
 
 

@@ -1,0 +1,45 @@
+# How long the tests take
+
+`make test` must take under 15 minutes on 8 cores. It took about 17. That figure is from an earlier run, and we did not repeat it.
+
+It ran ctest and then pytest, so each left cores idle while its last tests ended. One shard of `node_test` runs for minutes after the rest.
+pytest had 6 workers, and xdist gave each a few dozen neighbouring tests at once. So one worker could get all of a slow file.
+
+## What we tried
+
+Each ran once, on the same quiet machine of 8 cores, from a finished build, with no test program compiled yet.
+
+| | Time | Processor time | Highest load | Failed through load |
+|---|---|---|---|---|
+| 12 workers, with `ctest -j 4` beside them | 10 min 45 s | 4,950 s | 91 | 1 |
+| 8 workers, one queue, files spread | 11 min 32 s | 4,900 s | 44 | 0 |
+
+The machine lacks Chromium, Slurm and the sanitizer's library. So 8 tests of the dashboard and 2 of Slurm did not run, and one of the compiler failed. The times leave those out.
+
+**We chose the second.** It is slower, but a fault test on a starved host is likelier to fail for no fault of Tine's.
+
+- ctest's tests are in pytest's queue ([unit_tests.py](../tests/unit_tests.py)), with one worker for each core, up to 16. `make unit-test` still uses ctest alone.
+- A worker takes one test at a time ([scheduling.py](../tests/harness/scheduling.py)).
+- Each file's tests are spread over the run, so tests that wait lie beside tests that compute. Files of few tests, which have the slow ones, end early. This needs no list of durations to keep true.
+
+No test's work, limits or seeds changed. The one that failed had [read only part of a terminal](changed-tests.md).
+
+## Wrong guesses
+
+- **That the tests mostly wait.** The runs kept the cores 96% and 88% busy. A third of that is in the kernel. 4,950 s on 8 cores is over 10 minutes, so order has little more to give.
+- **Longest first.** We wrote it and did not run it: it starts the heaviest tests together, with the fault tests among them.
+
+## Where the time goes
+
+Seconds in the first run, so under load:
+
+| | |
+|---|---|
+| `test_model.py` | 1,392 |
+| `test_contract_programs.py` | 988 |
+| `node_test`, of which one test, `KeepThePromisesUnderRandomFaults`, is 259 | 657 |
+| `test_one_answer.py` | 475 |
+| `test_node_counts.py` | 462 |
+
+Each program is already compiled only once. Spreading has a cost: what a file's tests share, such as the standalone answers of `test_node_counts.py`, is made once in each worker that gets one.
+Every further 500 s of processor time will add a minute. The slowest shard of `node_test` took 230 s and ended only half a minute before the run; if it grows, split its test.

@@ -1,0 +1,32 @@
+"""The order in which tests start, chosen so that all workers end together. See journal/test-time.md."""
+
+import collections
+
+import pytest
+
+
+def pytest_collection_modifyitems(items):
+    """Spreads each file evenly over the run, so that tests which compute run beside tests which wait.
+
+    Slow tests are in files of few. Such a file ends early, and leaves the end of the run to the files of many quick ones.
+    """
+    sizes, taken = collections.Counter(item.path for item in items), collections.Counter()
+    places = {}
+    for item in items:
+        places[item] = taken[item.path] / (sizes[item.path] + 3)
+        taken[item.path] += 1
+    items.sort(key=places.get)
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_make_scheduler(config, log):
+    from xdist.scheduler import LoadScheduling
+
+    class OneAtATime(LoadScheduling):
+        """xdist hands out dozens of neighbouring tests at once, so one worker would get a whole file of slow ones."""
+
+        def _send_tests(self, node, count):
+            # A worker starts a test only once it knows its next.
+            super()._send_tests(node, min(count, 2 - len(self.node2pending[node])))
+
+    return OneAtATime(config, log) if config.getvalue("dist") == "load" else None
