@@ -105,7 +105,7 @@ We also ran these tests against 1d053b8. Each failed there, with the exceptions 
    It now reads the peak once the node has ended, and fails there with 1.06 GB.
 2. Its cases `forks`, `joins` and `tree` pass at 1d053b8. The other four fail.
 3. **It failed there only for want of a verdict on the nodes**; its 60 jobs ended (cut both ways). The stall is a race, which [the checker](promise-checker.md) met in one cut of six.
-   No test provokes it for sure.
+   No test provokes it for sure. We tried nine clusters of 1d053b8 that were cut while 14 to 48 jobs, flat or nested, ran on both sides. Runs changed leads up to 45 times, and none stalled.
 
 The suspicions' tests use new interfaces, so we did not run them against 1d053b8.
 
@@ -114,7 +114,7 @@ The suspicions' tests use new interfaces, so we did not run them against 1d053b8
 | A blocking `getaddrinfo` | `TlsTransport.ANameThatCannotBeLookedUp...` |
 | The cache swallows a failed allocation | `CacheTest.KeepsASpilledBlob...`. The reader's loop: `DriverTest.AReaderDoesNotSpin...`, which spins without its fix |
 | A failed `madvise` leaks | `Arena.IsNotChargedForAFrame...` |
-| The tries wrap | Fixed, with **none** |
+| The tries wrap | `Recovery.ALeadThatGivesUpSavingARun...`, which fails if the lead gives up on one try only |
 | A thread that cannot start | `WorkerPool.RunsAJobThoughTheHostHasNoThreadForIt` |
 | What cannot be decoded is dropped | `DamagedRunTable.*`. The engine logs it, and goes on: `DriverTest.AMessageThatCannotBeDecoded...` |
 

@@ -156,5 +156,8 @@ We stored 5,000 trivial runs before letting the checker's faults fall (0e5e4f8, 
 
 By reading, a fifth: each change of view made a steward list its runs again after 250 ms, and it writes one batch between two listings. It now works for twice as long as the listing took.
 
+With these changes and 6,000 stored runs, about 120 faults (no loss of quorum; six hung disks) took no job over 14 s. Repair took up to 17 s after damage or a loss, and 10 to 28 s after a disk hung.
+That run had pages of 256, was at a load of 65 to 110, and was stopped before its audit.
+
 We considered keeping the table in each node's memory, up to date by a watch. That would make all listings free, but a watch is believed from one member alone, and each node would hold every run.
 **A restart of a node that holds a common program still rewrites the entry of every run of it.** Only an entry for each file, in place of one for each run, would end that.

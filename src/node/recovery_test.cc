@@ -253,6 +253,21 @@ TEST(Recovery, ANodeThatIsCutOffFromEtcdPlacesNoFile) {
   });
 }
 
+TEST(Recovery, ALeadThatGivesUpSavingARunStillDoesSoAfterItsWriteHasFailed) {
+  Check(4, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is led", [&] { return scenario.EntryOf(client).epoch > Epoch{}; });
+    cluster.RunFor(2s);
+    cluster.threads().Start(cluster.client_host(), [&] { client.Stop(/*remove=*/false); });
+    scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
+    for (const NodeId node : cluster.config().AllNodes()) cluster.Afflict(node, {.until = kForever, .fails = true});
+    cluster.RunFor(50ms);
+    cluster.Isolate(cluster.etcd_host(), 40s);
+    scenario.Await("it is settled", [&] { return scenario.EntryOf(client).stage == RunStage::kSettled; });
+  });
+}
+
 TEST(Recovery, PassesOverTheOnlyLogIfItsMemberIsDeafOrCannotBeDialled) {
   Check(6, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     cluster.RunEtcdOnNodes();

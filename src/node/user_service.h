@@ -4,10 +4,10 @@
 
 #include "base/mutex.h"
 #include "base/worker_pool.h"
+#include "catalog/short_run_counter.h"
 #include "cluster/config_table.h"
 #include "net/tls_transport.h"
 #include "node/catalog.h"
-#include "node/short_run_counter.h"
 
 namespace tine {
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <condition_variable>
 #include <optional>
 
 #include "base/mutex.h"
@@ -10,7 +11,7 @@ namespace tine {
 
 // Counts the runs that are short of copies, for `cluster status`. That takes a listing of every run, and scripts poll
 // it. So while the same nodes are live, a count of many runs stands for several times as long as it took, up to a
-// few seconds. Thread-safe.
+// few seconds; and they are counted by one caller at a time. Thread-safe.
 class ShortRunCounter {
  public:
   explicit ShortRunCounter(RunTable& table) : table_(table) {}
@@ -27,6 +28,8 @@ class ShortRunCounter {
 
   RunTable& table_;
   Mutex mutex_;
+  std::condition_variable_any count_ended_;
+  unsigned counts_going_on_ GUARDED_BY(mutex_) = 0;
   std::optional<Counted> last_ GUARDED_BY(mutex_);
 };
 
