@@ -1,7 +1,5 @@
 #include "catalog/log_replica.h"
 
-#include "catalog/log_stream.h"
-
 namespace tine {
 
 Result<> LogReplica::Extend(const LogName& name, std::uint64_t offset, ByteView bytes) {
@@ -45,10 +43,11 @@ Result<std::uint64_t> LogReplica::Scrub(const LogName& name, std::uint64_t offse
   if (found == written_.end() || found->second.sealed || offset >= found->second.size) return 0;
   const std::uint64_t left = found->second.size - offset;
   Result<Bytes> bytes = disk_.Read(name, offset, std::min(left, kUsualBytes));
-  if (const std::uint64_t first = bytes ? FirstFrameBytes(*bytes).value_or(0) : 0; first > kUsualBytes) {
+  if (const std::uint64_t first = bytes ? FirstFrameBytes(*bytes, {name, offset}).value_or(0) : 0;
+      first > kUsualBytes) {
     bytes = disk_.Read(name, offset, std::min(left, first));
   }
-  if (const std::size_t intact = bytes ? IntactBytes(*bytes) : 0; intact > 0) return intact;
+  if (const std::size_t intact = bytes ? IntactBytes(*bytes, {name, offset}) : 0; intact > 0) return intact;
   found->second.sealed = true;
   TRY(std::move(bytes));
   return Fail(ErrorKind::kBadInput, "it is damaged or cut short, near byte {}", offset);

@@ -4,16 +4,9 @@
 #include <optional>
 #include <vector>
 
-#include "catalog/run_entry.h"
+#include "catalog/log_stream.h"
 
 namespace tine {
-
-struct LogName {
-  RunId run{};
-  LogGeneration generation;
-  TINE_FIELDS(run, generation)
-  auto operator<=>(const LogName&) const = default;
-};
 
 // Where a node keeps its copies of logs.
 class LogDisk {

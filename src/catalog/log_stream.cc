@@ -16,24 +16,30 @@ constexpr auto kPatience = 60s;
 // write that was cut short.
 constexpr std::size_t kHeaderBytes = sizeof(std::uint64_t) + sizeof(Checksum);
 
-bool EndsWithItsChecksum(ByteView bytes) {
-  return Checksum::Of(bytes.first(bytes.size() - sizeof(Checksum))) == Checksum::Read(bytes.last(sizeof(Checksum)));
+Checksum ChecksumOf(ByteView part, const FramePlace& place) {
+  return Checksum::Of(BytesOf(HashValues("log frame", place, HashBytes(part))));
+}
+
+bool EndsWithItsChecksum(ByteView bytes, const FramePlace& place) {
+  return ChecksumOf(bytes.first(bytes.size() - sizeof(Checksum)), place) ==
+         Checksum::Read(bytes.last(sizeof(Checksum)));
 }
 
 // Removes the first frame from `stream`, and gives its append, unless it is cut or damaged.
-std::optional<ByteView> TakeFrame(ByteView& stream) {
-  const std::optional<std::uint64_t> size = FirstFrameBytes(stream);
+std::optional<ByteView> TakeFrame(ByteView& stream, FramePlace& start) {
+  const std::optional<std::uint64_t> size = FirstFrameBytes(stream, start);
   if (!size || *size > stream.size()) return std::nullopt;
   const ByteView body = stream.subspan(kHeaderBytes, *size - kHeaderBytes);
-  if (!EndsWithItsChecksum(body)) return std::nullopt;
+  if (!EndsWithItsChecksum(body, start)) return std::nullopt;
   stream = stream.subspan(*size);
+  start.offset += *size;
   return body.first(body.size() - sizeof(Checksum));
 }
 
 // Whether a crash could have left this, which starts with a bad frame: the frame's end is missing, or is zeros as is
 // all that follows.
-bool IsCutShort(ByteView rest) {
-  const std::uint64_t end = FirstFrameBytes(rest).value_or(kHeaderBytes);
+bool IsCutShort(ByteView rest, const FramePlace& start) {
+  const std::uint64_t end = FirstFrameBytes(rest, start).value_or(kHeaderBytes);
   if (rest.size() < end) return true;
   return std::ranges::all_of(rest.subspan(end - sizeof(Checksum)), [](std::uint8_t byte) { return byte == 0; });
 }
@@ -41,10 +47,10 @@ bool IsCutShort(ByteView rest) {
 enum class Ending : std::uint8_t { kClean, kCutShort, kDamaged };
 
 // Moves the stream's appends into `appends`, up to the first that is cut or damaged.
-Ending Parse(ByteView stream, std::vector<LogAppend>& appends) {
+Ending Parse(ByteView stream, FramePlace start, std::vector<LogAppend>& appends) {
   while (!stream.empty()) {
-    const std::optional<ByteView> encoded = TakeFrame(stream);
-    if (!encoded) return IsCutShort(stream) ? Ending::kCutShort : Ending::kDamaged;
+    const std::optional<ByteView> encoded = TakeFrame(stream, start);
+    if (!encoded) return IsCutShort(stream, start) ? Ending::kCutShort : Ending::kDamaged;
     Result<LogAppend> append = Decode<LogAppend>(*encoded, "log append");
     if (!append) return Ending::kDamaged;
     appends.push_back(*std::move(append));
@@ -54,42 +60,39 @@ Ending Parse(ByteView stream, std::vector<LogAppend>& appends) {
 
 }  // namespace
 
-Bytes FrameOf(const LogAppend& append) {
-  const Bytes encoded = Encode(append);
-  const std::uint64_t size = encoded.size();
-  Bytes frame;
-  frame.reserve(kHeaderBytes + size + sizeof(Checksum));
-  for (const ByteView part : {BytesOf(size), ByteView(encoded)}) {
-    Append(frame, part);
-    Append(frame, BytesOf(Checksum::Of(part)));
+void AppendFrame(Bytes& stream, const FramePlace& start, ByteView append) {
+  const FramePlace place{start.log, start.offset + stream.size()};
+  const std::uint64_t size = append.size();
+  for (const ByteView part : {BytesOf(size), append}) {
+    Append(stream, part);
+    Append(stream, BytesOf(ChecksumOf(part, place)));
   }
-  return frame;
 }
 
-std::optional<std::uint64_t> FirstFrameBytes(ByteView stream) {
-  if (stream.size() < kHeaderBytes || !EndsWithItsChecksum(stream.first(kHeaderBytes))) return std::nullopt;
+std::optional<std::uint64_t> FirstFrameBytes(ByteView stream, const FramePlace& start) {
+  if (stream.size() < kHeaderBytes || !EndsWithItsChecksum(stream.first(kHeaderBytes), start)) return std::nullopt;
   std::uint64_t size = 0;
   std::memcpy(&size, stream.data(), sizeof size);
   if (size > INT64_MAX) return std::nullopt;
   return kHeaderBytes + size + sizeof(Checksum);
 }
 
-std::size_t IntactBytes(ByteView stream) {
+std::size_t IntactBytes(ByteView stream, const FramePlace& start) {
   ByteView rest = stream;
-  while (TakeFrame(rest)) {
+  for (FramePlace place = start; TakeFrame(rest, place);) {
   }
   return stream.size() - rest.size();
 }
 
-Result<std::vector<LogAppend>> AdoptLog(std::size_t replica_count, std::span<const SealedCopy> copies,
-                                        std::chrono::nanoseconds waited) {
+Result<std::vector<LogAppend>> AdoptLog(const LogName& name, std::size_t replica_count,
+                                        std::span<const SealedCopy> copies, std::chrono::nanoseconds waited) {
   std::vector<LogAppend> longest;
   bool present = false;
   bool certain = false;
   for (const SealedCopy& copy : copies) {
     if (!copy.stream) continue;
     std::vector<LogAppend> appends;
-    const Ending ending = Parse(*copy.stream, appends);
+    const Ending ending = Parse(*copy.stream, {name}, appends);
     present |= ending != Ending::kDamaged;
     certain |= ending == Ending::kClean && copy.unbroken;
     if (appends.size() > longest.size()) longest = std::move(appends);

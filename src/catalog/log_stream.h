@@ -7,9 +7,24 @@
 #include <span>
 #include <vector>
 
+#include "catalog/run_entry.h"
 #include "run/input_log.h"
 
 namespace tine {
+
+struct LogName {
+  RunId run{};
+  LogGeneration generation;
+  TINE_FIELDS(run, generation)
+  auto operator<=>(const LogName&) const = default;
+};
+
+// Where a frame belongs. Anywhere else, in its own log or another, it counts as damaged.
+struct FramePlace {
+  LogName log;
+  std::uint64_t offset = 0;
+  TINE_FIELDS(log, offset)
+};
 
 // The arguments of one InputLog::Append.
 struct LogAppend {
@@ -19,13 +34,13 @@ struct LogAppend {
   TINE_FIELDS(task, head, entries)
 };
 
-// The bytes that stand for `append` in the stream.
-Bytes FrameOf(const LogAppend& append);
+// Adds the frame of an encoded LogAppend to `stream`, which begins at `start`.
+void AppendFrame(Bytes& stream, const FramePlace& start, ByteView append);
 
 // How long the frame is with which `stream` starts; nothing if its header is cut or damaged.
-std::optional<std::uint64_t> FirstFrameBytes(ByteView stream);
+std::optional<std::uint64_t> FirstFrameBytes(ByteView stream, const FramePlace& start);
 // How many bytes at the start of `stream` are whole frames, and undamaged.
-std::size_t IntactBytes(ByteView stream);
+std::size_t IntactBytes(ByteView stream, const FramePlace& start);
 
 // What a replica had when it was sealed.
 struct SealedCopy {
@@ -37,7 +52,7 @@ struct SealedCopy {
 // be sealed. An append was safe only once every replica had it, so one sound copy is enough; the question is which
 // copies are sound. One that is damaged, rather than cut short by a crash, counts as lost. kUnavailable: ask again.
 // kAbort: the log is lost.
-Result<std::vector<LogAppend>> AdoptLog(std::size_t replica_count, std::span<const SealedCopy> copies,
-                                        std::chrono::nanoseconds waited);
+Result<std::vector<LogAppend>> AdoptLog(const LogName& name, std::size_t replica_count,
+                                        std::span<const SealedCopy> copies, std::chrono::nanoseconds waited);
 
 }  // namespace tine

@@ -37,13 +37,13 @@ LogAppend NextAppend(const InputLog& log, const TaskId& task, int serial) {
   return {task, ExtendChain({}, log.Chain(task)), {{.value = {.time = serial * 1ns}}}};
 }
 
-Bytes StreamOf(int appends) {
+Bytes StreamOf(int appends, const LogName& name = {}) {
   InputLog log;
   Bytes stream;
   for (int serial = 0; serial < appends; ++serial) {
     const LogAppend append = NextAppend(log, TaskId::Root(), serial);
     EXPECT_TRUE(log.Append(append.task, append.head, append.entries));
-    Append(stream, FrameOf(append));
+    AppendFrame(stream, {name}, Encode(append));
   }
   return stream;
 }
@@ -86,16 +86,16 @@ TEST(InputLog, ARestartSealsAReplica) {
 
 TEST(InputLog, ARestartedReplicaIsNotBelievedAlone) {
   const std::vector<SealedCopy> copies = {{StreamOf(1)}, {}, {StreamOf(3)}};
-  EXPECT_EQ(AdoptLog(3, std::span(copies).first(2), 20s).error().kind, ErrorKind::kUnavailable);
-  EXPECT_EQ(AdoptLog(3, std::span(copies).first(2), 1h).error().kind, ErrorKind::kAbort);
-  EXPECT_THAT(*AdoptLog(3, copies, 0s), SizeIs(3));
+  EXPECT_EQ(AdoptLog({}, 3, std::span(copies).first(2), 20s).error().kind, ErrorKind::kUnavailable);
+  EXPECT_EQ(AdoptLog({}, 3, std::span(copies).first(2), 1h).error().kind, ErrorKind::kAbort);
+  EXPECT_THAT(*AdoptLog({}, 3, copies, 0s), SizeIs(3));
 }
 
 TEST(InputLog, ADamagedCopyIsNotBelievedAlone) {
   std::vector<SealedCopy> copies = {{StreamOf(3), true}};
-  EXPECT_THAT(*AdoptLog(3, copies, 0s), SizeIs(3));
+  EXPECT_THAT(*AdoptLog({}, 3, copies, 0s), SizeIs(3));
   copies[0].stream->back() ^= 1;
-  EXPECT_FALSE(AdoptLog(3, copies, 0s));
+  EXPECT_FALSE(AdoptLog({}, 3, copies, 0s));
 }
 
 TEST(InputLog, NoWrongByteLooksLikeTheEndOfTheLog) {
@@ -104,22 +104,42 @@ TEST(InputLog, NoWrongByteLooksLikeTheEndOfTheLog) {
     for (const std::uint8_t mask : {0x01, 0x40, 0xff}) {
       std::vector<SealedCopy> copies = {{stream}, {}, {}};
       (*copies[0].stream)[offset] ^= mask;
-      ASSERT_FALSE(AdoptLog(3, copies, 0s)) << offset;
+      ASSERT_FALSE(AdoptLog({}, 3, copies, 0s)) << offset;
       copies[1].stream = stream;
-      ASSERT_THAT(*AdoptLog(3, copies, 0s), SizeIs(3));
+      ASSERT_THAT(*AdoptLog({}, 3, copies, 0s), SizeIs(3));
     }
   }
+}
+
+TEST(InputLog, RightFramesInTheWrongPlaceAreDamage) {
+  Bytes repeated = StreamOf(3);
+  Append(repeated, StreamOf(3));
+  for (const Bytes& stream :
+       {StreamOf(5, {kRun}), StreamOf(5, {{}, {Epoch{1}, 0}}), StreamOf(5, {{}, {{}, 1}}), repeated}) {
+    std::vector<SealedCopy> copies = {{stream, true}, {}, {}};
+    EXPECT_FALSE(AdoptLog({}, 3, copies, 0s));
+    copies[1].stream = StreamOf(3);
+    EXPECT_THAT(*AdoptLog({}, 3, copies, 0s), SizeIs(3));
+  }
+}
+
+TEST(InputLog, AReplicaFindsAnotherLogInThePlaceOfItsOwn) {
+  MemoryDisk disk;
+  LogReplica replica(disk);
+  ASSERT_TRUE(replica.Extend({}, 0, StreamOf(3)));
+  disk.logs[{}] = StreamOf(3, {kRun});
+  EXPECT_FALSE(replica.Scrub({}, 0));
 }
 
 TEST(InputLog, AWriteThatACrashCutShortIsTheEndOfTheLog) {
   const Bytes stream = StreamOf(3);
   for (std::size_t size = StreamOf(2).size(); size < stream.size(); ++size) {
     const std::vector<SealedCopy> copies = {{Bytes(stream.begin(), stream.begin() + size)}, {}, {}};
-    ASSERT_THAT(*AdoptLog(3, copies, 0s), SizeIs(2));
+    ASSERT_THAT(*AdoptLog({}, 3, copies, 0s), SizeIs(2));
   }
   std::vector<SealedCopy> copies = {{stream}, {}, {}};
   copies[0].stream->resize(stream.size() + 100);
-  EXPECT_THAT(*AdoptLog(3, copies, 0s), SizeIs(3));
+  EXPECT_THAT(*AdoptLog({}, 3, copies, 0s), SizeIs(3));
 }
 
 TEST(InputLog, AReplicaFindsDamageToAnOpenLogAndTakesNoMore) {
@@ -243,7 +263,8 @@ class LogSimulation {
     if (Lost()) return;
     const SealedPage page = *ReplicaAt(node).Seal({kRun, lead.earlier->generation}, 0);
     lead.copies.push_back({page.bytes, page.unbroken});
-    if (const auto adopted = AdoptLog(kCopies, lead.copies, 0s)) lead.writer.emplace(kRun, lead.epoch, *adopted);
+    if (const auto adopted = AdoptLog({kRun, lead.earlier->generation}, kCopies, lead.copies, 0s))
+      lead.writer.emplace(kRun, lead.epoch, *adopted);
   }
 
   void Write(Lead& lead) {

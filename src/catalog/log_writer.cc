@@ -17,15 +17,15 @@ LogWriter::LogWriter(RunId run, Epoch epoch, const std::vector<LogAppend>& adopt
   for (const LogAppend& append : adopted) {
     if (!Append(append)) break;
   }
-  adopted_ = frames_.size();
+  adopted_ = appends_.size();
 }
 
 bool LogWriter::Append(const LogAppend& append) {
   const std::size_t length = log_.Chain(append.task).size();
   if (!log_.Append(append.task, append.head, append.entries)) return false;
   if (log_.Chain(append.task).size() > length) {
-    frames_.push_back(FrameOf(append));
-    positions_[append.task] = frames_.size();
+    appends_.push_back(Encode(append));
+    positions_[append.task] = appends_.size();
   }
   return true;
 }
@@ -36,12 +36,12 @@ LogWriter::Position LogWriter::PositionOf(const TaskId& task) const {
 }
 
 Result<LogWriter::Step> LogWriter::Next(const ClusterView& view) {
-  if (frames_.empty()) return Idle();
+  if (appends_.empty()) return Idle();
   if (NeedsNewGeneration(view)) TRY(StartGeneration(view));
   // An earlier lead may have called any of the adopted appends safe.
   const Position owed = std::max({safe_, adopted_, Position{1}});
   if (!generation_->named && generation_->written >= owed) return Name{generation_->place};
-  if (generation_->written == frames_.size()) return Idle();
+  if (generation_->written == appends_.size()) return Idle();
   return NextWrite();
 }
 
@@ -81,8 +81,8 @@ Result<> LogWriter::StartGeneration(const ClusterView& view) {
 LogWriter::Write LogWriter::NextWrite() {
   Generation& generation = *generation_;
   Write write{generation.place, generation.offset};
-  while (generation.writing < frames_.size() && write.bytes.size() < kWriteBytes) {
-    tine::Append(write.bytes, frames_[generation.writing++]);
+  while (generation.writing < appends_.size() && write.bytes.size() < kWriteBytes) {
+    AppendFrame(write.bytes, {{run_, generation.place.generation}, write.offset}, appends_[generation.writing++]);
   }
   generation.offset += write.bytes.size();
   return write;

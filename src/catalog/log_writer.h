@@ -65,7 +65,7 @@ class LogWriter {
   const RunId run_;
   const Epoch epoch_;
   InputLog log_;
-  std::vector<Bytes> frames_;
+  std::vector<Bytes> appends_;  // Encoded.
   std::map<TaskId, Position> positions_;
   Position adopted_ = 0;
   Position safe_ = 0;

@@ -66,9 +66,9 @@ Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& 
       if (!copy) continue;
       copies.push_back(*std::move(copy));
       // One may be enough, and the disk of the next may hang.
-      if (auto adopted = AdoptLog(place.replicas.size(), copies, 0s)) return adopted;
+      if (auto adopted = AdoptLog(name, place.replicas.size(), copies, 0s)) return adopted;
     }
-    auto adopted = AdoptLog(place.replicas.size(), copies, After(0s) - start);
+    auto adopted = AdoptLog(name, place.replicas.size(), copies, After(0s) - start);
     if (adopted || adopted.error().kind != ErrorKind::kUnavailable) return adopted;
     replicas = peers.view()->LiveFirst(NodesOf(place.replicas));
   } while (Sleep(kRetryPause, stop));

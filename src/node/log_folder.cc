@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 
 // The last digit is the format's version.
 std::string FileName(const LogName& name) {
-  return fmt::format("{}-{}-{}.log2", ToString(name.run), std::to_underlying(name.generation.epoch),
+  return fmt::format("{}-{}-{}.log3", ToString(name.run), std::to_underlying(name.generation.epoch),
                      name.generation.number);
 }
 
