@@ -113,6 +113,24 @@ Result<std::uint64_t> BlobTable::ScrubPack(std::uint64_t pack) {
   return chunks.size() * kChunkBytes;
 }
 
+Result<std::optional<std::uint64_t>> BlobTable::ScrubRows(std::uint64_t& row) {
+  const auto rows = TRY(index_.Read([&](Database& database) {
+    return database.Rows<std::uint64_t, Bytes, std::uint64_t, Bytes>(
+        "SELECT rowid, hash, pack, bytes FROM blobs WHERE rowid > ? ORDER BY rowid LIMIT 128", row);
+  }));
+  if (rows.empty()) return std::nullopt;
+  std::uint64_t bytes = 0;
+  std::vector<Hash> damaged;
+  for (const auto& [number, encoded, pack, inline_bytes] : rows) {
+    const Hash hash = TRY(Decode<Hash>(encoded, "hash in the index"));
+    if (pack == 0 && HashBytes(inline_bytes) != hash) damaged.push_back(hash);
+    bytes += encoded.size() + inline_bytes.size();
+  }
+  TRY(Forget(0, damaged));
+  row = std::get<0>(rows.back());
+  return bytes;
+}
+
 Result<> BlobTable::CheckPackSize(PackSlot last) {
   const std::uint64_t chunks_left = TRY(packs_.Stamp(last.pack)).size_bytes / kChunkBytes;
   if (last.position < chunks_left) return {};

@@ -29,6 +29,9 @@ class BlobTable {
   Result<std::optional<Stamps>> ReadBack(std::span<const Hash> hashes);
   // The same for all that are in a pack. Returns how many bytes they have.
   Result<std::uint64_t> ScrubPack(std::uint64_t pack);
+  // Checks the blobs that lie in some rows of the index, after the row numbered `row`, which it advances. Returns how
+  // many bytes that was; nothing if there are no more.
+  Result<std::optional<std::uint64_t>> ScrubRows(std::uint64_t& row);
   // Forgets the chunks from `last` back, as far as their pack is gone or cut short. It reads none.
   Result<> CheckPackSize(PackSlot last);
   // The last chunk of the pack with the highest number below `pack`, if there is one. 0 is above them all.

@@ -41,8 +41,14 @@ struct File : sqlite3_file {
   const char* path;
   File* database;  // This one, or that of which it is the log.
   DiskAlarm* alarm;
+  IndexLedgers* ledgers;
 
   sqlite3_file* inner() { return reinterpret_cast<sqlite3_file*>(this + 1); }
+
+  PageLedger* ledger() const {
+    if (database->ledgers == nullptr) return nullptr;
+    return database == this ? &ledgers->database : &database->ledgers->log;
+  }
 
   void Raise(std::string_view what) const {
     if (database->alarm != nullptr) std::ignore = database->alarm->Raise(fmt::format("{}: {}", path, what));
@@ -89,12 +95,19 @@ int Read(sqlite3_file* base, void* data, int size, sqlite3_int64 offset) {
     return SQLITE_OK;
   }
   const int status = read(data, size, offset);
+  // SQLite takes a page that is beyond the end of its database for zeros.
+  if (status == SQLITE_IOERR_SHORT_READ && size == kIndexPageBytes && file.ledger() != nullptr &&
+      file.ledger()->Knows(offset / size)) {
+    file.Raise(fmt::format("the page at byte {} has been cut off", offset));
+  }
   if (status != SQLITE_OK) return status;
   // Whole frames are read in recovery, where a torn one is the usual end of the log, and SQLite can tell.
   if (bytes.size() == kFrameBytes) UnsealPage(bytes.last(kIndexPageBytes));
   if (bytes.size() != kIndexPageBytes) return SQLITE_OK;
 
-  const Checksum::Finding finding = UnsealPage(bytes);
+  const bool is_as_noted = file.ledger() == nullptr || file.ledger()->Allows(offset / size, StoredChecksum(bytes));
+  Checksum::Finding finding = UnsealPage(bytes);
+  if (finding == kIntact && !is_as_noted) finding = kDamaged;
   if (finding == kIntact || (finding == kDamaged && IsOfAnEarlierFormat(bytes))) return SQLITE_OK;
   if (finding == kDamaged || (file.database->alarm != nullptr && file.database->alarm->is_watched())) {
     file.Raise(fmt::format("the page at byte {} is damaged", offset));
@@ -104,13 +117,21 @@ int Read(sqlite3_file* base, void* data, int size, sqlite3_int64 offset) {
 
 int Write(sqlite3_file* base, const void* data, int size, sqlite3_int64 offset) {
   File& file = *static_cast<File*>(base);
+  if (size != kIndexPageBytes) return file.Noted(file.inner()->pMethods->xWrite(file.inner(), data, size, offset));
   Page page;
-  if (size == kIndexPageBytes) {
-    std::memcpy(page.data(), data, kBodyBytes);
-    std::ranges::copy(BytesOf(Trailer(Checksum::Of(std::span(page).first(kBodyBytes)))), page.begin() + kBodyBytes);
-    data = page.data();
+  std::memcpy(page.data(), data, kBodyBytes);
+  std::ranges::copy(BytesOf(Trailer(Checksum::Of(std::span(page).first(kBodyBytes)))), page.begin() + kBodyBytes);
+  const int status = file.inner()->pMethods->xWrite(file.inner(), page.data(), size, offset);
+  if (PageLedger* ledger = file.ledger()) {
+    ledger->Note(offset / size, status == SQLITE_OK ? StoredChecksum(page) : PageLedger::kUnknown);
   }
-  return file.Noted(file.inner()->pMethods->xWrite(file.inner(), data, size, offset));
+  return file.Noted(status);
+}
+
+int Truncate(sqlite3_file* base, sqlite3_int64 size) {
+  File& file = *static_cast<File*>(base);
+  if (PageLedger* ledger = file.ledger()) ledger->Truncate(size / kIndexPageBytes);
+  return file.inner()->pMethods->xTruncate(file.inner(), size);
 }
 
 int Sync(sqlite3_file* base, int flags) {
@@ -132,7 +153,7 @@ constexpr sqlite3_io_methods kMethods = {
     .xClose = kPassedOn<&sqlite3_io_methods::xClose>,
     .xRead = Read,
     .xWrite = Write,
-    .xTruncate = kPassedOn<&sqlite3_io_methods::xTruncate>,
+    .xTruncate = Truncate,
     .xSync = Sync,
     .xFileSize = kPassedOn<&sqlite3_io_methods::xFileSize>,
     .xLock = kPassedOn<&sqlite3_io_methods::xLock>,
@@ -161,6 +182,13 @@ int Open(sqlite3_vfs* /*vfs*/, const char* path, sqlite3_file* base, int flags, 
   return status;
 }
 
+File& DatabaseOf(sqlite3* connection) {
+  sqlite3_file* file = nullptr;
+  sqlite3_file_control(connection, "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file));
+  CHECK(file != nullptr && file->pMethods == &kMethods);
+  return *static_cast<File*>(file);
+}
+
 template <Sharing kSharing>
 const char* RegisterOnce(const char* name) {
   static const sqlite3_vfs* const registered = [name] {
@@ -184,10 +212,16 @@ const char* CheckedPagesVfs(Sharing sharing) {
 void AttachAlarm(sqlite3* connection, DiskAlarm& alarm) {
   int reserved_bytes = sizeof(Trailer);  // It matters only to a database that is yet to be made.
   sqlite3_file_control(connection, "main", SQLITE_FCNTL_RESERVE_BYTES, &reserved_bytes);
-  sqlite3_file* file = nullptr;
-  sqlite3_file_control(connection, "main", SQLITE_FCNTL_FILE_POINTER, static_cast<void*>(&file));
-  CHECK(file != nullptr && file->pMethods == &kMethods);
-  static_cast<File*>(file)->alarm = &alarm;
+  DatabaseOf(connection).alarm = &alarm;
+}
+
+void AttachLedgers(sqlite3* connection, IndexLedgers& ledgers) { DatabaseOf(connection).ledgers = &ledgers; }
+
+std::uint64_t StoredChecksum(ByteView page) {
+  CHECK(page.size() == kIndexPageBytes);
+  std::uint64_t checksum = 0;
+  std::memcpy(&checksum, &page[kBodyBytes], sizeof checksum);
+  return checksum;
 }
 
 Checksum::Finding UnsealPage(MutableByteView page) {

@@ -4,6 +4,7 @@
 
 #include "base/checksum.h"
 #include "vault/disk_alarm.h"
+#include "vault/page_ledger.h"
 
 struct sqlite3;
 
@@ -21,6 +22,13 @@ const char* CheckedPagesVfs(Sharing sharing);
 // For a connection just opened with that. From now on, damage and failures of its disk raise `alarm`, even those that
 // SQLite keeps to itself, as it does in a checkpoint.
 void AttachAlarm(sqlite3* connection, DiskAlarm& alarm);
+
+// From now on, the pages that it writes are noted, and one that it reads is damaged unless it is as noted. Every
+// connection that writes must have the same ledgers.
+void AttachLedgers(sqlite3* connection, IndexLedgers& ledgers);
+
+// What a ledger notes of a page as it is stored.
+std::uint64_t StoredChecksum(ByteView page);
 
 // Makes a page as it is stored into what SQLite wrote, unless it is kDamaged.
 Checksum::Finding UnsealPage(MutableByteView page);

@@ -88,6 +88,24 @@ void Flip(const fs::path& path, std::uint64_t offset, std::uint8_t mask = 1) {
   ASSERT_TRUE(waitpid(child, &status, 0) == child && status == 0);
 }
 
+// Likewise, with the file's contents.
+void Edit(const fs::path& path, const std::function<void(std::string&)>& change) {
+  const pid_t child = fork();
+  if (child == 0) {
+    std::string contents = (std::ostringstream() << std::ifstream(path).rdbuf()).str();
+    change(contents);
+    _exit(!(std::ofstream(path) << contents).flush());
+  }
+  int status = 0;
+  ASSERT_TRUE(waitpid(child, &status, 0) == child && status == 0);
+}
+
+constexpr std::size_t kPage = 4096;
+
+void SwapPages(std::string& file, std::size_t first, std::size_t second) {
+  std::swap_ranges(&file[first * kPage], &file[(first + 1) * kPage], &file[second * kPage]);
+}
+
 class VaultDamage : public testing::Test {
  protected:
   ~VaultDamage() override {
@@ -153,6 +171,56 @@ TEST_F(VaultDamage, OneWrongByteInAnOpenIndexLosesNothing) {
       EXPECT_TRUE(!saved || Gives(*vault, kRuns + 1));
     });
   }
+}
+
+TEST_F(VaultDamage, PagesThatChangePlacesOrAreCutOffFailAnOpenVault) {
+  std::unique_ptr<Vault> vault = OpenFilled();
+  const std::size_t pages = fs::file_size(folder_ / "index.db") / kPage;
+  for (std::size_t page = 1; page < pages; ++page) {
+    for (const bool is_cut : {false, true}) {
+      vault.reset(), vault = OpenFilled();
+      Edit(folder_ / "index.db",
+           [&](std::string& file) { is_cut ? file.resize(page * kPage) : SwapPages(file, page - 1, page); });
+      // A page that the log also has may be put right by a checkpoint.
+      if (ScrubAll(*vault)) {
+        ASSERT_TRUE(vault->Check());
+        ExpectAllKept(*vault);
+      }
+      ASSERT_FALSE(HasFailure()) << "page " << page << ", cut: " << is_cut;
+    }
+  }
+}
+
+TEST_F(VaultDamage, AnOlderVersionOfAnyPageFailsAnOpenVault) {
+  const auto contents = [&] { return (std::ostringstream() << std::ifstream(folder_ / "index.db").rdbuf()).str(); };
+  int tried = 0;
+  for (std::size_t offset = 0;; offset += kPage) {
+    OpenFilled();
+    const std::string older = contents();
+    if (offset == older.size()) break;
+    ASSERT_TRUE(SaveRun(*Open(), kRuns + 1));
+    if (contents().substr(offset, kPage) == older.substr(offset, kPage)) continue;
+    const std::unique_ptr<Vault> vault = Open();
+    Edit(folder_ / "index.db", [&](std::string& file) { file.replace(offset, kPage, older, offset, kPage); });
+    EXPECT_FALSE(ScrubAll(*vault)) << offset;
+    EXPECT_FALSE(vault->state()) << offset;
+    ++tried;
+  }
+  EXPECT_GT(tried, 5);
+}
+
+// The last pages of two long rows, so that the index's structure stays sound.
+TEST_F(VaultDamage, RowsThatChangedPagesWhileItWasClosedAreFoundByTheScrub) {
+  OpenFilled();
+  Edit(folder_ / "index.db", [](std::string& file) {
+    const auto last_page = [&](std::uint64_t run) {
+      return file.find(AsText(std::span<const std::uint8_t>(ProgramOf(run)).last(32))) / kPage;
+    };
+    SwapPages(file, last_page(1), last_page(3));
+  });
+  const std::unique_ptr<Vault> vault = Open();
+  ASSERT_TRUE(ScrubAll(*vault));
+  EXPECT_EQ(vault->ListDamagedRuns()->size(), 2);
 }
 
 // As TINE_HOME is opened.

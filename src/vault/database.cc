@@ -37,6 +37,8 @@ void Database::Abandon() {
   connection_.reset();
 }
 
+void Database::Keep(IndexLedgers& ledgers) { AttachLedgers(connection_.get(), ledgers); }
+
 void Database::DropCache() {
   if (connection_) sqlite3_db_release_memory(connection_.get());
 }

@@ -29,6 +29,8 @@ class Database {
 
   // So that the next statement reads the files.
   void DropCache();
+  // See AttachLedgers. They must outlive it.
+  void Keep(IndexLedgers& ledgers);
   // The start of the log's index, as SQLite has it in memory; or nothing.
   ByteView LogIndex() const;
 

@@ -42,10 +42,6 @@ Result<std::uint64_t> VersionOf(Database& database) {
   return std::get<0>(TRY(database.Rows<std::uint64_t>("PRAGMA user_version")).at(0));
 }
 
-bool IsIntact(MutableByteView page) {
-  return page.size() == kIndexPageBytes && UnsealPage(page) == Checksum::Finding::kIntact;
-}
-
 }  // namespace
 
 Result<std::unique_ptr<VaultIndex>> VaultIndex::Open(const std::filesystem::path& file,
@@ -86,7 +82,26 @@ Result<> VaultIndex::StartWatching() {
     named_files_.push_back({path, status.st_dev, status.st_ino});
   }
   pages_ = TRY(UncachedFile::Open(file_));
+  TRY(NoteAllPages());
+  writer_.Keep(ledgers_);
+  reader_.Keep(ledgers_);
   return {};
+}
+
+Result<> VaultIndex::NoteAllPages() {
+  Bytes buffer;
+  for (std::uint64_t offset = 0;; offset += kScrubBytes) {
+    const ByteView pages = TRY(pages_.Read(offset, kScrubBytes, buffer));
+    for (std::size_t start = 0; start + kIndexPageBytes <= pages.size(); start += kIndexPageBytes) {
+      ledgers_.database.Note((offset + start) / kIndexPageBytes, StoredChecksum(pages.subspan(start, kIndexPageBytes)));
+    }
+    if (pages.size() < kScrubBytes) return {};
+  }
+}
+
+bool VaultIndex::IsCurrent(std::uint64_t offset, MutableByteView page) const {
+  return page.size() == kIndexPageBytes && ledgers_.database.Allows(offset / kIndexPageBytes, StoredChecksum(page)) &&
+         UnsealPage(page) == Checksum::Finding::kIntact;
 }
 
 bool VaultIndex::IsDamaged(const std::filesystem::path& file) {
@@ -148,7 +163,7 @@ Result<> VaultIndex::CheckCommitIsSafe() {
   if (!recoverable) return Noted(recoverable.error());
   const Result<MutableByteView> first_page = pages_.Read(0, kIndexPageBytes, buffer);
   if (!first_page) return Noted(first_page.error());
-  if (!IsIntact(*first_page)) return alarm_->Raise(file_.native() + ": its first page is damaged");
+  if (!IsCurrent(0, *first_page)) return alarm_->Raise(file_.native() + ": its first page is damaged");
   return CheckFiles();
 }
 
@@ -219,10 +234,19 @@ Result<std::uint64_t> VaultIndex::ScrubPages(std::uint64_t offset) {
   if (!pages) return Noted(pages.error());
   for (std::size_t start = 0; start < pages->size(); start += kIndexPageBytes) {
     const MutableByteView page = pages->subspan(start, std::min(kIndexPageBytes, pages->size() - start));
-    if (!IsIntact(page) && offset + start != kLockPageOffset) TRY(RecheckPage(offset + start));
+    if (!IsCurrent(offset + start, page) && offset + start != kLockPageOffset) TRY(RecheckPage(offset + start));
   }
-  if (pages->empty() && offset == 0) TRY(RecheckPage(0));
+  if (pages->empty()) TRY(CheckLastPage());
   return pages->size();
+}
+
+// The file may have been cut short, even behind the place that the scrubber had reached.
+Result<> VaultIndex::CheckLastPage() {
+  const std::uint64_t offset = (std::max<std::uint64_t>(ledgers_.database.size(), 1) - 1) * kIndexPageBytes;
+  Bytes buffer;
+  const Result<MutableByteView> page = pages_.Read(offset, kIndexPageBytes, buffer);
+  if (!page) return Noted(page.error());
+  return IsCurrent(offset, *page) ? Result<>() : RecheckPage(offset);
 }
 
 // A checkpoint may have been writing the page, or may have left a hole for it. None is left after a complete one.
@@ -240,7 +264,8 @@ Result<> VaultIndex::RecheckPage(std::uint64_t offset) {
   const Result<MutableByteView> page = pages_.Read(offset, kIndexPageBytes, buffer);
   if (!page) return Noted(page.error());
   const bool may_be_a_hole = !is_complete && std::ranges::count(*page, 0) == std::ssize(*page);
-  if (may_be_a_hole || (page->empty() && offset > 0) || IsIntact(*page)) return alarm_->Check();
+  const bool may_be_absent = !ledgers_.database.Knows(offset / kIndexPageBytes) && (may_be_a_hole || page->empty());
+  if (may_be_absent || IsCurrent(offset, *page)) return alarm_->Check();
   return alarm_->Raise(fmt::format("{}: the page at byte {} is damaged", file_.native(), offset));
 }
 

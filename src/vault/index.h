@@ -58,8 +58,12 @@ class VaultIndex {
     std::uint64_t inode = 0;
   };
 
-  Result<> StartWatching();
+  Result<> StartWatching() REQUIRES(writer_mutex_, reader_mutex_);
+  Result<> NoteAllPages();
+  // Whether the page read at `offset` is the one that was last written there. It is unsealed.
+  bool IsCurrent(std::uint64_t offset, MutableByteView page) const;
   Result<> CheckCommitIsSafe() REQUIRES(writer_mutex_);
+  Result<> CheckLastPage();
   Result<> RecheckPage(std::uint64_t offset);
   // Raises the alarm, unless the error is only a shortage.
   std::unexpected<Error> Noted(const Error& error) const;
@@ -69,6 +73,7 @@ class VaultIndex {
   std::vector<NamedFile> named_files_;
   // Closed last: closing any descriptor of a file lets go of all the process's locks on it, SQLite's included.
   UncachedFile pages_;
+  IndexLedgers ledgers_;  // Empty unless it is watched.
 
   Mutex reader_mutex_;
   Database reader_ GUARDED_BY(reader_mutex_);

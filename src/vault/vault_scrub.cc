@@ -65,6 +65,8 @@ Result<std::optional<std::uint64_t>> VaultScrub::AdvanceInStage(VaultFiles& file
       place_.position = next->pack;
       return bytes;
     }
+    case Stage::kRows:
+      return files.blobs->ScrubRows(place_.position);
   }
   std::unreachable();
 }

@@ -6,8 +6,8 @@
 
 namespace tine {
 
-// Reads all of a watched vault from the disk itself, a little at a time and each byte once: the index, the manifests
-// and the packs. Damage to a chunk makes the vault forget it, and any other makes the vault fail. It keeps its place in
+// Reads all of a watched vault from the disk itself, a little at a time: the pages of the index, the manifests
+// and every blob. Damage to a blob makes the vault forget it, and any other makes the vault fail. It keeps its place in
 // a file of the vault's. Not thread-safe.
 class VaultScrub {
  public:
@@ -23,10 +23,10 @@ class VaultScrub {
   std::chrono::milliseconds last_pass() const { return place_.last_pass; }
 
  private:
-  enum class Stage : std::uint8_t { kLog, kPages, kManifests, kPacks, kLast = kPacks };
+  enum class Stage : std::uint8_t { kLog, kPages, kManifests, kPacks, kRows, kLast = kRows };
   struct Place {
     Stage stage = Stage::kLog;
-    std::uint64_t position = 0;  // An offset, a run or a pack. At the start of a stage, 0.
+    std::uint64_t position = 0;  // An offset, a run, a pack or a row. At the start of a stage, 0.
     std::chrono::milliseconds last_pass{};
     TINE_FIELDS(stage, position, last_pass)
   };
