@@ -396,7 +396,8 @@ std::optional<Error> Forks::RetryOrGiveUp(const TaskId& task, const Error& error
   int& failures = failures_[task];
   if (!leaderless || failures < kMostFailures / 2) ++failures;
   if (failures > kMostFailures) {
-    return Error{ErrorKind::kAbort,
+    // The root has been tried only on this node, and another lead may do better.
+    return Error{task.is_root() ? ErrorKind::kUnavailable : ErrorKind::kAbort,
                  fmt::format("task {} could not be run in {} attempts: {}", task.ToString(), failures, error.message)};
   }
   ++link_.progress().retried;
