@@ -23,11 +23,13 @@ std::uint64_t WindowBytes(const Engine::Options& options) {
   return std::min<std::uint64_t>(options.memory_bytes / (4 * options.slots), 256 << 20);
 }
 
-schedule::Options SchedulerOptions(const Engine::Options& options, std::function<bool(RunId, const Hash&)> has_blob) {
+schedule::Options SchedulerOptions(const Engine::Options& options, std::function<bool(RunId, const Hash&)> has_blob,
+                                   std::function<std::uint32_t(RunId)> spill_faults) {
   return {.self = options.node,
           .slots = options.slots,
           .result_bytes = options.memory_bytes / 16,
-          .has_blob = std::move(has_blob)};
+          .has_blob = std::move(has_blob),
+          .spill_faults = std::move(spill_faults)};
 }
 
 }  // namespace
@@ -39,11 +41,16 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
       cores_(options.slots),
       runners_(cache_.budget(), 2 * options.slots + 4, WindowBytes(options)),
       transfers_(*this, options, transport),
-      scheduler_(SchedulerOptions(options,
-                                  [this](RunId run, const Hash& hash) {
-                                    const auto site = SiteOf(run);
-                                    return site && site->cache->Contains(hash);
-                                  })),
+      scheduler_(SchedulerOptions(
+          options,
+          [this](RunId run, const Hash& hash) {
+            const auto site = SiteOf(run);
+            return site && site->cache->Contains(hash);
+          },
+          [this](RunId run) {
+            const auto site = SiteOf(run);
+            return site ? site->cache->spill_faults() : 0;
+          })),
       timer_([this](const std::stop_token& stop) { KeepTime(stop); }) {
   if (transport == nullptr) return;
   transport->Listen(Channel::kSchedule, [this](NodeId from, const Bytes& bytes) {

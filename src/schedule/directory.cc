@@ -60,7 +60,11 @@ Hint Directory::AnswerForOwn(NodeId from, const Want& want) {
   }
   // Only a first attempt can have told anybody of its blobs, so this one made the blob, and the cache has lost it.
   const bool first = !claim->assignment.again && !link_.ticket()->resumed;
-  if (first && claim->forked > 0) {
+  // A later one may have yet to make it. But after a fault of the spill file it may have lost it, so it starts again,
+  // once.
+  const std::uint32_t faults = link_.options().spill_faults(link_.run());
+  if (claim->forked > 0 && (first || faults > spill_faults_[want.via])) {
+    spill_faults_[want.via] = faults;
     tasks_.FailAttempt(want.via, {ErrorKind::kUnavailable, "a blob that it had made was damaged on disk"});
   }
   return HintFor(want, Kind::kWait);

@@ -32,6 +32,7 @@ class Directory {
   Fetches& fetches_;
   Spread spread_{link_};
   std::map<TaskId, int> denials_;
+  std::map<TaskId, std::uint32_t> spill_faults_;  // How many there had been when it last started again for one.
   std::map<std::pair<NodeId, TaskId>, std::uint32_t> asked_;  // By the first of a stretch of siblings.
   enum class Retiring : std::uint8_t { kNotYet, kBegun, kNeverAgain };
   Retiring retiring_ = Retiring::kNotYet;

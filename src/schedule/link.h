@@ -18,6 +18,8 @@ struct Options {
   std::uint64_t result_bytes = 64 << 20;
   // Whether a blob is in a run's cache.
   std::function<bool(RunId, const Hash&)> has_blob;
+  // RunCache::spill_faults.
+  std::function<std::uint32_t(RunId)> spill_faults = [](RunId) { return 0U; };
 };
 
 // What all the runs on a node share.

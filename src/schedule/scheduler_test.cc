@@ -81,7 +81,9 @@ class Lead : public ::testing::Test {
 
   Error RootError() { return std::get<Error>(Take<RootEnded>().at(0).ending); }
 
-  Scheduler scheduler_{{.has_blob = [](RunId, const Hash&) { return false; }}};
+  std::uint32_t spill_faults_ = 0;
+  Scheduler scheduler_{
+      {.has_blob = [](RunId, const Hash&) { return false; }, .spill_faults = [this](RunId) { return spill_faults_; }}};
   Time now_{};
   std::vector<Effect> effects_;
   AttemptId root_;
@@ -194,7 +196,31 @@ TEST_F(Lead, GivesUpOnATaskThatCanNeverBeRun) {
     scheduler_.Finish(starts[0].id, Error{ErrorKind::kUnavailable, "the sandbox was killed"}, {});
     Pass(20s);
   }
-  EXPECT_EQ(RootError().message, "task 0 could not be run in 11 attempts: the sandbox was killed");
+  const Error error = RootError();
+  EXPECT_EQ(error.message, "task 0 could not be run in 11 attempts: the sandbox was killed");
+  EXPECT_EQ(error.kind, ErrorKind::kUnavailable) << "so that the lead hands the run over";
+}
+
+TEST_F(Lead, ARootThatIsMissingABlobStartsAgainOnceForEachFaultOfTheSpillFile) {
+  const auto starts_again = [&] {
+    Take<StopAttempt>();
+    Want want;
+    want.ref = {HashBytes({}), TaskId::Root()};
+    want.via = TaskId::Root();
+    scheduler_.OnMessage(kWorker, {kRun, kEpoch, want});
+    if (Take<StopAttempt>().empty()) return false;
+    Pass(1s);
+    root_ = Take<StartAttempt>().at(0).id;
+    Fork(1);
+    return true;
+  };
+  Fork(1);
+  ASSERT_TRUE(starts_again());
+  for (int fault = 0; fault < 2; ++fault) {
+    EXPECT_FALSE(starts_again());
+    ++spill_faults_;
+    EXPECT_TRUE(starts_again());
+  }
 }
 
 TEST_F(Lead, NeverGivesUpOnATaskForWantOfItsLead) {

@@ -192,12 +192,28 @@ struct RunCache::State {
       return Fail(ErrorKind::kBadInput, "a blob of {} bytes is too large", bytes.size());
     }
     const Hash hash = HashBytes(bytes);
+    bool is_in_doubt = false;
     if (const std::lock_guard lock(order.mutex); Entry* entry = shelf->Find(hash)) {
-      if (made) order.CountMaking(*entry);
-      return hash;
+      is_in_doubt = IsInDoubt(*entry);
+      if (made && !is_in_doubt) order.CountMaking(*entry);
+      if (!is_in_doubt) return hash;
     }
-    TRY(Add(hash, bytes, made));
+    const std::shared_ptr<Body> held_in_memory = TRY(Add(hash, bytes, made));
+    if (is_in_doubt) DropSpilledCopy(hash);
     return hash;
+  }
+
+  bool IsInDoubt(const Entry& entry) const { return entry.is_spilled() && shelf->spill->IsInDoubt(entry.spill_offset); }
+
+  // So that a task that is run again for one damaged blob mends all of its own.
+  void DropSpilledCopy(const Hash& hash) const {
+    std::unique_lock lock(order.mutex);
+    Entry* entry = shelf->Find(hash);
+    if (entry == nullptr || !entry->body || !IsInDoubt(*entry)) return;
+    const std::uint64_t offset = std::exchange(entry->spill_offset, Entry::kNotSpilled);
+    const std::size_t size = entry->size;
+    lock.unlock();
+    shelf->spill->Remove(offset, size);
   }
 
   Result<std::shared_ptr<Body>> Add(const Hash& hash, ByteView bytes, bool made) const {
@@ -246,7 +262,10 @@ struct RunCache::State {
     if (!shelf->spill->Read(offset, fresh->bytes()) || HashBytes(fresh->bytes()) != hash) {
       const std::lock_guard lock(order.mutex);
       const Entry* entry = shelf->Find(hash);
-      if (entry != nullptr && !entry->body && entry->spill_offset == offset) shelf->entries.erase(hash);
+      if (entry == nullptr) return nullptr;
+      if (entry->body || entry->spill_offset != offset) return entry->body;  // It was put again meanwhile.
+      shelf->spill->NoteDamage(offset);
+      shelf->entries.erase(hash);
       return nullptr;
     }
     std::shared_ptr<Body> body = Admit(hash, fresh, /*made=*/false);
@@ -393,6 +412,8 @@ void RunCache::RetireInTime(std::span<const Hash> hashes) {
   }
   state_->TrimPast();
 }
+
+std::uint32_t RunCache::spill_faults() const { return state_->shelf->spill->faults(); }
 
 bool RunCache::IsCramped() const { return state_->shelf->spill->IsCramped(); }
 

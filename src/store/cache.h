@@ -49,6 +49,8 @@ class RunCache : public BlobSink {
   Result<Hash> PutCopy(ByteView bytes);
   bool Contains(const Hash& hash) const;
   bool IsInMemory(const Hash& hash) const;
+  // How often its spill file has been found damaged. A blob that is put after a fault is not harmed by that one.
+  std::uint32_t spill_faults() const;
   // From memory or the spill file. A spilled blob that no longer matches its hash is forgotten. One that there is no
   // memory to read back just now is not found, and is still contained.
   std::optional<Blob> Find(const Hash& hash);

@@ -49,6 +49,21 @@ TEST_F(CacheTest, HoldsFarMoreThanItsBudgetFromManyThreads) {
   EXPECT_LE(cache_.resident_bytes(), kBudgetBytes);
 }
 
+TEST_F(CacheTest, PuttingBlobsAgainMendsAllOfThemOnceOneIsFoundDamaged) {
+  for (const std::uint32_t fault : {1, 2}) {
+    Flood();
+    for (const auto& fd : std::filesystem::directory_iterator("/proc/self/fd")) {
+      std::error_code closed;
+      if (std::filesystem::read_symlink(fd, closed).native().contains("/spill-")) std::filesystem::resize_file(fd, 0);
+    }
+    EXPECT_FALSE(run_->Find(HashBytes(Numbered(1000))));
+    EXPECT_FALSE(run_->Find(HashBytes(Numbered(1001))));
+    Flood();
+    for (std::uint32_t i = 0; i < 100; ++i) ASSERT_TRUE(run_->Find(HashBytes(Numbered(1000 + i)))) << i;
+    EXPECT_EQ(run_->spill_faults(), fault);
+  }
+}
+
 TEST_F(CacheTest, LeavesAFrameInPlaceWhileItIsHeld) {
   const Frame frame = run_->FindFrame(run_->Put(Numbered(7)).value()).value();
   Flood();

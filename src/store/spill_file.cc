@@ -39,6 +39,11 @@ Result<std::uint64_t> SpillFile::Add(ByteView bytes) {
   return aligned(end);
 }
 
+void SpillFile::NoteDamage(std::uint64_t offset) {
+  std::uint64_t doubted = doubted_end_;
+  if (offset >= doubted && doubted_end_.compare_exchange_strong(doubted, end_)) ++faults_;
+}
+
 void SpillFile::Remove(std::uint64_t offset, std::uint64_t size_bytes) {
   if (size_bytes >= kLeastAlignedBytes && fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                                                     static_cast<off_t>(offset), static_cast<off_t>(size_bytes)) == 0) {

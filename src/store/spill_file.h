@@ -16,6 +16,11 @@ class SpillFile {
   // Returns their offset.
   Result<std::uint64_t> Add(ByteView bytes);
   Result<> Read(std::uint64_t offset, MutableByteView bytes) const { return file_.ReadAt(offset, bytes); }
+  // The bytes at `offset` were wrong. Unless they were in doubt already, that is a new fault, and it puts all that has
+  // been added so far in doubt.
+  void NoteDamage(std::uint64_t offset);
+  bool IsInDoubt(std::uint64_t offset) const { return offset < doubted_end_; }
+  std::uint32_t faults() const { return faults_; }
   // Gives the space back to the disk.
   void Remove(std::uint64_t offset, std::uint64_t size_bytes);
 
@@ -31,6 +36,8 @@ class SpillFile {
   Fd file_;
   std::atomic<std::uint64_t> end_ = 0;
   std::atomic<std::uint64_t> size_bytes_ = 0;
+  std::atomic<std::uint64_t> doubted_end_ = 0;
+  std::atomic<std::uint32_t> faults_ = 0;
 };
 
 }  // namespace tine
