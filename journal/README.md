@@ -59,6 +59,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [The vault: packs under an SQLite index](vault.md)
 - [What counts as a copy](what-counts-as-a-copy.md)
 - [Wrong bytes in a vault, and in the other stores](wrong-bytes-on-disk.md)
+- [Right bytes in the wrong place](misplaced-bytes.md)
 - [Acknowledgement, repair and collection](acknowledgement.md)
 - [Repair](repair.md)
 - [Believing etcd: two members, and a checksum](believing-etcd.md)

@@ -19,6 +19,7 @@ conflict or failure, or a hang that escapes `max_ticks`. Only what was reproduce
 | 3 | a55414d | Answers | 63 programs, 27 hangs, 30 peeks, one Verilated model | 2 | 1 |
 | 3 | b1fbe8c | Storage | 26 damaged logs, 45 paused leads, 14 pairs of spoilt vaults under load | 1 | 0 |
 | 4 | 47e3697 | Answers | 130 programs, 100 peeks, 7 blames, 3 gdb sessions | **0** | 2 |
+| 4 | 0e5e4f8 | Storage | Misplaced pages and logs, damaged spills, full disks; 128 random faults of files beside 1,917 jobs | 2 | 4 |
 
 **The passes on answers have come to one that found nothing of grade A. Those on faults have not.** None of them aimed cuts, closed ports,
 or slow or hung disks; only the tests, the checker and the simulator have used those. No pass saw timing leak into a task's result.
@@ -49,6 +50,8 @@ or slow or hung disks; only the tests, the checker and the simulator have used t
 | 3 | `peek` showed one member of a static as all of it | The optimiser splits statics; our first fix had covered only integers |
 | 3 | Text in a logger behind `cout` was lost | Only the library's own buffers were flushed |
 | 3 | A job that began on one node kept its input log there as the cluster grew | Only a change of its replicas moved a log |
+| 4 | Swapped, cut or old pages of an index left **copies that counted and were gone** | A checksum [travels with its page](misplaced-bytes.md), and small blobs were not scrubbed |
+| 4 | A job took **another job's input log**, and was acknowledged | Frames named no run |
 
 ## Still open
 
