@@ -36,6 +36,7 @@ Only a first attempt was restarted for a lost blob, since a later one may have y
 Now any attempt that is asked for a missing blob starts again, once for each fault of the file. That may be once too often.
 
 A root that fails 11 times has been tried only on its lead, whose disk may be nearly full. The run is now handed over. The price is that a root which can run nowhere takes
-four leads to be aborted, about 26 s each.
+four leads to be aborted, about 26 s each. That did not mend the attack: a child, too, was retried only on its parent's node, and three jobs of three were still aborted.
+So a run that is aborted for any task's attempts gets one more lead. Two of two then finished, in about 30 s. Retrying a task on another node would be quicker, and is not built.
 
 **Not done.** The simulator flips and erases, but does not yet misplace.

@@ -4,6 +4,7 @@
 
 #include "catalog/transfer.h"
 #include "run/run_id.h"
+#include "schedule/lead_trouble.h"
 
 namespace tine {
 namespace {
@@ -128,9 +129,10 @@ Result<> Lead::Conduct() {
       std::unique_lock lock(mutex_);
       const Error why = NameFullDisk(abort_reason_.value_or(answered.error()), catalog_.vault);
       const bool may_hand_over = known_.entry.handovers < kMaxHandovers;
+      const bool deserves_second_lead = known_.entry.handovers == 0 && schedule::IsOutOfAttempts(why);
       lock.unlock();
       if (over() || why.kind == ErrorKind::kCancelled) return answered;
-      const bool hands_over = IsTroubleOnThisNode(why) && may_hand_over;
+      const bool hands_over = (IsTroubleOnThisNode(why) && may_hand_over) || deserves_second_lead;
       spdlog::warn("run {}: {}{}", ToString(run_), why.message, hands_over ? "; another node will lead it" : "");
       TRY(hands_over ? HandOver() : RecordAbort(why));
     }

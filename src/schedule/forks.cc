@@ -398,7 +398,7 @@ std::optional<Error> Forks::RetryOrGiveUp(const TaskId& task, const Error& error
   if (failures > kMostFailures) {
     // The root has been tried only on this node, and another lead may do better.
     return Error{task.is_root() ? ErrorKind::kUnavailable : ErrorKind::kAbort,
-                 fmt::format("task {} could not be run in {} attempts: {}", task.ToString(), failures, error.message)};
+                 fmt::format("task {} {} {} attempts: {}", task.ToString(), kOutOfAttempts, failures, error.message)};
   }
   ++link_.progress().retried;
   MarkAgain(task);

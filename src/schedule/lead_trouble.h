@@ -1,4 +1,5 @@
-// An attempt that fails because its node cannot reach the run's lead says nothing against its task.
+// Failures that may be the lead's. An attempt that fails because its node cannot reach the run's lead says nothing
+// against its task.
 #pragma once
 
 #include "base/error.h"
@@ -10,6 +11,11 @@ inline constexpr std::string_view kLeadOutOfReach = "the run's lead is out of re
 inline std::unexpected<Error> LeadOutOfReach(const Error& why) {
   return Fail(ErrorKind::kUnavailable, "{}: {}", kLeadOutOfReach, why.message);
 }
+
+// A task's retries go to whichever node is idle first, which is mostly its parent's. So the fault may be the lead's.
+inline constexpr std::string_view kOutOfAttempts = "could not be run in";
+
+inline bool IsOutOfAttempts(const Error& error) { return error.message.contains(kOutOfAttempts); }
 
 inline bool IsLeadOutOfReach(const Error& error) { return error.message.contains(kLeadOutOfReach); }
 
