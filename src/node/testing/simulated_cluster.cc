@@ -38,7 +38,7 @@ std::string_view FaultOf(NodeId writer, const RunEntry& before, const RunEntry& 
   if (after.era() > before.era() && before.stage < RunStage::kSettled) return {};
   const bool is_put_back = after.stage == RunStage::kRecorded && (after.era() > before.era() || may_be_damaged);
   // Nobody can know that a damaged entry was a tombstone.
-  if (before.stage == RunStage::kRemoved && after.stage == RunStage::kRecorded && may_be_damaged) return {};
+  if (before.stage == RunStage::kRemoved && after.stage == RunStage::kSettled && may_be_damaged) return {};
   if (after.stage < before.stage && !(is_put_back && before.stage == RunStage::kSettled)) return "its stage went back";
   if (after.stage == RunStage::kRemoved) return {};
   if (after.epoch < before.epoch) return "its epoch went back";
@@ -196,9 +196,13 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
                 std::to_underlying(entry.stage), std::to_underlying(known.stage), entry.version, known.version);
   const RunEntry before = std::exchange(known, entry);
   const bool is_in_doubt = census_ && entry.era() < census_->era;
-  const std::string_view fault = is_in_doubt && PutsBackProposal(writer, before, entry)
-                                     ? ""
-                                     : FaultOf(writer, before, entry, etcd_.has_flipped(put.key));
+  const bool puts_back_proposal = is_in_doubt && PutsBackProposal(writer, before, entry);
+  if (puts_back_proposal) only_proposed_.insert(entry.id);
+  // etcd never chose that result, so it need not have had all its copies.
+  const bool gives_up_proposal =
+      only_proposed_.contains(entry.id) && before.stage == RunStage::kRecorded && WasGivenUp(entry);
+  const std::string_view fault =
+      puts_back_proposal || gives_up_proposal ? "" : FaultOf(writer, before, entry, etcd_.has_flipped(put.key));
   // What etcd has lost is put back by whoever has it. Of such a run, only what clients are told can be judged.
   if (!fault.empty() && !forgotten_.contains(entry.id)) Breach(fmt::format("run {}: {}", ToString(entry.id), fault));
   const auto is_short = [&](const Part& part) {

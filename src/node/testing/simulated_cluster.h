@@ -68,7 +68,8 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   const std::filesystem::path folder_;
   unsigned scratch_folders_ = 0;
   bool has_site_etcd_ = true;
-  std::set<RunId> forgotten_;  // Those of which etcd has lost a write.
+  std::set<RunId> forgotten_;      // Those of which etcd has lost a write.
+  std::set<RunId> only_proposed_;  // Their results came to etcd from a holder, as proposals.
   Threads threads_{*this};
   SimulatedEtcd etcd_;
   ClusterConfig config_;
