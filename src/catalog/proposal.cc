@@ -24,6 +24,19 @@ bool IsAsGood(std::span<const Member> holders, std::span<const Member> than, con
   return std::ranges::equal(merits(holders), merits(than), std::greater_equal());
 }
 
+// For a file that no node has. Others take the places of those that are being drained, or a drain would never end.
+std::vector<Member> WithoutLeavers(std::vector<Member> holders, PlacementKey key, const ClusterView& view) {
+  for (const NodeId node : Rank(key, view.LiveNodes())) {
+    const auto leaver =
+        std::ranges::find_if(holders, [&](const Member& one) { return view.inactive.contains(one.node); });
+    if (leaver == holders.end()) break;
+    if (view.IsWilling(node) && std::ranges::count(holders, node, &Member::node) == 0) *leaver = {node, kUnproven};
+  }
+  std::ranges::stable_partition(holders, [&](const Member& one) { return !view.inactive.contains(one.node); });
+  while (holders.size() > kCopies && view.inactive.contains(holders.back().node)) holders.pop_back();
+  return holders;
+}
+
 }  // namespace
 
 Proposal Proposal::ForRepair(RunEntry entry) {
@@ -82,6 +95,7 @@ void Proposal::OnUnobtainable(NodeId node, std::uint32_t part, Error error) {
   if (error.kind != ErrorKind::kNotFound && doubted_parts_.insert(part).second)
     return OnFailure(node, std::move(error));
   left_parts_.insert(part);
+  if (error.kind == ErrorKind::kNotFound) lost_parts_.insert(part);
 }
 
 Result<> Proposal::ChooseHolders(const ClusterView& view) {
@@ -99,6 +113,7 @@ Result<> Proposal::ChooseHolders(const ClusterView& view) {
 std::vector<Member> Proposal::HoldersInRepair(std::size_t part, const ClusterView& view) const {
   const PlacementKey key = KeyOfPart(entry_, entry_.parts[part]);
   const std::vector<Member>& before = (*before_repair_)[part].holders;
+  if (lost_parts_.contains(part)) return WithoutLeavers(before, key, view);
   if (left_parts_.contains(part)) return before;
   std::vector<Member> preferred = entry_.parts[part].holders;
   preferred.insert(preferred.end(), before.begin(), before.end());

@@ -63,7 +63,8 @@ class Proposal {
   Failures declined_;
   std::set<std::uint32_t> doubted_parts_;  // One node could not fetch them.
   std::set<std::uint32_t> left_parts_;
-  std::set<NodeId> kept_;  // Who has kept the entry with the nodes that it now lists.
+  std::set<std::uint32_t> lost_parts_;  // Those of them that every source has said that it lacks.
+  std::set<NodeId> kept_;               // Who has kept the entry with the nodes that it now lists.
   std::map<NodeId, std::vector<FileRef>> lacking_;
   std::map<NodeId, unsigned> copies_made_;
 };

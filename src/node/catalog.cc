@@ -27,10 +27,8 @@ Result<> Perform(const Proposal::Copy& copy, Proposal& proposal, Courier& courie
 
 }  // namespace
 
-Result<> Catalog::Secure(RunEntry& entry, const std::stop_token& stop, const Failures& failures) const {
+Result<> Catalog::Secure(RunEntry& entry, Sources from, const std::stop_token& stop, const Failures& failures) const {
   Errand errand(peers, stop);
-  // Only a lead has files that no holder has. Nobody can give up on this node's own disk, so a submission stays off it.
-  const bool leads = entry.epoch > Epoch{} && entry.lead.node == peers.self();
   Proposal proposal(entry);
   for (const auto& [node, error] : failures) proposal.OnFailure(node, error);
   while (!stop.stop_requested()) {
@@ -42,7 +40,7 @@ Result<> Catalog::Secure(RunEntry& entry, const std::stop_token& stop, const Fai
       std::vector<NodeId> sources = view->LiveFirst(entry.Holders(), proposal.entry().Holders());
       // Or a file that went with them would never be known to be lost.
       std::erase_if(sources, [&](NodeId node) { return view->removed.contains(node); });
-      RemoteBlobs source(errand, std::move(sources), leads ? &vault : nullptr);
+      RemoteBlobs source(errand, std::move(sources), from == Sources::kOwnVaultFirst ? &vault : nullptr);
       TRY(Perform(*copy, proposal, errand, source));
     } else {
       entry = proposal.entry();
@@ -52,10 +50,10 @@ Result<> Catalog::Secure(RunEntry& entry, const std::stop_token& stop, const Fai
   return Fail(ErrorKind::kCancelled, "stopped");
 }
 
-Result<> Catalog::SecureAsSettled(RunEntry& entry, const std::stop_token& stop) const {
-  if (IsUnconfirmed(entry)) TRY(Secure(entry, stop));
+Result<> Catalog::SecureAsSettled(RunEntry& entry, Sources from, const std::stop_token& stop) const {
+  if (IsUnconfirmed(entry)) TRY(Secure(entry, from, stop));
   entry.MarkSettled(WallClock());
-  return Secure(entry, stop);
+  return Secure(entry, from, stop);
 }
 
 void Catalog::AskForRepair() const { peers.Tell(Stewards(*peers.view()), RepairSoon()); }

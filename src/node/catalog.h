@@ -21,14 +21,16 @@ struct Catalog {
   CensusTable& census;
   Bin& bin;
 
-  // Carries out a Proposal, and leaves its holders in `entry`. Files are copied from this node's vault or from the
-  // holders. kAbort if disks refuse, and kNotFound if none of them has a file. `failures` are nodes known not to be
-  // worth asking. kCancelled if a holder keeps another answer.
-  Result<> Secure(RunEntry& entry, const std::stop_token& stop, const Failures& failures = {}) const;
+  // Only a lead has files that no holder has. Nobody can give up on this node's own disk, so all others stay off it.
+  enum class Sources : bool { kHolders, kOwnVaultFirst };
+
+  // Carries out a Proposal, and leaves its holders in `entry`. kAbort if disks refuse, and kNotFound if none of them
+  // has a file. `failures` are nodes known not to be worth asking. kCancelled if a holder keeps another answer.
+  Result<> Secure(RunEntry& entry, Sources from, const std::stop_token& stop, const Failures& failures = {}) const;
 
   // Marks a recorded entry as settled, and secures that. Any holder that hears so may tell a client, so an unconfirmed
   // one is first secured as it is; if that fails, it is left recorded.
-  Result<> SecureAsSettled(RunEntry& entry, const std::stop_token& stop) const;
+  Result<> SecureAsSettled(RunEntry& entry, Sources from, const std::stop_token& stop) const;
 
   // For a change that leaves runs short of copies, with no change of view to show it.
   void AskForRepair() const;

@@ -102,8 +102,7 @@ void Lead::Run(bool head_start) {
     computation.swap(computation_);
   }
   if (!computation) return;
-  // First, since closing the log may wait for the disk, and workers keep the run for as long as its lead answers.
-  known().entry.stage != RunStage::kOpen ? computation->run().End() : computation->run().Resign();
+  if (known().entry.stage != RunStage::kOpen) computation->run().End();
   computation->log().Close();
 }
 
@@ -203,7 +202,7 @@ Result<> Lead::Record(RunRecord record, const std::stop_token& stop) {
       entry.gist = record.gist();
       entry.parts.push_back(results);
       if (trail.size_bytes() > 0) entry.trail = {trail, catalog_.peers.self()};
-      return catalog_.Secure(entry, stop, std::exchange(failures, {}));
+      return catalog_.Secure(entry, Catalog::Sources::kOwnVaultFirst, stop, std::exchange(failures, {}));
     });
   }));
   // A holder has pinned its trail along with its share.
@@ -244,7 +243,7 @@ Result<> Lead::Settle() {
   unsigned misses = 0;
   TRY(Persist(run_, life_.get_token(), UINT_MAX, [&] {
     return Write(RunStage::kRecorded, [&](RunEntry& entry) -> Result<> {
-      const Result<> secured = catalog_.SecureAsSettled(entry, life_.get_token());
+      const Result<> secured = catalog_.SecureAsSettled(entry, Catalog::Sources::kOwnVaultFirst, life_.get_token());
       if (secured) return {};
       misses = secured.error().kind == ErrorKind::kNotFound ? misses + 1 : 0;
       // The result has been chosen, so even a full disk can only delay it.
@@ -300,8 +299,8 @@ void Lead::Learn(const StoredEntry& news) {
   if (superseded_) Close();
   if (finished || superseded_) {
     Quit();
-    // Likewise: a worker that has missed the next epoch keeps the run for as long as this lead answers it.
-    if (const auto running = computation(); running && superseded_) (*running)->run().Resign();
+    // Likewise: a worker keeps the run for as long as this lead answers it.
+    if (const auto running = computation()) superseded_ ? (*running)->run().Resign() : (*running)->run().End();
     return;
   }
   if (entry.cancelled) Abort({ErrorKind::kAbort, "cancelled"});

@@ -58,17 +58,23 @@ Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& 
   std::uint64_t rounds = 0;
   do {
     std::vector<SealedCopy> copies;
+    std::optional<NodeId> unread_live;
     auto pages = errand.AskAll(replicas, SealLog{name});
     for (std::size_t i = 0; i < pages.size(); ++i) {
       if (!pages[i] && !Passed(start + kPatienceWithReplicas)) continue;
       Result<SealedCopy> copy = pages[i] ? ReadRest(errand, replicas[i], {name}, *std::move(pages[i]))
                                          : ReadThroughOthers(peers, errand, {name, 0, replicas[i]}, ++rounds);
+      if (!copy && peers.view()->live.contains(replicas[i])) unread_live = replicas[i];
       if (!copy) continue;
       copies.push_back(*std::move(copy));
       // One may be enough, and the disk of the next may hang.
       if (auto adopted = AdoptLog(name, place.replicas.size(), copies, 0s)) return adopted;
     }
     auto adopted = AdoptLog(name, place.replicas.size(), copies, After(0s) - start);
+    // This node may be the one that is cut off, so the run is worth handing over.
+    if (!adopted && adopted.error().kind == ErrorKind::kAbort && unread_live) {
+      return Fail(ErrorKind::kUnavailable, "its lead cannot read the input log from {}", ToString(*unread_live));
+    }
     if (adopted || adopted.error().kind != ErrorKind::kUnavailable) return adopted;
     replicas = peers.view()->LiveFirst(NodesOf(place.replicas));
   } while (Sleep(kRetryPause, stop));

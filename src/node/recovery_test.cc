@@ -213,14 +213,53 @@ TEST(Recovery, ALeadThatReachesOnlyAWorkerHearsFromItThatTheRunIsOver) {
   });
 }
 
-TEST(Recovery, ALeadThatFindsItselfReplacedResignsThoughItsLogIsStuckOnItsDisk) {
-  Check(12, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
-    ModelClient client(cluster, WithLoggedCalls(schedule::testing::FlatProgram(12, 1000)));
-    const NodeId lead = StartLongJob(cluster, scenario, client);
+TEST(Recovery, ALeadThatIsStuckOnItsDiskEndsARunThatAnotherHasSettled) {
+  Check(6, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(12, 1000));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
+    const RunEntry recorded = scenario.EntryOf(client);
+    const NodeId lead = recorded.lead.node;
+    // So it chooses another holder, for which it must read its own disk. A client has the run settled meanwhile.
     cluster.Afflict(lead, {.until = kForever, .delay = kForever, .everywhere = true});
-    cluster.Isolate(lead, 2s + cluster.dice().Below(2000ms));
-    scenario.Finish("it is cancelled", [&] { client.Stop(/*remove=*/false), client.Wait(); });
+    for (const NodeId node : NodesOf(recorded.results()->holders)) {
+      if (node != lead) cluster.CutOneWay(lead, node, 4s);
+    }
+    scenario.Finish("it is acknowledged", [&] { client.Wait(); });
     ExpectFreed(cluster, lead);
+  });
+}
+
+TEST(Recovery, ALeadThatCannotReachALiveCopyOfTheLogHandsTheRunOver) {
+  Check(4, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.NewClient();
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it has a log", [&] { return scenario.EntryOf(client).log.has_value(); });
+    const NodeId lead = scenario.EntryOf(client).lead.node;
+    // The lead starts again, and for a while all links are cut, so that no node can be blamed.
+    cluster.Crash(lead, 100ms);
+    cluster.Partition([](NodeId from, NodeId to) { return from != to && from < NodeId{7} && to < NodeId{7}; }, 100s);
+    cluster.RunFor(100s);
+    scenario.Await("it is acknowledged", [&] { return scenario.EntryOf(client).acknowledged(); });
+  });
+}
+
+TEST(Recovery, APackThatWasNeverSyncedIsSyncedWhenItIsSalvaged) {
+  Check(1, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    constexpr NodeId kNode{0};
+    const std::filesystem::path pack = "vault/packs/0000000000000001";
+    scenario.SaveRun();
+    Disk& disk = cluster.disk(kNode);
+    Disk::WriteOut({{pack, std::string(kChunkBytes, 'x')}}, disk.folder());
+    disk.Erase("vault/index.db");
+    const Hash hash = HashBytes(Bytes(kChunkBytes, 'x'));
+    bool is_salvaged = false;
+    cluster.threads().Start(kNode, [&] {
+      while (!cluster.roles(kNode)->vault().Contains(hash).value_or(false)) cluster.threads().Sleep(1s);
+      is_salvaged = true;
+    });
+    scenario.Await("it is salvaged", [&] { return is_salvaged; });
+    if (disk.Durable()[pack].empty()) cluster.Breach("a power cut would lose it");
   });
 }
 
@@ -284,6 +323,23 @@ TEST(Recovery, PassesOverTheOnlyLogIfItsMemberIsDeafOrCannotBeDialled) {
     }
     scenario.Recover();
     scenario.SaveRun();
+  });
+}
+
+TEST(Recovery, PassesOverAMemberThatHasJustStartedOnASlowDisk) {
+  Check(3, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    constexpr NodeId kSlow{0};
+    cluster.Afflict(kSlow, {.until = kForever, .delay = 6s});
+    cluster.Crash(kSlow, 100ms);
+    scenario.Await("it has started", [&] { return cluster.process(kSlow) != nullptr; });
+    cluster.RunFor(500ms);
+    scenario.Finish("it answers", [&] {
+      const Result<Bytes> reply = cluster.Ask(kSlow, EncodeRequest(UserRequest(ShowCandidate())), kAdministrator);
+      const auto candidate = DecodeReply<etcd::Candidate>(reply.value_or(Bytes()));
+      if (!candidate || !candidate->has_slow_disk) cluster.Breach("it does not say that its disk is slow");
+    });
   });
 }
 
@@ -538,6 +594,18 @@ TEST(Recovery, AReplacedLeadsResultDoesNotOutliveAPurgeThatEtcdForgets) {
     if (!cluster.entries().contains(client.run()) || scenario.EntryOf(client).stage != RunStage::kRemoved) {
       cluster.Breach("it has not stayed purged");
     }
+  });
+}
+
+TEST(Recovery, AFileThatIsLostEverywhereDoesNotHoldUpADrain) {
+  Check(4, 6, [](SimulatedCluster& /*cluster*/, Scenario& scenario) {
+    const RunEntry entry = scenario.EntryOf(scenario.SaveRun());
+    const std::vector<NodeId> holders = NodesOf(entry.results()->holders);
+    for (const NodeId node : holders) scenario.Empty(node);
+    scenario.Finish("it is idle", [&] {
+      scenario.administrator().Drain({holders[0]});
+      scenario.administrator().AwaitIdle({holders[0]});
+    });
   });
 }
 

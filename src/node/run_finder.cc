@@ -59,7 +59,7 @@ std::optional<RunEntry> Recall(const Catalog& catalog, const RunEntry& known) {
 Result<RunEntry> Settle(const Catalog& catalog, const StoredEntry& recorded) {
   const StoredEntry after = TRY(catalog.table.Update(recorded, [&](RunEntry& entry) -> Result<bool> {
     if (entry.stage != RunStage::kRecorded || catalog.census.IsInDoubt(entry)) return false;
-    TRY(catalog.SecureAsSettled(entry, {}));
+    TRY(catalog.SecureAsSettled(entry, Catalog::Sources::kHolders, {}));
     return true;
   }));
   if (after.entry.stage != RunStage::kSettled) return Fail(ErrorKind::kUnavailable, "it has just changed");

@@ -63,7 +63,7 @@ Result<> CheckSize(const RunEntry& entry) {
 Result<> SecureSubmission(const Catalog& catalog, const ClusterView& view, RunEntry& entry) {
   while (true) {
     const Deadline in_time = After(SubmitTime(entry) / 2);
-    TRY(catalog.Secure(entry, {}));
+    TRY(catalog.Secure(entry, Catalog::Sources::kHolders, {}));
     // Securing may have shown some node to be unfit.
     const std::shared_ptr<const ClusterView> later = catalog.peers.view();
     entry.lead = ChooseLead(catalog.peers, later->live.empty() ? view : *later, entry.id);
@@ -345,7 +345,9 @@ Result<etcd::Candidate> UserService::Serve(const std::string& user, ShowCandidat
     return Fail(ErrorKind::kUnavailable, "{}: {}", ToString(catalog_.peers.self()), disk.reason);
   }
   etcd::Candidate candidate = TRY(describe_());
-  candidate.has_slow_disk = disk.standing == health::Standing::kSlow;
+  // Sooner than it would be accused: it may have just started, and etcd will live on that disk alone.
+  constexpr std::chrono::milliseconds kSlowSync{250};
+  candidate.has_slow_disk = catalog_.peers.health().disk_wait() >= kSlowSync;
   return candidate;
 }
 

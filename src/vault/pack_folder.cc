@@ -151,6 +151,12 @@ std::set<std::uint64_t> PackFolder::unreadable() const {
   return unreadable_;
 }
 
+Result<> PackFolder::MakeDurable(std::uint64_t pack) const {
+  const Fd file = TRY(Fd::Open(PathOf(pack), O_RDONLY));
+  if (fdatasync(file.get()) != 0) return FailWithErrno("cannot sync a file");
+  return SyncFolder(folder_);
+}
+
 std::filesystem::path PackFolder::PathOf(std::uint64_t pack) const { return folder_ / fmt::format("{:016x}", pack); }
 
 }  // namespace tine

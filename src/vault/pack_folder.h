@@ -36,6 +36,8 @@ class PackFolder {
 
   // Returns the new pack's number, which is never 0, once it is durable. On an error it leaves nothing behind.
   Result<std::uint64_t> Write(std::span<const ByteView> chunks);
+  // For one that is found without a row: its writer may have died before Write returned.
+  Result<> MakeDurable(std::uint64_t pack) const;
   // kNotFound or kBadInput if the pack is gone or cut short.
   Result<Bytes> Read(PackSlot slot);
   // From the disk itself. `positions` ascend. `visit` is given an index into them, and that chunk: short or empty if

@@ -96,6 +96,8 @@ class Draft {
         return database.Rows<std::uint64_t>("SELECT position FROM blobs WHERE pack = ?", pack);
       }));
       for (const auto& [position] : named) std::erase(positions, position);
+      // A row promises that its chunk is on the disk. A pack that some row names has been synced.
+      if (named.empty() && !positions.empty() && !packs.MakeDurable(pack)) continue;
       for (const std::uint64_t position : positions) {
         Hash hash;
         const Result<> read = packs.ReadUncached(pack, {&position, 1},
