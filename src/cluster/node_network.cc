@@ -198,7 +198,7 @@ bool NodeNetwork::removed() const {
 
 etcd::KeyValueStore& NodeNetwork::store() { return *store_; }
 
-void NodeNetwork::Avoid(std::set<NodeId> unfit) {
+void NodeNetwork::Avoid(etcd::Unfit unfit) {
   if (std::exchange(unfit_, std::move(unfit)) == unfit_) return;
   avoider_ = StartThread(
       std::bind_front(etcd::AvoidUnfitMembers, std::ref(*client_), config_.id, heard_.etcd, unfit_, credentials_));

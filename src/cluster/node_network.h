@@ -11,6 +11,7 @@
 #include "etcd/key_value_store.h"
 #include "etcd/membership.h"
 #include "etcd/survivor.h"
+#include "etcd/unfit_members.h"
 #include "net/tls_transport.h"
 
 namespace tine {
@@ -40,7 +41,7 @@ class NodeNetwork {
   NodeStatus Status() const;
 
   // Keeps etcd from depending on the members that these nodes run, as far as it can. From a handler of the membership.
-  void Avoid(std::set<NodeId> unfit);
+  void Avoid(etcd::Unfit unfit);
 
   // See etcd::Continuity.
   std::uint64_t CountEtcdBreaks();
@@ -75,7 +76,7 @@ class NodeNetwork {
   std::string trouble_;
 
   ClusterConfig heard_;  // These belong to the membership's handlers.
-  std::set<NodeId> unfit_;
+  etcd::Unfit unfit_;
   std::jthread avoider_;
 
   // A handler that waited for a hung disk would leave the node acting for good on a view that has gone stale.

@@ -33,17 +33,30 @@ Result<> HandOverIfLeading(Gateway& own, const MemberAddress& successor, const C
 
 }  // namespace
 
-void AvoidUnfitMembers(Client& client, NodeId self, const std::vector<MemberAddress>& members,
-                       const std::set<NodeId>& unfit, const Credentials& credentials, const std::stop_token& stop) {
-  std::vector<MemberAddress> fit = members;
-  if (std::erase_if(fit, [&](const auto& member) { return unfit.contains(member.node); }) == 0 || fit.empty()) return;
+std::vector<MemberAddress> Successors(NodeId self, std::vector<MemberAddress> members, const Unfit& unfit) {
+  const bool is_sick = unfit.sick.contains(self);
+  if (!is_sick && !unfit.leaving.contains(self)) return {};
+  const auto stays = [&](const MemberAddress& member) { return !unfit.leaving.contains(member.node); };
+  std::erase_if(members,
+                [&](const auto& member) { return unfit.sick.contains(member.node) || !(is_sick || stays(member)); });
+  std::ranges::partition(members, stays);
+  return members;
+}
+
+void AvoidUnfitMembers(Client& client, NodeId self, const std::vector<MemberAddress>& members, const Unfit& unfit,
+                       const Credentials& credentials, const std::stop_token& stop) {
+  std::set<NodeId> avoided = unfit.sick;
+  avoided.insert(unfit.leaving.begin(), unfit.leaving.end());
+  if (std::ranges::none_of(members, [&](const auto& member) { return avoided.contains(member.node); })) return;
+  const std::vector<MemberAddress> successors = Successors(self, members, unfit);
   const auto seat = std::ranges::find(members, self, &MemberAddress::node);
   std::optional<Gateway> own;
-  if (seat != members.end() && unfit.contains(self)) own.emplace(std::vector{*seat}, 0, credentials);
+  if (seat != members.end() && !successors.empty()) own.emplace(std::vector{*seat}, 0, credentials);
   for (std::size_t round = 0; round == 0 || PauseUntil(After(kInterval), stop); ++round) {
-    if (round % kIntervalsPerReordering == 0) client.TryLast(unfit);
+    if (round % kIntervalsPerReordering == 0) client.TryLast(avoided);
     // To each in turn, since some may be dead.
-    const Result<> done = own ? HandOverIfLeading(*own, fit[round % fit.size()], credentials, stop) : Result<>();
+    const Result<> done =
+        own ? HandOverIfLeading(*own, successors[round % successors.size()], credentials, stop) : Result<>();
     if (!done) spdlog::debug("cannot hand over the leadership of etcd: {}", done.error().message);
   }
 }

@@ -218,13 +218,14 @@ TEST(Recovery, ALeadThatIsStuckOnItsDiskEndsARunThatAnotherHasSettled) {
     ModelClient client(cluster, schedule::testing::FlatProgram(12, 1000));
     scenario.Finish("it is submitted", [&] { client.Submit(); });
     scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
-    const RunEntry recorded = scenario.EntryOf(client);
-    const NodeId lead = recorded.lead.node;
+    const NodeId lead = scenario.EntryOf(client).lead.node;
     // So it chooses another holder, for which it must read its own disk. A client has the run settled meanwhile.
     cluster.Afflict(lead, {.until = kForever, .delay = kForever, .everywhere = true});
-    for (const NodeId node : NodesOf(recorded.results()->holders)) {
-      if (node != lead) cluster.CutOneWay(lead, node, 4s);
-    }
+    // The steward would replace it first.
+    const PlacementKey shard{std::to_underlying(client.run()) % RunTable::kShards};
+    std::vector<NodeId> others = cluster.config().AllNodes();
+    std::erase(others, lead);
+    cluster.CutOneWay(*First(shard, others), cluster.etcd_host(), 3500ms);
     scenario.Finish("it is acknowledged", [&] { client.Wait(); });
     ExpectFreed(cluster, lead);
   });
@@ -394,6 +395,27 @@ TEST(Recovery, TwoDeadMembersOfFiveCanBeRemoved) {
     for (const NodeId node : dead) cluster.Destroy(node);
     scenario.Finish("their seats are given up", [&] { scenario.administrator().Drain(dead); });
     scenario.SaveRun();
+  });
+}
+
+TEST(Recovery, ALeaderOfEtcdThatReachesOnlyDrainingMembersHandsOverThroughThem) {
+  Check(2, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    constexpr NodeId kCutOff{3};
+    for (const auto& member : cluster.config().etcd) cluster.etcd().HandOver(member.node, kCutOff);
+    for (const NodeId node : {NodeId{0}, NodeId{4}, NodeId{5}}) {
+      cluster.CutOneWay(node, kCutOff, kForever);
+      cluster.CutOneWay(kCutOff, node, kForever);
+    }
+    scenario.Finish("three are draining", [&] {
+      ClusterConfig config = cluster.config();
+      for (const NodeId node : {NodeId{1}, NodeId{2}, kCutOff}) config.inactive[node] = NodeState::kDraining;
+      ++config.generation;
+      std::ignore = cluster.Ask(NodeId{1}, EncodeRequest(UserRequest(WriteConfig{config})), kAdministrator);
+    });
+    cluster.RunFor(5s);
+    scenario.Await("the others vote again", [&] { return cluster.process(NodeId{0})->votes(); });
   });
 }
 

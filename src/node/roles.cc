@@ -128,9 +128,8 @@ void Roles::ApplyView() {
   for (const auto& [node, verdict] : verdicts_) {
     if (verdict.standing == health::Standing::kFailed) failed_.insert(node);
   }
-  std::set<NodeId> unfit = failed_;
-  unfit.insert(view.slow.begin(), view.slow.end());
-  unfit.insert(view.inactive.begin(), view.inactive.end());
+  etcd::Unfit unfit{.sick = failed_, .leaving = view.inactive};
+  unfit.sick.insert(view.slow.begin(), view.slow.end());
   if (on_unfit_) on_unfit_(std::move(unfit));
   engine_->SetDraining(view.inactive.contains(self) || failed_.contains(self));
   // One that was never judged, because it lost its lease first, may have tasks that wait for a disk which hangs. But if

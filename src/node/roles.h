@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cluster/config_table.h"
+#include "etcd/unfit_members.h"
 #include "node/census_taker.h"
 #include "node/peer_service.h"
 #include "node/repairer.h"
@@ -20,9 +21,9 @@ class Roles {
     etcd::Membership& membership;
     std::function<decltype(Engine::Start)> start_engine;
     health::DiskProbe::Traffic disk_traffic;
-    std::function<void(std::set<NodeId>)> on_unfit;  // May be null. It is told which nodes are slow, failed or leaving.
-    UserService::Recover recover;                    // May be empty.
-    UserService::Describe describe_member;           // Likewise.
+    std::function<void(etcd::Unfit)> on_unfit;  // May be null. It is told which nodes are slow, failed or leaving.
+    UserService::Recover recover;               // May be empty.
+    UserService::Describe describe_member;      // Likewise.
     // Only for a site's etcd. See etcd::Continuity.
     std::function<std::uint64_t()> count_etcd_breaks;
   };
@@ -50,7 +51,7 @@ class Roles {
   void ApplyView();
   Result<NodeId> Overrule();
 
-  const std::function<void(std::set<NodeId>)> on_unfit_;
+  const std::function<void(etcd::Unfit)> on_unfit_;
   ClusterConfig cluster_;  // These belong to those handlers.
   etcd::LiveNodes registered_;
   etcd::HealthReports reports_;

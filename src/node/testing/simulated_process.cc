@@ -39,7 +39,7 @@ Result<> SimulatedProcess::Open(schedule::testing::SimulatedNode& scheduler) {
     if (const std::shared_ptr<etcd::Member> member = member_) return member->Describe();
     return Fail(ErrorKind::kUnavailable, "it runs no member of etcd");
   };
-  const auto avoid = [this](std::set<NodeId> unfit) { unfit_ = std::move(unfit); };
+  const auto avoid = [this](etcd::Unfit unfit) { unfit_ = std::move(unfit); };
   std::function<std::uint64_t()> count_breaks;
   if (site_etcd_) count_breaks = [this] { return etcd_.starts(); };
   roles_ = TRY(
@@ -56,10 +56,8 @@ void SimulatedProcess::Start() {
 // As AvoidUnfitMembers does.
 void SimulatedProcess::HandOverWhileUnfit() {
   for (std::size_t round = 0;; etcd_.threads().Sleep(std::chrono::seconds(1))) {
-    if (!unfit_.contains(config_.id)) continue;
-    std::vector<etcd::MemberAddress> fit = heard_.etcd;
-    std::erase_if(fit, [&](const auto& member) { return unfit_.contains(member.node); });
-    if (!fit.empty()) etcd_.HandOver(config_.id, fit[round++ % fit.size()].node);
+    const std::vector<etcd::MemberAddress> next = etcd::Successors(config_.id, heard_.etcd, unfit_);
+    if (!next.empty()) etcd_.HandOver(config_.id, next[round++ % next.size()].node);
   }
 }
 

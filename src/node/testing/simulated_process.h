@@ -50,7 +50,7 @@ class SimulatedProcess {
   etcd::SealedStore store_{connection_};
   etcd::Membership membership_;
   std::shared_ptr<etcd::Member> member_;
-  std::set<NodeId> unfit_;
+  etcd::Unfit unfit_;
   ModelEngine* engine_ = nullptr;
   std::unique_ptr<Roles> roles_;
 };
