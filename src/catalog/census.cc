@@ -56,6 +56,10 @@ void Census::Follow(const ClusterConfig& cluster) {
 
 void Census::Hear(NodeId node, bool disk_is_blank) { lost_disks += std::erase(unheard, node) > 0 && disk_is_blank; }
 
+bool CensusTable::IsInDoubt(const RunEntry& entry) const {
+  return IsOnlyProposed(entry) || (entry.stage < RunStage::kSettled && entry.era() < era());
+}
+
 Result<CensusTable::Stored> CensusTable::Read() {
   const std::optional<etcd::Entry> found = TRY(store_.Read(kKey));
   if (!found) return Stored();

@@ -39,8 +39,9 @@ class CensusTable {
   // As of this node's last call to etcd.
   etcd::Era era() const { return store_.era(); }
   bool is_first_era() const { return store_.is_first_era(); }
-  // Whether the run was unfinished when etcd went back, and nobody has put it back since.
-  bool IsInDoubt(const RunEntry& entry) const { return entry.stage < RunStage::kSettled && entry.era() < era(); }
+  // Whether the run was unfinished when etcd went back, and nobody has put it back since. A mere proposal is
+  // in doubt even to a node that has not heard of the new era, which would take it for a result that etcd chose.
+  bool IsInDoubt(const RunEntry& entry) const;
 
   // Applies `change` to the present era's, and returns that. A first era has one too: etcd may have been emptied.
   Result<Census> Update(const ClusterConfig& cluster, const std::function<void(Census&)>& change);

@@ -2,6 +2,7 @@
 
 #include "catalog/example_cluster.h"
 #include "catalog/upkeep.h"
+#include "etcd/memory_store.h"
 
 namespace tine {
 namespace {
@@ -64,6 +65,9 @@ TEST(Census, TheLatestProposalIsAdoptedUnlessThreeDisksAreLost) {
   for (const StoredEntry& current :
        {StoredEntry(), InEtcd(Entry(kOpen, kBefore, 4)), InEtcd(Entry(kOpen, kBefore, 6)), InEtcd(earlier)}) {
     const RunEntry proposal = PutBackProposal(NodeId{2}, held, current, kNow).value();
+    etcd::MemoryStore store;
+    etcd::EraStore unaware(store, "");
+    EXPECT_TRUE(CensusTable(unaware).IsInDoubt(proposal));
     RunEntry given_up = proposal;
     ResolveDoubt(given_up, {.era = kNow, .lost_disks = 3});
     EXPECT_TRUE(WasGivenUp(given_up));

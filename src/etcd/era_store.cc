@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <random>
+
 #include "base/codec.h"
 #include "base/hash.h"
 #include "base/small_file.h"
@@ -152,7 +154,11 @@ Result<> EraStore::Mend() {
 Result<> EraStore::Open(const Known& known, const Record& found, Revision found_at, std::uint64_t cluster) {
   const Era latest = std::max(known.memory.era, found.era);
   const auto now = static_cast<std::uint32_t>(std::chrono::floor<std::chrono::seconds>(WallClock()).count());
-  const Record next{Era{std::max(std::to_underlying(latest) + 1, now)}, cluster, latest == Era::kUnknown};
+  // If the clock is no help, the number after `latest` may be that of an era which this node and etcd have forgotten.
+  constexpr std::uint32_t kLongestJump = 4096;
+  const std::uint32_t number =
+      Era{now} > latest ? now : std::to_underlying(latest) + 1 + std::random_device()() % kLongestJump;
+  const Record next{Era{number}, cluster, latest == Era::kUnknown};
   const Outcome outcome =
       TRY(store_.Commit({{{kRecordKey, found_at}}, {Put{kRecordKey, Seal(next)}, Put{kLastWriteKey, Seal(next)}}}));
   if (outcome.succeeded && !next.first) {

@@ -14,6 +14,15 @@ constexpr std::size_t kMaxQueuedUploads = 16;  // Each holds a few MiB.
 // All that each shard's steward and one deputy may send.
 constexpr std::size_t kMaxQueuedRepairs = 2 * RunTable::kShards * RepairQueue::kMessagesPerHolder;
 
+// By a lead that has not heard that etcd has gone back. This node may have told the census that it knows of no such
+// result, so the run may be given up, and no client must be told otherwise.
+Result<> CheckIsNotSettledLate(const Catalog& catalog, const RunEntry& offered) {
+  if (offered.stage != RunStage::kSettled || offered.era() >= catalog.census.era()) return {};
+  const Result<Holdings::Held> held = catalog.holdings.Find(offered.id);
+  if (held && held->entry.stage == RunStage::kSettled) return {};
+  return Fail(ErrorKind::kUnavailable, "etcd has gone back since the run was recorded");
+}
+
 template <class Request>
 void PassOn(Peers& peers, NodeId node, const Request& request, const Respond<Request>& respond) {
   if (std::to_underlying(node) >= peers.view()->hosts.size()) {
@@ -97,12 +106,14 @@ void PeerService::Serve(GetBlobs request, Respond<GetBlobs> respond) {
 void PeerService::Serve(KeepRun request, Respond<KeepRun> respond) {
   std::uint64_t bytes = 0;
   for (const Part& part : request.entry.parts) bytes += part.bytes();
-  RespondFrom(PoolToProve(bytes), std::move(respond), [this, entry = std::move(request.entry)] {
-    if (entry.stage == RunStage::kOpen) collector_.Renew(entry.id);
-    Result<std::vector<FileRef>> lacking = catalog_.holdings.Keep(entry);
-    if (!lacking && lacking.error().kind == ErrorKind::kCancelled) collector_.Hint(entry.id);
-    return lacking;
-  });
+  RespondFrom(PoolToProve(bytes), std::move(respond),
+              [this, entry = std::move(request.entry)]() -> Result<std::vector<FileRef>> {
+                if (entry.stage == RunStage::kOpen) collector_.Renew(entry.id);
+                TRY(CheckIsNotSettledLate(catalog_, entry));
+                Result<std::vector<FileRef>> lacking = catalog_.holdings.Keep(entry);
+                if (!lacking && lacking.error().kind == ErrorKind::kCancelled) collector_.Hint(entry.id);
+                return lacking;
+              });
 }
 
 void PeerService::Serve(MendRuns request, Respond<MendRuns> respond) {

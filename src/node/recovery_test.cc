@@ -585,6 +585,37 @@ TEST(Recovery, AProposalThatIsAdoptedWithoutItsResultsIsNeverAcknowledged) {
   });
 }
 
+TEST(Recovery, ALeadThatHasNotHeardOfANewEraSettlesNothingOnThoseWhoHave) {
+  Check(4, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.NewClient();
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
+    const RunEntry recorded = scenario.EntryOf(client);
+    const NodeId lead = recorded.lead.node;
+    // Its word that the run is settled is long on its way, and it hears nothing more from etcd.
+    cluster.SetWeather({.long_delay = 1});
+    cluster.RunFor(1ms);
+    cluster.SetWeather({});
+    cluster.CutOneWay(lead, cluster.etcd_host(), kForever);
+    scenario.RestoreSiteEtcd();
+    std::vector<NodeId> others = NodesOf(recorded.results()->holders);
+    std::erase(others, lead);
+    scenario.Finish("the holders hear of it", [&] {
+      for (const NodeId node : others) std::ignore = cluster.Ask(node, EncodeRequest(UserRequest(WeighUsers())));
+    });
+    cluster.RunFor(5s);
+    for (const NodeId node : others) {
+      cluster.threads().Start(node, [&, node] {
+        const Result<Holdings::Held> held = cluster.roles(node)->holdings().Find(recorded.id);
+        if (held && held->entry.stage == RunStage::kSettled && held->entry.era() == recorded.era()) {
+          cluster.Breach("it was settled behind the census");
+        }
+      });
+    }
+    cluster.RunFor(1s);
+  });
+}
+
 TEST(Recovery, AReplacedLeadsResultDoesNotOutliveAPurgeThatEtcdForgets) {
   Check(4, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient client(cluster, schedule::testing::FlatProgram(4, 2000));
@@ -649,6 +680,24 @@ TEST(Recovery, ACopyForAProposalThatEtcdHasForgottenIsFreed) {
     cluster.RunFor(1s);
     scenario.RestoreSiteEtcd();
     scenario.Await("it is freed", [&] { return freed; });
+  });
+}
+
+TEST(Recovery, AnEraIsNotNumberedAgainByAClockThatIsBehind) {
+  Check(2, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    const ModelClient& client = scenario.SaveRun();
+    const etcd::Era first = scenario.EntryOf(client).era();
+    const std::vector<NodeId> nodes = cluster.config().AllNodes();
+    cluster.disk(cluster.etcd_host()).TakeCopy();
+    for (const NodeId node : nodes) cluster.threads().skew(node) = -1h, cluster.disk(node).TakeCopy();
+    std::set<etcd::Era> eras;
+    for (int times = 0; times < 2; ++times) {
+      for (const NodeId node : nodes) cluster.Crash(node, 500ms), cluster.disk(node).RollBack();
+      cluster.disk(cluster.etcd_host()).RollBack();
+      scenario.RestoreSiteEtcd();
+      scenario.Await("an era begins", [&] { return scenario.EntryOf(client).era() > first; });
+      if (!eras.insert(scenario.EntryOf(client).era()).second) cluster.Breach("two eras have one number");
+    }
   });
 }
 
