@@ -20,9 +20,10 @@ conflict or failure, or a hang that escapes `max_ticks`. Only what was reproduce
 | 3 | b1fbe8c | Storage | 26 damaged logs, 45 paused leads, 14 pairs of spoilt vaults under load | 1 | 0 |
 | 4 | 47e3697 | Answers | 130 programs, 100 peeks, 7 blames, 3 gdb sessions | **0** | 2 |
 | 4 | 0e5e4f8 | Storage | Misplaced pages and logs, damaged spills, full disks; 128 random faults of files beside 1,917 jobs | 2 | 4 |
+| 4 | 0e5e4f8 | Network | About 30 lasting or flapping faults of links and disks, and 3 random runs: 6,813 runs in 30 clusters. No replays | **0** | 5 |
 
-**The passes on answers have come to one that found nothing of grade A. Those on faults have not.** None of them aimed cuts, closed ports,
-or slow or hung disks; only the tests, the checker and the simulator have used those. No pass saw timing leak into a task's result.
+**The passes on answers have come to one that found nothing of grade A. Those on storage and etcd have not.** Only one aimed cuts, closed ports,
+and slow or hung disks; its five stalls, and their fixes, are in [health.md](health.md#the-probe-was-not-like-the-work). No pass saw timing leak into a task's result.
 
 ## Grade A
 

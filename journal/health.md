@@ -71,10 +71,10 @@ A hundred idle nodes sent 1.2 messages a second each, and eight wide jobs on the
 ## What it does not do
 
 - A slow processor is not judged. It would be a third `Resource`, and a second number in the probe's reply.
-- A link that passes probes but not bulk data, or that loses only some packets, is not found.
+- A link that loses only some packets, or only those over 10,000 bytes, or only on the connection for bulk, is not found.
 - A cut between nodes far apart in the ring is found only when a request crosses it. One that needs more than 256 complaints, or would leave fewer than three nodes, is not settled.
-- Reads that are slow while the probe's are quick, as on a few bad sectors, are only given up at the request's own limit. Once one read of the vault has taken 20 s, the node
-  says that its disk hangs. Before that rule, a read that hung on one pack stopped the scrubber for good, and its copies went on counting.
+- Real calls that are slow while the probe is quick are not seen until one takes 2 s. Listing a folder, and faults on mapped files, are not timed.
+- If a node fails just after it was given a seat in etcd, the command waits until it is mended or removed.
 
 ## A disk that stays slow
 
@@ -104,3 +104,28 @@ The promise checker met one (a55414d, seed 200). Its logs are gone, so we looked
 - A new lead first asks the live replicas of the input log. If none answers, as when one is paused just then, it asks all, and waited for all. A read of a node that has already
   failed is never given up, since it may be for the last copy. Now that read has 15 s, as other reads do, and the lead goes on as soon as one copy is certain.
 - A request was given up on a verdict, but a node that loses its lease gets none. It now counts as failed for that purpose.
+
+## The probe was not like the work
+
+An outside [pass](attacks.md) on 0e5e4f8 found five stalls, of a minute or for good. In four, something small stood in for the real thing, and passed.
+
+| What was seen | Cause | Now |
+|---|---|---|
+| Only a node's packs, or only its input logs, hung. Jobs took 60 s, and it stayed `ok` | The probe timed one file | Every call to the disk notes its start, and the oldest counts once it is 2 s overdue |
+| One node dropped packets over 1,500 bytes. 5 runs ended in 90 s, not 270, and it stayed `ok` | A probe fitted in one small packet | Probes carry 10,000 bytes each way |
+| Two disks hung. Submissions through one of them took 60 s | Beside its own hung disk, the other looked fine | A request is given up by the wait itself, once there is a verdict. Only accusing is relative |
+| `wait` hung, and an attended job was aborted, when the client's node was a lead that had been cut off | The node was asked how it was only on connecting; and `ready` outlived its lease | It is asked every 2 s, and is not ready without a renewed lease |
+| `drain` gave etcd's seat to a failed node, and waited for it | Seats went by `ready` alone | A failed node gets none, and a slow one is chosen last |
+
+With the attacker's own scripts, once each, on 32 cores at a load of 70 to 100: with hung packs the slowest run took 4.0 s; with large packets dropped inbound 6.1 s; with two hung disks none took over 15 s
+in seven rounds; the attended job went on 6 s after the cut; and `drain` took 2.2 s.
+
+The other options, of which only one was built:
+
+- **A probe file in each folder** would miss a bad region or one stuck inode. Timing the calls themselves misses nothing that we wait for. They differ too much in
+  size to be compared, so they count only beyond 2 s, after the same excuse for the node's own traffic. A call costs one clock read and one compare-and-swap more.
+- **Timing only the vault's reads**, for 20 s, was built (4de0a0a) when a hung pack was found to stop the scrubber. It left out writes and input logs, so this replaced it.
+- **Complaining when a bulk request times out** would take 60 s, and the next small probe would clear the node. 10,000 bytes are more than a jumbo frame and less than TCP's
+  first window. After a large probe has passed, those of the next 2 s are small, since a thousand nodes may be probing one.
+- **A lead that refuses watchers when it has no news** was the attacker's idea. But a steward on its side of the cut goes on sending news; and while etcd has no quorum, every
+  client would go to look its run up, fail, and give up on a job that is going well. A client that only changes node loses nothing by being wrong.

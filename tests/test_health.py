@@ -67,6 +67,16 @@ def test_jobs_go_on_when_the_disk_of_a_holder_of_their_program_hangs(with_bad_di
         assert hung not in outcome.result["replicas"]
 
 
+@pytest.mark.parametrize("part", ["vault/packs", "input-logs"])
+def test_jobs_go_on_when_only_some_files_of_a_node_hang(with_bad_disks, program, part):
+    cluster, job = with_bad_disks(5), (program, *SMALL, "clock")
+    first = cluster.run(*job)
+    hung = cluster.holders_of(program)[0]
+    cluster.hang_file(hung, cluster.dir / "nodes" / hung / "data" / part)
+    run_many(cluster, 24, first, *job)
+    await_health(cluster, **{hung: "failed"})
+
+
 def test_a_node_whose_disk_hangs_says_so_is_repaired_around_and_comes_back(with_bad_disks, program):
     cluster = with_bad_disks(5)
     before = cluster.run(program, *SMALL)
@@ -90,7 +100,7 @@ def test_a_node_that_cannot_read_one_pack_says_so_and_is_repaired_around(with_ba
     hung = next(node_id for node_id in cluster.holders_of(program) if node_id in before.result["replicas"])
     cluster.hang_file(hung, next((cluster.dir / "nodes" / hung / "data/vault/packs").iterdir()))  # Only scrubbed.
     wait_until(lambda: hung not in replicas_of(cluster, before), "the run is repaired", 2 * STUCK_S)
-    assert f"{hung} has failed: its disk hangs in a read" in cluster.node_logs()
+    assert f"{hung} has failed: its disk hangs" in cluster.node_logs()
     cluster.set_disk(hung)
     await_health(cluster)
 
@@ -209,6 +219,28 @@ def test_jobs_go_on_when_a_node_cannot_be_dialled(seven_behind_firewalls, progra
     await_health(cluster, n6=None)
     cluster.mend_network()
     await_health(cluster)
+
+
+@needs_firewall
+def test_jobs_go_on_when_a_holder_of_their_program_drops_large_packets(seven_behind_firewalls, program):
+    cluster = seven_behind_firewalls
+    first = cluster.run(program, *SMALL)
+    cluster.drop_large_packets(cluster.holders_of(program)[0])
+    run_many(cluster, 24, first, program, *SMALL)
+
+
+@needs_firewall
+def test_a_waiting_client_leaves_a_lead_that_is_cut_off(seven_behind_firewalls, program):
+    cluster = seven_behind_firewalls
+    run = cluster.submit(program, "--", 1000, 4, 16)
+    lead = cluster.lead_of(run)
+    with cluster.clients_reaching_only(lead):
+        waiting = cluster.start("wait", run, collect=True)
+        wait_until(lambda: cluster.has_connection(waiting), "the client has reached the lead")
+    cluster.isolate(lead)
+    outcome = cluster.wait(run, timeout_s=2 * STUCK_S)
+    assert outcome.code == 0 and latest_lead(cluster.node_logs(), run) != lead, outcome
+    assert waiting.wait(STUCK_S).answer == outcome.answer
 
 
 @needs_firewall

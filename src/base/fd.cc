@@ -4,6 +4,8 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include "base/disk_call.h"
+
 namespace tine {
 
 Fd::~Fd() {
@@ -11,6 +13,7 @@ Fd::~Fd() {
 }
 
 Result<Fd> Fd::Open(const std::filesystem::path& path, int flags, int mode) {
+  const DiskCall call;
   Fd fd(open(path.c_str(), flags | O_CLOEXEC, mode));
   if (!fd) return FailWithErrno(path.native(), errno == ENOENT ? ErrorKind::kNotFound : ErrorKind::kUnavailable);
   return fd;
@@ -29,6 +32,7 @@ Result<Fd> Fd::ReopenReadOnly() const { return Open(fmt::format("/proc/self/fd/{
 
 Result<> Fd::ReadAt(std::uint64_t offset, MutableByteView bytes) const {
   while (!bytes.empty()) {
+    const DiskCall call;
     const ssize_t count = pread(fd_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
     if (count < 0 && errno == EINTR) continue;
     if (count < 0) return FailWithErrno("cannot read a file");
@@ -41,12 +45,19 @@ Result<> Fd::ReadAt(std::uint64_t offset, MutableByteView bytes) const {
 
 Result<> Fd::WriteAt(std::uint64_t offset, ByteView bytes) const {
   while (!bytes.empty()) {
+    const DiskCall call;
     const ssize_t count = pwrite(fd_, bytes.data(), bytes.size(), static_cast<off_t>(offset));
     if (count < 0 && errno == EINTR) continue;
     if (count < 0) return FailWithErrno("cannot write a file");
     bytes = bytes.subspan(count);
     offset += count;
   }
+  return {};
+}
+
+Result<> Fd::SyncData() const {
+  const DiskCall call;
+  if (fdatasync(fd_) != 0) return FailWithErrno("cannot sync a file");
   return {};
 }
 

@@ -8,7 +8,7 @@
 
 namespace tine {
 
-// Owns a file descriptor.
+// Owns a file descriptor. What may wait for the disk counts as a DiskCall.
 class Fd {
  public:
   Fd() = default;
@@ -33,6 +33,7 @@ class Fd {
   // Both transfer every byte or fail.
   Result<> ReadAt(std::uint64_t offset, MutableByteView bytes) const;
   Result<> WriteAt(std::uint64_t offset, ByteView bytes) const;
+  Result<> SyncData() const;
 
  private:
   int fd_ = -1;

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/disk_call.h"
 #include "base/fd.h"
 
 namespace tine {
@@ -12,8 +13,7 @@ namespace {
 Result<> Replace(const std::filesystem::path& path, std::string_view contents, int mode, bool sync) {
   const std::string draft = path.native() + ".new";
   const Fd file = TRY(Fd::Open(draft, O_WRONLY | O_CREAT | O_TRUNC, mode));
-  if (!file.WriteAt(0, AsBytes(contents)) || (sync && fdatasync(file.get()) != 0) ||
-      rename(draft.c_str(), path.c_str()) != 0) {
+  if (!file.WriteAt(0, AsBytes(contents)) || (sync && !file.SyncData()) || rename(draft.c_str(), path.c_str()) != 0) {
     return FailWithErrno("cannot write " + path.native());
   }
   return {};
@@ -21,6 +21,7 @@ Result<> Replace(const std::filesystem::path& path, std::string_view contents, i
 
 Result<> Sync(const std::filesystem::path& path) {
   const Fd fd = TRY(Fd::Open(path, O_RDONLY));
+  const DiskCall call;
   if (fsync(fd.get()) != 0) return FailWithErrno(path.native());
   return {};
 }

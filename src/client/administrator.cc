@@ -104,7 +104,10 @@ Result<> Administrator::AwaitReady(std::span<const NodeId> nodes) {
   return Persist([&]() -> Result<> {
     const std::set<NodeId> ready = TRY(Ready(nodes));
     for (const NodeId node : nodes) {
-      if (!ready.contains(node)) return Fail(ErrorKind::kUnavailable, "{} is not ready yet", ToString(node));
+      if (ready.contains(node)) continue;
+      if (!unfit_.failed.contains(node)) return Fail(ErrorKind::kUnavailable, "{} is not ready yet", ToString(node));
+      return Fail(ErrorKind::kUnavailable, "{} has failed (see `tine cluster status`); mend it, or remove it too",
+                  ToString(node));
     }
     return {};
   });
@@ -118,7 +121,7 @@ Result<> Administrator::SeatEtcd() {
       TRY(RefreshConfig(folder_, client_));
       if (cluster().generation != before.generation) return {};
       const std::set<NodeId> ready = TRY(Ready(cluster().AllNodes()));
-      return Change([&](ClusterConfig& next) { return ChangeOneSeat(next, ready, vacant_seats_); });
+      return Change([&](ClusterConfig& next) { return ChangeOneSeat(next, ready, vacant_seats_, unfit_); });
     }));
     std::vector<NodeId> seated;
     for (const etcd::MemberAddress& member : cluster().etcd) {
@@ -196,8 +199,11 @@ Result<> Administrator::Persist(const std::function<Result<>()>& attempt) {
 Result<std::set<NodeId>> Administrator::Ready(std::span<const NodeId> nodes) {
   std::set<NodeId> ready;
   std::optional<std::size_t> vacant;
+  unfit_ = {};
   for (const NodeReport& report : Survey(folder_, client_, nodes)) {
     if (report.status.ready && report.status.generation >= cluster().generation) ready.insert(report.id);
+    if (report.status.health == "slow") unfit_.slow.insert(report.id);
+    if (report.status.health == "failed") unfit_.failed.insert(report.id);
     if (ready.contains(report.id) && cluster().EtcdPosition(report.id)) {
       vacant = std::min(vacant.value_or(SIZE_MAX), report.status.vacant_seats);
     }

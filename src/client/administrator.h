@@ -5,6 +5,7 @@
 
 #include "catalog/messages.h"
 #include "cluster/cluster_folder.h"
+#include "cluster/plan.h"
 
 namespace tine {
 
@@ -56,6 +57,7 @@ class Administrator {
 
   ClusterFolder folder_;
   std::size_t vacant_seats_ = 0;  // As of the last Ready.
+  UnfitToSeat unfit_;             // Likewise.
   ClientConfig client_;
   Report report_;
 };

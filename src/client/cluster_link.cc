@@ -26,6 +26,7 @@ constexpr auto kRetryPause = 200ms;
 constexpr auto kLongestCall = 24h;
 // A machine that loses power closes no connection, and any other node can answer as well as it did.
 constexpr auto kFirstSilence = 1300ms;
+constexpr auto kCheckPeriod = 2s;
 constexpr unsigned kMostDetours = 2;  // As many as the nodes that may fail at no cost.
 
 // When several nodes are asked through `relay` and none can be reached, it is likelier to be at fault than they are.
@@ -67,6 +68,13 @@ void ClusterLink::Switch() {
   if (!connection_) return;
   connection_.reset();
   std::ranges::rotate(nodes_, nodes_.begin() + 1);
+}
+
+void ClusterLink::SwitchIfCutOff() {
+  if (!connection_ || nodes_.size() == 1 || !Passed(next_check_)) return;
+  const Result<NodeStatus> status = connection_->Probe(After(kLongestConnectTime));
+  next_check_ = After(kCheckPeriod);
+  if (!status || !status->ready || status->health == "failed") Switch();
 }
 
 std::vector<Bytes> ClusterLink::Exchange(std::span<const NodeId> nodes, PeerRequest request) {
@@ -115,6 +123,7 @@ Result<> ClusterLink::Connect() {
     if (opened) {
       connection_ = *std::move(opened);
       ever_connected_ = true;
+      next_check_ = After(kCheckPeriod);
       return {};
     }
     if (opened.error().kind != ErrorKind::kUnavailable) return std::unexpected(opened.error());
@@ -145,7 +154,9 @@ bool ClusterLink::PassesOver(ClientConnection& connection, Deadline deadline) {
   if (nodes_.size() == 1 || passed_over_.contains(node())) return false;
   const Result<NodeStatus> status = connection.Probe(deadline);
   if (status) generation_of_node_ = status->generation;
-  const bool is_fit = status && status->health == "ok" && status->generation >= config_.cluster.generation;
+  // While etcd has no quorum no node is ready, and there may be a thousand.
+  const bool is_fit = status && status->health == "ok" && status->generation >= config_.cluster.generation &&
+                      (status->ready || passed_over_.size() >= kMostDetours);
   return !is_fit && passed_over_.insert(node()).second;
 }
 

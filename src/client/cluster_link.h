@@ -41,6 +41,9 @@ class ClusterLink : public Courier {
 
   // Leaves this node for another, which may be able to reach what this one cannot.
   void Switch();
+  // For a long wait, to be called often. Now and then it asks the node how it is, and switches if it is out of touch
+  // with the cluster: such a node goes on giving the old news of a lead that has been replaced.
+  void SwitchIfCutOff();
   // Switches after a failed try, or returns its error if it is time to give up. `give_up` starts out empty.
   Result<> MoveOn(const Error& error, std::optional<Deadline>& give_up);
   // Whether blobs are asked even of a node that is slow or has failed. At first they are.
@@ -69,6 +72,7 @@ class ClusterLink : public Courier {
   std::optional<ClientConnection> connection_;
   std::uint64_t generation_of_node_ = 0;  // As far as it has said on this connection.
   std::set<NodeId> passed_over_;
+  Deadline next_check_;  // For SwitchIfCutOff.
   bool insists_ = true;
   bool ever_connected_ = false;
   std::optional<Error> lost_;  // Once it has given up, it does so at once.

@@ -283,6 +283,7 @@ class ClusterService : public RunService {
     std::chrono::milliseconds pause = 0ms;
     while (latest_.stage != RunStage::kSettled && !Passed(until)) {
       if (watcher.stop.stop_requested()) return Fail(ErrorKind::kCancelled, "interrupted");
+      link_.SwitchIfCutOff();
       Result<RunNews> news = link_.Ask(latest_.lead.node, following.NextRequest());
       if (news) {
         following.Hear(*news);

@@ -235,7 +235,7 @@ NodeStatus NodeNetwork::Status() const {
   for (const auto& [node, incarnation] : membership_->live()) {
     status.newest_incarnation = std::max(status.newest_incarnation, std::to_underlying(incarnation));
     if (node == transport_->self() && registration && incarnation == registration->incarnation) {
-      status.ready = member_ ? member_->voting() : trouble_.empty();
+      status.ready = membership_->is_renewed() && (member_ ? member_->voting() : trouble_.empty());
     }
   }
   return status;

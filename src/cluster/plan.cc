@@ -28,14 +28,18 @@ Result<HostPort> TakeFreePort(HostPort address, std::set<HostPort>& taken) {
   return address;
 }
 
-// For the first of `candidates` that is active, has no seat, and whose host has the fewest.
-Result<etcd::MemberAddress> NewSeat(const ClusterConfig& cluster, std::vector<NodeId> candidates) {
-  std::erase_if(candidates, [&](NodeId node) { return cluster.inactive.contains(node) || cluster.EtcdPosition(node); });
+// For the first of `candidates` that is active and fit, has no seat, and whose host has the fewest.
+Result<etcd::MemberAddress> NewSeat(const ClusterConfig& cluster, std::vector<NodeId> candidates,
+                                    const UnfitToSeat& unfit = {}) {
+  std::erase_if(candidates, [&](NodeId node) {
+    return cluster.inactive.contains(node) || cluster.EtcdPosition(node) || unfit.failed.contains(node);
+  });
   if (candidates.empty()) return Fail(ErrorKind::kUnavailable, "no other node is ready to run a member of etcd");
   const NodeId node = std::ranges::min(candidates, {}, [&](NodeId candidate) {
-    return std::ranges::count_if(cluster.etcd, [&](const etcd::MemberAddress& member) {
+    const auto seats_on_host = std::ranges::count_if(cluster.etcd, [&](const etcd::MemberAddress& member) {
       return !cluster.inactive.contains(member.node) && member.peer.host == cluster.address(candidate).host;
     });
+    return std::pair(unfit.slow.contains(candidate), seats_on_host);
   });
   std::set<HostPort> taken = AddressesOf(cluster);
   const HostPort client = TRY(TakeFreePort(cluster.address(node), taken));
@@ -92,7 +96,8 @@ bool IsWellSeated(const ClusterConfig& cluster) {
   return cluster.etcd.size() == SeatsFor(cluster) && std::ranges::none_of(cluster.etcd, is_leaving);
 }
 
-Result<> ChangeOneSeat(ClusterConfig& cluster, const std::set<NodeId>& ready, std::size_t vacant) {
+Result<> ChangeOneSeat(ClusterConfig& cluster, const std::set<NodeId>& ready, std::size_t vacant,
+                       const UnfitToSeat& unfit) {
   std::vector<etcd::MemberAddress>& seats = cluster.etcd;
   const std::size_t voting =
       std::ranges::count_if(seats, [&](const auto& member) { return ready.contains(member.node); });
@@ -102,7 +107,7 @@ Result<> ChangeOneSeat(ClusterConfig& cluster, const std::set<NodeId>& ready, st
   };
   vacant = std::min<std::size_t>(vacant, std::ranges::count_if(seats, is_gone));
   const auto can_spare = [&](NodeId node) { return 2 * (voting - ready.contains(node)) + vacant > seats.size(); };
-  const Result<etcd::MemberAddress> fresh = NewSeat(cluster, {ready.begin(), ready.end()});
+  const Result<etcd::MemberAddress> fresh = NewSeat(cluster, {ready.begin(), ready.end()}, unfit);
   for (etcd::MemberAddress& seat : seats) {
     if (!fresh || !cluster.inactive.contains(seat.node) || !can_spare(seat.node)) continue;
     seat = *fresh;
@@ -124,7 +129,7 @@ Result<> ChangeOneSeat(ClusterConfig& cluster, const std::set<NodeId>& ready, st
   if (const auto lost = std::ranges::find_if(seats, is_gone); lost != seats.end() && !fresh && can_spare(lost->node)) {
     ClusterConfig undrained = cluster;
     std::erase_if(undrained.inactive, [&](const auto& node) { return ready.contains(node.first); });
-    if (const Result<etcd::MemberAddress> stand_in = NewSeat(undrained, {ready.begin(), ready.end()})) {
+    if (const Result<etcd::MemberAddress> stand_in = NewSeat(undrained, {ready.begin(), ready.end()}, unfit)) {
       *lost = *stand_in;
       return {};
     }

@@ -23,9 +23,15 @@ Result<> DrainNodes(ClusterConfig& cluster, std::span<const NodeId> nodes);
 
 // Whether etcd has as many members as it should, all on active nodes.
 bool IsWellSeated(const ClusterConfig& cluster);
+// Nodes that may be ready, but would make poor members.
+struct UnfitToSeat {
+  std::set<NodeId> slow;    // Seated only for want of others.
+  std::set<NodeId> failed;  // Never seated.
+};
 // One step towards that: a seat is moved, or the last is added or dropped. Most members are always among the `ready`
 // nodes and untouched, so that etcd keeps its quorum. kUnavailable if there is no such step. etcd does not count
 // the `vacant` seats: see Member::vacant_seats.
-Result<> ChangeOneSeat(ClusterConfig& cluster, const std::set<NodeId>& ready, std::size_t vacant = 0);
+Result<> ChangeOneSeat(ClusterConfig& cluster, const std::set<NodeId>& ready, std::size_t vacant = 0,
+                       const UnfitToSeat& unfit = {});
 
 }  // namespace tine

@@ -33,6 +33,20 @@ std::vector<std::string> Reseat(ClusterConfig& cluster, std::initializer_list<st
   return steps;
 }
 
+TEST(Plan, ASeatGoesToASlowNodeOnlyForWantOfOthersAndNeverToOneThatHasFailed) {
+  const auto successor = [](const UnfitToSeat& unfit) -> std::string {
+    ClusterConfig cluster = Plan({"a", "b", "c", "d", "e", "f", "g"});
+    const std::vector<NodeId> all = cluster.AllNodes();
+    cluster.inactive[NodeId{0}] = NodeState::kDraining;
+    return ChangeOneSeat(cluster, {all.begin(), all.end()}, 0, unfit) ? cluster.etcd[0].peer.host : "none";
+  };
+  EXPECT_EQ(successor({}), "f");
+  EXPECT_EQ(successor({.failed = {NodeId{5}}}), "g");
+  EXPECT_EQ(successor({.slow = {NodeId{5}}}), "g");
+  EXPECT_EQ(successor({.slow = {NodeId{6}}, .failed = {NodeId{5}}}), "g");
+  EXPECT_EQ(successor({.failed = {NodeId{5}, NodeId{6}}}), "none");
+}
+
 TEST(Plan, AThousandNodesRenewTheirLeasesNoMoreOftenInAllThanHalfAsMany) {
   const auto lease_of = [](std::uint16_t count) {
     std::vector<HostPort> nodes;

@@ -131,10 +131,12 @@ Member::Wait Member::wait() const {
     const std::string name = ToString(options_.members[seat].node);
     const bool is_own = seat == options_.self;
     const LogReport& report = is_own || !heard ? report_ : heard->report;
+    // A cleared member does not read its log again, so its report may be from before it had one.
+    const bool has_no_log = !report.lives.empty() && !report.log && !report.cleared;
     if (!is_own && (!heard || Passed(heard->at + kMissedAfter))) {
       missing.push_back(name);
     } else if (const Charter& charter = is_own ? charter_ : heard->charter;
-               !charter.has_log() || MayBeLearner(charter, seat) || (!report.lives.empty() && !report.log)) {
+               !charter.has_log() || MayBeLearner(charter, seat) || has_no_log) {
       emptied.push_back(name);
     }
   }

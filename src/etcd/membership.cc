@@ -112,6 +112,11 @@ bool Membership::EndOutdatedRegistration() {
   return suspended;
 }
 
+bool Membership::is_renewed() const {
+  const std::lock_guard lock(mutex_);
+  return !Passed(renewed_until_);
+}
+
 void Membership::StayRegistered(const std::stop_token& stop) {
   bool was_fine = true;
   std::optional<Incarnation> unlisted;              // As of the last check.
@@ -119,6 +124,10 @@ void Membership::StayRegistered(const std::stop_token& stop) {
   for (Deadline next; PauseUntil(next, stop);) {
     const Deadline began = std::chrono::steady_clock::now();
     const Result<> fine = EndOutdatedRegistration() ? Fail(ErrorKind::kCancelled, "suspended") : RegisterOrRenew();
+    if (fine) {
+      const std::lock_guard lock(mutex_);
+      renewed_until_ = After(options_.lease);
+    }
     if (const std::optional<Registration> current = registration(); fine && current && Passed(next_check)) {
       next_check = After(2 * options_.lease);
       // A publisher that was once served a wrong byte in our key learns better only when the key is written again.

@@ -67,6 +67,8 @@ class Membership {
 
   LiveNodes live() const;  // Empty until etcd has answered.
   std::optional<Registration> registration() const;
+  // False once a lease's time has gone by with no renewal. Then the others may be doing without this node.
+  bool is_renewed() const;
 
  private:
   void StayRegistered(const std::stop_token& stop);
@@ -90,6 +92,7 @@ class Membership {
   mutable std::mutex mutex_;
   LiveNodes live_;
   std::optional<Registration> registration_;
+  std::chrono::steady_clock::time_point renewed_until_;
   bool suspended_ = false;
   bool registration_is_outdated_ = false;
 

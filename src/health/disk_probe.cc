@@ -9,6 +9,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "base/disk_call.h"
 #include "base/fd.h"
 
 namespace tine::health {
@@ -20,6 +21,8 @@ constexpr const char* kProbeFile = "disk-probe";
 constexpr std::size_t kPageBytes = 4096;
 constexpr std::uint64_t kModestBytesPerMicrosecond = 50;
 constexpr Duration kLongestExcuse = 30s;
+// Real calls differ too much in size to be compared between nodes. They count only once no size explains them.
+constexpr Duration kOverdue = 2s;
 
 Duration TimeToMove(std::uint64_t bytes) { return std::chrono::microseconds(bytes / kModestBytesPerMicrosecond); }
 
@@ -32,9 +35,8 @@ int WriteSyncAndRead(const std::filesystem::path& path) {
   return pread(file.get(), page.data(), page.size(), 0) < 0 ? errno : 0;
 }
 
-}  // namespace
-
-std::uint64_t DiskProbe::ProcessTraffic() {
+// By the kernel's count.
+std::uint64_t ProcessTraffic() {
   std::ifstream counts("/proc/self/io");
   std::uint64_t bytes = 0;
   std::string name;
@@ -44,22 +46,27 @@ std::uint64_t DiskProbe::ProcessTraffic() {
   return bytes;
 }
 
-DiskProbe::DiskProbe(const std::filesystem::path& folder, Traffic traffic)
-    : file_(folder / kProbeFile), traffic_(traffic ? std::move(traffic) : [] { return std::uint64_t{0}; }) {}
+}  // namespace
+
+DiskProbe::Usage DiskProbe::ProcessUsage() { return {ProcessTraffic, DiskCall::OldestStart}; }
+
+DiskProbe::DiskProbe(const std::filesystem::path& folder, Usage usage)
+    : file_(folder / kProbeFile), usage_(std::move(usage)) {}
 
 void DiskProbe::Refresh(Duration age) {
   const Time now = std::chrono::steady_clock::now();
   const MutexLock lock(mutex_);
-  if (probing_ || (start_ && now - start_->time < age)) return;
-  const Start before = start_.value_or(Start{now, traffic_()});
-  const std::uint64_t traffic = std::max(before.traffic, traffic_());
+  if (probing_ || (!starts_.empty() && now - starts_.back().time < age)) return;
+  const Start before = starts_.empty() ? Start{now, usage_.traffic()} : starts_.back();
+  const std::uint64_t traffic = std::max(before.traffic, usage_.traffic());
   const Duration left = std::max(before.backlog - (now - before.time), Duration());
-  start_ = {now, traffic, std::min(left + TimeToMove(traffic - before.traffic), kLongestExcuse)};
-  probing_ = worker_.Post([this] {
+  starts_.push_back({now, traffic, std::min(left + TimeToMove(traffic - before.traffic), kLongestExcuse)});
+  while (starts_.size() > 1 && starts_[1].time < now - 2 * kLongestExcuse) starts_.pop_front();
+  probing_ = worker_.Post([this, now] {
     const int error = WriteSyncAndRead(file_);
     const MutexLock done(mutex_);
     probing_ = false;
-    last_ = SinceStart(std::chrono::steady_clock::now());
+    last_ = Since(now, std::chrono::steady_clock::now());
     if (error == EIO || error == EROFS || error == ENOENT) {
       last_.failure = fmt::format("its disk has failed ({}: {}); check the disk", file_.native(), std::strerror(error));
     }
@@ -68,14 +75,24 @@ void DiskProbe::Refresh(Duration age) {
 
 DiskProbe::Reading DiskProbe::Read() const {
   const MutexLock lock(mutex_);
-  if (!probing_) return last_;
-  const Reading present = SinceStart(std::chrono::steady_clock::now());
-  return {std::max(last_.wait, present.wait), std::max(last_.unexplained, present.unexplained), last_.failure};
+  const Time now = std::chrono::steady_clock::now();
+  Reading reading = last_;
+  const auto count = [&](const Reading& other) {
+    reading.wait = std::max(reading.wait, other.wait);
+    reading.unexplained = std::max(reading.unexplained, other.unexplained);
+  };
+  if (probing_) count(Since(starts_.back().time, now));
+  if (const std::optional<Time> began = usage_.oldest_call(); began && now - *began >= kOverdue && !starts_.empty()) {
+    if (const Reading call = Since(*began, now); call.unexplained >= kOverdue) count(call);
+  }
+  return reading;
 }
 
-DiskProbe::Reading DiskProbe::SinceStart(Time now) const {
-  const Duration wait = now - start_->time;
-  const Duration excuse = start_->backlog + TimeToMove(std::max(traffic_(), start_->traffic) - start_->traffic);
+DiskProbe::Reading DiskProbe::Since(Time began, Time now) const {
+  const auto later = std::ranges::upper_bound(starts_, began, {}, &Start::time);
+  const Start& start = later == starts_.begin() ? *later : *std::prev(later);
+  const Duration wait = now - began;
+  const Duration excuse = start.backlog + TimeToMove(std::max(usage_.traffic(), start.traffic) - start.traffic);
   return {wait, wait - std::min({wait, excuse, kLongestExcuse})};
 }
 

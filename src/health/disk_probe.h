@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <filesystem>
 #include <functional>
 #include <optional>
@@ -12,23 +13,27 @@
 namespace tine::health {
 
 // Times a small piece of work on a node's disk, the same on every node: a page is written, synced and read back.
+// A fault may spare that page, so a reading also counts any of the node's real calls that is overdue.
 // Thread-safe; nothing here waits for the disk, but the destructor.
 class DiskProbe {
  public:
-  // How many bytes the node has read from disks and written to them so far.
-  using Traffic = std::function<std::uint64_t()>;
-  // Of this process, by the kernel's count.
-  static std::uint64_t ProcessTraffic();
+  // The node's own use of the disk. By default there is none.
+  struct Usage {
+    // How many bytes it has read and written so far.
+    std::function<std::uint64_t()> traffic = [] { return std::uint64_t{0}; };
+    // When the oldest of its calls that are under way began.
+    std::function<std::optional<Time>()> oldest_call = [] { return std::optional<Time>(); };
+  };
+  static Usage ProcessUsage();
 
   struct Reading {
-    Duration wait{};  // What the last probe took, or what the present one has taken if that is more.
+    Duration wait{};  // What the last probe took, or the age of the present one or of an overdue call.
     Duration
         unexplained{};    // The part of it that the node's own traffic does not explain. A busy disk is not a bad one.
     std::string failure;  // Why the last probe failed; or empty. A full disk has not failed.
   };
 
-  // `traffic` may be null.
-  DiskProbe(const std::filesystem::path& folder, Traffic traffic);
+  DiskProbe(const std::filesystem::path& folder, Usage usage);
 
   // Starts a probe, unless one is under way or began less than `age` ago.
   void Refresh(Duration age);
@@ -41,13 +46,14 @@ class DiskProbe {
     Duration backlog{};  // How long a modest disk would still need for that traffic.
   };
 
-  Reading SinceStart(Time now) const REQUIRES(mutex_);
+  // Of a wait that began at `began`. There must have been a probe.
+  Reading Since(Time began, Time now) const REQUIRES(mutex_);
 
   const std::filesystem::path file_;
-  const Traffic traffic_;
+  const Usage usage_;
 
   mutable Mutex mutex_;
-  std::optional<Start> start_ GUARDED_BY(mutex_);
+  std::deque<Start> starts_ GUARDED_BY(mutex_);  // Of recent probes, oldest first.
   bool probing_ GUARDED_BY(mutex_) = false;
   Reading last_ GUARDED_BY(mutex_);
   WorkerPool worker_{1};

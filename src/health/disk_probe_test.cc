@@ -12,7 +12,7 @@ namespace {
 TEST(DiskProbe, SaysWhileItsFolderIsGone) {
   const TestNodes scratch(0);
   const std::filesystem::path folder = scratch.folder() / "data";
-  DiskProbe probe(folder, nullptr);
+  DiskProbe probe(folder, {});
   const auto failure = [&] { return probe.Refresh({}), probe.Read().failure; };
   EXPECT_TRUE(Eventually([&] { return failure().contains(folder.native()); }));
   std::filesystem::create_directories(folder);
@@ -23,12 +23,23 @@ TEST(DiskProbe, ExcusesAsMuchOfAWaitAsTheNodesOwnTrafficExplains) {
   const TestNodes scratch(0);
   for (const std::uint64_t bytes_per_look : {0ULL, 1ULL << 32}) {
     std::atomic<std::uint64_t> traffic = 0;
-    DiskProbe probe(scratch.folder(), [&] { return traffic += bytes_per_look; });
+    DiskProbe probe(scratch.folder(), {.traffic = [&] { return traffic += bytes_per_look; }});
     probe.Refresh({});
     ASSERT_TRUE(Eventually([&] { return probe.Read().wait > Duration(); }));
     const DiskProbe::Reading reading = probe.Read();
     EXPECT_EQ(reading.unexplained, bytes_per_look == 0 ? reading.wait : Duration());
   }
+}
+
+TEST(DiskProbe, CountsARealCallThatIsOverdueThoughItsOwnFileIsFine) {
+  using namespace std::chrono_literals;
+  const TestNodes scratch(0);
+  std::optional<Time> oldest = After(-1h);
+  DiskProbe probe(scratch.folder(), {.oldest_call = [&] { return oldest; }});
+  probe.Refresh({});
+  EXPECT_GE(probe.Read().unexplained, 1h);
+  oldest.reset();
+  EXPECT_LT(probe.Read().unexplained, 1h);
 }
 
 }  // namespace

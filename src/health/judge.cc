@@ -18,6 +18,8 @@ constexpr Duration kOwnPause = 500ms;  // A tick that is this late shows that th
 constexpr Duration kCloseProbePeriod = 200ms;
 constexpr Duration kAccusedProbePeriod = 500ms;
 constexpr Duration kRoutinePeriod = 2s;
+// Not every probe, since a thousand nodes may be probing one closely.
+constexpr Duration kLargeProbePeriod = 2s;
 constexpr Duration kInterest = 20s;  // In a node that is not live. By then a request will find out again.
 constexpr Duration kMemory = 5min;
 constexpr std::size_t kNeighbours = 2;
@@ -57,6 +59,7 @@ void Judge::SetCluster(const etcd::LiveNodes& live, Reports reports, Verdicts ve
   for (auto& [node, peer] : peers_) {
     if (!reborn && LifeOf(live, node) == LifeOf(live_, node)) continue;
     peer.link = peer.disk = {};
+    peer.disk_stalled = false;
     peer.accused_since.reset();
     if (peer.probing_since) peer.probing_since = now;
   }
@@ -96,8 +99,13 @@ void Judge::OnProbeEnded(NodeId node, const std::optional<Answer>& answer, Time 
   Peer& peer = peers_.at(node);
   CHECK(peer.probing_since.has_value());
   const Duration took = now - *std::exchange(peer.probing_since, std::nullopt);
-  if (!answer) return peer.link.Observe(Finding::kStalled, took, now, limits());
+  if (!answer) {
+    peer.large_passed.reset();
+    return peer.link.Observe(Finding::kStalled, took, now, limits());
+  }
 
+  if (peer.probe_is_large) peer.large_passed = now;
+  peer.disk_stalled = answer->disk_wait >= kDiskStall;
   peer.round_trip = took;
   // The probe may have waited out a pause, and must not make the next pause take three times as long to notice.
   peer.probe_due |= std::exchange(peer.silent, false);
@@ -144,7 +152,7 @@ void Judge::GiveUpRequests(Time now, Due& due) {
     if (unanswered >= Patience(peer, any_silent ? Temper::kPatient : pending.temper)) {
       due.given_up.push_back({request, Resource::kLink});
       any_silent = peer.silent = true;
-    } else if (peer.disk.is_stalled() && StandingOrFailed(pending.node) > pending.tolerated) {
+    } else if (peer.disk_stalled && StandingOrFailed(pending.node) > pending.tolerated) {
       // Not before the verdict, which shows that other nodes can do better.
       due.given_up.push_back({request, Resource::kDisk});
     }
@@ -170,7 +178,8 @@ void Judge::StartProbes(Time now, Due& due) {
     if (!peer.probing_since && (wanted || node == neighbour)) {
       peer.probe_due = false;
       peer.probing_since = peer.last_probed = now;
-      due.probes.push_back({node, !wanted});
+      peer.probe_is_large = !peer.large_passed || *peer.large_passed <= now - kLargeProbePeriod;
+      due.probes.push_back({node, !wanted, peer.probe_is_large});
     }
     if (period || (peer.probing_since && *peer.probing_since < now)) due.sleep = kTick;
     if (peer.probing_since) due.sleep = std::min(due.sleep, kLeastPatience);

@@ -30,6 +30,7 @@ class Judge {
   struct Probe {
     NodeId node{};
     bool routine = false;  // Nothing is suspected, so an old measure of its disk will do.
+    bool large = false;    // It is to fill a jumbo frame each way, as real traffic does: a link may drop only those.
     bool operator==(const Probe&) const = default;
   };
   struct Answer {
@@ -83,8 +84,11 @@ class Judge {
     Time last_probed = Time::min();
     Time last_wanted = Time::min();  // By a late request, or by Suspect.
     bool probe_due = false;
-    Duration round_trip{};  // The last. A node that is always this slow is given longer.
+    bool probe_is_large = false;
+    std::optional<Time> large_passed;  // When a large probe was last answered, if every probe has been since.
+    Duration round_trip{};             // The last. A node that is always this slow is given longer.
     bool silent = false;
+    bool disk_stalled = false;  // By the last answer, whatever this node's own disk does.
     Record link;
     Record disk;
     std::optional<Time> accused_since;

@@ -61,6 +61,7 @@ class Cluster {
   etcd::LiveNodes live;
   std::vector<Duration> disk_waits;
   std::set<std::uint32_t> paused;
+  std::set<std::uint32_t> drop_large;
   std::function<Duration(std::uint32_t from, std::uint32_t to)> round_trip = [](auto, auto) { return kStep; };
 
   std::map<std::uint32_t, Standing> standings;
@@ -82,7 +83,8 @@ class Cluster {
     probes += due.probes.size();
     for (const Judge::Probe& probe : due.probes) {
       const std::uint32_t to = std::to_underlying(probe.node);
-      const Duration takes = paused.contains(to) ? kLongestProbe : std::min(round_trip(id, to), kLongestProbe);
+      const bool is_lost = paused.contains(to) || (probe.large && (drop_large.contains(to) || drop_large.contains(id)));
+      const Duration takes = is_lost ? kLongestProbe : std::min(round_trip(id, to), kLongestProbe);
       endings_.emplace(now_ + takes, [=, this] {
         const Judge::Answer answer{disk_waits[to], disk_waits[id]};
         judge(id).OnProbeEnded(probe.node, takes < kLongestProbe ? std::optional(answer) : std::nullopt, now_);
@@ -176,6 +178,25 @@ TEST(Judge, GivesUpOnAHungDiskWhoseNodeLosesItsLeaseBeforeAnyVerdict) {
   cluster.Send(0, 4);  // It may have the last copy.
   cluster.Run(10s);
   EXPECT_THAT(cluster.given_up, ElementsAre(Judge::GivenUp{write, Resource::kDisk}));
+}
+
+TEST(Judge, GivesUpOnAHungDiskThoughItsOwnHangsToo) {
+  Cluster cluster(5);
+  cluster.disk_waits[0] = cluster.disk_waits[4] = 1h;
+  const Judge::Request write = cluster.Send(0, 4, Judge::Temper::kPatient, Judge::Need::kAnyNode);
+  cluster.Run(10s);
+  EXPECT_THAT(cluster.given_up, ElementsAre(Judge::GivenUp{write, Resource::kDisk}));
+}
+
+TEST(Judge, KeepsOutANodeThatDropsOnlyLargePackets) {
+  Cluster cluster(7);
+  cluster.Run(10s);
+  cluster.drop_large = {3};
+  cluster.Run(20s);
+  ASSERT_THAT(cluster.standings, ElementsAre(Pair(3, Standing::kFailed)));
+  cluster.changes = 0;
+  cluster.Run(200s);
+  EXPECT_EQ(cluster.changes, 0);
 }
 
 TEST(Judge, WaitsForAHungDiskThatTheClusterCannotDoWithout) {

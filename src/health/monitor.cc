@@ -17,8 +17,17 @@ constexpr Duration kRoutineAgePerNode = 20ms;
 // With no peer's word for it, and even if the cluster cannot do without this node.
 constexpr Duration kHungDisk = 20s;
 constexpr Duration kPublicationPause = 300ms;
+// More than a jumbo frame of 9,000 bytes, and less than TCP's first window, so that it takes no more round trips.
+constexpr std::size_t kLargeProbeBytes = 10'000;
+
+using ProbeRequest = std::pair<bool, Bytes>;         // Whether it is routine; and padding.
+using ProbeReply = std::pair<std::uint32_t, Bytes>;  // The disk's wait in microseconds; and the same padding.
 
 Duration RoutineAge(std::size_t nodes) { return std::max(kRoutineAge, static_cast<int>(nodes) * kRoutineAgePerNode); }
+
+std::string DiskFailure(const DiskProbe::Reading& disk) {
+  return disk.unexplained >= kHungDisk ? "its disk hangs; check the disk" : disk.failure;
+}
 
 void LogChange(NodeId self, const Verdict& before, const Verdict& now) {
   if (now.standing == before.standing) return;
@@ -33,8 +42,7 @@ Monitor::Monitor(Options options, Transport& transport, etcd::KeyValueStore& sto
     : transport_(transport),
       store_(store),
       membership_(membership),
-      disk_(options.data_dir, std::move(options.disk_traffic)),
-      longest_read_(std::move(options.longest_read)),
+      disk_(options.data_dir, std::move(options.disk_usage)),
       judge_(transport.self(), options.lease),
       rpc_(transport, Channel::kHealth,
            [this](NodeId /*from*/, const Bytes& request, const Rpc::Reply& reply) { Answer(request, reply); }) {}
@@ -95,11 +103,6 @@ Verdict Monitor::own_disk_verdict() const {
   return {Standing::kSlow, fmt::format("its disk takes {} s or more to sync; check the disk", disk.wait / 1s)};
 }
 
-std::string Monitor::DiskFailure(const DiskProbe::Reading& disk) const {
-  if (disk.unexplained >= kHungDisk) return "its disk hangs; check the disk";
-  return longest_read_() >= kHungDisk ? "its disk hangs in a read of the vault; check the disk" : disk.failure;
-}
-
 Standing Monitor::StandingOf(NodeId node) const {
   const MutexLock lock(mutex_);
   return judge_.StandingOf(node);
@@ -145,21 +148,24 @@ void Monitor::Run(const SilenceHandler& on_silence, const std::stop_token& stop)
 void Monitor::Send(const Judge::Probe& probe) {
   const auto end = [this, node = probe.node](const Result<Bytes>& reply) {
     std::optional<Judge::Answer> answer;
-    const auto microseconds = reply ? Decode<std::uint32_t>(*reply, "probe") : std::unexpected(reply.error());
-    if (microseconds) answer = {std::chrono::microseconds(*microseconds), disk_.Read().wait};
+    const auto decoded = reply ? Decode<ProbeReply>(*reply, "probe") : std::unexpected(reply.error());
+    if (decoded) answer = {std::chrono::microseconds(decoded->first), disk_.Read().wait};
     const MutexLock lock(mutex_);
     judge_.OnProbeEnded(node, answer, After(0s));
   };
   if (!probe.routine) disk_.Refresh(kFreshDiskReading);
   const Deadline deadline = After(kLongestProbe);
   transport_.TestDial(probe.node, deadline, [=, this](const Result<>& dialled) {
-    dialled ? rpc_.Call(probe.node, Encode(probe.routine), deadline, end) : end(std::unexpected(dialled.error()));
+    if (!dialled) return end(std::unexpected(dialled.error()));
+    rpc_.Call(probe.node, Encode(ProbeRequest(probe.routine, Bytes(probe.large ? kLargeProbeBytes : 0))), deadline,
+              end);
   });
 }
 
 void Monitor::Answer(const Bytes& request, const Rpc::Reply& reply) {
-  if (!Decode<bool>(request, "probe").value_or(true)) disk_.Refresh(kFreshDiskReading);
-  reply(Encode(static_cast<std::uint32_t>(std::min<Duration>(disk_.Read().unexplained, 1h) / 1us)));
+  auto [routine, padding] = Decode<ProbeRequest>(request, "probe").value_or(ProbeRequest(true, {}));
+  if (!routine) disk_.Refresh(kFreshDiskReading);
+  reply(Encode(ProbeReply(std::min<Duration>(disk_.Read().unexplained, 1h) / 1us, std::move(padding))));
 }
 
 // It is compared with what etcd has, so a write that was lost, or that landed late, is put right.

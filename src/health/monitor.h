@@ -16,8 +16,7 @@ class Monitor {
   struct Options {
     std::filesystem::path data_dir;
     Duration lease{};
-    DiskProbe::Traffic disk_traffic;
-    std::function<Duration()> longest_read;  // See Vault::LongestRead. The probe reads only a file of its own.
+    DiskProbe::Usage disk_usage;
   };
   using SilenceHandler = std::function<void(std::set<NodeId> silent)>;
 
@@ -48,8 +47,6 @@ class Monitor {
 
  private:
   void Run(const SilenceHandler& on_silence, const std::stop_token& stop);
-  // Why the disk has failed; or empty.
-  std::string DiskFailure(const DiskProbe::Reading& disk) const;
   void Send(const Judge::Probe& probe);
   void Answer(const Bytes& request, const Rpc::Reply& reply);
   void PublishIfChanged(Report report, Time now) REQUIRES(mutex_);
@@ -60,7 +57,6 @@ class Monitor {
   etcd::KeyValueStore& store_;
   etcd::Membership& membership_;
   DiskProbe disk_;
-  const std::function<Duration()> longest_read_;
 
   mutable Mutex mutex_;
   Judge judge_ GUARDED_BY(mutex_);

@@ -30,7 +30,6 @@ class Record {
   Standing standing() const { return standing_; }
   // By the last probe.
   bool is_bad() const { return bad_since_.has_value(); }
-  bool is_stalled() const { return stalled_since_.has_value(); }
 
  private:
   Standing standing_ = Standing::kOk;

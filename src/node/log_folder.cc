@@ -5,6 +5,7 @@
 
 #include <cinttypes>
 
+#include "base/disk_call.h"
 #include "base/fd.h"
 #include "base/small_file.h"
 #include "run/run_id.h"
@@ -34,7 +35,7 @@ std::optional<LogName> ParseFileName(const std::string& text) {
 Result<> WriteAndSync(const fs::path& path, std::uint64_t offset, ByteView bytes) {
   const Fd file = TRY(Fd::Open(path, O_WRONLY | (offset == 0 ? O_CREAT | O_EXCL : 0)));
   TRY(file.WriteAt(offset, bytes));
-  if (fdatasync(file.get()) != 0) return FailWithErrno(path.native());
+  if (!file.SyncData()) return FailWithErrno(path.native());
   return offset == 0 ? SyncFolder(path.parent_path()) : Result<>();
 }
 
@@ -47,6 +48,7 @@ Result<> LogFolder::Write(const LogName& name, std::uint64_t offset, ByteView by
 }
 
 Result<Bytes> LogFolder::Read(const LogName& name, std::uint64_t offset, std::size_t size) {
+  const DiskCall call;
   const fs::path path = folder_ / FileName(name);
   std::error_code error;
   const std::uint64_t file_size = fs::file_size(path, error);
@@ -60,6 +62,7 @@ Result<Bytes> LogFolder::Read(const LogName& name, std::uint64_t offset, std::si
 }
 
 void LogFolder::Remove(const LogName& name) {
+  const DiskCall call;
   std::error_code ignored;  // It is tried again at the next review.
   fs::remove(folder_ / FileName(name), ignored);
 }

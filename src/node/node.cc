@@ -28,7 +28,7 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, Web web) {
   if (config.cluster.site_etcd) count_breaks = std::bind_front(&NodeNetwork::CountEtcdBreaks, network.get());
   std::unique_ptr<Roles> roles =
       TRY(Roles::Start(config, {network->transport(), network->store(), network->membership(), Engine::Start,
-                                health::DiskProbe::ProcessTraffic, std::bind_front(&NodeNetwork::Avoid, network.get()),
+                                health::DiskProbe::ProcessUsage(), std::bind_front(&NodeNetwork::Avoid, network.get()),
                                 std::bind_front(&NodeNetwork::RecoverEtcd, network.get()),
                                 std::bind_front(&NodeNetwork::DescribeMember, network.get()), count_breaks}));
   network->transport().ServeClients(std::bind_front(&Roles::Serve, roles.get()));

@@ -20,7 +20,7 @@ class Roles {
     etcd::KeyValueStore& store;
     etcd::Membership& membership;
     std::function<decltype(Engine::Start)> start_engine;
-    health::DiskProbe::Traffic disk_traffic;
+    health::DiskProbe::Usage disk_usage;
     std::function<void(etcd::Unfit)> on_unfit;  // May be null. It is told which nodes are slow, failed or leaving.
     UserService::Recover recover;               // May be empty.
     UserService::Describe describe_member;      // Likewise.

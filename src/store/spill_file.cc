@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/statvfs.h>
 
+#include "base/disk_call.h"
+
 namespace tine {
 namespace {
 
@@ -45,6 +47,7 @@ void SpillFile::NoteDamage(std::uint64_t offset) {
 }
 
 void SpillFile::Remove(std::uint64_t offset, std::uint64_t size_bytes) {
+  const DiskCall call;
   if (size_bytes >= kLeastAlignedBytes && fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                                                     static_cast<off_t>(offset), static_cast<off_t>(size_bytes)) == 0) {
     size_bytes_ -= size_bytes;

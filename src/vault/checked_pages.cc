@@ -8,6 +8,7 @@
 #include <system_error>
 
 #include "base/check.h"
+#include "base/disk_call.h"
 
 namespace tine {
 namespace {
@@ -82,8 +83,8 @@ bool IsOfAnEarlierFormat(ByteView page) {
 int Read(sqlite3_file* base, void* data, int size, sqlite3_int64 offset) {
   File& file = *static_cast<File*>(base);
   const auto read = [&](void* into, int count, sqlite3_int64 from) {
-    const auto call = [&] { return file.inner()->pMethods->xRead(file.inner(), into, count, from); };
-    return file.Noted(file.database->alarm != nullptr ? file.database->alarm->Timed(call) : call());
+    const DiskCall call;
+    return file.Noted(file.inner()->pMethods->xRead(file.inner(), into, count, from));
   };
   const MutableByteView bytes(static_cast<std::uint8_t*>(data), size);
   if (file.database == &file && offset + bytes.size() < kIndexPageBytes) {
@@ -117,6 +118,7 @@ int Read(sqlite3_file* base, void* data, int size, sqlite3_int64 offset) {
 
 int Write(sqlite3_file* base, const void* data, int size, sqlite3_int64 offset) {
   File& file = *static_cast<File*>(base);
+  const DiskCall call;
   if (size != kIndexPageBytes) return file.Noted(file.inner()->pMethods->xWrite(file.inner(), data, size, offset));
   Page page;
   std::memcpy(page.data(), data, kBodyBytes);
@@ -131,12 +133,14 @@ int Write(sqlite3_file* base, const void* data, int size, sqlite3_int64 offset) 
 int Truncate(sqlite3_file* base, sqlite3_int64 size) {
   File& file = *static_cast<File*>(base);
   if (PageLedger* ledger = file.ledger()) ledger->Truncate(size / kIndexPageBytes);
+  const DiskCall call;
   return file.inner()->pMethods->xTruncate(file.inner(), size);
 }
 
 int Sync(sqlite3_file* base, int flags) {
   File& file = *static_cast<File*>(base);
   if (file.database->alarm != nullptr && !file.database->alarm->Check()) return SQLITE_IOERR_FSYNC;
+  const DiskCall call;
   return file.Noted(file.inner()->pMethods->xSync(file.inner(), flags), /*is_sync=*/true);
 }
 
@@ -144,6 +148,7 @@ int Sync(sqlite3_file* base, int flags) {
 template <auto Method>
 constexpr auto kPassedOn = [](sqlite3_file* base, auto... arguments) {
   sqlite3_file* inner = static_cast<File*>(base)->inner();
+  const DiskCall call;
   return (inner->pMethods->*Method)(inner, arguments...);
 };
 

@@ -2,9 +2,7 @@
 
 #include <atomic>
 #include <cerrno>
-#include <chrono>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "base/error.h"
@@ -41,38 +39,11 @@ class DiskAlarm {
     return Fail(ErrorKind::kUnavailable, "{}", *why_);
   }
 
-  // Returns what `read` does, and keeps its errno. A read of one bad place may hang while the rest of the disk works.
-  auto Timed(const auto& read) {
-    const auto began = BeginRead();
-    auto result = read();
-    const int number = errno;
-    EndRead(began);
-    errno = number;
-    return result;
-  }
-  // For how long the oldest of those has been going on.
-  std::chrono::nanoseconds LongestRead() const {
-    const MutexLock lock(mutex_);
-    return reads_.empty() ? std::chrono::nanoseconds() : std::chrono::steady_clock::now() - *reads_.begin();
-  }
-
  private:
-  using Reads = std::multiset<std::chrono::steady_clock::time_point>;
-
-  Reads::iterator BeginRead() {
-    const MutexLock lock(mutex_);
-    return reads_.insert(std::chrono::steady_clock::now());
-  }
-  void EndRead(Reads::iterator began) {
-    const MutexLock lock(mutex_);
-    reads_.erase(began);
-  }
-
   const bool is_watched_;
   std::atomic<bool> raised_ = false;
   mutable Mutex mutex_;
   std::optional<std::string> why_ GUARDED_BY(mutex_);
-  Reads reads_ GUARDED_BY(mutex_);
 };
 
 }  // namespace tine

@@ -222,7 +222,7 @@ Result<std::uint64_t> VaultIndex::ScrubLog() {
   std::uint64_t bytes = 0;
   const Result<> recoverable = CheckLogIsRecoverable(writer_.LogIndex(), [&](std::uint64_t offset, std::size_t size) {
     bytes += size;
-    return alarm_->Timed([&] { return log->Read(offset, size, buffer); });
+    return log->Read(offset, size, buffer);
   });
   if (!recoverable) return Noted(recoverable.error());
   return bytes;
@@ -230,7 +230,7 @@ Result<std::uint64_t> VaultIndex::ScrubLog() {
 
 Result<std::uint64_t> VaultIndex::ScrubPages(std::uint64_t offset) {
   Bytes buffer;
-  const Result<MutableByteView> pages = alarm_->Timed([&] { return pages_.Read(offset, kScrubBytes, buffer); });
+  const Result<MutableByteView> pages = pages_.Read(offset, kScrubBytes, buffer);
   if (!pages) return Noted(pages.error());
   for (std::size_t start = 0; start < pages->size(); start += kIndexPageBytes) {
     const MutableByteView page = pages->subspan(start, std::min(kIndexPageBytes, pages->size() - start));

@@ -7,6 +7,7 @@
 #include <charconv>
 #include <random>
 
+#include "base/disk_call.h"
 #include "base/small_file.h"
 #include "memory/budget.h"
 #include "store/file.h"
@@ -20,7 +21,7 @@ constexpr std::size_t kMostBytesPerRead = 1 << 20;
 Result<> WritePack(const std::filesystem::path& path, std::span<const ByteView> chunks) {
   const Fd file = TRY(Fd::Open(path, O_WRONLY | O_CREAT | O_EXCL));
   for (std::size_t i = 0; i < chunks.size(); ++i) TRY(file.WriteAt(i * kChunkBytes, chunks[i]));
-  if (fdatasync(file.get()) != 0) return FailWithErrno("cannot sync a file");
+  TRY(file.SyncData());
   return SyncFolder(path.parent_path());
 }
 
@@ -54,7 +55,7 @@ Result<Bytes> PackFolder::Read(PackSlot slot) {
   const Result<Fd> file = Fd::Open(PathOf(slot.pack), O_RDONLY);
   if (!file) return ReadFailed(slot.pack, file.error());
   Bytes chunk(kChunkBytes);
-  if (const Result<> read = alarm_->Timed([&] { return file->ReadAt(slot.position * kChunkBytes, chunk); }); !read) {
+  if (const Result<> read = file->ReadAt(slot.position * kChunkBytes, chunk); !read) {
     return ReadFailed(slot.pack, read.error());
   }
   return chunk;
@@ -76,7 +77,7 @@ Result<> PackFolder::ReadUncached(std::uint64_t pack, std::span<const std::uint6
       ++end;
     } while (end < positions.size() && end - first < most_chunks && positions[end] == positions[end - 1] + 1);
     const Result<MutableByteView> read =
-        alarm_->Timed([&] { return file->Read(positions[first] * kChunkBytes, (end - first) * kChunkBytes, buffer); });
+        file->Read(positions[first] * kChunkBytes, (end - first) * kChunkBytes, buffer);
     if (!read) return ReadFailed(pack, read.error());
     ByteView rest = *read;
     for (std::size_t i = first; i < end; ++i) {
@@ -91,6 +92,7 @@ Result<> PackFolder::ReadUncached(std::uint64_t pack, std::span<const std::uint6
 Result<PackStamp> PackFolder::Stamp(std::uint64_t pack) {
   const std::filesystem::path path = PathOf(pack);
   struct stat status{};
+  const DiskCall call;
   if (stat(path.c_str(), &status) == 0) {
     return PackStamp{status.st_ino, static_cast<std::uint64_t>(status.st_size),
                      status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec};
@@ -115,12 +117,16 @@ std::unexpected<Error> PackFolder::ReadFailed(std::uint64_t pack, const Error& e
 
 void PackFolder::Free(PackSlot slot) const {
   if (const Result<Fd> file = Fd::Open(PathOf(slot.pack), O_WRONLY)) {
+    const DiskCall call;
     fallocate(file->get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, static_cast<off_t>(slot.position * kChunkBytes),
               kChunkBytes);
   }
 }
 
-void PackFolder::Remove(std::uint64_t pack) const { unlink(PathOf(pack).c_str()); }
+void PackFolder::Remove(std::uint64_t pack) const {
+  const DiskCall call;
+  unlink(PathOf(pack).c_str());
+}
 
 Result<std::vector<std::uint64_t>> PackFolder::List() {
   std::vector<std::uint64_t> packs;
@@ -153,7 +159,7 @@ std::set<std::uint64_t> PackFolder::unreadable() const {
 
 Result<> PackFolder::MakeDurable(std::uint64_t pack) const {
   const Fd file = TRY(Fd::Open(PathOf(pack), O_RDONLY));
-  if (fdatasync(file.get()) != 0) return FailWithErrno("cannot sync a file");
+  TRY(file.SyncData());
   return SyncFolder(folder_);
 }
 

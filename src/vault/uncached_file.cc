@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "base/disk_call.h"
+
 namespace tine {
 namespace {
 
@@ -35,6 +37,7 @@ Result<MutableByteView> UncachedFile::Read(std::uint64_t offset, std::size_t siz
   if (!is_direct_) posix_fadvise(fd_.get(), start, static_cast<off_t>(wanted), POSIX_FADV_DONTNEED);
   std::size_t done = 0;
   while (done < wanted && done % kAlignment == 0) {
+    const DiskCall call;
     const ssize_t count = pread(fd_.get(), aligned + done, wanted - done, start + static_cast<off_t>(done));
     if (count < 0 && errno == EINTR) continue;
     if (count < 0) return FailWithErrno("cannot read a file");

@@ -100,8 +100,6 @@ Result<> Vault::Check() {
   return open->index->CheckFiles();
 }
 
-std::chrono::nanoseconds Vault::LongestRead() const { return files()->alarm->LongestRead(); }
-
 void Vault::MarkFailed(std::string why) { std::ignore = files()->alarm->Raise(std::move(why)); }
 
 Result<std::string> Vault::Recover(const std::stop_token& stop) {

@@ -38,8 +38,6 @@ class Vault : public BlobSource, public BlobSink {
   Result<> state() const;
   // The same, after a look at its files' names, which takes microseconds. Later reads of the index are of its files.
   Result<> Check();
-  // For how long the oldest read of its files that has not returned has been going on. It never waits.
-  std::chrono::nanoseconds LongestRead() const;
   // For what somebody else has found wrong with the disk.
   void MarkFailed(std::string why);
   // Starts afresh after a failure, with all that can be salvaged, if the disk works. Returns a line about that.

@@ -81,7 +81,7 @@ class HalfWorkingCluster(Cluster):
         self.set_disk(node_id, FOR_EVER_MS, FOR_EVER_MS)
 
     def hang_file(self, node_id, path):
-        """The rest of its disk works."""
+        """Or all in a folder. The rest of its disk works."""
         (self.dir / "nodes" / node_id / "bad-file").symlink_to(path)
         self.set_disk(node_id, transfer_ms=FOR_EVER_MS)
 
@@ -94,6 +94,29 @@ class HalfWorkingCluster(Cluster):
         groups = ", ".join(str(_FIRST_GROUP + int(node_id[1:])) for node_id in diallers)
         ports = ", ".join(self._ports[node_id] for node_id in listeners)
         self._nft(f"add rule ip faults out meta skgid {{ {groups} }} tcp dport {{ {ports} }} drop")
+
+    def isolate(self, node_id):
+        """It and its member of etcd are cut off from the other nodes. Clients still reach it."""
+        group, port = _FIRST_GROUP + int(node_id[1:]), self._ports[node_id]
+        self._nft(f"add rule ip faults out meta skgid {group} tcp sport != {port} drop")
+        self.cut(self._ports, [node_id])
+
+    def drop_large_packets(self, node_id):
+        """As at a switch with a smaller MTU than its hosts."""
+        for match in f"meta skgid {_FIRST_GROUP + int(node_id[1:])}", f"tcp dport {self._ports[node_id]}":
+            self._nft(f"add rule ip faults out {match} meta length > 1500 drop")
+
+    @contextlib.contextmanager
+    def clients_reaching_only(self, node_id):
+        """It ends by mending the whole network."""
+        others = ", ".join(port for other, port in self._ports.items() if other != node_id)
+        self._nft(f"add rule ip faults out meta skgid {os.getegid()} tcp dport {{ {others} }} reject with tcp reset")
+        yield
+        self.mend_network()
+
+    def has_connection(self, running):
+        sockets = subprocess.check_output([*self._enter, "ss", "-tnpH", "state", "established"], text=True)
+        return f"pid={running.pid}," in sockets
 
     def mend_network(self):
         self._nft("flush chain ip faults out")
