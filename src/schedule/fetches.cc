@@ -213,13 +213,16 @@ void Fetches::RelayIfCutOff(const Fetch& fetch, NodeId node) {
   Cut& cut = cuts_.try_emplace(node, link_.now(), link_.now()).first->second;
   if (link_.now() - std::exchange(cut.last_met, link_.now()) > kInterest + peers.patience()) cut.since = link_.now();
   if (link_.now() - cut.since < peers.patience()) return;
+  const auto ask = [&](NodeId whom) {
+    const auto relay = static_cast<std::uint8_t>(*fetch.relay + 1);
+    link_.Tell(whom,
+               Want{.ref = fetch.want.ref, .serial = link_.node().next_serial++, .as_peer = true, .relay = relay});
+  };
+  // It may be in reach, and only distrusted: by all who could relay, but not by the task's owner.
+  ask(node);
   for (std::size_t left = lenders_.size(); left > 0; --left) {
     std::ranges::rotate(lenders_, lenders_.begin() + 1);
-    if (peers.IsSuspect(lenders_.back())) continue;
-    const auto relay = static_cast<std::uint8_t>(*fetch.relay + 1);
-    return link_.Tell(
-        lenders_.back(),
-        Want{.ref = fetch.want.ref, .serial = link_.node().next_serial++, .as_peer = true, .relay = relay});
+    if (!peers.IsSuspect(lenders_.back())) return ask(lenders_.back());
   }
 }
 

@@ -83,6 +83,22 @@ TEST(RandomFaults, AJobFinishesBesideNodesThatHalfWork) {
   });
 }
 
+// As when it left the roster while the lead's node was starting again.
+TEST(RandomFaults, AJobFinishesThoughOnlyTheLeadTrustsAWorker) {
+  simulation::ForEachSeed(200, [](std::uint64_t seed) {
+    constexpr NodeId kLead{0};
+    constexpr NodeId kDistrusted{1};
+    Simulation cluster(seed, 4, 1 + seed % 2);
+    const Job& job = cluster.Submit(RandomProgram(seed), kLead);
+    cluster.RunFor(10ms + cluster.dice().Below(100ms));
+    const std::vector<NodeId> others = {kLead, NodeId{2}, NodeId{3}};
+    for (const NodeId node : std::span(others).subspan(1)) {
+      cluster.node(node).Tell([&](Scheduler& scheduler) { scheduler.SetPeers(others, {kDistrusted}); });
+    }
+    CheckOutcome(cluster, {&job});
+  });
+}
+
 TEST(RandomFaults, TheSameHoldsOnAThousandNodes) {
   simulation::ForEachSeed(1, [](std::uint64_t seed) { CheckSeed(seed, 500, 1000); });
 }
