@@ -114,7 +114,7 @@ The suspicions' tests use new interfaces, so we did not run them against 1d053b8
 | A blocking `getaddrinfo` | `TlsTransport.ANameThatCannotBeLookedUp...` |
 | The cache swallows a failed allocation | `CacheTest.KeepsASpilledBlob...`. The reader's loop: `DriverTest.AReaderDoesNotSpin...`, which spins without its fix |
 | A failed `madvise` leaks | `Arena.IsNotChargedForAFrame...` |
-| The tries wrap | `Recovery.ALeadThatGivesUpSavingARun...`, which fails if the lead gives up on one try only |
+| The tries wrap | `StuckNodes.ALeadThatGivesUpSavingARun...`, which fails if the lead gives up on one try only |
 | A thread that cannot start | `WorkerPool.RunsAJobThoughTheHostHasNoThreadForIt` |
 | What cannot be decoded is dropped | `DamagedRunTable.*`. The engine logs it, and goes on: `DriverTest.AMessageThatCannotBeDecoded...` |
 

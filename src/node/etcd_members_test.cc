@@ -1,0 +1,119 @@
+// Scenarios on whole nodes: etcd's members, and starting it over. See journal/recover.md.
+#include "node/testing/scenario.h"
+
+namespace tine::simulation {
+namespace {
+
+TEST(EtcdMembers, PassesOverTheOnlyLogIfItsMemberIsDeafOrCannotBeDialled) {
+  CheckScenario(6, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    const auto broken = NodeId(cluster.Below(5));
+    if (cluster.dice().OneIn(2)) {
+      cluster.ClosePort(broken, kForever);
+    } else {
+      cluster.Partition([=](NodeId from, NodeId to) { return to == broken && from < NodeId{5} && from != to; },
+                        kForever);
+    }
+    for (const NodeId node : cluster.config().AllNodes()) {
+      if (node != broken) scenario.Empty(node);
+    }
+    scenario.Recover();
+    scenario.SaveRun();
+  });
+}
+
+TEST(EtcdMembers, PassesOverAMemberThatHasJustStartedOnASlowDisk) {
+  CheckScenario(3, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    constexpr NodeId kSlow{0};
+    cluster.Afflict(kSlow, {.until = kForever, .delay = 6s});
+    cluster.Crash(kSlow, 100ms);
+    scenario.Await("it has started", [&] { return cluster.process(kSlow) != nullptr; });
+    cluster.RunFor(500ms);
+    scenario.Finish("it answers", [&] {
+      const Result<Bytes> reply = cluster.Ask(kSlow, EncodeRequest(UserRequest(ShowCandidate())), kAdministrator);
+      const auto candidate = DecodeReply<etcd::Candidate>(reply.value_or(Bytes()));
+      if (!candidate || !candidate->has_slow_disk) cluster.Breach("it does not say that its disk is slow");
+    });
+  });
+}
+
+TEST(EtcdMembers, MembersThatWereAwayFollowAnEtcdThatStartedOverEmpty) {
+  CheckScenario(3, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    cluster.Destroy(NodeId{0});
+    for (const NodeId node : {NodeId{1}, NodeId{2}}) scenario.Empty(node);
+    for (const NodeId node : {NodeId{3}, NodeId{4}}) cluster.Crash(node, 30s);
+    scenario.Recover();
+    scenario.Await("they vote", [&] { return cluster.process(NodeId{4}) && cluster.process(NodeId{4})->votes(); });
+  });
+}
+
+TEST(EtcdMembers, AMemberWhoseDiskFailsDoesNotKeepAnotherFromRejoining) {
+  CheckScenario(3, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    scenario.Empty(NodeId{2});
+    scenario.Await("it has started", [&] { return cluster.process(NodeId{2}) != nullptr; });
+    cluster.Afflict(NodeId{2}, {.until = kForever, .fails = true});
+    scenario.Empty(NodeId{1});
+    scenario.Await("the other votes",
+                   [&] { return cluster.process(NodeId{1}) && cluster.process(NodeId{1})->votes(); });
+  });
+}
+
+TEST(EtcdMembers, AMemberWhoseDiskFailsDoesNotFloodTheOthers) {
+  CheckScenario(2, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    const auto count_messages = [&] {
+      const std::uint64_t before = cluster.messages_sent();
+      cluster.RunFor(20s);
+      return cluster.messages_sent() - before;
+    };
+    const std::uint64_t usual = count_messages();
+    cluster.Afflict(NodeId{2}, {.until = kForever, .everywhere = true, .fails = true});
+    if (const std::uint64_t sent = count_messages(); sent > 10 * usual) {
+      cluster.Breach(fmt::format("{} messages were sent, against {} before", sent, usual));
+    }
+  });
+}
+
+TEST(EtcdMembers, TwoDeadMembersOfFiveCanBeRemoved) {
+  CheckScenario(6, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    std::vector<NodeId> dead = Rank(PlacementKey{cluster.dice().Roll()}, cluster.config().AllNodes());
+    dead.resize(2);
+    for (const NodeId node : dead) cluster.Destroy(node);
+    scenario.Finish("their seats are given up", [&] { scenario.administrator().Drain(dead); });
+    scenario.SaveRun();
+  });
+}
+
+TEST(EtcdMembers, ALeaderOfEtcdThatReachesOnlyDrainingMembersHandsOverThroughThem) {
+  CheckScenario(2, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    constexpr NodeId kCutOff{3};
+    for (const auto& member : cluster.config().etcd) cluster.etcd().HandOver(member.node, kCutOff);
+    for (const NodeId node : {NodeId{0}, NodeId{4}, NodeId{5}}) {
+      cluster.CutOneWay(node, kCutOff, kForever);
+      cluster.CutOneWay(kCutOff, node, kForever);
+    }
+    scenario.Finish("three are draining", [&] {
+      ClusterConfig config = cluster.config();
+      for (const NodeId node : {NodeId{1}, NodeId{2}, kCutOff}) config.inactive[node] = NodeState::kDraining;
+      ++config.generation;
+      std::ignore = cluster.Ask(NodeId{1}, EncodeRequest(UserRequest(WriteConfig{config})), kAdministrator);
+    });
+    cluster.RunFor(5s);
+    scenario.Await("the others vote again", [&] { return cluster.process(NodeId{0})->votes(); });
+  });
+}
+
+}  // namespace
+}  // namespace tine::simulation

@@ -1,0 +1,202 @@
+// Scenarios on whole nodes: nodes that are cut off, or whose disks let them down. See journal/sweeps.md.
+#include "node/testing/scenario.h"
+
+namespace tine::simulation {
+namespace {
+
+TEST(StuckNodes, ALeadThatIsReplacedWhileStuckOnItsDiskLetsGoOfTheRun) {
+  CheckScenario(4, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is led", [&] { return scenario.EntryOf(client).epoch > Epoch{}; });
+    // A young run would be moved while its lead was still live, and so would hear of the next epoch.
+    cluster.RunFor(11s);
+    cluster.Afflict(scenario.EntryOf(client).lead.node, {.until = kForever, .delay = kForever, .everywhere = true});
+    scenario.Await("it is acknowledged", [&] { return scenario.EntryOf(client).acknowledged(); });
+    const auto is_free = [&](NodeId node) { return cluster.node(node).empty(); };
+    if (!cluster.RunUntil([&] { return std::ranges::all_of(cluster.config().AllNodes(), is_free); }, 5min)) {
+      cluster.Breach("a scheduler never freed it");
+    }
+  });
+}
+
+TEST(StuckNodes, ANewLeadDoesNotWaitOutAReplicaOfTheLogWhoseDiskHangs) {
+  CheckScenario(6, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.NewClient();
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it has a log",
+                   [&] { return scenario.EntryOf(client).log || scenario.EntryOf(client).stage != RunStage::kOpen; });
+    const RunEntry before = scenario.EntryOf(client);
+    if (before.stage != RunStage::kOpen) return;
+    std::vector<NodeId> others = NodesOf(before.log->replicas);
+    std::erase(others, before.lead.node);
+    cluster.Destroy(before.lead.node);
+    cluster.Afflict(others[0], {.until = kForever, .delay = kForever, .everywhere = true});
+    for (const NodeId node : std::span(others).subspan(1)) cluster.Pause(node, 15s);
+    if (!cluster.RunUntil([&] { return scenario.EntryOf(client).acknowledged(); }, 50s)) cluster.Breach("it stalled");
+  });
+}
+
+// Returns the lead of a job that has had time to spread, and whose tasks go on making logged calls.
+NodeId StartLongJob(SimulatedCluster& cluster, Scenario& scenario, ModelClient& client) {
+  scenario.Finish("it is submitted", [&] { client.Submit(); });
+  scenario.Await("it is led", [&] { return scenario.EntryOf(client).epoch > Epoch{}; });
+  cluster.RunFor(1s);
+  return scenario.EntryOf(client).lead.node;
+}
+
+void ExpectFreed(SimulatedCluster& cluster, NodeId except) {
+  const auto is_free = [&](NodeId node) { return node == except || cluster.node(node).empty(); };
+  if (!cluster.RunUntil([&] { return std::ranges::all_of(cluster.config().AllNodes(), is_free); }, 5min)) {
+    cluster.Breach("a scheduler never freed it");
+  }
+}
+
+TEST(StuckNodes, ALeadThatReachesOnlyAWorkerHearsFromItThatTheRunIsOver) {
+  CheckScenario(6, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, WithLoggedCalls(schedule::testing::FlatProgram(60, 3000)));
+    const NodeId lead = StartLongJob(cluster, scenario, client);
+    const auto worker = NodeId((std::to_underlying(lead) + 1 + cluster.Below(8)) % 9);
+    // So the next lead ends it at once, and no worker hears of that epoch.
+    cluster.Partition(
+        [=](NodeId from, NodeId to) { return (from == lead) != (to == lead) && from != worker && to != worker; },
+        kForever);
+    scenario.Finish("it is cancelled", [&] { client.Stop(/*remove=*/false), client.Wait(); });
+    ExpectFreed(cluster, lead);
+  });
+}
+
+TEST(StuckNodes, ALeadThatIsStuckOnItsDiskEndsARunThatAnotherHasSettled) {
+  CheckScenario(6, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(12, 1000));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
+    const NodeId lead = scenario.EntryOf(client).lead.node;
+    // So it chooses another holder, for which it must read its own disk. A client has the run settled meanwhile.
+    cluster.Afflict(lead, {.until = kForever, .delay = kForever, .everywhere = true});
+    // The steward would replace it first.
+    const PlacementKey shard{std::to_underlying(client.run()) % RunTable::kShards};
+    std::vector<NodeId> others = cluster.config().AllNodes();
+    std::erase(others, lead);
+    cluster.CutOneWay(*First(shard, others), cluster.etcd_host(), 3500ms);
+    scenario.Finish("it is acknowledged", [&] { client.Wait(); });
+    ExpectFreed(cluster, lead);
+  });
+}
+
+TEST(StuckNodes, ALeadThatCannotReachALiveCopyOfTheLogHandsTheRunOver) {
+  CheckScenario(4, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.NewClient();
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it has a log", [&] { return scenario.EntryOf(client).log.has_value(); });
+    const NodeId lead = scenario.EntryOf(client).lead.node;
+    // The lead starts again, and for a while all links are cut, so that no node can be blamed.
+    cluster.Crash(lead, 100ms);
+    cluster.Partition([](NodeId from, NodeId to) { return from != to && from < NodeId{7} && to < NodeId{7}; }, 100s);
+    cluster.RunFor(100s);
+    scenario.Await("it is acknowledged", [&] { return scenario.EntryOf(client).acknowledged(); });
+  });
+}
+
+TEST(StuckNodes, APackThatWasNeverSyncedIsSyncedWhenItIsSalvaged) {
+  CheckScenario(1, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    constexpr NodeId kNode{0};
+    const std::filesystem::path pack = "vault/packs/0000000000000001";
+    scenario.SaveRun();
+    Disk& disk = cluster.disk(kNode);
+    Disk::WriteOut({{pack, std::string(kChunkBytes, 'x')}}, disk.folder());
+    disk.Erase("vault/index.db");
+    const Hash hash = HashBytes(Bytes(kChunkBytes, 'x'));
+    bool is_salvaged = false;
+    cluster.threads().Start(kNode, [&] {
+      while (!cluster.roles(kNode)->vault().Contains(hash).value_or(false)) cluster.threads().Sleep(1s);
+      is_salvaged = true;
+    });
+    scenario.Await("it is salvaged", [&] { return is_salvaged; });
+    if (disk.Durable()[pack].empty()) cluster.Breach("a power cut would lose it");
+  });
+}
+
+TEST(StuckNodes, ADeafLeadStopsHandingOutCopies) {
+  CheckScenario(4, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(1, 3000));
+    const NodeId lead = StartLongJob(cluster, scenario, client);
+    cluster.Partition([=](NodeId from, NodeId to) { return to == lead && from != lead; }, kForever);
+    scenario.Finish("it is purged", [&] { client.Wait(), client.Stop(/*remove=*/true), client.Purge(); });
+    cluster.RunFor(1min);
+    scenario.Finish("no node keeps it", [&] {
+      for (int looks = 0; looks < 30; ++looks, cluster.threads().Sleep(1s)) {
+        for (const NodeId node : cluster.config().AllNodes()) {
+          if (node != lead && cluster.roles(node)->holdings().Find(client.run())) cluster.Breach("a copy came back");
+        }
+      }
+    });
+  });
+}
+
+TEST(StuckNodes, ANodeThatIsCutOffFromEtcdPlacesNoFile) {
+  CheckScenario(2, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    const FileRef file = scenario.EntryOf(scenario.SaveRun()).spec.job.program;
+    cluster.CutOneWay(NodeId{0}, cluster.etcd_host(), kForever);
+    cluster.RunFor(20s);
+    scenario.Finish("it answers", [&] {
+      const Result<Bytes> reply = cluster.Ask(NodeId{0}, EncodeRequest(UserRequest(PlaceFile{file})));
+      if (DecodeReply<PlaceFile::Reply>(reply.value_or(Bytes()))) cluster.Breach("it chose from a stale list");
+    });
+  });
+}
+
+TEST(StuckNodes, ALeadThatGivesUpSavingARunStillDoesSoAfterItsWriteHasFailed) {
+  CheckScenario(4, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is led", [&] { return scenario.EntryOf(client).epoch > Epoch{}; });
+    cluster.RunFor(2s);
+    cluster.threads().Start(cluster.client_host(), [&] { client.Stop(/*remove=*/false); });
+    scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
+    for (const NodeId node : cluster.config().AllNodes()) cluster.Afflict(node, {.until = kForever, .fails = true});
+    cluster.RunFor(50ms);
+    cluster.Isolate(cluster.etcd_host(), 40s);
+    scenario.Await("it is settled", [&] { return scenario.EntryOf(client).stage == RunStage::kSettled; });
+  });
+}
+
+TEST(StuckNodes, AFileIsCopiedAcrossACutThroughANodeThatReachesBothSides) {
+  CheckScenario(8, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(2, 15'000));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    const RunEntry entry = scenario.EntryOf(client);
+    const auto far = NodesOf(std::ranges::find(entry.parts, entry.spec.job.program, &Part::file)->holders);
+    const NodeId bridge = Rank(KeyOf(entry.spec.job.program), cluster.config().AllNodes()).back();
+    const auto is_far = [=](NodeId node) { return std::ranges::count(far, node) > 0; };
+    const auto has_side = [=](NodeId node) { return node != bridge && node < NodeId{9}; };
+    cluster.Partition(
+        [=](NodeId from, NodeId to) { return has_side(from) && has_side(to) && is_far(from) != is_far(to); }, kForever);
+    scenario.Await("it is acknowledged", [&] { return scenario.EntryOf(client).acknowledged(); });
+  });
+}
+
+TEST(StuckNodes, AnInputLogIsReadAcrossACutThroughANodeThatReachesBothSides) {
+  CheckScenario(10, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.NewClient();
+    cluster.threads().Start(cluster.client_host(), [&] { client.Submit(); });
+    scenario.Await("it has a log",
+                   [&] { return cluster.entries().contains(client.run()) && scenario.EntryOf(client).log; });
+    const RunEntry entry = scenario.EntryOf(client);
+    std::set<NodeId> far = {entry.lead.node};
+    for (const NodeId node : NodesOf(entry.log->replicas)) far.insert(node);
+    NodeId bridge{};
+    while (far.contains(bridge)) bridge = NodeId(std::to_underlying(bridge) + 1);
+    const auto has_side = [=](NodeId node) { return node != bridge && node < NodeId{9}; };
+    cluster.Partition(
+        [=](NodeId from, NodeId to) {
+          return has_side(from) && has_side(to) && far.contains(from) != far.contains(to);
+        },
+        kForever);
+    cluster.Crash(entry.lead.node, 10s);
+    scenario.Await("it is acknowledged", [&] { return scenario.EntryOf(client).acknowledged(); });
+  });
+}
+
+}  // namespace
+}  // namespace tine::simulation
