@@ -73,4 +73,19 @@ Result<Mapping> Mapping::Of(const Fd& file, std::uint64_t size_bytes) {
   return mapping;
 }
 
+Result<Mapping> Mapping::Aligned(const Fd& file, std::uint64_t size_bytes, std::uint64_t alignment_bytes) {
+  Mapping mapping = TRY(Of(file, size_bytes + alignment_bytes));
+  const MutableByteView all = mapping.bytes_;
+  const std::uint64_t below = -reinterpret_cast<std::uintptr_t>(all.data()) % alignment_bytes;
+  const MutableByteView part = all.subspan(below, size_bytes);
+  constexpr int kFlags = MAP_FIXED | MAP_SHARED | MAP_NORESERVE;
+  if (mmap(part.data(), part.size(), PROT_READ | PROT_WRITE, kFlags, file.get(), 0) == MAP_FAILED) {
+    return FailWithErrno("cannot map a file");
+  }
+  if (below > 0) munmap(all.data(), below);
+  munmap(part.data() + part.size(), alignment_bytes - below);
+  mapping.bytes_ = part;
+  return mapping;
+}
+
 }  // namespace tine

@@ -51,6 +51,8 @@ class Mapping {
   ~Mapping();
 
   static Result<Mapping> Of(const Fd& file, std::uint64_t size_bytes);
+  // At an address that is a multiple of `alignment_bytes`.
+  static Result<Mapping> Aligned(const Fd& file, std::uint64_t size_bytes, std::uint64_t alignment_bytes);
   MutableByteView bytes() const { return bytes_; }
 
  private:

@@ -46,6 +46,12 @@ class MemoryBudget {
 
   std::uint64_t limit_bytes() const { return limit_bytes_; }
   Pressure pressure() const;
+  // Whether windows may pin more frames than their shares, as a table that all of them read at random needs.
+  bool MayPinMore() const { return FirmBytes() < Sixteenths(12); }
+  // Whether they may map more of those that are pinned already.
+  bool MayMapMore() const { return FirmBytes() < Sixteenths(25) / 2; }
+  // Whether pinned frames are so many that a task should not keep more than its share while it waits.
+  bool IsMuchPinned() const { return FirmBytes() > Sixteenths(8); }
   // How much must be evicted before `wanted_bytes` more can be used. Negative if there is room to spare.
   std::int64_t Excess(std::uint64_t wanted_bytes);
   // What the cache may keep whatever else is going on, so that a blob can always be fetched and then read.

@@ -22,6 +22,26 @@ Result<std::shared_ptr<Body>> Body::Create(std::size_t size_bytes, const std::sh
   return body;
 }
 
+Result<std::vector<std::shared_ptr<Body>>> Body::CreateSlab(const std::shared_ptr<Arena>& arena) {
+  const Account::Scope nobody(nullptr);
+  const std::uint64_t first = TRY(arena->TakeSlab());
+  std::vector<std::shared_ptr<Body>> bodies;
+  for (std::uint64_t offset = first; offset < first + kSlabBytes; offset += kFrameBytes) {
+    Body& body = *bodies.emplace_back(std::make_shared<Body>(arena));
+    body.offset_ = offset;
+    body.bytes_ = arena->At(offset);
+  }
+  return bodies;
+}
+
+Body::Pin::Pin(std::shared_ptr<Body> body) : body_(std::move(body)) {
+  if (body_->pins_++ == 0) body_->arena_->budget().AddPinned(kFrameBytes);
+}
+
+Body::Pin::~Pin() {
+  if (--body_->pins_ == 0) body_->arena_->budget().AddPinned(-std::int64_t{kFrameBytes});
+}
+
 Body::~Body() {
   if (is_frame()) arena_->Release(offset_);
   if (small_) arena_->budget().AddSmallBlobs(-HeapBytesOf(bytes_));

@@ -1,199 +1,82 @@
 #include "store/cache.h"
 
 #include <algorithm>
-#include <boost/intrusive/list.hpp>
-#include <unordered_map>
+#include <deque>
 
-#include "store/body.h"
-#include "store/spill_file.h"
+#include "store/eviction_order.h"
 
 namespace tine {
 namespace {
 
-// Eviction gives up after passing this many blobs that are in use, and the next caller goes on from there.
-constexpr int kMostSkipped = 256;
+using cache::Entry;
+using cache::Worth;
+
 // What RetireInTime keeps, for each byte of the budget. Their entries then take a thirtieth of it.
 constexpr std::uint64_t kMostPastBytesPerBudgetByte = 16;
 
 // The latest to be retired are not reused, for the sake of readers that lag.
 constexpr std::size_t kRetiredBlobsSpared = 1024;
 
-constexpr std::uint64_t kMostDropsNoted = 1 << 22;
-
-std::uint16_t MarkOf(const Hash& hash) { return hash.bytes[8] << 8 | hash.bytes[9] | 1; }
-
-Frame FrameOf(const std::shared_ptr<Body>& body) { return {Blob(body->bytes(), body), body->arena_offset()}; }
-
-// Keeps a derived frame apart from the blob that it came from.
-Hash DerivedKey(Hash key) {
-  key.bytes[0] ^= 0xff;
-  return key;
+Frame FrameOf(const std::shared_ptr<Body>& body, const Hash& key) {
+  return {Blob(body->bytes(), std::make_shared<const Body::Pin>(body)), body->arena_offset(), key};
 }
 
-enum class Worth : std::uint8_t {
-  kNone,  // It can be had again, or will not be wanted.
-  kMadeOnce,
-  kMadeAgain,
-};
-
-struct Shelf;
-
-// It is linked into the eviction order while it is in memory, unless it is on its way out.
-struct Entry : boost::intrusive::list_base_hook<> {
-  static constexpr std::uint64_t kNotSpilled = UINT64_MAX;
-
-  const Hash* hash = nullptr;
-  Shelf* shelf = nullptr;
-  std::shared_ptr<Body> body;  // Null if it is only on disk.
-  std::uint64_t spill_offset = kNotSpilled;
-  std::uint32_t size = 0;
-  Worth worth = Worth::kNone;
-  bool is_passing = false;  // Which queue it is in.
-
-  bool is_spilled() const { return spill_offset != kNotSpilled; }
-};
-
-// One run's blobs. The containers are guarded by the Order's mutex.
-struct Shelf : std::enable_shared_from_this<Shelf> {
-  std::shared_ptr<Arena> arena;
-  std::unique_ptr<SpillFile> spill;
-  std::unordered_map<Hash, Entry> entries;
-  std::deque<Hash> past;     // To be retired. Both have the oldest first.
-  std::deque<Hash> retired;  // Perhaps still in memory.
-
-  Entry* Find(const Hash& hash) {
-    const auto found = entries.find(hash);
-    return found == entries.end() ? nullptr : &found->second;
+// Hashes, oldest first. Thread-safe.
+class HashQueue {
+ public:
+  void Push(std::span<const Hash> hashes) {
+    const std::lock_guard lock(mutex_);
+    hashes_.insert(hashes_.end(), hashes.begin(), hashes.end());
+    size_ = hashes_.size();
   }
-};
+  std::optional<Hash> PopBeyond(std::size_t kept) {
+    if (size_ <= kept) return std::nullopt;
+    const std::lock_guard lock(mutex_);
+    if (hashes_.size() <= kept) return std::nullopt;
+    const Hash oldest = hashes_.front();
+    hashes_.pop_front();
+    size_ = hashes_.size();
+    return oldest;
+  }
+  std::size_t size() const { return size_; }
 
-// Blobs in memory, least recently used first.
-struct Queue {
-  boost::intrusive::list<Entry> entries;
-  std::int64_t bytes = 0;
-
-  // The first that is not in use.
-  Entry* FindVictim() {
-    for (int skipped = 0; skipped < kMostSkipped && !entries.empty(); ++skipped) {
-      if (entries.front().body.use_count() == 1) return &entries.front();
-      entries.splice(entries.end(), entries, entries.begin());
-    }
-    return nullptr;
-  }
-};
-
-// The order in which a node's blobs leave its memory. No I/O is done under the mutex.
-//
-// Most copies are read once, and must not push what was made here to the disk. So they are only *passing*, and go
-// first; unless one has been dropped lately and was wanted again.
-struct Order {
-  explicit Order(std::uint64_t budget_bytes) : budget(budget_bytes) {}
-
-  MemoryBudget budget;
-  std::mutex mutex;
-  Queue passing;
-  Queue staying;
-  std::vector<std::uint16_t> dropped;  // A few bits of hashes, each in a place that its other bits choose.
-
-  // These need the mutex.
-  Queue& QueueOf(const Entry& entry) { return entry.is_passing ? passing : staying; }
-  void Touch(Entry& entry) {
-    Unlink(entry);
-    QueueOf(entry).entries.push_back(entry);
-    QueueOf(entry).bytes += entry.size;
-  }
-  void Unlink(Entry& entry) {
-    if (!entry.is_linked()) return;
-    QueueOf(entry).entries.erase(QueueOf(entry).entries.iterator_to(entry));
-    QueueOf(entry).bytes -= entry.size;
-  }
-  // For one that will not be wanted.
-  void PutFirst(Entry& entry) {
-    if (!entry.is_linked()) return;
-    Unlink(entry);
-    entry.is_passing = true;
-    passing.entries.push_front(entry);
-    passing.bytes += entry.size;
-  }
-  void CountMaking(Entry& entry) {
-    entry.worth = entry.worth == Worth::kNone ? Worth::kMadeOnce : Worth::kMadeAgain;
-    const bool was_linked = entry.is_linked();
-    Unlink(entry);
-    entry.is_passing = false;
-    if (was_linked) Touch(entry);
-  }
-  void NoteDropped(const Hash& hash) {
-    dropped.resize(std::min(kMostDropsNoted, 4 * budget.limit_bytes() / kFrameBytes));
-    dropped[std::hash<Hash>()(hash) % dropped.size()] = MarkOf(hash);
-  }
-  bool WasDropped(const Hash& hash) const {
-    return !dropped.empty() && dropped[std::hash<Hash>()(hash) % dropped.size()] == MarkOf(hash);
-  }
-  Entry* PickVictim() {
-    const std::int64_t least_bytes = budget.LeastCachedBytes();
-    if (passing.bytes + staying.bytes <= least_bytes) return nullptr;
-    // What has been fetched ahead needs some room.
-    const bool passing_first = std::cmp_greater(passing.bytes - least_bytes, budget.limit_bytes() / 16);
-    Entry* victim = (passing_first ? passing : staying).FindVictim();
-    return victim != nullptr ? victim : (passing_first ? staying : passing).FindVictim();
-  }
-
-  Result<> Trim(std::uint64_t wanted_bytes = 0) {
-    while (budget.Excess(wanted_bytes) > 0 && TRY(EvictOne())) {
-    }
-    return {};
-  }
-
-  Result<bool> EvictOne() {
-    std::shared_ptr<Shelf> shelf;  // These outlive the lock, since freeing them takes system calls.
-    std::shared_ptr<Body> body;
-    std::unique_lock lock(mutex);
-    Entry* entry = PickVictim();
-    if (entry == nullptr) return false;
-    shelf = entry->shelf->shared_from_this();
-    body = entry->body;
-    const Hash hash = *entry->hash;
-    Unlink(*entry);
-    if (entry->worth != Worth::kNone && !entry->is_spilled()) {
-      lock.unlock();
-      const Result<std::uint64_t> offset = shelf->spill->Add(body->bytes());
-      lock.lock();
-      entry = shelf->Find(hash);
-      if (entry == nullptr || entry->body != body) return true;  // Its run ended meanwhile.
-      if (!offset) {
-        Touch(*entry);
-        return std::unexpected(offset.error());
-      }
-      entry->spill_offset = *offset;
-    }
-    if (entry->is_linked()) return true;  // It was used meanwhile.
-    entry->body.reset();
-    if (entry->is_spilled()) return true;
-    NoteDropped(hash);
-    shelf->entries.erase(hash);
-    return true;
-  }
+ private:
+  std::mutex mutex_;
+  std::deque<Hash> hashes_;
+  std::atomic<std::size_t> size_ = 0;
 };
 
 }  // namespace
 
-struct Cache::State : Order {
-  using Order::Order;
+struct Cache::State {
+  explicit State(std::uint64_t budget_bytes) : budget(budget_bytes) {}
+
+  MemoryBudget budget;
+  cache::EvictionOrder order{budget};
   std::filesystem::path spill_folder;
 };
 
 struct RunCache::State {
-  Order& order;
-  std::shared_ptr<Shelf> shelf;
-  Account account{order.budget};
+  State(cache::EvictionOrder& node_order, std::shared_ptr<cache::Shelf> own_shelf)
+      : order(node_order), shelf(std::move(own_shelf)), account(shelf->arena->budget()) {}
 
-  Result<Hash> Put(ByteView bytes, bool made) const {
+  cache::EvictionOrder& order;
+  std::shared_ptr<cache::Shelf> shelf;
+  Account account;
+  HashQueue past;     // To be retired.
+  HashQueue retired;  // Perhaps still in memory.
+
+  std::mutex gathered_mutex;
+  std::unordered_map<Hash, std::weak_ptr<const Slab>> gathered;
+  std::size_t most_gathered = 0;  // Before those that have expired are next forgotten.
+
+  Result<Hash> Put(ByteView bytes, bool made) {
     if (bytes.size() > kMaxBlobBytes) {
       return Fail(ErrorKind::kBadInput, "a blob of {} bytes is too large", bytes.size());
     }
     const Hash hash = HashBytes(bytes);
     bool is_in_doubt = false;
-    if (const std::lock_guard lock(order.mutex); Entry* entry = shelf->Find(hash)) {
+    if (const auto lock = order.Lock(hash); Entry* entry = shelf->Find(hash)) {
       is_in_doubt = IsInDoubt(*entry);
       if (made && !is_in_doubt) order.CountMaking(*entry);
       if (!is_in_doubt) return hash;
@@ -207,7 +90,7 @@ struct RunCache::State {
 
   // So that a task that is run again for one damaged blob mends all of its own.
   void DropSpilledCopy(const Hash& hash) const {
-    std::unique_lock lock(order.mutex);
+    auto lock = order.Lock(hash);
     Entry* entry = shelf->Find(hash);
     if (entry == nullptr || !entry->body || !IsInDoubt(*entry)) return;
     const std::uint64_t offset = std::exchange(entry->spill_offset, Entry::kNotSpilled);
@@ -216,7 +99,7 @@ struct RunCache::State {
     shelf->spill->Remove(offset, size);
   }
 
-  Result<std::shared_ptr<Body>> Add(const Hash& hash, ByteView bytes, bool made) const {
+  Result<std::shared_ptr<Body>> Add(const Hash& hash, ByteView bytes, bool made) {
     DropRetired(bytes.size());
     const std::shared_ptr<Body> fresh = TRY(Body::Create(bytes.size(), shelf->arena));
     std::ranges::copy(bytes, fresh->bytes().begin());
@@ -227,8 +110,8 @@ struct RunCache::State {
 
   // The body in memory under this hash, which is the one given unless another thread was quicker.
   std::shared_ptr<Body> Admit(const Hash& hash, const std::shared_ptr<Body>& body, bool made) const {
-    const std::lock_guard lock(order.mutex);
-    const auto [found, is_new] = shelf->entries.try_emplace(hash);
+    const auto lock = order.Lock(hash);
+    const auto [found, is_new] = shelf->entries[cache::ShardOf(hash)].try_emplace(hash);
     auto& [key, entry] = *found;
     if (!entry.body) {
       entry.hash = &key;
@@ -243,7 +126,7 @@ struct RunCache::State {
   }
 
   std::shared_ptr<Body> Find(const Hash& hash) const {
-    std::unique_lock lock(order.mutex);
+    auto lock = order.Lock(hash);
     Entry* entry = shelf->Find(hash);
     if (entry == nullptr) return nullptr;
     if (entry->body) {
@@ -260,12 +143,12 @@ struct RunCache::State {
     const std::shared_ptr<Body> fresh = Body::Create(size, shelf->arena).value_or(nullptr);
     if (!fresh) return nullptr;
     if (!shelf->spill->Read(offset, fresh->bytes()) || HashBytes(fresh->bytes()) != hash) {
-      const std::lock_guard lock(order.mutex);
+      const auto lock = order.Lock(hash);
       const Entry* entry = shelf->Find(hash);
       if (entry == nullptr) return nullptr;
       if (entry->body || entry->spill_offset != offset) return entry->body;  // It was put again meanwhile.
       shelf->spill->NoteDamage(offset);
-      shelf->entries.erase(hash);
+      shelf->Erase(hash);
       return nullptr;
     }
     std::shared_ptr<Body> body = Admit(hash, fresh, /*made=*/false);
@@ -273,50 +156,66 @@ struct RunCache::State {
     return body;
   }
 
-  // Memory that the run has used before is much cheaper than fresh.
-  void DropRetired(std::int64_t size_bytes) const {
-    std::vector<std::shared_ptr<Body>> dropped;
-    const std::lock_guard lock(order.mutex);
-    for (; size_bytes > 0 && shelf->retired.size() > kRetiredBlobsSpared; shelf->retired.pop_front()) {
-      Entry* entry = shelf->Find(shelf->retired.front());
+  // Memory that the run has used before is much cheaper than fresh. Frames go many at a time, so that neighbours do.
+  void DropRetired(std::int64_t size_bytes) {
+    if (size_bytes == kFrameBytes && shelf->arena->HasSpare()) return;
+    if (size_bytes == kFrameBytes) size_bytes = kSlabBytes;
+    while (size_bytes > 0) {
+      const std::optional<Hash> hash = retired.PopBeyond(kRetiredBlobsSpared);
+      if (!hash) return;
+      std::shared_ptr<Body> dropped;  // It outlives the lock.
+      const auto lock = order.Lock(*hash);
+      Entry* entry = shelf->Find(*hash);
       if (entry == nullptr || entry->worth != Worth::kNone || entry->is_spilled() || entry->body.use_count() != 1) {
         continue;
       }
       size_bytes -= entry->size;
       order.Unlink(*entry);
-      dropped.push_back(std::move(entry->body));
-      shelf->entries.erase(shelf->retired.front());
+      dropped = std::move(entry->body);
+      shelf->Erase(*hash);
     }
   }
 
-  void Retire(const Hash& hash, Worth most) const {
-    std::unique_lock lock(order.mutex);
+  void Retire(const Hash& hash, Worth most) {
+    auto lock = order.Lock(hash);
     Entry* entry = shelf->Find(hash);
     if (entry == nullptr || entry->worth > most) return;
     entry->worth = Worth::kNone;
     order.PutFirst(*entry);
-    if (entry->body) shelf->retired.push_back(hash);
+    if (entry->body) retired.Push({&hash, 1});
     if (!entry->is_spilled()) return;
     const std::uint64_t offset = std::exchange(entry->spill_offset, Entry::kNotSpilled);
     const std::size_t size = entry->size;
-    if (!entry->body) shelf->entries.erase(hash);
+    if (!entry->body) shelf->Erase(hash);
     lock.unlock();
     shelf->spill->Remove(offset, size);
   }
 
-  void TrimPast() const {
-    const std::size_t most = order.budget.limit_bytes() / kFrameBytes * kMostPastBytesPerBudgetByte;
-    for (std::unique_lock lock(order.mutex); !shelf->past.empty(); lock.lock()) {
-      const bool too_many = shelf->past.size() > most;
-      lock.unlock();
-      if (!too_many && !shelf->spill->IsCramped()) return;
-      lock.lock();
-      if (shelf->past.empty()) return;
-      const Hash oldest = shelf->past.front();
-      shelf->past.pop_front();
-      lock.unlock();
-      Retire(oldest, Worth::kMadeOnce);
+  void TrimPast() {
+    const std::size_t most = account.budget().limit_bytes() / kFrameBytes * kMostPastBytesPerBudgetByte;
+    while (past.size() > most || (past.size() > 0 && shelf->spill->IsCramped())) {
+      if (const std::optional<Hash> oldest = past.PopBeyond(0)) Retire(*oldest, Worth::kMadeOnce);
     }
+  }
+
+  // The entry that has the same bytes as `body` gets that instead of its own, which is freed once nobody holds it.
+  void Move(const Hash& hash, std::shared_ptr<Body> body) const {
+    const auto lock = order.Lock(hash);
+    Entry* entry = shelf->Find(hash);
+    if (entry != nullptr && entry->is_linked()) entry->body.swap(body);
+  }
+
+  // The slab that is in use under this key, which is the one given unless another thread was quicker.
+  std::shared_ptr<const Slab> ShareGathered(const Hash& key, std::shared_ptr<const Slab> slab) {
+    const std::lock_guard lock(gathered_mutex);
+    if (gathered.size() > most_gathered) {
+      std::erase_if(gathered, [](const auto& entry) { return entry.second.expired(); });
+      most_gathered = 2 * gathered.size();
+    }
+    std::weak_ptr<const Slab>& shared = gathered[key];
+    if (std::shared_ptr<const Slab> earlier = shared.lock()) return earlier;
+    shared = slab;
+    return slab;
   }
 };
 
@@ -324,33 +223,32 @@ Cache::Cache(std::uint64_t budget_bytes, std::filesystem::path spill_folder)
     : state_(std::make_unique<State>(budget_bytes)) {
   state_->spill_folder = std::move(spill_folder);
   // A full disk is reported by the next Put.
-  state_->budget.set_evict([this](std::uint64_t wanted_bytes) { std::ignore = state_->Trim(wanted_bytes); });
+  state_->budget.set_evict([this](std::uint64_t wanted_bytes) { std::ignore = state_->order.Trim(wanted_bytes); });
 }
 
 Cache::~Cache() { state_->budget.Stop(); }
 
 Result<std::unique_ptr<RunCache>> Cache::OpenRun() {
-  auto shelf = std::make_shared<Shelf>();
+  auto shelf = std::make_shared<cache::Shelf>();
   shelf->arena = TRY(Arena::Create(state_->budget));
   shelf->spill = TRY(SpillFile::Create(state_->spill_folder));
-  return std::unique_ptr<RunCache>(new RunCache(std::make_unique<RunCache::State>(*state_, std::move(shelf))));
+  return std::unique_ptr<RunCache>(new RunCache(std::make_unique<RunCache::State>(state_->order, std::move(shelf))));
 }
 
 MemoryBudget& Cache::budget() const { return state_->budget; }
 
-std::uint64_t Cache::resident_bytes() const {
-  const std::lock_guard lock(state_->mutex);
-  return state_->passing.bytes + state_->staying.bytes;
-}
+std::uint64_t Cache::resident_bytes() const { return state_->order.resident_bytes(); }
 
 RunCache::RunCache(std::unique_ptr<State> state) : state_(std::move(state)) {}
 
 RunCache::~RunCache() {
-  std::unordered_map<Hash, Entry> entries;
   state_->shelf->arena->Close();
-  const std::lock_guard lock(state_->order.mutex);
-  entries.swap(state_->shelf->entries);
-  for (auto& [hash, entry] : entries) state_->order.Unlink(entry);
+  for (std::size_t shard = 0; shard < cache::kShards; ++shard) {
+    cache::Shelf::Entries entries;
+    const auto lock = state_->order.Lock(shard);
+    entries.swap(state_->shelf->entries[shard]);
+    for (auto& [hash, entry] : entries) state_->order.Unlink(entry);
+  }
 }
 
 Result<Hash> RunCache::Put(ByteView bytes) {
@@ -365,12 +263,12 @@ Result<Hash> RunCache::Put(ByteView bytes) {
 Result<Hash> RunCache::PutCopy(ByteView bytes) { return state_->Put(bytes, /*made=*/false); }
 
 bool RunCache::Contains(const Hash& hash) const {
-  const std::lock_guard lock(state_->order.mutex);
-  return state_->shelf->entries.contains(hash);
+  const auto lock = state_->order.Lock(hash);
+  return state_->shelf->Find(hash) != nullptr;
 }
 
 bool RunCache::IsInMemory(const Hash& hash) const {
-  const std::lock_guard lock(state_->order.mutex);
+  const auto lock = state_->order.Lock(hash);
   const Entry* entry = state_->shelf->Find(hash);
   return entry != nullptr && entry->body;
 }
@@ -384,15 +282,53 @@ std::optional<Blob> RunCache::Find(const Hash& hash) {
 std::optional<Frame> RunCache::FindFrame(const Hash& hash) {
   const std::shared_ptr<Body> body = state_->Find(hash);
   if (!body || !body->is_frame()) return std::nullopt;
-  return FrameOf(body);
+  return FrameOf(body, hash);
+}
+
+Hash RunCache::DerivedKey(Hash key) {
+  key.bytes[0] ^= 0xff;
+  return key;
 }
 
 Result<Frame> RunCache::DeriveFrame(const Hash& key, ByteView bytes) {
   if (bytes.size() != kFrameBytes) return Fail(ErrorKind::kBadInput, "a block has {} bytes", bytes.size());
-  return FrameOf(TRY(state_->Add(DerivedKey(key), bytes, /*made=*/false)));
+  return FrameOf(TRY(state_->Add(DerivedKey(key), bytes, /*made=*/false)), DerivedKey(key));
 }
 
 std::optional<Frame> RunCache::FindDerivedFrame(const Hash& key) { return FindFrame(DerivedKey(key)); }
+
+std::optional<Frame> RunCache::FindFrameInMemory(const Hash& hash, bool only_if_pinned) {
+  const auto lock = state_->order.Lock(hash);
+  Entry* entry = state_->shelf->Find(hash);
+  if (entry == nullptr || !entry->body || !entry->body->is_frame()) return std::nullopt;
+  if (only_if_pinned && !entry->body->is_pinned()) return std::nullopt;
+  state_->order.Touch(*entry);
+  return FrameOf(entry->body, hash);
+}
+
+Result<RunCache::Slab> RunCache::Gather(const Slab& frames) {
+  std::array<Hash, kFramesPerSlab> keys;
+  std::ranges::transform(frames, keys.begin(), &Frame::key);
+  const Hash key = HashBytes(BytesOf(keys));
+  std::shared_ptr<const Slab> slab = state_->ShareGathered(key, nullptr);
+  if (!slab) {
+    const std::vector<std::shared_ptr<Body>> bodies = TRY(Body::CreateSlab(state_->shelf->arena));
+    const auto fresh = std::make_shared<Slab>();
+    for (std::size_t i = 0; i < kFramesPerSlab; ++i) {
+      const ByteView bytes = frames[i].blob.bytes();
+      std::ranges::fill(std::ranges::copy(bytes, bodies[i]->bytes().begin()).out, bodies[i]->bytes().end(), 0);
+      (*fresh)[i] = FrameOf(bodies[i], keys[i]);
+    }
+    slab = state_->ShareGathered(key, fresh);
+    for (std::size_t i = 0; i < kFramesPerSlab && slab == fresh; ++i) state_->Move(keys[i], bodies[i]);
+    TRY(state_->order.Trim());
+  }
+  Slab shared;
+  std::ranges::transform(*slab, shared.begin(), [&](const Frame& frame) {
+    return Frame{Blob(frame.blob.bytes(), slab), frame.arena_offset, frame.key};
+  });
+  return shared;
+}
 
 void RunCache::Retire(std::span<const Hash> hashes) {
   for (const Hash& hash : hashes) state_->Retire(hash, Worth::kMadeOnce);
@@ -406,10 +342,7 @@ void RunCache::RetireCopies(std::span<const Hash> hashes) {
 }
 
 void RunCache::RetireInTime(std::span<const Hash> hashes) {
-  {
-    const std::lock_guard lock(state_->order.mutex);
-    state_->shelf->past.insert(state_->shelf->past.end(), hashes.begin(), hashes.end());
-  }
+  state_->past.Push(hashes);
   state_->TrimPast();
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/fd.h"
 #include "memory/budget.h"
+#include "store/arena.h"
 #include "store/blob.h"
 
 namespace tine {
@@ -31,10 +32,12 @@ class Cache {
   std::unique_ptr<State> state_;
 };
 
-// 64 KiB in a run's arena, which a sandbox can map. They stay there for as long as this lives.
+// 64 KiB in a run's arena, which a sandbox can map. They stay there for as long as this lives, and count in the budget
+// as pinned: once, however many hold them.
 struct Frame {
   Blob blob;
   std::uint64_t arena_offset = 0;
+  Hash key;  // What the cache knows it by.
 };
 
 // One run's blobs. Runs share nothing, so a sandbox that can read all of its run's arena learns nothing of another's.
@@ -60,6 +63,15 @@ class RunCache : public BlobSink {
   // Keeps 64 KiB that were computed from the blob whose hash is `key`. They too are dropped rather than spilled.
   Result<Frame> DeriveFrame(const Hash& key, ByteView bytes);
   std::optional<Frame> FindDerivedFrame(const Hash& key);
+  // What such a frame is known by, which keeps it apart from the blob that it came from.
+  static Hash DerivedKey(Hash key);
+
+  // Either kind, if that costs no reading from the disk; or, with `only_if_pinned`, no memory either.
+  std::optional<Frame> FindFrameInMemory(const Hash& hash, bool only_if_pinned);
+  // The same frames side by side, so that one mapping shows them all. An empty Frame stands for zeros. They are moved
+  // rather than copied, unless they are also gathered elsewhere, and all who hold the same ones share them.
+  using Slab = std::array<Frame, kFramesPerSlab>;
+  Result<Slab> Gather(const Slab& frames);
 
   // What these were Put for is over. Each leaves the disk now, and memory when that is wanted for a newer blob; unless
   // it has been Put more than once, or is Put again, since that may be for something else.

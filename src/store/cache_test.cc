@@ -1,9 +1,11 @@
 #include "store/cache.h"
 
 #include <gtest/gtest.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <random>
 #include <thread>
 
 #include "base/testing/refused_calls.h"
@@ -134,6 +136,61 @@ TEST_F(CacheTest, KeepsOnlyTheRecentPast) {
   run_->RetireInTime(past);
   EXPECT_FALSE(run_->Contains(past.front()));
   EXPECT_TRUE(run_->Find(past.back()));
+}
+
+TEST(Cache, GathersFramesOnceAndThenFindsThemSideBySide) {
+  Cache cache(1 << 30, testing::TempDir());
+  const std::unique_ptr<RunCache> run = cache.OpenRun().value();
+  RunCache::Slab scattered;
+  for (std::uint32_t i = kFramesPerSlab - 1; i > 0; --i) scattered[i] = run->FindFrame(*run->Put(Numbered(i))).value();
+  const RunCache::Slab slab = run->Gather(scattered).value();
+  EXPECT_EQ(run->Gather(scattered).value()[0].arena_offset, slab[0].arena_offset);
+  for (std::uint32_t i = 0; i < kFramesPerSlab; ++i) {
+    Bytes mapped(kFrameBytes);
+    ASSERT_TRUE(run->arena().ReadAt(slab[0].arena_offset + i * kFrameBytes, mapped));
+    EXPECT_EQ(mapped, Numbered(i));
+    if (i > 0) EXPECT_EQ(run->FindFrame(scattered[i].key).value().arena_offset, slab[i].arena_offset);
+  }
+}
+
+TEST(Cache, CountsAFrameAsPinnedOnceHoweverManyHoldIt) {
+  Cache cache(1 << 30, testing::TempDir());
+  const std::unique_ptr<RunCache> run = cache.OpenRun().value();
+  const Hash hash = run->Put(Numbered(1)).value();
+  const std::int64_t unpinned = cache.budget().LeastCachedBytes();
+  std::vector<Frame> frames{run->FindFrame(hash).value(), run->FindFrame(hash).value()};
+  EXPECT_EQ(cache.budget().LeastCachedBytes(), unpinned + kFrameBytes);
+  frames.clear();
+  EXPECT_EQ(cache.budget().LeastCachedBytes(), unpinned);
+}
+
+TEST(Arena, GivesEachFrameToOneTakerAndKeepsFewThatAreFree) {
+  constexpr std::int64_t kBudgetBytes = 256 << 20;
+  MemoryBudget budget(kBudgetBytes);
+  const std::shared_ptr<Arena> arena = Arena::Create(budget).value();
+  const auto churn = [&](std::uint32_t seed) {
+    std::mt19937 random(seed);
+    std::vector<std::uint64_t> held;
+    const auto hold = [&](std::uint64_t offset) {
+      arena->At(offset).front() = arena->At(offset).back() = seed;
+      held.push_back(offset);
+    };
+    for (int round = 0; round < 20; ++round) {
+      for (std::uint32_t count = random() % 200; count > 0; --count) hold(arena->Take().value());
+      const std::uint64_t slab = arena->TakeSlab().value();
+      for (std::uint32_t i = 0; i < kFramesPerSlab; ++i) hold(slab + i * kFrameBytes);
+      if (round % 2 == 0) std::ranges::shuffle(held, random);
+      for (const std::size_t kept = round == 19 ? 0 : random() % held.size(); held.size() > kept; held.pop_back()) {
+        ASSERT_EQ(arena->At(held.back()).front(), seed);
+        ASSERT_EQ(std::exchange(arena->At(held.back()).back(), 0), seed);
+        arena->Release(held.back());
+      }
+    }
+  };
+  for (std::vector<std::jthread> threads; threads.size() < 4;) threads.emplace_back(churn, threads.size() + 1);
+  struct stat status{};
+  ASSERT_EQ(fstat(arena->read_only_file().get(), &status), 0);
+  EXPECT_LE(status.st_blocks * 512, kBudgetBytes / 16);
 }
 
 TEST(Arena, IsNotChargedForAFrameThatTheHostRefused) {

@@ -19,6 +19,7 @@ class AttemptBlobs : public TaskBlobs {
   Result<Blob> Get(const Ref& ref) override;
   void Prefetch(std::span<const Ref> refs) override;
 
+  RunCache& cache() const { return cache_; }
   void RetireInTime(std::span<const Hash> hashes) { cache_.RetireInTime(hashes); }
   // For a blob that this task has made, and has not told anybody of.
   void Withdraw(const Ref& ref) { cache_.Retire({&ref.hash, 1}); }

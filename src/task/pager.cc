@@ -12,7 +12,7 @@ constexpr std::uint32_t kMostBlocksAhead = 32;
 constexpr std::uint64_t kMostBytesFetchedAhead = 64 << 20;
 constexpr std::uint32_t kBlocksStreamedAtOnce = 8;  // With their marks, they fit in a processor's own cache.
 constexpr std::int64_t kCreditPerComeback = 16;
-constexpr std::uint32_t kBlocksAround = 16;
+constexpr std::uint32_t kGroupBlocks = ReadableBlocks::kGroupBlocks;
 constexpr std::size_t kMostRecipesRemembered = 64;
 constexpr std::size_t kMostUsualDepth = 3;
 // A blob can be spilled and a mask cannot, so a whole block is better than an intricate mask that nobody needs.
@@ -42,7 +42,8 @@ Pager::Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const 
     : budget_(budget),
       blobs_(blobs),
       map_(map),
-      readable_(sandbox, budget, window_bytes / 2),
+      // The writable blocks need half of the mappings.
+      readable_(sandbox, blobs.cache(), {.own_bytes = window_bytes / 2, .mappings = MostMappings() / 8 * 3}),
       writable_(sandbox, budget, window_bytes / 2),
       read_ahead_(std::min(window_bytes / 4, kMostBytesFetchedAhead) / kBlockBytes) {}
 
@@ -60,11 +61,7 @@ Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size
 Result<> Pager::Revalidate() {
   const PhaseScope phase(Phase::kPaging);
   read_ahead_.Forget();
-  for (const BlockIndex block : KeysIn(readable_.entries())) {
-    const std::optional<Leaf>& leaf = readable_.entries().at(block).leaf;
-    if (!leaf || (map_.KindOf(block, depth_) == Kind::kWorkspace && TRY(workspace_->LeafOf(block)) == leaf)) continue;
-    readable_.Remove(RangeOf(block));
-  }
+  TRY(RevalidateReadable());
   for (const BlockIndex block : KeysIn(writable_.entries())) {
     WritableBlock& writable = *writable_.Find(block);
     const bool accessible = map_.KindOf(block, depth_) == Kind::kWorkspace;
@@ -74,6 +71,21 @@ Result<> Pager::Revalidate() {
     } else {
       writable_.Remove(block);
     }
+  }
+  return {};
+}
+
+Result<> Pager::RevalidateReadable() {
+  if (readable_.is_overflowing()) readable_.Clear();  // A new fork may well want other blocks.
+  const auto leaf_of = [&](BlockIndex block) -> Result<std::optional<Leaf>> {
+    return map_.KindOf(block, depth_) == Kind::kWorkspace ? workspace_->LeafOf(block) : std::nullopt;
+  };
+  for (const BlockIndex group : readable_.ListGroups()) {
+    if (abi::kInputs.Contains(StartOf(group))) continue;
+    // Which stacks may be read goes by the task's depth, which no stamp shows.
+    const bool is_stack = abi::kInputs.end <= StartOf(group) && StartOf(group) < abi::kHeap.begin;
+    const std::optional<Hash> stamp = is_stack ? std::nullopt : TRY(workspace_->StampOf(group, group + kGroupBlocks));
+    TRY(readable_.Revalidate(group, stamp, leaf_of));
   }
   return {};
 }
@@ -108,7 +120,7 @@ Result<bool> Pager::Fault(Address address, bool write) {
 Result<const Block*> Pager::View(BlockIndex block) {
   if (!IsMapped(block) && !TRY(Fault(StartOf(block), /*write=*/false))) return nullptr;
   if (const WritableBlock* writable = writable_.Find(block)) return &writable->contents();
-  return reinterpret_cast<const Block*>(readable_.entries().at(block).contents.bytes().data());
+  return readable_.Find(block);
 }
 
 Result<Block*> Pager::ViewToWrite(BlockIndex block, Pages pages) {
@@ -144,31 +156,45 @@ Result<> Pager::FaultToRead(BlockIndex block) {
     return {};
   }
 
-  const BlockIndex end = block + RunBelow(block, /*writable_only=*/false);
+  const std::uint32_t run = RunBelow(block, /*writable_only=*/false);
+  const BlockIndex end = block + std::min(run, readable_.MakeRoom());
   const Kind kind = map_.KindOf(block, depth_);
-  if (!readable_.Reserve()) readable_.Evict();
   TRY(MapToRead(block, *source));
+  TRY(MapAround(block, kind));
   for (BlockIndex next = block + 1; next < end && map_.KindOf(next, depth_) == kind; ++next) {
     const std::optional<Leaf> leaf = IsMapped(next) ? std::nullopt : TRY(SourceOf(next));
     if (!leaf) continue;
-    if (!TRY(IsAtHand(*leaf)) || !readable_.Reserve()) break;
+    if (!TRY(IsAtHand(*leaf))) break;
     TRY(MapToRead(next, *leaf));
   }
-  return MapAround(block, kind);
+  return {};
 }
 
 Result<> Pager::MapAround(BlockIndex block, Kind kind) {
-  const BlockIndex first = block - std::to_underlying(block) % kBlocksAround;
-  const auto& mapped = readable_.entries();
-  if (std::distance(mapped.lower_bound(first), mapped.lower_bound(first + kBlocksAround)) < 2) return {};
-  for (BlockIndex other = first; other < first + kBlocksAround; ++other) {
-    if (IsMapped(other) || map_.KindOf(other, depth_) != kind) continue;
-    const std::optional<Leaf> leaf = TRY(SourceOf(other));
-    if (!leaf || leaf->is_zero() || leaf->is_recipe || !TRY(IsAtHand(*leaf))) continue;
-    if (!readable_.Reserve()) break;
-    TRY(MapToRead(other, *leaf));
+  const ReadableBlocks::Appetite appetite = readable_.AppetiteAt(block);
+  if (appetite == ReadableBlocks::Appetite::kNothing) return {};
+  const BlockIndex group = ReadableBlocks::GroupOf(block);
+  RunCache::Slab frames;
+  ReadableBlocks::Members members = 0;
+  for (std::uint32_t member = 0; member < kGroupBlocks; ++member) {
+    if (IsMapped(group + member) || map_.KindOf(group + member, depth_) != kind) continue;
+    std::optional<Frame> frame = TRY(FindFrameAround(group + member, appetite));
+    if (!frame) continue;
+    frames[member] = *std::move(frame);
+    members |= 1U << member;
   }
-  return {};
+  return readable_.AddAround(group, std::move(frames), members);
+}
+
+Result<std::optional<Frame>> Pager::FindFrameAround(BlockIndex block, ReadableBlocks::Appetite appetite) {
+  using enum ReadableBlocks::Appetite;
+  const std::optional<Leaf> leaf = TRY(SourceOf(block));
+  if (!leaf) return std::nullopt;
+  if (leaf->is_zero()) return appetite >= kZerosToo ? std::optional(Frame()) : std::nullopt;
+  std::optional<Frame> frame = blobs_.cache().FindFrameInMemory(ReadableBlocks::KeyOf(*leaf), appetite == kPinned);
+  if (!frame && appetite == kAll && TRY(IsAtHand(*leaf))) return FrameOf(*leaf);
+  faulted_blocks_ += frame ? 1 : 0;
+  return frame;
 }
 
 bool Pager::IsChanging(BlockIndex block, const Hash& recipe) {
@@ -237,19 +263,20 @@ Result<bool> Pager::IsAtHand(const Leaf& leaf) {
   return !leaf.is_recipe || blobs_.AreHere(TRY(ReadRecipe(blobs_, leaf)).Ingredients());
 }
 
+Result<Frame> Pager::FrameOf(const Leaf& source) {
+  if (source.is_zero()) return Frame();
+  ++faulted_blocks_;
+  return blobs_.FrameOf(source);
+}
+
 Result<> Pager::MapToRead(BlockIndex block, const Leaf& source) {
-  std::optional<Frame> frame;
-  if (!source.is_zero()) {
-    frame = TRY(blobs_.FrameOf(source));
-    ++faulted_blocks_;
-  }
-  readable_.Add(block, std::move(frame), map_.InputAt(block) != nullptr ? std::nullopt : std::optional(source));
+  readable_.Add(block, TRY(FrameOf(source)));
   return {};
 }
 
 Result<> Pager::Load(BlockIndex block, WritableBlock& writable) {
-  if (const auto readable = readable_.entries().find(block); readable != readable_.entries().end()) {
-    std::ranges::copy(readable->second.contents.bytes(), writable.contents().begin());
+  if (const Block* readable = readable_.Find(block)) {
+    writable.contents() = *readable;
     readable_.Forget(block);
   } else {
     TRY(workspace_->Read(block, writable.contents()));
@@ -336,7 +363,7 @@ Result<> Pager::Show(const Edit& edit) {
 
 Result<> Pager::Show(const StagedEdits& edits) {
   read_ahead_.Forget();
-  for (const std::vector<BlockIndex>& blocks : {KeysIn(readable_.entries()), KeysIn(writable_.entries())}) {
+  for (const std::vector<BlockIndex>& blocks : {readable_.List(), KeysIn(writable_.entries())}) {
     for (const BlockIndex block : blocks) {
       for (const Edit* edit : edits.To(block)) TRY(Show(*edit));
     }
@@ -347,9 +374,10 @@ Result<> Pager::Show(const StagedEdits& edits) {
 void Pager::Park() {
   using enum MemoryBudget::Pressure;
   // Nothing can take the window back while the task waits, and a deep task may have hundreds like it below.
-  const std::uint64_t bytes = readable_.share().bytes() + writable_.share().bytes();
+  const std::uint64_t bytes = readable_.bytes() + writable_.share().bytes();
   const bool is_one_of_too_many = depth_ > kMostUsualDepth && 2 * abi::kMaxDepth * bytes > budget_.limit_bytes();
   if (is_one_of_too_many || budget_.pressure() > (IsWindowLeast() ? kCrowded : kNone)) ClearWindow();
+  if (readable_.is_beyond_own() && budget_.IsMuchPinned()) readable_.Clear();
 }
 
 void Pager::ClearWindow() {
@@ -385,7 +413,9 @@ Result<> Pager::Finish(WriteSet* writes) {
   }
   dropped_by_last_task_ = std::move(dropped);
   writable_.CloseUnusedPages();
-  if (readable_.share().is_beyond_own() || writable_.share().is_beyond_own()) Park();
+  const bool is_crowded = budget_.pressure() != MemoryBudget::Pressure::kNone;
+  if (writable_.share().is_beyond_own() && (is_crowded || depth_ > kMostUsualDepth)) Park();
+  if (readable_.is_beyond_own() && is_crowded) readable_.Clear();
   finished_ = true;
   return {};
 }

@@ -54,10 +54,12 @@ class Pager {
   using Kind = AddressMap::Kind;
 
   Result<> Revalidate();
+  Result<> RevalidateReadable();
   Result<> FetchAhead(BlockIndex block, Kind kind);
   Result<> FaultToRead(BlockIndex block);
   // Maps the blocks around this one that cost nothing to map, if the task seems to be reading most of them.
   Result<> MapAround(BlockIndex block, Kind kind);
+  Result<std::optional<Frame>> FindFrameAround(BlockIndex block, ReadableBlocks::Appetite appetite);
   // Whether the last read fault on the block found another recipe.
   bool IsChanging(BlockIndex block, const Hash& recipe);
   Result<> FaultToWrite(BlockIndex block);
@@ -66,17 +68,18 @@ class Pager {
   Result<bool> EvictFilledBelow(BlockIndex block, std::uint32_t run);
   // How many of the blocks just below this one are mapped: the length of the scan that seems to be going on.
   std::uint32_t RunBelow(BlockIndex block, bool writable_only);
-  bool IsMapped(BlockIndex block) { return readable_.entries().contains(block) || writable_.Find(block) != nullptr; }
+  bool IsMapped(BlockIndex block) { return readable_.Contains(block) || writable_.Find(block) != nullptr; }
 
   // The snapshot's leaf or the input's chunk; nothing if the block has changes that are in no snapshot.
   Result<std::optional<Leaf>> SourceOf(BlockIndex block);
   Result<bool> IsAtHand(const Leaf& leaf);
+  Result<Frame> FrameOf(const Leaf& source);
   Result<> MapToRead(BlockIndex block, const Leaf& source);
   Result<> Load(BlockIndex block, WritableBlock& writable);
   // For a block that was loaded from an earlier snapshot, and has no changes.
   Result<> Reload(BlockIndex block, WritableBlock& writable);
   Result<> EvictWritable(std::span<const BlockIndex> blocks);
-  bool IsWindowLeast() const { return readable_.share().is_least() && writable_.share().is_least(); }
+  bool IsWindowLeast() const { return readable_.is_least() && writable_.share().is_least(); }
   // No writable block may have changes.
   void ClearWindow();
   // Moves `changes_` into `evicted_`.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace tine {
 namespace {
 
@@ -42,6 +44,13 @@ Result<Leaf> SnapshotTrees::Find(const Ref& snapshot, BlockIndex block) {
   const auto head = TRY(heads_.Load(snapshot));
   const auto recent = head->recent.find(block);
   return recent != head->recent.end() ? recent->second : BranchAt(head->tree, block, 0);
+}
+
+Result<std::optional<Hash>> SnapshotTrees::NodeOf(const Ref& snapshot, BlockIndex begin, BlockIndex end) {
+  CHECK(std::to_underlying(begin) >> kBitsPerLevel == std::to_underlying(end - 1) >> kBitsPerLevel);
+  const auto head = TRY(heads_.Load(snapshot));
+  if (head->recent.lower_bound(begin) != head->recent.lower_bound(end)) return std::nullopt;
+  return TRY(BranchAt(head->tree, begin, 1)).ref.hash;
 }
 
 Result<> SnapshotTrees::PrefetchNodes(const Ref& snapshot, BlockIndex begin, BlockIndex end) {

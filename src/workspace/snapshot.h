@@ -41,6 +41,8 @@ class SnapshotTrees {
   explicit SnapshotTrees(TaskBlobs& blobs) : blobs_(blobs) {}
 
   Result<Leaf> Find(const Ref& snapshot, BlockIndex block);
+  // The hash of the lowest node, which has the leaves of all these blocks; unless the head hides some.
+  Result<std::optional<Hash>> NodeOf(const Ref& snapshot, BlockIndex begin, BlockIndex end);
   // So that Find will not have to wait for another node in these blocks.
   Result<> PrefetchNodes(const Ref& snapshot, BlockIndex begin, BlockIndex end);
   // The blocks of `range` that are not zero, in order.

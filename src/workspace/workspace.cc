@@ -37,6 +37,11 @@ Result<std::optional<Leaf>> Workspace::LeafOf(BlockIndex block) const {
   return recipe.edits.empty() ? std::optional(Leaf{recipe.base}) : std::nullopt;
 }
 
+Result<std::optional<Hash>> Workspace::StampOf(BlockIndex begin, BlockIndex end) const {
+  if (edited_.lower_bound(begin) != edited_.lower_bound(end)) return std::nullopt;
+  return trees_.NodeOf(snapshot_, begin, end);
+}
+
 Result<Recipe> Workspace::RecipeOf(BlockIndex block) const {
   if (const auto found = edited_.find(block); found != edited_.end()) return found->second.recipe;
   return ReadRecipe(blobs_, TRY(trees_.Find(snapshot_, block)));

@@ -19,6 +19,9 @@ class Workspace {
 
   // Nothing, if the block has edits that are in no snapshot yet.
   Result<std::optional<Leaf>> LeafOf(BlockIndex block) const;
+  // The same in any two workspaces only if the blocks from `begin` up to `end` are. They must share a node of the tree.
+  // Nothing, if some have changed too lately for that to be cheap to say.
+  Result<std::optional<Hash>> StampOf(BlockIndex begin, BlockIndex end) const;
   Result<> PrefetchLeaves(BlockIndex begin, BlockIndex end) const {
     return trees_.PrefetchNodes(snapshot_, begin, end);
   }
