@@ -26,7 +26,7 @@ Only the last was built. The others were rejected by reasoning, not by measureme
   It keeps its lease and goes on serving reads, so a last copy is not lost with it. The scheduler needed one thing more, since it trusts whoever speaks.
 - **Two steps.** *Slow*, after about a second, only steers new work away, and is cheap to be wrong about. *Failed* moves data, so it takes as long as a lease does.
 - **Disks are compared on the same small piece of work, not on requests**, whose sizes differ a millionfold. The observer times its own disk at the same moment, and it takes two observers.
-  A disk that its own node keeps busy is excused, or each trio of holders of a large upload would be condemned in turn.
+  A disk that its own node keeps busy is excused, or each trio of holders of a large upload would be condemned in turn. Reads excuse only 1 s, since [the scrubber's hid a hung disk](promise-checker.md#two-long-runs-at-0e5e4f8).
 - **Links are settled by a greedy vertex cover.** A complaint cannot say which end is at fault. Leaving out whoever has the most bad links handles a deaf node, a mute one and a partial cut by one rule.
   It needs most of the graph, so six witnesses probe both ends of each complaint. A unit test tries every way of splitting six nodes around a seventh that sees all.
 - **A probe dials afresh**, by TCP alone. Otherwise a deaf node passes for as long as the connections that it made last, is let back, and fails again.

@@ -157,6 +157,30 @@ check now gives a recovery 90 s more, and in exchange demands that `ls` then wor
 **It is no quicker.** The aim was 300 faults in 20 minutes. With the 25 that come on top they took 34, and the audit 4 more. In the first half the two places were busy for 93% of the
 time, mostly with the holds of the clean faults, which were not to be shortened. The last minutes went on faults that had waited for a disk.
 
+## Two long runs at 0e5e4f8
+
+A developer ran each once, on 8 cores, with 325 faults. Seed 202 held, for 4,220 jobs. Seed 200, with 4,600 jobs, broke in two ways. No answer differed and nothing was lost.
+
+**A restored run was denied.** It went into the bin at 134 s. After a `cluster recover` it was put back as recorded, and waited for a lead with thousands of others. `bin restore` succeeded at
+2,577 s, and `wait` at once said "no run". For a recorded run, the node took the word of a holder from the earlier era over etcd's, and that holder still had it in the bin. A lead settled it 29 s
+later, and the audit fetched it. We first suspected a repeated `rm`, or a restore lost with two disks, but it was never removed or restored again. This is seed 315's bug, which
+[ce15ca0](putting-back.md#the-bin) had mended meanwhile: `ARunThatComesOutOfTheBinJustAfterItIsPutBackIsNotDenied` fails at 0e5e4f8 with "it was denied", and passes now.
+
+**Jobs took 38 s beside a disk whose syncs hung.** The node's first word of it was "its disk takes 31 s or more to sync". A wait is excused by the node's own traffic, at 50 MB/s and for up to 30 s,
+and reads counted. The checker scrubs at 64 MiB/s, so once a vault was large enough to be scrubbed without a pause, its node always had the whole excuse. Short runs have small vaults, and never showed it.
+Neither 6d3c302 nor 575e266 covered this. Now reads excuse at most 1 s: writes pile up in memory for one sync to wait for, but each reader waits for its own read.
+
+| Four nodes, a vault of 807 MB scrubbed at 64 MiB/s; once each, on a loaded host | Called slow after | Failed after |
+|---|---|---|
+| With 575e266 | 32.0 s | 35.4 s |
+| Reads excuse 1 s | 4.1 s | 7.2 s |
+
+Two options were not built. Leaving out only the scrubber's reads would let a node that serves a large input hide a hung sync just as well. Leaving out all reads would blame that node for waits of 50 ms.
+A node that has just *written* 1.5 GB is still excused for 30 s.
+
+**One `ls` took 69 s**, and began 7 s before that disk hung. An earlier `recover` had left over a thousand runs recorded, and `ls` asks the holders of each recorded run in turn, the hung node among them.
+That is our reading of the code and the logs, which do not say which node served it; we did not reproduce it. Since ce15ca0 runs go back settled, so only jobs that are just ending are asked about. They are still asked one at a time.
+
 ## Fault tests that were changed
 
 **After they failed.** Each was checked by someone who had not changed it.

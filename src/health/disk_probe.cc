@@ -21,10 +21,16 @@ constexpr const char* kProbeFile = "disk-probe";
 constexpr std::size_t kPageBytes = 4096;
 constexpr std::uint64_t kModestBytesPerMicrosecond = 50;
 constexpr Duration kLongestExcuse = 30s;
+// Writes pile up in memory, and one sync waits for them all. Reads cannot: each reader waits for its own. And the
+// scrubber may read all day, beside a sync that hangs.
+constexpr Duration kLongestExcuseByReads = 1s;
 // Real calls differ too much in size to be compared between nodes. They count only once no size explains them.
 constexpr Duration kOverdue = 2s;
 
-Duration TimeToMove(std::uint64_t bytes) { return std::chrono::microseconds(bytes / kModestBytesPerMicrosecond); }
+// The bytes by which a count has grown.
+Duration TimeToMove(std::uint64_t from, std::uint64_t to) {
+  return std::chrono::microseconds((to - std::min(from, to)) / kModestBytesPerMicrosecond);
+}
 
 // The file is opened afresh each time, so that a folder that has vanished is noticed. Gives an errno, or 0.
 int WriteSyncAndRead(const std::filesystem::path& path) {
@@ -36,12 +42,13 @@ int WriteSyncAndRead(const std::filesystem::path& path) {
 }
 
 // By the kernel's count.
-std::uint64_t ProcessTraffic() {
+DiskProbe::Traffic ProcessTraffic() {
   std::ifstream counts("/proc/self/io");
-  std::uint64_t bytes = 0;
+  DiskProbe::Traffic bytes;
   std::string name;
   for (std::uint64_t count = 0; counts >> name >> count;) {
-    if (name == "read_bytes:" || name == "write_bytes:") bytes += count;
+    if (name == "read_bytes:") bytes.read = count;
+    if (name == "write_bytes:") bytes.written = count;
   }
   return bytes;
 }
@@ -58,9 +65,12 @@ void DiskProbe::Refresh(Duration age) {
   const MutexLock lock(mutex_);
   if (probing_ || (!starts_.empty() && now - starts_.back().time < age)) return;
   const Start before = starts_.empty() ? Start{now, usage_.traffic()} : starts_.back();
-  const std::uint64_t traffic = std::max(before.traffic, usage_.traffic());
-  const Duration left = std::max(before.backlog - (now - before.time), Duration());
-  starts_.push_back({now, traffic, std::min(left + TimeToMove(traffic - before.traffic), kLongestExcuse)});
+  const Traffic seen = usage_.traffic();
+  const Traffic traffic{std::max(before.traffic.read, seen.read), std::max(before.traffic.written, seen.written)};
+  const auto left = [&](Duration backlog) { return std::max(backlog - (now - before.time), Duration()); };
+  const Duration reads = left(before.read_backlog) + TimeToMove(before.traffic.read, traffic.read);
+  const Duration writes = left(before.write_backlog) + TimeToMove(before.traffic.written, traffic.written);
+  starts_.push_back({now, traffic, std::min(reads, kLongestExcuseByReads), std::min(writes, kLongestExcuse)});
   while (starts_.size() > 1 && starts_[1].time < now - 2 * kLongestExcuse) starts_.pop_front();
   probing_ = worker_.Post([this, now] {
     const int error = WriteSyncAndRead(file_);
@@ -92,7 +102,10 @@ DiskProbe::Reading DiskProbe::Since(Time began, Time now) const {
   const auto later = std::ranges::upper_bound(starts_, began, {}, &Start::time);
   const Start& start = later == starts_.begin() ? *later : *std::prev(later);
   const Duration wait = now - began;
-  const Duration excuse = start.backlog + TimeToMove(std::max(usage_.traffic(), start.traffic) - start.traffic);
+  const Traffic traffic = usage_.traffic();
+  const Duration reads = start.read_backlog + TimeToMove(start.traffic.read, traffic.read);
+  const Duration writes = start.write_backlog + TimeToMove(start.traffic.written, traffic.written);
+  const Duration excuse = std::min(reads, kLongestExcuseByReads) + writes;
   return {wait, wait - std::min({wait, excuse, kLongestExcuse})};
 }
 

@@ -17,10 +17,14 @@ namespace tine::health {
 // Thread-safe; nothing here waits for the disk, but the destructor.
 class DiskProbe {
  public:
+  struct Traffic {
+    std::uint64_t read = 0;
+    std::uint64_t written = 0;
+  };
   // The node's own use of the disk. By default there is none.
   struct Usage {
     // How many bytes it has read and written so far.
-    std::function<std::uint64_t()> traffic = [] { return std::uint64_t{0}; };
+    std::function<Traffic()> traffic = [] { return Traffic(); };
     // When the oldest of its calls that are under way began.
     std::function<std::optional<Time>()> oldest_call = [] { return std::optional<Time>(); };
   };
@@ -42,8 +46,10 @@ class DiskProbe {
  private:
   struct Start {
     Time time;
-    std::uint64_t traffic = 0;
-    Duration backlog{};  // How long a modest disk would still need for that traffic.
+    Traffic traffic;
+    // How long a modest disk would still need for that traffic.
+    Duration read_backlog{};
+    Duration write_backlog{};
   };
 
   // Of a wait that began at `began`. There must have been a probe.

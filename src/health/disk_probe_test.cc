@@ -23,12 +23,25 @@ TEST(DiskProbe, ExcusesAsMuchOfAWaitAsTheNodesOwnTrafficExplains) {
   const TestNodes scratch(0);
   for (const std::uint64_t bytes_per_look : {0ULL, 1ULL << 32}) {
     std::atomic<std::uint64_t> traffic = 0;
-    DiskProbe probe(scratch.folder(), {.traffic = [&] { return traffic += bytes_per_look; }});
+    DiskProbe probe(scratch.folder(),
+                    {.traffic = [&] { return DiskProbe::Traffic{.written = traffic += bytes_per_look}; }});
     probe.Refresh({});
     ASSERT_TRUE(Eventually([&] { return probe.Read().wait > Duration(); }));
     const DiskProbe::Reading reading = probe.Read();
     EXPECT_EQ(reading.unexplained, bytes_per_look == 0 ? reading.wait : Duration());
   }
+}
+
+TEST(DiskProbe, ReadsExcuseAShortWaitButDoNotHideASyncThatHangs) {
+  using namespace std::chrono_literals;
+  const TestNodes scratch(0);
+  std::atomic<std::uint64_t> read = 0;
+  DiskProbe probe(scratch.folder(), {.traffic = [&] { return DiskProbe::Traffic{.read = read += 1ULL << 32}; },
+                                     .oldest_call = [began = After(-10s)] { return began; }});
+  probe.Refresh({});
+  const DiskProbe::Reading reading = probe.Read();
+  EXPECT_GE(reading.wait, 10s);
+  EXPECT_EQ(reading.wait - reading.unexplained, 1s);
 }
 
 TEST(DiskProbe, CountsARealCallThatIsOverdueThoughItsOwnFileIsFine) {
