@@ -451,6 +451,9 @@ Result<> Member::Attend() {
     failures_ = failures_with_log_ = rejoinings_ = 0;
     promotion_due_.reset();
     SetTrouble("");
+    // It may have stopped before the member of a seat that was dropped had been evicted.
+    if (changed && options_.generation > 0 && seat_->CountVoters().value_or(0) > options_.members.size())
+      evicting_ = true;
     TendVacancies();
   }
   const Result<> stamped =

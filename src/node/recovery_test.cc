@@ -22,6 +22,23 @@ TEST(Recovery, KeepsAResultWhoseLastHolderNeverHeardThatItWasSettled) {
   });
 }
 
+TEST(Recovery, AnAdoptedResultIsNeverShownAsRunning) {
+  CheckScenario(4, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.NewClient();
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
+    const auto last = NodeId((std::to_underlying(scenario.EntryOf(client).lead.node) + 1) % 3);
+    cluster.Crash(last, 30s);
+    scenario.Finish("a client is told", [&] { client.Wait(); });
+    for (const NodeId node : cluster.config().AllNodes()) {
+      if (node != last) scenario.Empty(node);
+    }
+    scenario.EmptySiteEtcd();
+    cluster.threads().Start(cluster.client_host(), [&] { client.KeepAsking(100ms); });
+    cluster.RunFor(1min);
+  });
+}
+
 // Only one holder is left that has the result, and it never heard that it was settled. The other two disks, and etcd,
 // go back to before the job was submitted, or to when it had its log.
 void CheckTwoOldDisks(bool etcd_keeps_its_id, bool was_running) {

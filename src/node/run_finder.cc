@@ -76,7 +76,8 @@ Result<RunEntry> ConfirmRecorded(const Catalog& catalog, const StoredEntry& stor
   const std::vector<NodeId> holders = entry.Holders();
   Recollection found = Ask(catalog, entry.id, holders, catalog.peers.view()->LiveNodes(), kLikelyReplacements);
   const auto is_unaware = [&](NodeId node) { return std::ranges::count(found.unaware, node) > 0; };
-  if (!found.settled && std::ranges::all_of(holders, is_unaware)) {
+  // One that was adopted after etcd went back may have been acknowledged on disks that are lost.
+  if (!found.settled && !IsUnconfirmed(entry) && std::ranges::all_of(holders, is_unaware)) {
     // Or else they have heard, and have since let go of it.
     const StoredEntry latest = TRY(catalog.table.Read(entry.id));
     if (latest.revision == stored.revision || latest.entry.stage >= RunStage::kSettled) return latest.entry;
