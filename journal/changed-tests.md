@@ -151,3 +151,11 @@ See [absence.md](absence.md). Nobody but their author has checked these.
 - The simulator's administrator overrules when one node is lost for good, where it took three that were struck. It must still have been told to for 15 s. After that, aborted jobs are no breach, so more seeds excuse them.
 - The simulator lets a holder write a result, if that is exactly the next write of the present lead.
 - `test_cli.py` looks for an id of 15 digits.
+
+## In the sweeps of unclean faults
+
+See [sweeps.md](sweeps.md). Nobody but their author has checked these. Each lets through something that was flagged before.
+
+- The simulator's administrator also gives `recover` when a member's own configuration has been changed and a disk was damaged, or seats a node that is lost. It went by its own alone.
+- A damaged tombstone may be replaced by a settled entry, where it was a recorded one: runs now go back as settled.
+- A result that the simulator saw put back as a mere proposal may be given up. What clients are told is judged as before.

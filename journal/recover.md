@@ -17,7 +17,7 @@ out, since the thread may have been stuck meanwhile.
 
 ## The other causes
 
-Scenarios are in `src/node/recovery_test.cc`. Our first six each failed with their fixes undone.
+Scenarios are in `recovery_test.cc`, `etcd_members_test.cc` and `stuck_nodes_test.cc`, in `src/node`. Our first six each failed with their fixes undone.
 
 | Bug | Fix |
 |---|---|
@@ -51,7 +51,7 @@ the cluster cannot tell, although that holder had the files. We saw it in one se
 | Always adopt a proposal | With three disks lost it may be one that lost to another: a second answer |
 | **Adopt the latest, if one or two disks were lost** | Chosen. Nothing else is proposed after a result has been chosen, and one of its three holders is left |
 
-A disk that was rolled back is not found lost, so the latest is [now adopted with none lost too](absence.md). It could be the loser's in a run that was purged since; rule 19 ends with the removal. The
+A disk that was rolled back is not found lost, so the latest is [now adopted with none lost too](absence.md). It could be the loser's in a run that was purged since, so [holders keep its tombstone](sweeps.md). The
 simulated catastrophe no longer demands that a mere proposal is served once three disks have been emptied.
 
 ## An incarnation could repeat
@@ -86,7 +86,7 @@ The extra round trip moved a scenario onto an older race, which 8 of its first 2
 accepted a job; 0.3 s later a node that remembered another era ended it, and the job was aborted. Now a node holds submissions for up to 3 s, once, while a first era's census is
 incomplete, and all 200 seeds pass. A node that comes later than that still aborts the jobs in flight.
 
-## Open: six seeds of 20,000, at 624157c
+## Six seeds of 20,000, at 624157c
 
 Seeds 3,000,000 to 3,019,999. Three jobs never finished (3000530, 3005935, 3006272), one change of the cluster did not (3009270), one copy was never freed (3015915), and **one copy that counted was not there** (3017088).
-The last kind is [mended](putting-back.md), as are two earlier seeds in which a run stayed recorded for ever.
+The last kind is [mended](putting-back.md), as are two earlier seeds in which a run stayed recorded for ever. [sweeps.md](sweeps.md) has the rest.

@@ -120,6 +120,27 @@ ever finished a read with two nodes gone. A broken node was expected to tidy up.
 
 **Cost**, measured at a load of 80 on 32 cores: 0.77 s of CPU for a seed of the whole mix. A third is the kernel's and a sixth is hashing; no one function stands out.
 
+**Then 0.72 s became 0.40 s** (seeds 100 to 219, on a loaded host). One function did stand out, in one seed of twenty: a member of etcd whose disk failed flooded the others,
+which was a bug of the system's. The simulator's table of waiting threads also never shrank. No check or fault changed. Now two fifths are the kernel's and a sixth is
+hashing. Huge pages for the heap were no faster.
+
+## The sweeps
+
+On four machines of 8 cores, at 65 seeds a second at first and then 75 to 90. Each machine had its own quarter of the range, and all but the first sweep were stopped for a
+later commit. [sweeps.md](sweeps.md) has the causes.
+
+| Commit | Range | Seeds run | Failed | Of those, a wrong answer or a missing copy |
+|---|---|---|---|---|
+| 624157c | 3,000,000 | 20,000 | 6 | 1 |
+| 0e5e4f8 | 4,000,000 | 31,975 | 3 | 2 |
+| eaa7082 | 5,000,000 | 90,825 | 25 | 4 |
+| ~99d7e0b | 6,000,000 | 35,900 | 8 | 1 |
+| ~54c1739 | 7,000,000 | 28,500 | 9 | 0. Five were errors of the simulator |
+| ~7d7c8ec | 8,000,000 | 69,975 | 4 | 1 |
+| 1c325e5 | 9,000,000 | 72,225 | 5 | 2 |
+
+No sweep of 100,000 has yet been clean. Of the 25, we read only the last lines of some of the jobs that never finished on three nodes, and of others none.
+
 ## Known limits
 
 - Tasks are models. The joins that hand results over are shipped code; merging their bytes is not run here, nor are

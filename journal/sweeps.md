@@ -1,0 +1,68 @@
+# What 330,000 seeds of unclean faults found
+
+**The problem.** The aim is a million seeds with no failure, and six of the last 20,000 had failed. We swept on 32 cores, read the trace of each kind of failure, and swept
+again. [simulator.md](simulator.md) lists the sweeps. Any change of code reshuffles the seeds, so a seed names a bug only at its commit. A commit marked ~ is the nearest to a tree that was
+rebased before it landed, so those seeds do not repeat.
+
+## A second answer after a purge
+
+Three seeds (4022475 at 0e5e4f8; 5513929 and 5770568 at eaa7082). A lead was replaced, and its own result stayed on some node as a proposal. The run was acknowledged with
+the next lead's result, and purged. Then etcd forgot the purge. The proposal was all that was left, so it was adopted, and a client was told it.
+
+| Option | Verdict, by argument |
+|---|---|
+| Allow it: rule 19 ends with the removal | The gate says never a different answer |
+| Have the loser withdraw its proposal | Its holder may be down, or come back with an old disk |
+| Adopt no proposal | One may be all that is left of an acknowledged run |
+| Every holder keeps every tombstone | A file for each run, for ever |
+| **Holders keep the tombstone of a run that had several leads** | Chosen. Only such a run can have a loser. It survives two losses, like the run |
+
+It is put back as it was, so a holder that knows that the run has come back since still outranks it. Nothing deletes these files. A full disk lets the copy go without one.
+
+## Other answers and copies at risk
+
+| Seed, commit | Bug | Fix |
+|---|---|---|
+| 6754374, ~99d7e0b | A node died between writing a pack and syncing it. Its vault was salvaged, the pack got rows, and a run was acknowledged onto bytes that a power cut would lose | Salvage syncs a pack that no row names |
+| 8005904, ~7d7c8ec | A node that had not heard of the new era took a mere proposal for a chosen result, and settled it. etcd then gave the run up | A proposal is in doubt to every node. A holder that knows the new era lets nobody settle a run of the old one |
+| 5262754, eaa7082 | A run was listed as running, since its holders had just let go of it after a purge | etcd is read again. No scenario |
+| 9509736, 1c325e5 | A result that had been adopted was listed as running, since those who had heard that it was settled were lost | An adopted one is settled first, or the cluster cannot tell |
+| 5767314, eaa7082 | Two members started etcd over apart. An earlier clock had been ahead, so both added 1 to the same number, and two histories lived on side by side | The step is the clock's microseconds |
+| 8006504, ~7d7c8ec | Likewise a clock that was behind numbered two eras alike, so an accepted run was not put back | The step is random, up to 4,096. So it is rarer, not impossible |
+| 3015915, 624157c | A forgotten era had a higher number than the present one, and its versions outranked all others | A vault that shows one opens an era above it |
+| 5256766, eaa7082 | A member with an old configuration evicted one that had just been seated, and the next step cost the quorum | A learner's URL carries its generation, and nobody evicts a later one |
+
+## Stalls
+
+| Bug | Fix |
+|---|---|
+| A member of etcd whose disk failed drew a new life as fast as the disk could fail, and all reported on each: 595,745 messages in 20 s, against 1,076 | It tries once a second: 2,876 |
+| The greedy cover of the bad links was more than the cluster could spare, so nobody was blamed | A search for up to eight nodes, in which those that are leaving are free |
+| A file's holders were all across a cut | It is read through a node that reaches both sides |
+| A cut-off lead aborted a job because it could not read the log from live nodes | It hands the run over |
+| A replaced lead that heard nothing went on handing out copies, or answering a worker | It reads etcd before it tries again; a worker tells it |
+| A lead stuck on its disk never ended a run that a client had had settled. And such a client waited for ever on that node | Whoever hears ends it; only the lead reads its own vault |
+| A node cut off from etcd placed a file on a hung node, and could hear no verdict | It places none |
+| A worker was distrusted by those that needed its blob, and trusted by its task's owner | The fetch asks it too |
+| A file that was lost everywhere held up a drain for ever | Others take the draining nodes' places, unproved |
+| A cut-off leader of etcd reached only draining members | It hands over through them |
+| `recover` chose a member that had just started on a slow disk | A sync of 250 ms counts as slow there |
+| Members lost power before they evicted one whose seat was dropped, and the next step cost the quorum | A member that starts to vote counts the voters. No scenario |
+| All members lost power before they saved a configuration | Other nodes are asked for it too. No scenario |
+
+The commonest failure, a run that stayed recorded once its files were lost, is in [putting-back.md](putting-back.md).
+
+**Wrong guesses.** We put the flood's pause inside the step that failed, and nothing changed: the member cleared itself in between. We blamed a stuck lead's run on the closing
+of its log, and wrote a scenario that passed without the fix. So the seed was run again with only that fix, and still failed.
+
+**Errors of the simulator.** Its administrator judged whether to `recover` by the configuration that it knew, and not by the members' own. And its check of writes did not
+know that a run now goes back as settled, or that a mere proposal may be given up.
+
+## Open
+
+Both at 1c325e5. etcd has no quorum though all its members answer. The message suggests `recover`, which the simulator's administrator does not give for that one.
+
+- 9505646. The one member that sees both sides of a split has restarted. Another has a single entry more than all the rest, so it may not vote, and without it that entry
+  is never committed or dropped.
+- 9009491. A draining stand-in was evicted just after it got its vote, since the others had not yet heard so. The last seat was then dropped, and one of the two that were
+  left restarted. We read only the outline.
