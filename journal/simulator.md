@@ -139,7 +139,7 @@ later commit. [sweeps.md](sweeps.md) has the causes.
 | ~7d7c8ec | 8,000,000 | 69,975 | 4 | 1 |
 | 1c325e5 | 9,000,000 | 72,225 | 5 | 2 |
 
-No sweep of 100,000 has yet been clean. Of the 25, we read only the last lines of some of the jobs that never finished on three nodes, and of others none.
+No sweep of 100,000 has yet been clean. Of the 25, we did not read five jobs that never finished on three nodes; the four like them that we read had stayed recorded.
 
 ## Known limits
 

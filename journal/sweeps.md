@@ -26,7 +26,7 @@ It is put back as it was, so a holder that knows that the run has come back sinc
 | 6754374, ~99d7e0b | A node died between writing a pack and syncing it. Its vault was salvaged, the pack got rows, and a run was acknowledged onto bytes that a power cut would lose | Salvage syncs a pack that no row names |
 | 8005904, ~7d7c8ec | A node that had not heard of the new era took a mere proposal for a chosen result, and settled it. etcd then gave the run up | A proposal is in doubt to every node. A holder that knows the new era lets nobody settle a run of the old one |
 | 5262754, eaa7082 | A run was listed as running, since its holders had just let go of it after a purge | etcd is read again. No scenario |
-| 9509736, 1c325e5 | A result that had been adopted was listed as running, since those who had heard that it was settled were lost | An adopted one is settled first, or the cluster cannot tell |
+| 9509736 and 9514700, 1c325e5 | An acknowledged run was listed as running, since the two holders that had heard were emptied | A holder's word counts only if it has not restarted, as far as the roster shows. A scenario covers only the first |
 | 5767314, eaa7082 | Two members started etcd over apart. An earlier clock had been ahead, so both added 1 to the same number, and two histories lived on side by side | The step is the clock's microseconds |
 | 8006504, ~7d7c8ec | Likewise a clock that was behind numbered two eras alike, so an accepted run was not put back | The step is random, up to 4,096. So it is rarer, not impossible |
 | 3015915, 624157c | A forgotten era had a higher number than the present one, and its versions outranked all others | A vault that shows one opens an era above it |

@@ -76,8 +76,10 @@ Result<RunEntry> ConfirmRecorded(const Catalog& catalog, const StoredEntry& stor
   const std::vector<NodeId> holders = entry.Holders();
   Recollection found = Ask(catalog, entry.id, holders, catalog.peers.view()->LiveNodes(), kLikelyReplacements);
   const auto is_unaware = [&](NodeId node) { return std::ranges::count(found.unaware, node) > 0; };
-  // One that was adopted after etcd went back may have been acknowledged on disks that are lost.
-  if (!found.settled && !IsUnconfirmed(entry) && std::ranges::all_of(holders, is_unaware)) {
+  // One that has restarted may have heard, and lost its disk. No holder of an adopted result is known to be as it was.
+  const auto is_as_it_was = [view = catalog.peers.view()](const Member& holder) { return view->IsLive(holder); };
+  if (!found.settled && std::ranges::all_of(holders, is_unaware) && entry.results() != nullptr &&
+      std::ranges::all_of(entry.results()->holders, is_as_it_was)) {
     // Or else they have heard, and have since let go of it.
     const StoredEntry latest = TRY(catalog.table.Read(entry.id));
     if (latest.revision == stored.revision || latest.entry.stage >= RunStage::kSettled) return latest.entry;
