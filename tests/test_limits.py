@@ -36,6 +36,18 @@ int main() {
   tine::parallel_for(2, add, {.reduce = {tine::sum(sums)}});
 }"""
 
+# The first loop has the table mapped as private. The second takes no fault that the node sees, and would copy 800 MB.
+EVERY_PAGE = """
+#include <cassert>
+#include <cstdlib>
+int main() {
+  const long size = 400 << 20;
+  volatile char* const bytes = static_cast<char*>(calloc(size, 1));
+  for (long at = 0; at < size; at += 2 << 20) bytes[at] = 1;
+  for (long at = 0; at < size; at += 4096) bytes[at] = bytes[at] + 1;
+  for (long at = 0; at < size; at += 1 << 20) assert(bytes[at] == (at % (2 << 20) == 0 ? 2 : 1));
+}"""
+
 
 @pytest.mark.parametrize("resource", ["log", "loggers", "memory", "files", "forks", "joins", "tree"])
 def test_a_child_that_is_never_joined_cannot_abort_the_job(resource, tine, compile_program):
@@ -49,15 +61,15 @@ def test_nor_can_it_from_another_node_or_by_filling_a_disk(resource, small_disks
     assert outcome.code == 0 and outcome.stdout == "7" and outcome.result["acknowledged"], outcome
 
 
-def run_on_a_small_node(tine, program):
+def run_on_a_small_node(tine, program, memory_mib=128):
     """Gives the exit code and the messages. An attempt can outlast its run, so the peak is read at the very end."""
-    command = [TINE, "run", "--slots", "1", "--memory", "128M", program]
+    command = [TINE, "run", "--slots", "1", "--memory", f"{memory_mib}M", program]
     environment = os.environ | {"TINE_HOME": str(tine.home)}
     done = subprocess.run(
         [sys.executable, "-c", MEASURE, *command], env=environment, stdin=subprocess.DEVNULL, capture_output=True, text=True
     )
     code, peak_kib = map(int, done.stdout.split())
-    assert peak_kib << 10 < 256 << 20, done.stderr  # This counts shared code too.
+    assert peak_kib << 10 < (memory_mib + 128) << 20, done.stderr  # This counts shared code too.
     return code, done.stderr
 
 
@@ -71,3 +83,8 @@ def test_a_reducer_wider_than_the_node_keeps_to_its_budget(element, stride, tine
     program = compile_program(WIDE_REDUCER, f"-DELEMENT={element}", f"-DSTRIDE={stride}")
     code, messages = run_on_a_small_node(tine, program)
     assert code == 0 or (code == 4 and "raise --memory" in messages), messages
+
+
+def test_pages_that_the_kernel_copies_keep_to_the_budget(tine, compile_program):
+    code, messages = run_on_a_small_node(tine, compile_program(EVERY_PAGE), memory_mib=400)
+    assert code == 0, messages

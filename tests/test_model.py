@@ -16,9 +16,9 @@ BATCHES = 1000
 BATCHES_PER_TEST = 25
 
 
-def run_and_check(tine, interpreter, batch):
+def run_and_check(tine, interpreter, batch, *arguments):
     flags = ["--slots", 1 + batch.seed % 4, *(["--memory", "64M"] if batch.seed % 3 == 0 else [])]
-    outcome = batch.start(tine, interpreter, *flags).wait()
+    outcome = batch.start(tine, interpreter, *flags, arguments=arguments).wait()
     assert outcome.result, outcome
     batch.check(outcome, tine.steps(outcome.result["run"]))
 
@@ -27,6 +27,11 @@ def run_and_check(tine, interpreter, batch):
 def test_tine_agrees_with_the_model(first, tine, compile_program):
     for seed in range(first, first + BATCHES_PER_TEST):
         run_and_check(tine, compile_program(INTERPRETER), Batch(seed))
+
+
+@pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + 12))
+def test_tasks_that_scatter_their_writes_agree_too(seed, tine, compile_program):
+    run_and_check(tine, compile_program(INTERPRETER), Batch(seed), "scatter")
 
 
 class IgnoresStoresOfTheSameValue(Task):

@@ -41,8 +41,11 @@ enum class Call : std::uint64_t {
   kNow,        // Nothing. Returns nanoseconds since 1970.
   kReadLive,   // ReadLive. The answer: the bytes. Returns kNoFile if the job has no such --live file.
   kReadStdin,  // A uint64_t, the most bytes wanted. The answer: the bytes; none at the end, and none in a child.
+
+  kStoreZeros,  // A Range of whole blocks of the heap, at most kMostStoredZeros. As if marked code had zeroed them.
 };
 
+inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;
 inline constexpr std::uint64_t kNoFile = ~0ULL;
 
 // `size` elements in the task's memory.

@@ -191,11 +191,16 @@ Debuggee::Next Debuggee::OnTrap() {
     tracer().SetStepping(returning_);
     return TRY(subject_->sandbox.Continue());
   }
-  const bool joined = std::exchange(returning_, false) && last_call_.call == std::to_underlying(abi::Call::kJoin);
+  const bool returned = std::exchange(returning_, false);
+  const bool joined = returned && last_call_.call == std::to_underlying(abi::Call::kJoin);
   if (put_off_ && put_off_->return_address == 0) {
     put_off_->return_address = registers[REG_RIP];
     put_off_->stack = registers[REG_RSP];
     return PauseFor(Pause(put_off_->pause));
+  }
+  if (returned && last_call_.call == std::to_underlying(abi::Call::kStoreZeros)) {
+    const auto stored = TRY(subject_->memory.Read<abi::Range>(last_call_.arguments));
+    if (const auto watched = watchpoints_->HitIn(stored)) return PauseFor({Why::kWatch, *watched});
   }
   if (const auto watched = watchpoints_->Hit()) return PauseFor({joined ? Why::kMerge : Why::kWatch, *watched});
   return stepping_ ? PauseFor({Why::kStep}) : GoOn();

@@ -34,6 +34,13 @@ std::optional<abi::Address> Watchpoints::Hit() const {
   return tracer_.WatchThatTrapped();
 }
 
+std::optional<abi::Address> Watchpoints::HitIn(abi::Range stored) const {
+  for (const auto& [range, reads_too] : watches_) {
+    if (range.begin < stored.end && stored.begin < range.end) return range.begin;
+  }
+  return std::nullopt;
+}
+
 // A watch may be on what a pointer will come to point to. Until then it has no contents.
 Bytes Watchpoints::Contents(abi::Range range) const {
   Bytes contents(range.size());

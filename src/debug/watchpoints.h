@@ -23,6 +23,8 @@ class Watchpoints {
   bool need_steps() const { return need_steps_; }
   // After a debug trap: a watched address that has been touched since Arm().
   std::optional<abi::Address> Hit() const;
+  // One in a range that the node has stored to for the task.
+  std::optional<abi::Address> HitIn(abi::Range stored) const;
 
  private:
   Bytes Contents(abi::Range range) const;

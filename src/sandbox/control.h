@@ -29,17 +29,26 @@ enum File : int {
 // The monitor's exit status.
 enum class Exit : int { kNodeGone = 1, kCannotStart, kCannotFilter, kCannotMap, kSignalled };
 
-// A change to the address space.
+inline constexpr std::uint64_t kPageBytes = 4096;
+
+// A change to the address space, or to the sandbox's private copies of pages.
 struct Change {
   enum class Kind : std::uint64_t {
     kUnmap,
     kProtect,
     kZeros,
-    kArena,  // From here on, each maps a file.
+    kPrivateZeros,
+    kDropCopies,
+    kSetTimer,  // `offset` is its period, in nanoseconds; 0 stops it.
+    kHide,      // Keeps other processes from reading this one.
+    kArena,     // From here on, each has an offset in a file or in the Tray.
     kScratch,
     kPopulatedScratch,
     kConstants,
     kCode,
+    kPrivateArena,
+    kCopyToTray,       // With its marks.
+    kRestoreFromTray,  // And clears its marks.
   };
   Kind kind;
   abi::Range range;
@@ -92,10 +101,18 @@ struct VectorState {
 
 inline constexpr std::uint32_t kMaxChanges = 1000;
 
+// How the contents of private pages pass between a sandbox and its node. It fits in a processor's own cache.
+struct alignas(kPageBytes) Tray {
+  static constexpr std::uint64_t kPages = 32;
+  std::uint8_t contents[kPages * kPageBytes];
+  std::uint8_t marks[kPages * kPageBytes];
+};
+
 struct Control {
   Doorbell order_bell;
   Doorbell report_bell;
   bool hands_over;  // Reading the orders pipe tells the node by itself (HandOver). From the start.
+  bool has_timer;   // From the first report.
   Order order;
   Report report;
   Registers registers;  // Of the latest fault.
@@ -106,6 +123,8 @@ struct Control {
   bool traced;  // From the start.
   bool step_on_return;
   VectorState vector_state;  // Goes with `registers`.
+
+  Tray tray;
 };
 
 // The end of the address space on a host with four levels of page tables, less the page that Linux keeps back.

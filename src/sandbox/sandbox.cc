@@ -39,7 +39,7 @@ bool Extends(const Change& next, const Change& last) {
 }  // namespace
 
 Result<std::unique_ptr<Sandbox>> Sandbox::Start(std::shared_ptr<const Program> program, const Fd& arena,
-                                                std::uint64_t scratch_bytes, bool traced) {
+                                                std::uint64_t scratch_bytes, std::uint64_t private_bytes, bool traced) {
   std::unique_ptr<Sandbox> sandbox(new Sandbox);
   sandbox->program_ = program;
   sandbox->scratch_file_ = TRY(Fd::InMemory("tine-scratch", scratch_bytes));
@@ -54,6 +54,9 @@ Result<std::unique_ptr<Sandbox>> Sandbox::Start(std::shared_ptr<const Program> p
   sandbox->process_ = TRY(MonitorProcess::Spawn({arena, sandbox->scratch_file_, image, control}, sandbox->control()));
   if (traced) sandbox->tracer_->set_pid(sandbox->pid());
   TRY(sandbox->process_->Wait());
+  sandbox->private_pages_ = PrivatePages::Of(sandbox->pid(), private_bytes);
+  if (traced || !sandbox->control().has_timer) sandbox->private_pages_.reset();
+  if (!traced) sandbox->changes_.push_back({Change::Kind::kHide});  // It would keep ptrace out.
   return sandbox;
 }
 
@@ -74,6 +77,32 @@ void Sandbox::Protect(abi::Range range) { Queue({Change::Kind::kProtect, range})
 void Sandbox::MapZeros(abi::Range range) { Queue({Change::Kind::kZeros, range}); }
 
 void Sandbox::Unmap(abi::Range range) { Queue({Change::Kind::kUnmap, range}); }
+
+Result<> Sandbox::Flush() {
+  if (!changes_.empty()) TRY(Exchange({.action = Order::Action::kWait}));
+  return {};
+}
+
+void Sandbox::MapPrivateArena(abi::Range range, std::uint64_t offset) {
+  Queue({Change::Kind::kPrivateArena, range, offset});
+}
+
+void Sandbox::MapPrivateZeros(abi::Range range) { Queue({Change::Kind::kPrivateZeros, range}); }
+
+void Sandbox::DropCopies(abi::Range range) { Queue({Change::Kind::kDropCopies, range}); }
+
+// These two touch more than their ranges, so they keep their places in the queue.
+void Sandbox::CopyToTray(abi::Range range, std::uint64_t offset) {
+  changes_.push_back({Change::Kind::kCopyToTray, range, offset});
+}
+
+void Sandbox::RestoreFromTray(abi::Range range, std::uint64_t offset) {
+  changes_.push_back({Change::Kind::kRestoreFromTray, range, offset});
+}
+
+void Sandbox::SetTimer(std::chrono::nanoseconds period) {
+  changes_.push_back({Change::Kind::kSetTimer, {}, static_cast<std::uint64_t>(period.count())});
+}
 
 void Sandbox::SetThreadPointer(abi::Address address) {
   thread_pointer_ = address < monitor::kAddressLimit ? address : 0;
@@ -129,6 +158,7 @@ Result<Stop> Sandbox::Run(Order order) {
   for (;;) {
     const Report report = TRY(Exchange(order));
     if (report.event == Report::Event::kGateCall) return GateCall{report.call, report.address};
+    if (report.signal == SIGPROF) return TimerExpired();
     if (tracer_ && (report.signal == SIGTRAP || report.signal == SIGINT)) return Crash{"trap", report.signal};
     Fault fault = {report.signal, report.address, control().registers};
     std::atomic_signal_fence(std::memory_order_seq_cst);  // The compiler must not read the shared page again instead.

@@ -9,6 +9,7 @@
 #include "base/fd.h"
 #include "program/program.h"
 #include "sandbox/control.h"
+#include "sandbox/private_pages.h"
 #include "sandbox/process.h"
 #include "sandbox/stop.h"
 #include "sandbox/tracer.h"
@@ -19,9 +20,11 @@ namespace tine {
 class Sandbox {
  public:
   // The program's read-only and executable segments are mapped for good; nothing else of the task's is.
-  // The sandbox can map `arena` (read-only), and a scratch file of its own.
+  // The sandbox can map `arena` (read-only), and a scratch file of its own; and, unless it is traced, up to
+  // `private_bytes` as private.
   static Result<std::unique_ptr<Sandbox>> Start(std::shared_ptr<const Program> program, const Fd& arena,
-                                                std::uint64_t scratch_bytes, bool traced = false);
+                                                std::uint64_t scratch_bytes, std::uint64_t private_bytes,
+                                                bool traced = false);
 
   // Only if it was started as traced.
   Tracer& tracer() const { return *tracer_; }
@@ -38,6 +41,24 @@ class Sandbox {
   void Unmap(abi::Range range);
   // Likewise, makes pages that are mapped read-only.
   void Protect(abi::Range range);
+  // Makes all these changes now.
+  Result<> Flush();
+
+  // Null if it may not have any. The rest of this group take effect like the changes above.
+  const PrivatePages* private_pages() const { return private_pages_ ? &*private_pages_ : nullptr; }
+  // Writable: the kernel copies each page that is written.
+  void MapPrivateArena(abi::Range range, std::uint64_t offset);
+  void MapPrivateZeros(abi::Range range);
+  void DropCopies(abi::Range range);
+  // For private pages whose marks are private too. The first copies both to that offset of the tray. The second copies
+  // the contents back from there, and clears the marks. A hostile program can change the tray at any moment.
+  void CopyToTray(abi::Range range, std::uint64_t offset);
+  void RestoreFromTray(abi::Range range, std::uint64_t offset);
+  monitor::Tray& tray() const { return control().tray; }
+  // Stops the program each time that it has used about this much more processor time, which is under a second. 0:
+  // never.
+  void SetTimer(std::chrono::nanoseconds period);
+
   // It starts as 0, and outlasts Enter(). An address that no host could map counts as 0.
   void SetThreadPointer(abi::Address address);
   abi::Address thread_pointer() const { return thread_pointer_; }
@@ -46,7 +67,7 @@ class Sandbox {
   // stop, and leaves nothing of earlier runs in any register.
   Result<Stop> Enter(abi::Address function, abi::Address stack_top, std::uint64_t first, std::uint64_t second);
   Result<Stop> Return(std::uint64_t value);  // After a GateCall.
-  Result<Stop> Continue();                   // After a PageFault, or a Tracer's trap.
+  Result<Stop> Continue();                   // After a PageFault, a TimerExpired, or a Tracer's trap.
 
   ProcessorTime TakeProcessorTime() { return process_->TakeProcessorTime(); }
 
@@ -71,6 +92,7 @@ class Sandbox {
   std::vector<monitor::Change> changes_;
   abi::Address thread_pointer_ = 0;
   std::unique_ptr<Tracer> tracer_;
+  std::optional<PrivatePages> private_pages_;
   std::unique_ptr<MonitorProcess> process_;
 };
 

@@ -36,6 +36,57 @@ TEST_F(SandboxTest, GateCarriesArgumentsAndAnswers) {
   EXPECT_GT(sandbox_->cpu_time().count(), 0);
 }
 
+class PrivatePagesTest : public SandboxTest {
+ protected:
+  void SetUp() override {
+    if (sandbox_->private_pages() == nullptr) GTEST_SKIP() << "this host allows none";
+    ASSERT_TRUE(arena_.WriteAt(0, Bytes(kBlock, 7)));
+    sandbox_->MapPrivateArena(HeapBlock(1), 0);
+    sandbox_->MapPrivateZeros({kFirst + abi::kMarksOffset, kFirst + kBlock + abi::kMarksOffset});
+  }
+
+  std::vector<abi::Address> Copies() {
+    std::vector<abi::Address> pages;
+    EXPECT_TRUE(sandbox_->Flush() && sandbox_->private_pages()->Find(HeapBlock(1), pages));
+    return pages;
+  }
+
+  static constexpr abi::Address kFirst = HeapBlock(1).begin;
+  static constexpr abi::Range kThirdPage = {kFirst + 2 * monitor::kPageBytes, kFirst + 3 * monitor::kPageBytes};
+};
+
+TEST_F(PrivatePagesTest, AreThoseWrittenOrMarkedAndNotThoseRead) {
+  Expect<GateCall>(Run("Load", kFirst));
+  EXPECT_THAT(Copies(), testing::IsEmpty());
+  Expect<GateCall>(Run("Store", kThirdPage.begin + 8, 1));
+  Expect<GateCall>(Run("Store", kThirdPage.end + abi::kMarksOffset, kOnes));
+  EXPECT_THAT(Copies(), ElementsAre(kThirdPage.begin, kThirdPage.end));
+  sandbox_->DropCopies(kThirdPage);
+  EXPECT_THAT(Copies(), ElementsAre(kThirdPage.end));
+  EXPECT_EQ(Expect<GateCall>(Run("Load", kThirdPage.begin + 8)).call, 0x0707'0707'0707'0707);
+}
+
+TEST_F(PrivatePagesTest, PassThroughTheTrayBothWays) {
+  Expect<GateCall>(Run("Store", kThirdPage.begin, 1));
+  Expect<GateCall>(Run("Store", kThirdPage.begin + abi::kMarksOffset, kOnes));
+  sandbox_->CopyToTray(kThirdPage, 0);
+  ASSERT_TRUE(sandbox_->Flush());
+  monitor::Tray& tray = sandbox_->tray();
+  EXPECT_THAT((std::array{tray.contents[0], tray.contents[8], tray.marks[0], tray.marks[8]}),
+              ElementsAre(1, 7, 255, 0));
+  tray.contents[0] = 2;
+  sandbox_->RestoreFromTray(kThirdPage, 0);
+  EXPECT_EQ(Expect<GateCall>(Run("Load", kThirdPage.begin)).call, 2);
+  EXPECT_EQ(Expect<GateCall>(Run("Load", kThirdPage.begin + abi::kMarksOffset)).call, 0);
+}
+
+TEST_F(PrivatePagesTest, CanBeMeasuredWhileTheProgramRuns) {
+  sandbox_->SetTimer(std::chrono::milliseconds(1));
+  Expect<TimerExpired>(Run("Spin"));
+  Expect<TimerExpired>(sandbox_->Continue());
+  EXPECT_GT(sandbox_->private_pages()->ResidentBytes().value(), 0);
+}
+
 TEST_F(SandboxTest, NoTurnIsLostOrRepeatedWhileTheProcessIsStoppedAndContinued) {
   const std::jthread pauser([&](const std::stop_token& stop) {
     while (!stop.stop_requested()) {

@@ -54,6 +54,10 @@ TEST_F(SealTest, AProgramThatJumpsIntoTheMonitorStillCannotReachTheHost) {
       {SYS_mmap, kHeap, kBlock, PROT_READ | PROT_WRITE, kPrivate, ~0ULL},
       {SYS_mprotect, kHeap, kBlock, PROT_READ | PROT_WRITE},
       {SYS_mprotect, kHeap, kBlock, PROT_READ | PROT_EXEC},
+      {SYS_mmap, kHeap, kBlock, PROT_READ | PROT_WRITE | PROT_EXEC, kPrivate | MAP_NORESERVE, ~0ULL},
+      {SYS_madvise, kHeap, kBlock, MADV_REMOVE},
+      {SYS_process_madvise, monitor::kArenaFile, kHeap, 1, MADV_DONTNEED},
+      {SYS_prctl, PR_SET_DUMPABLE, 1},
       {SYS_write, monitor::kScratchFile, kHeap, 1},
       {0x4000'0000 | SYS_write, monitor::kReportsPipe, kHeap, 1},
   };
@@ -68,6 +72,13 @@ TEST_F(SealTest, AProgramThatJumpsIntoTheMonitorStillCannotReachTheHost) {
     ASSERT_FALSE(stop) << "system call " << attack[0];
     ASSERT_THAT(stop.error().message, HasSubstr("trying to reach the host")) << "system call " << attack[0];
   }
+}
+
+TEST_F(SealTest, AProgramThatJumpsIntoTheMonitorGetsOnlySoMuchPrivateMemory) {
+  const abi::Address instruction = FindSyscallInMonitor();
+  constexpr std::uint64_t kFlags = MAP_FIXED | MAP_PRIVATE | MAP_NORESERVE | MAP_ANONYMOUS;
+  const SyscallWords attack = {SYS_mmap, HeapBlock(1).begin, 4 * kPrivateBytes, PROT_READ | PROT_WRITE, kFlags, ~0ULL};
+  EXPECT_EQ(Expect<GateCall>(SyscallAt(instruction, attack)).call, -std::uint64_t{ENOMEM});
 }
 
 TEST_F(SealTest, A32BitSystemCallHiddenFromTheScanNeverRuns) {

@@ -26,6 +26,9 @@ struct Crash {
   int signal = 0;
 };
 
-using Stop = std::variant<GateCall, PageFault, Crash>;
+// See Sandbox::SetTimer. Sandbox::Continue() goes on, and the program cannot tell.
+struct TimerExpired {};
+
+using Stop = std::variant<GateCall, PageFault, Crash, TimerExpired>;
 
 }  // namespace tine

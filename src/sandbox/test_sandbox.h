@@ -14,6 +14,7 @@ namespace tine {
 class SandboxTest : public testing::Test {
  protected:
   static constexpr std::uint64_t kBlock = abi::kBlockBytes;
+  static constexpr std::uint64_t kPrivateBytes = 16 * kBlock;
   static constexpr abi::Address kHeap = abi::kHeap.begin;
   static constexpr abi::Address kStackTop = abi::StackAt(0).end;
   static constexpr abi::Range kStack = {kStackTop - kBlock, kStackTop};
@@ -25,7 +26,7 @@ class SandboxTest : public testing::Test {
   SandboxTest() { Restart(); }
 
   void Restart() {
-    sandbox_ = Sandbox::Start(Specimen(), arena_.ReopenReadOnly().value(), 4 * kBlock).value();
+    sandbox_ = Sandbox::Start(Specimen(), arena_.ReopenReadOnly().value(), 4 * kBlock, kPrivateBytes).value();
     sandbox_->MapScratch(HeapBlock(0), 0, /*populate=*/true);
     sandbox_->MapScratch(kStack, kBlock, /*populate=*/false);
   }

@@ -14,6 +14,10 @@ constexpr std::uint64_t kMostReducedBytes = 4ULL << 30;  // A fork fills each bl
 
 Result<std::optional<Stop>> Next(Result<Stop> stop) { return TRY(std::move(stop)); }
 
+bool IsBlocksOfHeap(Range range) {
+  return range.Valid() && range.Intersect(abi::kHeap) == range && (range.begin | range.end) % kBlockBytes == 0;
+}
+
 }  // namespace
 
 Attempt::Attempt(Stage& stage, const TaskSpec& task, const Ref& snapshot, TaskHost& host)
@@ -62,6 +66,11 @@ Result<std::optional<Stop>> Attempt::Handle(const PageFault& fault) {
                        !(program.IsCode(fault.instruction) && IsMark(program.OriginalAt(fault.instruction)));
   if (!is_wild && TRY(stage_.pager.Fault(fault.address, fault.write))) return Next(stage_.sandbox->Continue());
   return Dispatch(Crash{stage_.map.DescribeBadAccess(fault.address, fault.instruction, id_.depth()), SIGSEGV});
+}
+
+Result<std::optional<Stop>> Attempt::Handle(TimerExpired) {
+  TRY(stage_.pager.KeepWithinBudget());
+  return Next(stage_.sandbox->Continue());
 }
 
 Result<std::optional<Stop>> Attempt::Handle(const Crash& crash) {
@@ -116,6 +125,9 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
       for (const abi::Range& range : TRY(guest_.Read(TRY(guest_.Read<abi::Array<abi::Range>>(arguments))))) {
         TRY(Discard(range));
       }
+      return 0;
+    case kStoreZeros:
+      TRY(StoreZeros(TRY(guest_.Read<abi::Range>(arguments))));
       return 0;
     case kWriteText:
       TRY(WriteText(TRY(guest_.Read<abi::WriteText>(arguments))));
@@ -233,10 +245,15 @@ Result<> Attempt::GrowHeap(Address arguments) {
 }
 
 Result<> Attempt::Discard(Range range) {
-  if (!range.Valid() || range.Intersect(abi::kHeap) != range || (range.begin | range.end) % kBlockBytes != 0) {
-    throw TaskFault{"the task discarded memory that is not whole blocks of the heap"};
-  }
+  if (!IsBlocksOfHeap(range)) throw TaskFault{"the task discarded memory that is not whole blocks of the heap"};
   return memory_.Discard(range);
+}
+
+Result<> Attempt::StoreZeros(Range range) {
+  if (!IsBlocksOfHeap(range) || range.size() > abi::kMostStoredZeros) {
+    throw TaskFault{"the task asked its node to zero memory that is not a few whole blocks of the heap"};
+  }
+  return stage_.pager.StoreZeros(range);
 }
 
 Result<> Attempt::WriteText(const abi::WriteText& write) {

@@ -43,6 +43,7 @@ class Attempt {
   // Each lets the task go on to its next stop, unless it has ended.
   Result<std::optional<Stop>> Dispatch(const Stop& stop);
   Result<std::optional<Stop>> Handle(const PageFault& fault);
+  Result<std::optional<Stop>> Handle(TimerExpired);
   Result<std::optional<Stop>> Handle(const Crash& crash);
   Result<std::optional<Stop>> Handle(const GateCall& call);
 
@@ -56,6 +57,7 @@ class Attempt {
   Result<std::uint64_t> Join(const abi::Join& join);
   Result<> GrowHeap(Address arguments);
   Result<> Discard(Range range);
+  Result<> StoreZeros(Range range);
   Result<> WriteText(const abi::WriteText& write);
   Result<> RouteText(const abi::RouteText& route);
   Result<std::uint64_t> FindInput(Address arguments);

@@ -253,8 +253,10 @@ TEST(Children, NothingDependsOnTheOrderInWhichTheyEnd) {
   Cache cache(1 << 30, testing::TempDir());
   const std::unique_ptr<RunCache> run = cache.OpenRun().value();
   const RunContext context{.program = Specimen(), .cache = *run};
-  Stage stage(context, AddressMap::Create(*context.program, context.job).value(),
-              Sandbox::Start(context.program, run->arena(), WritableBlocks::ScratchBytes(cache.budget())).value());
+  Stage stage(
+      context, AddressMap::Create(*context.program, context.job).value(),
+      Sandbox::Start(context.program, run->arena(), WritableBlocks::ScratchBytes(cache.budget()), /*private_bytes=*/0)
+          .value());
   std::uint32_t joined_ahead = 0;
   for (std::uint32_t story = 0; story < 36; ++story) {
     Host in_order(std::nullopt);

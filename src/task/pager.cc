@@ -14,6 +14,8 @@ constexpr std::uint32_t kBlocksStreamedAtOnce = 8;  // With their marks, they fi
 constexpr std::int64_t kCreditPerComeback = 16;
 constexpr std::uint32_t kGroupBlocks = ReadableBlocks::kGroupBlocks;
 constexpr std::size_t kMostRecipesRemembered = 64;
+constexpr std::uint32_t kSparseFaultsToGoPrivate = 48;
+constexpr std::uint32_t kUsualSparseFaults = 8;  // Of a task: its stack, its heap and a few globals.
 constexpr std::size_t kMostUsualDepth = 3;
 // A blob can be spilled and a mask cannot, so a whole block is better than an intricate mask that nobody needs.
 constexpr std::size_t kMostNeedlessMaskBytes = 256;
@@ -45,6 +47,7 @@ Pager::Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const 
       // The writable blocks need half of the mappings.
       readable_(sandbox, blobs.cache(), {.own_bytes = window_bytes / 2, .mappings = MostMappings() / 8 * 3}),
       writable_(sandbox, budget, window_bytes / 2),
+      private_(sandbox, budget, window_bytes / 2),
       read_ahead_(std::min(window_bytes / 4, kMostBytesFetchedAhead) / kBlockBytes) {}
 
 Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth) {
@@ -61,6 +64,7 @@ Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size
 Result<> Pager::Revalidate() {
   const PhaseScope phase(Phase::kPaging);
   read_ahead_.Forget();
+  private_.Clear();
   TRY(RevalidateReadable());
   for (const BlockIndex block : KeysIn(writable_.entries())) {
     WritableBlock& writable = *writable_.Find(block);
@@ -91,42 +95,73 @@ Result<> Pager::RevalidateReadable() {
 }
 
 Result<bool> Pager::Fault(Address address, bool write) {
+  return Fault(address, write ? Access::kWrite : Access::kRead);
+}
+
+Result<bool> Pager::Fault(Address address, Access access) {
   const PhaseScope phase(Phase::kPaging);
   if (address >= abi::kHeap.end + abi::kMarksOffset) return false;
   // A block's marks come and go with the block. They fault by themselves only if it was evicted just after the store.
   const bool is_mark = address >= abi::kMemoryLimit;
-  write |= is_mark;
+  const bool write = is_mark || access != Access::kRead;
   const BlockIndex block = BlockOf(is_mark ? address - abi::kMarksOffset : address);
   const Kind kind = map_.KindOf(block, depth_);
   if (kind != Kind::kWorkspace && (write || kind != Kind::kInput)) return false;
   const std::uint32_t offset = address % kBlockBytes;
   const Pages written = write ? PagesOf(offset, offset + 1) : 0;
   if (write && writable_.Find(block) != nullptr && writable_.Open(block, written)) return true;
-  if (writable_.Find(block) != nullptr || (!write && IsMapped(block))) {
+  if (IsWritable(block) || (!write && IsMapped(block))) {
     return Fail(ErrorKind::kUnavailable, "the sandbox faulted on a block that it should have had");
   }
   if (budget_.pressure() == MemoryBudget::Pressure::kTight && !IsWindowLeast()) {
     TRY(EvictWritable(KeysIn(writable_.entries())));
+    TRY(EvictPrivate({0, abi::kMemoryLimit}));
     ClearWindow();
   }
   TRY(MakeRoom());
   TRY(FetchAhead(block, kind));
+  if (access == Access::kWrite && TRY(TryMapPrivate(block))) return true;
   const bool stands_alone = !evicted_.contains(block) && RunBelow(block, /*writable_only=*/true) < 2;
   TRY(write ? FaultToWrite(block) : FaultToRead(block));
   if (stands_alone && writable_.Find(block) != nullptr) writable_.CloseAllBut(block, written);
   return true;
 }
 
+Result<> Pager::KeepWithinBudget() {
+  if (!TRY(private_.Measure())) TRY(EvictPrivate({0, abi::kMemoryLimit}));
+  return MakeRoom();
+}
+
 Result<const Block*> Pager::View(BlockIndex block) {
+  if (private_.Contains(block)) TRY(EvictPrivate(RangeOf(block)));
   if (!IsMapped(block) && !TRY(Fault(StartOf(block), /*write=*/false))) return nullptr;
   if (const WritableBlock* writable = writable_.Find(block)) return &writable->contents();
   return readable_.Find(block);
 }
 
 Result<Block*> Pager::ViewToWrite(BlockIndex block, Pages pages) {
-  if (writable_.Find(block) == nullptr && !TRY(Fault(StartOf(block), /*write=*/true))) return nullptr;
+  if (private_.Contains(block)) TRY(EvictPrivate(RangeOf(block)));
+  if (writable_.Find(block) == nullptr && !TRY(Fault(StartOf(block), Access::kWriteByNode))) return nullptr;
   writable_.Open(block, pages);
   return &writable_.Find(block)->contents();
+}
+
+Result<> Pager::StoreZeros(Range range) {
+  const PhaseScope phase(Phase::kPaging);
+  readable_.Remove(range);
+  private_.Remove(range);
+  for (BlockIndex block = range.first_block(); block < range.end_block(); ++block) {
+    // Without masks, the edit depends on which bytes change.
+    if (writable_.Find(block) != nullptr || (!masks_matter_ && TRY(workspace_->LeafOf(block)) != Leaf())) {
+      TRY(ViewToWrite(block, kAllPages))->fill(0);
+      writable_.Find(block)->Mark(Mask::Full());
+      continue;
+    }
+    ForgetEvicted(block);
+    streamed_.erase(block);
+    if (masks_matter_) evicted_.emplace(block, OwnWrite{.stored = Mask::Full(), .edit = {block, Mask::Full()}});
+  }
+  return {};
 }
 
 Result<> Pager::FetchAhead(BlockIndex block, Kind kind) {
@@ -205,10 +240,10 @@ bool Pager::IsChanging(BlockIndex block, const Hash& recipe) {
 
 Result<> Pager::FaultToWrite(BlockIndex block) {
   if (streamed_.erase(block) != 0) streaming_credit_ -= kCreditPerComeback;
-  const std::uint32_t run = RunBelow(block, /*writable_only=*/true);
+  const std::uint32_t run = HasDenseNeighbour(block) ? RunBelow(block, /*writable_only=*/true) : 0;
   const std::uint32_t count = TRY(EvictFilledBelow(block, run)) ? kBlocksStreamedAtOnce : run / 2 + 1;
   const bool scanning = count > 1;
-  const bool beyond_own = evicted_.contains(block);
+  const bool beyond_own = evicted_.contains(block) && HasSpareMappings();
   WritableBlock* writable = writable_.Add(block, scanning, beyond_own);
   if (writable == nullptr) {
     TRY(EvictWritable(writable_.PickVictims()));
@@ -219,11 +254,56 @@ Result<> Pager::FaultToWrite(BlockIndex block) {
 
   for (BlockIndex next = block + 1; next < block + count && map_.KindOf(next, depth_) == Kind::kWorkspace; ++next) {
     const std::optional<Leaf> source = TRY(SourceOf(next));
-    if (writable_.Find(next) != nullptr || !source || !TRY(IsAtHand(*source))) break;
+    if (IsWritable(next) || !source || !TRY(IsAtHand(*source))) break;
     writable = writable_.Add(next, scanning, /*beyond_own=*/false);
     if (writable == nullptr) break;
     TRY(Load(next, *writable));
   }
+  return {};
+}
+
+Result<bool> Pager::TryMapPrivate(BlockIndex block) {
+  const bool is_stack = abi::kInputs.end <= StartOf(block) && StartOf(block) < abi::kHeap.begin;  // The node reads it.
+  if (is_stack || evicted_.contains(block) || HasDenseNeighbour(block)) return false;
+  sparse_faults_ = std::min(sparse_faults_ + 1, kSparseFaultsToGoPrivate);
+  if (sparse_faults_ < kSparseFaultsToGoPrivate || !private_.may_grow() || !HasSpareMappings()) return false;
+  const std::optional<Leaf> source = TRY(SourceOf(block));
+  if (!source) return false;
+
+  const BlockIndex first = block - std::to_underlying(block) % PrivateBlocks::kBlocksPerSection;
+  for (BlockIndex other = first; other < first + PrivateBlocks::kBlocksPerSection; ++other) {
+    if (IsWritable(other) || map_.KindOf(other, depth_) != Kind::kWorkspace) continue;
+    std::optional<Frame> baseline;
+    if (other == block || private_.may_grow())
+      baseline = TRY(FindFrameAround(other, ReadableBlocks::Appetite::kZerosToo));
+    if (!baseline && other == block) baseline = TRY(FrameOf(*source));
+    if (!baseline) continue;
+    readable_.Forget(other);
+    private_.Add(other, *std::move(baseline));
+  }
+  return true;
+}
+
+bool Pager::HasDenseNeighbour(BlockIndex block) {
+  return std::ranges::any_of(std::array{block - 1, block + 1}, [&](BlockIndex neighbour) {
+    const WritableBlock* writable = writable_.Find(neighbour);
+    return writable != nullptr && writable->LooksDense();
+  });
+}
+
+bool Pager::HasSpareMappings() const { return 2 * writable_.share().size() + private_.mappings() < MostMappings() / 2; }
+
+Result<> Pager::EvictPrivate(Range range) {
+  if (private_.empty()) return {};
+  const PhaseScope phase(Phase::kMerging);
+  TRY(private_.Look(range,
+                    [&](BlockIndex block, const Block& baseline, std::span<const WrittenLine> lines) -> Result<> {
+                      TRY(MakeRoom());
+                      Block contents = baseline;
+                      Expand(lines, changes_, contents);
+                      return SetAside(block, contents, baseline);
+                    }));
+  private_.Remove(range);
   return {};
 }
 
@@ -282,12 +362,17 @@ Result<> Pager::Load(BlockIndex block, WritableBlock& writable) {
     TRY(workspace_->Read(block, writable.contents()));
   }
   writable.Loaded(TRY(workspace_->LeafOf(block)));
-  if (const auto evicted = evicted_.extract(block)) {
-    TRY(evicted.mapped().edit.ApplyTo(writable.contents(), blobs_));
-    writable.Mark(evicted.mapped().stored);
-    if (const Ref* ref = evicted.mapped().edit.bytes.ref()) blobs_.Withdraw(*ref);
+  if (const auto evicted = evicted_.find(block); evicted != evicted_.end()) {
+    TRY(evicted->second.edit.ApplyTo(writable.contents(), blobs_));
+    writable.Mark(evicted->second.stored);
+    ForgetEvicted(block);
   }
   return {};
+}
+
+void Pager::ForgetEvicted(BlockIndex block) {
+  const auto evicted = evicted_.extract(block);
+  if (const Ref* ref = evicted ? evicted.mapped().edit.bytes.ref() : nullptr) blobs_.Withdraw(*ref);
 }
 
 Result<> Pager::Reload(BlockIndex block, WritableBlock& writable) {
@@ -309,7 +394,7 @@ Result<> Pager::EvictWritable(std::span<const BlockIndex> blocks) {
   return {};
 }
 
-Result<> Pager::SetAside(BlockIndex block, const WritableBlock& writable) {
+Result<> Pager::SetAside(BlockIndex block, const Block& contents, const Block& baseline, Pages pages) {
   OwnWrite write;
   Mask mask;
   if (masks_matter_) {
@@ -318,10 +403,10 @@ Result<> Pager::SetAside(BlockIndex block, const WritableBlock& writable) {
     mask = write.changed.empty() ? write.stored : Mask(changes_.All());
   } else {
     // An evicted block then keeps no marks, so the edit must not depend on them.
-    mask = SimpleCoverOf(writable.Differences());
+    mask = SimpleCoverOf(Bitmap::OfDifferences(contents.data(), baseline.data(), pages));
   }
   if (mask.empty()) return {};
-  write.edit = TRY(Edit::Of(block, std::move(mask), writable.contents(), blobs_));
+  write.edit = TRY(Edit::Of(block, std::move(mask), contents, blobs_));
   evicted_.emplace(block, std::move(write));
   return {};
 }
@@ -329,6 +414,8 @@ Result<> Pager::SetAside(BlockIndex block, const WritableBlock& writable) {
 Result<std::vector<OwnWrite>> Pager::Seal() {
   if (streaming_credit_ < 0) streaming_credit_ /= kCreditPerComeback;  // What follows a fork may be different.
   shown_.reset();
+  sparse_faults_ -= std::min(sparse_faults_, kUsualSparseFaults);
+  TRY(EvictPrivate({0, abi::kMemoryLimit}));
   for (const BlockIndex block : KeysIn(writable_.entries())) {
     WritableBlock& writable = *writable_.Find(block);
     if (writable.TakeChanges(changes_)) {
@@ -374,7 +461,7 @@ Result<> Pager::Show(const StagedEdits& edits) {
 void Pager::Park() {
   using enum MemoryBudget::Pressure;
   // Nothing can take the window back while the task waits, and a deep task may have hundreds like it below.
-  const std::uint64_t bytes = readable_.bytes() + writable_.share().bytes();
+  const std::uint64_t bytes = readable_.bytes() + writable_.share().bytes() + private_.bytes();
   const bool is_one_of_too_many = depth_ > kMostUsualDepth && 2 * abi::kMaxDepth * bytes > budget_.limit_bytes();
   if (is_one_of_too_many || budget_.pressure() > (IsWindowLeast() ? kCrowded : kNone)) ClearWindow();
   if (readable_.is_beyond_own() && budget_.IsMuchPinned()) readable_.Clear();
@@ -383,11 +470,13 @@ void Pager::Park() {
 void Pager::ClearWindow() {
   readable_.Clear();
   writable_.Clear();
+  private_.Clear();
 }
 
 void Pager::Discard(Range range) {
   shown_.reset();
   readable_.Remove(range);
+  private_.Remove(range);
   for (const BlockIndex block : KeysIn(writable_.entries(), range)) {
     writable_.Find(block)->TakeChanges(changes_);  // Clears its marks.
     writable_.Remove(block);
@@ -413,9 +502,18 @@ Result<> Pager::Finish(WriteSet* writes) {
   }
   dropped_by_last_task_ = std::move(dropped);
   writable_.CloseUnusedPages();
+  sparse_faults_ -= std::min(sparse_faults_, kUsualSparseFaults);
+  TRY(private_.LookAndUndo(
+      [&](BlockIndex block, const Block& baseline, std::span<const WrittenLine> lines) -> Result<> {
+        if (writes == nullptr) return {};
+        Block contents = baseline;
+        Expand(lines, changes_, contents);
+        return writes->FinishBlock(block, changes_, contents);
+      }));
   const bool is_crowded = budget_.pressure() != MemoryBudget::Pressure::kNone;
   if (writable_.share().is_beyond_own() && (is_crowded || depth_ > kMostUsualDepth)) Park();
   if (readable_.is_beyond_own() && is_crowded) readable_.Clear();
+  if (private_.is_beyond_own() && is_crowded) private_.Clear();
   finished_ = true;
   return {};
 }

@@ -5,6 +5,7 @@
 
 #include "task/address_map.h"
 #include "task/attempt_blobs.h"
+#include "task/private_blocks.h"
 #include "task/read_ahead.h"
 #include "task/readable_blocks.h"
 #include "task/writable_blocks.h"
@@ -29,9 +30,13 @@ class Pager {
 
   // Maps the block; false if the task may not make this access.
   Result<bool> Fault(Address address, bool write);
+  // After a TimerExpired.
+  Result<> KeepWithinBudget();
   // A block as the task sees it, until the next call. Null if the task may not make this access.
   Result<const Block*> View(BlockIndex block);
   Result<Block*> ViewToWrite(BlockIndex block, Pages pages);
+  // As if the task's marked code had zeroed these whole blocks of the heap.
+  Result<> StoreZeros(Range range);
 
   // What the task has written since the last call, in block order. The caller must apply it to the workspace.
   Result<std::vector<OwnWrite>> Seal();
@@ -53,6 +58,9 @@ class Pager {
  private:
   using Kind = AddressMap::Kind;
 
+  enum class Access : std::uint8_t { kRead, kWrite, kWriteByNode };
+
+  Result<bool> Fault(Address address, Access access);
   Result<> Revalidate();
   Result<> RevalidateReadable();
   Result<> FetchAhead(BlockIndex block, Kind kind);
@@ -63,12 +71,18 @@ class Pager {
   // Whether the last read fault on the block found another recipe.
   bool IsChanging(BlockIndex block, const Hash& recipe);
   Result<> FaultToWrite(BlockIndex block);
+  // Maps the block and its section as private, if tasks have lately been writing a little in many places.
+  Result<bool> TryMapPrivate(BlockIndex block);
+  bool HasDenseNeighbour(BlockIndex block);
+  bool HasSpareMappings() const;
+  Result<> EvictPrivate(Range range);
   // A task that fills its memory once is best served by a few slots, each emptied while it is still in the processor's
   // cache. Returns whether this looks like such a task.
   Result<bool> EvictFilledBelow(BlockIndex block, std::uint32_t run);
   // How many of the blocks just below this one are mapped: the length of the scan that seems to be going on.
   std::uint32_t RunBelow(BlockIndex block, bool writable_only);
-  bool IsMapped(BlockIndex block) { return readable_.Contains(block) || writable_.Find(block) != nullptr; }
+  bool IsMapped(BlockIndex block) { return readable_.Contains(block) || IsWritable(block); }
+  bool IsWritable(BlockIndex block) { return writable_.Find(block) != nullptr || private_.Contains(block); }
 
   // The snapshot's leaf or the input's chunk; nothing if the block has changes that are in no snapshot.
   Result<std::optional<Leaf>> SourceOf(BlockIndex block);
@@ -76,20 +90,25 @@ class Pager {
   Result<Frame> FrameOf(const Leaf& source);
   Result<> MapToRead(BlockIndex block, const Leaf& source);
   Result<> Load(BlockIndex block, WritableBlock& writable);
+  void ForgetEvicted(BlockIndex block);
   // For a block that was loaded from an earlier snapshot, and has no changes.
   Result<> Reload(BlockIndex block, WritableBlock& writable);
   Result<> EvictWritable(std::span<const BlockIndex> blocks);
-  bool IsWindowLeast() const { return readable_.is_least() && writable_.share().is_least(); }
+  bool IsWindowLeast() const { return readable_.is_least() && writable_.share().is_least() && private_.empty(); }
   // No writable block may have changes.
   void ClearWindow();
   // Moves `changes_` into `evicted_`.
-  Result<> SetAside(BlockIndex block, const WritableBlock& writable);
+  Result<> SetAside(BlockIndex block, const Block& contents, const Block& baseline, Pages pages = kAllPages);
+  Result<> SetAside(BlockIndex block, WritableBlock& writable) {
+    return SetAside(block, writable.contents(), writable.baseline(), writable.open_pages().all());
+  }
 
   MemoryBudget& budget_;
   AttemptBlobs& blobs_;
   const AddressMap& map_;
   ReadableBlocks readable_;
   WritableBlocks writable_;
+  PrivateBlocks private_;
   ReadAhead read_ahead_;
   std::map<BlockIndex, OwnWrite> evicted_;        // Not yet sealed, so that eviction never moves a baseline.
   std::map<BlockIndex, Hash> recipes_read_;       // By the last few read faults on merged blocks.
@@ -103,6 +122,7 @@ class Pager {
   static constexpr std::int64_t kMostStreamingCredit = 256;
   std::set<BlockIndex> streamed_;  // Those of `evicted_` that left early.
   std::int64_t streaming_credit_ = kMostStreamingCredit;
+  std::uint32_t sparse_faults_ = 0;  // Lately: each fork, join and end of a task forgives a few.
   bool finished_ = true;
   bool masks_matter_ = true;
   BlockChanges changes_;  // Scratch space.

@@ -87,7 +87,8 @@ class Reader {
   RunCache& cache_;
   const std::vector<std::uint64_t>& table_;
   std::map<std::uint64_t, Hash> hashes_;
-  std::unique_ptr<Sandbox> sandbox_ = Sandbox::Start(Specimen(), cache_.arena(), kBlockBytes).value();
+  std::unique_ptr<Sandbox> sandbox_ =
+      Sandbox::Start(Specimen(), cache_.arena(), kBlockBytes, /*private_bytes=*/0).value();
   ReadableBlocks window_;
   int faults_ = 0;
 };

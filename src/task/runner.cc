@@ -14,6 +14,7 @@ Result<std::unique_ptr<Runner>> Runner::Create(const RunContext& context) {
   AddressMap map = TRY(AddressMap::Create(*context.program, context.job));
   auto sandbox = TRY(Sandbox::Start(context.program, context.cache.arena(),
                                     WritableBlocks::ScratchBytes(context.cache.account().budget()),
+                                    PrivateBlocks::MostMappedBytes(context.cache.account().budget()),
                                     /*traced=*/context.inspector != nullptr));
   return std::unique_ptr<Runner>(new Runner(std::make_unique<State>(context, std::move(map), std::move(sandbox))));
 }

@@ -105,6 +105,17 @@ bool WritableBlock::TakeChanges(BlockChanges& changes) {
   return true;
 }
 
+bool WritableBlock::LooksDense() const {
+  constexpr std::size_t kLineBytes = 64;
+  int written = 0;
+  for (Pages pages = open_pages_.all(); pages != 0; pages &= pages - 1) {
+    const std::size_t at = std::countr_zero(pages) * (kPageBytes + 3 * kLineBytes);  // Not in step with a stride.
+    written += std::memcmp(&marks_[at], ZeroBlock().data(), kLineBytes) != 0 ||
+               std::memcmp(&contents_[at], &baseline()[at], kLineBytes) != 0;
+  }
+  return 4 * written >= std::popcount(kAllPages);
+}
+
 bool WritableBlock::IsStreamed(const BlockChanges& changes) const {
   return !is_hot() && Edit::CarriesWholeBlock(changes.stored.count() + changes.changed.count());
 }

@@ -21,6 +21,7 @@ class WritableBlock {
   WritableBlock(std::uint32_t slot, Block& contents, Block& marks) : slot_(slot), contents_(contents), marks_(marks) {}
 
   Block& contents() const { return contents_; }
+  const Block& baseline() const { return baseline_ ? *baseline_ : ZeroBlock(); }
   std::uint32_t slot() const { return slot_; }
   OpenPages& open_pages() { return open_pages_; }
 
@@ -36,6 +37,8 @@ class WritableBlock {
   Bitmap Differences() const { return Bitmap::OfDifferences(contents_.data(), baseline().data(), open_pages_.all()); }
   // What has happened since the baseline. Returns false if nothing has. Clears the marks.
   bool TakeChanges(BlockChanges& changes);
+  // A guess, from a few lines: at least a quarter of it has been written.
+  bool LooksDense() const;
   // A guess at IsStreamed, from a few marks.
   bool LooksFilledOnce() const { return uses_ == 0 && (marks_.front() & marks_[kBlockBytes / 2 + 1]) != 0; }
   // After TakeChanges: it has been filled once, and so will hardly be written again.
@@ -57,7 +60,6 @@ class WritableBlock {
  private:
   static constexpr std::uint32_t kMostIdleLooks = 16;
 
-  const Block& baseline() const { return baseline_ ? *baseline_ : ZeroBlock(); }
   Block& MutableBaseline();
 
   std::uint32_t slot_;

@@ -16,6 +16,22 @@ struct BlockChanges {
   }
 };
 
+// The same for one line of a block, with its contents: the form for a block that has few changes.
+struct WrittenLine {
+  static constexpr std::uint32_t kBytes = 64;
+
+  std::uint32_t offset = 0;  // In its block.
+  std::uint64_t stored = 0;  // A bit for each byte.
+  std::uint64_t changed = 0;
+  std::array<std::uint8_t, kBytes> bytes;
+};
+
+// Appends those of the page at that offset of a block.
+void FindWrittenLines(std::uint32_t offset, const std::uint8_t* contents, const std::uint8_t* marks,
+                      const std::uint8_t* baseline, std::vector<WrittenLine>& lines);
+// `contents` is the block's baseline, and becomes the block.
+void Expand(std::span<const WrittenLine> lines, BlockChanges& changes, Block& contents);
+
 // The same, in the form for keeping.
 struct OwnWrite {
   Mask stored;

@@ -62,10 +62,10 @@ class Batch:
         self._steps += prediction.steps
         self._conflict = prediction.conflict
 
-    def start(self, tine, interpreter, *flags):
+    def start(self, tine, interpreter, *flags, arguments=()):
         path = tine.folder / f"scripts-{self.seed}"
         path.write_bytes(encode(self._scripts))
-        return tine.start_run(*flags, "--seed", 1, "--input", f"scripts={path}", interpreter)
+        return tine.start_run(*flags, "--seed", 1, "--input", f"scripts={path}", interpreter, "--", *arguments)
 
     def check(self, outcome, steps):
         where = f"seed {self.seed}; to see it again, use the command below\n{outcome}"

@@ -125,6 +125,16 @@ tine::ForkOptions TakeOptions(Words& words) {
   return options;
 }
 
+// Writes a byte in each of many blocks, and leaves no trace. The node then maps what the task writes next as private.
+bool scatters;
+void Scatter() {
+  constexpr std::size_t kBytes = 64 * 32 * kBlockBytes;
+  if (!scatters) return;
+  auto* const bytes = static_cast<volatile std::uint8_t*>(malloc(kBytes));
+  for (std::size_t at = 0; at < kBytes; at += kBytes / 64) bytes[at] = 0;
+  free(const_cast<std::uint8_t*>(bytes));
+}
+
 // One task. Each operation takes its own operands.
 class Body {
  public:
@@ -134,6 +144,7 @@ class Body {
     constexpr std::array kOperations = {&Body::Store, &Body::StoreSame, &Body::Nudge, &Body::Resize,
                                         &Body::Say,   &Body::Fail,      &Body::Join,  &Body::Fork};
     Print("starts", Checksum());
+    Scatter();
     while (!words_.empty()) (this->*kOperations[words_.Take()])();
     return Checksum();
   }
@@ -208,6 +219,7 @@ class Body {
     }
     for (const auto& failed : failures) printf("%s lost %s\n", tine::task_id().c_str(), failed.task.c_str());
     Print("has", Checksum());
+    Scatter();
   }
 
   Words words_;
@@ -229,7 +241,8 @@ void RunScript(Words script) {
 
 }  // namespace
 
-int main() {
+int main(int argc, char**) {
+  scatters = argc > 1;
   const auto input = tine::input("scripts");
   const std::vector<Words> scripts =
       Words({reinterpret_cast<const std::uint32_t*>(input.data()), input.size() / 4}).TakeList();

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "guest/gate.h"
 #include "guest/marked/mark.h"
 #include "guest/ticks.h"
 
@@ -36,6 +37,28 @@ void* FillInPieces(void* to, size_t size, auto fill) {
   return to;
 }
 
+void* Fill(void* to, int byte, size_t size) {
+  return FillInPieces(to, size, [=](char* piece, size_t /*offset*/, size_t count) { memset(piece, byte, count); });
+}
+
+// The node zeroes whole blocks without touching them, which is most of the cost of a large new vector.
+constexpr size_t kLeastBytesZeroedByNode = 16 * abi::kBlockBytes;
+
+[[gnu::noinline]] void* ZeroOnHeap(void* to, size_t size) {
+  guest::RequireWork(guest::WorkOfBytes(size));
+  const abi::Address begin = guest::AddressOf(to);
+  const abi::Range blocks = {(begin + abi::kBlockBytes - 1) / abi::kBlockBytes * abi::kBlockBytes,
+                             (begin + size) / abi::kBlockBytes * abi::kBlockBytes};
+  Fill(to, 0, blocks.begin - begin);
+  for (abi::Address at = blocks.begin; at < blocks.end; at += abi::kMostStoredZeros) {
+    const abi::Range piece = {at, std::min(at + abi::kMostStoredZeros, blocks.end)};
+    guest::SpendOnBytes(piece.size());
+    guest::CallNode(abi::Call::kStoreZeros, piece);
+  }
+  Fill(reinterpret_cast<void*>(blocks.end), 0, begin + size - blocks.end);
+  return to;
+}
+
 size_t Checked(size_t size, size_t capacity) {
   if (size > capacity) __chk_fail();
   return size;
@@ -61,7 +84,9 @@ void* MARKED(memmove)(void* to, const void* from, size_t size) {
   });
 }
 void* MARKED(memset)(void* to, int byte, size_t size) {
-  return FillInPieces(to, size, [=](char* piece, size_t /*offset*/, size_t count) { memset(piece, byte, count); });
+  const abi::Address begin = guest::AddressOf(to);
+  const bool is_long = size >= kLeastBytesZeroedByNode && abi::kHeap.Contains(begin) && size <= abi::kHeap.end - begin;
+  return is_long && byte == 0 ? ZeroOnHeap(to, size) : Fill(to, byte, size);
 }
 void* MARKED(mempcpy)(void* to, const void* from, size_t size) {
   return static_cast<char*>(MARKED(memcpy)(to, from, size)) + size;

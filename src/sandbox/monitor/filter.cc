@@ -45,7 +45,7 @@ struct Filter {
     Return(SECCOMP_RET_ALLOW);
   }
 
-  sock_filter program[80] = {};
+  sock_filter program[128] = {};
   std::uint16_t size = 0;
 };
 
@@ -63,10 +63,15 @@ constexpr Filter kFilter = [] {
   filter.Allow({Number(SYS_munmap)});
   filter.Allow({Number(SYS_mprotect), Argument(2, PROT_READ)});
   using enum Change::Kind;
-  for (const Change::Kind kind : {kArena, kScratch, kPopulatedScratch, kZeros}) {
+  for (const Change::Kind kind : {kArena, kScratch, kPopulatedScratch, kZeros, kPrivateZeros, kPrivateArena}) {
     const auto [protection, flags, file] = ArgumentsFor(kind);
     filter.Allow({Number(SYS_mmap), Argument(2, protection), Argument(3, flags), Argument(4, file)});
   }
+  filter.Allow({Number(SYS_madvise), Argument(2, MADV_DONTNEED)});
+  filter.Allow({Number(SYS_madvise), Argument(2, MADV_NOHUGEPAGE)});
+  filter.Allow({Number(SYS_process_madvise), Argument(0, kThisProcess), Argument(3, MADV_DONTNEED)});
+  filter.Allow({Number(SYS_timer_settime), Argument(0, kTimer), Argument(1, TIMER_ABSTIME)});
+  filter.Allow({Number(SYS_prctl), Argument(0, PR_SET_DUMPABLE), Argument(1, 0)});
   filter.Allow({Number(SYS_arch_prctl), Argument(0, ARCH_SET_FS)});
   filter.Allow({Number(SYS_exit_group)});
   filter.Return(SECCOMP_RET_KILL_PROCESS);

@@ -1,6 +1,8 @@
 #include "sandbox/monitor/monitor.h"
 
 #include <asm/prctl.h>
+#include <sys/prctl.h>
+#include <sys/uio.h>
 
 namespace tine::monitor {
 namespace {
@@ -40,6 +42,32 @@ auto StandInFor(Order::Action action) -> void (*)() {
   return action == kNearestRemainder ? NearestRemainder : nullptr;
 }
 
+void Copy(abi::Address to, abi::Address from, std::uint64_t size_bytes) {
+  asm volatile("rep movsb" : "+D"(to), "+S"(from), "+c"(size_bytes) : : "memory");
+}
+
+void Clear(abi::Address at, std::uint64_t size_bytes) {
+  asm volatile("rep stosb" : "+D"(at), "+c"(size_bytes) : "a"(0) : "memory");
+}
+
+// Carries out the first few changes, which are of this kind, and returns how many. Together they share one flush of
+// the TLB, which is most of the cost.
+std::uint32_t DropCopies(const Change* changes, std::uint32_t most) {
+  constexpr std::uint32_t kMostAtOnce = 256;
+  iovec ranges[kMostAtOnce];
+  std::uint32_t count = 0;
+  long total_bytes = 0;
+  for (; count < most && count < kMostAtOnce && changes[count].kind == Change::Kind::kDropCopies; ++count) {
+    ranges[count] = {reinterpret_cast<void*>(changes[count].range.begin), changes[count].range.size()};
+    total_bytes += static_cast<long>(ranges[count].iov_len);
+  }
+  if (Syscall(SYS_process_madvise, kThisProcess, ranges, count, MADV_DONTNEED) == total_bytes) return count;
+  for (std::uint32_t i = 0; i < count; ++i) {
+    if (Syscall(SYS_madvise, ranges[i].iov_base, ranges[i].iov_len, MADV_DONTNEED) < 0) Quit(Exit::kCannotMap);
+  }
+  return count;
+}
+
 long Make(const Change& change) {
   const auto& [kind, range, offset] = change;
   const auto [protection, flags, file] = ArgumentsFor(kind);
@@ -48,6 +76,25 @@ long Make(const Change& change) {
       return Syscall(SYS_munmap, range.begin, range.size());
     case Change::Kind::kProtect:
       return Syscall(SYS_mprotect, range.begin, range.size(), protection);
+    case Change::Kind::kPrivateZeros:
+      if (Syscall(SYS_mmap, range.begin, range.size(), protection, flags, file) < 0) return -1;
+      Syscall(SYS_madvise, range.begin, range.size(), MADV_NOHUGEPAGE);  // It fails if the kernel has none.
+      return 0;
+    case Change::Kind::kSetTimer: {
+      const timespec period = {0, static_cast<long>(offset)};
+      const itimerspec setting = {period, period};
+      return Syscall(SYS_timer_settime, kTimer, TIMER_ABSTIME, &setting);  // So the first is due at once.
+    }
+    case Change::Kind::kHide:
+      return Syscall(SYS_prctl, PR_SET_DUMPABLE, 0);
+    case Change::Kind::kCopyToTray:
+      Copy(reinterpret_cast<abi::Address>(&control.tray.contents[offset]), range.begin, range.size());
+      Copy(reinterpret_cast<abi::Address>(&control.tray.marks[offset]), range.begin + abi::kMarksOffset, range.size());
+      return 0;
+    case Change::Kind::kRestoreFromTray:
+      Copy(range.begin, reinterpret_cast<abi::Address>(&control.tray.contents[offset]), range.size());
+      Clear(range.begin + abi::kMarksOffset, range.size());
+      return 0;
     default:
       return Syscall(SYS_mmap, range.begin, range.size(), protection, flags, file, offset);
   }
@@ -56,8 +103,13 @@ long Make(const Change& change) {
 }  // namespace
 
 void MakeChanges() {
-  for (std::uint32_t i = 0; i < control.order.change_count; ++i) {
-    if (Make(control.changes[i]) < 0) Quit(Exit::kCannotMap);
+  const std::uint32_t count = control.order.change_count;
+  for (std::uint32_t i = 0; i < count;) {
+    if (control.changes[i].kind == Change::Kind::kDropCopies) {
+      i += DropCopies(&control.changes[i], count - i);
+    } else if (Make(control.changes[i++]) < 0) {
+      Quit(Exit::kCannotMap);
+    }
   }
 }
 
@@ -84,7 +136,7 @@ std::uint64_t OnGateCall(std::uint64_t call, abi::Address arguments) {
 void OnSignal(int signal, siginfo_t* info, void* context) {
   mcontext_t& machine = static_cast<ucontext_t*>(context)->uc_mcontext;
   gregset_t& registers = machine.gregs;
-  if (signal == SIGINT) {
+  if (signal == SIGINT || signal == SIGPROF) {
     if (abi::kMonitor.Contains(registers[REG_RIP])) return;
   } else if (info->si_code <= 0) {
     Quit(Exit::kSignalled);  // Sent by a process, so it is not the program's doing.

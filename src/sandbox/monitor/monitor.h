@@ -5,6 +5,7 @@
 #include <signal.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
+#include <time.h>
 
 #include "sandbox/control.h"
 
@@ -57,7 +58,12 @@ struct MapArguments {
 
 constexpr MapArguments ArgumentsFor(Change::Kind kind) {
   constexpr std::uint32_t kShared = MAP_FIXED | MAP_SHARED;
+  constexpr std::uint32_t kPrivate = MAP_FIXED | MAP_PRIVATE | MAP_NORESERVE;
   switch (kind) {
+    case Change::Kind::kPrivateZeros:
+      return {PROT_READ | PROT_WRITE, kPrivate | MAP_ANONYMOUS, -1};
+    case Change::Kind::kPrivateArena:
+      return {PROT_READ | PROT_WRITE, kPrivate, kArenaFile};
     case Change::Kind::kArena:
       return {PROT_READ, kShared, kArenaFile};
     case Change::Kind::kScratch:
@@ -72,6 +78,9 @@ constexpr MapArguments ArgumentsFor(Change::Kind kind) {
       return {PROT_READ, MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS, -1};
   }
 }
+
+inline constexpr int kThisProcess = -10000;  // PIDFD_SELF, which Linux has had since 6.15.
+inline constexpr int kTimer = 0;             // The id of a process's first.
 
 // Carries out control.changes.
 void MakeChanges();

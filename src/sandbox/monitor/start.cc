@@ -3,6 +3,7 @@
 #include <asm/prctl.h>
 #include <fcntl.h>
 #include <sys/prctl.h>
+#include <time.h>
 
 #include <initializer_list>
 
@@ -46,7 +47,6 @@ void VolunteerForOomKiller() {
 
 // That includes the first stack and the vDSO.
 void UnmapAllButMonitor() {
-  constexpr abi::Address kPageBytes = 4096;
   const abi::Address end = (reinterpret_cast<abi::Address>(&control + 1) + kPageBytes - 1) / kPageBytes * kPageBytes;
   Must(Syscall(SYS_munmap, 0, abi::kMonitor.begin));
   Must(Syscall(SYS_munmap, end, kAddressLimit - end));
@@ -68,8 +68,17 @@ void TakeSignals() {
   // A terminal sends these to the whole process group. What they mean is for the node to decide.
   for (int signal : {SIGINT, SIGQUIT, SIGHUP}) SetAction(signal, reinterpret_cast<long>(SIG_IGN));
   if (control.traced) SetAction(SIGINT, reinterpret_cast<long>(&OnSignal), SA_RESTART);
+  SetAction(SIGPROF, reinterpret_cast<long>(&OnSignal), SA_RESTART);
   const std::uint64_t none = 0;
   Must(Syscall(SYS_rt_sigprocmask, SIG_SETMASK, &none, 0, sizeof none));
+}
+
+// On the thread's clock, since a timer on the process's would make that clock coarse for the node.
+bool MakeTimer() {
+  static constexpr sigevent kEvent = {
+      .sigev_value = {}, .sigev_signo = SIGPROF, .sigev_notify = SIGEV_SIGNAL, ._sigev_un = {}};
+  int timer = -1;
+  return Syscall(SYS_timer_create, CLOCK_THREAD_CPUTIME_ID, &kEvent, &timer) == 0 && timer == kTimer;
 }
 
 }  // namespace
@@ -79,9 +88,9 @@ void Start() {
   VolunteerForOomKiller();
   Must(Syscall(SYS_prctl, PR_SET_NAME, "tine-sandbox"));
   Must(Syscall(SYS_mmap, &control, sizeof control, PROT_READ | PROT_WRITE, MAP_FIXED | MAP_SHARED, kControlFile, 0));
-  if (!control.traced) Must(Syscall(SYS_prctl, PR_SET_DUMPABLE, 0));  // It would keep ptrace out.
   Must(Syscall(SYS_arch_prctl, ARCH_SET_GS, abi::kMarksOffset));
   TakeSignals();
+  control.has_timer = MakeTimer();
 
   UnmapAllButMonitor();
   MakeChanges();  // The program's code and constants.

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <vector>
+
+#include "abi/layout.h"
+#include "base/fd.h"
+
+namespace tine {
+
+// Asks the kernel which pages a process has copies of its own of. A page of a private mapping that is not among them
+// has not been written since it was mapped or dropped.
+class PrivatePages {
+ public:
+  // For a child of this process that can still be dumped, and which may from now on map no more than `most_bytes` as
+  // private and writable. Nothing, if this host would not say, or might refuse that much.
+  static std::optional<PrivatePages> Of(pid_t pid, std::uint64_t most_bytes);
+
+  // Appends, in order, those of `range` that have a copy, or whose marks have; and perhaps some that were only read.
+  Result<> Find(abi::Range range, std::vector<abi::Address>& pages) const;
+  // Of all the process's copies.
+  Result<std::uint64_t> ResidentBytes() const;
+
+ private:
+  PrivatePages(pid_t pid, Fd page_map) : pid_(pid), page_map_(std::move(page_map)) {}
+
+  pid_t pid_;
+  Fd page_map_;
+};
+
+}  // namespace tine
