@@ -49,7 +49,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Old disks, lost quorums, and one answer for each run](forgetting.md)
 - [Proving that a site's etcd has forgotten nothing](proving-site-etcd.md)
 - [What `recover` starts from, and what else the sweeps found](recover.md)
-- [What 330,000 seeds of unclean faults found](sweeps.md)
+- [What 350,000 seeds of unclean faults found](sweeps.md)
 - [Putting runs back](putting-back.md)
 - [Nodes that do not know what they have missed](stale-nodes.md)
 - [When the cluster may say that there is no such run](denials.md)

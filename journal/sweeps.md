@@ -1,4 +1,4 @@
-# What 330,000 seeds of unclean faults found
+# What 350,000 seeds of unclean faults found
 
 **The problem.** The aim is a million seeds with no failure, and six of the last 20,000 had failed. We swept on 32 cores, read the trace of each kind of failure, and swept
 again. [simulator.md](simulator.md) lists the sweeps. Any change of code reshuffles the seeds, so a seed names a bug only at its commit. A commit marked ~ is the nearest to a tree that was
@@ -60,7 +60,11 @@ know that a run now goes back as settled, or that a mere proposal may be given u
 
 ## Open
 
-Both at 1c325e5. etcd has no quorum though all its members answer. The message suggests `recover`, which the simulator's administrator does not give for that one.
+**An acknowledged run was aborted** (10753749, at ~e02d8e7). etcd had it as recorded, and was started over twice. Two nodes were removed before the second census heard them,
+which counts as three disks lost. No node put it back as settled, so it was given up, although etcd itself had chosen its result. That is our reading of the outline, and
+it is not mended.
+
+Two more at 1c325e5. etcd has no quorum though all its members answer. The message suggests `recover`, which the simulator's administrator does not give for that one.
 
 - 9505646. The one member that sees both sides of a split has restarted. Another has a single entry more than all the rest, so it may not vote, and without it that entry
   is never committed or dropped.
