@@ -67,6 +67,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Wrong bytes in messages](wrong-bytes-in-messages.md)
 - [An etcd that the site already runs](site-etcd.md)
 - [The bin, and what it takes to delete](bin.md)
+- [Late requests, and too few witnesses](late-requests.md)
 - [Adding, draining and replacing nodes](changing-a-cluster.md)
 - [Overload, intruders and fuzzing](security.md)
 

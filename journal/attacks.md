@@ -18,6 +18,7 @@ conflict or failure, or a hang that escapes `max_ticks`. Only what was reproduce
 | 2 | a55414d | etcd | 11 aimed scenarios, with few jobs | 4 | 1 |
 | 3 | a55414d | Answers | 63 programs, 27 hangs, 30 peeks, one Verilated model | 2 | 1 |
 | 3 | b1fbe8c | Storage | 26 damaged logs, 45 paused leads, 14 pairs of spoilt vaults under load | 1 | 0 |
+| 3 | 485a2a8 | etcd | 6 aimed scenarios; 49 random episodes beside 1,744 runs; 86 wrong bytes | 3 | 1 |
 | 4 | 47e3697 | Answers | 130 programs, 100 peeks, 7 blames, 3 gdb sessions | **0** | 2 |
 | 4 | 0e5e4f8 | Storage | Misplaced pages and logs, damaged spills, full disks; 128 random faults of files beside 1,917 jobs | 2 | 4 |
 | 4 | 0e5e4f8 | Network | About 30 lasting or flapping faults of links and disks, and 3 random runs: 6,813 runs in 30 clusters. No replays | **0** | 5 |
@@ -51,6 +52,9 @@ and slow or hung disks; its five stalls, and their fixes, are in [health.md](hea
 | 3 | `peek` showed one member of a static as all of it | The optimiser splits statics; our first fix had covered only integers |
 | 3 | Text in a logger behind `cout` was lost | Only the library's own buffers were flushed |
 | 3 | A job that began on one node kept its input log there as the cluster grew | Only a change of its replicas moved a log |
+| 3 | A paused node repeated an `rm` after the run had been restored | A request [did not say what its client had seen](late-requests.md) |
+| 3 | After an interrupted `add`, one old disk gave a run **a second answer** | Five nodes believed a lone member of etcd |
+| 3 | The loss of two disks undid a `bin restore` | It had succeeded on two |
 | 4 | Swapped, cut or old pages of an index left **copies that counted and were gone** | A checksum [travels with its page](misplaced-bytes.md), and small blobs were not scrubbed |
 | 4 | A job took **another job's input log**, and was acknowledged | Frames named no run |
 

@@ -9,7 +9,7 @@
 
 namespace tine {
 
-inline constexpr std::uint8_t kCatalogProtocol = 3;
+inline constexpr std::uint8_t kCatalogProtocol = 4;
 
 // For a PeerRequest or a UserRequest.
 Bytes EncodeRequest(const auto& request) { return Encode(kCatalogProtocol, request); }

@@ -329,10 +329,22 @@ struct ListRuns {
   TINE_FIELDS()
 };
 
+// A run as the client found it. A node that is paused may serve a request long after the client has had it served by
+// another. So a request about the bin is refused if the run has come out of there since.
+struct SeenRun {
+  RunId id{};
+  std::chrono::milliseconds restore_time{};
+  TINE_FIELDS(id, restore_time)
+  auto operator<=>(const SeenRun&) const = default;
+
+  static SeenRun Of(const RunEntry& entry) { return {entry.id, entry.restore_time}; }
+  bool IsOutdatedBy(const RunEntry& entry) const { return entry.restore_time > restore_time; }
+};
+
 // Cancels a run; and, with `remove`, puts it in the bin.
 struct StopRun {
   using Reply = Done;
-  RunId run{};
+  SeenRun run;
   bool remove = false;
   TINE_FIELDS(run, remove)
 };
@@ -344,7 +356,8 @@ struct ListBin {
     Binning binned;
     std::optional<std::chrono::milliseconds> purge_time;
     std::uint64_t bytes = 0;  // Of one copy. Other runs may share its files.
-    TINE_FIELDS(run, binned, purge_time, bytes)
+    std::chrono::milliseconds restore_time{};
+    TINE_FIELDS(run, binned, purge_time, bytes, restore_time)
   };
   using Reply = std::vector<Item>;
   TINE_FIELDS()
@@ -353,7 +366,7 @@ struct ListBin {
 // It is no error if the run is already out of the bin.
 struct RestoreRun {
   using Reply = Done;
-  RunId run{};
+  SeenRun run;
   TINE_FIELDS(run)
 };
 
@@ -361,16 +374,23 @@ struct RestoreRun {
 struct PurgeRuns {
   static constexpr std::size_t kMaxRuns = 128;
   using Reply = std::vector<RunId>;
-  std::vector<RunId> runs;
+  std::vector<SeenRun> runs;
   TINE_FIELDS(runs)
   bool Valid() const { return runs.size() <= kMaxRuns; }
+};
+
+// When the weights were last changed.
+struct ReadWeightsRevision {
+  using Reply = etcd::Revision;
+  TINE_FIELDS()
 };
 
 // Sets users' weights, which only the administrator may. Answered with all those that are not 1.
 struct WeighUsers {
   using Reply = Weights;
   Weights changes;
-  TINE_FIELDS(changes)
+  etcd::Revision seen = 0;  // From ReadWeightsRevision, before the first try.
+  TINE_FIELDS(changes, seen)
 };
 
 // Asks every live node for its load. Answered with every node of the cluster, but those that were drained and
@@ -425,6 +445,6 @@ struct CountShortRuns {
 
 using UserRequest = std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes,
                                  ReadConfig, WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun,
-                                 PurgeRuns, ShowCandidate, ReadEra>;
+                                 PurgeRuns, ShowCandidate, ReadEra, ReadWeightsRevision>;
 
 }  // namespace tine

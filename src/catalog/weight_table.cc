@@ -9,6 +9,8 @@ namespace tine {
 namespace {
 
 const std::string kPrefix = "/tine/weights/";
+const std::string kChangedKey = "/tine/weights-changed";
+constexpr std::size_t kMostChanges = 100;  // They share one transaction.
 
 std::uint32_t Parse(const std::string& text) {
   std::uint32_t weight = WeightTable::kDefault;
@@ -24,17 +26,29 @@ Result<std::uint32_t> WeightTable::Of(const std::string& user) {
   return found ? Parse(found->value) : kDefault;
 }
 
-Result<Weights> WeightTable::Change(const Weights& changes) {
+Result<etcd::Revision> WeightTable::ReadRevision() {
+  const std::optional<etcd::Entry> found = TRY(store_.Read(kChangedKey));
+  return found ? found->modified : 0;
+}
+
+Result<Weights> WeightTable::Change(const Weights& changes, etcd::Revision seen) {
+  if (changes.size() > kMostChanges) return Fail(ErrorKind::kBadInput, "name at most {} users at once", kMostChanges);
+  etcd::Transaction write{{{kChangedKey, seen}}, {etcd::Put{kChangedKey, ""}}};
   for (const auto& [user, weight] : changes) {
     if (weight == 0 || weight > kMax) return Fail(ErrorKind::kBadInput, "a weight is from 1 to {}", kMax);
     etcd::Operation change = etcd::Delete{kPrefix + user};
     if (weight != kDefault) change = etcd::Put{kPrefix + user, std::to_string(weight)};
-    TRY(store_.Commit({.then = {change}}));
+    write.then.push_back(std::move(change));
   }
+  if (!changes.empty()) TRY(store_.Commit(write));
   Weights weights;
   const etcd::Outcome all = TRY(store_.List(kPrefix));
   for (const etcd::Entry& found : all.entries) {
     if (!found.damaged) weights[found.key.substr(kPrefix.size())] = Parse(found.value);
+  }
+  for (const auto& [user, weight] : changes) {
+    if (weight == (weights.contains(user) ? weights.at(user) : kDefault)) continue;
+    return Fail(ErrorKind::kAbort, "the weights have been changed meanwhile; look at them, and try again");
   }
   return weights;
 }

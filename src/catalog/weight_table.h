@@ -18,8 +18,11 @@ class WeightTable {
   explicit WeightTable(etcd::KeyValueStore& store) : store_(store) {}
 
   Result<std::uint32_t> Of(const std::string& user);
-  // Returns all that are not the default, afterwards.
-  Result<Weights> Change(const Weights& changes);
+  // Of the last change.
+  Result<etcd::Revision> ReadRevision();
+  // Changes nothing unless that is still `seen`, so that a late request cannot undo a newer one. It fails if the
+  // weights are then not as asked. Returns all that are not the default, afterwards.
+  Result<Weights> Change(const Weights& changes, etcd::Revision seen);
 
  private:
   etcd::KeyValueStore& store_;

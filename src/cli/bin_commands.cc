@@ -52,22 +52,28 @@ std::string Table(Items items) {
   return text;
 }
 
-std::vector<RunId> IdsOf(Items items) {
-  std::vector<RunId> runs;
-  for (const ListBin::Item& item : items) runs.push_back(item.run.id);
+std::vector<SeenRun> RunsOf(Items items) {
+  std::vector<SeenRun> runs;
+  for (const ListBin::Item& item : items) runs.push_back({item.run.id, item.restore_time});
   return runs;
 }
 
+std::vector<RunId> IdsOf(std::span<const SeenRun> runs) {
+  std::vector<RunId> ids;
+  for (const SeenRun& run : runs) ids.push_back(run.id);
+  return ids;
+}
+
 // Fails, before anything is done, unless each name is that of a run in the bin.
-Result<std::vector<RunId>> Chosen(const Flags& flags, const std::vector<RunId>& binned) {
+Result<std::vector<SeenRun>> Chosen(const Flags& flags, const std::vector<SeenRun>& binned) {
   if (flags.all) return binned;
-  std::vector<RunId> chosen;
+  std::vector<SeenRun> chosen;
   for (const std::string& name : flags.runs) {
-    const Result<RunId> run = FindRunId(name, binned);
+    const Result<RunId> run = FindRunId(name, IdsOf(binned));
     if (!run && run.error().kind == ErrorKind::kNotFound) {
       return Fail(ErrorKind::kNotFound, "there is no run '{}' in the bin; see `tine bin list`", name);
     }
-    chosen.push_back(TRY(run));
+    chosen.push_back(*std::ranges::find(binned, TRY(run), &SeenRun::id));
   }
   return chosen;
 }
@@ -86,27 +92,27 @@ Result<> List(ClusterLink& /*link*/, const Flags& flags, Items items, Console& c
 }
 
 Result<> Restore(ClusterLink& link, const Flags& flags, Items items, Console& console) {
-  std::vector<RunId> candidates = IdsOf(items);
+  std::vector<SeenRun> candidates = RunsOf(items);
   // A restore that failed may have reached etcd and not the holders, so it can be repeated by the run's full id.
   for (const std::string& name : flags.runs) {
     const std::optional<RunId> run = ParseRunId(name);
-    if (!run || std::ranges::count(candidates, *run) > 0) continue;
+    if (!run || std::ranges::count(candidates, *run, &SeenRun::id) > 0) continue;
     const Result<RunEntry> entry = link.Call(FindRun{*run});
     if (!entry && entry.error().kind != ErrorKind::kNotFound) return std::unexpected(entry.error());
-    if (entry && entry->restore_time.count() != 0) candidates.push_back(*run);
+    if (entry && entry->restore_time.count() != 0) candidates.push_back(SeenRun::Of(*entry));
   }
-  const std::vector<RunId> runs = TRY(Chosen(flags, candidates));
-  for (const RunId run : runs) TRY(link.Call(RestoreRun{run}));
-  PrintDone(runs, flags, "restored", console);
+  const std::vector<SeenRun> runs = TRY(Chosen(flags, candidates));
+  for (const SeenRun& run : runs) TRY(link.Call(RestoreRun{run}));
+  PrintDone(IdsOf(runs), flags, "restored", console);
   return {};
 }
 
 // It names each run, so that --all never takes one that arrived after the listing.
 Result<> Purge(ClusterLink& link, const Flags& flags, Items items, Console& console) {
-  const std::vector<RunId> runs = TRY(Chosen(flags, IdsOf(items)));
+  const std::vector<SeenRun> runs = TRY(Chosen(flags, RunsOf(items)));
   std::vector<RunId> purged;
-  for (std::span<const RunId> rest = runs; !rest.empty();) {
-    const std::span<const RunId> some = rest.first(std::min(rest.size(), PurgeRuns::kMaxRuns));
+  for (std::span<const SeenRun> rest = runs; !rest.empty();) {
+    const std::span<const SeenRun> some = rest.first(std::min(rest.size(), PurgeRuns::kMaxRuns));
     std::ranges::copy(TRY(link.Call(PurgeRuns{{some.begin(), some.end()}})), std::back_inserter(purged));
     rest = rest.subspan(some.size());
   }

@@ -215,7 +215,9 @@ Result<> AddUsers(const Flags& flags) {
 Result<> Weigh(const Flags& flags) {
   WeighUsers request;
   for (const std::string& user : flags.users) request.changes[user] = flags.weight;
-  const Weights weights = TRY(ClusterLink(TRY(ClientConfig::Load(flags.folder))).Call(request));
+  ClusterLink link(TRY(ClientConfig::Load(flags.folder)));
+  if (!request.changes.empty()) request.seen = TRY(link.Call(ReadWeightsRevision()));
+  const Weights weights = TRY(link.Call(request));
   if (flags.json) {
     std::cout << Dump(weights);
     return {};

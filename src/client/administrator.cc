@@ -38,18 +38,21 @@ Result<etcd::Candidate> FindSurvivor(const ClientConfig& client, std::span<const
               "that can take its address");
 }
 
+Result<std::optional<NodeId>> OverruleWitnesses(const ClientConfig& client) {
+  // The weights can be read only once etcd is proved, for which this gives the nodes time.
+  if (ClusterLink(client).Call(WeighUsers())) return std::nullopt;
+  return TRY(ClusterLink(client).Call(RecoverEtcd()));
+}
+
 }  // namespace
 
 Result<std::optional<NodeId>> RecoverCluster(const ClusterFolder& folder) {
   const ClientConfig client = TRY(ClientConfig::Load(folder.path()));
-  if (client.cluster.etcd.empty()) {
-    // The weights can be read only once the site's etcd is proved, for which this gives the nodes time.
-    if (ClusterLink(client).Call(WeighUsers())) return std::nullopt;
-    return TRY(ClusterLink(client).Call(RecoverEtcd()));
-  }
+  if (client.cluster.etcd.empty()) return OverruleWitnesses(client);
   // This also gives members that have only just started the time to prove themselves.
   const Result<ClusterConfig> read = ClusterLink(client).Call(ReadConfig());
   if (!read && read.error().kind != ErrorKind::kUnavailable) return std::unexpected(read.error());
+  if (read && HasTooFewSeats(*read) && !ClusterLink(client).Call(WeighUsers())) return OverruleWitnesses(client);
 
   std::vector<NodeId> members;
   for (const etcd::MemberAddress& member : client.cluster.etcd) members.push_back(member.node);

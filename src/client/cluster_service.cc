@@ -200,16 +200,16 @@ class ClusterService : public RunService {
   Result<std::vector<SurveyedNode>> ListNodes() override { return link_.Call(SurveyNodes()); }
 
   Result<> Cancel(RunId run) override {
-    TRY(Find(run));  // Only that can tell a run that is lost from one that never was.
-    TRY(link_.Call(StopRun{run}));
+    const RunEntry found = TRY(Find(run));  // Only that can tell a run that is lost from one that never was.
+    TRY(link_.Call(StopRun{SeenRun::Of(found)}));
     TRY(Recollect(run));
     return AwaitSettled({}, After(kCancelPatience));
   }
 
   Result<> Remove(RunId run) override {
     // Looked for first, since a request that had to be repeated finds the run gone.
-    TRY(Find(run));
-    const Result<Done> removed = link_.Call(StopRun{run, true});
+    const RunEntry found = TRY(Find(run));
+    const Result<Done> removed = link_.Call(StopRun{SeenRun::Of(found), true});
     if (!removed && removed.error().kind != ErrorKind::kNotFound) return std::unexpected(removed.error());
     latest_ = {};
     return {};

@@ -91,6 +91,8 @@ Result<> DrainNodes(ClusterConfig& cluster, std::span<const NodeId> nodes) {
               kFewestToAcknowledge);
 }
 
+bool HasTooFewSeats(const ClusterConfig& cluster) { return cluster.etcd.size() < SeatsFor(cluster); }
+
 bool IsWellSeated(const ClusterConfig& cluster) {
   const auto is_leaving = [&](const etcd::MemberAddress& member) { return cluster.inactive.contains(member.node); };
   return cluster.etcd.size() == SeatsFor(cluster) && std::ranges::none_of(cluster.etcd, is_leaving);

@@ -23,6 +23,8 @@ Result<> DrainNodes(ClusterConfig& cluster, std::span<const NodeId> nodes);
 
 // Whether etcd has as many members as it should, all on active nodes.
 bool IsWellSeated(const ClusterConfig& cluster);
+// As while the cluster grows, or after that was interrupted. Two old disks could then make etcd forget a run unnoticed.
+bool HasTooFewSeats(const ClusterConfig& cluster);
 // Nodes that may be ready, but would make poor members.
 struct UnfitToSeat {
   std::set<NodeId> slow;    // Seated only for want of others.

@@ -48,44 +48,64 @@ std::chrono::milliseconds Bin::LatestClock() {
 Result<ListBin::Reply> Bin::List() {
   ListBin::Reply items;
   for (const auto& [entry, revision, checksum] : TRY(table_.ListAll())) {
-    if (entry.binned) items.push_back({entry.Summary(), *entry.binned, PurgeTime(entry, retention()), BytesOf(entry)});
+    if (entry.binned)
+      items.push_back(
+          {entry.Summary(), *entry.binned, PurgeTime(entry, retention()), BytesOf(entry), entry.restore_time});
   }
   return items;
 }
 
-Result<> Bin::Restore(RunId run) {
+Result<> Bin::Restore(const SeenRun& seen) {
+  const RunId run = seen.id;
   const std::chrono::milliseconds now = LatestClock();
   const StoredEntry before = TRY(table_.Read(run));
   const StoredEntry after = TRY(table_.Update(before, [&](RunEntry& entry) -> Result<bool> {
     if (before.revision == 0 || entry.stage == RunStage::kRemoved) return NoSuchRun(ToString(run));
-    entry.restore_time = std::max(now, entry.restore_time + std::chrono::milliseconds(1));
+    if (seen.IsOutdatedBy(entry)) {
+      if (!entry.binned) return false;  // This is a retry.
+      return Fail(ErrorKind::kAbort, "run {} has been restored and removed again meanwhile; see `tine bin list`",
+                  ToString(run));
+    }
+    entry.restore_time = std::max(now, std::max(entry.restore_time, seen.restore_time) + std::chrono::milliseconds(1));
     // Written even if it is not in the bin: etcd may have forgotten a removal that a holder has yet to put back.
     entry.binned.reset();
     return true;
   }));
   spdlog::info("run {}: restored from the bin", ToString(run));
   peers_.Tell(after.entry.Keepers(), ReviewRun{run});
-  if (after.entry.stage != RunStage::kSettled) return {};  // Its holders will hear when it is settled.
+  if (after.entry.stage == RunStage::kOpen) return {};  // Its holders will hear with any result.
+  if (after.entry.stage == RunStage::kRecorded) {
+    if (!IsAnswer(after.entry.status)) return {};
+    return Fail(ErrorKind::kUnavailable,
+                "run {0} is out of the bin, but is still being saved; repeat `tine bin restore {0}`", ToString(run));
+  }
 
-  // Otherwise it would be purged after all if etcd were lost.
+  // Otherwise it would be purged after all if etcd and two disks were lost.
   const std::vector<NodeId> holders = after.entry.Holders();
   std::vector<NodeId> unaware;
   const auto replies = Errand(peers_).AskAll(holders, KeepRun{after.entry});
   for (std::size_t i = 0; i < holders.size(); ++i) {
     if (!replies[i] || !replies[i]->empty()) unaware.push_back(holders[i]);
   }
-  if (2 * unaware.size() < holders.size() || !IsAnswer(after.entry.status)) return {};
+  const bool is_saved = holders.size() - unaware.size() >= std::min(kCopies, holders.size());
+  if (is_saved || !IsAnswer(after.entry.status)) return {};
   return Fail(ErrorKind::kUnavailable,
               "run {0} is out of the bin, but {1} could not save that; start them or wait for repair, and then repeat "
               "`tine bin restore {0}`",
               ToString(run), NameNodes(unaware));
 }
 
-Result<std::vector<RunId>> Bin::Purge(std::span<const RunId> runs) {
+Result<std::vector<RunId>> Bin::Purge(std::span<const SeenRun> seen) {
+  std::map<RunId, SeenRun> by_id;
+  std::vector<RunId> runs;
+  for (const SeenRun& run : seen) {
+    if (by_id.emplace(run.id, run).second) runs.push_back(run.id);
+  }
   while (true) {
     std::vector<RunId> gone;
     std::vector<StoredEntry> binned;
     for (StoredEntry& stored : TRY(table_.Read(runs))) {
+      if (stored.entry.binned && by_id.at(stored.entry.id).IsOutdatedBy(stored.entry)) continue;
       if (stored.entry.removed()) gone.push_back(stored.entry.id);
       if (stored.entry.binned) binned.push_back(std::move(stored));
     }

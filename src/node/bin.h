@@ -31,10 +31,10 @@ class Bin {
   std::chrono::milliseconds LatestClock();
 
   Result<ListBin::Reply> List();
-  // It succeeds once etcd and most of the run's holders have saved that.
-  Result<> Restore(RunId run);
+  // It succeeds once etcd and three of the run's holders have saved that, or all if it has fewer.
+  Result<> Restore(const SeenRun& seen);
   // See PurgeRuns.
-  Result<std::vector<RunId>> Purge(std::span<const RunId> runs);
+  Result<std::vector<RunId>> Purge(std::span<const SeenRun> seen);
 
   // Bins those of the shards' runs that have expired, and purges those that have waited for long enough. One wrong
   // clock or configuration must not cost a run, so three nodes must each find that its time has come.

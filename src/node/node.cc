@@ -24,13 +24,13 @@ Node::Node(std::unique_ptr<NodeNetwork> network, std::unique_ptr<Roles> roles, W
 Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, Web web) {
   // The port comes first: it keeps a second process of the same node away from the folder.
   std::unique_ptr<NodeNetwork> network = TRY(NodeNetwork::Open(config));
-  std::function<std::uint64_t()> count_breaks;
-  if (config.cluster.site_etcd) count_breaks = std::bind_front(&NodeNetwork::CountEtcdBreaks, network.get());
+  const auto count_breaks = std::bind_front(&NodeNetwork::CountEtcdBreaks, network.get());
   std::unique_ptr<Roles> roles =
       TRY(Roles::Start(config, {network->transport(), network->store(), network->membership(), Engine::Start,
                                 health::DiskProbe::ProcessUsage(), std::bind_front(&NodeNetwork::Avoid, network.get()),
                                 std::bind_front(&NodeNetwork::RecoverEtcd, network.get()),
-                                std::bind_front(&NodeNetwork::DescribeMember, network.get()), count_breaks}));
+                                std::bind_front(&NodeNetwork::DescribeMember, network.get()), count_breaks,
+                                config.cluster.site_etcd.has_value()}));
   network->transport().ServeClients(std::bind_front(&Roles::Serve, roles.get()));
   network->transport().ServeProbes([&network = *network, &roles = *roles] {
     NodeStatus status = network.Status();

@@ -192,6 +192,65 @@ TEST(Recovery, ACopyThatAStaleEntryDoesNotNameIsFoundAndNotLetGo) {
   });
 }
 
+// Each request is served again after later ones, as by a node that was paused with it.
+TEST(Recovery, ALateRequestUndoesNoLaterOne) {
+  CheckScenario(2, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.SaveRun();
+    const auto call = [&]<class Request>(const Request& request) -> Result<typename Request::Reply> {
+      return DecodeReply<typename Request::Reply>(
+          TRY(cluster.Ask(NodeId{0}, EncodeRequest(UserRequest(request)), kAdministrator)));
+    };
+    scenario.Finish("the requests are served", [&] {
+      const SeenRun first = SeenRun::Of(scenario.EntryOf(client));
+      client.Stop(/*remove=*/true);
+      if (!call(RestoreRun{first}) || !call(RestoreRun{first})) cluster.Breach("a restore or its retry failed");
+      if (call(StopRun{first, /*remove=*/true}) || !client.Find()) cluster.Breach("a late removal was made");
+
+      if (!call(StopRun{SeenRun::Of(scenario.EntryOf(client)), /*remove=*/true})) cluster.Breach("a removal failed");
+      std::ignore = call(RestoreRun{first});
+      std::ignore = call(PurgeRuns{{first}});
+      if (!scenario.EntryOf(client).binned) cluster.Breach("a late restore or purge was made");
+
+      const WeighUsers raise{{{"ann", 5}}, call(ReadWeightsRevision()).value()};
+      if (!call(raise) || !call(raise)) cluster.Breach("a change of weight or its retry failed");
+      std::ignore = call(WeighUsers{{{"ann", 1}}, call(ReadWeightsRevision()).value()});
+      if (call(raise) || call(WeighUsers()) != Weights()) cluster.Breach("a late change of weight was made");
+    });
+  });
+}
+
+TEST(Recovery, ARunWhosePurgeIsForgottenDoesNotCountAsCopied) {
+  CheckScenario(2, 4, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.SaveRun();
+    cluster.disk(cluster.etcd_host()).TakeCopy();
+    scenario.Finish("it is purged", [&] { client.Stop(/*remove=*/true), client.Purge(); });
+    cluster.RunFor(60s);
+    cluster.etcd().Kill(cluster.etcd_host());
+    cluster.disk(cluster.etcd_host()).RollBack();
+    scenario.RestoreSiteEtcd();
+    cluster.RunFor(60s);
+    scenario.Finish("the short runs are counted", [&] {
+      const Result<Bytes> reply = cluster.Ask(NodeId{0}, EncodeRequest(UserRequest(CountShortRuns())));
+      if (!reply || DecodeReply<std::uint64_t>(*reply) != 1U) cluster.Breach("it counts as copied");
+    });
+  });
+}
+
+TEST(Recovery, ARestoreSucceedsOnlyOnThreeDisks) {
+  CheckScenario(2, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.SaveRun();
+    scenario.Finish("it is removed", [&] { client.Stop(/*remove=*/true); });
+    cluster.Crash(NodeId{2}, 60s);
+    cluster.RunFor(15s);
+    scenario.Finish("it is restored", [&] {
+      const Bytes request = EncodeRequest(UserRequest(RestoreRun{{client.run()}}));
+      const Result<Bytes> reply = cluster.Ask(NodeId{0}, request, kAdministrator);
+      if (!reply || DecodeReply<Done>(*reply)) cluster.Breach("a restore did not say that a holder is down");
+      client.Restore();
+    });
+  });
+}
+
 TEST(Recovery, ARunThatComesOutOfTheBinJustAfterItIsPutBackIsNotDenied) {
   CheckScenario(8, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient& client = scenario.SaveRun();

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/small_file.h"
+#include "cluster/plan.h"
 
 namespace tine {
 namespace {
@@ -52,13 +53,15 @@ Result<std::unique_ptr<Roles>> Roles::Start(const NodeConfig& config, const Surr
 
 Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::unique_ptr<Vault> vault)
     : on_unfit_(surroundings.on_unfit),
+      recover_member_(surroundings.recover),
+      etcd_is_sites_(surroundings.etcd_is_sites),
       cluster_(config.cluster),
       vault_(std::move(vault)),
       holdings_(config.id, *vault_),
       tombstones_(config.data_dir / kTombstoneFolder),
       logs_(config.data_dir / kLogFolder),
       eras_(surroundings.store, config.data_dir / kEraFile, [this] { proved_.OnProved(proved_.stretch()); }),
-      proved_(eras_, surroundings.count_etcd_breaks),
+      proved_(eras_, surroundings.count_etcd_breaks, etcd_is_sites_ || HasTooFewSeats(config.cluster)),
       table_(proved_),
       weights_(proved_),
       configs_(surroundings.store, config.cluster),
@@ -74,7 +77,7 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       scrubber_(*vault_, logs_, config.scrub_bytes_per_second),
       gauge_{catalog_, *engine_, leads_, repairer_, disk_watcher_, scrubber_, mender_, config.memory_bytes},
       user_service_(catalog_, weights_, configs_,
-                    proved_.needs_proof() ? std::bind_front(&Roles::Overrule, this) : surroundings.recover,
+                    proved_.may_need_proof() ? std::bind_front(&Roles::Recover, this) : surroundings.recover,
                     surroundings.describe_member) {}
 
 Roles::~Roles() {
@@ -83,7 +86,12 @@ Roles::~Roles() {
   holdings_.proofs().Cancel();
 }
 
-Result<NodeId> Roles::Overrule() {
+// A member starts over only if etcd has no quorum, and the witness can be overruled only if it has one.
+Result<NodeId> Roles::Recover() {
+  if (recover_member_) {
+    const Result<NodeId> started_over = recover_member_();
+    if (started_over || !proved_.needs_proof()) return started_over;
+  }
   TRY(witness_.Overrule());
   return peers_.self();
 }
@@ -92,6 +100,7 @@ void Roles::OnConfig(std::string_view value) {
   std::optional<ClusterConfig> cluster = ConfigTable::Parse(value);
   if (!cluster || cluster->generation <= cluster_.generation) return;
   cluster_ = *std::move(cluster);
+  proved_.SetNeedsProof(etcd_is_sites_ || HasTooFewSeats(cluster_));
   bin_.SetRetention(cluster_.retention);
   config_relay_.SetConfig(cluster_);
   OnMembership(registered_);

@@ -24,8 +24,9 @@ class Roles {
     std::function<void(etcd::Unfit)> on_unfit;  // May be null. It is told which nodes are slow, failed or leaving.
     UserService::Recover recover;               // May be empty.
     UserService::Describe describe_member;      // Likewise.
-    // Only for a site's etcd. See etcd::Continuity.
+    // May be empty, if etcd needs no witness. See etcd::Continuity.
     std::function<std::uint64_t()> count_etcd_breaks;
+    bool etcd_is_sites = false;
   };
 
   static Result<std::unique_ptr<Roles>> Start(const NodeConfig& config, const Surroundings& surroundings);
@@ -49,9 +50,11 @@ class Roles {
   // False if the verdicts are as they were.
   bool WeighHealth();
   void ApplyView();
-  Result<NodeId> Overrule();
+  Result<NodeId> Recover();
 
   const std::function<void(etcd::Unfit)> on_unfit_;
+  const UserService::Recover recover_member_;
+  const bool etcd_is_sites_;
   ClusterConfig cluster_;  // These belong to those handlers.
   etcd::LiveNodes registered_;
   etcd::HealthReports reports_;

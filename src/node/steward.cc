@@ -23,6 +23,7 @@ void Steward::Run(const std::stop_token& stop) {
     const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
     const std::vector<unsigned> shards = StewardedShards(*view, catalog_.peers.self());
     Result<> tended = shards.empty() ? Result<>() : Tend(shards, *view);
+    if (tended) tended = ForgetProofsOfEarlierEras(shards);
     if (tended) tended = SweepIfDue(shards, stop);
     if (!tended) spdlog::warn("cannot look after runs: {}", tended.error().message);
     // With no shard there is nothing to do until the view changes.
@@ -56,6 +57,32 @@ Result<> Steward::Resolve(const StoredEntry& stored, const Census& census) {
   }));
   if (after.entry.status == RunStatus::kAborted)
     spdlog::warn("run {}: {}", ToString(after.entry.id), after.entry.reason);
+  return {};
+}
+
+// Every holder has put back what it keeps. So a run that is left in an earlier era is kept by none that it names.
+Result<> Steward::ForgetProofsOfEarlierEras(std::span<const unsigned> shards) {
+  const etcd::Era era = catalog_.census.era();
+  const auto is_new = [&](unsigned shard) { return checked_in_[shard] != era; };
+  if (catalog_.census.is_first_era() || std::ranges::none_of(shards, is_new)) return {};
+  if (const Result<Census> census = catalog_.census.ReadComplete(); !census || census->era != era) return {};
+  const auto is_stale = [&](const RunEntry& entry) {
+    const auto has_proof = [](const Part& part) {
+      return std::ranges::any_of(part.holders, [](const Member& holder) { return holder.incarnation != kUnproven; });
+    };
+    return entry.stage == RunStage::kSettled && entry.era() < era && std::ranges::any_of(entry.parts, has_proof);
+  };
+  for (const StoredEntry& stored : TRY(catalog_.table.List(shards, RunTable::Scope::kAll))) {
+    if (!is_stale(stored.entry)) continue;
+    TRY(catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
+      if (!is_stale(entry)) return false;
+      entry.ForgetProofs();
+      return true;
+    }));
+    spdlog::warn("run {}: no node has put it back; if it had been purged, remove it again", ToString(stored.entry.id));
+    catalog_.AskForRepair();
+  }
+  for (const unsigned shard : shards) checked_in_[shard] = era;
   return {};
 }
 

@@ -20,11 +20,13 @@ class Steward {
   void Run(const std::stop_token& stop);
   Result<> Tend(std::span<const unsigned> shards, const ClusterView& view);
   Result<> Resolve(const StoredEntry& stored, const Census& census);
+  Result<> ForgetProofsOfEarlierEras(std::span<const unsigned> shards);
   Result<> Reassign(const StoredEntry& stored, const ClusterView& view);
   Result<> SweepIfDue(std::span<const unsigned> shards, const std::stop_token& stop);
 
   const Catalog& catalog_;
-  Deadline last_sweep_;  // These two belong to `thread_`.
+  Deadline last_sweep_;                       // These three belong to `thread_`.
+  std::map<unsigned, etcd::Era> checked_in_;  // By shard.
   std::vector<unsigned> swept_shards_;
 
   Wakeup wakeup_;

@@ -81,6 +81,21 @@ std::vector<Part> PartsOf(const SubmitRun& request, const ClusterView& view) {
   return parts;
 }
 
+// The run is there, but its files may have been lost since. The client has just uploaded them, which pins nothing.
+Result<bool> ImportAgain(const Catalog& catalog, const SubmitRun& request, RunEntry& entry) {
+  if (entry.stage != RunStage::kSettled || entry.removed()) return false;
+  const std::vector<Part> uploads = PartsOf(request, *catalog.peers.view());
+  for (Part& part : entry.parts) {
+    const auto upload = std::ranges::find(uploads, part.file, &Part::file);
+    if (upload == uploads.end()) continue;
+    for (const NodeId node : NodesOf(upload->holders)) {
+      if (std::ranges::count(part.holders, node, &Member::node) == 0) part.holders.push_back({node, kUnproven});
+    }
+  }
+  TRY(catalog.Secure(entry, Catalog::Sources::kHolders, {}));
+  return true;
+}
+
 }  // namespace
 
 UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover,
@@ -166,7 +181,7 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
   request.spec.weight = TRY(weights_.Of(user));
   if (request.spec.excerpt) TRY(NameExcerpt(request.spec.excerpt->of, request.run));
   Result<StoredEntry> accepted = catalog_.table.Update({{.id = request.run}}, [&](RunEntry& entry) -> Result<bool> {
-    if (entry.version > 1) return false;  // This is a retry.
+    if (entry.version > 1) return request.imported ? ImportAgain(catalog_, request, entry) : false;  // Or a retry.
     const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
     if (view->live.empty()) return NotJoined();
     const etcd::Era era = catalog_.census.era();  // As of reading the weight.
@@ -188,7 +203,7 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
     TRY(SecureSubmission(catalog_, *view, entry));
     return true;
   });
-  if (!accepted) {
+  if (!accepted && !request.imported) {
     // An earlier try may have been accepted, and its reply lost.
     Result<StoredEntry> earlier = catalog_.table.Read(request.run);
     if (earlier && earlier->revision != 0) accepted = std::move(earlier);
@@ -216,7 +231,7 @@ Result<> UserService::RemoveExcerptOf(const RunEntry& entry) {
   const StoredEntry stored = TRY(catalog_.table.Read(*entry.excerpt));
   const RunSpec& spec = stored.entry.spec;
   if (!spec.excerpt || spec.excerpt->of != entry.id) return {};
-  const Result<Done> removed = Serve(spec.user, StopRun{*entry.excerpt, /*remove=*/true});
+  const Result<Done> removed = Serve(spec.user, StopRun{SeenRun::Of(stored.entry), /*remove=*/true});
   if (!removed && removed.error().kind != ErrorKind::kNotFound) return std::unexpected(removed.error());
   return {};
 }
@@ -247,12 +262,16 @@ Result<std::vector<RunSummary>> UserService::Serve(const std::string& /*user*/, 
   return runs;
 }
 
+Result<etcd::Revision> UserService::Serve(const std::string& /*user*/, ReadWeightsRevision /*request*/) {
+  return weights_.ReadRevision();
+}
+
 Result<Weights> UserService::Serve(const std::string& user, const WeighUsers& request) {
   if (!request.changes.empty() && user != kAdministrator) {
     return Fail(ErrorKind::kBadInput, "only the administrator can change weights; use the cluster's own folder");
   }
   for (const auto& [name, weight] : request.changes) TRY(Authority::CheckUserName(name));
-  return weights_.Change(request.changes);
+  return weights_.Change(request.changes, request.seen);
 }
 
 Result<SurveyNodes::Reply> UserService::Serve(const std::string& /*user*/, SurveyNodes /*request*/) {
@@ -276,13 +295,17 @@ Result<SurveyNodes::Reply> UserService::Serve(const std::string& /*user*/, Surve
 }
 
 Result<Done> UserService::Serve(const std::string& user, StopRun request) {
-  const StoredEntry before = TRY(FindEntryToChange(catalog_, request.run));
+  const StoredEntry before = TRY(FindEntryToChange(catalog_, request.run.id));
   std::vector<NodeId> holders;
   const StoredEntry after = TRY(catalog_.table.Update(before, [&](RunEntry& entry) -> Result<bool> {
     if (entry.removed()) return NoSuchRun(ToString(entry.id));
     if (entry.spec.user != user && user != kAdministrator) {
       return Fail(ErrorKind::kBadInput, "run {} is {}'s; only they and the administrator can cancel or remove it",
                   ToString(entry.id), entry.spec.user);
+    }
+    if (request.run.IsOutdatedBy(entry)) {
+      return Fail(ErrorKind::kAbort, "run {} has been restored meanwhile; repeat the command if you still mean it",
+                  ToString(entry.id));
     }
     holders = entry.Keepers();
     if (request.remove && entry.spec.excerpt) {
@@ -299,7 +322,7 @@ Result<Done> UserService::Serve(const std::string& user, StopRun request) {
     return true;
   }));
   catalog_.TellLeadOf(after);
-  catalog_.peers.Tell(holders, ReviewRun{request.run});
+  catalog_.peers.Tell(holders, ReviewRun{request.run.id});
   return Done();
 }
 
@@ -314,14 +337,13 @@ Result<Done> UserService::Serve(const std::string& user, RestoreRun request) {
   const Result<> restored = catalog_.bin.Restore(request.run);
   if (restored || restored.error().kind != ErrorKind::kNotFound) return AsDone(restored);
   // A holder may have yet to put it back.
-  TRY(FindEntry(catalog_, request.run));
+  TRY(FindEntry(catalog_, request.run.id));
   return AsDone(catalog_.bin.Restore(request.run));
 }
 
 Result<PurgeRuns::Reply> UserService::Serve(const std::string& user, const PurgeRuns& request) {
   TRY(CheckMayUseBin(user));
-  const std::set<RunId> distinct(request.runs.begin(), request.runs.end());
-  return catalog_.bin.Purge(std::vector(distinct.begin(), distinct.end()));
+  return catalog_.bin.Purge(request.runs);
 }
 
 Result<Done> UserService::Serve(const std::string& user, const WriteConfig& request) {

@@ -35,6 +35,7 @@ class UserService {
   Result<ListBin::Reply> Serve(const std::string& user, ListBin request);
   Result<Done> Serve(const std::string& user, RestoreRun request);
   Result<PurgeRuns::Reply> Serve(const std::string& user, const PurgeRuns& request);
+  Result<etcd::Revision> Serve(const std::string& user, ReadWeightsRevision request);
   Result<Weights> Serve(const std::string& user, const WeighUsers& request);
   Result<ClusterConfig> Serve(const std::string& /*user*/, ReadConfig /*request*/) { return configs_.Read(); }
   Result<Done> Serve(const std::string& user, const WriteConfig& request);

@@ -37,7 +37,7 @@ bool IsAheadOf(const RunEntry& held, const RunEntry& entry) {
 
 Witness::Witness(const Catalog& catalog, etcd::EraStore& eras, etcd::ProvedStore& store, const ConfigRelay& configs)
     : catalog_(catalog), eras_(eras), store_(store), configs_(configs), answers_(kAnswerThreads, kMaxQueued) {
-  if (store_.needs_proof()) thread_ = std::jthread(std::bind_front(&Witness::Run, this));
+  if (store_.may_need_proof()) thread_ = std::jthread(std::bind_front(&Witness::Run, this));
 }
 
 void Witness::Run(const std::stop_token& stop) {

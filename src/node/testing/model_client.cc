@@ -94,7 +94,7 @@ void ModelClient::Submit() {
 void ModelClient::Stop(bool remove) {
   may_be_removed_ |= remove;
   Persist([&]() -> Result<> {
-    const Result<Done> stopped = Call(StopRun{run_, remove});
+    const Result<Done> stopped = Call(StopRun{{run_}, remove});
     if (stopped || stopped.error().kind == ErrorKind::kNotFound) return {};
     return std::unexpected(stopped.error());
   });
@@ -102,10 +102,10 @@ void ModelClient::Stop(bool remove) {
 
 void ModelClient::Purge() {
   may_be_purged_ = true;
-  Administer(PurgeRuns{{run_}});
+  Administer(PurgeRuns{{SeenRun{run_}}});
 }
 
-void ModelClient::Restore() { Administer(RestoreRun{run_}); }
+void ModelClient::Restore() { Administer(RestoreRun{{run_}}); }
 
 void ModelClient::Administer(const UserRequest& request) {
   Persist([&]() -> Result<> {

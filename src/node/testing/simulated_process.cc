@@ -42,8 +42,9 @@ Result<> SimulatedProcess::Open(schedule::testing::SimulatedNode& scheduler) {
   const auto avoid = [this](etcd::Unfit unfit) { unfit_ = std::move(unfit); };
   std::function<std::uint64_t()> count_breaks;
   if (site_etcd_) count_breaks = [this] { return etcd_.starts(); };
-  roles_ = TRY(
-      Roles::Start(config_, {wire_, store_, membership_, start_engine, {}, avoid, recover, describe, count_breaks}));
+  roles_ = TRY(Roles::Start(
+      config_,
+      {wire_, store_, membership_, start_engine, {}, avoid, recover, describe, count_breaks, site_etcd_.has_value()}));
   return {};
 }
 
