@@ -30,6 +30,7 @@ The price: if all of etcd restarts during an `add`, the cluster waits for the ne
 ## A restore needs three disks
 
 It succeeded on two of three, and those two could be lost. The other option was to answer "cannot tell" for every run in the bin once two disks had been lost, for ever.
+So that one dead holder does not fail a restore, another node takes its place at once. With three nodes and one down, it exits with 4.
 A restore of a result that was still being saved succeeded on no disk at all; it now waits. `rm` still needs only etcd: if it is forgotten, the run comes back, and nothing is lost.
 
 ## Two smaller ones

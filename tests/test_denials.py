@@ -9,7 +9,7 @@ import pytest
 
 from harness.build import REPO
 from harness.etcd import Member, SiteEtcd, key_of
-from harness.forgetting import add_bystander, all_ready, assert_cannot_tell, assert_kept, back_up, data_of, listed, restart_together
+from harness.forgetting import add_bystander, all_ready, assert_cannot_tell, assert_kept, back_up, data_of, listed, restart_together, restore_without
 from harness.processes import wait_until
 
 
@@ -173,7 +173,7 @@ def test_a_holder_that_missed_a_restore_does_not_mend_the_entry_by_itself(start_
         add_bystander(cluster)
         remove_and_await(cluster, run := before.result["run"], "n0")
         cluster.kill("n0")
-        cluster.check("bin", "restore", run)
+        restore_without(cluster, run, "n0")
         for node_id in ("n1", "n2"):
             cluster.kill(node_id)
         site.damage(0, b"a needle")
@@ -213,7 +213,7 @@ def test_a_holder_that_missed_a_restore_from_the_bin_does_not_deny_the_run(start
     cluster.check("rm", run)
     wait_until(lambda: index() != unbinned, "n2 has heard")
     cluster.kill("n2")
-    cluster.check("bin", "restore", run)
+    restore_without(cluster, run, "n2")
     for node_id in ("n0", "n1"):
         cluster.kill(node_id)
     cluster.restart("n2")

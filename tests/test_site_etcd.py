@@ -12,7 +12,7 @@ import pytest
 
 from harness.build import REPO
 from harness.etcd import SiteEtcd
-from harness.forgetting import add_bystander, restart_together
+from harness.forgetting import add_bystander, restart_together, restore_without
 from harness.processes import descendants, wait_until
 
 
@@ -126,7 +126,7 @@ def test_a_holder_that_missed_a_restore_does_not_send_the_run_back_to_the_bin(st
         cluster.check("rm", run)
         let_holders_hear()
         cluster.kill("n0")
-        cluster.check("bin", "restore", run)
+        restore_without(cluster, run, "n0")
         let_holders_hear()
         for node_id in ("n1", "n2"):
             cluster.kill(node_id)

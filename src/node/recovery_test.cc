@@ -236,6 +236,20 @@ TEST(Recovery, ARunWhosePurgeIsForgottenDoesNotCountAsCopied) {
   });
 }
 
+TEST(Recovery, ARestoreReplacesAHolderThatIsDown) {
+  CheckScenario(2, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.SaveRun();
+    scenario.Finish("it is removed", [&] { client.Stop(/*remove=*/true); });
+    const std::vector<NodeId> holders = NodesOf(scenario.EntryOf(client).results()->holders);
+    cluster.Crash(holders[0], 60s);
+    scenario.Finish("it is restored", [&] {
+      const Bytes request = EncodeRequest(UserRequest(RestoreRun{{client.run()}}));
+      const Result<Bytes> reply = cluster.Ask(holders[1], request, kAdministrator);
+      if (!reply || !DecodeReply<Done>(*reply)) cluster.Breach("a restore failed, though four nodes are up");
+    });
+  });
+}
+
 TEST(Recovery, ARestoreSucceedsOnlyOnThreeDisks) {
   CheckScenario(2, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient& client = scenario.SaveRun();

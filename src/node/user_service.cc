@@ -96,6 +96,21 @@ Result<bool> ImportAgain(const Catalog& catalog, const SubmitRun& request, RunEn
   return true;
 }
 
+// Other nodes take the places of holders that could not save a restore, so that it need not wait for repair.
+Result<> SecureRestored(const Catalog& catalog, const SeenRun& seen) {
+  Failures leaving;
+  const std::shared_ptr<const ClusterView> view = catalog.peers.view();
+  for (const NodeId node : view->inactive) leaving[node] = {ErrorKind::kUnavailable, "it is leaving"};
+  TRY(catalog.table.Update(TRY(catalog.table.Read(seen.id)), [&](RunEntry& entry) -> Result<bool> {
+    if (entry.stage != RunStage::kSettled || entry.binned || !seen.IsOutdatedBy(entry)) {
+      return Fail(ErrorKind::kUnavailable, "it has not been restored");
+    }
+    TRY(catalog.Secure(entry, Catalog::Sources::kHolders, {}, leaving));
+    return true;
+  }));
+  return {};
+}
+
 }  // namespace
 
 UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover,
@@ -335,6 +350,8 @@ Result<ListBin::Reply> UserService::Serve(const std::string& user, ListBin /*req
 Result<Done> UserService::Serve(const std::string& user, RestoreRun request) {
   TRY(CheckMayUseBin(user));
   const Result<> restored = catalog_.bin.Restore(request.run);
+  if (!restored && restored.error().kind == ErrorKind::kUnavailable && SecureRestored(catalog_, request.run))
+    return Done();
   if (restored || restored.error().kind != ErrorKind::kNotFound) return AsDone(restored);
   // A holder may have yet to put it back.
   TRY(FindEntry(catalog_, request.run.id));

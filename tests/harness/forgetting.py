@@ -40,6 +40,12 @@ def add_bystander(cluster):
     cluster.check("cluster", "drain", "--node", cluster.check("cluster", "add").strip())
 
 
+def restore_without(cluster, run, holder):
+    """The run leaves the bin, but with no third disk to save that, the command must not succeed."""
+    outcome = cluster("bin", "restore", run)
+    assert outcome.code == 4 and f"is out of the bin, but {holder} could not save" in outcome.stderr, outcome
+
+
 def all_ready(cluster):
     return all(node["ready"] for node in cluster.nodes())
 
