@@ -21,7 +21,7 @@ FileRef ForgeLog(Choices& choices, MemoryBlobs& blobs) {
   Bytes stream;
   for (const LogAppend& append : choices.Any<std::vector<LogAppend>>()) AppendFrame(stream, {}, Encode(append));
   const SealedCopy copy = {choices.Damage(stream), true};
-  const std::vector<LogAppend> appends = AdoptLog({}, 1, {&copy, 1}, {}).value();
+  const std::vector<LogAppend> appends = AdoptLog({}, 1, {&copy, 1}, {}).value_or(std::vector<LogAppend>());
   InputLog log;
   for (const LogAppend& append : appends) std::ignore = log.Append(append.task, append.head, append.entries);
   return choices.Keep(blobs, choices.Damage(FileReader(blobs, log.Save(blobs).value()).ReadAll().value()));

@@ -90,7 +90,7 @@ def test_a_user_who_floods_the_queue_is_refused_and_others_are_not(start_cluster
     endless = compile_program("int main() { for (volatile int i;;) i = 0; }")
     first = int(cluster.submit(endless), 16)
     size = wire.number(endless.stat().st_size)
-    entry = ask(wire.FIND_RUN, first)
+    entry = ask(wire.FIND_RUN, first, b"\0")
     # The same program, and every other field empty, however many there are.
     jobs = (entry[entry.index(size) :][: len(size) + 32] + bytes(fields) for fields in range(64))
     same_job = next(job for job in jobs if b"malformed" not in ask(wire.SUBMIT_RUN, 1, job))

@@ -11,6 +11,7 @@ from harness.build import compile_tool
 from harness.command import TIMEOUT_S
 
 HELLO, ALIVE, MESSAGE, GOODBYE, REQUEST, PROBE, REPLY = range(7)
+CATALOG_PROTOCOL = 4  # As in src/catalog/courier.h.
 RELAY, PLACE_FILE, SUBMIT_RUN, FIND_RUN, LIST_RUNS, STOP_RUN = range(6)
 
 
@@ -33,7 +34,7 @@ def frame(kind, body=b"", channel=0):
 
 
 def request(kind, fields=b""):
-    return frame(REQUEST, bytes([2, kind]) + fields)
+    return frame(REQUEST, bytes([CATALOG_PROTOCOL, kind]) + fields)
 
 
 def identity_in(folder):
