@@ -105,7 +105,7 @@ def test_a_user_who_floods_the_queue_is_refused_and_others_are_not(start_cluster
         assert refused.result["status"] == "refused" and "too many runs waiting" in refused.stderr, refused
         assert cluster.run(*job, env={"TINE_CLUSTER": str(cluster.dir / "users/bob")}).stdout == sum_from(1)
 
-        list(pool.map(lambda run: ask(wire.STOP_RUN, run, b"\0"), [*reversed(flood), first]))
+        list(pool.map(lambda run: ask(wire.STOP_RUN, run, b"\0\0"), [*reversed(flood), first]))
     assert cluster.run(*job).stdout == sum_from(1)
 
 
