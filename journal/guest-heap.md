@@ -28,7 +28,8 @@ Measured, on a chain in which each level allocates 100 KB and forks twice:
 | 32 | 65 | 102 | 479 |
 | 64 | 129 | 230 | 1,999 |
 
-So deep trees depend on the scheduler remembering children across a restart. The unit tests hold the policy to 700 MiB
+That made deep trees serial, so a task now asks its parent only when the [common heap](common-heap.md) will not do.
+It still depends on the scheduler remembering children across a restart. The unit tests hold the policy to 700 MiB
 each for 60,000 children, 100 MiB after 10,000 rounds, and 10 MiB for each of 10,000 outstanding forks.
 
 ## Objects

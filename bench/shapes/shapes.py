@@ -38,7 +38,8 @@ SHAPES = ("tree", "objects", "sweeps", "scatter", "transpose", "lookup")
 READERS = ("alike", "pieces", "sparse", "scans", "rounds")
 WRITES = ("fill", "update", "product", "visit", "count")
 TABLE_MB = (100, 300, 1000, 3000, 6000, 12000)
-DEPTHS = (13, 25, 50, 100, 200, 400)
+DEPTHS = (13, 25, 50, 100, 200, 250)  # Forks nest at most 255 deep.
+NESTED = ("sort", "loops", "rounds")
 
 
 def families(scale):
@@ -48,6 +49,7 @@ def families(scale):
         "writes": [Case(name, "writes.cc", (name,)) for name in WRITES],
         "tables": [Case(f"table-{mb}", "shapes.cc", ("lookup", mb / 6000), {"table_mb": mb}) for mb in TABLE_MB],
         "depths": [Case(f"depth-{depth}", "lopsided.cc", (depth,), {"depth": depth}) for depth in DEPTHS],
+        "nested": [Case(name, "nested.cc", (name, scale)) for name in NESTED],
     }
 
 

@@ -24,6 +24,7 @@ enum class Call : std::uint64_t {
   kJoin,      // Join. The answer: a JoinReport for each child that has something to say.
   kAbandon,   // A uint64_t, Fork::first_child: the rest of those children will never be joined.
   kGrowHeap,  // GrowHeap.
+  kPickHeap,  // A Range that it means to take from the common heap. Returns 1, or 0 in a second try: see Exit::picks.
   kDiscard,   // An Array<Range> of whole blocks of its own heap. They become zero, and no longer count as written.
 
   kWriteText,   // WriteText.
@@ -62,6 +63,10 @@ struct Exit {
   Buffer reason;      // Why it failed. After `on_fault`, the node's own reason stands instead.
   Buffer message;     // For the parent's runtime: the return value, the heap that was kept. Ignored if it failed.
   Array<Range> drop;  // Sorted and disjoint. Writes here are not merged: the task's free heap.
+  // Sorted and disjoint: the blocks of the common heap that it keeps. If, since its fork, its parent has picked any of
+  // them or had it from another child, then nothing of this task is joined. It has a second try from its snapshot, in
+  // which it and its descendants may pick nothing. Its parent cannot tell.
+  Array<Range> picks;
 };
 
 enum class ReduceOp : std::uint32_t { kSum, kMin, kMax, kOr, kAnd, kXor, kLast = kXor };

@@ -20,7 +20,7 @@ Result<DebugTarget> FindTarget(const SavedRun& saved, const Flags& flags) {
   if (flags.task.has_value() == flags.step.has_value()) {
     return Fail(ErrorKind::kBadInput, "give either --task ID or --step K; `tine steps {}` lists both", flags.run);
   }
-  if (flags.task) return DebugTarget{TRY(ParseTask(*flags.task))};
+  if (flags.task) return DebugTarget{saved.TaskNamed(TRY(ParseTask(*flags.task)))};
   const TaskId child = TRY(saved.StepAt(*flags.step)).task;
   return DebugTarget{child.Parent(), child.number()};
 }

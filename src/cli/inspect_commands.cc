@@ -68,7 +68,7 @@ Result<Range> FindPlaceIn(PastRun& past, const TaskId& task, std::string_view te
 }
 
 Result<ExitCode> PrintBlame(RunService& /*service*/, SavedRun& saved, const Flags& flags, Console& console) {
-  const TaskId task = TRY(ParseTask(flags.task));
+  const TaskId task = saved.TaskNamed(TRY(ParseTask(flags.task)));
   if (!task.is_root() && !saved.StepOf(task)) {
     return Fail(ErrorKind::kNotFound, "run {} joined no task {}", ToString(saved.manifest().id), flags.task);
   }

@@ -52,9 +52,10 @@ Result<RerunOutcome> ReplayTask(SavedRun& saved, const TaskId& task, StepNumber 
 }
 
 Result<ExitCode> Replay(const Flags& flags) {
-  const TaskId task = TRY(ParseTask(flags.task));
+  const TaskId name = TRY(ParseTask(flags.task));
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
   const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(*service, TRY(ResolveRun(*service, flags.run))));
+  const TaskId task = saved->TaskNamed(name);
   const std::vector<StepNumber> steps = TRY(ChooseSteps(*saved, task, flags.rerun.last_step));
   Console console;
   const auto [mismatch, kept] =

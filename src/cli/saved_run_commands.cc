@@ -21,8 +21,9 @@ struct Flags {
 };
 
 Result<bool> WasJoined(const TaskId& task, const RunRecord& record, BlobSource& blobs) {
-  if (task.is_root() || (record.conflict && task.Contains(record.conflict->task))) return true;
-  return std::ranges::any_of(TRY(ReadSteps(record, blobs)), [&](const Step& step) { return task.Contains(step.task); });
+  if (task.is_root() || (record.conflict && task.Contains(record.conflict->task.Name()))) return true;
+  return std::ranges::any_of(TRY(ReadSteps(record, blobs)),
+                             [&](const Step& step) { return task.Contains(step.task.Name()); });
 }
 
 Result<> Logs(RunService& service, const Flags& flags, Console& console) {

@@ -89,7 +89,8 @@ Result<UsersStack> FindFailure(PastRun& past, const TaskId& task, const std::sto
 
 Result<Store> FindStore(PastRun& past, const Conflict& conflict, const TaskId& writer, const std::stop_token& stop) {
   const bool is_parent = writer == conflict.task.Parent();
-  StoreFinder finder(past.blobs(), conflict.address, is_parent ? std::optional(conflict.task.number()) : std::nullopt);
+  StoreFinder finder(past.blobs(), conflict.address,
+                     is_parent ? std::optional(TaskId::FirstTryOf(conflict.task.number())) : std::nullopt);
   const Result<TaskResult> end = Debuggee::Run(past, {writer}, finder, stop);
   if (finder.stack) return Store{writer, *std::move(finder.stack)};
   if (finder.merged_from) return FindStore(past, conflict, writer.Child(*finder.merged_from), stop);

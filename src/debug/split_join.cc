@@ -10,7 +10,7 @@ void SplitJoin::Witness(const TaskEvent& event) {
     end_ = fork.first_child + fork.count;
     reduces_ = !fork.reducers.empty();
   } else if (const auto* joined = std::get_if<event::Joined>(&event);
-             joined && joined->child == next_ && next_ < end_) {
+             joined && TaskId::FirstTryOf(joined->child) == next_ && next_ < end_) {
     ++next_;
     all_merged_ &= joined->merged();
   }

@@ -10,7 +10,7 @@ namespace tine {
 class SplitJoin {
  public:
   // `child` is k, for T.k.
-  explicit SplitJoin(std::uint32_t child) : child_(child) {}
+  explicit SplitJoin(std::uint32_t child) : child_(TaskId::FirstTryOf(child)) {}
 
   // It must be given all the task's events.
   void Witness(const TaskEvent& event);

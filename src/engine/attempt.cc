@@ -17,7 +17,7 @@ using schedule::Scheduler;
 constexpr std::uint64_t kMostBytesUnpackedAtOnce = 4 << 20;
 constexpr std::uint64_t kShareOfMemoryForLookingAhead = 4;  // A run that holds a quarter joins one by one.
 constexpr std::size_t kMostStepsPublishedInLine = 4096;
-constexpr std::size_t kDeepestToShareThread = 16;  // Each takes more of its stack.
+constexpr int kMostSharingThread = 16;  // Each takes more of its stack.
 constexpr std::size_t kMostRefsRetiredAtOnce = 2048;
 constexpr std::uint64_t kShareOfMemoryNeverAborted = 8;  // See MemoryBudget::StopLargest.
 constexpr std::uint64_t kShareOfMemoryForLog = 16;       // Of the lead's. Saving the log takes a few times its size.
@@ -119,10 +119,15 @@ Result<> Attempt::Fork(std::shared_ptr<const ForkSpec> fork) {
 
 void Attempt::RunIfAwaited(std::shared_ptr<Lane> lane, const std::optional<TaskId>& child) {
   if (!lane) return;
-  const bool awaited = child && child->depth() <= kDeepestToShareThread && lane->IsJust(id().run, *child);
-  if (awaited) return driver_.RunHere(*lane);
-  CoreSeat::Leave();
-  driver_.Start(std::move(lane));
+  static thread_local int sharing = 0;
+  if (child && sharing < kMostSharingThread && lane->IsJust(id().run, *child)) {
+    ++sharing;
+    driver_.RunHere(*lane);
+    --sharing;
+  } else {
+    CoreSeat::Leave();
+    driver_.Start(std::move(lane));
+  }
 }
 
 std::optional<Siblings> Attempt::LookAhead(const Join& join) {
@@ -151,30 +156,30 @@ Result<Siblings> Attempt::Await(const Join& join) {
   quick_joins_.OnJoin(std::chrono::steady_clock::now());
   const auto only_child =
       join.end == join.index + 1 ? std::optional(id().task.Child(join.first_child + join.index)) : std::nullopt;
-  for (bool look = std::exchange(is_behind_, false); taken_.empty(); look = true) {
+  std::vector<schedule::Ending>& taken = taken_[join.first_child];
+  for (bool look = std::exchange(is_behind_, false); taken.empty(); look = true) {
     if (auto shown = look ? LookAhead(join) : std::nullopt) return *std::move(shown);
     std::shared_ptr<Lane> started;
-    taken_ = driver_.Tell([&](Scheduler& scheduler) { return scheduler.Await(id(), join); }, &started);
-    std::ranges::reverse(taken_);
+    taken = driver_.Tell([&](Scheduler& scheduler) { return scheduler.Await(id(), join); }, &started);
+    std::ranges::reverse(taken);
     if (held_) driver_.Start(std::exchange(started, std::move(held_)));
     RunIfAwaited(std::move(started), only_child);
-    if (!taken_.empty()) break;
+    if (!taken.empty()) break;
     const PhaseScope phase(Phase::kJoin);
-    CoreSeat::Leave();
-    if (!woken_.Wait(stop_.get_token())) return Stopped();
+    if (!sleeper_.Sleep(stop_.get_token())) return Stopped();
     CoreSeat::Take();
-    woken_.Clear();
   }
   Siblings next{join.index};
-  for (std::uint64_t bytes = 0; !taken_.empty() && bytes < kMostBytesUnpackedAtOnce; taken_.pop_back()) {
+  for (std::uint64_t bytes = 0; !taken.empty() && bytes < kMostBytesUnpackedAtOnce; taken.pop_back()) {
     const TaskId child = id().task.Child(join.first_child + join.index + next.results.size());
-    next.results.push_back(std::make_shared<const TaskResult>(TRY(UnpackResult(taken_.back(), child, reader_))));
-    bytes += UnpackedBytes(taken_.back());
-    FollowPath(child, std::get<schedule::Answer>(taken_.back()));
+    next.results.push_back(std::make_shared<const TaskResult>(TRY(UnpackResult(taken.back(), child, reader_))));
+    bytes += UnpackedBytes(taken.back());
+    FollowPath(child, std::get<schedule::Answer>(taken.back()));
   }
   if (next.results.back()->outcome != tine::Outcome::kNeedsHeap) {
     path_.OnJoinedUpTo(join.first_child, join.index + next.results.size());
   }
+  if (taken.empty()) taken_.erase(join.first_child);
   return next;
 }
 

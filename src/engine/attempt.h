@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "engine/cores.h"
 #include "engine/leadership.h"
 #include "engine/quick_joins.h"
 #include "engine/runners.h"
@@ -31,7 +32,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
 
   // From any thread.
   void Stop() { stop_.request_stop(); }
-  void Wake() { woken_.Post({}); }
+  void Wake() { sleeper_.Wake(); }
 
  private:
   // Gives up the attempt's slot while a fetch is slow.
@@ -94,9 +95,10 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   schedule::StartAttempt start_;
   std::stop_source stop_;
   Reader reader_{*this};
-  Mailbox<std::monostate> woken_;
-  std::vector<schedule::Ending> taken_;  // From the scheduler, for the join that is under way. The next is last.
-  bool is_behind_ = false;               // The last look ahead was long, so there may be more to see at once.
+  Sleeper sleeper_;
+  // From the scheduler, for the join that is under way, and for a second try inside it: by fork. The next is last.
+  std::map<std::uint32_t, std::vector<schedule::Ending>> taken_;
+  bool is_behind_ = false;  // The last look ahead was long, so there may be more to see at once.
   bool is_awaited_ = false;
   std::uint32_t turns_ = 0;
   schedule::MadeBlobs made_;

@@ -3,9 +3,13 @@
 // two. Nothing stays pinned, so the kernel can still move tasks as it likes.
 #pragma once
 
+#include <sched.h>
+
 #include <chrono>
+#include <condition_variable>
 #include <mutex>
 #include <optional>
+#include <stop_token>
 #include <vector>
 
 namespace tine::engine {
@@ -22,11 +26,15 @@ class Cores {
 
   explicit Cores(unsigned slots) : vacant_(slots) {}
 
-  // The latest. There is none while more tasks are running than there are slots.
+  // The one on the present core, or else the latest. There is none while more tasks are running than there are slots.
   std::optional<Vacancy> Take(int present_core, Time now);
+  // Likewise for a thread that is asleep, and so costs nothing to move.
+  std::optional<Vacancy> TakeForSleeper(int preferred_core, Time now);
   void Leave(int core, Time now);
 
  private:
+  std::optional<Vacancy> Remove(int preferred_core, Time now);
+
   std::mutex mutex_;
   std::vector<Vacancy> vacant_;
   Time moved_;
@@ -44,8 +52,28 @@ class CoreSeat {
   static void Leave();
 
  private:
+  friend class Sleeper;
+
   Cores& cores_;
   bool taken_ = false;
+};
+
+// Where one thread waits for others to give it a slot. Whoever wakes it takes a vacancy for it, and has it woken on
+// that core. In a tree of forks a slot changes threads every millisecond, and a move afterwards would come too late.
+class Sleeper {
+ public:
+  // Leaves the thread's seat meanwhile. Returns at once if Wake has been called since it last returned. False if it was
+  // stopped or the time ran out.
+  bool Sleep(const std::stop_token& stop, std::optional<std::chrono::seconds> limit = std::nullopt);
+  void Wake();
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  bool woken_ = false;
+  CoreSeat* asleep_ = nullptr;  // While it is, the waker may use it.
+  pid_t thread_ = 0;
+  std::optional<cpu_set_t> allowed_;  // If the waker has pinned it.
 };
 
 }  // namespace tine::engine

@@ -38,7 +38,6 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
     : services_(services),
       transport_(transport),
       cache_(options.memory_bytes, options.spill_folder),
-      cores_(options.slots),
       runners_(cache_.budget(), 2 * options.slots + 4, WindowBytes(options)),
       transfers_(*this, options, transport),
       scheduler_(SchedulerOptions(
@@ -51,6 +50,7 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
             const auto site = SiteOf(run);
             return site ? site->cache->spill_faults() : 0;
           })),
+      task_threads_(options.slots),
       timer_([this](const std::stop_token& stop) { KeepTime(stop); }) {
   if (transport == nullptr) return;
   transport->Listen(Channel::kSchedule, [this](NodeId from, const Bytes& bytes) {
@@ -78,6 +78,7 @@ Driver::~Driver() {
   for (const auto& [serial, attempt] : attempts) attempt->Stop();
   transfers_.Stop();
   task_threads_.Stop();
+  purger_.Stop();
 }
 
 void Driver::SetPeers(std::vector<NodeId> live, std::set<NodeId> failed) {
@@ -118,7 +119,8 @@ std::shared_ptr<Leadership> Driver::FindLeadership(RunId run, Epoch epoch) {
   return found == leaderships_.end() ? nullptr : found->second;
 }
 
-Driver::Turn::Turn(Driver& driver, std::shared_ptr<Lane>* next) : driver_(driver), next_(next), lock_(driver.mutex_) {
+Driver::Turn::Turn(Driver& driver, std::shared_ptr<Lane>* next, Attempts* to_wake)
+    : driver_(driver), next_(next), to_wake_(to_wake), lock_(driver.mutex_) {
   driver.scheduler_.Advance(std::chrono::steady_clock::now().time_since_epoch());
 }
 
@@ -126,8 +128,10 @@ Driver::Turn::~Turn() {
   if (driver_.closing_) return;
   driver_.ApplyEffects(next_);
   const Deferred deferred = std::exchange(driver_.deferred_, {});
+  const Attempts to_wake = std::exchange(driver_.to_wake_, {});
   lock_.unlock();
   for (const auto& action : deferred) action();
+  for (const auto& attempt : to_wake) to_wake_ != nullptr ? to_wake_->push_back(attempt) : attempt->Wake();
 }
 
 void Driver::ApplyEffects(std::shared_ptr<Lane>* next) {
@@ -197,9 +201,7 @@ void Driver::Apply(const schedule::StopAttempt& stop) {
   if (entry) deferred_.emplace_back([attempt = entry.mapped()] { attempt->Stop(); });
 }
 
-void Driver::Apply(const schedule::WakeAttempt& wake) {
-  deferred_.emplace_back([attempt = attempts_.at(wake.serial)] { attempt->Wake(); });
-}
+void Driver::Apply(const schedule::WakeAttempt& wake) { to_wake_.push_back(attempts_.at(wake.serial)); }
 
 void Driver::Apply(const schedule::SendBlob& send) {
   const auto site = SiteOf(send.run);
@@ -251,7 +253,7 @@ void Driver::Apply(const schedule::ForgetRun& forget) {
   if (!entry) return;
   deferred_.emplace_back([this, site = entry.mapped()] {
     site->ended.request_stop();
-    task_threads_.Post([this, site] { runners_.Purge(*site); });
+    purger_.Post([this, site] { runners_.Purge(*site); });
   });
 }
 
@@ -293,10 +295,10 @@ void Driver::AbortRunsOverBudget() {
 void Driver::Start(std::shared_ptr<Lane> lane) {
   if (!lane) return;
   task_threads_.Post([this, lane = std::move(lane)]() mutable {
-    const CoreSeat seat(cores_);
     while (lane) {
       CoreSeat::Take();
       lane->Run(runners_);
+      CoreSeat::Leave();  // For its parent, if that is what the slot goes to.
       lane = ended_lanes_.Leave(std::move(lane)) ? ReportEndedLanes() : nullptr;
     }
   });
@@ -310,14 +312,18 @@ void Driver::RunHere(Lane& lane) {
 
 std::shared_ptr<Lane> Driver::ReportEndedLanes() {
   std::vector<std::shared_ptr<Lane>> next;
+  Attempts to_wake;
   for (auto lanes = ended_lanes_.Take(); !lanes.empty(); lanes = ended_lanes_.Take()) {
     for (const auto& lane : lanes) {
       Lane::Contents contents = lane->Take();
-      Tell([&](Scheduler&) { Report(contents); }, &next.emplace_back());
+      const Turn turn(*this, &next.emplace_back(), &to_wake);
+      Report(contents);
     }
   }
   // Only now, since a thread that is woken may take this one's core, and nobody would be at the desk.
   std::erase(next, nullptr);
+  if (!next.empty()) CoreSeat::Take();
+  for (const auto& attempt : to_wake) attempt->Wake();
   for (; next.size() > 1; next.pop_back()) Start(next.back());
   return next.empty() ? nullptr : next.front();
 }

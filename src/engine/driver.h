@@ -4,12 +4,11 @@
 #include <thread>
 #include <unordered_map>
 
-#include "base/worker_pool.h"
-#include "engine/cores.h"
 #include "engine/desk.h"
 #include "engine/lane.h"
 #include "engine/leadership.h"
 #include "engine/runners.h"
+#include "engine/task_threads.h"
 #include "engine/transfers.h"
 #include "schedule/scheduler.h"
 
@@ -54,16 +53,18 @@ class Driver final : public Engine {
 
  private:
   using Deferred = std::vector<std::function<void()>>;
+  using Attempts = std::vector<std::shared_ptr<Attempt>>;
 
-  // Holds the lock for one event.
+  // Holds the lock for one event. With `to_wake`, waking attempts is left to the caller.
   class Turn {
    public:
-    Turn(Driver& driver, std::shared_ptr<Lane>* next);
+    Turn(Driver& driver, std::shared_ptr<Lane>* next, Attempts* to_wake = nullptr);
     ~Turn();
 
    private:
     Driver& driver_;
     std::shared_ptr<Lane>* next_;
+    Attempts* to_wake_;
     std::unique_lock<std::mutex> lock_;
   };
 
@@ -97,7 +98,6 @@ class Driver final : public Engine {
   Transport* transport_;
   std::atomic<std::size_t> node_count_ = 1;
   Cache cache_;
-  Cores cores_;
   Runners runners_;
   Transfers transfers_;
 
@@ -108,6 +108,7 @@ class Driver final : public Engine {
   std::vector<schedule::Effect> effects_;
   std::map<std::pair<NodeId, RunId>, std::vector<schedule::Message>> outbox_;
   Deferred deferred_;
+  Attempts to_wake_;
   std::map<RunId, std::shared_ptr<Site>> sites_;
   std::map<std::pair<RunId, Epoch>, std::shared_ptr<Leadership>> leaderships_;
   std::unordered_map<std::uint64_t, std::shared_ptr<Attempt>> attempts_;
@@ -119,7 +120,8 @@ class Driver final : public Engine {
   std::condition_variable_any tick_period_shortened_;
   bool closing_ = false;
 
-  WorkerPool task_threads_{SIZE_MAX};  // The scheduler bounds the attempts.
+  TaskThreads task_threads_;
+  WorkerPool purger_{SIZE_MAX};  // Ends the sandboxes of runs that are over.
   std::jthread timer_;
 };
 

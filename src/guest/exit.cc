@@ -81,7 +81,7 @@ void FinishChild(std::span<const char> value) {
   const Range slice = task.heap.slice();
   const std::optional<WrittenWill> will = WriteWill(value);
   if (!will) Exit({.drop = {AddressOf(&slice), slice.empty() ? 0U : 1U}});
-  Exit({.message = ArrayOf(will->message), .drop = ArrayOf(will->unused)});
+  Exit({.message = ArrayOf(will->message), .drop = ArrayOf(will->unused), .picks = ArrayOf(will->picks)});
 }
 
 extern "C" {

@@ -16,6 +16,9 @@ namespace tine::guest {
 
 // The runtime keeps the top of abi::kHeap for what is too big for its static data.
 inline constexpr abi::Range kProgramHeap = {abi::kHeap.begin, abi::kHeap.end - abi::kTiB};
+// The root starts with the first part of that, and lends it on. The second is the CommonHeap.
+inline constexpr abi::Range kRootsHeap = {kProgramHeap.begin, kProgramHeap.end - 16 * abi::kTiB};
+inline constexpr abi::Range kCommonHeap = {kRootsHeap.end, kProgramHeap.end};
 inline constexpr abi::Range kFaultStack = {kProgramHeap.end, kProgramHeap.end + abi::kStackBytes};
 inline constexpr abi::Range kBreakArea = {kFaultStack.end, kProgramHeap.end + abi::kTiB / 2};
 inline constexpr abi::Range kPrivateOverflow = {kBreakArea.end, abi::kHeap.end};

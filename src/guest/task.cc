@@ -20,7 +20,18 @@ class NodeHeapHost final : public HeapHost {
     return request.grant;
   }
 
+  Range Pick(std::uint64_t size_bytes) override {
+    const Range blocks = common().Choose(size_bytes, task.common_cursor);
+    return !blocks.empty() && CallNode(Call::kPickHeap, blocks) != 0 ? blocks : Range{};
+  }
+
+  CommonHeap& common() override { return *common_; }
   std::pmr::memory_resource* memory() override { return PrivateMemory(); }
+
+  struct Common : CommonHeap {
+    Common() : CommonHeap(kCommonHeap, PrivateMemory()) {}
+  };
+  Lazy<Common> common_;
 };
 
 constinit NodeHeapHost heap_host;
@@ -30,7 +41,7 @@ constinit std::array<std::uint64_t, abi::kMaxDepth> path{};
 
 }  // namespace
 
-constinit ThisTask task = {.heap = Heap(heap_host, kProgramHeap, nullptr, Heap::kNoCap)};
+constinit ThisTask task = {.heap = Heap(heap_host, kRootsHeap, nullptr, Heap::kNoCap)};
 
 bool ThisTask::Keeps(Address address) const {
   const auto range = std::ranges::upper_bound(origin->keep, address, {}, &Range::end);
@@ -47,6 +58,7 @@ void BecomeChild(const Fork& origin, std::uint64_t index) {
           .identity = Scramble(Scramble(task.identity) + number),
           .tick_cap = origin.tick_cap,
           .heap = Heap(heap_host, origin.loan.SliceOf(index), borrowed, origin.heap_budget_bytes)};
+  task.common_cursor.random = task.identity;
 }
 
 PrivateString TaskName() {

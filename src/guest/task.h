@@ -52,6 +52,7 @@ struct ThisTask {
   std::uint64_t identity = 1;  // A hash of its name.
   std::int64_t tick_cap = kNoTickCap;
   Heap heap;
+  CommonHeap::Cursor common_cursor;
 
   std::uint64_t children_forked = 0;
   Lazy<PrivateMap<std::uint64_t, Fork>> forks;   // By Fork::first_child.

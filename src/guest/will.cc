@@ -91,7 +91,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   const std::span<const char> closure = ChangedClosure();
   const PrivateVector<Release> releases = closure.empty() ? PrivateVector<Release>() : ReleasesOfClosure();
   Legacy legacy = FinishHeap();
-  WrittenWill will = {.unused = std::move(legacy.unused)};
+  WrittenWill will = {.unused = std::move(legacy.unused), .picks = std::move(legacy.picks)};
   if (value.empty() && freed.empty() && streams.empty() && handlers.empty() && closure.empty() && library.empty() &&
       legacy.kept_blocks.empty())
     return will;

@@ -15,6 +15,7 @@ namespace tine::guest {
 struct WrittenWill {
   PrivateVector<char> message;  // Empty if there is nothing to say, so that the parent has nothing to do.
   Ranges unused;                // Heap addresses whose contents need not be merged.
+  Ranges picks;                 // See abi::Exit.
 };
 
 // In the child. After WriteWill its heap must not be used.

@@ -36,6 +36,13 @@ Result<Step> SavedRun::StepAt(StepNumber number) const {
               steps_.size());
 }
 
+TaskId SavedRun::TaskNamed(const TaskId& name) const {
+  if (name.is_root()) return name;
+  const TaskId parent = TaskNamed(name.Parent());
+  const TaskId second_try = parent.Child(name.number() + TaskId::kSecondTry);
+  return StepOf(second_try) ? second_try : parent.Child(name.number());
+}
+
 std::optional<StepNumber> SavedRun::StepOf(const TaskId& task) const {
   const auto found = step_of_.find(task);
   return found == step_of_.end() ? std::nullopt : std::optional(found->second);

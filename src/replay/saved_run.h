@@ -27,6 +27,8 @@ class SavedRun : public BlobSource {
 
   // kBadInput, with the steps that there are, if there is no such step.
   Result<Step> StepAt(StepNumber number) const;
+  // Of the tries that may go by that name, the one that counts.
+  TaskId TaskNamed(const TaskId& name) const;
   // The step that joined a task. Its own joins come just before that.
   std::optional<StepNumber> StepOf(const TaskId& task) const;
   // The children that a task joined, in the order in which it did.

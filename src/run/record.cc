@@ -97,7 +97,7 @@ Result<> ReadText(const RunRecord& record, BlobSource& source, const TextVisitor
   for (const TextSpan& span : spans) {
     FileCursor& cursor = span.stream == abi::Stream::kStdout ? out : err;
     const std::uint64_t end = span_end[span.stream] += span.size;
-    if (!subtree.Contains(span.task)) from[span.stream] = std::max(from[span.stream], end);
+    if (!subtree.Contains(span.task.Name())) from[span.stream] = std::max(from[span.stream], end);
     for (std::uint64_t& offset = from[span.stream]; offset < end;) {
       const ByteView text = TRY(cursor.ReadUpTo(offset, end - offset));
       TRY(visit(span.task, span.stream, text));

@@ -54,6 +54,9 @@ void Claims::Remove(const TaskId& task) {
   Count(claim->second, -1);
   queued_.erase(KeyOf(task));
   critical_.erase(task);
+  if (Claim* parent = Find(task.Parent()); parent != nullptr && parent->awaited_child == &*claim) {
+    parent->awaited_child = nullptr;
+  }
   claims_.erase(claim);
 }
 
@@ -63,6 +66,23 @@ std::vector<TaskId> Claims::Stale() const {
     if (link_.now() - claims_.at(task).since > kLongestQueueing && !critical_.contains(task)) stale.push_back(task);
   }
   return stale;
+}
+
+const std::pair<const TaskId, Claim>& Claims::LastAwaiting(const TaskId& task) const {
+  const auto* last = &*claims_.find(task);
+  while (last->second.phase == Claim::Phase::kAwaiting) {
+    const auto& [parent, claim] = *last;
+    const std::uint32_t number = claim.join.first_child + claim.join.index;
+    if (claim.awaited_child == nullptr || claim.awaited_child->first.number() != number) {
+      const auto child = claims_.find(parent.Child(number));
+      claim.awaited_child = child != claims_.end() ? &*child : nullptr;
+    }
+    if (claim.awaited_child == nullptr) break;
+    const Claim& child = claim.awaited_child->second;
+    if (child.phase != Claim::Phase::kAwaiting || child.owner != link_.self() || child.remake) break;
+    last = claim.awaited_child;
+  }
+  return *last;
 }
 
 void Claims::ObserveTime(const Lineage::Family& family, Duration took) {

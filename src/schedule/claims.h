@@ -29,6 +29,8 @@ struct Claim {
   bool awaited = false;      // Its owner, on another node, has said that it is.
   Join join;                 // Its latest.
   std::uint32_t forked = 0;  // How many children it has had.
+  // Claims::LastAwaiting's note of the child that it last found this one waiting for. Null once that has ended.
+  mutable const std::pair<const TaskId, Claim>* awaited_child = nullptr;
 };
 
 enum class Seat : std::uint8_t {
@@ -62,6 +64,10 @@ class Claims {
   // The run waits for this task, and so for whatever child it is joining.
   void MarkCritical(const TaskId& task) { critical_.insert(task); }
   const std::set<TaskId>& critical() const { return critical_; }
+
+  // Follows the joins of a claimed task down through the children that this node has lent to itself, for as long as
+  // they wait too. A step costs the same at any depth.
+  const std::pair<const TaskId, Claim>& LastAwaiting(const TaskId& task) const;
 
   void ObserveTime(const Lineage::Family& family, Duration took);
   // How many children of the fork are worth running in a row with no word to the scheduler in between.

@@ -8,6 +8,7 @@ using Phase = Claim::Phase;
 // Every started attempt is a thread and a process. Beyond the first bound only critical tasks start.
 constexpr std::size_t kAttemptsPerSlot = 16;
 constexpr std::size_t kSpareAttempts = 32;
+constexpr std::size_t kMostDeepChains = 4;
 constexpr std::size_t kMostCriticalAttempts = 2048;
 
 }  // namespace
@@ -271,7 +272,8 @@ std::vector<TaskId> Tasks::CriticalEnds() const {
   for (TaskId task : claims_.critical()) {
     const Claim* claim = FindClaim(task);
     while (claim != nullptr && claim->phase == Phase::kAwaiting) {
-      task = task.Child(claim->join.first_child + claim->join.index);
+      const auto& [parent, last] = claims_.LastAwaiting(task);
+      task = parent.Child(last.join.first_child + last.join.index);
       claim = forks_.IsPending(task) ? nullptr : FindClaim(task);
     }
     if (claim == nullptr || claim->phase == Phase::kQueued) ends.push_back(std::move(task));
@@ -288,8 +290,11 @@ std::optional<TaskId> Tasks::CriticalUnstarted() const {
 
 bool Tasks::Throttled() const {
   const Options& options = link_.options();
-  return claims_.started() >= kAttemptsPerSlot * options.slots + kSpareAttempts || claims_.fetching() > options.slots ||
-         forks_.ready_bytes() > options.result_bytes;
+  // The ancestors of a deep task wait whatever the order, so they must not use up the bound.
+  const std::size_t ancestors =
+      forks_.DeepestPending().value_or(0) * std::min<std::size_t>(options.slots, kMostDeepChains);
+  return claims_.started() >= kAttemptsPerSlot * options.slots + kSpareAttempts + ancestors ||
+         claims_.fetching() > options.slots || forks_.ready_bytes() > options.result_bytes;
 }
 
 const Lineage::Family* Tasks::StartHere(const TaskId& task, Seat seat) {

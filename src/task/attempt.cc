@@ -7,6 +7,7 @@
 namespace tine {
 namespace {
 
+constexpr std::uint64_t kMostChildren = TaskId::kSecondTry - 1;
 constexpr std::uint64_t kMostReasonBytes = 64 << 10;
 constexpr std::uint64_t kMostBytesPerLoggedRead = 1 << 20;
 constexpr std::uint64_t kMostLiveReadBytes = 256 << 20;  // A device may have no end.
@@ -39,7 +40,8 @@ Result<TaskResult> Attempt::Run() && {
   SetThreadPointer(task_.fork ? task_.fork->thread_pointer : 0);
   if (inspector_ != nullptr) inspector_->Begin({*stage_.sandbox, guest_, children_});
   std::optional<Stop> stop =
-      TRY(task_.fork ? stage_.sandbox->Enter(program.start_child, stack_top, task_.fork->argument, task_.index)
+      TRY(task_.fork ? stage_.sandbox->Enter(program.start_child, stack_top, task_.fork->argument,
+                                             task_.fork->first_index + task_.index)
                      : stage_.sandbox->Enter(program.start_root, stack_top, 0, 0));
   while (stop) stop = TRY(Dispatch(*stop));
 
@@ -121,6 +123,8 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kGrowHeap:
       TRY(GrowHeap(arguments));
       return 0;
+    case kPickHeap:
+      return PickHeap(TRY(guest_.Read<abi::Range>(arguments))) ? 1 : 0;
     case kDiscard:
       for (const abi::Range& range : TRY(guest_.Read(TRY(guest_.Read<abi::Array<abi::Range>>(arguments))))) {
         TRY(Discard(range));
@@ -148,7 +152,7 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
       return AccessFile(call, TRY(guest_.Read<abi::FileAccess>(arguments)));
     case kRandom:
       return std::bit_cast<std::array<std::uint64_t, 4>>(
-          HashValues("random", stage_.context.job.seed, id_, random_calls_++))[0];
+          HashValues("random", stage_.context.job.seed, id_.Name(), random_calls_++))[0];
     case kNow:
       return TRY(host_.log().Now()).count();
     case kReadLive:
@@ -185,7 +189,9 @@ Result<> Attempt::Exit(const abi::Exit& exit) {
   } else if (task_.fork) {
     const RangeSet dropped = TRY(guest_.ReadRanges(exit.drop));
     result_.message = ToBytes(AsBytes(TRY(guest_.ReadText(exit.message))));
+    RangeSet picks = TRY(guest_.ReadRanges(exit.picks));
     Delta delta = TRY(memory_.Finish(dropped));
+    result_.picks = std::move(picks);
     result_.edits = std::move(delta.edits);
     result_.net_changes = std::move(delta.net_changes);
     result_.contributions = std::move(delta.contributions);
@@ -195,8 +201,8 @@ Result<> Attempt::Exit(const abi::Exit& exit) {
 }
 
 Result<> Attempt::Fork(const abi::Fork& fork) {
-  if (fork.count > UINT32_MAX || fork.first_child + fork.count > UINT32_MAX) {
-    throw TaskFault{fmt::format("a task cannot fork more than {} children", UINT32_MAX)};
+  if (fork.count > kMostChildren || fork.first_child > kMostChildren - fork.count) {
+    throw TaskFault{fmt::format("a task cannot fork more than {} children", kMostChildren)};
   }
   ForkSpec spec{
       .parent = id_,
@@ -242,6 +248,12 @@ Result<> Attempt::GrowHeap(Address arguments) {
   result_ = {.outcome = Outcome::kNeedsHeap, .wanted_heap_bytes = request.size_bytes};
   ended_ = true;
   return {};
+}
+
+bool Attempt::PickHeap(Range blocks) {
+  if (id_ != id_.Name()) return false;
+  children_.NotePick(blocks);
+  return true;
 }
 
 Result<> Attempt::Discard(Range range) {

@@ -56,6 +56,7 @@ class Attempt {
   Result<> Fork(const abi::Fork& fork);
   Result<std::uint64_t> Join(const abi::Join& join);
   Result<> GrowHeap(Address arguments);
+  bool PickHeap(Range blocks);
   Result<> Discard(Range range);
   Result<> StoreZeros(Range range);
   Result<> WriteText(const abi::WriteText& write);

@@ -64,8 +64,8 @@ Result<Children::Joined> Children::Join(const abi::Join& join) {
   }
   if (std::exchange(fork.next_needs_heap, false)) {
     TRY(host_.log().Commit());
-    TRY(host_.Witness(event::Granted{spec.first_child + fork.next, join.grant}));
-    TRY(host_.Grant(spec.first_child, fork.next, join.grant));
+    TRY(host_.Witness(event::Granted{fork.next_number(), join.grant}));
+    TRY(host_.Grant(fork.second_try.value_or(spec.first_child), fork.second_try ? 0 : fork.next, join.grant));
   }
 
   TRY(memory_.Pause());
@@ -84,7 +84,23 @@ Result<Children::Joined> Children::Join(const abi::Join& join) {
 }
 
 Result<> Children::JoinSome(Joining& joining) {
-  const OpenFork& fork = joining.fork;
+  OpenFork& fork = joining.fork;
+  if (fork.second_try) {
+    TRY(JoinOne(joining, TRY(host_.Await({*fork.second_try, 0, 1})).results.front()));
+  } else if (fork.handed_over.empty()) {
+    TRY(AwaitSome(joining));
+    if (fork.handed_over.empty()) return MakeRoom();
+  }
+  while (!fork.handed_over.empty() && fork.next < joining.end && !fork.second_try && !joining.stopped()) {
+    const std::shared_ptr<const TaskResult> result = std::move(fork.handed_over.front());
+    fork.handed_over.pop_front();
+    TRY(picks_.Collide(result->picks, fork.spec->first_child) ? StartSecondTry(fork) : JoinOne(joining, result));
+  }
+  return transcriber_.Publish();
+}
+
+Result<> Children::AwaitSome(Joining& joining) {
+  OpenFork& fork = joining.fork;
   tine::Join wanted{fork.spec->first_child, fork.next, joining.end};
   if (joining.staged) {
     wanted.end = joining.staged->first();
@@ -93,16 +109,27 @@ Result<> Children::JoinSome(Joining& joining) {
     wanted.ahead.end = joining.end;
   }
 
-  const Siblings siblings = TRY(host_.Await(wanted));
+  Siblings siblings = TRY(host_.Await(wanted));
   if (siblings.first != fork.next) {
     Stage(joining, siblings);
-    return MakeRoom();
+    return {};
   }
   blobs_.Prefetch(ContributionsLeftBehind(siblings.results));
-  for (const auto& result : siblings.results) {
-    if (!joining.stopped()) TRY(JoinOne(joining, result));
-  }
-  return transcriber_.Publish();
+  std::ranges::move(siblings.results, std::back_inserter(fork.handed_over));
+  return {};
+}
+
+Result<> Children::StartSecondTry(OpenFork& fork) {
+  ForkSpec again = *fork.spec;
+  again.first_child = fork.next_number() + TaskId::kSecondTry;
+  again.count = 1;
+  again.first_index = fork.next;
+  fork.second_try = again.first_child;
+
+  const auto spec = std::make_shared<const ForkSpec>(std::move(again));
+  TRY(host_.log().Commit());
+  TRY(host_.Witness(event::Forked{spec}));
+  return host_.Fork(spec);
 }
 
 Result<> Children::JoinOne(Joining& joining, const std::shared_ptr<const TaskResult>& shared) {
@@ -111,10 +138,12 @@ Result<> Children::JoinOne(Joining& joining, const std::shared_ptr<const TaskRes
   if (result.outcome == Outcome::kNeedsHeap) {
     fork.next_needs_heap = true;
     Report(joining.joined.reports, fork.next, abi::JoinReport::kNeedsHeap, BytesOf(result.wanted_heap_bytes));
-    return host_.Witness(event::AskedForHeap{fork.spec->first_child + fork.next, result.wanted_heap_bytes});
+    return host_.Witness(event::AskedForHeap{fork.next_number(), result.wanted_heap_bytes});
   }
 
-  const TaskId child = fork.spec->ChildId(fork.next);
+  const TaskId child = fork.spec->parent.Child(fork.next_number());
+  fork.second_try.reset();
+  for (const Range& blocks : result.picks.ranges) NotePick(blocks);
   if (joining.staged && joining.staged->MayClashWith(child, result)) DropStaged(joining);
   joining.joined.conflict = TRY(FindConflict(joining, child, result));
   const bool conflicted = joining.joined.conflict.has_value();
@@ -224,7 +253,12 @@ void Children::DropStaged(Joining& joining) {
 void Children::Abandon(std::uint64_t first_child) {
   OpenFork& fork = Find(first_child);
   host_.Abandon(fork.spec->first_child);
+  if (fork.second_try) host_.Abandon(*fork.second_try);
   Close(fork);
+}
+
+void Children::NotePick(Range blocks) {
+  if (!open_.empty()) picks_.Add(blocks, forked_);
 }
 
 Children::OpenFork& Children::Find(std::uint64_t first_child) {
@@ -236,6 +270,7 @@ Children::OpenFork& Children::Find(std::uint64_t first_child) {
 void Children::Close(OpenFork& fork) {
   memory_.history().CloseFork(fork.point);
   open_.erase(std::uint64_t{fork.spec->first_child});
+  if (open_.empty()) picks_.Clear();
   RetireSuperseded();
 }
 

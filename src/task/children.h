@@ -1,10 +1,12 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 
 #include "base/worker_pool.h"
 #include "task/out_files.h"
+#include "task/picks.h"
 #include "task/staged_joins.h"
 #include "task/superseded.h"
 #include "task/task_memory.h"
@@ -29,6 +31,8 @@ class Children {
   Result<> Fork(ForkSpec fork);
   Result<Joined> Join(const abi::Join& join);
   void Abandon(std::uint64_t first_child);
+  // The task has taken these from the common heap.
+  void NotePick(Range blocks);
 
  private:
   struct OpenFork {
@@ -37,6 +41,10 @@ class Children {
     RangeSet reduced;
     std::uint32_t next = 0;  // The index to join next.
     bool next_needs_heap = false;
+    std::optional<std::uint32_t> second_try;  // Of that child, if it is having one. It names a fork of its own.
+    std::deque<std::shared_ptr<const TaskResult>> handed_over;  // The next results, if the host has given them.
+
+    std::uint32_t next_number() const { return second_try.value_or(spec->first_child + next); }
   };
   // The state of one call to Join.
   struct Joining {
@@ -55,6 +63,9 @@ class Children {
   void Close(OpenFork& fork);
   void RetireSuperseded();
   Result<> JoinSome(Joining& joining);
+  // Leaves results in `handed_over`, or else stages later ones.
+  Result<> AwaitSome(Joining& joining);
+  Result<> StartSecondTry(OpenFork& fork);
   Result<> JoinOne(Joining& joining, const std::shared_ptr<const TaskResult>& shared);
   Result<std::optional<Conflict>> FindConflict(const Joining& joining, const TaskId& child, const TaskResult& result);
   // All of a join but its edits. `hash` is its HashOfJoin.
@@ -74,6 +85,7 @@ class Children {
   TaskHost& host_;
   std::map<std::uint64_t, OpenFork> open_;  // By first child.
   std::uint64_t forked_ = 0;
+  Picks picks_;
   std::optional<Superseded> superseded_;  // The root's.
   WorkerPool sweeper_{/*max_threads=*/1,
                       /*max_queued=*/1};  // Frees what was staged, which takes longer than joining it.

@@ -73,11 +73,12 @@ struct TaskResult {
   std::vector<Edit> edits;             // kOk: its writes, in block order.
   std::vector<NetChange> net_changes;  // kOk: parts of those, in the same order.
   Contributions contributions;         // kOk.
+  RangeSet picks;                      // kOk: see abi::Exit.
 
   Transcript transcript;
   std::map<std::string, OutputFile> files;  // Made by it or its descendants.
   TINE_FIELDS(outcome, exit_code, reason, conflict, wanted_heap_bytes, message, edits, net_changes, contributions,
-              transcript, files)
+              picks, transcript, files)
 };
 
 }  // namespace tine

@@ -33,7 +33,9 @@ struct ForkSpec {
   std::uint64_t thread_pointer = 0;
   RangeSet keep;
   std::vector<Reducer> reducers;
-  TINE_FIELDS(parent, first_child, count, snapshot, files, digest, argument, thread_pointer, keep, reducers)
+  std::uint32_t first_index = 0;  // What the program calls the first child. Only a second try's is not 0.
+  TINE_FIELDS(parent, first_child, count, snapshot, files, digest, argument, thread_pointer, keep, reducers,
+              first_index)
   bool Valid() const { return !parent.empty() && count > 0 && count <= UINT32_MAX - first_child; }
 
   TaskId ChildId(std::uint32_t index) const { return parent.Child(first_child + index); }

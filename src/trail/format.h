@@ -6,7 +6,7 @@
 
 namespace tine {
 
-inline constexpr std::uint8_t kTrailVersion = 1;
+inline constexpr std::uint8_t kTrailVersion = 2;
 
 // One for each kept blob, in the order in which they lie in Trail::blobs.
 struct TrailIndexEntry {

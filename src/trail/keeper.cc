@@ -11,7 +11,7 @@ constexpr int kRunTimePerPatience = 50;
 bool Reaches(const TaskEvent& event, const Milestone& milestone) {
   if (const auto* joined = std::get_if<event::Joined>(&event)) return joined->child == milestone.child;
   const auto* forked = std::get_if<event::Forked>(&event);
-  return forked != nullptr && !milestone.joined && milestone.child < forked->fork->first_child + forked->fork->count;
+  return forked != nullptr && !milestone.joined && milestone.child - forked->fork->first_child < forked->fork->count;
 }
 
 // A trail is only a cache, so it must not be what gets its run stopped.

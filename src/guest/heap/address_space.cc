@@ -48,14 +48,23 @@ AddressSpace::Extent AddressSpace::Take(std::uint64_t size_bytes, bool prefer_ze
   const std::uint64_t block_bytes = RoundUp(size_bytes, kBlockBytes);
   Range blocks = prefer_zero && size_bytes > kMaxDirtyBytes ? Range{} : dirty_.Take(block_bytes);
   const bool zero = blocks.empty();
-  if (zero) {
-    if (holes_.largest().size() < block_bytes) DiscardIfOver(0);
-    if (holes_.largest().size() < block_bytes && !Grow(block_bytes)) return {};
-    blocks = holes_.Take(block_bytes);
-  }
+  if (zero) blocks = TakeZeros(block_bytes);
+  if (blocks.empty()) return {};
   forks_.NoteUsed(blocks);
   scraps_.Add({blocks.begin + size_bytes, blocks.end});
   return {{blocks.begin, blocks.begin + size_bytes}, zero};
+}
+
+Range AddressSpace::TakeZeros(std::uint64_t size_bytes) {
+  if (const Range hole = holes_.Take(size_bytes); !hole.empty()) return hole;
+  if (const Range picked = host_.Pick(size_bytes); !picked.empty()) {
+    owned_.Add(picked);
+    host_.common().NoteUsed(picked);
+    return picked;
+  }
+  DiscardIfOver(0);
+  if (holes_.largest().size() < size_bytes && !Grow(size_bytes)) return {};
+  return holes_.Take(size_bytes);
 }
 
 void AddressSpace::Release(Range extent) {
@@ -146,6 +155,8 @@ void AddressSpace::TakeBack(Loan& loan, std::uint64_t first, std::uint64_t end) 
 void AddressSpace::Adopt(std::span<const Range> kept_blocks, std::span<const Range> scraps) {
   for (const Range blocks : kept_blocks) {
     holes_.Remove(blocks);
+    owned_.Add(blocks);
+    host_.common().NoteUsed(blocks);
     forks_.NoteUsed(blocks);
   }
   for (const Range scrap : scraps) scraps_.Add(scrap);
@@ -161,7 +172,10 @@ Legacy AddressSpace::Finish() {
   CountDirtyAsHoles();  // Writes to them are dropped, so to the parent they are still zero.
   for (const Range hole : holes_.by_address()) owned_.Remove(hole);
   for (const Range scrap : scraps_.by_address()) holes_.Add(scrap);
-  return {.kept_blocks = owned_.ToVector(), .scraps = scraps_.ToVector(), .unused = holes_.ToVector()};
+  return {.kept_blocks = owned_.ToVector(),
+          .picks = owned_.Within(host_.common().range()),
+          .scraps = scraps_.ToVector(),
+          .unused = holes_.ToVector()};
 }
 
 // Gets a hole of at least that size.
@@ -200,6 +214,11 @@ void AddressSpace::DiscardIfOver(std::uint64_t dirty_bytes) {
   if (dirty_.total_bytes() <= dirty_bytes) return;
   host_.Discard(dirty_.ToVector());
   for (const Range blocks : dirty_.by_address()) forks_.NoteDiscarded(blocks);
+  for (const Range picked : dirty_.Within(host_.common().range())) {
+    dirty_.Remove(picked);
+    owned_.Remove(picked);
+    host_.common().NoteDiscarded(picked);
+  }
   CountDirtyAsHoles();
 }
 

@@ -5,6 +5,7 @@
 #include <memory_resource>
 #include <span>
 
+#include "guest/heap/common_heap.h"
 #include "guest/heap/open_forks.h"
 #include "guest/heap/range_set.h"
 
@@ -17,6 +18,10 @@ class HeapHost {
   virtual void Discard(std::span<const Range> blocks) = 0;
   // At least that many bytes of zero blocks, or nothing.
   virtual Range AskParent(std::uint64_t size_bytes) = 0;
+  // Just that many bytes, chosen by common(), or nothing.
+  virtual Range Pick(std::uint64_t size_bytes) = 0;
+  // A child starts with a copy of its parent's.
+  virtual CommonHeap& common() = 0;
   // For the heap's own tables, which are never merged.
   virtual std::pmr::memory_resource* memory() = 0;
 
@@ -41,6 +46,7 @@ struct Loan {
 // What a task that has ended did with its addresses. Each list is sorted.
 struct Legacy {
   Ranges kept_blocks;
+  Ranges picks;   // Those of them that are in the common heap.
   Ranges scraps;  // The unused parts of those blocks.
   Ranges unused;  // The scraps, and all its other addresses.
 };
@@ -48,7 +54,8 @@ struct Legacy {
 // Deals in addresses alone, and never touches them.
 //
 // No block is discarded while an outstanding child has it in use, so a free that races with a child stays a conflict.
-// And a child is granted only what has been zero ever since its snapshot.
+// And a child is granted only what has been zero ever since its snapshot. Blocks of the common heap are never lent
+// or granted: they go back to it when they are discarded.
 class AddressSpace {
  public:
   struct Extent {
@@ -84,6 +91,7 @@ class AddressSpace {
   std::uint64_t SliceBytesFor(std::uint64_t slices) const;
   std::uint64_t RoomFor(std::uint64_t slice_bytes, std::uint64_t enough) const;
   Range TakeGrant(std::uint64_t size_bytes);
+  Range TakeZeros(std::uint64_t size_bytes);
   bool Grow(std::uint64_t size_bytes);
   void Acquire(Range blocks);
   void DiscardIfOver(std::uint64_t dirty_bytes);

@@ -77,6 +77,38 @@ TEST_F(AddressSpaceTest, DeepForksGetMoreFromTheirAncestors) {
   EXPECT_GT(requests, 0);
 }
 
+TEST_F(AddressSpaceTest, AChildWithNoRoomPicksWhatItsSnapshotHasNotInUse) {
+  constexpr Range kCommon = {kHeap.end, kHeap.end + 64 * kBlockBytes};
+  host_.common_heap = CommonHeap(kCommon, host_.memory());
+  for (std::uint64_t child = 0; child < 16; ++child) {
+    FakeHost host;
+    host.common_heap = host_.common_heap;
+    host.cursor.random = child % 4;  // Four would go to each place.
+    AddressSpace space(host, {}, nullptr);
+    Claim(space.Take(kBlockBytes, false).range);
+    const Legacy legacy = space.Finish();
+    EXPECT_EQ(legacy.picks, legacy.kept_blocks);
+    root_.Adopt(legacy.kept_blocks, legacy.scraps);
+    EXPECT_EQ(host.calls, 0);
+  }
+}
+
+TEST_F(AddressSpaceTest, PickedBlocksAreNeverLentAndGoBackWhenDiscarded) {
+  constexpr Range kCommon = {kHeap.end, kHeap.end + 128 * kMiB};
+  FakeHost host;
+  host.common_heap = CommonHeap(kCommon, host.memory());
+  AddressSpace space(host, {}, nullptr);
+  for (int turn = 0; turn < 3; ++turn) {
+    ASSERT_EQ(space.Take(kCommon.size(), false).range, kCommon);
+    EXPECT_TRUE(space.Take(kBlockBytes, false).range.empty());
+    space.Release(kCommon);
+    EXPECT_FALSE(space.Owns(kCommon.begin));
+    const Loan loan = space.BeginFork(1);
+    EXPECT_EQ(loan.slice_bytes, 0);
+    space.EndFork(loan.fork);
+  }
+}
+
 TEST_F(AddressSpaceTest, AChildThatKeepsNothingCanUseAllOfItsParentsHoles) {
   RunRound(4);
   FakeHost host;

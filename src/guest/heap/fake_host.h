@@ -12,6 +12,8 @@ struct FakeHost final : HeapHost {
   std::function<Range(std::uint64_t)> ask_parent = [](std::uint64_t) { return Range{}; };
   int calls = 0;
   std::pmr::unsynchronized_pool_resource tables;
+  CommonHeap common_heap{{}, &tables};
+  CommonHeap::Cursor cursor;
 
   void Discard(std::span<const Range> blocks) override {
     ++calls;
@@ -21,6 +23,8 @@ struct FakeHost final : HeapHost {
     ++calls;
     return ask_parent(size_bytes);
   }
+  Range Pick(std::uint64_t size_bytes) override { return common_heap.Choose(size_bytes, cursor); }
+  CommonHeap& common() override { return common_heap; }
   std::pmr::memory_resource* memory() override { return &tables; }
 };
 
