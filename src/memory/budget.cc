@@ -24,6 +24,9 @@ constexpr std::uint64_t kLeastRefusedBytes = 256 << 10;
 // The heap cannot grow by a sixty-fourth of the budget between two looks.
 constexpr std::int64_t kFastestGrowthBytesPerMs = 2 * kMib;
 
+// A task that holds a loan may itself be waiting, even for the relief.
+constexpr auto kLongestRecall = 500ms;
+
 constinit std::atomic<std::int64_t> peak_bytes;
 constinit std::atomic<std::uint64_t> buffer_bytes = UINT64_MAX;
 
@@ -67,6 +70,23 @@ MemoryBudget::MemoryBudget(std::uint64_t limit_bytes)
   FitHeapTo(limit_bytes);
   buffer_bytes = std::max(limit_bytes, kLeastBytes) / 256;
   Measure();
+}
+
+MemoryBudget::Loan::Loan(MemoryBudget& budget, std::function<void()> recall)
+    : budget_(budget), recall_(std::move(recall)) {
+  const std::lock_guard lock(budget_.loans_mutex_);
+  budget_.loans_.insert(this);
+}
+
+MemoryBudget::Loan::~Loan() {
+  const std::lock_guard lock(budget_.loans_mutex_);
+  budget_.loans_.erase(this);
+}
+
+bool MemoryBudget::RecallLoans() {
+  const std::lock_guard lock(loans_mutex_);
+  for (const Loan* loan : loans_) loan->recall_();
+  return !loans_.empty();
 }
 
 MemoryBudget::Pressure MemoryBudget::pressure() const {
@@ -163,6 +183,7 @@ void MemoryBudget::Watch(const std::stop_token& stop) {
       const std::lock_guard lock(relief_mutex_);
       Measure();
     }
+    if (pressure() == Pressure::kTight) RecallLoans();
     if (IsNearLimit(0)) Relieve(nullptr, 0);
     if (Excess(0) > 0) evict_(0);
     if (Sleep(rest, stop)) ledger::AwaitGrowth(stop);
@@ -193,6 +214,11 @@ void MemoryBudget::Relieve(Account* asker, std::uint64_t wanted_bytes) {
   if (wanted_bytes == 0 && Clock::now() < next_relief_) return;
   if (release_idle_) release_idle_();
   Measure();
+  const Clock::time_point deadline = Clock::now() + kLongestRecall;
+  while (IsNearLimit(wanted_bytes) && RecallLoans() && Clock::now() < deadline) {
+    std::this_thread::sleep_for(1ms);
+    if (release_idle_) release_idle_();
+  }
   if (IsNearLimit(wanted_bytes)) StopLargest(asker, wanted_bytes);
   next_relief_ = Clock::now() + 1ms;
 }

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "base/fd.h"
@@ -33,6 +34,20 @@ class MemoryBudget {
     kCrowded,  // Half is firm. A window must keep to its share, and not be kept while it is not in use.
     kFull,     // Windows must not grow.
     kTight,    // Windows must shrink.
+  };
+
+  // For a window that has pinned more than its share. While this lives, `recall` is called again and again, from any
+  // thread, whenever memory is tight; and no run is stopped before the window has had some time to shrink.
+  class Loan {
+   public:
+    Loan(MemoryBudget& budget, std::function<void()> recall);
+    Loan(const Loan&) = delete;
+    ~Loan();
+
+   private:
+    friend MemoryBudget;
+    MemoryBudget& budget_;
+    std::function<void()> recall_;
   };
 
   explicit MemoryBudget(std::uint64_t limit_bytes);
@@ -86,6 +101,7 @@ class MemoryBudget {
   void Measure();
   void NotePeak() const;
   void Relieve(Account* asker, std::uint64_t wanted_bytes);
+  bool RecallLoans();  // False if there are none.
   void StopLargest(Account* asker, std::uint64_t wanted_bytes);
 
   const std::int64_t limit_bytes_;
@@ -105,6 +121,9 @@ class MemoryBudget {
   Fd statm_;
   std::int64_t least_uncounted_bytes_ = 0;  // Since the heap was last trimmed.
   Clock::time_point next_relief_{};
+
+  std::mutex loans_mutex_;
+  std::set<Loan*> loans_;
 
   std::mutex accounts_mutex_;
   std::map<ledger::Tag, Account*> accounts_;

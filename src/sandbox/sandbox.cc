@@ -119,6 +119,8 @@ Result<Stop> Sandbox::Return(std::uint64_t value) { return Run({.action = Order:
 
 Result<Stop> Sandbox::Continue() { return Run({.action = Order::Action::kResume}); }
 
+void Sandbox::Interrupt() const { kill(pid(), SIGPROF); }
+
 void Sandbox::Queue(const Change& change) {
   CHECK(change.range.end <= abi::kMonitor.begin);
   if (change.range.empty()) return;

@@ -72,6 +72,7 @@ class Sandbox {
   ProcessorTime TakeProcessorTime() { return process_->TakeProcessorTime(); }
 
   // These are thread-safe.
+  void Interrupt() const;  // As if its timer had expired. It is lost unless the program's own code is running.
   void Kill() { process_->Kill(); }
   std::chrono::nanoseconds cpu_time() const { return process_->cpu_time(); }
   pid_t pid() const { return process_->pid(); }

@@ -48,11 +48,25 @@ Arena::~Arena() {
   budget_.EndWarm(warm_frames_ * kFrameBytes);
 }
 
-Result<std::uint64_t> Arena::Take() {
+bool Arena::Lane::StartsSlab(std::uint32_t position) {
+  if (std::exchange(next_position, position + 1) != position) {
+    if (run > 1) last_run = run;  // A task's stack and the like come between its runs.
+    run = 0;
+  }
+  ++run;
+  return position % kFramesPerSlab == 0 && (run > kFramesPerSlab || last_run >= 2 * kFramesPerSlab);
+}
+
+Result<std::uint64_t> Arena::Take(Position position) {
   std::unique_lock lock(mutex_);
   Lane& lane = lanes_[ThreadNumber() % lanes_.size()];
-  const auto is_usable = [&](const Slab& slab) { return slab.warm != 0 || (slab.cold != 0 && warm_slabs_.empty()); };
-  if (!lane.slab || !is_usable(slabs_[*lane.slab])) TRY(ChangeSlab(lane));
+  if (position && lane.StartsSlab(*position)) ChangeToWholeSlab(lane);
+  const auto is_usable = [&](const Slab& slab) {
+    return slab.warm != 0 || slab.cold == kAllFrames || (slab.cold != 0 && warm_slabs_.empty());
+  };
+  if (!lane.slab || !is_usable(slabs_[*lane.slab])) {
+    ChangeSlab(lane, warm_slabs_.empty() ? TRY(FindColdSlab(/*wholly=*/false)) : warm_slabs_.begin()->second);
+  }
   const SlabIndex index = *lane.slab;
   Slab& slab = slabs_[index];
   ++lane.frames_taken;
@@ -78,10 +92,10 @@ Result<std::uint64_t> Arena::Take() {
 
 Result<std::uint64_t> Arena::TakeSlab() {
   std::unique_lock lock(mutex_);
-  const bool is_warm = !warm_slabs_.empty() && slabs_[warm_slabs_.begin()->second].warm == kAllFrames;
-  const SlabIndex index = is_warm ? warm_slabs_.begin()->second : TRY(FindColdSlab(/*wholly=*/true));
+  const std::optional<SlabIndex> warm = FindWhollyWarmSlab();
+  const SlabIndex index = warm ? *warm : TRY(FindColdSlab(/*wholly=*/true));
   Set(index, {.cold = 0});
-  if (is_warm) {
+  if (warm) {
     budget_.EndWarm(kSlabBytes);
   } else {
     TRY(Populate(lock, index, kAllFrames));
@@ -138,12 +152,23 @@ Result<Arena::SlabIndex> Arena::FindColdSlab(bool wholly) {
   return found - slabs_.begin();
 }
 
-Result<> Arena::ChangeSlab(Lane& lane) {
-  const SlabIndex next = warm_slabs_.empty() ? TRY(FindColdSlab(/*wholly=*/false)) : warm_slabs_.begin()->second;
+std::optional<Arena::SlabIndex> Arena::FindWhollyWarmSlab() const {
+  if (warm_slabs_.empty() || slabs_[warm_slabs_.begin()->second].warm != kAllFrames) return std::nullopt;
+  return warm_slabs_.begin()->second;
+}
+
+void Arena::ChangeSlab(Lane& lane, SlabIndex next) {
   if (lane.slab) Set(*lane.slab, {slabs_[*lane.slab].warm, slabs_[*lane.slab].cold});
   Set(next, {slabs_[next].warm, slabs_[next].cold, /*is_current=*/true});
   lane.slab = next;
-  return {};
+}
+
+// Unless that would take fresh memory while much is spare.
+void Arena::ChangeToWholeSlab(Lane& lane) {
+  if (lane.slab && slabs_[*lane.slab].warm == kAllFrames) return;
+  if (const std::optional<SlabIndex> warm = FindWhollyWarmSlab()) return ChangeSlab(lane, *warm);
+  if (HasSpare()) return;
+  if (const Result<SlabIndex> cold = FindColdSlab(/*wholly=*/true)) ChangeSlab(lane, *cold);
 }
 
 Result<> Arena::Populate(std::unique_lock<std::mutex>& lock, SlabIndex index, Frames frames) {

@@ -17,6 +17,9 @@ inline constexpr std::size_t kFrameBytes = 64 << 10;
 inline constexpr std::uint32_t kFramesPerSlab = 32;
 inline constexpr std::size_t kSlabBytes = kFramesPerSlab * kFrameBytes;
 
+// Which block of the address space a frame is likely to be mapped at, if that is known.
+using Position = std::optional<std::uint32_t>;
+
 // A file in memory, cut into slabs of frames that sandboxes can map. Only frames in use take memory, and a bounded
 // number of *warm* ones that are about to be. Thread-safe.
 //
@@ -29,8 +32,8 @@ class Arena {
   ~Arena();
 
   // The offset of a frame with any contents. Those that one thread takes tend to be neighbours, and so can be mapped
-  // with one call.
-  Result<std::uint64_t> Take();
+  // with one call. Those for a long run of positions tend to fill aligned slabs, which can be mapped as huge pages.
+  Result<std::uint64_t> Take(Position position = {});
   // The offset of the first of a whole slab's frames. Each is released by itself.
   Result<std::uint64_t> TakeSlab();
   void Release(std::uint64_t offset);
@@ -57,12 +60,20 @@ class Arena {
   struct Lane {
     std::optional<SlabIndex> slab;
     std::uint64_t frames_taken = 0;
+    std::uint32_t next_position = 0;
+    std::uint32_t run = 0;  // Of consecutive positions; and the one before it.
+    std::uint32_t last_run = 0;
+
+    // Whether the positions seem about to cover a whole slab.
+    bool StartsSlab(std::uint32_t position);
   };
 
   // These need the mutex.
   void Set(SlabIndex index, const Slab& slab);
   Result<SlabIndex> FindColdSlab(bool wholly);
-  Result<> ChangeSlab(Lane& lane);
+  std::optional<SlabIndex> FindWhollyWarmSlab() const;
+  void ChangeSlab(Lane& lane, SlabIndex next);
+  void ChangeToWholeSlab(Lane& lane);
 
   // These need it too, and let go of it for their system calls. The frames must be neither warm nor cold.
   Result<> Populate(std::unique_lock<std::mutex>& lock, SlabIndex index, Frames frames);

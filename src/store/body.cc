@@ -8,11 +8,12 @@ std::int64_t HeapBytesOf(ByteView bytes) { return std::ssize(bytes) + 2 * sizeof
 
 }  // namespace
 
-Result<std::shared_ptr<Body>> Body::Create(std::size_t size_bytes, const std::shared_ptr<Arena>& arena) {
+Result<std::shared_ptr<Body>> Body::Create(std::size_t size_bytes, const std::shared_ptr<Arena>& arena,
+                                           Position position) {
   const Account::Scope nobody(nullptr);  // It can be evicted.
   auto body = std::make_shared<Body>(arena);
   if (size_bytes == kFrameBytes) {
-    body->offset_ = TRY(arena->Take());
+    body->offset_ = TRY(arena->Take(position));
     body->bytes_ = arena->At(body->offset_);
   } else {
     body->small_ = std::make_unique_for_overwrite<std::uint8_t[]>(size_bytes);

@@ -19,7 +19,8 @@ class Body {
   };
 
   // With any contents.
-  static Result<std::shared_ptr<Body>> Create(std::size_t size_bytes, const std::shared_ptr<Arena>& arena);
+  static Result<std::shared_ptr<Body>> Create(std::size_t size_bytes, const std::shared_ptr<Arena>& arena,
+                                              Position position = {});
   // The frames of a whole slab, in order.
   static Result<std::vector<std::shared_ptr<Body>>> CreateSlab(const std::shared_ptr<Arena>& arena);
   explicit Body(std::shared_ptr<Arena> arena) : arena_(std::move(arena)) {}

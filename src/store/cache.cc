@@ -70,7 +70,7 @@ struct RunCache::State {
   std::unordered_map<Hash, std::weak_ptr<const Slab>> gathered;
   std::size_t most_gathered = 0;  // Before those that have expired are next forgotten.
 
-  Result<Hash> Put(ByteView bytes, bool made) {
+  Result<Hash> Put(ByteView bytes, bool made, Position position) {
     if (bytes.size() > kMaxBlobBytes) {
       return Fail(ErrorKind::kBadInput, "a blob of {} bytes is too large", bytes.size());
     }
@@ -81,7 +81,7 @@ struct RunCache::State {
       if (made && !is_in_doubt) order.CountMaking(*entry);
       if (!is_in_doubt) return hash;
     }
-    const std::shared_ptr<Body> held_in_memory = TRY(Add(hash, bytes, made));
+    const std::shared_ptr<Body> held_in_memory = TRY(Add(hash, bytes, made, position));
     if (is_in_doubt) DropSpilledCopy(hash);
     return hash;
   }
@@ -99,9 +99,9 @@ struct RunCache::State {
     shelf->spill->Remove(offset, size);
   }
 
-  Result<std::shared_ptr<Body>> Add(const Hash& hash, ByteView bytes, bool made) {
+  Result<std::shared_ptr<Body>> Add(const Hash& hash, ByteView bytes, bool made, Position position) {
     DropRetired(bytes.size());
-    const std::shared_ptr<Body> fresh = TRY(Body::Create(bytes.size(), shelf->arena));
+    const std::shared_ptr<Body> fresh = TRY(Body::Create(bytes.size(), shelf->arena, position));
     std::ranges::copy(bytes, fresh->bytes().begin());
     std::shared_ptr<Body> body = Admit(hash, fresh, made);
     TRY(order.Trim());
@@ -251,16 +251,16 @@ RunCache::~RunCache() {
   }
 }
 
-Result<Hash> RunCache::Put(ByteView bytes) {
+Result<Hash> RunCache::Put(ByteView bytes, Position position) {
   // The blame falls on the run that adds blobs, not on the one whose turn it is to evict.
   if (!state_->shelf->spill->CheckRoom()) {
     state_->TrimPast();
     TRY(state_->shelf->spill->CheckRoom());
   }
-  return state_->Put(bytes, /*made=*/true);
+  return state_->Put(bytes, /*made=*/true, position);
 }
 
-Result<Hash> RunCache::PutCopy(ByteView bytes) { return state_->Put(bytes, /*made=*/false); }
+Result<Hash> RunCache::PutCopy(ByteView bytes) { return state_->Put(bytes, /*made=*/false, /*position=*/{}); }
 
 bool RunCache::Contains(const Hash& hash) const {
   const auto lock = state_->order.Lock(hash);
@@ -292,7 +292,7 @@ Hash RunCache::DerivedKey(Hash key) {
 
 Result<Frame> RunCache::DeriveFrame(const Hash& key, ByteView bytes) {
   if (bytes.size() != kFrameBytes) return Fail(ErrorKind::kBadInput, "a block has {} bytes", bytes.size());
-  return FrameOf(TRY(state_->Add(DerivedKey(key), bytes, /*made=*/false)), DerivedKey(key));
+  return FrameOf(TRY(state_->Add(DerivedKey(key), bytes, /*made=*/false, /*position=*/{})), DerivedKey(key));
 }
 
 std::optional<Frame> RunCache::FindDerivedFrame(const Hash& key) { return FindFrame(DerivedKey(key)); }

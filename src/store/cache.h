@@ -47,7 +47,8 @@ class RunCache : public BlobSink {
   ~RunCache() override;
 
   // For a blob that was made here. Fails once the run has spilled too much for its disk.
-  Result<Hash> Put(ByteView bytes) override;
+  Result<Hash> Put(ByteView bytes) override { return Put(bytes, /*position=*/{}); }
+  Result<Hash> Put(ByteView bytes, Position position);
   // For one that can be fetched again. It is dropped rather than spilled.
   Result<Hash> PutCopy(ByteView bytes);
   bool Contains(const Hash& hash) const;

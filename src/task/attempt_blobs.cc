@@ -11,10 +11,10 @@ void AttemptBlobs::Begin(TaskId task, TaskHost& host) {
   host_ = &host;
 }
 
-Result<Hash> AttemptBlobs::Put(ByteView bytes) {
+Result<Hash> AttemptBlobs::PutAt(ByteView bytes, Position position) {
   TRY(host_->AwaitTurn());
   TRY(MakeRoom());
-  const Hash hash = TRY(cache_.Put(bytes));
+  const Hash hash = TRY(cache_.Put(bytes, position));
   host_->OnMade(hash, bytes.size());
   return hash;
 }

@@ -15,7 +15,10 @@ class AttemptBlobs : public TaskBlobs {
   void Begin(TaskId task, TaskHost& host);
 
   const TaskId& task() const override { return task_; }
-  Result<Hash> Put(ByteView bytes) override;
+  Result<Hash> Put(ByteView bytes) override { return PutAt(bytes, /*position=*/{}); }
+  Result<Hash> PutBlock(BlockIndex block, ByteView contents) override {
+    return PutAt(contents, std::to_underlying(block));
+  }
   Result<Blob> Get(const Ref& ref) override;
   void Prefetch(std::span<const Ref> refs) override;
 
@@ -33,6 +36,8 @@ class AttemptBlobs : public TaskBlobs {
   Result<Frame> FrameOfChunk(const Ref& chunk);
 
  private:
+  Result<Hash> PutAt(ByteView bytes, Position position);
+
   RunCache& cache_;
   TaskHost* host_ = nullptr;
   TaskId task_;

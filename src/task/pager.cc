@@ -13,6 +13,7 @@ constexpr std::uint64_t kMostBytesFetchedAhead = 64 << 20;
 constexpr std::uint32_t kBlocksStreamedAtOnce = 8;  // With their marks, they fit in a processor's own cache.
 constexpr std::int64_t kCreditPerComeback = 16;
 constexpr std::uint32_t kGroupBlocks = ReadableBlocks::kGroupBlocks;
+constexpr abi::Range kStacks = {abi::kInputs.end, abi::kHeap.begin};
 constexpr std::size_t kMostRecipesRemembered = 64;
 constexpr std::uint32_t kSparseFaultsToGoPrivate = 48;
 constexpr std::uint32_t kUsualSparseFaults = 8;  // Of a task: its stack, its heap and a few globals.
@@ -56,6 +57,7 @@ Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size
   faulted_blocks_ = 0;
   workspace_ = &workspace;
   const bool same = shown_ == snapshot && depth_ == depth;
+  if (!shown_) outline_ = {};
   shown_ = snapshot;
   depth_ = depth;
   return same ? Result<>() : Revalidate();
@@ -84,12 +86,18 @@ Result<> Pager::RevalidateReadable() {
   const auto leaf_of = [&](BlockIndex block) -> Result<std::optional<Leaf>> {
     return map_.KindOf(block, depth_) == Kind::kWorkspace ? workspace_->LeafOf(block) : std::nullopt;
   };
-  for (const BlockIndex group : readable_.ListGroups()) {
-    if (abi::kInputs.Contains(StartOf(group))) continue;
-    // Which stacks may be read goes by the task's depth, which no stamp shows.
-    const bool is_stack = abi::kInputs.end <= StartOf(group) && StartOf(group) < abi::kHeap.begin;
-    const std::optional<Hash> stamp = is_stack ? std::nullopt : TRY(workspace_->StampOf(group, group + kGroupBlocks));
-    TRY(readable_.Revalidate(group, stamp, leaf_of));
+  // Which stacks may be read goes by the task's depth, which no snapshot shows.
+  for (const BlockIndex group : readable_.ListSpans(kGroupBlocks, kStacks)) {
+    TRY(readable_.Revalidate(group, /*stamp=*/std::nullopt, leaf_of));
+  }
+  std::vector<BlockIndex> regions = readable_.ListSpans(Outline::kRegionBlocks);
+  std::erase_if(regions, [](BlockIndex region) {
+    return abi::kInputs.Contains(StartOf(region)) || kStacks.Contains(StartOf(region));
+  });
+  for (const Range& range : TRY(outline_.MoveTo(workspace_->trees(), *shown_, regions))) {
+    for (const BlockIndex group : readable_.ListSpans(kGroupBlocks, range)) {
+      TRY(readable_.Revalidate(group, TRY(workspace_->StampOf(group, group + kGroupBlocks)), leaf_of));
+    }
   }
   return {};
 }
@@ -128,6 +136,7 @@ Result<bool> Pager::Fault(Address address, Access access) {
 }
 
 Result<> Pager::KeepWithinBudget() {
+  if (readable_.is_recalled()) readable_.Clear();
   if (!TRY(private_.Measure())) TRY(EvictPrivate({0, abi::kMemoryLimit}));
   return MakeRoom();
 }
@@ -192,7 +201,9 @@ Result<> Pager::FaultToRead(BlockIndex block) {
   }
 
   const std::uint32_t run = RunBelow(block, /*writable_only=*/false);
-  const BlockIndex end = block + std::min(run, readable_.MakeRoom());
+  // A group that is mapped all at once can be one huge page.
+  const BlockIndex end =
+      std::min(block + std::min(run, readable_.MakeRoom()), ReadableBlocks::GroupOf(block) + kGroupBlocks);
   const Kind kind = map_.KindOf(block, depth_);
   TRY(MapToRead(block, *source));
   TRY(MapAround(block, kind));
@@ -263,7 +274,7 @@ Result<> Pager::FaultToWrite(BlockIndex block) {
 }
 
 Result<bool> Pager::TryMapPrivate(BlockIndex block) {
-  const bool is_stack = abi::kInputs.end <= StartOf(block) && StartOf(block) < abi::kHeap.begin;  // The node reads it.
+  const bool is_stack = kStacks.Contains(StartOf(block));  // The node reads it.
   if (is_stack || evicted_.contains(block) || HasDenseNeighbour(block)) return false;
   sparse_faults_ = std::min(sparse_faults_ + 1, kSparseFaultsToGoPrivate);
   if (sparse_faults_ < kSparseFaultsToGoPrivate || !private_.may_grow() || !HasSpareMappings()) return false;

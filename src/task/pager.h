@@ -9,6 +9,7 @@
 #include "task/read_ahead.h"
 #include "task/readable_blocks.h"
 #include "task/writable_blocks.h"
+#include "workspace/outline.h"
 #include "workspace/staged_edits.h"
 #include "workspace/write_set.h"
 
@@ -117,6 +118,7 @@ class Pager {
   const Workspace* workspace_ = nullptr;
   std::size_t depth_ = 0;
   std::optional<Ref> shown_;  // The snapshot that every baseline and read-only block shows, if there is one.
+  Outline outline_;  // Of `shown_`.
   std::uint64_t faulted_blocks_ = 0;
   // Evicting a filled block early earns one, and wanting it again costs several. In debt, it stops.
   static constexpr std::int64_t kMostStreamingCredit = 256;

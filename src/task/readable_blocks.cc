@@ -61,9 +61,13 @@ const Block* ReadableBlocks::Find(BlockIndex block) const {
   return IsZeros(frame) ? &ZeroBlock() : reinterpret_cast<const Block*>(frame.blob.bytes().data());
 }
 
-std::vector<BlockIndex> ReadableBlocks::ListGroups() const {
+std::vector<BlockIndex> ReadableBlocks::ListSpans(std::uint32_t span_blocks, Range range) const {
   std::vector<BlockIndex> firsts;
-  for (const auto& [first, group] : groups_) firsts.push_back(first);
+  auto at = groups_.lower_bound(GroupOf(range.first_block()));
+  while (at != groups_.end() && at->first < range.end_block()) {
+    firsts.push_back(at->first - std::to_underlying(at->first) % span_blocks);
+    at = groups_.lower_bound(firsts.back() + span_blocks);
+  }
   return firsts;
 }
 
@@ -82,6 +86,12 @@ bool ReadableBlocks::HasRoom() const {
 
 std::uint32_t ReadableBlocks::MakeRoom() {
   LimitMappings();
+  if (!loan_ && is_beyond_own()) {
+    loan_.emplace(budget_, [this] {
+      is_recalled_ = true;
+      sandbox_.Interrupt();
+    });
+  }
   adds_pass_ = !HasRoom();
   if (!adds_pass_) return kGroupBlocks;
   const std::uint32_t most = budget_.pressure() > MemoryBudget::Pressure::kCrowded ? kFewestBlocks : most_passing_;
@@ -106,7 +116,7 @@ ReadableBlocks::Appetite ReadableBlocks::AppetiteAt(BlockIndex block) const {
   const bool mostly_whole = is_large && 2 * blocks_ > groups_.size() * kGroupBlocks;
   if (adds_pass_) return came_back_ && budget_.MayMapMore() ? kPinned : kNothing;
   if (std::popcount(members) < (mostly_whole ? 1 : 2)) return kNothing;
-  if (came_back_ && ran_out_of_mappings_) return kAll;
+  if (came_back_ && (is_large || ran_out_of_mappings_)) return kAll;
   return is_large ? kZerosToo : kInMemory;
 }
 
@@ -115,7 +125,7 @@ Result<> ReadableBlocks::AddAround(BlockIndex first, RunCache::Slab frames, Memb
   const auto group = groups_.find(first);
   const Members present = group->second.members;
   CHECK((members & present) == 0);
-  if (AppetiteAt(first) == Appetite::kAll && (members | present) == kAllMembers) {
+  if (ran_out_of_mappings_ && AppetiteAt(first) == Appetite::kAll && (members | present) == kAllMembers) {
     ForEach(present, [&](std::uint32_t member) { frames[member] = group->second.frames[member]; });
     if (CountMappings(frames, kAllMembers) > 2) {
       frames = TRY(cache_.Gather(frames));
@@ -164,6 +174,8 @@ void ReadableBlocks::Forget(BlockIndex block) {
 void ReadableBlocks::Clear() {
   Remove({0, abi::kMemoryLimit});
   passing_.clear();
+  loan_.reset();
+  is_recalled_ = false;
   came_back_ = ran_out_of_mappings_ = false;
 }
 

@@ -15,7 +15,8 @@ namespace tine {
 // The blocks that a sandbox has mapped read-only, straight from its run's cache. See journal/reading.md.
 //
 // Memory bounds it. It can always have its share, and if tasks come back to what it had to let go, all that the node
-// can pin. Beyond that, blocks only *pass*: they go again soon, so that the rest can stay.
+// can pin. Beyond that, blocks only *pass*: they go again soon, so that the rest can stay. If the node runs
+// short, it interrupts the task and takes everything back.
 //
 // So does the host's limit on mappings. Neighbouring frames share one. Once that is not enough, each *group* of blocks
 // is gathered into one slab.
@@ -37,8 +38,8 @@ class ReadableBlocks {
 
   bool Contains(BlockIndex block) const;
   const Block* Find(BlockIndex block) const;
-  // The first blocks of the groups that have any, and all the blocks.
-  std::vector<BlockIndex> ListGroups() const;
+  // Of the aligned runs of `span_blocks` that have any and touch the range: their first blocks. A span is whole groups.
+  std::vector<BlockIndex> ListSpans(std::uint32_t span_blocks, Range range = {0, abi::kMemoryLimit}) const;
   std::vector<BlockIndex> List() const;
 
   // Before the blocks that one fault adds. Returns how many there may be. None of those goes until the next call.
@@ -52,7 +53,7 @@ class ReadableBlocks {
     kPinned,    // Frames that cost no memory, if there are many.
     kInMemory,  // Frames that cost no work.
     kZerosToo,
-    kAll,  // Whatever is at hand, so that the group can be gathered.
+    kAll,  // Whatever is at hand. Blocks that are merged together lie together.
   };
   Appetite AppetiteAt(BlockIndex block) const;
   Result<> AddAround(BlockIndex group, RunCache::Slab frames, Members members);
@@ -71,6 +72,8 @@ class ReadableBlocks {
   std::uint32_t mappings() const { return mappings_; }  // At most.
   bool is_least() const { return blocks_ <= kFewestBlocks; }
   bool is_beyond_own() const { return blocks_ > own_blocks_ + most_passing_; }
+  // Whether the node has interrupted the sandbox to have it cleared.
+  bool is_recalled() const { return is_recalled_; }
   // Whether tasks want more than the node can pin.
   bool is_overflowing() const { return came_back_ && !passing_.empty() && !HasRoom(); }
 
@@ -110,6 +113,8 @@ class ReadableBlocks {
   std::deque<BlockIndex> passing_;  // Oldest first. Some may have gone already.
   bool adds_pass_ = false;          // Until the next MakeRoom.
   std::uint32_t passed_since_ageing_ = 0;
+  std::atomic<bool> is_recalled_ = false;
+  std::optional<MemoryBudget::Loan> loan_;  // While it is beyond its share.
   BlockIndex hand_{};
   std::set<BlockIndex> evicted_groups_;  // Those whose first block was evicted, as a sample.
   bool came_back_ = false;

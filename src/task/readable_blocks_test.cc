@@ -44,7 +44,7 @@ class Reader {
     const auto leaf_of = [&](BlockIndex block) -> Result<std::optional<Leaf>> {
       return Leaf{{HashAt(IndexOf(block))}};
     };
-    for (const BlockIndex group : window_.ListGroups()) {
+    for (const BlockIndex group : window_.ListSpans(kGroupBlocks)) {
       const Hash stamp =
           HashValues("stamp", std::vector(&table_[IndexOf(group)], &table_[IndexOf(group)] + kGroupBlocks));
       ASSERT_TRUE(window_.Revalidate(group, stamp, leaf_of));

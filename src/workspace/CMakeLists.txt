@@ -1,5 +1,6 @@
 tine_library(workspace
   SOURCES bitmap.cc contributions.cc edit.cc history.cc mask.cc mask_moves.cc own_write.cc packs.cc range.cc recipe.cc reducer.cc reduction.cc
           snapshot.cc staged_edits.cc workspace.cc write_log.cc write_set.cc
+          outline.cc
   LINKS tine_profile tine_store)
-tine_test(workspace SOURCES history_test.cc mask_test.cc packs_test.cc reduction_test.cc workspace_test.cc)
+tine_test(workspace SOURCES history_test.cc mask_test.cc outline_test.cc packs_test.cc reduction_test.cc workspace_test.cc)

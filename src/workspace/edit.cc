@@ -40,7 +40,10 @@ const Ref* Payload::ref() const {
 Result<Edit> Edit::Of(BlockIndex block, Mask mask, const Block& contents, TaskBlobs& blobs,
                       std::size_t most_inline_bytes) {
   Block scratch;
-  Payload bytes = TRY(Payload::Of(ValuesOf(mask, contents, scratch), blobs, most_inline_bytes));
+  const ByteView values = ValuesOf(mask, contents, scratch);
+  Payload bytes = values.size() == kBlockBytes && most_inline_bytes < kBlockBytes
+                      ? Payload{Ref{TRY(blobs.PutBlock(block, values)), blobs.task()}}
+                      : TRY(Payload::Of(values, blobs, most_inline_bytes));
   return Edit{block, std::move(mask), std::move(bytes)};
 }
 

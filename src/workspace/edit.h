@@ -13,6 +13,9 @@ class TaskBlobs : public BlobSource, public BlobSink {
  public:
   virtual const TaskId& task() const = 0;
 
+  // Like Put, for the contents of a block. Where they belong is only a hint.
+  virtual Result<Hash> PutBlock(BlockIndex /*block*/, ByteView contents) { return Put(contents); }
+
   Result<Ref> Make(ByteView bytes) { return Ref{TRY(Put(bytes)), task()}; }
 };
 

@@ -10,6 +10,7 @@ namespace {
 constexpr int kBitsPerLevel = 6;
 constexpr int kTopLevel = 4;
 static_assert(kBlockBytes << (kBitsPerLevel * (kTopLevel + 1)) == abi::kMemoryLimit);
+static_assert(SnapshotTrees::kBlocksPerSecondLevelNode == 1 << (2 * kBitsPerLevel));
 
 constexpr std::size_t kMostRecentBlocks = 32;
 
@@ -41,9 +42,14 @@ std::shared_ptr<const T> SnapshotTrees::Decoded<T>::Keep(const Hash& hash, T val
 }
 
 Result<Leaf> SnapshotTrees::Find(const Ref& snapshot, BlockIndex block) {
-  const auto head = TRY(heads_.Load(snapshot));
-  const auto recent = head->recent.find(block);
-  return recent != head->recent.end() ? recent->second : BranchAt(head->tree, block, 0);
+  if (!last_.head || last_.snapshot != snapshot.hash) last_ = {snapshot.hash, TRY(heads_.Load(snapshot))};
+  if (const auto recent = last_.head->recent.find(block); recent != last_.head->recent.end()) return recent->second;
+  if (const BlockIndex first = block - BranchOf(block, 0); !last_.node || last_.first != first) {
+    last_.node = TRY(nodes_.Load(TRY(BranchAt(last_.head->tree, block, 1)).ref));
+    last_.first = first;
+  }
+  const auto leaf = last_.node->find(BranchOf(block, 0));
+  return leaf == last_.node->end() ? Leaf() : leaf->second;
 }
 
 Result<std::optional<Hash>> SnapshotTrees::NodeOf(const Ref& snapshot, BlockIndex begin, BlockIndex end) {

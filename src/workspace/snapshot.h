@@ -38,9 +38,14 @@ struct SnapshotHead {
 // Reads and writes snapshots, remembering a bounded number of their nodes. Not thread-safe.
 class SnapshotTrees {
  public:
+  static constexpr std::uint32_t kBlocksPerSecondLevelNode = 64 * 64;
+
   explicit SnapshotTrees(TaskBlobs& blobs) : blobs_(blobs) {}
 
   Result<Leaf> Find(const Ref& snapshot, BlockIndex block);
+  Result<std::shared_ptr<const SnapshotHead>> HeadOf(const Ref& snapshot) { return heads_.Load(snapshot); }
+  // What a tree's node at that level has on the way to a block. The lowest nodes are at level 0.
+  Result<Leaf> BranchAt(const Ref& tree, BlockIndex block, int last_level);
   // The hash of the lowest node, which has the leaves of all these blocks; unless the head hides some.
   Result<std::optional<Hash>> NodeOf(const Ref& snapshot, BlockIndex begin, BlockIndex end);
   // So that Find will not have to wait for another node in these blocks.
@@ -66,7 +71,6 @@ class SnapshotTrees {
   using Node = std::map<std::uint8_t, Leaf>;  // Above the lowest level, a Leaf's Ref is a node.
   using Change = std::map<BlockIndex, Leaf>::const_iterator;
 
-  Result<Leaf> BranchAt(const Ref& tree, BlockIndex block, int last_level);
   // Blobs of one kind, of which the latest are kept decoded. A Ref with no hash gives the empty one.
   template <class T>
   class Decoded {
@@ -94,6 +98,13 @@ class SnapshotTrees {
   TaskBlobs& blobs_;
   Decoded<SnapshotHead> heads_{blobs_, 4};
   Decoded<Node> nodes_{blobs_, 512};
+  // Where Find last looked, since it is mostly asked for neighbours.
+  struct {
+    Hash snapshot;
+    std::shared_ptr<const SnapshotHead> head;
+    BlockIndex first{};
+    std::shared_ptr<const Node> node;
+  } last_;
 };
 
 }  // namespace tine
