@@ -475,7 +475,7 @@ void Pager::Park() {
   const std::uint64_t bytes = readable_.bytes() + writable_.share().bytes() + private_.bytes();
   const bool is_one_of_too_many = depth_ > kMostUsualDepth && 2 * abi::kMaxDepth * bytes > budget_.limit_bytes();
   if (is_one_of_too_many || budget_.pressure() > (IsWindowLeast() ? kCrowded : kNone)) ClearWindow();
-  if (readable_.is_beyond_own() && budget_.IsMuchPinned()) readable_.Clear();
+  readable_.Park();
 }
 
 void Pager::ClearWindow() {

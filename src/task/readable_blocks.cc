@@ -179,6 +179,11 @@ void ReadableBlocks::Clear() {
   came_back_ = ran_out_of_mappings_ = false;
 }
 
+void ReadableBlocks::Park() {
+  if (is_beyond_own() && budget_.IsMuchPinned()) Clear();
+  loan_.reset();
+}
+
 void ReadableBlocks::Map(Groups::iterator group, std::uint32_t member, Frame frame) {
   const Range range = RangeOf(group->first + member);
   IsZeros(frame) ? sandbox_.MapZeros(range) : sandbox_.MapArena(range, frame.arena_offset);

@@ -67,6 +67,8 @@ class ReadableBlocks {
   void Remove(Range range);
   void Forget(BlockIndex block);  // It is about to be mapped in another way.
   void Clear();
+  // For a task that may wait, and so cannot be interrupted. It keeps more than its share only if the node has plenty.
+  void Park();
 
   std::uint64_t bytes() const { return blocks_ * kBlockBytes; }
   std::uint32_t mappings() const { return mappings_; }  // At most.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
 #include <random>
 
 #include "program/testing/specimen.h"
@@ -38,6 +39,13 @@ class Reader {
     }
     EXPECT_EQ(window_.Find(kFirst + index)->front(), table_[index] & 0xff);
     return std::get<GateCall>(stop).call;
+  }
+
+  // Runs without a fault until the node interrupts it.
+  void SpinUntilRecalled() {
+    const Stop stop = sandbox_->Enter(SpecimenAddress("Spin"), abi::StackAt(0).end, 0, 0).value();
+    ASSERT_TRUE(std::holds_alternative<TimerExpired>(stop) && window_.is_recalled());
+    window_.Clear();
   }
 
   void Revalidate() {
@@ -140,6 +148,24 @@ TEST(ReadableBlocks, ComeToHoldATableThatWouldTakeTooManyMappings) {
     for (std::uint32_t index = 0; index < table.size(); ++index) ASSERT_EQ(reader.Read(index), table[index]);
     EXPECT_EQ(reader.faults(), faults);
   }
+}
+
+TEST(ReadableBlocks, HoldMostOfTheNodesMemoryUntilItIsWantedBack) {
+  constexpr std::uint64_t kBudgetBytes = 512 << 20;
+  Cache cache(kBudgetBytes, testing::TempDir());
+  const std::unique_ptr<RunCache> run = cache.OpenRun().value();
+  std::vector<std::uint64_t> table(kBudgetBytes / 16 * 10 / kBlockBytes);
+  std::iota(table.begin(), table.end(), 1);
+  Reader reader(*run, table, {.own_bytes = 4 << 20, .mappings = 10'000});
+  for (int pass = 0; pass < 2; ++pass) {
+    for (std::uint32_t index = 0; index < table.size(); ++index) reader.Read(index);
+  }
+  ASSERT_EQ(reader.window().bytes(), table.size() * kBlockBytes);
+
+  std::jthread task([&] { reader.SpinUntilRecalled(); });
+  const ledger::Charge growth(ledger::Tag::kNobody, kBudgetBytes / 4);
+  task.join();
+  EXPECT_EQ(cache.budget().pressure(), MemoryBudget::Pressure::kNone);
 }
 
 }  // namespace
