@@ -1,18 +1,31 @@
 #include "replay/past_memory.h"
 
+#include <ranges>
+
 #include "workspace/reduction.h"
 
 namespace tine {
 namespace {
 
-// Adds to `visible`, last first, those of `edits` that show in `unknown`, and takes their bytes out of that.
-void TakeVisible(auto&& edits, Bitmap& unknown, std::vector<Edit>& visible, auto as_edit) {
-  for (auto at = edits.rbegin(); at != edits.rend(); ++at) {
-    const Edit& edit = as_edit(*at);
-    if (!edit.mask.Overlaps(unknown)) continue;
-    unknown -= edit.mask.ToBitmap();
-    visible.push_back(edit);
-  }
+// Whether any of `bytes` is in `unknown`. It takes them out of that.
+bool Shows(Bitmap bytes, Bitmap& unknown) {
+  unknown -= bytes &= unknown;
+  return !bytes.empty();
+}
+
+Bitmap BytesIn(BlockIndex /*block*/, const Edit& edit) { return edit.mask.ToBitmap(); }
+Bitmap BytesIn(BlockIndex block, const Patch& patch) { return patch.In(block); }
+
+const Ref* BlobOf(const Edit& edit) { return edit.bytes.ref(); }
+const Ref* BlobOf(const Patch& patch) { return patch.is_inline() ? nullptr : &patch.blob; }
+
+Result<> ApplyTo(BlockIndex /*block*/, Block& out, const Edit& edit, BlobSource& source) {
+  return edit.ApplyTo(out, source);
+}
+Result<> ApplyTo(BlockIndex block, Block& out, const Patch& patch, BlobSource& source) {
+  SectionView view{};
+  view[PositionOf(block)] = &out;
+  return patch.ApplyTo(SectionOf(block), view, source);
 }
 
 }  // namespace
@@ -50,18 +63,27 @@ void PastMemory::Apply(const event::Discarded& discarded) {
 
 void PastMemory::Apply(const event::Joined& joined) {
   if (!joined.merged()) return;
-  for (const Edit& edit : joined.result->edits) edits_[edit.block].push_back(&edit);
+  for (const Patch& patch : joined.result->patches) {
+    patch.ForEachBlock([&](BlockIndex block) {
+      std::vector<Change>& changes = edits_[block];
+      if (changes.empty() || changes.back() != Change(&patch)) changes.emplace_back(&patch);
+    });
+  }
+  for (const Edit& edit : joined.result->edits) edits_[edit.block].emplace_back(&edit);
   reducers_ = std::prev(forks_.upper_bound(joined.child))->second->reducers;
   if (!reducers_.empty()) unreduced_.push_back(joined.result.get());
 }
 
 void PastMemory::Apply(const event::Reduced& reduced) {
-  for (const Edit& edit : reduced.totals) edits_[edit.block].push_back(&edit);
+  for (const Edit& edit : reduced.totals) edits_[edit.block].emplace_back(&edit);
   unreduced_.clear();
 }
 
 std::vector<Range> PastMemory::RangesOfJoin() const {
   std::vector<Range> ranges;
+  for (const Patch& patch : join_->result->patches) {
+    patch.ForEachBlock([&](BlockIndex block) { ranges.push_back(RangeOf(block)); });
+  }
   std::ranges::transform(join_->result->edits, std::back_inserter(ranges), &Edit::extent);
   std::ranges::move(join_->result->contributions.Extents(), std::back_inserter(ranges));
   return ranges;
@@ -114,18 +136,24 @@ Result<Leaf> PastMemory::LeafOf(BlockIndex block) {
 
 Result<> PastMemory::ReadWorkspace(BlockIndex block, Range range, Block& out) {
   Bitmap unknown = RangeSet{{range}}.In(block);
-  Recipe recipe;
+  std::vector<Change> visible;  // The last first.
+  std::vector<Ref> refs;
+  const auto consider = [&](const auto* change) {
+    if (!Shows(BytesIn(block, *change), unknown)) return;
+    visible.emplace_back(change);
+    if (const Ref* ref = BlobOf(*change)) refs.push_back(*ref);
+  };
   if (const auto edited = edits_.find(block); edited != edits_.end()) {
-    TakeVisible(edited->second, unknown, recipe.edits, [](const Edit* edit) -> const Edit& { return *edit; });
+    for (const Change& change : edited->second | std::views::reverse) std::visit(consider, change);
   }
-  if (!unknown.empty()) {
-    const Leaf leaf = TRY(LeafOf(block));
-    const Recipe start = TRY(ReadRecipe(blobs_, leaf));
-    TakeVisible(start.edits, unknown, recipe.edits, std::identity());
-    if (!unknown.empty()) recipe.base = start.base;
+  const Recipe start = unknown.empty() ? Recipe() : TRY(ReadRecipe(blobs_, TRY(LeafOf(block))));
+  for (const Edit& edit : start.edits | std::views::reverse) consider(&edit);
+  blobs_.Prefetch(refs);
+  TRY(Recipe{unknown.empty() ? Leaf() : start.base}.Materialize(blobs_, out));
+  for (const Change& change : visible | std::views::reverse) {
+    TRY(std::visit([&](const auto* typed) { return ApplyTo(block, out, *typed, blobs_); }, change));
   }
-  std::ranges::reverse(recipe.edits);
-  return recipe.Materialize(blobs_, out);
+  return {};
 }
 
 Result<> PastMemory::Reduce(Range range, Block& out) {
@@ -158,8 +186,14 @@ Result<std::map<BlockIndex, Hash>> PastMemory::Fingerprints() {
   const auto add = [&](BlockIndex block, const auto& change) {
     prints[block] = HashValues("edited", prints[block], change);
   };
-  for (const auto& [block, edits] : edits_) {
-    for (const Edit* edit : edits) add(block, *edit);
+  std::unordered_map<const void*, Hash> hashes;  // A patch is in many blocks.
+  const auto hash_of = [&](const auto* change) {
+    const auto [at, is_new] = hashes.try_emplace(change);
+    if (is_new) at->second = HashValues("change", *change);
+    return at->second;
+  };
+  for (const auto& [block, changes] : edits_) {
+    for (const Change& change : changes) add(block, std::visit(hash_of, change));
   }
   for (const TaskResult* result : unreduced_) {
     const Hash contributed = HashValues("contributed", result->contributions);

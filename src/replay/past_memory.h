@@ -11,7 +11,7 @@
 namespace tine {
 
 // The memory of the joining task at one step, put together from its fork snapshot and its events. A read fetches, or
-// has made again, only the edits that show in the bytes asked for.
+// has made again, only the edits and patches that show in the bytes asked for.
 class PastMemory {
  public:
   enum class When : std::uint8_t { kBeforeJoin, kAfterJoin };
@@ -33,9 +33,11 @@ class PastMemory {
   std::string NameOf(Address address) const;
 
  private:
+  using Change = std::variant<const Edit*, const Patch*>;
+
   PastMemory(PastRun& past, AddressMap map, TaskId task, Ref snapshot, std::vector<TaskEvent> events);
 
-  void Apply(const event::Wrote& wrote) { edits_[wrote.edit.block].push_back(&wrote.edit); }
+  void Apply(const event::Wrote& wrote) { edits_[wrote.edit.block].emplace_back(&wrote.edit); }
   void Apply(const event::Discarded& discarded);
   void Apply(const event::Forked& forked) { forks_.emplace(forked.fork->first_child, forked.fork.get()); }
   void Apply(const event::Joined& joined);
@@ -59,7 +61,7 @@ class PastMemory {
 
   // These point into `events_`.
   const event::Joined* join_ = nullptr;
-  std::map<BlockIndex, std::vector<const Edit*>> edits_;
+  std::map<BlockIndex, std::vector<Change>> edits_;
   std::vector<Range> discarded_;
   std::map<std::uint32_t, const ForkSpec*> forks_;  // By first child.
   std::span<const Reducer> reducers_;

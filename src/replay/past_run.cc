@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include <unordered_set>
+
 #include "cluster/config.h"
 #include "task/task_memory.h"
 #include "workspace/recipe.h"
@@ -99,18 +101,17 @@ bool PastRun::EndRation() { return state_->executions->EndRation(); }
 
 Result<> PastRun::ChargeForSnapshot(const TaskId& task) {
   std::set<TaskId> makers;
-  const auto note = [&](const Ref& ref) {
-    if (ref.origin.empty() || context().cache.Contains(ref.hash) || state_->trail.Has(ref.hash)) return;
-    makers.insert(ref.origin);
+  std::unordered_set<Hash> described;
+  const auto note = [&](const Ref& ref, std::size_t /*size_bytes*/, bool is_description) {
+    if (is_description) return described.insert(ref.hash).second;
+    if (!ref.origin.empty() && !context().cache.Contains(ref.hash) && !state_->trail.Has(ref.hash)) {
+      makers.insert(ref.origin);
+    }
+    return true;
   };
   TRY(SnapshotTrees::Walk(blobs(), TRY(Reach(task)).fork->snapshot,
                           [&](const Leaf& leaf, bool is_node) -> Result<bool> {
-                            if (is_node) return true;
-                            const Recipe recipe = TRY(ReadRecipe(blobs(), leaf));
-                            note(recipe.base);
-                            for (const Edit& edit : recipe.edits) {
-                              if (edit.bytes.ref() != nullptr) note(*edit.bytes.ref());
-                            }
+                            if (!is_node) TRY(ForEachIngredient(blobs(), leaf, note));
                             return true;
                           }));
   return state_->executions->Charge(std::vector(makers.begin(), makers.end()));

@@ -74,6 +74,10 @@ class RunCache : public BlobSink {
   using Slab = std::array<Frame, kFramesPerSlab>;
   Result<Slab> Gather(const Slab& frames);
 
+  // Held while deriving from that blob, so that other threads wait rather than do the same. Other blobs share it, so
+  // its holder must not wait for another, or for a peer.
+  std::mutex& DerivationMutex(const Hash& hash) { return derivations_[std::hash<Hash>()(hash) % derivations_.size()]; }
+
   // What these were Put for is over. Each leaves the disk now, and memory when that is wanted for a newer blob; unless
   // it has been Put more than once, or is Put again, since that may be for something else.
   void Retire(std::span<const Hash> hashes);
@@ -94,6 +98,7 @@ class RunCache : public BlobSink {
   friend Cache;
   struct State;
   explicit RunCache(std::unique_ptr<State> state);
+  std::array<std::mutex, 256> derivations_;
   std::unique_ptr<State> state_;
 };
 

@@ -192,6 +192,7 @@ Result<> Attempt::Exit(const abi::Exit& exit) {
     RangeSet picks = TRY(guest_.ReadRanges(exit.picks));
     Delta delta = TRY(memory_.Finish(dropped));
     result_.picks = std::move(picks);
+    result_.patches = std::move(delta.patches);
     result_.edits = std::move(delta.edits);
     result_.net_changes = std::move(delta.net_changes);
     result_.contributions = std::move(delta.contributions);

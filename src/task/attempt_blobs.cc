@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "task/merged_blocks.h"
 #include "workspace/recipe.h"
 
 namespace tine {
@@ -9,6 +10,7 @@ namespace tine {
 void AttemptBlobs::Begin(TaskId task, TaskHost& host) {
   task_ = std::move(task);
   host_ = &host;
+  hinted_.clear();
 }
 
 Result<Hash> AttemptBlobs::PutAt(ByteView bytes, Position position) {
@@ -37,11 +39,57 @@ bool AttemptBlobs::AreHere(std::span<const Ref> refs) const {
 Result<Frame> AttemptBlobs::FrameOf(const Leaf& leaf) {
   if (!leaf.is_recipe) return FrameOfChunk(leaf.ref);
   if (std::optional<Frame> frame = cache_.FindDerivedFrame(leaf.key())) return *std::move(frame);
+  if (leaf.overlaid) return FrameOfOverlaid(leaf);
 
   alignas(64) Block contents;
   TRY(TRY(ReadRecipe(*this, leaf)).Materialize(*this, contents));
   return cache_.DeriveFrame(leaf.key(), contents);
 }
+
+Result<Frame> AttemptBlobs::FrameOfOverlaid(const Leaf& leaf) {
+  if (Result<Frame> frame = MergeFromCache(cache_, leaf)) return frame;
+  // Neighbouring tasks wait for the same blobs. Once those are here, only one need merge them.
+  const std::vector<Ref> refs = TRY(IngredientsOf(TRY(Overlay::Read(*this, leaf.ref))));
+  Prefetch(refs);
+  for (const Ref& ref : refs) {
+    if (!cache_.Contains(ref.hash)) TRY(Get(ref));
+  }
+  if (Result<Frame> frame = MergeFromCache(cache_, leaf)) return frame;
+  return MergeFrom(*this, cache_, leaf);
+}
+
+Result<std::vector<Ref>> AttemptBlobs::IngredientsOf(const Overlay& overlay) {
+  std::vector<Ref> refs;
+  for (PatchBlob& blob : TRY(overlay.ReadList(*this))) refs.push_back(std::move(blob.ref));
+  for (const Leaf& under : overlay.under) {
+    if (!under.is_zero() && !(under.is_recipe && cache_.FindDerivedFrame(under.key()))) refs.push_back(under.ref);
+  }
+  return refs;
+}
+
+void AttemptBlobs::MergeAhead(const Leaf& leaf) {
+  constexpr std::size_t kMostHinted = 4096;
+  const auto is_here = [&](const Ref& ref) { return cache_.IsInMemory(ref.hash) || (Prefetch({&ref, 1}), false); };
+  if (hinted_.contains(leaf.ref.hash) || !is_here(leaf.ref) || cache_.FindDerivedFrame(leaf.key())) return;
+  const Result<Overlay> overlay = Overlay::Read(*this, leaf.ref);
+  if (!overlay || (overlay->list.ref() != nullptr && !is_here(*overlay->list.ref()))) return;
+  if (hinted_.size() >= kMostHinted) hinted_.clear();
+  hinted_.insert(leaf.ref.hash);
+  if (const Result<std::vector<Ref>> refs = IngredientsOf(*overlay)) Prefetch(*refs);
+  if (!task_.is_root()) return;
+  mergers_.Post([&cache = cache_, leaf] {
+    const Account::Scope scope(&cache.account());
+    if (cache.account().budget().pressure() == MemoryBudget::Pressure::kNone) std::ignore = MergeFromCache(cache, leaf);
+  });
+}
+
+Result<> AttemptBlobs::ReadBase(const Leaf& base, Block& out) {
+  if (!base.overlaid) return TaskBlobs::ReadBase(base, out);
+  std::ranges::copy(TRY(FrameOf(base)).blob.bytes(), out.begin());
+  return {};
+}
+
+bool AttemptBlobs::CopyIfMerged(const Leaf& leaf, Block& out) { return CachedBlocks(cache_).CopyIfMerged(leaf, out); }
 
 Result<Frame> AttemptBlobs::FrameOfChunk(const Ref& chunk) {
   if (std::optional<Frame> frame = cache_.FindFrame(chunk.hash)) return *std::move(frame);

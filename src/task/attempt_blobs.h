@@ -1,8 +1,11 @@
 #pragma once
 
+#include <unordered_set>
+
+#include "base/worker_pool.h"
 #include "store/cache.h"
 #include "task/host.h"
-#include "workspace/snapshot.h"
+#include "workspace/overlay.h"
 
 namespace tine {
 
@@ -21,6 +24,8 @@ class AttemptBlobs : public TaskBlobs {
   }
   Result<Blob> Get(const Ref& ref) override;
   void Prefetch(std::span<const Ref> refs) override;
+  Result<> ReadBase(const Leaf& base, Block& out) override;
+  bool CopyIfMerged(const Leaf& leaf, Block& out) override;
 
   RunCache& cache() const { return cache_; }
   void RetireInTime(std::span<const Hash> hashes) { cache_.RetireInTime(hashes); }
@@ -34,13 +39,23 @@ class AttemptBlobs : public TaskBlobs {
   Result<Frame> FrameOf(const Leaf& leaf);
   // The same for a chunk of an input, padded with zeros.
   Result<Frame> FrameOfChunk(const Ref& chunk);
+  // A hint that FrameOf will soon be asked for this block of an overlay. It never blocks. The root has no siblings to
+  // keep the other cores busy, so for that it also starts the merge on one of them.
+  void MergeAhead(const Leaf& leaf);
 
  private:
+  static constexpr std::size_t kMergingThreads = 6;
+
   Result<Hash> PutAt(ByteView bytes, Position position);
+  Result<Frame> FrameOfOverlaid(const Leaf& leaf);
+  // The blobs that merging it begins with.
+  Result<std::vector<Ref>> IngredientsOf(const Overlay& overlay);
 
   RunCache& cache_;
   TaskHost* host_ = nullptr;
   TaskId task_;
+  std::unordered_set<Hash> hinted_;  // Overlays that this task has already begun on.
+  WorkerPool mergers_{kMergingThreads};
 };
 
 }  // namespace tine

@@ -79,6 +79,7 @@ Result<Children::Joined> Children::Join(const abi::Join& join) {
     TRY(memory_.MergeReduction(joining.last_contributor, fork.reduced, TRY(std::move(joining.totals).Finish())));
   }
   if (fork.next == spec.count) Close(fork);
+  TRY(memory_.ShowPatches());
   memory_.Resume();
   return std::move(joining.joined);
 }
@@ -182,10 +183,12 @@ Result<std::optional<Conflict>> Children::FindConflict(const Joining& joining, c
 
   const OpenFork& fork = joining.fork;
   std::optional<History::Clash> clash = TRY(memory_.history().CheckEdits(fork.point, result.edits));
+  for (const Patch& patch : result.patches) {
+    clash = History::Lower(std::move(clash), TRY(memory_.history().CheckPatch(fork.point, patch)));
+  }
   // No child of this fork can store to its reducers' places, so one look serves all that one call joins.
   if (result.outcome == Outcome::kOk && joining.last_contributor.empty()) {
-    const std::optional<History::Clash> other = memory_.history().CheckReductions(fork.point, fork.reduced);
-    if (other && (!clash || other->address < clash->address)) clash = other;
+    clash = History::Lower(std::move(clash), memory_.history().CheckReductions(fork.point, fork.reduced));
   }
   if (!clash) return files_.Check(child, result);
 

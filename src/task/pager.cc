@@ -179,7 +179,9 @@ Result<> Pager::FetchAhead(BlockIndex block, Kind kind) {
   for (BlockIndex next = begin; next < end && map_.KindOf(next, depth_) == kind; ++next) {
     const std::optional<Leaf> leaf = IsMapped(next) ? std::nullopt : TRY(SourceOf(next));
     if (!leaf || leaf->is_zero()) continue;
-    if (leaf->is_recipe && blobs_.AreHere({&leaf->ref, 1})) {
+    if (leaf->overlaid) {
+      blobs_.MergeAhead(*leaf);
+    } else if (leaf->is_recipe && blobs_.AreHere({&leaf->ref, 1})) {
       std::ranges::move(TRY(ReadRecipe(blobs_, *leaf)).Ingredients(), std::back_inserter(wanted));
     } else {
       wanted.push_back(leaf->ref);
@@ -517,6 +519,7 @@ Result<> Pager::Finish(WriteSet* writes) {
   TRY(private_.LookAndUndo(
       [&](BlockIndex block, const Block& baseline, std::span<const WrittenLine> lines) -> Result<> {
         if (writes == nullptr) return {};
+        if (lines.size() <= WriteSet::kMostLines && writes->IsFresh(block)) return writes->FinishLines(block, lines);
         Block contents = baseline;
         Expand(lines, changes_, contents);
         return writes->FinishBlock(block, changes_, contents);

@@ -10,6 +10,7 @@
 #include "abi/calls.h"
 #include "store/file.h"
 #include "workspace/contributions.h"
+#include "workspace/patch.h"
 
 namespace tine {
 
@@ -70,15 +71,21 @@ struct TaskResult {
   std::uint64_t wanted_heap_bytes = 0;  // kNeedsHeap.
 
   Bytes message;                       // kOk: for the parent's guest runtime.
-  std::vector<Edit> edits;             // kOk: its writes, in block order.
-  std::vector<NetChange> net_changes;  // kOk: parts of those, in the same order.
+  std::vector<Patch> patches;          // kOk: its writes. These share no byte, and come first.
+  std::vector<Edit> edits;             // kOk: the rest, in block order.
+  std::vector<NetChange> net_changes;  // kOk: parts of the edits, in the same order.
   Contributions contributions;         // kOk.
   RangeSet picks;                      // kOk: see abi::Exit.
 
   Transcript transcript;
   std::map<std::string, OutputFile> files;  // Made by it or its descendants.
-  TINE_FIELDS(outcome, exit_code, reason, conflict, wanted_heap_bytes, message, edits, net_changes, contributions,
-              picks, transcript, files)
+  TINE_FIELDS(outcome, exit_code, reason, conflict, wanted_heap_bytes, message, patches, edits, net_changes,
+              contributions, picks, transcript, files)
+
+  // Whether it has a write to any byte of `range`. Contributions do not count.
+  bool Writes(Range range) const {
+    return Touches(edits, range) || std::ranges::any_of(patches, [&](const Patch& p) { return p.Touches(range); });
+  }
 };
 
 }  // namespace tine

@@ -13,8 +13,8 @@ bool MayHaveRivalIn(OutFiles& files, const TaskId& child, const TaskResult& resu
 }  // namespace
 
 Hash HashOfJoin(const TaskId& child, bool conflicted, const TaskResult& result) {
-  return HashValues("join", child, conflicted, result.outcome, result.reason, result.message, result.edits,
-                    result.contributions);
+  return HashValues("join", child, conflicted, result.outcome, result.reason, result.message, result.patches,
+                    result.edits, result.contributions);
 }
 
 bool StagedJoins::Add(std::span<const std::shared_ptr<const TaskResult>> results) {
@@ -35,7 +35,8 @@ bool StagedJoins::Add(std::span<const std::shared_ptr<const TaskResult>> results
 }
 
 bool StagedJoins::MayClashWith(const TaskId& child, const TaskResult& result) {
-  return std::ranges::any_of(result.edits, [&](const Edit& edit) { return edits_.Overlaps(edit); }) ||
+  return !result.patches.empty() ||
+         std::ranges::any_of(result.edits, [&](const Edit& edit) { return edits_.Overlaps(edit); }) ||
          MayHaveRivalIn(files_, child, result);
 }
 

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "task/host.h"
-#include "workspace/snapshot.h"
+#include "workspace/overlay.h"
 
 namespace tine {
 
@@ -28,15 +28,28 @@ class Superseded {
     std::vector<Ref> refs;
   };
 
+  // What one block is made from. Each is there once.
+  struct Ingredients {
+    std::vector<Payload> parts;  // Blobs, and parts of blobs.
+    std::vector<Ref> overlays;
+  };
+
   Result<> Add(std::uint64_t needed_below, const Ref& before, const Ref& after);
-  bool IsLastOfItsBlob(const Payload& part);
+  Result<Ingredients> IngredientsOf(std::span<const Leaf> leaves);
+  // Without its parts, and until the next call.
+  Result<const Overlay*> OverlayAt(const Ref& ref);
+  // One block no longer needs that overlay. Adds the blobs that nothing needs now.
+  Result<> DropBlockOf(const Ref& ref, std::vector<Ref>& refs);
+  // For a blob that several blocks share.
+  bool IsLastShare(const Ref& ref, std::uint64_t share, std::uint64_t whole);
 
   SnapshotTrees& trees_;
   TaskHost& host_;
   Ref latest_;
   std::deque<Batch> waiting_;
   std::vector<Ref> due_;
-  std::map<std::pair<Hash, TaskId>, std::uint64_t> superseded_pack_bytes_;  // Of those that are still partly in use.
+  std::map<std::pair<Hash, TaskId>, std::uint64_t> superseded_shares_;  // Of blobs that are still partly in use.
+  std::unordered_map<Hash, Overlay> overlays_;
   bool children_left_blobs_ = false;
 };
 

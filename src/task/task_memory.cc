@@ -42,6 +42,13 @@ Result<> TaskMemory::Absorb(std::vector<OwnWrite> writes) {
 }
 
 Result<> TaskMemory::Merge(const TaskId& child, const TaskResult& result) {
+  for (const Patch& patch : result.patches) {
+    TRY(MakeRoom());
+    history_.Merged(child, patch);
+    if (writes_) writes_->Merged(patch);
+    patch.ForEachPart([&](const PatchPart& part) { unshown_[part.section] |= part.blocks; });
+    TRY(workspace_.Apply(patch));
+  }
   for (const Edit& edit : result.edits) {
     TRY(MakeRoom());
     history_.Merged(child, edit);
@@ -50,6 +57,23 @@ Result<> TaskMemory::Merge(const TaskId& child, const TaskResult& result) {
     TRY(workspace_.Apply(edit));
   }
   return {};
+}
+
+Result<> TaskMemory::ShowPatches() {
+  if (!unshown_.empty()) {
+    Range range;
+    for (const auto& [section, blocks] : std::map(unshown_.begin(), unshown_.end())) {
+      for (const std::uint32_t position : PositionsIn{blocks}) {
+        const Range block = RangeOf(BlockAt(section, position));
+        if (range.end != block.begin && !range.empty()) pager_.Discard(std::exchange(range, {}));
+        range = {range.empty() ? block.begin : range.begin, block.end};
+      }
+    }
+    pager_.Discard(range);
+    unshown_ = {};
+  }
+  // While more children may come, an overlay for each call would pile up.
+  return history_.open_forks() == 0 ? workspace_.SealPatches() : Result<>();
 }
 
 Result<> TaskMemory::Merge(StagedEdits& edits) {

@@ -24,7 +24,9 @@ class TaskMemory {
   void Resume() { pager_.set_masks_matter(writes_ || history_.open_forks() > 0); }
 
   Result<> Merge(const TaskId& child, const TaskResult& result);
-  // The same in two parts: first all the edits, and then each child that made some. The history need not hear of them
+  // At the end of each call that joins.
+  Result<> ShowPatches();
+  // Merge, in two parts: first all the edits, and then each child that made some. The history need not hear of them
   // if their fork is about to be closed, and no other is open.
   Result<> Merge(StagedEdits& edits);
   void NoteMerged(const TaskId& child, const TaskResult& result, bool ends_fork);
@@ -52,7 +54,8 @@ class TaskMemory {
   TaskHost& host_;
   Workspace workspace_;
   History history_;
-  std::optional<WriteSet> writes_;  // The root has none.
+  std::optional<WriteSet> writes_;                    // The root has none.
+  std::unordered_map<SectionIndex, Blocks> unshown_;  // Patched, and perhaps still in the pager's window.
   Hash digest_;
 };
 

@@ -64,10 +64,10 @@ void WritableBlock::Loaded(std::optional<Leaf> leaf) {
   base_and_edited_.reset();
 }
 
-void WritableBlock::Remember(const Recipe& recipe) { base_and_edited_.emplace(recipe.base.hash, EditedBy(recipe)); }
+void WritableBlock::Remember(const Recipe& recipe) { base_and_edited_.emplace(recipe.base.key(), EditedBy(recipe)); }
 
 Result<bool> WritableBlock::Follow(const Leaf& leaf, const Recipe& recipe, BlobSource& source) {
-  if (!leaf_ || !base_and_edited_ || base_and_edited_->first != recipe.base.hash) return false;
+  if (!leaf_ || !base_and_edited_ || base_and_edited_->first != recipe.base.key()) return false;
   const Bitmap edited = EditedBy(recipe);
   if (!base_and_edited_->second.IsWithin(edited)) return false;
   leaf_.reset();

@@ -49,7 +49,10 @@ void TrailSelection::PutLatestFirst(std::span<const TaskEvent> events) {
     List(own, event);
     const auto* joined = std::get_if<event::Joined>(&event);
     if (joined == nullptr) continue;
-    if (snapshots_.empty()) List(last_round, joined->result->edits);
+    if (snapshots_.empty()) {
+      for (const Patch& patch : joined->result->patches) List(last_round, patch.blob, patch.blob_bytes);
+      List(last_round, joined->result->edits);
+    }
     for (const Bundle& bundle : joined->result->contributions.bundles) bundles_.push_back(bundle.edits);
   }
   Offer(std::move(own));
@@ -156,14 +159,13 @@ Result<> TrailSelection::ListSnapshot(const Ref& snapshot) {
   Batch description;  // Nodes and recipes are small, and spare running the root even if the contents are not kept.
   Batch contents;
   TRY(SnapshotTrees::Walk(source_, snapshot, [&](const Leaf& leaf, bool is_node) -> Result<bool> {
-    if (!is_node && !leaf.is_recipe) return List(contents, leaf.ref, kBlockBytes);
-    const bool is_new =
-        !listed_.contains(leaf.ref.hash) && List(description, leaf.ref, TRY(source_.Get(leaf.ref)).bytes().size());
-    if (!is_new && !leaf.portion) return false;
-    if (is_node) return true;
-    const Recipe recipe = TRY(ReadRecipe(source_, leaf));
-    List(contents, recipe.base, kBlockBytes);
-    List(contents, recipe.edits);
+    if (is_node) {
+      return !listed_.contains(leaf.ref.hash) && List(description, leaf.ref, TRY(source_.Get(leaf.ref)).bytes().size());
+    }
+    if (listed_.contains(leaf.ref.hash) && !leaf.portion) return false;
+    TRY(ForEachIngredient(source_, leaf, [&](const Ref& ref, std::size_t size_bytes, bool is_description) {
+      return List(is_description ? description : contents, ref, size_bytes);
+    }));
     return true;
   }));
   Offer(std::move(description));

@@ -8,8 +8,19 @@
 
 namespace tine {
 
+struct Leaf;
+
+// A source of blobs that may also keep the blocks that have been merged from them.
+class BlockSource : public BlobSource {
+ public:
+  // Reads the base of a recipe. By itself this keeps nothing, and so merges an overlay again for each block.
+  virtual Result<> ReadBase(const Leaf& base, Block& out);
+  // False if that is not a recipe whose block is at hand.
+  virtual bool CopyIfMerged(const Leaf& /*leaf*/, Block& /*out*/) { return false; }
+};
+
 // Where one task reads blobs, and keeps those that it makes.
-class TaskBlobs : public BlobSource, public BlobSink {
+class TaskBlobs : public BlockSource, public BlobSink {
  public:
   virtual const TaskId& task() const = 0;
 

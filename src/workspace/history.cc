@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace tine {
 
 History::ForkPoint History::OpenFork(Ref snapshot) {
@@ -10,6 +12,8 @@ History::ForkPoint History::OpenFork(Ref snapshot) {
 
 void History::CloseFork(const ForkPoint& fork) {
   open_.erase(fork.moment);
+  const auto next = open_.lower_bound(fork.moment);
+  patched_.CloseFork(fork.moment, next != open_.begin() ? std::optional(*std::prev(next)) : std::nullopt);
   if (!open_.empty() && clock_ < next_sweep_) return;
   const Moment oldest = open_.empty() ? Moment{++clock_} : *open_.begin();
   for (WriteLog* log : {&stored_, &changed_, &merged_, &reduced_}) log->ForgetBefore(oldest);
@@ -17,10 +21,13 @@ void History::CloseFork(const ForkPoint& fork) {
   next_sweep_ = clock_ + (clock_ - std::to_underlying(oldest));
 }
 
-void History::Add(WriteLog& log, BlockIndex block, const TaskId& author, const Mask& mask) {
-  if (open_.empty()) return;
+const WriteLog::Stamp& History::StampFor(const TaskId& author) {
   if (latest_.moment != Moment{clock_} || latest_.author != author) latest_ = {Moment{++clock_}, author};
-  log.Add(block, mask, latest_);
+  return latest_;
+}
+
+void History::Add(WriteLog& log, BlockIndex block, const TaskId& author, const Mask& mask) {
+  if (!open_.empty()) log.Add(block, mask, StampFor(author));
 }
 
 void History::Wrote(BlockIndex block, const Mask& stored, const Mask& changed) {
@@ -29,6 +36,10 @@ void History::Wrote(BlockIndex block, const Mask& stored, const Mask& changed) {
 }
 
 void History::Merged(const TaskId& child, const Edit& edit) { Add(merged_, edit.block, child, edit.mask); }
+
+void History::Merged(const TaskId& child, const Patch& patch) {
+  if (!open_.empty()) patched_.Add(*open_.rbegin(), patch, StampFor(child));
+}
 
 void History::Reduced(const TaskId& child, const RangeSet& places) {
   places.ForEachBlock([&](BlockIndex block, const Mask& mask) { Add(reduced_, block, child, mask); });
@@ -42,24 +53,55 @@ Result<std::optional<History::Clash>> History::CheckEdits(const ForkPoint& fork,
         lowest = std::min(lowest, overlap->Find(true));
       }
     }
+    if (const auto overlap = patched_.Overlap(edit.block, edit.mask, fork.moment)) {
+      lowest = std::min(lowest, overlap->Find(true));
+    }
     const std::unique_ptr<Bitmap> net = TRY(NetChanges(fork, edit));
     if (net) lowest = std::min(lowest, net->Find(true));
     if (lowest == Bitmap::kBits) continue;
 
-    const Address address = StartOf(edit.block) + lowest;
     std::vector<const WriteLog*> logs = {&stored_, &merged_, &reduced_};
     if (net && net->Test(lowest)) logs.push_back(&changed_);
-    WriteLog::Stamp last;
-    for (const WriteLog* log : logs) {
-      const WriteLog::Stamp* write = log->LastWrite(address, fork.moment);
-      if (write != nullptr && write->moment > last.moment) last = *write;
-    }
-    return Clash{address, last.author};
+    return ClashAt(fork, StartOf(edit.block) + lowest, logs);
   }
   return std::nullopt;
 }
 
+History::Clash History::ClashAt(const ForkPoint& fork, Address address, std::span<const WriteLog* const> logs) const {
+  const WriteLog::Stamp* last = patched_.LastWrite(address, fork.moment);
+  for (const WriteLog* log : logs) {
+    const WriteLog::Stamp* write = log->LastWrite(address, fork.moment);
+    if (write != nullptr && (last == nullptr || write->moment > last->moment)) last = write;
+  }
+  CHECK(last != nullptr);
+  return {address, last->author};
+}
+
+Result<std::optional<History::Clash>> History::CheckPatch(const ForkPoint& fork, const Patch& patch) const {
+  // Nearly always none. They are then checked as edits would be.
+  std::vector<std::pair<PatchPart, Blocks>> suspects;
+  patch.ForEachPart([&](const PatchPart& part) {
+    Blocks written = patched_.Overlaps(part, fork.moment) ? part.blocks : 0;
+    for (const WriteLog* log : {&stored_, &changed_, &merged_, &reduced_}) {
+      written |= log->BlocksWritten(part.section, fork.moment);
+    }
+    if ((written &= part.blocks) != 0) suspects.emplace_back(part, written);
+  });
+  std::optional<Clash> lowest;
+  for (const auto& [part, blocks] : suspects) {
+    if (lowest && lowest->address < StartOf(part.section)) break;
+    for (const std::uint32_t position : PositionsIn{blocks}) {
+      Bitmap bytes;
+      part.AddTo(BlockAt(part.section, position), bytes);
+      const Edit edit{BlockAt(part.section, position), Mask(bytes)};
+      lowest = Lower(std::move(lowest), TRY(CheckEdits(fork, {&edit, 1})));
+    }
+  }
+  return lowest;
+}
+
 bool History::MayClash(const ForkPoint& fork, const Edit& edit) const {
+  if (patched_.Overlap(edit.block, edit.mask, fork.moment)) return true;
   return std::ranges::any_of(std::array{&stored_, &changed_, &merged_, &reduced_}, [&](const WriteLog* log) {
     return log->Overlap(edit.block, edit.mask, fork.moment) != nullptr;
   });
@@ -80,10 +122,12 @@ std::optional<History::Clash> History::CheckReductions(const ForkPoint& fork, co
   std::optional<Clash> clash;
   places.ForEachBlock([&](BlockIndex block, const Mask& mask) {
     if (clash) return;
-    if (const auto overlap = merged_.Overlap(block, mask, fork.moment)) {
-      const Address address = StartOf(block) + overlap->Find(true);
-      clash = Clash{address, merged_.LastWrite(address, fork.moment)->author};
+    std::uint32_t lowest = Bitmap::kBits;
+    for (const auto& overlap :
+         {merged_.Overlap(block, mask, fork.moment), patched_.Overlap(block, mask, fork.moment)}) {
+      if (overlap) lowest = std::min(lowest, overlap->Find(true));
     }
+    if (lowest < Bitmap::kBits) clash = ClashAt(fork, StartOf(block) + lowest, std::array{&merged_});
   });
   return clash;
 }

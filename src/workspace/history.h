@@ -4,6 +4,7 @@
 #include <set>
 
 #include "workspace/own_write.h"
+#include "workspace/patch_log.h"
 #include "workspace/workspace.h"
 #include "workspace/write_log.h"
 
@@ -22,6 +23,10 @@ class History {
     TaskId other;         // Whose write to it came last.
   };
 
+  static std::optional<Clash> Lower(std::optional<Clash> a, std::optional<Clash> b) {
+    return b && (!a || b->address < a->address) ? b : a;
+  }
+
   explicit History(const Workspace& workspace) : workspace_(workspace) {}
 
   // Only what happens while a fork is open is remembered.
@@ -31,17 +36,22 @@ class History {
 
   void Wrote(BlockIndex block, const Mask& stored, const Mask& changed);
   void Merged(const TaskId& child, const Edit& edit);
+  void Merged(const TaskId& child, const Patch& patch);
   void Reduced(const TaskId& child, const RangeSet& places);
 
   // For a child's edits, in block order.
   Result<std::optional<Clash>> CheckEdits(const ForkPoint& fork, std::span<const Edit> edits) const;
+  Result<std::optional<Clash>> CheckPatch(const ForkPoint& fork, const Patch& patch) const;
   // Whether CheckEdits might find a clash. It reads no block.
   bool MayClash(const ForkPoint& fork, const Edit& edit) const;
   // For a child's reductions, which clash only with what other children stored.
   std::optional<Clash> CheckReductions(const ForkPoint& fork, const RangeSet& places) const;
 
  private:
+  const WriteLog::Stamp& StampFor(const TaskId& author);
   void Add(WriteLog& log, BlockIndex block, const TaskId& author, const Mask& mask);
+  // Of these logs and the patches.
+  Clash ClashAt(const ForkPoint& fork, Address address, std::span<const WriteLog* const> logs) const;
   // The parent's unmarked changes to the edit's bytes, less those that it has undone since the fork.
   Result<std::unique_ptr<Bitmap>> NetChanges(const ForkPoint& fork, const Edit& edit) const;
 
@@ -53,6 +63,7 @@ class History {
   WriteLog stored_;
   WriteLog changed_;
   WriteLog merged_;
+  PatchLog patched_;
   WriteLog reduced_;
 };
 

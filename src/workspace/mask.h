@@ -34,6 +34,21 @@ class Mask {
   bool IsPlainlyApartFrom(const Mask& other) const;
   void AddTo(Bitmap& bitmap) const;
   Bitmap ToBitmap() const;
+  // Calls `visit(begin, length, stride, runs)` for each row of like runs, in order. One run alone has no stride.
+  void ForEachRuns(auto visit) const {
+    if (!is_bitmap()) {
+      for (std::size_t i = 0; i < stripe_count(); ++i) {
+        const Stripe stripe = StripeAt(i);
+        visit(stripe.begin, stripe.length(), stripe.runs() > 1 ? stripe.stride : 0, stripe.runs());
+      }
+      return;
+    }
+    const Bitmap bitmap = ToBitmap();
+    for (std::uint32_t at = bitmap.Find(true), stop = 0; at < Bitmap::kBits; at = bitmap.Find(true, stop)) {
+      stop = bitmap.Find(false, at);
+      visit(at, stop - at, 0, 1);
+    }
+  }
 
   // These move the bytes in the set, and no others. `packed` holds count() bytes, in address order.
   void Pack(const Block& from, MutableByteView packed) const;

@@ -44,9 +44,9 @@ Result<> PutInPacks(std::span<Edit> edits, TaskBlobs& blobs) {
 }
 
 Result<> LeafMaker::Add(BlockIndex block, const Recipe& recipe) {
-  Leaf& leaf = leaves_.emplace_hint(leaves_.end(), block, Leaf{recipe.base})->second;
+  Leaf& leaf = leaves_.emplace_hint(leaves_.end(), block, recipe.base)->second;
   if (recipe.edits.empty()) return {};
-  leaf.is_recipe = true;
+  leaf = {.is_recipe = true};
   const Bytes encoded = Encode(recipe);
   const auto is_sliced = [](const Edit& edit) { return std::holds_alternative<Slice>(edit.bytes.value); };
   if (encoded.size() > kMostBytesOfPackedRecipe || std::ranges::none_of(recipe.edits, is_sliced)) {

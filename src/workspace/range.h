@@ -54,6 +54,11 @@ struct RangeSet {
   // Those that share a byte with `range`.
   std::span<const Range> Overlapping(const Range& range) const;
   bool Touches(BlockIndex block) const { return !Overlapping(RangeOf(block)).empty(); }
+  // Whether one of them has all of `range`.
+  bool Contains(const Range& range) const {
+    const std::span<const Range> some = Overlapping(range);
+    return some.size() == 1 && some[0].Intersect(range) == range;
+  }
   RangeSet Without(const RangeSet& other) const;
   Bitmap In(BlockIndex block) const;
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "profile/stopwatch.h"
+#include "workspace/overlay.h"
 
 namespace tine {
 namespace {
@@ -27,7 +28,7 @@ void Recipe::Add(Edit edit) {
     *this = {};
     if (edit.bytes == Payload()) return;
     if (edit.bytes.ref() != nullptr) {
-      base = *edit.bytes.ref();
+      base = {*edit.bytes.ref()};
       return;
     }
   }
@@ -53,27 +54,61 @@ void Recipe::Prune() {
 
 std::vector<Ref> Recipe::Ingredients() const {
   std::vector<Ref> refs = RefsOf(edits);
-  if (!base.hash.empty()) refs.push_back(base);
+  if (!base.is_zero()) refs.push_back(base.ref);
   return refs;
 }
 
-Result<> Recipe::Materialize(BlobSource& source, Block& out) const {
+Result<> Recipe::Materialize(BlockSource& source, Block& out) const {
   if (const std::vector<Ref> refs = Ingredients(); refs.size() > 1) source.Prefetch(refs);
-  if (base.hash.empty()) {
+  if (base.is_zero()) {
     if (CountIfPlainlyApart(edits) != kBlockBytes) out.fill(0);
   } else {
-    const Blob blob = TRY(source.Get(base));
-    if (blob.bytes().size() != out.size()) return Fail(ErrorKind::kBadInput, "a block has the wrong size");
-    std::ranges::copy(blob.bytes(), out.begin());
+    TRY(source.ReadBase(base, out));
   }
   const PhaseScope phase(Phase::kMerging);
   for (const Edit& edit : edits) TRY(edit.ApplyTo(out, source));
   return {};
 }
 
+Result<> BlockSource::ReadBase(const Leaf& base, Block& out) {
+  if (base.overlaid) {
+    SectionView view{};
+    view[base.overlaid->position] = &out;
+    return MergeOverlay(*this, base.ref, view);
+  }
+  const Blob blob = TRY(Get(base.ref));
+  if (blob.bytes().size() != out.size()) return Fail(ErrorKind::kBadInput, "a block has the wrong size");
+  std::ranges::copy(blob.bytes(), out.begin());
+  return {};
+}
+
 Result<Recipe> ReadRecipe(BlobSource& source, const Leaf& leaf) {
-  if (!leaf.is_recipe) return Recipe{leaf.ref};
+  if (!leaf.is_recipe || leaf.overlaid) return Recipe{leaf};
   return Decode<Recipe>(TRY(leaf.payload().Read(source)).bytes(), "recipe");
+}
+
+Result<> ForEachIngredient(BlobSource& source, const Leaf& leaf, const IngredientVisitor& visit) {
+  const auto describe = [&](const Ref& ref) -> Result<bool> {
+    return visit(ref, TRY(source.Get(ref)).bytes().size(), /*is_description=*/true);
+  };
+  if (!leaf.is_recipe) {
+    if (!leaf.is_zero()) visit(leaf.ref, kBlockBytes, /*is_description=*/false);
+    return {};
+  }
+  const bool is_wanted = TRY(describe(leaf.ref));
+  if (!leaf.overlaid) {
+    const Recipe recipe = TRY(ReadRecipe(source, leaf));
+    for (const Edit& edit : recipe.edits) {
+      if (edit.bytes.ref() != nullptr) visit(*edit.bytes.ref(), edit.blob_bytes(), /*is_description=*/false);
+    }
+    return ForEachIngredient(source, recipe.base, visit);
+  }
+  if (!is_wanted) return {};
+  const Overlay overlay = TRY(Overlay::Read(source, leaf.ref));
+  for (const Leaf& under : overlay.under) TRY(ForEachIngredient(source, under, visit));
+  if (overlay.list.ref() != nullptr && !TRY(describe(*overlay.list.ref()))) return {};
+  for (const PatchBlob& blob : TRY(overlay.ReadList(source))) visit(blob.ref, blob.bytes, /*is_description=*/false);
+  return {};
 }
 
 }  // namespace tine

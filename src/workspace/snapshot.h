@@ -11,21 +11,38 @@
 #include <unordered_map>
 
 #include "workspace/edit.h"
+#include "workspace/section.h"
 
 namespace tine {
 
+// A block of an Overlay, which is the recipe for a section.
+struct Overlaid {
+  std::uint8_t position = 0;  // In the section.
+  std::uint8_t weight = 0;    // What it costs to merge with the overlays below it, in blocks' worth of patches.
+  TINE_FIELDS(position, weight)
+  bool Valid() const { return position < kSectionBlocks; }
+  bool operator==(const Overlaid&) const = default;
+};
+
 // What a snapshot holds for one block.
 struct Leaf {
-  Ref ref;                         // With no hash: zeros.
-  bool is_recipe = false;          // Otherwise the blob is the block itself.
-  std::optional<Portion> portion;  // If the blob is a pack of recipes.
-  TINE_FIELDS(ref, is_recipe, portion)
+  Ref ref;                           // With no hash: zeros.
+  bool is_recipe = false;            // Otherwise the blob is the block itself.
+  std::optional<Portion> portion;    // If the blob is a pack of recipes.
+  std::optional<Overlaid> overlaid;  // If it is an overlay.
+  TINE_FIELDS(ref, is_recipe, portion, overlaid)
   bool operator==(const Leaf&) const = default;
 
   bool is_zero() const { return ref.hash.empty(); }
   Payload payload() const { return portion ? Payload{Slice{ref, *portion}} : Payload{ref}; }
   // Differs between leaves that differ in more than their origin.
-  Hash key() const { return portion ? HashValues("portion", ref.hash, *portion) : ref.hash; }
+  Hash key() const {
+    if (overlaid) return KeyInOverlay(ref.hash, overlaid->position);
+    return portion ? HashValues("portion", ref.hash, *portion) : ref.hash;
+  }
+  static Hash KeyInOverlay(const Hash& overlay, std::uint32_t position) {
+    return HashValues("overlaid", overlay, position);
+  }
 };
 
 // Most forks change the same few blocks, and so make no tree. A small program never has one.

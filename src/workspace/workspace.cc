@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "workspace/packs.h"
 
 namespace tine {
@@ -14,6 +15,9 @@ constexpr std::ptrdiff_t kMostOwnEdits = 4;
 constexpr std::size_t kMostWearBytes = kBlockBytes;
 constexpr std::size_t kMostBlocksWatchedForWear = 32;
 static_assert(2 * kMostRecipeBytes <= kMaxBlobBytes);
+// Of overlays on top of each other: 32 slight ones, or four that each change nearly all.
+constexpr std::uint32_t kLeastOverlayWeight = 2;
+constexpr std::uint32_t kMostOverlayWeight = 4 * kSectionBlocks;
 
 std::size_t SizeOf(const Edit& edit) {
   constexpr std::size_t kOverheadBytes = 48;
@@ -31,31 +35,106 @@ std::size_t SizeOf(const Recipe& recipe) {
 }  // namespace
 
 Result<std::optional<Leaf>> Workspace::LeafOf(BlockIndex block) const {
+  if (PendingIn(block) != nullptr) return std::nullopt;
   const auto found = edited_.find(block);
   if (found == edited_.end()) return TRY(trees_.Find(snapshot_, block));
   const Recipe& recipe = found->second.recipe;
-  return recipe.edits.empty() ? std::optional(Leaf{recipe.base}) : std::nullopt;
+  return recipe.edits.empty() ? std::optional(recipe.base) : std::nullopt;
 }
 
 Result<std::optional<Hash>> Workspace::StampOf(BlockIndex begin, BlockIndex end) const {
-  if (edited_.lower_bound(begin) != edited_.lower_bound(end)) return std::nullopt;
+  if (!pending_.empty() || edited_.lower_bound(begin) != edited_.lower_bound(end)) return std::nullopt;
   return trees_.NodeOf(snapshot_, begin, end);
 }
 
 Result<Recipe> Workspace::RecipeOf(BlockIndex block) const {
+  CHECK(PendingIn(block) == nullptr);
   if (const auto found = edited_.find(block); found != edited_.end()) return found->second.recipe;
   return ReadRecipe(blobs_, TRY(trees_.Find(snapshot_, block)));
 }
 
 Result<> Workspace::Read(BlockIndex block, Block& out) const {
   if (const auto found = edited_.find(block); found != edited_.end()) {
-    return found->second.recipe.Materialize(blobs_, out);
+    TRY(found->second.recipe.Materialize(blobs_, out));
+  } else if (const Leaf leaf = TRY(trees_.Find(snapshot_, block)); !blobs_.CopyIfMerged(leaf, out)) {
+    TRY(TRY(ReadRecipe(blobs_, leaf)).Materialize(blobs_, out));
   }
-  return TRY(RecipeOf(block)).Materialize(blobs_, out);
+  const PendingPatches* pending = PendingIn(block);
+  return pending != nullptr ? pending->ApplyTo(block, out, blobs_) : Result<>();
+}
+
+const PendingPatches* Workspace::PendingIn(BlockIndex block) const {
+  if (pending_.empty()) return nullptr;
+  const auto found = pending_.find(SectionOf(block));
+  return found != pending_.end() && Has(found->second.blocks(), PositionOf(block)) ? &found->second : nullptr;
+}
+
+Result<> Workspace::Apply(const Patch& patch) {
+  std::shared_ptr<PendingPatches::Shared> shared;
+  if (!patch.is_inline()) {
+    shared = std::make_shared<PendingPatches::Shared>(PatchBlob{patch.blob, patch.blob_bytes}, HashBytes(patch.parts));
+  }
+  std::vector<SectionIndex> full;
+  patch.ForEachPart([&](const PatchPart& part) {
+    PendingPatches& pending = pending_[part.section];
+    pending.Add(part, shared);
+    if (shared) ++shared->blob.sections;
+    if (pending.is_full()) full.push_back(part.section);
+  });
+  for (const SectionIndex section : full) TRY(Seal(section));
+  return {};
+}
+
+Result<> Workspace::SealPatches() {
+  if (pending_.empty()) return {};
+  std::vector<SectionIndex> sections;
+  for (const auto& [section, pending] : pending_) sections.push_back(section);
+  std::ranges::sort(sections);
+  for (const SectionIndex section : sections) TRY(Seal(section));
+  last_list_ = {};
+  return {};
+}
+
+Result<> Workspace::Seal(SectionIndex section) {
+  PendingPatches pending = std::move(pending_.extract(section).mapped());
+  const bool hides_all = pending.bytes() == kSectionBytes;
+  const auto weight = std::clamp<std::uint32_t>(pending.bytes() / kBlockBytes, kLeastOverlayWeight, kSectionBlocks);
+  Overlay overlay = TRY(std::move(pending).ToOverlay(section, blobs_, last_list_));
+  std::array<std::uint32_t, kSectionBlocks> weights{};
+  for (const std::uint32_t position : PositionsIn{overlay.blocks}) {
+    Leaf& under = overlay.under.emplace_back();
+    if (hides_all) continue;
+    std::tie(under, weights[position]) = TRY(LeafUnder(BlockAt(section, position), overlay.shape, weight));
+  }
+  const Ref ref = TRY(blobs_.Make(Encode(overlay)));
+  for (const std::uint32_t position : PositionsIn{overlay.blocks}) {
+    const Overlaid overlaid(position, weights[position] + weight);
+    edited_[BlockAt(section, position)] = {Recipe{{.ref = ref, .is_recipe = true, .overlaid = overlaid}}};
+  }
+  return {};
+}
+
+Result<std::pair<Leaf, std::uint32_t>> Workspace::LeafUnder(BlockIndex block, const Hash& shape, std::uint32_t weight) {
+  std::optional<Leaf> leaf = TRY(LeafOf(block));
+  if (leaf && leaf->overlaid && !shape.empty()) {
+    // Rounds that write the same bytes each time need only the last.
+    const Overlay last = TRY(Overlay::Read(blobs_, leaf->ref));
+    if (last.shape == shape && Has(last.blocks, PositionOf(block))) leaf = last.Under(PositionOf(block));
+  }
+  Recipe recipe = TRY(leaf ? ReadRecipe(blobs_, *leaf) : RecipeOf(block));
+  if (!leaf) TRY(Shorten(block, recipe));
+  const std::uint32_t below = recipe.base.overlaid ? recipe.base.overlaid->weight : 0;
+  if (below + weight > kMostOverlayWeight) {
+    TRY(Flatten(block, recipe));
+    return std::pair(recipe.base, 0U);
+  }
+  if (!leaf) leaf = recipe.edits.empty() ? recipe.base : Leaf{TRY(blobs_.Make(Encode(recipe))), /*is_recipe=*/true};
+  return std::pair(*std::move(leaf), below);
 }
 
 Result<Workspace::Edited*> Workspace::Append(Edit edit) {
   const BlockIndex block = edit.block;
+  if (PendingIn(block) != nullptr) TRY(Seal(SectionOf(block)));
   auto found = edited_.find(block);
   if (found == edited_.end()) {
     Recipe recipe = edit.mask.full() ? Recipe() : TRY(RecipeOf(block));
@@ -84,7 +163,10 @@ Result<bool> Workspace::ApplyIfShort(Edit edit) {
   return false;
 }
 
-std::vector<BlockIndex> Workspace::Graft(Workspace& branch) {
+Result<std::vector<BlockIndex>> Workspace::Graft(Workspace& branch) {
+  for (auto at = branch.edited_.begin(); at != branch.edited_.end() && !pending_.empty(); ++at) {
+    if (PendingIn(at->first) != nullptr) TRY(Seal(SectionOf(at->first)));
+  }
   // The smaller goes into the larger, which keeps its own version of a block that both have.
   const bool swapped = edited_.size() < branch.edited_.size();
   if (swapped) edited_.swap(branch.edited_);
@@ -99,6 +181,11 @@ std::vector<BlockIndex> Workspace::Graft(Workspace& branch) {
 }
 
 Result<std::vector<BlockIndex>> Workspace::Zero(Range range) {
+  std::vector<SectionIndex> sections;
+  for (const auto& [section, pending] : pending_) {
+    if (StartOf(section) < range.end && range.begin < StartOf(section) + kSectionBytes) sections.push_back(section);
+  }
+  for (const SectionIndex section : sections) TRY(Seal(section));
   for (const BlockIndex block : TRY(trees_.List(snapshot_, range))) edited_.try_emplace(block);
   std::vector<BlockIndex> blocks;
   for (auto at = edited_.lower_bound(range.first_block()); at != edited_.end() && at->first < range.end_block(); ++at) {
@@ -109,6 +196,7 @@ Result<std::vector<BlockIndex>> Workspace::Zero(Range range) {
 }
 
 Result<Ref> Workspace::TakeSnapshot() {
+  TRY(SealPatches());
   LeafMaker leaves(blobs_);
   Wear wear;
   for (auto& [block, edited] : edited_) {

@@ -3,12 +3,13 @@
 #include <map>
 #include <optional>
 
+#include "workspace/overlay.h"
 #include "workspace/recipe.h"
 #include "workspace/snapshot.h"
 
 namespace tine {
 
-// A task's memory as of its last fork or join: a snapshot, and the edits made since.
+// A task's memory as of its last fork or join: a snapshot, and the edits and patches made since.
 //
 // Every blob and snapshot that it makes depends only on the calls made to it, never on what is cached or where. That is
 // what lets a second attempt at the task remake a lost blob under the same hash.
@@ -25,16 +26,22 @@ class Workspace {
   Result<> PrefetchLeaves(BlockIndex begin, BlockIndex end) const {
     return trees_.PrefetchNodes(snapshot_, begin, end);
   }
+  // Not for a block with pending patches.
   Result<Recipe> RecipeOf(BlockIndex block) const;
   Result<> Read(BlockIndex block, Block& out) const;
 
   Result<> Apply(Edit edit);
-  // The same, unless the block's recipe would have to be shortened, which reads and makes blobs. Then it undoes all the
-  // block's edits instead, and returns false.
+  // Patches are pending until SealPatches, a snapshot, or another change to one of their blocks. Those that are applied
+  // between two snapshots must share no byte, as is so for whatever a task merges between two forks.
+  Result<> Apply(const Patch& patch);
+  // Makes overlays of them, so that their blocks have leaves.
+  Result<> SealPatches();
+  // Applies an edit, unless the block's recipe would have to be shortened, which reads and makes blobs. Then it undoes
+  // all the block's edits instead, and returns false.
   Result<bool> ApplyIfShort(Edit edit);
   // Moves in the blocks that only `branch` has edited, and returns those that both have. No snapshot may have been
   // taken of either since the Branch.
-  std::vector<BlockIndex> Graft(Workspace& branch);
+  Result<std::vector<BlockIndex>> Graft(Workspace& branch);
   // Zeroes whole blocks. Returns those that may not have been zero.
   Result<std::vector<BlockIndex>> Zero(Range range);
 
@@ -53,6 +60,10 @@ class Workspace {
     std::size_t size_bytes = 0;  // Roughly, of its edits when encoded.
   };
 
+  const PendingPatches* PendingIn(BlockIndex block) const;
+  Result<> Seal(SectionIndex section);
+  // What an overlay of that shape and weight is to have under it in this block, and the weight of that.
+  Result<std::pair<Leaf, std::uint32_t>> LeafUnder(BlockIndex block, const Hash& shape, std::uint32_t weight);
   Result<Edited*> Append(Edit edit);
   // Keeps a recipe short: by combining and dropping edits, and in the end by flattening it into the block itself.
   Result<> Shorten(BlockIndex block, Recipe& recipe);
@@ -64,6 +75,8 @@ class Workspace {
   TaskBlobs& blobs_;
   Ref snapshot_;
   std::map<BlockIndex, Edited> edited_;
+  std::unordered_map<SectionIndex, PendingPatches> pending_;  // They lie over `edited_`.
+  PendingPatches::LastList last_list_;
   Wear wear_;  // Of the blocks that the last snapshot changed, if they were few.
 };
 

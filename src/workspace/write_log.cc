@@ -64,6 +64,22 @@ const WriteLog::Stamp* WriteLog::LastWhole(BlockIndex block, Moment since) const
   return block < run.end && run.stamp.moment > since ? &run.stamp : nullptr;
 }
 
+Blocks WriteLog::BlocksWritten(SectionIndex section, Moment since) const {
+  const BlockIndex first = BlockAt(section, 0);
+  const BlockIndex end = first + kSectionBlocks;
+  Blocks written = 0;
+  for (auto at = blocks_.lower_bound(first); at != blocks_.end() && at->first < end; ++at) {
+    if (at->second.writes.back().stamp.moment > since) written |= OnlyAt(PositionOf(at->first));
+  }
+  for (auto at = runs_.lower_bound(end); at != runs_.begin() && (--at)->second.end > first;) {
+    if (at->second.stamp.moment <= since) continue;
+    for (BlockIndex block = std::max(at->first, first); block < std::min(at->second.end, end); ++block) {
+      written |= OnlyAt(PositionOf(block));
+    }
+  }
+  return written;
+}
+
 std::unique_ptr<Bitmap> WriteLog::Overlap(BlockIndex block, const Mask& mask, Moment since) const {
   if (LastWhole(block, since) != nullptr) return std::make_unique<Bitmap>(mask.ToBitmap());
   const auto found = blocks_.find(block);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "workspace/edit.h"
+#include "workspace/section.h"
 
 namespace tine {
 
@@ -27,6 +28,8 @@ class WriteLog {
   // The bytes of `mask` that were written after `since`; null if there are none.
   std::unique_ptr<Bitmap> Overlap(BlockIndex block, const Mask& mask, Moment since) const;
   const Stamp* LastWrite(Address address, Moment since) const;
+  // At least the blocks of that section that were written after `since`.
+  Blocks BlocksWritten(SectionIndex section, Moment since) const;
 
  private:
   struct Write {

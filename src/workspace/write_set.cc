@@ -3,12 +3,27 @@
 #include <algorithm>
 
 #include "workspace/packs.h"
+#include "workspace/patch_writer.h"
 
 namespace tine {
 namespace {
 
 // Every contribution is read, so leaving one behind only costs a round trip.
 constexpr std::size_t kMostInlineContributionBytes = 16 << 10;
+// A few edits are patched into the parent's window where it stands. A patch makes it map those blocks afresh.
+constexpr std::size_t kFewestPatchedBlocks = 16;
+constexpr std::size_t kMostPatchedBytesOfBlock = Payload::kMostInlineBytes;
+
+void AddLines(PatchWriter& writer, BlockIndex block, std::span<const WrittenLine> lines) {
+  for (const WrittenLine& line : lines) {
+    for (std::uint64_t rest = line.stored | line.changed; rest != 0;) {
+      const int begin = std::countr_zero(rest);
+      writer.Add(StartOf(block) + line.offset + begin,
+                 ByteView(line.bytes).subspan(begin, std::countr_one(rest >> begin)));
+      rest &= rest + (1ULL << begin);
+    }
+  }
+}
 
 void AddAll(const std::vector<Mask>& masks, Bitmap& bitmap) {
   for (const Mask& mask : masks) mask.AddTo(bitmap);
@@ -57,7 +72,13 @@ void WriteSet::Reduced(const RangeSet& places) {
   places.ForEachBlock([&](BlockIndex block, const Mask& mask) { Add(block, mask, {}, nullptr); });
 }
 
+void WriteSet::Drop(const RangeSet& ranges) {
+  keep_ = keep_.Without(ranges);
+  held_.LetGoUnlessWithin(keep_);
+}
+
 Result<> WriteSet::Zeroed(BlockIndex block) {
+  if (held_.Touches(block)) held_.LetGo(SectionOf(block));
   written_.erase(block);
   if (Wanted(block) && TRY(start_.LeafOf(block)) != Leaf()) Add(block, {}, Mask::Full(), nullptr);
   return {};
@@ -68,14 +89,42 @@ Result<> WriteSet::FinishBlock(BlockIndex block, const BlockChanges& changes, co
   return MakeEdits(block, changes, contents, kMostBytesOfPackedEdit);
 }
 
+Result<> WriteSet::FinishLines(BlockIndex block, std::span<const WrittenLine> lines) {
+  std::size_t bytes = 0;
+  bool has_net_changes = false;
+  for (const WrittenLine& line : lines) {
+    bytes += std::popcount(line.stored | line.changed);
+    has_net_changes |= parent_has_a_parent_ && line.changed != 0;
+  }
+  if (bytes == 0) return {};
+  if (bytes > kMostPatchedBytesOfBlock || has_net_changes || !keep_.Contains(RangeOf(block))) {
+    return MakeEdits(block, lines);
+  }
+  lined_blocks_.push_back({block, lines_.size(), lines.size()});
+  lines_.insert(lines_.end(), lines.begin(), lines.end());
+  return {};
+}
+
+Result<> WriteSet::MakeEdits(BlockIndex block, std::span<const WrittenLine> lines) {
+  if (!Wanted(block)) return {};
+  BlockChanges changes;
+  Block contents;  // Nothing outside the lines is read.
+  Expand(lines, changes, contents);
+  return FinishBlock(block, changes, contents);
+}
+
 Result<> WriteSet::MakeEdits(BlockIndex block, const BlockChanges& changes, const Block& contents,
                              std::size_t most_held_bytes) {
   if (!Wanted(block)) return {};
   Bitmap all = changes.stored;
   Bitmap changed = changes.changed;
-  if (const auto earlier = written_.extract(block)) {
-    AddAll(earlier.mapped().stored, all);
-    AddAll(earlier.mapped().changed, changed);
+  if (!IsFresh(block)) {
+    if (const auto earlier = written_.extract(block)) {
+      AddAll(earlier.mapped().stored, all);
+      AddAll(earlier.mapped().changed, changed);
+    }
+    // A patch would bring these back with other values, so they count even if they end as they began.
+    if (held_.Touches(block)) all |= held_.In(block) &= changed;
     if (!(changed -= all).empty()) {
       Block start;
       TRY(start_.Read(block, start));
@@ -102,12 +151,44 @@ Result<> WriteSet::MakeEdits(BlockIndex block, const BlockChanges& changes, cons
 
 bool WriteSet::PassOn(const Written& written) {
   const Edit& edit = *written.only_edit;
-  if (!edit.mask.IsWithin(keep_.In(edit.block))) return false;
+  if (!keep_.Contains(RangeOf(edit.block)) && !edit.mask.IsWithin(keep_.In(edit.block))) return false;
+  if (held_.Touches(edit.block) && edit.mask.Overlaps(held_.In(edit.block))) return false;
   delta_.edits.push_back(edit);
   if (parent_has_a_parent_ && !written.changed.empty()) {
     delta_.net_changes.push_back({edit.block, written.changed.front()});
   }
   return true;
+}
+
+bool WriteSet::CanBePatched(const Edit& edit) const {
+  return edit.bytes.ref() == nullptr && edit.mask.count() <= kMostPatchedBytesOfBlock && !held_.Touches(edit.block) &&
+         !std::ranges::binary_search(delta_.net_changes, edit.block, {}, &NetChange::block);
+}
+
+Result<> WriteSet::MakePatches() {
+  std::vector<Edit>& edits = delta_.edits;
+  const auto light = std::ranges::partition(edits, [&](const Edit& edit) { return !CanBePatched(edit); });
+  if (light.size() + lined_blocks_.size() < kFewestPatchedBlocks) {
+    for (const Lines& lines : lined_blocks_) TRY(MakeEdits(lines.block, LinesOf(lines)));
+    return {};
+  }
+  std::ranges::sort(light, {}, &Edit::block);
+  std::ranges::sort(lined_blocks_, {}, &Lines::block);
+  PatchWriter writer;
+  auto edit = light.begin();
+  const auto add_edits_before = [&](BlockIndex end) {
+    for (; edit != light.end() && edit->block < end; ++edit) {
+      writer.Add(edit->block, edit->mask, std::get<Bytes>(edit->bytes.value));
+    }
+  };
+  for (const Lines& lines : lined_blocks_) {
+    add_edits_before(lines.block);
+    AddLines(writer, lines.block, LinesOf(lines));
+  }
+  add_edits_before(BlockOf(abi::kMemoryLimit));
+  edits.erase(light.begin(), light.end());
+  delta_.patches = TRY(std::move(writer).Finish(workspace_.blobs()));
+  return {};
 }
 
 Result<Delta> WriteSet::Finish() && {
@@ -123,10 +204,12 @@ Result<Delta> WriteSet::Finish() && {
     TRY(workspace_.Read(block, contents));
     TRY(MakeEdits(block, kNoChanges, contents, Payload::kMostInlineBytes));
   }
+  std::ranges::sort(delta_.net_changes, {}, &NetChange::block);
+  TRY(MakePatches());
+  std::ranges::move(std::move(held_).Finish(), std::back_inserter(delta_.patches));
   for (auto* edits : {&delta_.edits, &delta_.contributions.floating, &delta_.contributions.integer}) {
     std::ranges::sort(*edits, {}, &Edit::block);
   }
-  std::ranges::sort(delta_.net_changes, {}, &NetChange::block);
   TRY(PutInPacks(delta_.edits, workspace_.blobs()));
   std::uint64_t place_bytes = 0;
   for (const Range& place : integer_.ranges) place_bytes += place.size();

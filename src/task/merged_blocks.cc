@@ -1,0 +1,47 @@
+#include "task/merged_blocks.h"
+
+#include "workspace/overlay.h"
+
+namespace tine {
+
+Result<Blob> CachedBlocks::Get(const Ref& ref) {
+  if (std::optional<Blob> blob = cache_.Find(ref.hash)) return *std::move(blob);
+  return Fail(ErrorKind::kNotFound, "a blob is not on this node");
+}
+
+bool CachedBlocks::CopyIfMerged(const Leaf& leaf, Block& out) {
+  const std::optional<Frame> frame = leaf.is_recipe ? cache_.FindDerivedFrame(leaf.key()) : std::nullopt;
+  if (frame) std::ranges::copy(frame->blob.bytes(), out.begin());
+  return frame.has_value();
+}
+
+Result<Frame> MergeFromCache(RunCache& cache, const Leaf& leaf) {
+  const std::lock_guard lock(cache.DerivationMutex(leaf.ref.hash));
+  if (std::optional<Frame> frame = cache.FindDerivedFrame(leaf.key())) return *std::move(frame);
+  CachedBlocks source(cache);
+  return MergeFrom(source, cache, leaf);
+}
+
+Result<Frame> MergeFrom(BlockSource& source, RunCache& cache, const Leaf& leaf) {
+  const std::uint32_t wanted = leaf.overlaid->position;
+  const auto key_at = [&](std::uint32_t position) { return Leaf::KeyInOverlay(leaf.ref.hash, position); };
+  Blocks missing = OnlyAt(wanted);
+  if (cache.account().budget().pressure() != MemoryBudget::Pressure::kTight) {
+    for (const std::uint32_t position : PositionsIn{TRY(Overlay::Read(source, leaf.ref)).blocks}) {
+      if (!cache.FindDerivedFrame(key_at(position))) missing |= OnlyAt(position);
+    }
+  }
+  std::array<std::unique_ptr<Block>, kSectionBlocks> blocks;
+  SectionView view{};
+  for (const std::uint32_t position : PositionsIn{missing}) {
+    blocks[position] = std::make_unique_for_overwrite<Block>();
+    view[position] = blocks[position].get();
+  }
+  TRY(MergeOverlay(source, leaf.ref, view));
+  for (const std::uint32_t position : PositionsIn{missing}) {
+    if (position != wanted) TRY(cache.DeriveFrame(key_at(position), *blocks[position]));
+  }
+  return cache.DeriveFrame(leaf.key(), *blocks[wanted]);
+}
+
+}  // namespace tine

@@ -1,0 +1,131 @@
+#include "workspace/patch_writer.h"
+
+namespace tine {
+namespace {
+
+// So a section is merged from at most 4,096 blobs.
+constexpr std::size_t kFewestBulkyBytes = 256;
+// A reader of one section fetches whole blobs, and a blob costs a message. Halving leaves them at 24 KiB or more.
+constexpr std::size_t kMostBlobBytes = 48 << 10;
+
+void PutNumber(Bytes& out, std::uint32_t number) {
+  for (; number >= 0x80; number >>= 7) out.push_back(static_cast<std::uint8_t>(number | 0x80));
+  out.push_back(static_cast<std::uint8_t>(number));
+}
+
+}  // namespace
+
+void PatchWriter::Add(Address address, ByteView values) {
+  Enter(SectionOf(address));
+  AddRun(address % kSectionBytes, values.size());
+  Append(values_, values);
+}
+
+void PatchWriter::Add(BlockIndex block, const Mask& mask, ByteView values) {
+  Enter(SectionOf(block));
+  const std::uint32_t start = PositionOf(block) * kBlockBytes;
+  mask.ForEachRuns([&](std::uint32_t begin, std::uint32_t length, std::uint32_t stride, std::uint32_t runs) {
+    AddStripe({start + begin, length, stride, runs});
+  });
+  Append(values_, values.empty() ? ByteView(ZeroBlock()).first(mask.count()) : values);
+}
+
+void PatchWriter::Enter(SectionIndex section) {
+  if (section != section_) ClosePart();
+  section_ = section;
+}
+
+void PatchWriter::AddRun(std::uint32_t begin, std::uint32_t length) {
+  if (run_.length != 0 && run_.end() == begin) {
+    run_.length += length;
+    return;
+  }
+  CloseRun();
+  run_ = {begin, length};
+}
+
+void PatchWriter::AddStripe(const Stripe& stripe) {
+  for (std::uint32_t i = 0; i < stripe.runs; ++i) {
+    AddRun(stripe.RunAt(i).begin, stripe.length);
+    // Once the open stripe is going the same way, all but the last of the rest would only be counted.
+    if (stripe_.runs > 1 && stripe_.stride == stripe.stride && stripe_.length == stripe.length &&
+        run_.length == stripe.length && run_.begin == stripe_.RunAt(stripe_.runs).begin) {
+      stripe_.runs += stripe.runs - 1 - i;
+      run_ = stripe.RunAt(stripe.runs - 1);
+      return;
+    }
+  }
+}
+
+void PatchWriter::CloseRun() {
+  if (run_.length == 0) return;
+  if (run_.length == stripe_.length && stripe_.runs == 1) stripe_.stride = run_.begin - stripe_.begin;
+  if (run_.length == stripe_.length && run_.begin == stripe_.RunAt(stripe_.runs).begin) {
+    ++stripe_.runs;
+  } else {
+    CloseStripe();
+    stripe_ = run_;
+  }
+  run_ = {};
+}
+
+void PatchWriter::CloseStripe() {
+  if (stripe_.length == 0) return;
+  PutNumber(code_, stripe_.begin - std::exchange(coded_end_, stripe_.end()));
+  PutNumber(code_, (stripe_.length - 1) * 2 + (stripe_.runs > 1 ? 1 : 0));
+  if (stripe_.runs > 1) {
+    PutNumber(code_, stripe_.stride - stripe_.length - 1);
+    PutNumber(code_, stripe_.runs - 2);
+  }
+  blocks_ |= stripe_.blocks();
+  stripe_ = {};
+}
+
+void PatchWriter::ClosePart() {
+  if (values_.empty()) return;
+  CloseRun();
+  CloseStripe();
+  const bool is_bulky = values_.size() >= kFewestBulkyBytes;
+  Bytes& out = is_bulky ? bulky_ : slight_;
+  const std::size_t begin = out.size();
+  PutNumber(out, std::to_underlying(section_));
+  PutNumber(out, std::exchange(blocks_, 0));
+  PutNumber(out, values_.size());
+  PutNumber(out, code_.size());
+  Append(out, code_);
+  if (is_bulky) places_.push_back({section_, begin, out.size(), out.size() + values_.size()});
+  Append(out, values_);
+  coded_end_ = 0;
+  code_.clear();
+  values_.clear();
+}
+
+Result<std::vector<Patch>> PatchWriter::Finish(TaskBlobs& blobs) && {
+  ClosePart();
+  std::vector<Patch> patches;
+  if (!slight_.empty()) patches.push_back({std::move(slight_)});
+  if (!places_.empty()) TRY(MakeBlobs(places_, blobs, patches));
+  return patches;
+}
+
+Result<> PatchWriter::MakeBlobs(std::span<const Place> places, TaskBlobs& blobs, std::vector<Patch>& patches) const {
+  const auto between = [&](std::size_t begin, std::size_t end) { return ByteView(bulky_).subspan(begin, end - begin); };
+  const ByteView parts = between(places.front().begin, places.back().end);
+  if (parts.size() > kMostBlobBytes && places.size() > 1) {
+    const std::uint32_t last = std::to_underlying(places.back().section);
+    const std::uint32_t half = std::bit_floor(last ^ std::to_underlying(places.front().section));
+    const auto middle = std::ranges::lower_bound(places, SectionIndex{last / half * half}, {}, &Place::section);
+    TRY(MakeBlobs({places.begin(), middle}, blobs, patches));
+    return MakeBlobs({middle, places.end()}, blobs, patches);
+  }
+  if (parts.size() <= Payload::kMostInlineBytes) {
+    patches.push_back({ToBytes(parts)});
+    return {};
+  }
+  Patch patch{.blob = TRY(blobs.Make(parts)), .blob_bytes = static_cast<std::uint32_t>(parts.size())};
+  for (const Place& place : places) Append(patch.parts, between(place.begin, place.values));
+  patches.push_back(std::move(patch));
+  return {};
+}
+
+}  // namespace tine
