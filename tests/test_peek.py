@@ -94,6 +94,16 @@ def test_blame_goes_down_to_the_innermost_task(tine, recorded):
     assert blame(tine, run, "total") == [(step, f"0.{step - 4}", "reduced") for step in range(13, 21) if step != 16]
 
 
+@pytest.mark.parametrize("trail", TRAILS)
+def test_peek_and_blame_see_into_patches(tine, compile_program, trail):
+    run = tine.run("--trail", trail, compile_program(REPO / "tests/replay/columns.cc")).result["run"]
+    values = [int.from_bytes(story.peek(tine, run, step, "matrix[300][7]"), "little") for step in (7, 8, 26, 27, 40)]
+    assert values == [0, 300_007, 300_007, 300_507, 300_507]
+    assert blame(tine, run, "matrix[300][7]") == [(8, "0.7", "merged"), (27, "0.26", "merged")]
+    assert blame(tine, run, "matrix[300][20]") == []
+    story.assert_replays(tine, run, steps=40)
+
+
 @pytest.mark.parametrize("hiding", ["only", "failure", "free"])
 def test_blame_finds_a_write_that_was_dropped_far_below(tine, compile_program, hiding):
     code = """#include <tine/tine.h>

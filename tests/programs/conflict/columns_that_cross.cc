@@ -1,6 +1,7 @@
 // Writes that are spread over many blocks conflict like any others: at the lowest byte, with whoever wrote that last.
 //
 // each: column row nested
+// stdout_like: 0x\w+\n
 // conflict: task=0.30 other=0.12 address=stdout
 
 #include <tine/tine.h>
