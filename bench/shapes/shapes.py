@@ -37,6 +37,7 @@ class Case:
 SHAPES = ("tree", "objects", "sweeps", "scatter", "transpose", "lookup")
 READERS = ("alike", "pieces", "sparse", "scans", "rounds")
 WRITES = ("fill", "update", "product", "visit", "count")
+SHUFFLES = ("cyclic", "tiles", "permute", "frontier", "halves")
 TABLE_MB = (100, 300, 1000, 3000, 6000, 12000)
 DEPTHS = (13, 25, 50, 100, 200, 250)  # Forks nest at most 255 deep.
 NESTED = ("sort", "loops", "rounds")
@@ -47,6 +48,7 @@ def families(scale):
         "shapes": [Case(name, "shapes.cc", (name, scale)) for name in SHAPES],
         "readers": [Case(name, "readers.cc", (name, scale)) for name in READERS],
         "writes": [Case(name, "writes.cc", (name,)) for name in WRITES],
+        "shuffles": [Case(name, "shuffles.cc", (name,)) for name in SHUFFLES],
         "tables": [Case(f"table-{mb}", "shapes.cc", ("lookup", mb / 6000), {"table_mb": mb}) for mb in TABLE_MB],
         "depths": [Case(f"depth-{depth}", "lopsided.cc", (depth,), {"depth": depth}) for depth in DEPTHS],
         "nested": [Case(name, "nested.cc", (name, scale)) for name in NESTED],
