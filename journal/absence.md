@@ -56,5 +56,5 @@ what it prints as a file is hashed, and compares that with the record. So it fet
 ## Still open
 
 - That emptied first node still leaves runs out of `ls`. A shortened id has no check digits, so there it gives 2.
-- After a node has been removed unheard, a mere proposal is given up although its holder is there, since two more disks may be old. The run is listed as aborted, and its reason says that the cluster cannot tell.
+- A replaced lead's proposal is adopted if the winner's three disks are all gone and fewer than three are known to be. See [sweeps.md](sweeps.md#a-removed-node-is-one-loss).
 - The simulator's random faults restore a site's etcd only under a new id. The same id has the scenarios and the system tests alone.

@@ -8,7 +8,7 @@ namespace tine {
 namespace {
 
 constexpr const char* kKey = "/tine/census";
-constexpr std::uint8_t kVersion = 1;
+constexpr std::uint8_t kVersion = 2;
 constexpr std::size_t kMostNodesNamed = 10;
 constexpr const char* kCannotTell =
     "etcd went back to an earlier state, and the cluster cannot tell how this run ended, if it did: no node that is "
@@ -28,6 +28,10 @@ bool AddHolders(RunEntry& entry, const RunEntry& other) {
     }
   }
   return added;
+}
+
+void NoteLoss(Census& census, NodeId node) {
+  if (!census.has_lost_three() && std::ranges::count(census.lost, node) == 0) census.lost.push_back(node);
 }
 
 void DropResults(RunEntry& entry) {
@@ -50,11 +54,16 @@ void Census::Follow(const ClusterConfig& cluster) {
   for (; listed < cluster.nodes.size(); ++listed) {
     if (cluster.state(NodeId{listed}) != NodeState::kRemoved) unheard.push_back(NodeId{listed});
   }
-  // The run's other two disks may be old ones, which nobody can know.
-  for (const NodeId node : cluster.NodesIn(NodeState::kRemoved)) lost_disks += kCopies * std::erase(unheard, node);
+  for (const NodeId node : cluster.NodesIn(NodeState::kRemoved)) {
+    if (std::erase(unheard, node) == 0) continue;
+    NoteLoss(*this, node);
+    has_removed_unheard = true;
+  }
 }
 
-void Census::Hear(NodeId node, bool disk_is_blank) { lost_disks += std::erase(unheard, node) > 0 && disk_is_blank; }
+void Census::Hear(NodeId node, bool disk_is_blank) {
+  if (std::erase(unheard, node) > 0 && disk_is_blank) NoteLoss(*this, node);
+}
 
 bool CensusTable::IsInDoubt(const RunEntry& entry) const {
   return IsOnlyProposed(entry) || (entry.stage < RunStage::kSettled && entry.era() < era());
@@ -75,11 +84,14 @@ Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::func
     const bool is_new = before.era != era();
     // The disks that it counted will not be counted again.
     const bool carries_over = before.may_have_lost_runs() || !before.unheard.empty();
-    if (is_new) census = {.era = era(), .lost_disks = carries_over ? before.lost_disks : 0};
+    if (is_new) census = {.era = era(), .has_removed_unheard = before.has_removed_unheard};
+    if (is_new && carries_over) census.lost = before.lost;
     if (is_new || !census.unheard.empty()) census.Follow(cluster);
     change(census);
     // A node that remembered an earlier era would have ended this one. So the disks were blank because they are new.
-    if (store_.is_first_era() && census.era == era() && census.unheard.empty()) census.lost_disks = 0;
+    if (store_.is_first_era() && census.era == era() && census.unheard.empty()) {
+      census = {.era = census.era, .listed = census.listed};
+    }
     if (census == before) return census;
     const etcd::Put put{kKey, std::string(AsText(Encode(kVersion, census)))};
     if (TRY(store_.Commit({{{kKey, revision}}, {put}})).succeeded) return census;
@@ -161,7 +173,8 @@ RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now) 
 void ResolveDoubt(RunEntry& entry, const Census& census) {
   // A lead that had not yet noticed may have recorded it afresh. But then the first answer would have been put back.
   // A mere proposal is adopted even if no disk was found lost, since those that had it as settled may be old.
-  if (entry.stage == RunStage::kRecorded && !census.may_have_lost_runs()) {
+  // A node that was removed unheard is one loss: it may be the only holder that had told a client.
+  if (entry.stage == RunStage::kRecorded && !census.has_lost_three()) {
     if (IsOnlyProposed(entry)) entry.reason.clear();
     entry = Restored(entry, entry, census.era);
     return;

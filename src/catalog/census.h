@@ -16,16 +16,19 @@ struct Census {
   etcd::Era era{};
   std::vector<NodeId> unheard;
   std::uint32_t listed = 0;  // Nodes from this id on were not known to anyone who has looked at it.
-  std::uint32_t lost_disks =
-      0;  // Found to have lost runs; or kCopies for each node that was removed before it was heard.
-  TINE_FIELDS(era, unheard, listed, lost_disks)
+  std::vector<NodeId> lost;  // Found to have lost runs, or removed unheard. Each once, and kCopies at most.
+  bool has_removed_unheard = false;
+  TINE_FIELDS(era, unheard, listed, lost, has_removed_unheard)
   bool operator==(const Census&) const = default;
 
   // Lists the nodes that it did not know of, and gives up on those that have been removed.
   void Follow(const ClusterConfig& cluster);
   void Hear(NodeId node, bool disk_is_blank);
-  // Whether every copy of an acknowledged run may be gone.
-  bool may_have_lost_runs() const { return lost_disks >= kCopies; }
+  // Whether more disks are known to be lost than a result is promised to survive.
+  bool has_lost_three() const { return lost.size() >= kCopies; }
+  // Whether every copy of an acknowledged run may be gone. If one is on a node that was never heard, the other two may
+  // be on old disks, which nobody can know.
+  bool may_have_lost_runs() const { return has_lost_three() || has_removed_unheard; }
 };
 
 // For a message. A long list is cut short.
@@ -65,7 +68,7 @@ std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& curre
 bool IsProposalKeptBy(NodeId self, const RunEntry& held);
 // Comes before Reconcile. A client may have been told a result that this holder knows only as proposed, since the
 // others can hear first that it is settled. So the latest proposal goes back as recorded, still in doubt. No other
-// result is proposed after one has been chosen; so unless a run's three disks may all be lost, this is the chosen one,
+// result is proposed after one has been chosen; so unless a run's three disks are all lost, this is the chosen one,
 // if any is.
 std::optional<RunEntry> PutBackProposal(NodeId self, const RunEntry& held, const StoredEntry& current, etcd::Era now);
 // Whether it came from that.

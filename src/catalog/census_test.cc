@@ -25,6 +25,24 @@ RunEntry Entry(RunStage stage, etcd::Era era, std::uint64_t writes, std::vector<
 
 StoredEntry InEtcd(RunEntry entry) { return {std::move(entry), 100}; }
 
+Census WithLostDisks(std::uint32_t count) {
+  Census census{.era = kNow};
+  while (census.lost.size() < count) census.lost.push_back(NodeId(census.lost.size()));
+  return census;
+}
+
+TEST(Census, ANodeThatIsEmptiedAndLaterRemovedUnheardIsOneLoss) {
+  Census census{.lost = {NodeId{3}}};
+  ClusterConfig cluster{.nodes = std::vector<HostPort>(5)};
+  census.Follow(cluster);
+  cluster.inactive = {{NodeId{3}, NodeState::kRemoved}, {NodeId{4}, NodeState::kRemoved}};
+  census.Follow(cluster);
+  EXPECT_TRUE(census.may_have_lost_runs());
+  EXPECT_FALSE(census.has_lost_three());
+  census.Hear(NodeId{0}, /*disk_is_blank=*/true);
+  EXPECT_TRUE(census.has_lost_three());
+}
+
 TEST(Census, WaitsForEveryNodeThatHasNotBeenRemoved) {
   ClusterConfig cluster{.nodes = std::vector<HostPort>(4), .inactive = {{NodeId{3}, NodeState::kRemoved}}};
   Census census;
@@ -69,11 +87,11 @@ TEST(Census, TheLatestProposalIsAdoptedUnlessThreeDisksAreLost) {
     etcd::EraStore unaware(store, "");
     EXPECT_TRUE(CensusTable(unaware).IsInDoubt(proposal));
     RunEntry given_up = proposal;
-    ResolveDoubt(given_up, {.era = kNow, .lost_disks = 3});
+    ResolveDoubt(given_up, WithLostDisks(3));
     EXPECT_TRUE(WasGivenUp(given_up));
     for (const std::uint32_t lost_disks : {0, 1, 2}) {
       RunEntry adopted = proposal;
-      ResolveDoubt(adopted, {.era = kNow, .lost_disks = lost_disks});
+      ResolveDoubt(adopted, WithLostDisks(lost_disks));
       EXPECT_TRUE(adopted.HasResultsOf(held) && adopted.stage == kRecorded && adopted.era() == kNow);
       EXPECT_EQ(adopted.reason, "");
     }
@@ -125,7 +143,7 @@ TEST(Census, ARunThatWasNotSettledIsNeverLeftToBeComputedAgain) {
 TEST(Census, ARecordedResultStandsUnlessAnEarlierOneMayHaveBeenLost) {
   for (const std::uint32_t lost_disks : {2, 3}) {
     RunEntry entry = Entry(kRecorded, kBefore, 3);
-    ResolveDoubt(entry, {.era = kNow, .lost_disks = lost_disks});
+    ResolveDoubt(entry, WithLostDisks(lost_disks));
     EXPECT_EQ(entry.results() != nullptr, lost_disks == 2);
     EXPECT_EQ(entry.status, lost_disks == 2 ? RunStatus::kOk : RunStatus::kAborted);
   }

@@ -469,5 +469,26 @@ TEST(Recovery, ACopyFromAForgottenEraWithAHigherNumberIsFreed) {
   });
 }
 
+// The lead is the only holder that heard that the run was settled. It is lost for good, so the census never hears it.
+TEST(Recovery, AnAcknowledgedRunSurvivesTheRemovalOfTheOnlyHolderThatHadItAsSettled) {
+  CheckScenario(8, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.NewClient();
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
+    const RunEntry recorded = scenario.EntryOf(client);
+    const NodeId lead = recorded.lead.node;
+    for (const NodeId node : cluster.config().AllNodes()) {
+      if (node != lead) cluster.Crash(node, 5s);
+    }
+    cluster.RunFor(1s);
+    cluster.Destroy(lead);
+    cluster.dice().OneIn(2) ? scenario.RestoreSiteEtcd() : scenario.EmptySiteEtcd();
+    scenario.Finish("it is removed", [&] { scenario.administrator().Remove({lead}); });
+    scenario.Finish("it is settled", [&] {
+      if (!client.Wait().HasResultsOf(recorded)) cluster.Breach("it was given up");
+    });
+  });
+}
+
 }  // namespace
 }  // namespace tine::simulation
