@@ -15,6 +15,8 @@ constexpr std::size_t kPageBytes = 4 << 20;
 constexpr auto kHold = 2s;
 constexpr auto kRetryPause = 500ms;
 constexpr auto kPatienceWithReplicas = 5s;
+// A replica whose disk hangs still has its copy, unlike one that has died. So it is worth a longer wait.
+constexpr auto kPatienceWithHungDisks = 4min;
 constexpr std::size_t kGoBetweensAtOnce = 8;
 
 // A copy whose later pages cannot be read counts as no answer.
@@ -48,6 +50,10 @@ Result<SealedCopy> ReadThroughOthers(Peers& peers, Courier& courier, const SealL
   return Fail(ErrorKind::kUnavailable, "no node reaches {}", ToString(*request.replica));
 }
 
+bool AnyAnswers(Courier& courier, std::span<const NodeId> nodes) {
+  return std::ranges::any_of(courier.AskAll(nodes, ReadClock()), [](const auto& reply) { return reply.has_value(); });
+}
+
 Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& place, const std::stop_token& stop) {
   const LogName name{run, place.generation};
   const Deadline start = After(0s);
@@ -58,24 +64,28 @@ Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& 
   std::uint64_t rounds = 0;
   do {
     std::vector<SealedCopy> copies;
-    std::optional<NodeId> unread_live;
+    std::vector<NodeId> unread;
     auto pages = errand.AskAll(replicas, SealLog{name});
     for (std::size_t i = 0; i < pages.size(); ++i) {
       if (!pages[i] && !Passed(start + kPatienceWithReplicas)) continue;
       Result<SealedCopy> copy = pages[i] ? ReadRest(errand, replicas[i], {name}, *std::move(pages[i]))
                                          : ReadThroughOthers(peers, errand, {name, 0, replicas[i]}, ++rounds);
-      if (!copy && peers.view()->live.contains(replicas[i])) unread_live = replicas[i];
+      if (!copy) unread.push_back(replicas[i]);
       if (!copy) continue;
       copies.push_back(*std::move(copy));
       // One may be enough, and the disk of the next may hang.
       if (auto adopted = AdoptLog(name, place.replicas.size(), copies, 0s)) return adopted;
     }
     auto adopted = AdoptLog(name, place.replicas.size(), copies, After(0s) - start);
-    // This node may be the one that is cut off, so the run is worth handing over.
-    if (!adopted && adopted.error().kind == ErrorKind::kAbort && unread_live) {
-      return Fail(ErrorKind::kUnavailable, "its lead cannot read the input log from {}", ToString(*unread_live));
+    if (adopted) return adopted;
+    if (adopted.error().kind == ErrorKind::kAbort) {
+      // This node may be the one that is cut off, so the run is worth handing over.
+      for (const NodeId node : unread) {
+        if (!peers.view()->live.contains(node)) continue;
+        return Fail(ErrorKind::kUnavailable, "its lead cannot read the input log from {}", ToString(node));
+      }
+      if (Passed(start + kPatienceWithHungDisks) || !AnyAnswers(errand, unread)) return adopted;
     }
-    if (adopted || adopted.error().kind != ErrorKind::kUnavailable) return adopted;
     replicas = peers.view()->LiveFirst(NodesOf(place.replicas));
   } while (Sleep(kRetryPause, stop));
   return Fail(ErrorKind::kCancelled, "stopped");

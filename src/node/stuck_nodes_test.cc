@@ -198,5 +198,22 @@ TEST(StuckNodes, AnInputLogIsReadAcrossACutThroughANodeThatReachesBothSides) {
   });
 }
 
+TEST(StuckNodes, AJobOutlastsAHangOfAllTheDisksThatHoldItsLog) {
+  CheckScenario(3, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, WithLoggedCalls(schedule::testing::FlatProgram(60, 3000)));
+    const NodeId lead = StartLongJob(cluster, scenario, client);
+    scenario.Await("it has a log", [&] { return scenario.EntryOf(client).log.has_value(); });
+    const std::vector<NodeId> replicas = NodesOf(scenario.EntryOf(client).log->replicas);
+    cluster.Destroy(lead);
+    for (const NodeId node : replicas) {
+      cluster.Afflict(node, {.until = cluster.now() + 100s, .delay = kForever, .everywhere = true});
+    }
+    cluster.RunFor(100s);
+    scenario.Finish("it ends", [&] {
+      if (!client.Wait().acknowledged()) cluster.Breach("it was aborted");
+    });
+  });
+}
+
 }  // namespace
 }  // namespace tine::simulation
