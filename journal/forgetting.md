@@ -26,7 +26,7 @@ Let there be n members, a quorum of q, and at most n - q disks that are old or e
    member votes. This is the restart of one or two nodes, and costs one request.
 2. **Every member reports where its log ends**, having first heard of every other's present life. Fewer than q disks are bad, so some report has every commit, and so has the
    greatest. Members with that log start. Of the rest, only q - 1 may run, counting those that stayed up, so no leader is elected without a vote from the greatest. All work out
-   the same ones. The others then use the first proof. This is the power cut.
+   the same ones. The others then use the first proof. This is the power cut. If those that run find no quorum, they [make way](sweeps.md#taking-turns) for the others.
 
 Why *every* member? A commit can hide if its quorum is all unheard or old. With one of five unheard, that is so once two have restarted; and if only one has, three stayed
 up, and give the first proof. The price is real: **with two members down, a third that restarts waits for them; and after a power cut all five must come back.** No rule

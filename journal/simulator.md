@@ -139,6 +139,7 @@ later commit. [sweeps.md](sweeps.md) has the causes.
 | ~7d7c8ec | 8,000,000 | 69,975 | 4 | 1 |
 | 1c325e5 | 9,000,000 | 72,225 | 5 | 2 |
 | ~e02d8e7 | 10,000,000 | 27,725 | 1 | 1 |
+| 47b50d9 | 11,000,000 | 21,800 | 1 | 0 |
 
 No sweep of 100,000 has yet been clean. Of the 25, we did not read five jobs that never finished on three nodes; the four like them that we read had stayed recorded.
 

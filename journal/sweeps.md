@@ -58,15 +58,36 @@ of its log, and wrote a scenario that passed without the fix. So the seed was ru
 **Errors of the simulator.** Its administrator judged whether to `recover` by the configuration that it knew, and not by the members' own. And its check of writes did not
 know that a run now goes back as settled, or that a mere proposal may be given up.
 
-## Open
+## A removed node is one loss
 
-**An acknowledged run was aborted** (10753749, at ~e02d8e7). etcd had it as recorded, and was started over twice. Two nodes were removed before the second census heard them,
-which counts as three disks lost. No node put it back as settled, so it was given up, although etcd itself had chosen its result. That is our reading of the outline, and
-it is not mended.
+An acknowledged run was aborted (10753749, at ~e02d8e7). etcd had it as recorded. Its client had the answer from a holder, which was then removed before a census heard it.
+That counted as three disks lost, so the run was given up, though a holder had all its files. Rule 19 allows "cannot tell", but only two nodes were lost, so the system was wrong.
 
-Two more at 1c325e5. etcd has no quorum though all its members answer. The message suggests `recover`, which the simulator's administrator does not give for that one.
+| Option | Verdict, by argument |
+|---|---|
+| Adopt whatever etcd itself had recorded | Mends this seed. But if etcd is emptied too, only proposals are left, and that is still two losses |
+| A holder answers only once all three know that the result is chosen | One more synced round for every job |
+| **A node that is removed unheard is one loss** | Chosen. A result is adopted unless three nodes are known to be lost. An unknown id still gives 4 after one such removal |
 
-- 9505646. The one member that sees both sides of a split has restarted. Another has a single entry more than all the rest, so it may not vote, and without it that entry
-  is never committed or dropped.
-- 9009491. A draining stand-in was evicted just after it got its vote, since the others had not yet heard so. The last seat was then dropped, and one of the two that were
-  left restarted. We read only the outline.
+The census now lists the lost nodes. It used to count them, and could count one twice: as emptied in one era, and as removed in the next.
+
+The price: with one holder removed, two old disks and an etcd that forgot, a replaced lead's proposal may be adopted. Two emptied disks and one old one could do that already.
+That proposal was computed from the same input log as the winner, unless all three copies of the log were cut short as well. So only its statistics should differ.
+
+## Taking turns
+
+After a restart, only a minority of the members whose logs lag may run ([forgetting.md](forgetting.md)). In two seeds of 1c325e5 they were the wrong ones, and etcd had no quorum for good. In 9505646
+the one that was kept out was the only one to see both sides of a split. In 9009491 one that ran had been evicted.
+
+| Option | Verdict, by argument |
+|---|---|
+| The administrator gives `recover` | It aborts every job, for no need |
+| Clear a member whose log is no less than those of a quorum that runs | Unsafe. A running member whose log has rotted reports too little, so two bad disks could hide a commit |
+| **One that lags and finds no quorum for 10 s stops, and all report again** | Chosen. To the rule it is a restart, so the proof stands. The order is now random, and those cut off from a longer log come last |
+
+9009491 began with another bug. A member went on saying that it voted while it waited for a slow disk, so a seat was dropped that could not be spared. Our first fix covered only the write
+that follows the loss of a quorum, and seed 32 of its scenario failed. Now a vote that has not been checked for 4 s does not count.
+
+## A log on three hung disks
+
+A job was aborted since all three replicas of its input log hung for 60 s (11002089, at 47b50d9). One came back after 86 s. A new lead now waits for 4 minutes while a replica's node still answers.

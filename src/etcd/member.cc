@@ -32,6 +32,9 @@ static_assert(kMissedAfter > 2 * kBeat && kMissedAfter < kStaleAfter);
 constexpr std::chrono::seconds kTimeToStartOver{10};  // From when the new log is in place, until it votes.
 // A learner that is still not promoted after this long starts over. It too grows each time.
 constexpr std::chrono::seconds kWaitForPromotion{25};
+// How long one that lags may run without a quorum while it keeps another out. It grows too, in case etcd starts slowly.
+constexpr std::chrono::seconds kTurn{10};
+static_assert(kTurn > 2 * kMissedAfter, "`recover` is refused for kMissedAfter of each turn");
 constexpr unsigned kFailuresBeforeRejoining = 3;
 constexpr unsigned kFailuresBeforeTrouble = 5;
 
@@ -273,8 +276,12 @@ void Member::Report() {
   if (charter_.phase != Phase::kEmpty && server_.HasLog() && failures_with_log_ < kFailuresBeforeRejoining) {
     report.log = server_.ReadPosition();
   }
-  report.dependable = !MayBeLearner(charter_, options_.self) && failures_ < kFailuresBeforeRejoining;
   lock.lock();
+  const auto is_ahead_and_cut_off = [&](const std::optional<Heard>& one) {
+    return one && one->report.log > report.log && !one->IsDirectAndFresh();
+  };
+  report.dependable = !MayBeLearner(charter_, options_.self) && failures_ < kFailuresBeforeRejoining &&
+                      std::ranges::none_of(heard_, is_ahead_and_cut_off);
   report_ = std::move(report);
   lock.unlock();
   Announce(/*ask=*/false);
@@ -307,6 +314,7 @@ Result<> Member::Step() {
     case Council::Step::kWait:
       return report_.cleared ? KeepRunning() : Result<>();
     case Council::Step::kRun:
+      MakeWayIfStuck();
       return report_.cleared || SeekClearance() ? KeepRunning() : Result<>();
   }
 }
@@ -327,12 +335,25 @@ bool Member::IsSuperseded() const {
 
 bool Member::SeekClearance() {
   std::unique_lock lock(mutex_);
-  const bool by_reports = options_.members.size() == 1 || IsClearedByReportsLocked();
+  const bool by_reports = options_.members.size() == 1 || IsClearedByReports(options_.self, ReportsLocked());
   const bool others_vote = OtherVotersLocked() > 0;
   lock.unlock();
   if (!by_reports && !(others_vote && seat_->OthersCommit())) return false;
   SetCleared(true);
   return true;
+}
+
+void Member::MakeWayIfStuck() {
+  std::unique_lock lock(mutex_);
+  if (voting_ || !Passed(std::max(last_quorum_, last_hopeful_) + kTurn * (turns_ + 1))) return;
+  // It could not be cleared again without them.
+  const auto is_missed = [](const std::optional<Heard>& one) { return one && Passed(one->at + kMissedAfter); };
+  if (std::ranges::any_of(heard_, is_missed) || !KeepsAnotherOut(options_.self, ReportsLocked())) return;
+  lock.unlock();
+  spdlog::info("etcd's member has found no quorum, so it makes way for another");
+  ++turns_;
+  server_.Kill();
+  SetCleared(false);
 }
 
 void Member::SetCleared(bool cleared) {
@@ -447,8 +468,9 @@ Result<> Member::Attend() {
   const bool changed = voting_ != applied.has_value();
   if (changed) spdlog::info("etcd's member {}", applied ? "votes" : "is not part of a quorum");
   if (applied) {
+    vote_stale_at_ = After(kMissedAfter);
     revision_ = *applied;
-    failures_ = failures_with_log_ = rejoinings_ = 0;
+    failures_ = failures_with_log_ = rejoinings_ = turns_ = 0;
     promotion_due_.reset();
     SetTrouble("");
     // It may have stopped before the member of a seat that was dropped had been evicted.
@@ -456,6 +478,7 @@ Result<> Member::Attend() {
       evicting_ = true;
     TendVacancies();
   }
+  if (!applied) voting_ = false;  // Now, since the stamp may wait for a slow disk.
   const Result<> stamped =
       changed || Passed(next_stamp_) ? Restamp(applied ? Phase::kMember : charter_.phase) : Result<>();
   voting_ = applied.has_value();
@@ -638,8 +661,8 @@ bool Member::IsReportDueLocked() const {
   return !report_.cleared || std::ranges::any_of(heard_, [](const auto& one) { return one && !one->report.cleared; });
 }
 
-bool Member::IsClearedByReportsLocked() const {
-  if (report_.lives != LivesLocked()) return false;
+std::vector<LogReport> Member::ReportsLocked() const {
+  if (report_.lives != LivesLocked()) return std::vector<LogReport>(heard_.size());
   std::vector<LogReport> reports;
   for (const std::optional<Heard>& heard : heard_) {
     reports.push_back(heard ? heard->report : LogReport());
@@ -647,7 +670,7 @@ bool Member::IsClearedByReportsLocked() const {
     if (heard && heard->charter.lineage != charter_.lineage) reports.back().log.reset();
   }
   reports[options_.self] = report_;
-  return IsClearedByReports(options_.self, reports);
+  return reports;
 }
 
 std::size_t Member::OtherVotersLocked() const {

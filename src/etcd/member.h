@@ -41,8 +41,9 @@ class Member {
   // The nodes that are being drained.
   void SetLeaving(std::vector<NodeId> nodes);
 
-  // Whether it was part of a quorum when last checked, which is every second, and no dropped seat still counts.
-  bool voting() const { return voting_ && !evicting_ && !is_stalled(); }
+  // Whether it was part of a quorum at a recent check, and no dropped seat still counts. It checks every second, unless
+  // it waits for a slow disk.
+  bool voting() const { return voting_ && !evicting_ && !Passed(vote_stale_at_); }
   // What keeps it from running, if that is a fault of this node which will not pass by itself; else empty.
   std::string trouble() const;
 
@@ -82,6 +83,7 @@ class Member {
   Result<> Step();
   bool IsSuperseded() const;
   bool SeekClearance();
+  void MakeWayIfStuck();
   void SetCleared(bool cleared);
   Result<> Forget(std::string_view why);
   Result<> Rejoin();
@@ -100,7 +102,8 @@ class Member {
   Bytes AnnouncementLocked(const Charter& charter, bool ask) const;
   std::vector<Life> LivesLocked() const;
   bool IsReportDueLocked() const;
-  bool IsClearedByReportsLocked() const;
+  // All are empty if ours is out of date.
+  std::vector<LogReport> ReportsLocked() const;
   std::size_t OtherVotersLocked() const;
   Result<> CheckMayRecoverLocked() const;
   Council CouncilLocked() const;
@@ -108,6 +111,7 @@ class Member {
 
   Transport& transport_;
   std::atomic<bool> voting_ = false;
+  std::atomic<Deadline> vote_stale_at_;
   std::atomic<bool> evicting_ = false;
   std::atomic<Deadline> stalled_at_ = Deadline::max();
   std::atomic<bool> doubted_ = false;
@@ -126,6 +130,7 @@ class Member {
   std::optional<Bootstrap> joining_;       // While it is a learner that has not yet made its log.
   std::optional<Deadline> promotion_due_;  // While it is a learner.
   unsigned rejoinings_ = 0;                // Since it last voted.
+  unsigned turns_ = 0;                     // Likewise, how often it has made way.
   unsigned failures_ = 0;                  // How often etcd has ended since it last voted.
   unsigned failures_with_log_ = 0;         // Of those, with its present log and room on its disk.
   Revision revision_ = 0;

@@ -26,7 +26,9 @@ struct LogReport {
   std::vector<Life> lives;
   std::optional<LogPosition> log;  // Nothing if it has none that etcd can run with.
   bool cleared = false;
-  bool dependable = true;  // False if it may be a learner, or its etcd keeps failing. This affects only progress.
+  // False if it may be a learner, or its etcd keeps failing, or it is cut off from a member that is ahead of it. This
+  // affects only progress.
+  bool dependable = true;
   TINE_FIELDS(lives, log, cleared, dependable)
 };
 
@@ -37,5 +39,9 @@ constexpr std::size_t QuorumOf(std::size_t members) { return members / 2 + 1; }
 // Every commit is on a sound disk, so the greatest log has them all, and a member with that log is cleared. Those that
 // lag are cleared only while they are too few to be a quorum by themselves. The rest wait for the first proof.
 bool IsClearedByReports(std::size_t self, std::span<const LogReport> reports);
+
+// Whether `self` lags and is cleared, while another that lags is not. If those that run make no quorum, as across a
+// split, it should make way. That is as safe as a restart.
+bool KeepsAnotherOut(std::size_t self, std::span<const LogReport> reports);
 
 }  // namespace tine::etcd

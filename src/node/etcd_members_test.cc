@@ -115,5 +115,40 @@ TEST(EtcdMembers, ALeaderOfEtcdThatReachesOnlyDrainingMembersHandsOverThroughThe
   });
 }
 
+// One member has an entry that the others lack, so only two of those may run after a restart. Three already do.
+TEST(EtcdMembers, MembersThatLagMakeWayForTheOnlyOneThatSeesBothSidesOfASplit) {
+  CheckScenario(6, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    const std::vector<NodeId> nodes = Rank(PlacementKey{cluster.dice().Roll()}, cluster.config().AllNodes());
+    const NodeId ahead = nodes[0];
+    const NodeId bridge = nodes[2];
+    for (const NodeId node : nodes) cluster.etcd().HandOver(node, ahead);
+    cluster.RunFor(2s);
+    for (const NodeId node : std::span(nodes).subspan(1)) cluster.CutOneWay(ahead, node, 5s);
+    cluster.etcd().AppendUncommitted(ahead);
+    for (const NodeId one : std::span(nodes).first(2)) {
+      for (const NodeId other : std::span(nodes).last(2)) {
+        cluster.CutOneWay(one, other, kForever);
+        cluster.CutOneWay(other, one, kForever);
+      }
+    }
+    cluster.Crash(bridge, 100ms);
+    cluster.RunFor(5s);
+    scenario.Await("it votes", [&] { return cluster.process(bridge) && cluster.process(bridge)->votes(); });
+    if (cluster.has_forgotten()) cluster.Breach("etcd forgot a write");
+  });
+}
+
+TEST(EtcdMembers, AMemberOnASlowDiskStopsCountingAsSoonAsItHasNoQuorum) {
+  CheckScenario(3, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    constexpr NodeId kSlow{4};
+    cluster.Afflict(kSlow, {.until = kForever, .delay = 15s});
+    if (!cluster.RunUntil([&] { return !cluster.process(kSlow)->votes(); }, 8s)) cluster.Breach("it still counts");
+  });
+}
+
 }  // namespace
 }  // namespace tine::simulation

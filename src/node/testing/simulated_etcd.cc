@@ -165,6 +165,13 @@ void SimulatedEtcd::HandOver(NodeId host, NodeId successor) {
   Elect(servers_.at(successor));
 }
 
+void SimulatedEtcd::AppendUncommitted(NodeId host) {
+  Server& server = servers_.at(host);
+  const EtcdLogEntry* last = server.log.last;
+  server.log.last = &entries_.emplace_back(last, last->term, last->index + 1, last->seats);
+  Save(server);
+}
+
 bool SimulatedEtcd::IsAwake(const Server& server) const {
   const DiskTrouble* trouble = world_.disk_trouble(server.host);
   if (server.life != world_.life(server.host) || world_.paused(server.host)) return false;

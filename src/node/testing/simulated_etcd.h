@@ -38,6 +38,8 @@ class SimulatedEtcd {
   void Kill(NodeId host) { servers_.erase(host); }
   // Does nothing unless the first leads, and the second votes and has caught up.
   void HandOver(NodeId host, NodeId successor);
+  // As a leader does just after it has been cut off.
+  void AppendUncommitted(NodeId host);
   // Of any server.
   std::uint64_t starts() const { return starts_; }
   bool IsRunning(NodeId host) const;
