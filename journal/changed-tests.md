@@ -136,26 +136,40 @@ by misspelling it. With `SealLog` added to `MayRelay`, it fails.
 The backtrace is gone, and the assertion is the old one. To keep the race away, the test waits for the task's output and then for 0.2 s of processor time, which only the loop can use.
 A first try waited for the end of the output, and hung: under the debugger, the last part of a page is shown only when the task stops.
 
-Nobody but their author has checked that mend, or this one:
+## Changes since 0e5e4f8
 
-- `test_morning_report.py` read a terminal once, and on a busy host got only the heading. It now reads to the end, so its checks for no colour see all of the text too.
+A fifth reader, who had written none of the system, read every change to an existing test from 0e5e4f8 to f35c14f, and the lines that later commits took out of newer tests.
+The counts are from 3,000 seeds of unclean faults at 4fb52d3, from seed 20,000,000; they were taken by process id, and may be 5% low.
+All of those seeds passed with the first two tightenings below, and the first 1,000 with all three, at f35c14f.
 
-## When a site's etcd came to be proved by every node
+### Loosened, and now tightened
 
-See [absence.md](absence.md). Nobody but their author has checked these.
+| Change | Verdict |
+|---|---|
+| Simulator: a holder may write a result, if that is exactly the lead's next write | The system needs it ([absence.md](absence.md)), but it was **too wide**: a replaced lead that ignores its epoch makes just such a write. Of 1,000 clean seeds, four caught that planted bug, and six do now. **The writer must now be without its proof of etcd.** Two of the 3,000 seeds need the excuse |
+| Simulator: a damaged tombstone may be replaced by a settled entry, where it was a recorded one | As strict: one stage for another, and still only for the entry that was flipped. But the old excuse for a settled run going back to recorded had stayed, though nothing does that any more. **Removed** |
+| Simulator: the administrator overrules with one node lost, where it took three struck | Rule 19 allows the wait, and every node is now needed for the proof. The order came in 43 seeds by the new rule, and in two by the old. In none was it the only excuse for an abort. But it would also have ended a needless wait. **It is now withheld while a sound node has its proof**, unless links are cut. The price is the system's: a cluster on a site's etcd that loses a node in its first moments needs `recover` |
+| `ALeadThatFindsItselfReplacedResigns...` | Deleted in 7d7c8ec, with no reason given. It passes. **Restored** |
+| `test_profile.py`: on a cluster, the path was `0.5.0, 0.5` and 80% of the work; then any path of 30% | A backup or a stall can break the first, though 15 runs at a load of 60 to 90 all met it. The second could be met by the root's waits alone. **The 30% is now demanded of one descendant** |
+| `OneWrongByteInAnOpenIndex...` still flipped `index.db-shm` | It could not fail: it passes even with that file in use again. **Removed.** `NothingThatHappensToTheSharedMemoryFileMatters` does fail then, with SIGBUS, so it stands for the case that left `NothingIsSavedToAFile...`. The log's index is now in memory, where nothing hashes it |
 
-- `test_a_sites_etcd_that_merely_restarts...` went on with two nodes down. It now demands that the cluster names them, starts them, and still demands the run, with no new era and no administrator.
-- Two tests of a holder that missed a restore from the bin had it use etcd alone. A drained node with no copies now stays up to vouch. One of them kills and restarts two nodes, where it used `down` and `up`.
-- `test_empty_disks_do_not_take_an_emptied_etcd...` looks for the absent node's name, and not the word "emptied": the proof now refuses before the census does.
-- The census's test of proposals expects one to be adopted with no disk lost.
-- The simulator's administrator overrules when one node is lost for good, where it took three that were struck. It must still have been told to for 15 s. After that, aborted jobs are no breach, so more seeds excuse them.
-- The simulator lets a holder write a result, if that is exactly the next write of the present lead.
-- `test_cli.py` looks for an id of 15 digits.
+### Left as they are
 
-## In the sweeps of unclean faults
-
-See [sweeps.md](sweeps.md). Nobody but their author has checked these. Each lets through something that was flagged before.
-
-- The simulator's administrator also gives `recover` when a member's own configuration has been changed and a disk was damaged, or seats a node that is lost. It went by its own alone.
-- A damaged tombstone may be replaced by a settled entry, where it was a recorded one: runs now go back as settled.
-- A result that the simulator saw put back as a mere proposal may be given up. What clients are told is judged as before.
+| Change | Verdict |
+|---|---|
+| Simulator: `recover` also goes by the members' own configurations | A loosening after failures, but a small one: it was never the only reason in the 3,000 seeds. The rule that it extends is the wide one. That one tried `recover` in 611 seeds, and from then on their aborts are excused. One abort of 435 had no other excuse. A needless wait for a quorum can hide there; a second answer cannot |
+| Simulator: a mere proposal may be given up | Sound. It must have been seen to go back as a proposal over an open entry, and not be settled since. A client that was told the result still counts the abort as a breach. None of the 3,000 needed it |
+| The model of etcd: generations in seats, and successors | It follows the shipped code, and calls it for the second |
+| `fuzz/saved_runs.cc` takes a refused log for an empty one | Sound. That call only builds an input, and a damaged last copy must be refused, which `log_test.cc` demands. A crash in it is still found |
+| `test_profile.py`: the idle share leaves out the wait for the program | Sound: the profile shows that time as a wait for data, for every slot |
+| `test_a_sites_etcd_that_merely_restarts...` needs the two dead nodes back | Overtaken, and a real loss of availability. It now demands their names, and still no new era and no administrator |
+| Three tests of a holder that missed a restore | Overtaken: they demand exit code 4 with no third disk, and then all that they did. The bystander has no copies, so the holder is still alone with its stale entry |
+| `test_empty_disks_do_not_take_an_emptied_etcd...` looks for `n2` | As strict: the same refusals, and the run afterwards |
+| `census_test.cc` adopts a proposal with no disk lost; runs go back as settled | The old test demanded a loss that rule 19 forbids. It has more cases now |
+| `ARunThatWasPutBackIsRepairedWithoutWaitingForALead` went | Its state has gone. `ARunThatIsPutBackIsSettledAndRepairedWithNoLead` asks the same of whole nodes |
+| `recovery_test.cc` was split | Its eleven tests are all there, with the same bodies but for one helper. The scenario of a stuck lead, which is newer, has its cuts changed and demands the same |
+| `test_debug.py` stops in its loop again; `test_morning_report.py` reads to the end | As strict as at first; stricter |
+| `test_limits.py` takes a budget as an argument | The old cases have the same 256 MiB |
+| `make test` has one queue | It takes ctest's own list, fails if that is empty, and only reorders the rest |
+| `scheduler_test`, `holdings_test`, `judge_test`, `disk_probe_test`, `log_test`, `run_table_test`, `children_test`, `test_model.py`, `test_cli.py`, `wire.py`, `test_overload.py` | They follow a format or an interface, and ask the same or more |
+| Five planted bugs were brought up to date | The same bugs. At 4fb52d3, before the tightenings, the simulator caught all 16 that it can, the slowest at its 566th seed |

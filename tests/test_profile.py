@@ -60,7 +60,8 @@ def test_a_clusters_profile_outlives_a_restart_and_is_on_the_page(start_cluster,
     profile = profile_of(cluster, result["run"])
     check_sums(profile, result)
     path = profile["critical_path"]
-    assert path["longest"] and path["seconds"] > 0.3 * profile["split"]["program"]  # The long task may have backups.
+    # The long task may have backups. Another can take its place on the path only by being held up for as long.
+    assert path["longest"][0]["seconds"] > 0.3 * profile["split"]["program"]
 
     cluster.down()
     cluster.up(3)

@@ -66,6 +66,17 @@ TEST(StuckNodes, ALeadThatReachesOnlyAWorkerHearsFromItThatTheRunIsOver) {
   });
 }
 
+TEST(StuckNodes, ALeadThatFindsItselfReplacedResignsThoughItsLogIsStuckOnItsDisk) {
+  CheckScenario(12, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, WithLoggedCalls(schedule::testing::FlatProgram(12, 1000)));
+    const NodeId lead = StartLongJob(cluster, scenario, client);
+    cluster.Afflict(lead, {.until = kForever, .delay = kForever, .everywhere = true});
+    cluster.Isolate(lead, 2s + cluster.dice().Below(2000ms));
+    scenario.Finish("it is cancelled", [&] { client.Stop(/*remove=*/false), client.Wait(); });
+    ExpectFreed(cluster, lead);
+  });
+}
+
 TEST(StuckNodes, ALeadThatIsStuckOnItsDiskEndsARunThatAnotherHasSettled) {
   CheckScenario(6, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient client(cluster, schedule::testing::FlatProgram(12, 1000));

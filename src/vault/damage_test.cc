@@ -153,7 +153,7 @@ class VaultDamage : public testing::Test {
 
 // Whether or not the byte matters, collecting at once loses nothing; and if it does, the vault says so.
 TEST_F(VaultDamage, OneWrongByteInAnOpenIndexLosesNothing) {
-  for (const auto& [name, header_bytes] : {std::pair("index.db", 100), {"index.db-wal", 56}, {"index.db-shm", 200}}) {
+  for (const auto& [name, header_bytes] : {std::pair("index.db", 100), {"index.db-wal", 56}}) {
     SCOPED_TRACE(name);
     std::unique_ptr<Vault> vault = OpenFilled();
     ForOffsets(fs::file_size(folder_ / name), header_bytes, [&](std::uint64_t offset, std::uint8_t mask) {

@@ -55,6 +55,11 @@ void Administration::OverruleWhenStuck() {
     if (!may_lack_proof || IsLost(node)) continue;
     if (!administrator.IsToldToRecover(node)) fine_at = cluster_.now();
     if (cluster_.now() < fine_at + kPatienceWithEtcd) continue;
+    // A sound node that has its proof can vouch to all that reach it, so then the order must not be needed.
+    const auto can_vouch = [&](NodeId other) {
+      return !IsLost(other) && cluster_.roles(other) != nullptr && cluster_.roles(other)->proved_store().Check();
+    };
+    if (!injector_.has_cut() && std::ranges::any_of(nodes, can_vouch)) continue;
     has_recovered_ = true;
     if (administrator.Overrule(node)) fine_at = cluster_.now();
   }

@@ -33,13 +33,13 @@ std::optional<RunEntry> EntryIn(const std::string& key, const std::string& value
 }
 
 // What is wrong with one write of a run's entry, if anything.
-std::string_view FaultOf(NodeId writer, const RunEntry& before, const RunEntry& after, bool may_be_damaged) {
+std::string_view FaultOf(NodeId writer, const RunEntry& before, const RunEntry& after, bool may_be_damaged,
+                         const std::function<bool()>& may_seek_proof) {
   // In a new era, a run that was unfinished is put back or given up, by whoever finds it.
   if (after.era() > before.era() && before.stage < RunStage::kSettled) return {};
-  const bool is_put_back = after.stage == RunStage::kRecorded && (after.era() > before.era() || may_be_damaged);
   // Nobody can know that a damaged entry was a tombstone.
   if (before.stage == RunStage::kRemoved && after.stage == RunStage::kSettled && may_be_damaged) return {};
-  if (after.stage < before.stage && !(is_put_back && before.stage == RunStage::kSettled)) return "its stage went back";
+  if (after.stage < before.stage) return "its stage went back";
   if (after.stage == RunStage::kRemoved) return {};
   if (after.epoch < before.epoch) return "its epoch went back";
   if (before.results() != nullptr && (after.results() == nullptr || after.results()->file != before.results()->file)) {
@@ -47,11 +47,13 @@ std::string_view FaultOf(NodeId writer, const RunEntry& before, const RunEntry& 
   }
   const bool names_log = after.log && (!before.log || before.log->generation != after.log->generation);
   const bool records = before.results() == nullptr && after.results() != nullptr;
-  // After a break, a holder makes the write that the lead had proposed.
-  const bool is_for_lead = records && after.lead == before.lead && after.epoch == before.epoch &&
-                           after.version == before.version + 1 && IsProposalKeptBy(writer, after);
-  if ((names_log || records) && writer != before.lead.node && !is_for_lead)
+  // A holder that seeks proof makes the write that the lead had proposed. A lead that ignored its epoch would make the
+  // same, but with its proof in hand.
+  const bool is_next_write = records && after.lead == before.lead && after.epoch == before.epoch &&
+                             after.version == before.version + 1 && IsProposalKeptBy(writer, after);
+  if ((names_log || records) && writer != before.lead.node && !(is_next_write && may_seek_proof())) {
     return "a lead that had been replaced wrote to it";
+  }
   if (names_log && after.log->generation.epoch != after.epoch) return "its log is from an earlier epoch";
   return {};
 }
@@ -201,8 +203,10 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
   // etcd never chose that result, so it need not have had all its copies.
   const bool gives_up_proposal =
       only_proposed_.contains(entry.id) && before.stage == RunStage::kRecorded && WasGivenUp(entry);
-  const std::string_view fault =
-      puts_back_proposal || gives_up_proposal ? "" : FaultOf(writer, before, entry, etcd_.has_flipped(put.key));
+  const auto may_seek_proof = [&] { return roles(writer) == nullptr || !roles(writer)->proved_store().Check(); };
+  const std::string_view fault = puts_back_proposal || gives_up_proposal
+                                     ? ""
+                                     : FaultOf(writer, before, entry, etcd_.has_flipped(put.key), may_seek_proof);
   // What etcd has lost is put back by whoever has it. Of such a run, only what clients are told can be judged.
   if (!fault.empty() && !forgotten_.contains(entry.id)) Breach(fmt::format("run {}: {}", ToString(entry.id), fault));
   const auto is_short = [&](const Part& part) {
