@@ -36,7 +36,7 @@ class Case:
 
 SHAPES = ("tree", "objects", "sweeps", "scatter", "transpose", "lookup")
 READERS = ("alike", "pieces", "sparse", "scans", "rounds")
-WRITES = ("fill", "update", "product", "visit", "count")
+WRITES = ("fill", "update", "product", "visit", "count", "prepare")
 SHUFFLES = ("cyclic", "tiles", "permute", "frontier", "halves")
 TABLE_MB = (100, 300, 1000, 3000, 6000, 12000)
 DEPTHS = (13, 25, 50, 100, 200, 250)  # Forks nest at most 255 deep.

@@ -85,9 +85,17 @@ static u64 Count() {
   return Checksum(counts, 1009);
 }
 
+// The root alone prepares 1 GB in three passes, as before a first fork.
+static u64 Prepare() {
+  std::vector<u64> values(128 << 20);
+  for (size_t i = 0; i < values.size(); ++i) values[i] = Mix(i);
+  for (size_t i = 1; i < values.size(); ++i) values[i] += Mix(values[i - 1]);
+  return Checksum(values, 1);
+}
+
 int main(int argc, char** argv) {
-  const std::map<std::string, u64 (*)()> kinds = {
-      {"fill", Fill}, {"update", Update}, {"product", Product}, {"visit", Visit}, {"count", Count}};
+  const std::map<std::string, u64 (*)()> kinds = {{"fill", Fill},   {"update", Update}, {"product", Product},
+                                                  {"visit", Visit}, {"count", Count},   {"prepare", Prepare}};
   if (argc < 2 || !kinds.contains(argv[1])) return std::fputs("usage: writes NAME\n", stderr), 2;
   std::printf("%016lx\n", kinds.at(argv[1])());
 }

@@ -47,6 +47,8 @@ struct Change {
     kConstants,
     kCode,
     kPrivateArena,
+    kPark,             // Moves a mapping of the scratch file to kParking.
+    kUnpark,           // And from there.
     kCopyToTray,       // With its marks.
     kRestoreFromTray,  // And clears its marks.
   };
@@ -126,6 +128,10 @@ struct Control {
 
   Tray tray;
 };
+
+// Parts of the scratch file that are not in use wait here, each at its offset. Moving a mapping keeps its page tables,
+// and costs a seventh as much as making it anew. Like abi::kMonitor, it is no address that a bug is likely to make.
+inline constexpr abi::Address kParking = 0x7dcb'a7c9'0000;
 
 // The end of the address space on a host with four levels of page tables, less the page that Linux keeps back.
 inline constexpr abi::Address kAddressLimit = 128 * abi::kTiB - 4096;

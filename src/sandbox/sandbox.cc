@@ -36,6 +36,20 @@ bool Extends(const Change& next, const Change& last) {
          (!has_file || next.offset == last.offset + last.range.size());
 }
 
+abi::Range ParkingOf(std::uint64_t offset, std::uint64_t size_bytes) {
+  return {monitor::kParking + offset, monitor::kParking + offset + size_bytes};
+}
+
+// Whether their order matters.
+bool Interfere(const Change& a, const Change& b) {
+  const auto parking = [](const Change& change) {
+    const bool moves = change.kind == Change::Kind::kPark || change.kind == Change::Kind::kUnpark;
+    return moves ? ParkingOf(change.offset, change.range.size()) : change.range;
+  };
+  const auto overlap = [](abi::Range x, abi::Range y) { return x.begin < y.end && y.begin < x.end; };
+  return overlap(a.range, b.range) || overlap(parking(a), parking(b));
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Sandbox>> Sandbox::Start(std::shared_ptr<const Program> program, const Fd& arena,
@@ -64,6 +78,7 @@ void Sandbox::ReleaseScratch(std::uint64_t offset, std::uint64_t size_bytes) {
   const int result = TEMP_FAILURE_RETRY(fallocate(scratch_file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                                                   static_cast<off_t>(offset), static_cast<off_t>(size_bytes)));
   if (result != 0) std::ranges::fill(scratch().subspan(offset, size_bytes), 0);
+  if (size_bytes > 0) changes_.push_back({Change::Kind::kUnmap, ParkingOf(offset, size_bytes)});
 }
 
 void Sandbox::MapArena(abi::Range range, std::uint64_t offset) { Queue({Change::Kind::kArena, range, offset}); }
@@ -71,6 +86,10 @@ void Sandbox::MapArena(abi::Range range, std::uint64_t offset) { Queue({Change::
 void Sandbox::MapScratch(abi::Range range, std::uint64_t offset, bool populate) {
   Queue({populate ? Change::Kind::kPopulatedScratch : Change::Kind::kScratch, range, offset});
 }
+
+void Sandbox::ParkScratch(abi::Range range, std::uint64_t offset) { Queue({Change::Kind::kPark, range, offset}); }
+
+void Sandbox::UnparkScratch(abi::Range range, std::uint64_t offset) { Queue({Change::Kind::kUnpark, range, offset}); }
 
 void Sandbox::Protect(abi::Range range) { Queue({Change::Kind::kProtect, range}); }
 
@@ -130,7 +149,7 @@ void Sandbox::Queue(const Change& change) {
       earlier.range.end = change.range.end;
       return;
     }
-    if (earlier.range.begin < change.range.end && change.range.begin < earlier.range.end) break;
+    if (Interfere(change, earlier)) break;
   }
   changes_.push_back(change);
 }

@@ -39,6 +39,9 @@ class Sandbox {
   void MapScratch(abi::Range range, std::uint64_t offset, bool populate);  // Writable.
   void MapZeros(abi::Range range);                                         // Read-only.
   void Unmap(abi::Range range);
+  // Unmaps a writable part of the scratch file, and maps it again, far more cheaply. ReleaseScratch ends the wait.
+  void ParkScratch(abi::Range range, std::uint64_t offset);
+  void UnparkScratch(abi::Range range, std::uint64_t offset);
   // Likewise, makes pages that are mapped read-only.
   void Protect(abi::Range range);
   // Makes all these changes now.

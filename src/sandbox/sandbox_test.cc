@@ -36,6 +36,24 @@ TEST_F(SandboxTest, GateCarriesArgumentsAndAnswers) {
   EXPECT_GT(sandbox_->cpu_time().count(), 0);
 }
 
+TEST_F(SandboxTest, ParkedScratchComesBackAnywhereWhateverTheOrder) {
+  sandbox_->MapScratch(HeapBlock(1), 2 * kBlock, /*populate=*/true);
+  sandbox_->MapScratch(HeapBlock(7), 3 * kBlock, /*populate=*/true);
+  Expect<GateCall>(Run("Store", HeapBlock(1).begin, 1));
+  Expect<GateCall>(Run("Store", HeapBlock(7).begin, 7));
+  sandbox_->ParkScratch(HeapBlock(1), 2 * kBlock);
+  sandbox_->UnparkScratch(HeapBlock(3), 2 * kBlock);
+  sandbox_->ParkScratch(HeapBlock(7), 3 * kBlock);
+  sandbox_->UnparkScratch(HeapBlock(4), 3 * kBlock);  // It continues the last but one, and must still follow the last.
+  Expect<GateCall>(Run("Store", HeapBlock(4).begin + 8, 4));
+  EXPECT_EQ(Expect<GateCall>(Run("Load", HeapBlock(3).begin)).call, 1);
+  EXPECT_EQ(Expect<GateCall>(Run("Load", HeapBlock(4).begin)).call, 7);
+  EXPECT_EQ(ReadScratch<std::uint64_t>(3 * kBlock + 8), 4);
+  for (const abi::Address gone : {HeapBlock(1).begin, HeapBlock(7).begin, monitor::kParking + 3 * kBlock}) {
+    Expect<PageFault>(Run("Load", gone));
+  }
+}
+
 class PrivatePagesTest : public SandboxTest {
  protected:
   void SetUp() override {

@@ -12,6 +12,7 @@ constexpr std::uint32_t kMostBlocksAhead = 32;
 constexpr std::uint64_t kMostBytesFetchedAhead = 64 << 20;
 constexpr std::uint32_t kBlocksStreamedAtOnce = 8;  // With their marks, they fit in a processor's own cache.
 constexpr std::int64_t kCreditPerComeback = 16;
+constexpr std::uint32_t kMostStreamedPasses = 3;  // A new slot costs as much as streaming its block this often.
 constexpr std::uint32_t kGroupBlocks = ReadableBlocks::kGroupBlocks;
 constexpr abi::Range kStacks = {abi::kInputs.end, abi::kHeap.begin};
 constexpr std::size_t kMostRecipesRemembered = 64;
@@ -252,7 +253,10 @@ bool Pager::IsChanging(BlockIndex block, const Hash& recipe) {
 }
 
 Result<> Pager::FaultToWrite(BlockIndex block) {
-  if (streamed_.erase(block) != 0) streaming_credit_ -= kCreditPerComeback;
+  if (const auto streamed = streamed_.find(block); streamed != streamed_.end() && evicted_.contains(block)) {
+    const bool is_cheaper_so = evicted_.size() > writable_.share().own() && streamed->second < kMostStreamedPasses;
+    if (!is_cheaper_so) streaming_credit_ -= kCreditPerComeback;
+  }
   const std::uint32_t run = HasDenseNeighbour(block) ? RunBelow(block, /*writable_only=*/true) : 0;
   const std::uint32_t count = TRY(EvictFilledBelow(block, run)) ? kBlocksStreamedAtOnce : run / 2 + 1;
   const bool scanning = count > 1;
@@ -268,7 +272,7 @@ Result<> Pager::FaultToWrite(BlockIndex block) {
   for (BlockIndex next = block + 1; next < block + count && map_.KindOf(next, depth_) == Kind::kWorkspace; ++next) {
     const std::optional<Leaf> source = TRY(SourceOf(next));
     if (IsWritable(next) || !source || !TRY(IsAtHand(*source))) break;
-    writable = writable_.Add(next, scanning, /*beyond_own=*/false);
+    writable = writable_.Add(next, scanning, beyond_own && evicted_.contains(next));
     if (writable == nullptr) break;
     TRY(Load(next, *writable));
   }
@@ -285,7 +289,7 @@ Result<bool> Pager::TryMapPrivate(BlockIndex block) {
 
   const BlockIndex first = block - std::to_underlying(block) % PrivateBlocks::kBlocksPerSection;
   for (BlockIndex other = first; other < first + PrivateBlocks::kBlocksPerSection; ++other) {
-    if (IsWritable(other) || map_.KindOf(other, depth_) != Kind::kWorkspace) continue;
+    if (IsWritable(other) || evicted_.contains(other) || map_.KindOf(other, depth_) != Kind::kWorkspace) continue;
     std::optional<Frame> baseline;
     if (other == block || private_.may_grow())
       baseline = TRY(FindFrameAround(other, ReadableBlocks::Appetite::kZerosToo));
@@ -328,7 +332,7 @@ Result<bool> Pager::EvictFilledBelow(BlockIndex block, std::uint32_t run) {
   }
   if (filled.size() < kBlocksStreamedAtOnce / 2) return false;
   streaming_credit_ = std::min(streaming_credit_ + std::ssize(filled), kMostStreamingCredit);
-  streamed_.insert(filled.begin(), filled.end());
+  for (const BlockIndex below : filled) ++streamed_[below];
   TRY(EvictWritable(filled));
   return true;
 }
@@ -346,8 +350,11 @@ Result<std::optional<Leaf>> Pager::SourceOf(BlockIndex block) {
   if (const AddressMap::Input* input = map_.InputAt(block)) {
     return Leaf{TRY(FileReader(blobs_, input->file).ChunkRef((StartOf(block) - input->bytes.begin) / kBlockBytes))};
   }
-  if (evicted_.contains(block)) return std::nullopt;
-  return workspace_->LeafOf(block);
+  const auto evicted = evicted_.find(block);
+  if (evicted == evicted_.end()) return workspace_->LeafOf(block);
+  const Edit& edit = evicted->second.edit;
+  if (!Edit::CarriesWholeBlock(edit.mask.count())) return std::nullopt;
+  return edit.bytes.ref() != nullptr ? Leaf{*edit.bytes.ref()} : Leaf();
 }
 
 Result<bool> Pager::IsAtHand(const Leaf& leaf) {
@@ -368,13 +375,15 @@ Result<> Pager::MapToRead(BlockIndex block, const Leaf& source) {
 }
 
 Result<> Pager::Load(BlockIndex block, WritableBlock& writable) {
-  if (const Block* readable = readable_.Find(block)) {
-    writable.contents() = *readable;
-    readable_.Forget(block);
+  const std::optional<Leaf> leaf = TRY(workspace_->LeafOf(block));
+  // A recipe is not merged into a frame for one task's sake.
+  if (leaf && (!leaf->is_recipe || readable_.Contains(block))) {
+    writable.Load(leaf->is_zero() ? Frame() : TRY(blobs_.FrameOf(*leaf)), leaf);
   } else {
     TRY(workspace_->Read(block, writable.contents()));
+    writable.Loaded(leaf);
   }
-  writable.Loaded(TRY(workspace_->LeafOf(block)));
+  if (readable_.Contains(block)) readable_.Forget(block);
   if (const auto evicted = evicted_.find(block); evicted != evicted_.end()) {
     TRY(evicted->second.edit.ApplyTo(writable.contents(), blobs_));
     writable.Mark(evicted->second.stored);
@@ -445,9 +454,19 @@ Result<std::vector<OwnWrite>> Pager::Seal() {
 std::vector<OwnWrite> Pager::TakeEvicted() {
   std::vector<OwnWrite> writes;
   streamed_.clear();
+  HideEvicted();
   writes.reserve(evicted_.size());
   while (!evicted_.empty()) writes.push_back(std::move(evicted_.extract(evicted_.begin()).mapped()));
   return writes;
+}
+
+void Pager::HideEvicted() {
+  for (auto at = evicted_.begin(); at != evicted_.end();) {
+    const BlockIndex first = at->first;
+    BlockIndex end = first;
+    for (; at != evicted_.end() && at->first == end; ++at) ++end;
+    readable_.Remove({StartOf(first), StartOf(end)});
+  }
 }
 
 Result<> Pager::Show(const Edit& edit) {
@@ -499,6 +518,7 @@ void Pager::Discard(Range range) {
 
 Result<> Pager::Finish(WriteSet* writes) {
   streamed_.clear();
+  HideEvicted();
   evicted_.clear();
   std::vector<BlockIndex> dropped;
   for (const BlockIndex block : KeysIn(writable_.entries())) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "task/address_map.h"
 #include "task/attempt_blobs.h"
@@ -85,13 +84,15 @@ class Pager {
   bool IsMapped(BlockIndex block) { return readable_.Contains(block) || IsWritable(block); }
   bool IsWritable(BlockIndex block) { return writable_.Find(block) != nullptr || private_.Contains(block); }
 
-  // The snapshot's leaf or the input's chunk; nothing if the block has changes that are in no snapshot.
+  // The snapshot's leaf, the input's chunk or a whole evicted block; nothing if the block has other changes.
   Result<std::optional<Leaf>> SourceOf(BlockIndex block);
   Result<bool> IsAtHand(const Leaf& leaf);
   Result<Frame> FrameOf(const Leaf& source);
   Result<> MapToRead(BlockIndex block, const Leaf& source);
   Result<> Load(BlockIndex block, WritableBlock& writable);
   void ForgetEvicted(BlockIndex block);
+  // Unmaps those that were mapped to be read again, since they show no snapshot.
+  void HideEvicted();
   // For a block that was loaded from an earlier snapshot, and has no changes.
   Result<> Reload(BlockIndex block, WritableBlock& writable);
   Result<> EvictWritable(std::span<const BlockIndex> blocks);
@@ -122,7 +123,7 @@ class Pager {
   std::uint64_t faulted_blocks_ = 0;
   // Evicting a filled block early earns one, and wanting it again costs several. In debt, it stops.
   static constexpr std::int64_t kMostStreamingCredit = 256;
-  std::set<BlockIndex> streamed_;  // Those of `evicted_` that left early.
+  std::map<BlockIndex, std::uint32_t> streamed_;  // How often each has left early, since the last Seal.
   std::int64_t streaming_credit_ = kMostStreamingCredit;
   std::uint32_t sparse_faults_ = 0;  // Lately: each fork, join and end of a task forgives a few.
   bool finished_ = true;

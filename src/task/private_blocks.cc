@@ -4,6 +4,8 @@
 #include <bit>
 #include <cstring>
 
+#include "task/writable_blocks.h"
+
 namespace tine {
 namespace {
 
@@ -22,10 +24,6 @@ BlockIndex SectionOf(BlockIndex block) { return block - std::to_underlying(block
 std::uint32_t PlaceOf(BlockIndex block) { return std::to_underlying(block) % kBlocksPerSection; }
 abi::Range MarksOf(abi::Range range) { return {range.begin + abi::kMarksOffset, range.end + abi::kMarksOffset}; }
 bool IsZeros(const Frame& frame) { return frame.blob.bytes().empty(); }
-
-const Block& ContentsOf(const Frame& frame) {
-  return IsZeros(frame) ? ZeroBlock() : *reinterpret_cast<const Block*>(frame.blob.bytes().data());
-}
 
 bool SharesMapping(const Frame& below, const Frame& above) {
   return IsZeros(below) ? IsZeros(above) : !IsZeros(above) && above.arena_offset == below.arena_offset + kBlockBytes;

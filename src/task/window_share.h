@@ -23,6 +23,7 @@ class WindowShare {
 
   std::uint32_t size() const { return size_; }
   std::int64_t bytes() const { return size_ * block_cost_bytes_; }
+  std::uint32_t own() const { return own_; }
   bool is_least() const { return size_ <= bounds_.least; }
   bool is_beyond_own() const { return size_ > own_; }
   // By one block. False if it may not.

@@ -60,6 +60,15 @@ void WritableBlock::Loaded(std::optional<Leaf> leaf) {
   } else {
     baseline_ = NewBaseline(contents_);
   }
+  frame_ = {};
+  leaf_ = std::move(leaf);
+  base_and_edited_.reset();
+}
+
+void WritableBlock::Load(Frame frame, std::optional<Leaf> leaf) {
+  contents_ = ContentsOf(frame);
+  baseline_.reset();
+  frame_ = std::move(frame);
   leaf_ = std::move(leaf);
   base_and_edited_.reset();
 }
@@ -140,7 +149,7 @@ void WritableBlock::Used() {
 }
 
 Block& WritableBlock::MutableBaseline() {
-  if (!baseline_) baseline_ = NewBaseline(ZeroBlock());
+  if (!baseline_) baseline_ = NewBaseline(ContentsOf(std::exchange(frame_, {})));
   return *baseline_;
 }
 
@@ -157,13 +166,18 @@ WritableBlock* WritableBlocks::Find(BlockIndex block) {
 WritableBlock* WritableBlocks::Add(BlockIndex block, bool populate, bool beyond_own) {
   if (free_slots_.empty()) {
     if (!share_.Grow(beyond_own)) return nullptr;
-    free_slots_.insert(share_.size() - 1);
+    free_slots_.emplace(share_.size() - 1, false);
     scratch_charge_.Resize(2 * kBlockBytes * share_.size());
   }
-  const std::uint32_t slot = free_slots_.extract(free_slots_.begin()).value();
-
-  sandbox_.MapScratch(RangeOf(block), ContentsOffset(slot), populate);
-  sandbox_.MapScratch(MarksOf(block), MarksOffset(slot), populate);
+  const auto [slot, is_parked] = *free_slots_.begin();
+  free_slots_.erase(free_slots_.begin());
+  if (is_parked) {
+    sandbox_.UnparkScratch(RangeOf(block), ContentsOffset(slot));
+    sandbox_.UnparkScratch(MarksOf(block), MarksOffset(slot));
+  } else {
+    sandbox_.MapScratch(RangeOf(block), ContentsOffset(slot), populate);
+    sandbox_.MapScratch(MarksOf(block), MarksOffset(slot), populate);
+  }
   const auto at = [&](std::uint64_t offset) -> Block& {
     return *reinterpret_cast<Block*>(&sandbox_.scratch()[offset]);
   };
@@ -200,14 +214,26 @@ void WritableBlocks::Protect(BlockIndex block, Pages pages) {
 }
 
 void WritableBlocks::Remove(BlockIndex block) {
-  const std::uint32_t slot = entries_.extract(block).mapped().slot();
+  auto entry = entries_.extract(block);
+  const std::uint32_t slot = entry.mapped().slot();
+  const bool parks = entry.mapped().open_pages().all() == kAllPages;
+  if (parks) {
+    sandbox_.ParkScratch(RangeOf(block), ContentsOffset(slot));
+    sandbox_.ParkScratch(MarksOf(block), MarksOffset(slot));
+  } else {
+    Unmap(block);
+  }
+  free_slots_.emplace(slot, parks);
+}
+
+void WritableBlocks::Unmap(BlockIndex block) {
   sandbox_.Unmap(RangeOf(block));
   sandbox_.Unmap(MarksOf(block));
-  free_slots_.insert(slot);
 }
 
 void WritableBlocks::Clear() {
-  while (!entries_.empty()) Remove(entries_.begin()->first);
+  for (const auto& [block, writable] : entries_) Unmap(block);
+  entries_.clear();
   sandbox_.ReleaseScratch(ContentsOffset(0), share_.size() * kBlockBytes);
   sandbox_.ReleaseScratch(MarksOffset(0), share_.size() * kBlockBytes);
   free_slots_.clear();

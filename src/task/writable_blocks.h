@@ -6,6 +6,7 @@
 #include <set>
 
 #include "sandbox/sandbox.h"
+#include "store/cache.h"
 #include "task/open_pages.h"
 #include "task/window_share.h"
 #include "workspace/own_write.h"
@@ -14,6 +15,11 @@
 
 namespace tine {
 
+// An empty Frame stands for zeros.
+inline const Block& ContentsOf(const Frame& frame) {
+  return frame.blob.bytes().empty() ? ZeroBlock() : *reinterpret_cast<const Block*>(frame.blob.bytes().data());
+}
+
 // A block that a sandbox can write. Its contents and marks are in the sandbox's scratch file, which the node sees too.
 // Being writable means nothing by itself: what was written is found by looking at the marks and the baseline.
 class WritableBlock {
@@ -21,12 +27,14 @@ class WritableBlock {
   WritableBlock(std::uint32_t slot, Block& contents, Block& marks) : slot_(slot), contents_(contents), marks_(marks) {}
 
   Block& contents() const { return contents_; }
-  const Block& baseline() const { return baseline_ ? *baseline_ : ZeroBlock(); }
+  const Block& baseline() const { return baseline_ ? *baseline_ : ContentsOf(frame_); }
   std::uint32_t slot() const { return slot_; }
   OpenPages& open_pages() { return open_pages_; }
 
   // Makes the present contents the baseline. `leaf` is what they are, if a snapshot holds them.
   void Loaded(std::optional<Leaf> leaf);
+  // Becomes a copy of the frame, which is its baseline.
+  void Load(Frame frame, std::optional<Leaf> leaf);
   const std::optional<Leaf>& leaf() const { return leaf_; }
   // After Loaded, with the leaf's recipe. It lets Follow do its work.
   void Remember(const Recipe& recipe);
@@ -65,7 +73,8 @@ class WritableBlock {
   std::uint32_t slot_;
   Block& contents_;
   Block& marks_;
-  std::unique_ptr<Block> baseline_;  // Null: zeros.
+  std::unique_ptr<Block> baseline_;  // Null: it is `frame_`.
+  Frame frame_;
   std::optional<Leaf> leaf_;
   std::optional<std::pair<Hash, Mask>> base_and_edited_;  // Of `leaf_`. Means nothing without one.
   OpenPages open_pages_;
@@ -102,12 +111,13 @@ class WritableBlocks {
  private:
   bool may_split_blocks() const;
   std::uint64_t MarksOffset(std::uint32_t slot) const { return sandbox_.scratch().size() / 2 + slot * kBlockBytes; }
+  void Unmap(BlockIndex block);
   void Protect(BlockIndex block, Pages pages);
 
   Sandbox& sandbox_;
   WindowShare share_;  // Its size is the number of slots that have been used.
   ledger::Charge scratch_charge_{ledger::Tag::kNobody};
-  std::set<std::uint32_t> free_slots_;
+  std::map<std::uint32_t, bool> free_slots_;  // And whether each is parked.
   std::map<BlockIndex, WritableBlock> entries_;
 };
 

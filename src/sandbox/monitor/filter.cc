@@ -44,8 +44,23 @@ struct Filter {
     }
     Return(SECCOMP_RET_ALLOW);
   }
+  // For a call whose second and third arguments must be equal in all their bits. No later rule can allow it.
+  constexpr void AllowIfSizesMatch(std::uint32_t number, Test test) {
+    constexpr std::size_t kInstructions = 14;
+    Add(BPF_LD | BPF_W | BPF_ABS, Number(number).offset);
+    Add(BPF_JMP | BPF_JEQ | BPF_K, number, 0, kInstructions);
+    for (const std::uint32_t half : {0, 4}) {
+      Add(BPF_LD | BPF_W | BPF_ABS, Argument(1, 0).offset + half);
+      Add(BPF_MISC | BPF_TAX, 0);
+      Add(BPF_LD | BPF_W | BPF_ABS, Argument(2, 0).offset + half);
+      Add(BPF_JMP | BPF_JEQ | BPF_X, 0, 1, 0);
+      Return(SECCOMP_RET_KILL_PROCESS);
+    }
+    Require(test, SECCOMP_RET_KILL_PROCESS);
+    Return(SECCOMP_RET_ALLOW);
+  }
 
-  sock_filter program[128] = {};
+  sock_filter program[160] = {};
   std::uint16_t size = 0;
 };
 
@@ -67,6 +82,7 @@ constexpr Filter kFilter = [] {
     const auto [protection, flags, file] = ArgumentsFor(kind);
     filter.Allow({Number(SYS_mmap), Argument(2, protection), Argument(3, flags), Argument(4, file)});
   }
+  filter.AllowIfSizesMatch(SYS_mremap, Argument(3, kMoveFlags));
   filter.Allow({Number(SYS_madvise), Argument(2, MADV_DONTNEED)});
   filter.Allow({Number(SYS_madvise), Argument(2, MADV_NOHUGEPAGE)});
   filter.Allow({Number(SYS_process_madvise), Argument(0, kThisProcess), Argument(3, MADV_DONTNEED)});

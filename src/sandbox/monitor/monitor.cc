@@ -68,6 +68,14 @@ std::uint32_t DropCopies(const Change* changes, std::uint32_t most) {
   return count;
 }
 
+long MoveScratch(abi::Address from, abi::Address to, std::uint64_t size_bytes, std::uint64_t offset) {
+  if (Syscall(SYS_mremap, from, size_bytes, size_bytes, kMoveFlags, to) >= 0) return 0;
+  // Before 6.17, Linux moves only one mapping at a time.
+  const auto [protection, flags, file] = ArgumentsFor(Change::Kind::kScratch);
+  if (Syscall(SYS_munmap, from, size_bytes) < 0) return -1;
+  return Syscall(SYS_mmap, to, size_bytes, protection, flags, file, offset);
+}
+
 long Make(const Change& change) {
   const auto& [kind, range, offset] = change;
   const auto [protection, flags, file] = ArgumentsFor(kind);
@@ -85,6 +93,10 @@ long Make(const Change& change) {
       const itimerspec setting = {period, period};
       return Syscall(SYS_timer_settime, kTimer, TIMER_ABSTIME, &setting);  // So the first is due at once.
     }
+    case Change::Kind::kPark:
+      return MoveScratch(range.begin, kParking + offset, range.size(), offset);
+    case Change::Kind::kUnpark:
+      return MoveScratch(kParking + offset, range.begin, range.size(), offset);
     case Change::Kind::kHide:
       return Syscall(SYS_prctl, PR_SET_DUMPABLE, 0);
     case Change::Kind::kCopyToTray:

@@ -79,6 +79,7 @@ constexpr MapArguments ArgumentsFor(Change::Kind kind) {
   }
 }
 
+inline constexpr int kMoveFlags = MREMAP_MAYMOVE | MREMAP_FIXED;
 inline constexpr int kThisProcess = -10000;  // PIDFD_SELF, which Linux has had since 6.15.
 inline constexpr int kTimer = 0;             // The id of a process's first.
 
