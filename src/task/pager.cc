@@ -10,7 +10,8 @@ namespace {
 
 constexpr std::uint32_t kMostBlocksAhead = 32;
 constexpr std::uint64_t kMostBytesFetchedAhead = 64 << 20;
-constexpr std::uint32_t kBlocksStreamedAtOnce = 8;  // With their marks, they fit in a processor's own cache.
+constexpr std::uint32_t kBlocksStreamedAtOnce = 16;  // With their marks, they fit in a processor's cache.
+constexpr std::uint32_t kLongestUsualRun = 64;
 constexpr std::int64_t kCreditPerComeback = 16;
 constexpr std::uint32_t kMostStreamedPasses = 3;  // A new slot costs as much as streaming its block this often.
 constexpr std::uint32_t kGroupBlocks = ReadableBlocks::kGroupBlocks;
@@ -30,6 +31,19 @@ std::vector<BlockIndex> KeysIn(const auto& blocks, Range range = {0, abi::kMemor
   }
   return keys;
 }
+
+// Of blocks that are added in order.
+struct LongestRun {
+  void Add(BlockIndex block) {
+    length = block == end ? length + 1 : 1;
+    end = block + 1;
+    longest = std::max(longest, length);
+  }
+
+  BlockIndex end{};
+  std::uint32_t length = 0;
+  std::uint32_t longest = 0;
+};
 
 Mask SimpleCoverOf(Bitmap bytes) {
   if (Edit::CarriesWholeBlock(bytes.count())) return Mask::Full();
@@ -117,8 +131,7 @@ Result<bool> Pager::Fault(Address address, Access access) {
   const Kind kind = map_.KindOf(block, depth_);
   if (kind != Kind::kWorkspace && (write || kind != Kind::kInput)) return false;
   const std::uint32_t offset = address % kBlockBytes;
-  const Pages written = write ? PagesOf(offset, offset + 1) : 0;
-  if (write && writable_.Find(block) != nullptr && writable_.Open(block, written)) return true;
+  if (write && writable_.Find(block) != nullptr && writable_.Open(block, PagesOf(offset, offset + 1))) return true;
   if (IsWritable(block) || (!write && IsMapped(block))) {
     return Fail(ErrorKind::kUnavailable, "the sandbox faulted on a block that it should have had");
   }
@@ -130,9 +143,8 @@ Result<bool> Pager::Fault(Address address, Access access) {
   TRY(MakeRoom());
   TRY(FetchAhead(block, kind));
   if (access == Access::kWrite && TRY(TryMapPrivate(block))) return true;
-  const bool stands_alone = !evicted_.contains(block) && RunBelow(block, /*writable_only=*/true) < 2;
-  TRY(write ? FaultToWrite(block) : FaultToRead(block));
-  if (stands_alone && writable_.Find(block) != nullptr) writable_.CloseAllBut(block, written);
+  // A scan that has changed the last block will change this one too, once it has read it.
+  TRY(write || (kind == Kind::kWorkspace && IsDense(block - 1)) ? FaultToWrite(block) : FaultToRead(block));
   return true;
 }
 
@@ -257,8 +269,12 @@ Result<> Pager::FaultToWrite(BlockIndex block) {
     const bool is_cheaper_so = evicted_.size() > writable_.share().own() && streamed->second < kMostStreamedPasses;
     if (!is_cheaper_so) streaming_credit_ -= kCreditPerComeback;
   }
-  const std::uint32_t run = HasDenseNeighbour(block) ? RunBelow(block, /*writable_only=*/true) : 0;
-  const std::uint32_t count = TRY(EvictFilledBelow(block, run)) ? kBlocksStreamedAtOnce : run / 2 + 1;
+  const std::uint32_t run = RunBelow(block, /*writable_only=*/true);
+  const bool goes_on =
+      run > 0 && (IsDense(block - 1) || (run == 1 && block == last_write_fault_ + 1 && usual_run_ > 2));
+  if (goes_on) TRY(EvictFilledBelow(block, run));
+  const std::uint32_t count = goes_on ? BlocksAhead(block) : 1;
+  last_write_fault_ = block;
   const bool scanning = count > 1;
   const bool beyond_own = evicted_.contains(block) && HasSpareMappings();
   WritableBlock* writable = writable_.Add(block, scanning, beyond_own);
@@ -279,9 +295,16 @@ Result<> Pager::FaultToWrite(BlockIndex block) {
   return {};
 }
 
+std::uint32_t Pager::BlocksAhead(BlockIndex block) {
+  std::uint32_t run = 0;
+  const auto is_in_run = [&](BlockIndex below) { return writable_.Find(below) != nullptr || evicted_.contains(below); };
+  while (run < kLongestUsualRun + kBlocksStreamedAtOnce && is_in_run(block - (run + 1))) ++run;
+  return std::min(run < usual_run_ ? usual_run_ - run : run - usual_run_ + 1, kBlocksStreamedAtOnce);
+}
+
 Result<bool> Pager::TryMapPrivate(BlockIndex block) {
   const bool is_stack = kStacks.Contains(StartOf(block));  // The node reads it.
-  if (is_stack || evicted_.contains(block) || HasDenseNeighbour(block)) return false;
+  if (is_stack || evicted_.contains(block) || IsDense(block - 1) || IsDense(block + 1)) return false;
   sparse_faults_ = std::min(sparse_faults_ + 1, kSparseFaultsToGoPrivate);
   if (sparse_faults_ < kSparseFaultsToGoPrivate || !private_.may_grow() || !HasSpareMappings()) return false;
   const std::optional<Leaf> source = TRY(SourceOf(block));
@@ -301,11 +324,9 @@ Result<bool> Pager::TryMapPrivate(BlockIndex block) {
   return true;
 }
 
-bool Pager::HasDenseNeighbour(BlockIndex block) {
-  return std::ranges::any_of(std::array{block - 1, block + 1}, [&](BlockIndex neighbour) {
-    const WritableBlock* writable = writable_.Find(neighbour);
-    return writable != nullptr && writable->LooksDense();
-  });
+bool Pager::IsDense(BlockIndex block) {
+  const WritableBlock* writable = writable_.Find(block);
+  return writable != nullptr && writable->LooksDense();
 }
 
 bool Pager::HasSpareMappings() const { return 2 * writable_.share().size() + private_.mappings() < MostMappings() / 2; }
@@ -324,17 +345,16 @@ Result<> Pager::EvictPrivate(Range range) {
   return {};
 }
 
-Result<bool> Pager::EvictFilledBelow(BlockIndex block, std::uint32_t run) {
-  if (streaming_credit_ < 0 || run < kBlocksStreamedAtOnce / 2) return false;
+Result<> Pager::EvictFilledBelow(BlockIndex block, std::uint32_t run) {
+  if (streaming_credit_ < 0 || run < kBlocksStreamedAtOnce / 2) return {};
   std::vector<BlockIndex> filled;
   for (BlockIndex below = block - run; below + 1 < block; ++below) {  // A store may be half way into the last.
     if (writable_.Find(below)->LooksFilledOnce()) filled.push_back(below);
   }
-  if (filled.size() < kBlocksStreamedAtOnce / 2) return false;
+  if (filled.size() < kBlocksStreamedAtOnce / 2) return {};
   streaming_credit_ = std::min(streaming_credit_ + std::ssize(filled), kMostStreamingCredit);
   for (const BlockIndex below : filled) ++streamed_[below];
-  TRY(EvictWritable(filled));
-  return true;
+  return EvictWritable(filled);
 }
 
 std::uint32_t Pager::RunBelow(BlockIndex block, bool writable_only) {
@@ -453,6 +473,7 @@ Result<std::vector<OwnWrite>> Pager::Seal() {
 
 std::vector<OwnWrite> Pager::TakeEvicted() {
   std::vector<OwnWrite> writes;
+  streamed_blocks_ = streamed_.size();
   streamed_.clear();
   HideEvicted();
   writes.reserve(evicted_.size());
@@ -521,10 +542,12 @@ Result<> Pager::Finish(WriteSet* writes) {
   HideEvicted();
   evicted_.clear();
   std::vector<BlockIndex> dropped;
+  LongestRun run;
   for (const BlockIndex block : KeysIn(writable_.entries())) {
     WritableBlock& writable = *writable_.Find(block);
     if (std::ranges::binary_search(dropped_by_last_task_, block)) writable.MakeHot();
     const bool changed = writable.TakeChanges(changes_);
+    if (changed) run.Add(block);
     if (changed && writes != nullptr) TRY(writes->FinishBlock(block, changes_, writable.contents()));
     if (changed ? writable.IsStreamed(changes_) : writable.is_idle()) {
       writable_.Remove(block);
@@ -534,6 +557,7 @@ Result<> Pager::Finish(WriteSet* writes) {
     }
   }
   dropped_by_last_task_ = std::move(dropped);
+  usual_run_ = std::min(std::exchange(streamed_blocks_, 0) + run.longest, kLongestUsualRun);
   writable_.CloseUnusedPages();
   sparse_faults_ -= std::min(sparse_faults_, kUsualSparseFaults);
   TRY(private_.LookAndUndo(

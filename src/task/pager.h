@@ -73,12 +73,14 @@ class Pager {
   Result<> FaultToWrite(BlockIndex block);
   // Maps the block and its section as private, if tasks have lately been writing a little in many places.
   Result<bool> TryMapPrivate(BlockIndex block);
-  bool HasDenseNeighbour(BlockIndex block);
+  bool IsDense(BlockIndex block);
+  // How many to map for a fill that has got this far: up to where the last task's ended, and then more and more.
+  std::uint32_t BlocksAhead(BlockIndex block);
   bool HasSpareMappings() const;
   Result<> EvictPrivate(Range range);
   // A task that fills its memory once is best served by a few slots, each emptied while it is still in the processor's
-  // cache. Returns whether this looks like such a task.
-  Result<bool> EvictFilledBelow(BlockIndex block, std::uint32_t run);
+  // cache.
+  Result<> EvictFilledBelow(BlockIndex block, std::uint32_t run);
   // How many of the blocks just below this one are mapped: the length of the scan that seems to be going on.
   std::uint32_t RunBelow(BlockIndex block, bool writable_only);
   bool IsMapped(BlockIndex block) { return readable_.Contains(block) || IsWritable(block); }
@@ -119,13 +121,16 @@ class Pager {
   const Workspace* workspace_ = nullptr;
   std::size_t depth_ = 0;
   std::optional<Ref> shown_;  // The snapshot that every baseline and read-only block shows, if there is one.
-  Outline outline_;  // Of `shown_`.
+  Outline outline_;           // Of `shown_`.
   std::uint64_t faulted_blocks_ = 0;
   // Evicting a filled block early earns one, and wanting it again costs several. In debt, it stops.
   static constexpr std::int64_t kMostStreamingCredit = 256;
   std::map<BlockIndex, std::uint32_t> streamed_;  // How often each has left early, since the last Seal.
   std::int64_t streaming_credit_ = kMostStreamingCredit;
   std::uint32_t sparse_faults_ = 0;  // Lately: each fork, join and end of a task forgives a few.
+  BlockIndex last_write_fault_{};
+  std::uint32_t streamed_blocks_ = 0;
+  std::uint32_t usual_run_ = 0;  // How many blocks in a row the last task wrote, roughly.
   bool finished_ = true;
   bool masks_matter_ = true;
   BlockChanges changes_;  // Scratch space.

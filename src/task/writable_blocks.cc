@@ -195,10 +195,6 @@ bool WritableBlocks::Open(BlockIndex block, Pages pages) {
   return opened != 0;
 }
 
-void WritableBlocks::CloseAllBut(BlockIndex block, Pages pages) {
-  if (pages == 0 || may_split_blocks()) Protect(block, entries_.at(block).open_pages().CloseAllBut(pages));
-}
-
 void WritableBlocks::CloseUnusedPages() {
   if (!may_split_blocks()) return;
   for (auto& [block, writable] : entries_) Protect(block, writable.open_pages().CloseUnused());

@@ -97,8 +97,7 @@ class WritableBlocks {
   WritableBlock* Add(BlockIndex block, bool populate, bool beyond_own);
   // Lets these pages of a mapped block be written, by the sandbox or the node. False if they could be already.
   bool Open(BlockIndex block, Pages pages);
-  // Each only while what it closes has no marks, and does not differ from its baseline.
-  void CloseAllBut(BlockIndex block, Pages pages);
+  // Only while no block has marks, or differs from its baseline.
   void CloseUnusedPages();
   // Those to remove when there is no room.
   std::vector<BlockIndex> PickVictims() { return share_.PickVictims(entries_); }
