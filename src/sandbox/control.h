@@ -42,6 +42,7 @@ struct Change {
     kSetTimer,  // `offset` is its period, in nanoseconds; 0 stops it.
     kHide,      // Keeps other processes from reading this one.
     kArena,     // From here on, each has an offset in a file or in the Tray.
+    kScratchToRead,
     kScratch,
     kPopulatedScratch,
     kConstants,

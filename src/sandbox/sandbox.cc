@@ -87,6 +87,10 @@ void Sandbox::MapScratch(abi::Range range, std::uint64_t offset, bool populate) 
   Queue({populate ? Change::Kind::kPopulatedScratch : Change::Kind::kScratch, range, offset});
 }
 
+void Sandbox::MapScratchToRead(abi::Range range, std::uint64_t offset) {
+  Queue({Change::Kind::kScratchToRead, range, offset});
+}
+
 void Sandbox::ParkScratch(abi::Range range, std::uint64_t offset) { Queue({Change::Kind::kPark, range, offset}); }
 
 void Sandbox::UnparkScratch(abi::Range range, std::uint64_t offset) { Queue({Change::Kind::kUnpark, range, offset}); }

@@ -37,7 +37,8 @@ class Sandbox {
   // These take effect, in order, before the program next runs. Each replaces what was mapped there.
   void MapArena(abi::Range range, std::uint64_t offset);                   // Read-only.
   void MapScratch(abi::Range range, std::uint64_t offset, bool populate);  // Writable.
-  void MapZeros(abi::Range range);                                         // Read-only.
+  void MapScratchToRead(abi::Range range, std::uint64_t offset);
+  void MapZeros(abi::Range range);  // Read-only.
   void Unmap(abi::Range range);
   // Unmaps a writable part of the scratch file, and maps it again, far more cheaply. ReleaseScratch ends the wait.
   void ParkScratch(abi::Range range, std::uint64_t offset);

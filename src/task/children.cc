@@ -40,18 +40,20 @@ Result<> Children::Fork(ForkSpec fork) {
   fork.files = TRY(files_.SaveTable());
   fork.digest = memory_.digest();
 
-  if (fork.parent.is_root()) {
-    if (!superseded_) superseded_.emplace(memory_.workspace().trees(), host_);
-    TRY(superseded_->OnFork(fork, own));
-  }
-
   const auto spec = std::make_shared<const ForkSpec>(std::move(fork));
   open_[spec->first_child] = {spec, memory_.history().OpenFork(own), PlacesOf(spec->reducers)};
   memory_.Resume();
   TRY(host_.log().Commit());
-  RetireSuperseded();
   TRY(host_.Witness(event::Forked{spec}));
-  return host_.Fork(spec);
+  TRY(host_.Fork(spec));
+
+  // This goes by the blocks that the last round wrote, so it is done while the children run.
+  if (spec->parent.is_root()) {
+    if (!superseded_) superseded_.emplace(memory_.workspace().trees(), host_);
+    TRY(superseded_->OnFork(*spec, own));
+  }
+  RetireSuperseded();
+  return {};
 }
 
 Result<Children::Joined> Children::Join(const abi::Join& join) {

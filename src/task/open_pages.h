@@ -15,8 +15,8 @@ class OpenPages {
   void OnLook(Pages changed);
   // Closes and returns those that have not been written for a while.
   Pages CloseUnused();
-  // For a block that has just been mapped. Returns the others.
-  Pages CloseAllBut(Pages wanted) { return ~(used_ = open_ = wanted); }
+  // For a block that has just been mapped only to be read.
+  void CloseAll() { open_ = 0; }
   // These are about to be written. Returns those to open for it, which may be more.
   Pages Open(Pages wanted);
 

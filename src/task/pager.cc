@@ -15,6 +15,7 @@ constexpr std::uint32_t kLongestUsualRun = 64;
 constexpr std::int64_t kCreditPerComeback = 16;
 constexpr std::uint32_t kMostStreamedPasses = 3;  // A new slot costs as much as streaming its block this often.
 constexpr std::uint32_t kGroupBlocks = ReadableBlocks::kGroupBlocks;
+static_assert(kGroupBlocks == PrivateBlocks::kGroupBlocks);
 constexpr abi::Range kStacks = {abi::kInputs.end, abi::kHeap.begin};
 constexpr std::size_t kMostRecipesRemembered = 64;
 constexpr std::uint32_t kSparseFaultsToGoPrivate = 48;
@@ -209,9 +210,10 @@ Result<> Pager::FetchAhead(BlockIndex block, Kind kind) {
 Result<> Pager::FaultToRead(BlockIndex block) {
   const std::optional<Leaf> source = TRY(SourceOf(block));
   // A block that changes at every fork or join is cheaper to patch in a copy of our own than to map anew each time.
-  if (!source || (source->is_recipe && IsChanging(block, source->key()))) {
-    TRY(FaultToWrite(block));
-    source ? writable_.Find(block)->MakeHot() : writable_.Find(block)->Used();
+  const bool has_few_such = sparse_faults_ < kSparseFaultsToGoPrivate / 2;
+  if (!source || (source->is_recipe && IsChanging(block, source->key()) && has_few_such)) {
+    WritableBlock& writable = *TRY(MapSlot(block, evicted_.contains(block) ? Use::kWrite : Use::kRead));
+    source ? writable.MakeHot() : writable.Used();
     return {};
   }
 
@@ -275,24 +277,29 @@ Result<> Pager::FaultToWrite(BlockIndex block) {
   if (goes_on) TRY(EvictFilledBelow(block, run));
   const std::uint32_t count = goes_on ? BlocksAhead(block) : 1;
   last_write_fault_ = block;
-  const bool scanning = count > 1;
   const bool beyond_own = evicted_.contains(block) && HasSpareMappings();
-  WritableBlock* writable = writable_.Add(block, scanning, beyond_own);
-  if (writable == nullptr) {
-    TRY(EvictWritable(writable_.PickVictims()));
-    writable = writable_.Add(block, scanning, beyond_own);
-    CHECK(writable != nullptr);
-  }
-  TRY(Load(block, *writable));
+  TRY(MapSlot(block, count > 1 ? Use::kFill : Use::kWrite));
 
   for (BlockIndex next = block + 1; next < block + count && map_.KindOf(next, depth_) == Kind::kWorkspace; ++next) {
     const std::optional<Leaf> source = TRY(SourceOf(next));
     if (IsWritable(next) || !source || !TRY(IsAtHand(*source))) break;
-    writable = writable_.Add(next, scanning, beyond_own && evicted_.contains(next));
+    WritableBlock* writable = writable_.Add(next, Use::kFill, beyond_own && evicted_.contains(next));
     if (writable == nullptr) break;
     TRY(Load(next, *writable));
   }
   return {};
+}
+
+Result<WritableBlock*> Pager::MapSlot(BlockIndex block, Use use) {
+  const bool beyond_own = evicted_.contains(block) && HasSpareMappings();
+  WritableBlock* writable = writable_.Add(block, use, beyond_own);
+  if (writable == nullptr) {
+    TRY(EvictWritable(writable_.PickVictims()));
+    writable = writable_.Add(block, use, beyond_own);
+    CHECK(writable != nullptr);
+  }
+  TRY(Load(block, *writable));
+  return writable;
 }
 
 std::uint32_t Pager::BlocksAhead(BlockIndex block) {
@@ -310,8 +317,8 @@ Result<bool> Pager::TryMapPrivate(BlockIndex block) {
   const std::optional<Leaf> source = TRY(SourceOf(block));
   if (!source) return false;
 
-  const BlockIndex first = block - std::to_underlying(block) % PrivateBlocks::kBlocksPerSection;
-  for (BlockIndex other = first; other < first + PrivateBlocks::kBlocksPerSection; ++other) {
+  const BlockIndex first = ReadableBlocks::GroupOf(block);
+  for (BlockIndex other = first; other < first + kGroupBlocks; ++other) {
     if (IsWritable(other) || evicted_.contains(other) || map_.KindOf(other, depth_) != Kind::kWorkspace) continue;
     std::optional<Frame> baseline;
     if (other == block || private_.may_grow())
@@ -397,7 +404,7 @@ Result<> Pager::MapToRead(BlockIndex block, const Leaf& source) {
 Result<> Pager::Load(BlockIndex block, WritableBlock& writable) {
   const std::optional<Leaf> leaf = TRY(workspace_->LeafOf(block));
   // A recipe is not merged into a frame for one task's sake.
-  if (leaf && (!leaf->is_recipe || readable_.Contains(block))) {
+  if (leaf && (!leaf->is_recipe || leaf->overlaid || readable_.Contains(block))) {
     writable.Load(leaf->is_zero() ? Frame() : TRY(blobs_.FrameOf(*leaf)), leaf);
   } else {
     TRY(workspace_->Read(block, writable.contents()));

@@ -57,6 +57,7 @@ class Pager {
 
  private:
   using Kind = AddressMap::Kind;
+  using Use = WritableBlocks::Use;
 
   enum class Access : std::uint8_t { kRead, kWrite, kWriteByNode };
 
@@ -71,7 +72,8 @@ class Pager {
   // Whether the last read fault on the block found another recipe.
   bool IsChanging(BlockIndex block, const Hash& recipe);
   Result<> FaultToWrite(BlockIndex block);
-  // Maps the block and its section as private, if tasks have lately been writing a little in many places.
+  Result<WritableBlock*> MapSlot(BlockIndex block, Use use);
+  // Maps the block and its group as private, if tasks have lately been writing a little in many places.
   Result<bool> TryMapPrivate(BlockIndex block);
   bool IsDense(BlockIndex block);
   // How many to map for a fill that has got this far: up to where the last task's ended, and then more and more.

@@ -9,19 +9,19 @@
 namespace tine {
 namespace {
 
-constexpr std::uint32_t kBlocksPerSection = PrivateBlocks::kBlocksPerSection;
-constexpr std::uint64_t kFixedBytesPerBlock = 512;  // Its page tables, and its share of a Section.
+constexpr std::uint32_t kGroupBlocks = PrivateBlocks::kGroupBlocks;
+constexpr std::uint64_t kFixedBytesPerBlock = 512;  // Its page tables, and its share of a Group.
 
 // Nothing tells the node when a page is copied. So beyond a point the sandbox is measured by a timer, which the kernel
 // looks at every 10 ms at worst; and a page takes over half a microsecond.
 constexpr std::chrono::milliseconds kMeasuringPeriod{2};
 constexpr std::uint64_t kMostGrowthBytes = 80 << 20;
 
-// Mapping a section again costs about as much as this many looks at it.
+// Mapping a group again costs about as much as this many looks at it.
 constexpr std::uint32_t kMostIdleLooks = 32;
 
-BlockIndex SectionOf(BlockIndex block) { return block - std::to_underlying(block) % kBlocksPerSection; }
-std::uint32_t PlaceOf(BlockIndex block) { return std::to_underlying(block) % kBlocksPerSection; }
+BlockIndex GroupOf(BlockIndex block) { return block - std::to_underlying(block) % kGroupBlocks; }
+std::uint32_t PlaceOf(BlockIndex block) { return std::to_underlying(block) % kGroupBlocks; }
 abi::Range MarksOf(abi::Range range) { return {range.begin + abi::kMarksOffset, range.end + abi::kMarksOffset}; }
 bool IsZeros(const Frame& frame) { return frame.blob.bytes().empty(); }
 
@@ -37,8 +37,8 @@ PrivateBlocks::PrivateBlocks(Sandbox& sandbox, MemoryBudget& budget, std::uint64
     : sandbox_(sandbox), budget_(budget), own_bytes_(own_bytes) {}
 
 bool PrivateBlocks::Contains(BlockIndex block) const {
-  const auto found = sections_.find(SectionOf(block));
-  return found != sections_.end() && (found->second.mapped >> PlaceOf(block) & 1) != 0;
+  const auto found = groups_.find(GroupOf(block));
+  return found != groups_.end() && (found->second.mapped >> PlaceOf(block) & 1) != 0;
 }
 
 std::uint64_t PrivateBlocks::bytes() const {
@@ -54,16 +54,16 @@ bool PrivateBlocks::may_grow() const {
 }
 
 void PrivateBlocks::Add(BlockIndex block, Frame baseline) {
-  Section& section = sections_[SectionOf(block)];
+  Group& group = groups_[GroupOf(block)];
   const std::uint32_t place = PlaceOf(block);
   !IsZeros(baseline) ? sandbox_.MapPrivateArena(RangeOf(block), baseline.arena_offset)
                      : sandbox_.MapPrivateZeros(RangeOf(block));
   sandbox_.MapPrivateZeros(MarksOf(RangeOf(block)));
-  section.baselines[place] = std::move(baseline);
+  group.baselines[place] = std::move(baseline);
 
-  const bool follows = place > 0 && (section.mapped >> (place - 1) & 1) != 0;
-  AddMappings(section, !follows ? 2 : SharesMapping(section.baselines[place - 1], section.baselines[place]) ? 0 : 1);
-  section.mapped |= 1U << place;
+  const bool follows = place > 0 && (group.mapped >> (place - 1) & 1) != 0;
+  AddMappings(group, !follows ? 2 : SharesMapping(group.baselines[place - 1], group.baselines[place]) ? 0 : 1);
+  group.mapped |= 1U << place;
   ++blocks_;
   Recharge();
 }
@@ -78,23 +78,23 @@ Result<bool> PrivateBlocks::Measure() {
 
 Result<> PrivateBlocks::LookAndUndo(const Visitor& visit) {
   if (empty()) return {};
-  for (auto& [first, section] : sections_) ++section.idle_looks;
+  for (auto& [first, group] : groups_) ++group.idle_looks;
   TRY(Scan({0, abi::kMemoryLimit}, /*undo=*/true, visit));
   std::vector<BlockIndex> idle;
-  for (const auto& [first, section] : sections_) {
-    if (section.idle_looks >= kMostIdleLooks) idle.push_back(first);
+  for (const auto& [first, group] : groups_) {
+    if (group.idle_looks >= kMostIdleLooks) idle.push_back(first);
   }
-  for (const BlockIndex first : idle) Remove({StartOf(first), StartOf(first + kBlocksPerSection)});
+  for (const BlockIndex first : idle) Remove({StartOf(first), StartOf(first + kGroupBlocks)});
   return {};
 }
 
 Result<std::vector<Address>> PrivateBlocks::FindCopies(Range range) const {
   std::vector<Address> pages;
-  auto section = sections_.lower_bound(SectionOf(range.first_block()));
-  while (section != sections_.end() && section->first < range.end_block()) {
-    const BlockIndex first = section->first;
+  auto group = groups_.lower_bound(GroupOf(range.first_block()));
+  while (group != groups_.end() && group->first < range.end_block()) {
+    const BlockIndex first = group->first;
     BlockIndex end = first;
-    for (; section != sections_.end() && section->first == end; ++section) end = end + kBlocksPerSection;
+    for (; group != groups_.end() && group->first == end; ++group) end = end + kGroupBlocks;
     if (pages.empty()) TRY(sandbox_.Flush());
     TRY(sandbox_.private_pages()->Find(range.Intersect({StartOf(first), StartOf(end)}), pages));
   }
@@ -107,7 +107,7 @@ Result<> PrivateBlocks::Scan(Range range, bool undo, const Visitor& visit) {
   monitor::Tray& tray = sandbox_.tray();
   std::vector<WrittenLine> lines;
   std::vector<Address> unwritten;
-  auto section = sections_.begin();
+  auto group = groups_.begin();
   for (std::size_t i = 0; i < pages.size(); ++i) {
     const std::uint64_t in_tray = i % monitor::Tray::kPages * kPageBytes;
     if (in_tray == 0) {
@@ -117,8 +117,8 @@ Result<> PrivateBlocks::Scan(Range range, bool undo, const Visitor& visit) {
       TRY(sandbox_.Flush());
     }
     const BlockIndex block = BlockOf(pages[i]);
-    while (section->first != SectionOf(block)) ++section;
-    const Block& baseline = ContentsOf(section->second.baselines[PlaceOf(block)]);
+    while (group->first != GroupOf(block)) ++group;
+    const Block& baseline = ContentsOf(group->second.baselines[PlaceOf(block)]);
     const std::uint32_t offset = pages[i] % kBlockBytes;
     const std::size_t lines_before = lines.size();
     FindWrittenLines(offset, &tray.contents[in_tray], &tray.marks[in_tray], &baseline[offset], lines);
@@ -131,7 +131,7 @@ Result<> PrivateBlocks::Scan(Range range, bool undo, const Visitor& visit) {
       sandbox_.RestoreFromTray({StartOf(block) + begin, StartOf(block) + end}, in_tray + begin - offset);
     }
     if (!lines.empty() && (i + 1 == pages.size() || BlockOf(pages[i + 1]) != block)) {
-      section->second.idle_looks = 0;
+      group->second.idle_looks = 0;
       TRY(visit(block, baseline, lines));
       lines.clear();
     }
@@ -145,34 +145,34 @@ Result<> PrivateBlocks::Scan(Range range, bool undo, const Visitor& visit) {
 
 void PrivateBlocks::Remove(Range range) {
   if (empty()) return;
-  auto at = sections_.lower_bound(SectionOf(range.first_block()));
-  while (at != sections_.end() && at->first < range.end_block()) {
-    auto& [first, section] = *at;
-    const Range part = range.Intersect({StartOf(first), StartOf(first + kBlocksPerSection)});
-    const std::uint32_t mapped_before = section.mapped;
+  auto at = groups_.lower_bound(GroupOf(range.first_block()));
+  while (at != groups_.end() && at->first < range.end_block()) {
+    auto& [first, group] = *at;
+    const Range part = range.Intersect({StartOf(first), StartOf(first + kGroupBlocks)});
+    const std::uint32_t mapped_before = group.mapped;
     for (BlockIndex block = part.first_block(); block < part.end_block(); ++block) {
-      if ((section.mapped >> PlaceOf(block) & 1) == 0) continue;
+      if ((group.mapped >> PlaceOf(block) & 1) == 0) continue;
       sandbox_.Unmap(RangeOf(block));
       sandbox_.Unmap(MarksOf(RangeOf(block)));
-      section.baselines[PlaceOf(block)] = {};
-      section.mapped &= ~(1U << PlaceOf(block));
+      group.baselines[PlaceOf(block)] = {};
+      group.mapped &= ~(1U << PlaceOf(block));
       --blocks_;
     }
-    if (section.mapped == 0) {
-      mappings_ -= section.mappings;
-      at = sections_.erase(at);
+    if (group.mapped == 0) {
+      mappings_ -= group.mappings;
+      at = groups_.erase(at);
       continue;
     }
-    if (section.mapped != mapped_before) AddMappings(section, 2);  // The hole may have split two.
+    if (group.mapped != mapped_before) AddMappings(group, 2);  // The hole may have split two.
     ++at;
   }
   if (empty()) resident_bytes_ = 0;
   Recharge();
 }
 
-void PrivateBlocks::AddMappings(Section& section, std::int32_t count) {
-  count = std::min<std::int32_t>(count, 2 * kBlocksPerSection - section.mappings);
-  section.mappings += count;
+void PrivateBlocks::AddMappings(Group& group, std::int32_t count) {
+  count = std::min<std::int32_t>(count, 2 * kGroupBlocks - group.mappings);
+  group.mappings += count;
   mappings_ += count;
 }
 

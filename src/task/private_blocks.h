@@ -15,8 +15,8 @@ namespace tine {
 // asks the kernel which there are, and has the monitor copy them out. See journal/sparse-writes.md.
 class PrivateBlocks {
  public:
-  // They are best added a section at a time.
-  static constexpr std::uint32_t kBlocksPerSection = 32;
+  // They are best added a group at a time.
+  static constexpr std::uint32_t kGroupBlocks = 32;
 
   // Is given a block that has changes: its baseline, and the lines that differ from that or are marked, in order.
   using Visitor = std::function<Result<>(BlockIndex, const Block&, std::span<const WrittenLine>)>;
@@ -27,7 +27,7 @@ class PrivateBlocks {
   // `own_bytes` is its slot's share. For more than that, the node must have plenty.
   PrivateBlocks(Sandbox& sandbox, MemoryBudget& budget, std::uint64_t own_bytes);
 
-  bool empty() const { return sections_.empty(); }
+  bool empty() const { return groups_.empty(); }
   bool Contains(BlockIndex block) const;
   std::uint64_t bytes() const;
   bool is_beyond_own() const { return bytes() > own_bytes_; }
@@ -50,22 +50,22 @@ class PrivateBlocks {
   void Clear() { Remove({0, abi::kMemoryLimit}); }
 
  private:
-  struct Section {
+  struct Group {
     std::uint32_t mapped = 0;  // A bit for each block.
     std::uint32_t mappings = 0;
     std::uint32_t idle_looks = 0;
-    std::array<Frame, kBlocksPerSection> baselines;  // Empty: zeros.
+    std::array<Frame, kGroupBlocks> baselines;  // Empty: zeros.
   };
 
   Result<std::vector<Address>> FindCopies(Range range) const;
   Result<> Scan(Range range, bool undo, const Visitor& visit);
-  void AddMappings(Section& section, std::int32_t count);
+  void AddMappings(Group& group, std::int32_t count);
   void Recharge();
 
   Sandbox& sandbox_;
   MemoryBudget& budget_;
   const std::uint64_t own_bytes_;
-  std::map<BlockIndex, Section> sections_;  // By first block. None is empty.
+  std::map<BlockIndex, Group> groups_;  // By first block. None is empty.
   std::uint64_t blocks_ = 0;
   std::size_t mappings_ = 0;
   std::uint64_t resident_bytes_ = 0;  // When last measured.

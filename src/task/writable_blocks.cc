@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::uint64_t kSlotBytes = 3 * kBlockBytes;  // Contents, marks and baseline.
 constexpr std::uint32_t kFewestSlots = 12;
+constexpr std::uint32_t kMostIdlePageLooks = 64;
 // A block with both open and closed pages can take 32 mappings.
 constexpr std::size_t kMostSplitBlocks = 128;
 
@@ -143,6 +144,11 @@ Result<> WritableBlock::Apply(const Edit& edit, BlobSource& source) {
   return edit.ApplyTo(MutableBaseline(), source);
 }
 
+bool WritableBlock::is_idle() const {
+  const std::uint32_t page_looks = idle_looks_ * std::popcount(open_pages_.all());
+  return idle_looks_ > 0 && (idle_looks_ >= std::min(2 * uses_, kMostIdleLooks) || page_looks >= kMostIdlePageLooks);
+}
+
 void WritableBlock::Used() {
   uses_ = std::min(uses_ + 1, kMostIdleLooks);
   idle_looks_ = 0;
@@ -163,25 +169,31 @@ WritableBlock* WritableBlocks::Find(BlockIndex block) {
   return found == entries_.end() ? nullptr : &found->second;
 }
 
-WritableBlock* WritableBlocks::Add(BlockIndex block, bool populate, bool beyond_own) {
+WritableBlock* WritableBlocks::Add(BlockIndex block, Use use, bool beyond_own) {
   if (free_slots_.empty()) {
     if (!share_.Grow(beyond_own)) return nullptr;
-    free_slots_.emplace(share_.size() - 1, false);
+    free_slots_.insert(share_.size() - 1);
+    is_parked_.push_back(false);
     scratch_charge_.Resize(2 * kBlockBytes * share_.size());
   }
-  const auto [slot, is_parked] = *free_slots_.begin();
-  free_slots_.erase(free_slots_.begin());
-  if (is_parked) {
+  const std::uint32_t slot = free_slots_.extract(free_slots_.begin()).value();
+  if (use == Use::kRead) {
+    sandbox_.MapScratchToRead(RangeOf(block), ContentsOffset(slot));
+  } else if (is_parked_[slot]) {
+    is_parked_[slot] = false;
     sandbox_.UnparkScratch(RangeOf(block), ContentsOffset(slot));
     sandbox_.UnparkScratch(MarksOf(block), MarksOffset(slot));
   } else {
-    sandbox_.MapScratch(RangeOf(block), ContentsOffset(slot), populate);
-    sandbox_.MapScratch(MarksOf(block), MarksOffset(slot), populate);
+    sandbox_.MapScratch(RangeOf(block), ContentsOffset(slot), /*populate=*/use == Use::kFill);
+    sandbox_.MapScratch(MarksOf(block), MarksOffset(slot), /*populate=*/use == Use::kFill);
   }
   const auto at = [&](std::uint64_t offset) -> Block& {
     return *reinterpret_cast<Block*>(&sandbox_.scratch()[offset]);
   };
-  return &entries_.try_emplace(block, slot, at(ContentsOffset(slot)), at(MarksOffset(slot))).first->second;
+  WritableBlock& writable =
+      entries_.try_emplace(block, slot, at(ContentsOffset(slot)), at(MarksOffset(slot))).first->second;
+  if (use == Use::kRead) writable.open_pages().CloseAll();
+  return &writable;
 }
 
 bool WritableBlocks::Open(BlockIndex block, Pages pages) {
@@ -212,14 +224,14 @@ void WritableBlocks::Protect(BlockIndex block, Pages pages) {
 void WritableBlocks::Remove(BlockIndex block) {
   auto entry = entries_.extract(block);
   const std::uint32_t slot = entry.mapped().slot();
-  const bool parks = entry.mapped().open_pages().all() == kAllPages;
-  if (parks) {
+  if (entry.mapped().open_pages().all() == kAllPages) {
+    is_parked_[slot] = true;
     sandbox_.ParkScratch(RangeOf(block), ContentsOffset(slot));
     sandbox_.ParkScratch(MarksOf(block), MarksOffset(slot));
   } else {
     Unmap(block);
   }
-  free_slots_.emplace(slot, parks);
+  free_slots_.insert(slot);
 }
 
 void WritableBlocks::Unmap(BlockIndex block) {
@@ -233,6 +245,7 @@ void WritableBlocks::Clear() {
   sandbox_.ReleaseScratch(ContentsOffset(0), share_.size() * kBlockBytes);
   sandbox_.ReleaseScratch(MarksOffset(0), share_.size() * kBlockBytes);
   free_slots_.clear();
+  is_parked_.clear();
   share_.Clear();
   scratch_charge_.Resize(0);
 }

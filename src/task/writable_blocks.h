@@ -58,9 +58,9 @@ class WritableBlock {
   // Changes contents and baseline alike.
   Result<> Apply(const Edit& edit, BlobSource& source);
 
-  // Looking for changes costs a few microseconds and a new fault ten times that, so a block stays writable for a while
-  // after its last use: the longer, the more often it has been used.
-  bool is_idle() const { return idle_looks_ >= std::min(2 * uses_, kMostIdleLooks) && idle_looks_ > 0; }
+  // A new fault costs as much as looking at sixty pages or so. So a block stays writable for a while after its last
+  // use: the longer, the more often it has been used and the fewer pages it has open.
+  bool is_idle() const;
   bool is_hot() const { return uses_ > 1; }
   void Used();
   void MakeHot() { uses_ = kMostIdleLooks; }
@@ -94,7 +94,8 @@ class WritableBlocks {
   WritableBlock* Find(BlockIndex block);
 
   // Maps a block, with no marks and whatever contents. Null if there is no room.
-  WritableBlock* Add(BlockIndex block, bool populate, bool beyond_own);
+  enum class Use : std::uint8_t { kRead, kWrite, kFill };
+  WritableBlock* Add(BlockIndex block, Use use, bool beyond_own);
   // Lets these pages of a mapped block be written, by the sandbox or the node. False if they could be already.
   bool Open(BlockIndex block, Pages pages);
   // Only while no block has marks, or differs from its baseline.
@@ -116,7 +117,8 @@ class WritableBlocks {
   Sandbox& sandbox_;
   WindowShare share_;  // Its size is the number of slots that have been used.
   ledger::Charge scratch_charge_{ledger::Tag::kNobody};
-  std::map<std::uint32_t, bool> free_slots_;  // And whether each is parked.
+  std::set<std::uint32_t> free_slots_;
+  std::vector<bool> is_parked_;  // By slot.
   std::map<BlockIndex, WritableBlock> entries_;
 };
 

@@ -78,7 +78,8 @@ constexpr Filter kFilter = [] {
   filter.Allow({Number(SYS_munmap)});
   filter.Allow({Number(SYS_mprotect), Argument(2, PROT_READ)});
   using enum Change::Kind;
-  for (const Change::Kind kind : {kArena, kScratch, kPopulatedScratch, kZeros, kPrivateZeros, kPrivateArena}) {
+  for (const Change::Kind kind :
+       {kArena, kScratchToRead, kScratch, kPopulatedScratch, kZeros, kPrivateZeros, kPrivateArena}) {
     const auto [protection, flags, file] = ArgumentsFor(kind);
     filter.Allow({Number(SYS_mmap), Argument(2, protection), Argument(3, flags), Argument(4, file)});
   }

@@ -66,6 +66,8 @@ constexpr MapArguments ArgumentsFor(Change::Kind kind) {
       return {PROT_READ | PROT_WRITE, kPrivate, kArenaFile};
     case Change::Kind::kArena:
       return {PROT_READ, kShared, kArenaFile};
+    case Change::Kind::kScratchToRead:
+      return {PROT_READ, kShared, kScratchFile};
     case Change::Kind::kScratch:
       return {PROT_READ | PROT_WRITE, kShared, kScratchFile};
     case Change::Kind::kPopulatedScratch:
