@@ -35,6 +35,7 @@ class Case:
 
 
 SHAPES = ("tree", "objects", "sweeps", "scatter", "transpose", "lookup")
+KERNELS = ("md5", "matrices", "quicksort", "black-scholes", "fft", "lu-blocks", "lu-rows")
 READERS = ("alike", "pieces", "sparse", "scans", "rounds")
 WRITES = ("fill", "update", "product", "visit", "count", "prepare")
 SHUFFLES = ("cyclic", "tiles", "permute", "frontier", "halves")
@@ -46,6 +47,7 @@ NESTED = ("sort", "loops", "rounds")
 def families(scale):
     return {
         "shapes": [Case(name, "shapes.cc", (name, scale)) for name in SHAPES],
+        "kernels": [Case(name, "kernels.cc", (name,)) for name in KERNELS],
         "readers": [Case(name, "readers.cc", (name, scale)) for name in READERS],
         "writes": [Case(name, "writes.cc", (name,)) for name in WRITES],
         "shuffles": [Case(name, "shuffles.cc", (name,)) for name in SHUFFLES],
