@@ -290,9 +290,9 @@ Hash RunCache::DerivedKey(Hash key) {
   return key;
 }
 
-Result<Frame> RunCache::DeriveFrame(const Hash& key, ByteView bytes) {
+Result<Frame> RunCache::DeriveFrame(const Hash& key, ByteView bytes, Position position) {
   if (bytes.size() != kFrameBytes) return Fail(ErrorKind::kBadInput, "a block has {} bytes", bytes.size());
-  return FrameOf(TRY(state_->Add(DerivedKey(key), bytes, /*made=*/false, /*position=*/{})), DerivedKey(key));
+  return FrameOf(TRY(state_->Add(DerivedKey(key), bytes, /*made=*/false, position)), DerivedKey(key));
 }
 
 std::optional<Frame> RunCache::FindDerivedFrame(const Hash& key) { return FindFrame(DerivedKey(key)); }

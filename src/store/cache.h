@@ -62,7 +62,7 @@ class RunCache : public BlobSink {
   std::optional<Frame> FindFrame(const Hash& hash);
 
   // Keeps 64 KiB that were computed from the blob whose hash is `key`. They too are dropped rather than spilled.
-  Result<Frame> DeriveFrame(const Hash& key, ByteView bytes);
+  Result<Frame> DeriveFrame(const Hash& key, ByteView bytes, Position position = {});
   std::optional<Frame> FindDerivedFrame(const Hash& key);
   // What such a frame is known by, which keeps it apart from the blob that it came from.
   static Hash DerivedKey(Hash key);

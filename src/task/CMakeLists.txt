@@ -3,5 +3,5 @@ tine_library(task
           merged_blocks.cc out_files.cc pager.cc picks.cc private_blocks.cc read_ahead.cc readable_blocks.cc runner.cc staged_joins.cc superseded.cc task_memory.cc
           totals.cc transcriber.cc window_share.cc writable_blocks.cc
   LINKS tine_sandbox tine_workspace)
-tine_test(task SOURCES children_test.cc draft_file_test.cc open_pages_test.cc read_ahead_test.cc
+tine_test(task SOURCES children_test.cc superseded_test.cc draft_file_test.cc open_pages_test.cc read_ahead_test.cc
           readable_blocks_test.cc LINKS tine_specimen)

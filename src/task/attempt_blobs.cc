@@ -62,7 +62,7 @@ Result<std::vector<Ref>> AttemptBlobs::IngredientsOf(const Overlay& overlay) {
   std::vector<Ref> refs;
   for (PatchBlob& blob : TRY(overlay.ReadList(*this))) refs.push_back(std::move(blob.ref));
   for (const Leaf& under : overlay.under) {
-    if (!under.is_zero() && !(under.is_recipe && cache_.FindDerivedFrame(under.key()))) refs.push_back(under.ref);
+    if (!under.is_zero() && !IsMerged(under)) refs.push_back(under.ref);
   }
   return refs;
 }
@@ -70,13 +70,16 @@ Result<std::vector<Ref>> AttemptBlobs::IngredientsOf(const Overlay& overlay) {
 void AttemptBlobs::MergeAhead(const Leaf& leaf) {
   constexpr std::size_t kMostHinted = 4096;
   const auto is_here = [&](const Ref& ref) { return cache_.IsInMemory(ref.hash) || (Prefetch({&ref, 1}), false); };
-  if (hinted_.contains(leaf.ref.hash) || !is_here(leaf.ref) || cache_.FindDerivedFrame(leaf.key())) return;
+  if (hinted_.contains(leaf.ref.hash) || !is_here(leaf.ref) || IsMerged(leaf)) return;
   const Result<Overlay> overlay = Overlay::Read(*this, leaf.ref);
   if (!overlay || (overlay->list.ref() != nullptr && !is_here(*overlay->list.ref()))) return;
   if (hinted_.size() >= kMostHinted) hinted_.clear();
   hinted_.insert(leaf.ref.hash);
   if (const Result<std::vector<Ref>> refs = IngredientsOf(*overlay)) Prefetch(*refs);
-  if (!task_.is_root()) return;
+  if (task_.is_root()) StartMerging(leaf);
+}
+
+void AttemptBlobs::StartMerging(const Leaf& leaf) {
   mergers_.Post([&cache = cache_, leaf] {
     const Account::Scope scope(&cache.account());
     if (cache.account().budget().pressure() == MemoryBudget::Pressure::kNone) std::ignore = MergeFromCache(cache, leaf);

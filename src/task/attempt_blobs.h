@@ -42,9 +42,14 @@ class AttemptBlobs : public TaskBlobs {
   // A hint that FrameOf will soon be asked for this block of an overlay. It never blocks. The root has no siblings to
   // keep the other cores busy, so for that it also starts the merge on one of them.
   void MergeAhead(const Leaf& leaf);
+  // Only the last of that: it fetches nothing, and gives up if this node lacks something.
+  void StartMerging(const Leaf& leaf);
+  bool IsMerged(const Leaf& leaf) const {
+    return leaf.is_recipe && cache_.IsInMemory(RunCache::DerivedKey(leaf.key()));
+  }
 
  private:
-  static constexpr std::size_t kMergingThreads = 6;
+  static constexpr std::size_t kMergingThreads = 8;
 
   Result<Hash> PutAt(ByteView bytes, Position position);
   Result<Frame> FrameOfOverlaid(const Leaf& leaf);

@@ -81,9 +81,20 @@ Result<Children::Joined> Children::Join(const abi::Join& join) {
     TRY(memory_.MergeReduction(joining.last_contributor, fork.reduced, TRY(std::move(joining.totals).Finish())));
   }
   if (fork.next == spec.count) Close(fork);
-  TRY(memory_.ShowPatches());
+  TRY(MergeAhead(TRY(memory_.ShowPatches())));
   memory_.Resume();
   return std::move(joining.joined);
+}
+
+// Otherwise the next round's children would all wait for the same section, and then all for the next.
+Result<> Children::MergeAhead(std::span<const BlockIndex> patched) {
+  if (patched.empty() || !blobs_.task().is_root()) return {};
+  const Workspace at_last_fork = memory_.workspace().Branch();
+  for (const BlockIndex block : patched) {
+    const std::optional<Leaf> now = TRY(memory_.workspace().LeafOf(block));
+    if (now && now->overlaid && blobs_.IsMerged(*TRY(at_last_fork.LeafOf(block)))) blobs_.StartMerging(*now);
+  }
+  return {};
 }
 
 Result<> Children::JoinSome(Joining& joining) {

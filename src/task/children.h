@@ -62,6 +62,8 @@ class Children {
   OpenFork& Find(std::uint64_t first_child);
   void Close(OpenFork& fork);
   void RetireSuperseded();
+  // Starts merging the sections that were read in the last round too.
+  Result<> MergeAhead(std::span<const BlockIndex> patched);
   Result<> JoinSome(Joining& joining);
   // Leaves results in `handed_over`, or else stages later ones.
   Result<> AwaitSome(Joining& joining);

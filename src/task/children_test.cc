@@ -6,6 +6,7 @@
 
 #include "program/testing/specimen.h"
 #include "task/attempt.h"
+#include "workspace/patch_writer.h"
 
 namespace tine {
 namespace {
@@ -150,6 +151,13 @@ class Parent {
     });
   }
 
+  // In blocks that the later children edit.
+  void Patch(TaskResult& result, std::initializer_list<Address> places) {
+    PatchWriter writer;
+    for (const Address at : places) writer.Add(at, Bytes{7});
+    result.patches = std::move(writer).Finish(stage_.blobs).value();
+  }
+
   TaskResult OrdinaryResult(std::uint32_t index) {
     const TaskId id = task_.id().Child(index);
     TaskResult result;
@@ -161,6 +169,7 @@ class Parent {
     Store(result.edits, {{{kBesideIntegers + index, kBesideIntegers + index + 1}}});
     for (Address at = kScattered + 20 * index, end = at + 20; at < end; at += 2) Store(result.edits, {{{at, at + 1}}});
     if (index % 100 == 50) Store(result.edits, {{RangeOf(BlockOf(kWholeBlocks) + index / 100)}});
+    if (index == 0) Patch(result, {kBesideIntegers + kChildren + index, kShares - 1 - index});
     Store(result.contributions.floating, {{kFloat}});
     if (index > kLongest && OneIn(50)) Store(result.contributions.integer, {{kIntegers}});
     return result;

@@ -25,10 +25,11 @@ Result<Frame> MergeFromCache(RunCache& cache, const Leaf& leaf) {
 Result<Frame> MergeFrom(BlockSource& source, RunCache& cache, const Leaf& leaf) {
   const std::uint32_t wanted = leaf.overlaid->position;
   const auto key_at = [&](std::uint32_t position) { return Leaf::KeyInOverlay(leaf.ref.hash, position); };
+  const Overlay overlay = TRY(Overlay::Read(source, leaf.ref));
   Blocks missing = OnlyAt(wanted);
   if (cache.account().budget().pressure() != MemoryBudget::Pressure::kTight) {
-    for (const std::uint32_t position : PositionsIn{TRY(Overlay::Read(source, leaf.ref)).blocks}) {
-      if (!cache.FindDerivedFrame(key_at(position))) missing |= OnlyAt(position);
+    for (const std::uint32_t position : PositionsIn{overlay.blocks}) {
+      if (!cache.IsInMemory(RunCache::DerivedKey(key_at(position)))) missing |= OnlyAt(position);
     }
   }
   std::array<std::unique_ptr<Block>, kSectionBlocks> blocks;
@@ -38,10 +39,13 @@ Result<Frame> MergeFrom(BlockSource& source, RunCache& cache, const Leaf& leaf) 
     view[position] = blocks[position].get();
   }
   TRY(MergeOverlay(source, leaf.ref, view));
+  Frame frame;
   for (const std::uint32_t position : PositionsIn{missing}) {
-    if (position != wanted) TRY(cache.DeriveFrame(key_at(position), *blocks[position]));
+    Frame made = TRY(
+        cache.DeriveFrame(key_at(position), *blocks[position], std::to_underlying(BlockAt(overlay.section, position))));
+    if (position == wanted) frame = std::move(made);
   }
-  return cache.DeriveFrame(leaf.key(), *blocks[wanted]);
+  return frame;
 }
 
 }  // namespace tine

@@ -13,8 +13,11 @@ constexpr std::size_t kMostOverlaysKept = 256;
 }  // namespace
 
 Result<> Superseded::OnFork(const ForkSpec& fork, const Ref& own) {
-  TRY(Add(fork.first_child, std::exchange(latest_, own), own));
-  return Add(fork.first_child + fork.count, fork.snapshot, own);
+  // Merged blocks stay for one more round, in which their successors are merged from them.
+  Batch merged{fork.first_child + fork.count};
+  TRY(Add(fork.first_child, std::exchange(latest_, own), own, &merged.refs));
+  if (!merged.refs.empty()) waiting_.push_back(std::move(merged));
+  return Add(fork.first_child + fork.count, fork.snapshot, own, nullptr);
 }
 
 void Superseded::OnJoin(const TaskResult& child) {
@@ -31,21 +34,21 @@ void Superseded::OnClosedBelow(std::uint64_t child) {
   if (due_.size() >= kFewestRefsAtOnce) host_.Retire(std::exchange(due_, {}), /*are_lineage=*/children_left_blobs_);
 }
 
-Result<> Superseded::Add(std::uint64_t needed_below, const Ref& before, const Ref& after) {
+Result<> Superseded::Add(std::uint64_t needed_below, const Ref& before, const Ref& after, std::vector<Ref>* merged) {
   std::vector<Ref> refs;
   TRY(trees_.Compare(before, after, [&](std::span<const Leaf> were, std::span<const Leaf> are) -> Result<> {
+    bool is_any_gone = false;
+    for (const Leaf& leaf : were) {
+      if (leaf.is_zero() || std::ranges::find(are, leaf) != are.end()) continue;
+      if (merged != nullptr && leaf.overlaid) merged->push_back({leaf.key(), leaf.ref.origin});
+      is_any_gone = is_any_gone || !TRY(IsJustUnder(leaf, are));
+    }
+    if (!is_any_gone) return {};
     const Ingredients kept = TRY(IngredientsOf(are));
     const Ingredients old = TRY(IngredientsOf(were));
-    for (const Payload& part : old.parts) {
-      if (std::ranges::find(kept.parts, part) != kept.parts.end()) continue;
-      const Slice* slice = std::get_if<Slice>(&part.value);
-      if (slice == nullptr ||
-          IsLastShare(slice->pack, slice->portion.end - slice->portion.begin, slice->portion.pack_bytes)) {
-        refs.push_back(*part.ref());
-      }
-    }
+    std::ranges::set_difference(old.blobs, kept.blobs, std::back_inserter(refs), ByName());
     for (const Ref& overlay : old.overlays) {
-      if (std::ranges::find(kept.overlays, overlay) == kept.overlays.end()) TRY(DropBlockOf(overlay, refs));
+      if (!kept.overlays.contains(overlay)) TRY(DropBlockOf(overlay, refs));
     }
     return {};
   }));
@@ -54,26 +57,30 @@ Result<> Superseded::Add(std::uint64_t needed_below, const Ref& before, const Re
   return {};
 }
 
+Result<Leaf> Superseded::Under(const Leaf& overlaid) {
+  const Overlay* overlay = TRY(OverlayAt(overlaid.ref));
+  return Has(overlay->blocks, overlaid.overlaid->position) ? overlay->Under(overlaid.overlaid->position) : Leaf();
+}
+
+Result<bool> Superseded::IsJustUnder(const Leaf& leaf, std::span<const Leaf> others) {
+  for (const Leaf& other : others) {
+    if (other.overlaid && TRY(Under(other)) == leaf) return true;
+  }
+  return false;
+}
+
 Result<Superseded::Ingredients> Superseded::IngredientsOf(std::span<const Leaf> leaves) {
   Ingredients all;
-  const auto add = [&](Payload part) {
-    const bool is_blob = part.ref() != nullptr && !part.ref()->hash.empty();
-    if (is_blob && std::ranges::find(all.parts, part) == all.parts.end()) all.parts.push_back(std::move(part));
-  };
   for (Leaf leaf : leaves) {
-    while (leaf.is_recipe && std::ranges::find(all.overlays, leaf.ref) == all.overlays.end()) {
+    while (!leaf.is_zero() && (leaf.overlaid ? all.overlays : all.blobs).insert(leaf.ref).second && leaf.is_recipe) {
       if (leaf.overlaid) {
-        all.overlays.push_back(leaf.ref);
-        const Overlay* overlay = TRY(OverlayAt(leaf.ref));
-        leaf = Has(overlay->blocks, leaf.overlaid->position) ? overlay->Under(leaf.overlaid->position) : Leaf();
+        leaf = TRY(Under(leaf));
         continue;
       }
-      add(leaf.payload());
       Recipe recipe = TRY(ReadRecipe(trees_.blobs(), leaf));
-      for (Edit& edit : recipe.edits) add(std::move(edit.bytes));
+      for (Ref& ref : RefsOf(recipe.edits)) all.blobs.insert(std::move(ref));
       leaf = std::move(recipe.base);
     }
-    if (!leaf.is_recipe) add(leaf.payload());
   }
   return all;
 }
@@ -89,20 +96,20 @@ Result<const Overlay*> Superseded::OverlayAt(const Ref& ref) {
 
 Result<> Superseded::DropBlockOf(const Ref& ref, std::vector<Ref>& refs) {
   const Overlay* overlay = TRY(OverlayAt(ref));
-  if (!IsLastShare(ref, 1, overlay->under.size())) return {};
+  if (!IsLastShare(ref, overlay->under.size())) return {};
   refs.push_back(ref);
   // Each overlay that has this list has all its blobs. So the list is done with as soon as one of them is.
   const std::size_t before = refs.size();
   for (const PatchBlob& blob : TRY(overlay->ReadList(trees_.blobs()))) {
-    if (IsLastShare(blob.ref, 1, blob.sections)) refs.push_back(blob.ref);
+    if (IsLastShare(blob.ref, blob.sections)) refs.push_back(blob.ref);
   }
   if (refs.size() > before && overlay->list.ref() != nullptr) refs.push_back(*overlay->list.ref());
   return {};
 }
 
-bool Superseded::IsLastShare(const Ref& ref, std::uint64_t share, std::uint64_t whole) {
-  const auto blob = superseded_shares_.try_emplace({ref.hash, ref.origin}).first;
-  if ((blob->second += share) < whole) return false;
+bool Superseded::IsLastShare(const Ref& ref, std::uint64_t shares) {
+  const auto blob = superseded_shares_.try_emplace(ref).first;
+  if (++blob->second < shares) return false;
   superseded_shares_.erase(blob);
   return true;
 }

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "task/host.h"
 #include "workspace/overlay.h"
@@ -28,27 +29,33 @@ class Superseded {
     std::vector<Ref> refs;
   };
 
-  // What one block is made from. Each is there once.
+  struct ByName {
+    bool operator()(const Ref& a, const Ref& b) const { return a.Fields() < b.Fields(); }
+  };
+  // What one block is made from.
   struct Ingredients {
-    std::vector<Payload> parts;  // Blobs, and parts of blobs.
-    std::vector<Ref> overlays;
+    std::set<Ref, ByName> blobs;
+    std::set<Ref, ByName> overlays;
   };
 
-  Result<> Add(std::uint64_t needed_below, const Ref& before, const Ref& after);
+  // `merged` gets the keys of the replaced blocks of overlays, if it is not null.
+  Result<> Add(std::uint64_t needed_below, const Ref& before, const Ref& after, std::vector<Ref>* merged);
+  Result<Leaf> Under(const Leaf& overlaid);
+  Result<bool> IsJustUnder(const Leaf& leaf, std::span<const Leaf> others);
   Result<Ingredients> IngredientsOf(std::span<const Leaf> leaves);
   // Without its parts, and until the next call.
   Result<const Overlay*> OverlayAt(const Ref& ref);
   // One block no longer needs that overlay. Adds the blobs that nothing needs now.
   Result<> DropBlockOf(const Ref& ref, std::vector<Ref>& refs);
   // For a blob that several blocks share.
-  bool IsLastShare(const Ref& ref, std::uint64_t share, std::uint64_t whole);
+  bool IsLastShare(const Ref& ref, std::uint64_t shares);
 
   SnapshotTrees& trees_;
   TaskHost& host_;
   Ref latest_;
   std::deque<Batch> waiting_;
   std::vector<Ref> due_;
-  std::map<std::pair<Hash, TaskId>, std::uint64_t> superseded_shares_;  // Of blobs that are still partly in use.
+  std::map<Ref, std::uint64_t, ByName> superseded_shares_;  // Of blobs that are still partly in use.
   std::unordered_map<Hash, Overlay> overlays_;
   bool children_left_blobs_ = false;
 };

@@ -42,11 +42,17 @@ Result<> TaskMemory::Absorb(std::vector<OwnWrite> writes) {
 }
 
 Result<> TaskMemory::Merge(const TaskId& child, const TaskResult& result) {
+  std::set<BlockIndex> patched;  // Of the edits' blocks.
   for (const Patch& patch : result.patches) {
     TRY(MakeRoom());
     history_.Merged(child, patch);
     if (writes_) writes_->Merged(patch);
-    patch.ForEachPart([&](const PatchPart& part) { unshown_[part.section] |= part.blocks; });
+    patch.ForEachPart([&](const PatchPart& part) {
+      unshown_[part.section] |= part.blocks;
+      for (const Edit& edit : EditsIn(result.edits, RangeOf(part.section))) {
+        if (Has(part.blocks, PositionOf(edit.block))) patched.insert(edit.block);
+      }
+    });
     TRY(workspace_.Apply(patch));
   }
   for (const Edit& edit : result.edits) {
@@ -54,26 +60,28 @@ Result<> TaskMemory::Merge(const TaskId& child, const TaskResult& result) {
     history_.Merged(child, edit);
     if (writes_) writes_->Merged(edit, result.net_changes);
     TRY(pager_.Show(edit));
-    TRY(workspace_.Apply(edit));
+    // It has no conflict with another child's patches, but may lie over this child's own.
+    TRY(patched.contains(edit.block) ? workspace_.Apply(edit) : workspace_.ApplyBesidePatches(edit));
   }
   return {};
 }
 
-Result<> TaskMemory::ShowPatches() {
-  if (!unshown_.empty()) {
-    Range range;
-    for (const auto& [section, blocks] : std::map(unshown_.begin(), unshown_.end())) {
-      for (const std::uint32_t position : PositionsIn{blocks}) {
-        const Range block = RangeOf(BlockAt(section, position));
-        if (range.end != block.begin && !range.empty()) pager_.Discard(std::exchange(range, {}));
-        range = {range.empty() ? block.begin : range.begin, block.end};
-      }
+Result<std::vector<BlockIndex>> TaskMemory::ShowPatches() {
+  std::vector<BlockIndex> firsts;
+  Range range;
+  for (const auto& [section, blocks] : std::map(unshown_.begin(), unshown_.end())) {
+    firsts.push_back(BlockAt(section, *PositionsIn{blocks}));
+    for (const std::uint32_t position : PositionsIn{blocks}) {
+      const Range block = RangeOf(BlockAt(section, position));
+      if (range.end != block.begin && !range.empty()) pager_.Discard(std::exchange(range, {}));
+      range = {range.empty() ? block.begin : range.begin, block.end};
     }
-    pager_.Discard(range);
-    unshown_ = {};
   }
+  if (!range.empty()) pager_.Discard(range);
+  if (!unshown_.empty()) unshown_.clear();
   // While more children may come, an overlay for each call would pile up.
-  return history_.open_forks() == 0 ? workspace_.SealPatches() : Result<>();
+  if (history_.open_forks() == 0) TRY(workspace_.SealPatches());
+  return firsts;
 }
 
 Result<> TaskMemory::Merge(StagedEdits& edits) {

@@ -24,8 +24,8 @@ class TaskMemory {
   void Resume() { pager_.set_masks_matter(writes_ || history_.open_forks() > 0); }
 
   Result<> Merge(const TaskId& child, const TaskResult& result);
-  // At the end of each call that joins.
-  Result<> ShowPatches();
+  // At the end of each call that joins. Returns a block of each section that it has patched.
+  Result<std::vector<BlockIndex>> ShowPatches();
   // Merge, in two parts: first all the edits, and then each child that made some. The history need not hear of them
   // if their fork is about to be closed, and no other is open.
   Result<> Merge(StagedEdits& edits);

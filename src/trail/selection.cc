@@ -112,7 +112,7 @@ bool TrailSelection::List(Batch& batch, const Ref& ref, std::uint64_t size_bytes
 
 void TrailSelection::List(Batch& batch, std::span<const Edit> edits) {
   for (const Edit& edit : edits) {
-    if (edit.bytes.ref() != nullptr) List(batch, *edit.bytes.ref(), edit.blob_bytes());
+    if (edit.bytes.ref() != nullptr) List(batch, *edit.bytes.ref(), edit.value_bytes());
   }
 }
 
@@ -162,7 +162,7 @@ Result<> TrailSelection::ListSnapshot(const Ref& snapshot) {
     if (is_node) {
       return !listed_.contains(leaf.ref.hash) && List(description, leaf.ref, TRY(source_.Get(leaf.ref)).bytes().size());
     }
-    if (listed_.contains(leaf.ref.hash) && !leaf.portion) return false;
+    if (listed_.contains(leaf.ref.hash)) return false;
     TRY(ForEachIngredient(source_, leaf, [&](const Ref& ref, std::size_t size_bytes, bool is_description) {
       return List(is_description ? description : contents, ref, size_bytes);
     }));

@@ -67,9 +67,7 @@ void SectionSet::Runs::Add(std::uint32_t begin, std::uint32_t end) {
     end = std::max(end, after->last + 1U);
   }
   list_.insert(list_.erase(first, after), {static_cast<std::uint16_t>(begin), static_cast<std::uint16_t>(end - 1)});
-  if (list_.size() < kMostListedRuns) return;
-  bitmap_ = std::make_unique<Bitmap>(ToBitmap());
-  list_ = std::vector<Run>();
+  if (list_.size() >= kMostListedRuns) Add(Mask());
 }
 
 bool SectionSet::Runs::Overlaps(std::uint32_t begin, std::uint32_t end) const {
@@ -82,6 +80,12 @@ bool SectionSet::Runs::Contains(std::uint32_t begin, std::uint32_t end) const {
   if (bitmap_) return bitmap_->Find(false, begin, end) == end;
   const auto next = std::ranges::partition_point(list_, [&](Run run) { return run.last < begin; });
   return next != list_.end() && next->first <= begin && end <= next->last + 1U;
+}
+
+void SectionSet::Runs::Add(const Mask& mask) {
+  if (!bitmap_) bitmap_ = std::make_unique<Bitmap>(ToBitmap());
+  list_ = std::vector<Run>();
+  mask.AddTo(*bitmap_);
 }
 
 Bitmap SectionSet::Runs::ToBitmap() const {
@@ -101,7 +105,11 @@ void SectionSet::Add(const Stripe& stripe) {
     return Add(*joined);
   }
   stripes_.push_back(stripe);
-  if (stripes_.size() <= kMostStripes) return;
+  if (stripes_.size() > kMostStripes) Expand();
+}
+
+void SectionSet::Expand() {
+  if (blocks_) return;
   blocks_ = std::make_unique<std::array<Runs, kSectionBlocks>>();
   for (const Stripe& each : std::exchange(stripes_, std::vector<Stripe>())) AddRuns(each);
 }
@@ -127,12 +135,24 @@ bool SectionSet::PlainlyContains(const Stripe& stripe) const {
 }
 
 void SectionSet::Add(const PatchPart& part) {
-  part.ForEachStripe([&](const Stripe& stripe) { Add(stripe); });
+  part.ForEach([&](const Stripe& stripe) { Add(stripe); },
+               [&](std::uint32_t position, const Mask& mask) {
+                 Expand();
+                 (*blocks_)[position].Add(mask);
+               });
 }
 
 bool SectionSet::Overlaps(const PatchPart& part) const {
   bool overlaps = false;
-  part.ForEachStripe([&](const Stripe& stripe) { overlaps |= Overlaps(stripe); });
+  part.ForEach([&](const Stripe& stripe) { overlaps |= Overlaps(stripe); },
+               [&](std::uint32_t position, const Mask& mask) { overlaps |= Overlaps(position, mask); });
+  return overlaps;
+}
+
+bool SectionSet::Overlaps(std::uint32_t position, const Mask& mask) const {
+  if (mask.is_bitmap()) return blocks_ ? (*blocks_)[position].Overlaps(mask) : mask.Overlaps(In(position));
+  bool overlaps = false;
+  ForEachStripeOf(position, mask, [&](const Stripe& stripe) { overlaps |= Overlaps(stripe); });
   return overlaps;
 }
 
@@ -150,13 +170,7 @@ bool ByteSet::Overlaps(const PatchPart& part) const {
 
 bool ByteSet::Overlaps(BlockIndex block, const Mask& mask) const {
   const SectionSet* set = Find(SectionOf(block));
-  if (set == nullptr) return false;
-  const std::uint32_t start = PositionOf(block) * kBlockBytes;
-  bool overlaps = false;
-  mask.ForEachRuns([&](std::uint32_t begin, std::uint32_t length, std::uint32_t stride, std::uint32_t runs) {
-    overlaps |= set->Overlaps({start + begin, length, stride, runs});
-  });
-  return overlaps;
+  return set != nullptr && set->Overlaps(PositionOf(block), mask);
 }
 
 bool ByteSet::PlainlyContains(const PatchPart& part) const {

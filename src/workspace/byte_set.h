@@ -15,6 +15,7 @@ class SectionSet {
   bool Overlaps(const Stripe& stripe) const;
   void Add(const PatchPart& part);
   bool Overlaps(const PatchPart& part) const;
+  bool Overlaps(std::uint32_t position, const Mask& mask) const;
   // Its bytes in the block at that position.
   Bitmap In(std::uint32_t position) const;
   // It may say no of a stripe that it has only as pieces of several.
@@ -27,6 +28,8 @@ class SectionSet {
     void Add(std::uint32_t begin, std::uint32_t end);
     bool Overlaps(std::uint32_t begin, std::uint32_t end) const;
     bool Contains(std::uint32_t begin, std::uint32_t end) const;
+    void Add(const Mask& mask);
+    bool Overlaps(const Mask& mask) const { return bitmap_ ? mask.Overlaps(*bitmap_) : mask.Overlaps(ToBitmap()); }
     Bitmap ToBitmap() const;
 
    private:
@@ -38,6 +41,7 @@ class SectionSet {
     std::unique_ptr<Bitmap> bitmap_;
   };
 
+  void Expand();
   void AddRuns(const Stripe& stripe);
 
   std::vector<Stripe> stripes_;

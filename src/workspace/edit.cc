@@ -25,16 +25,7 @@ Result<Payload> Payload::Of(ByteView bytes, TaskBlobs& blobs, std::size_t most_i
 
 Result<Blob> Payload::Read(BlobSource& source) const {
   if (ref() == nullptr) return Blob(std::get<Bytes>(value), nullptr);
-  Blob blob = TRY(source.Get(*ref()));
-  const Slice* slice = std::get_if<Slice>(&value);
-  if (slice == nullptr) return blob;
-  if (blob.bytes().size() != slice->portion.pack_bytes) return Fail(ErrorKind::kBadInput, "a pack has the wrong size");
-  return std::move(blob).Part(slice->portion.begin, slice->portion.end - slice->portion.begin);
-}
-
-const Ref* Payload::ref() const {
-  const Slice* slice = std::get_if<Slice>(&value);
-  return slice != nullptr ? &slice->pack : std::get_if<Ref>(&value);
+  return source.Get(*ref());
 }
 
 Result<Edit> Edit::Of(BlockIndex block, Mask mask, const Block& contents, TaskBlobs& blobs,
@@ -57,11 +48,6 @@ std::size_t Edit::value_bytes() const {
   if (bytes.ref() == nullptr) return std::get<Bytes>(bytes.value).size();
   const std::uint32_t count = mask.count();
   return CarriesWholeBlock(count) ? kBlockBytes : count;
-}
-
-std::size_t Edit::blob_bytes() const {
-  const Slice* slice = std::get_if<Slice>(&bytes.value);
-  return slice != nullptr ? slice->portion.pack_bytes : value_bytes();
 }
 
 bool Edit::Touches(Range range) const {

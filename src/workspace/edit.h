@@ -30,28 +30,11 @@ class TaskBlobs : public BlockSource, public BlobSink {
   Result<Ref> Make(ByteView bytes) { return Ref{TRY(Put(bytes)), task()}; }
 };
 
-// Where something is in a pack: see packs.h.
-struct Portion {
-  std::uint32_t pack_bytes = 0;
-  std::uint32_t begin = 0;
-  std::uint32_t end = 0;
-  TINE_FIELDS(pack_bytes, begin, end)
-  bool Valid() const { return begin < end && end <= pack_bytes; }
-  bool operator==(const Portion&) const = default;
-};
-
-struct Slice {
-  Ref pack;
-  Portion portion;
-  TINE_FIELDS(pack, portion)
-  bool operator==(const Slice&) const = default;
-};
-
 // Bytes that travel with their description if they are few, and otherwise stay where they were made.
 struct Payload {
   static constexpr std::size_t kMostInlineBytes = 2048;
 
-  std::variant<Bytes, Ref, Slice> value;
+  std::variant<Bytes, Ref> value;
   TINE_FIELDS(value)
   bool operator==(const Payload&) const = default;
 
@@ -59,7 +42,7 @@ struct Payload {
   // The Blob may point into this Payload.
   Result<Blob> Read(BlobSource& source) const;
   // The blob that has them, unless they are inline.
-  const Ref* ref() const;
+  const Ref* ref() const { return std::get_if<Ref>(&value); }
 };
 
 // A change to one block.
@@ -78,9 +61,8 @@ struct Edit {
   // The same, with its bytes inline however many they are.
   static Edit Inline(BlockIndex block, Mask mask, const Block& contents);
   static bool CarriesWholeBlock(std::uint32_t masked_bytes) { return masked_bytes > kBlockBytes / 2; }
-  // The size of its payload, wherever that is; and of the blob that this is, or is in.
+  // The size of its payload, wherever that is.
   std::size_t value_bytes() const;
-  std::size_t blob_bytes() const;
   // Has all its bytes.
   Range extent() const { return {StartOf(block) + mask.begin(), StartOf(block) + mask.end()}; }
   bool Touches(Range range) const;

@@ -25,7 +25,7 @@ void HeldPatches::LetGo(SectionIndex section) {
 void HeldPatches::LetGoUnlessWithin(const RangeSet& ranges) {
   for (auto at = sections_.begin(); at != sections_.end();) {
     const SectionIndex section = at++->first;
-    if (!ranges.Contains({StartOf(section), StartOf(section) + kSectionBytes})) LetGo(section);
+    if (!ranges.Contains(RangeOf(section))) LetGo(section);
   }
 }
 

@@ -22,6 +22,8 @@ class Mask {
   bool empty() const { return code_.empty(); }
   bool full() const { return count() == Bitmap::kBits; }
   std::uint32_t count() const;
+  // Whether its runs are too many and too uneven to list.
+  bool is_bitmap() const { return grain() != 0; }
   std::size_t code_bytes() const { return code_.size(); }
   // Bounds on the offsets in a mask that is not empty.
   std::uint32_t begin() const;
@@ -80,7 +82,6 @@ class Mask {
 
   // How many bytes each bit stands for, if the code is a bitmap; otherwise 0.
   std::uint32_t grain() const { return code_.size() % sizeof(Stripe) == 1 ? code_.back() : 0; }
-  bool is_bitmap() const { return grain() != 0; }
   // Makes the code a bitmap of that grain, unless that would be longer or could not describe the set.
   bool TryBitmap(const Bitmap& bitmap, std::uint32_t grain);
   static std::uint64_t FirstOfEach(std::uint32_t grain) { return ~0ULL / ((1U << grain) - 1); }

@@ -8,6 +8,8 @@ namespace {
 
 constexpr std::size_t kMostPartsBytes = 512 << 10;
 constexpr std::size_t kMostListBytes = 512 << 10;
+// Many slight parts are scattered words, which seldom fall in the same places again.
+constexpr std::size_t kMostShapedPartsBytes = 8 << 10;
 static_assert(kMostPartsBytes + (256 << 10) < kMaxBlobBytes && kMostListBytes < kMaxBlobBytes);
 
 // Fills `view` with what lies under the overlay. Overlays further down are merged in the same memory, once for all the
@@ -97,7 +99,12 @@ Result<Overlay> PendingPatches::ToOverlay(SectionIndex section, TaskBlobs& blobs
     }
     last = {std::move(blobs_), TRY(Payload::Of(Encode(list), blobs)), HashValues("shape", shapes)};
   }
-  const Hash shape = parts_.empty() ? last.shape : Hash();
+  Hash shape;
+  if (parts_.size() <= kMostShapedPartsBytes) {
+    Encoder outline;
+    ForEachPart(parts_, /*have_values=*/true, [&](const PatchPart& part) { outline.Put(part.stripes); });
+    shape = HashValues("shape", last.shape, std::move(outline).Take());
+  }
   return Overlay{.section = section, .blocks = blocks_, .parts = std::move(parts_), .list = last.list, .shape = shape};
 }
 

@@ -46,10 +46,15 @@ void CopyStripe(const Stripe& stripe, const std::uint8_t* values, const SectionV
 bool IsSound(const PatchPart& part) {
   Blocks blocks = 0;
   std::uint32_t bytes = 0;
-  const bool parsed = part.ForEachStripe([&](const Stripe& stripe) {
-    blocks |= stripe.blocks();
-    bytes += stripe.bytes();
-  });
+  const bool parsed = part.ForEach(
+      [&](const Stripe& stripe) {
+        blocks |= stripe.blocks();
+        bytes += stripe.bytes();
+      },
+      [&](std::uint32_t position, const Mask& mask) {
+        blocks |= OnlyAt(position);
+        bytes += mask.count();
+      });
   return parsed && bytes != 0 && bytes == part.bytes && blocks == part.blocks &&
          part.section < SectionOf(abi::kMemoryLimit);
 }
@@ -58,15 +63,25 @@ bool IsSound(const PatchPart& part) {
 
 void PatchPart::AddTo(BlockIndex block, Bitmap& bitmap) const {
   if (SectionOf(block) != section || !Has(blocks, PositionOf(block))) return;
-  ForEachStripe([&](const Stripe& stripe) { stripe.AddTo(PositionOf(block), bitmap); });
+  ForEach([&](const Stripe& stripe) { stripe.AddTo(PositionOf(block), bitmap); },
+          [&](std::uint32_t position, const Mask& mask) {
+            if (position == PositionOf(block)) mask.AddTo(bitmap);
+          });
 }
 
 Result<> PatchPart::ApplyTo(const SectionView& view) const {
   std::size_t used = 0;
-  const bool parsed = ForEachStripe([&](const Stripe& stripe) {
+  const auto on_stripe = [&](const Stripe& stripe) {
     if (used + stripe.bytes() <= values.size()) CopyStripe(stripe, &values[used], view);
     used += stripe.bytes();
-  });
+  };
+  const auto on_mask = [&](std::uint32_t position, const Mask& mask) {
+    const std::uint32_t count = mask.count();
+    if (used + count <= values.size() && view[position] != nullptr)
+      mask.Unpack(values.subspan(used, count), *view[position]);
+    used += count;
+  };
+  const bool parsed = ForEach(on_stripe, on_mask);
   if (!parsed || used != values.size()) return Malformed();
   return {};
 }
@@ -100,7 +115,7 @@ bool Patch::Touches(Range range) const {
   bool touches = false;
   ForEachPart([&](const PatchPart& part) {
     const Address start = StartOf(part.section);
-    const Range inside = range.Intersect({start, start + kSectionBytes});
+    const Range inside = range.Intersect(RangeOf(part.section));
     if (inside.empty()) return;
     part.ForEachStripe([&](const Stripe& stripe) {
       const std::uint32_t run = stripe.FirstRunAfter(inside.begin - start);

@@ -17,12 +17,14 @@ struct PatchPart {
   SectionIndex section{};
   Blocks blocks = 0;
   std::uint32_t bytes = 0;  // How many it changes.
-  ByteView stripes;         // Encoded, in address order.
-  ByteView values;          // Packed. Empty in an outline.
-  ByteView encoded;         // All of it.
+  // Its stripes, in address order. In place of all those of one block there may be a Mask.
+  ByteView stripes;
+  ByteView values;   // Packed. Empty in an outline.
+  ByteView encoded;  // All of it.
 
-  // Returns false, part of the way through, if they are malformed.
-  bool ForEachStripe(auto visit) const;
+  // Both return false, part of the way through, if they are malformed.
+  bool ForEach(auto on_stripe, auto on_mask) const;  // The second is given a block's position and its Mask.
+  bool ForEachStripe(auto visit) const;              // Masks too, a run at a time.
   // Adds its bytes in that block.
   void AddTo(BlockIndex block, Bitmap& bitmap) const;
   Result<> ApplyTo(const SectionView& view) const;
@@ -53,6 +55,13 @@ struct Patch {
   Bitmap In(BlockIndex block) const;
   bool Touches(Range range) const;
   Result<> ApplyTo(SectionIndex section, const SectionView& view, BlobSource& source) const;
+};
+
+// Each entry of a part is its distance from the last, and then its length less one with this in the two lowest bits.
+enum class PartEntry : std::uint8_t {
+  kRun,
+  kRuns,  // Then come the gap between them less one, and their number less two.
+  kMask,  // The length is that of the encoded Mask, which follows. The entry covers a whole block.
 };
 
 // Reads the numbers of a part. After a failure it gives zeros.
@@ -87,21 +96,33 @@ class PartReader {
   bool failed_ = false;
 };
 
-bool PatchPart::ForEachStripe(auto visit) const {
+bool PatchPart::ForEach(auto on_stripe, auto on_mask) const {
   std::uint64_t end = 0;
   for (PartReader reader(stripes); !reader.done();) {
     Stripe stripe{.begin = static_cast<std::uint32_t>(end + reader.Number())};
-    const std::uint32_t length_and_flag = reader.Number();
-    stripe.length = length_and_flag / 2 + 1;
-    if (length_and_flag % 2 != 0) {
+    const std::uint32_t length_and_kind = reader.Number();
+    const auto kind = static_cast<PartEntry>(length_and_kind % 4);
+    stripe.length = length_and_kind / 4 + 1;
+    if (kind >= PartEntry::kMask) [[unlikely]] {
+      const Result<Mask> mask = Decode<Mask>(reader.Take(stripe.length), "mask");
+      end = stripe.begin + kBlockBytes;
+      if (!mask || end % kBlockBytes != 0 || end > kSectionBytes) return false;
+      on_mask(static_cast<std::uint32_t>(stripe.begin / kBlockBytes), *mask);
+      continue;
+    }
+    if (kind == PartEntry::kRuns) {
       stripe.stride = stripe.length + 1 + reader.Number();
       stripe.runs = 2 + reader.Number();
     }
     end = stripe.begin + std::uint64_t{stripe.stride} * (stripe.runs - 1) + stripe.length;
     if (reader.failed() || end > kSectionBytes) return false;
-    visit(stripe);
+    on_stripe(stripe);
   }
   return true;
+}
+
+bool PatchPart::ForEachStripe(auto visit) const {
+  return ForEach(visit, [&](std::uint32_t position, const Mask& mask) { ForEachStripeOf(position, mask, visit); });
 }
 
 bool ForEachPart(ByteView parts, bool have_values, auto visit) {

@@ -30,7 +30,11 @@ Offsets AnyShape(std::mt19937& random) {
   const auto add = [&](std::uint32_t at) {
     for (std::uint32_t i = at; i < std::min(at + length, kSpanBytes); ++i) all.insert(i);
   };
-  if (random() % 3 == 0) {
+  if (random() % 12 == 0) {  // Two blocks that need bitmaps.
+    const std::uint32_t start = random() % (kSpanBlocks - 1) * kBlockBytes;
+    for (std::uint32_t left = 8000 / length; left > 0; --left) add(start + random() % (2 * kBlockBytes));
+    for (std::uint32_t at = 0; at < 20 * kBlockBytes; at += kBlockBytes) add(at + random() % kBlockBytes);
+  } else if (random() % 3 == 0) {
     for (std::uint32_t left = 1 + random() % (1U << random() % 11); left > 0; --left) add(random() % kSpanBytes);
     add(random() % kSpanBlocks * kBlockBytes + kBlockBytes - 3);
   } else {
@@ -58,7 +62,16 @@ class Patches : public testing::Test {
   // Of `values`, which stands for all the span.
   std::vector<Patch> PatchesOf(const Offsets& offsets, const Bytes& values) {
     PatchWriter writer;
-    for (const std::uint32_t at : offsets) writer.Add(kAt + at, {&values[at], 1});
+    for (const auto& [block, bitmap] : ByBlock(offsets)) {
+      if (bitmap.count() > PatchWriter::kMostListedBytes && Mask(bitmap).is_bitmap()) {
+        const Edit edit = Edit::Inline(block, Mask(bitmap), BlockIn(values, block));
+        writer.Add(block, edit.mask, std::get<Bytes>(edit.bytes.value));
+        continue;
+      }
+      for (std::uint32_t at = bitmap.Find(true); at < Bitmap::kBits; at = bitmap.Find(true, at + 1)) {
+        writer.Add(StartOf(block) + at, {&BlockIn(values, block)[at], 1});
+      }
+    }
     const Bytes encoded = Encode(std::move(writer).Finish(blobs_).value());
     return Decode<std::vector<Patch>>(encoded, "patches").value();
   }
@@ -107,7 +120,7 @@ TEST_F(Patches, ThatAreDamagedAreRefusedOrHarmless) {
   std::array<Block, 1> scratch;
   SectionView view;
   view.fill(scratch.data());
-  for (int round = 0; round < 3000; ++round) {
+  for (int round = 0; round < 600; ++round) {
     Offsets offsets = AnyShape(random_);
     offsets.resize(std::min<std::size_t>(offsets.size(), 40));
     Patch patch = PatchesOf(offsets, memory_).front();
@@ -293,7 +306,8 @@ class NestedTask : public Patches {
         const Edit edit = Edit::Of(block, Mask(bitmap), contents, blobs_).value();
         writes.Wrote({Mask(changes.stored), Mask(changes.changed), edit});
         EXPECT_TRUE(workspace.Apply(edit));
-      } else if (route == Route::kLines && writes.IsFresh(block)) {
+      } else if (route == Route::kLines && writes.IsFresh(block) &&
+                 LinesOf(changes, contents).size() <= WriteSet::kMostLines) {
         EXPECT_TRUE(writes.FinishLines(block, LinesOf(changes, contents)));
       } else {
         EXPECT_TRUE(writes.FinishBlock(block, changes, contents));

@@ -7,6 +7,7 @@ namespace {
 constexpr std::size_t kFewestBulkyBytes = 256;
 // A reader of one section fetches whole blobs, and a blob costs a message. Halving leaves them at 24 KiB or more.
 constexpr std::size_t kMostBlobBytes = 48 << 10;
+constexpr std::size_t kMostHeldBytes = 2 << 20;
 
 void PutNumber(Bytes& out, std::uint32_t number) {
   for (; number >= 0x80; number >>= 7) out.push_back(static_cast<std::uint8_t>(number | 0x80));
@@ -23,10 +24,11 @@ void PatchWriter::Add(Address address, ByteView values) {
 
 void PatchWriter::Add(BlockIndex block, const Mask& mask, ByteView values) {
   Enter(SectionOf(block));
-  const std::uint32_t start = PositionOf(block) * kBlockBytes;
-  mask.ForEachRuns([&](std::uint32_t begin, std::uint32_t length, std::uint32_t stride, std::uint32_t runs) {
-    AddStripe({start + begin, length, stride, runs});
-  });
+  if (mask.is_bitmap() && mask.count() > kMostListedBytes) {
+    AddMask(PositionOf(block), mask);
+  } else {
+    ForEachStripeOf(PositionOf(block), mask, [&](const Stripe& stripe) { AddStripe(stripe); });
+  }
   Append(values_, values.empty() ? ByteView(ZeroBlock()).first(mask.count()) : values);
 }
 
@@ -57,6 +59,16 @@ void PatchWriter::AddStripe(const Stripe& stripe) {
   }
 }
 
+void PatchWriter::AddMask(std::uint32_t position, const Mask& mask) {
+  CloseRun();
+  CloseStripe();
+  const Bytes encoded = Encode(mask);
+  PutNumber(code_, position * kBlockBytes - std::exchange(coded_end_, (position + 1) * kBlockBytes));
+  PutNumber(code_, (encoded.size() - 1) * 4 + std::to_underlying(PartEntry::kMask));
+  Append(code_, encoded);
+  blocks_ |= OnlyAt(position);
+}
+
 void PatchWriter::CloseRun() {
   if (run_.length == 0) return;
   if (run_.length == stripe_.length && stripe_.runs == 1) stripe_.stride = run_.begin - stripe_.begin;
@@ -72,7 +84,8 @@ void PatchWriter::CloseRun() {
 void PatchWriter::CloseStripe() {
   if (stripe_.length == 0) return;
   PutNumber(code_, stripe_.begin - std::exchange(coded_end_, stripe_.end()));
-  PutNumber(code_, (stripe_.length - 1) * 2 + (stripe_.runs > 1 ? 1 : 0));
+  PutNumber(code_,
+            (stripe_.length - 1) * 4 + std::to_underlying(stripe_.runs > 1 ? PartEntry::kRuns : PartEntry::kRun));
   if (stripe_.runs > 1) {
     PutNumber(code_, stripe_.stride - stripe_.length - 1);
     PutNumber(code_, stripe_.runs - 2);
@@ -100,31 +113,39 @@ void PatchWriter::ClosePart() {
   values_.clear();
 }
 
+Result<> PatchWriter::Spill(TaskBlobs& blobs) { return bulky_.size() > kMostHeldBytes ? MakeBlobs(blobs) : Result<>(); }
+
 Result<std::vector<Patch>> PatchWriter::Finish(TaskBlobs& blobs) && {
   ClosePart();
-  std::vector<Patch> patches;
-  if (!slight_.empty()) patches.push_back({std::move(slight_)});
-  if (!places_.empty()) TRY(MakeBlobs(places_, blobs, patches));
-  return patches;
+  TRY(MakeBlobs(blobs));
+  if (!slight_.empty()) patches_.push_back({std::move(slight_)});
+  return std::move(patches_);
 }
 
-Result<> PatchWriter::MakeBlobs(std::span<const Place> places, TaskBlobs& blobs, std::vector<Patch>& patches) const {
+Result<> PatchWriter::MakeBlobs(TaskBlobs& blobs) {
+  if (!places_.empty()) TRY(MakeBlobs(places_, blobs));
+  places_.clear();
+  bulky_.clear();
+  return {};
+}
+
+Result<> PatchWriter::MakeBlobs(std::span<const Place> places, TaskBlobs& blobs) {
   const auto between = [&](std::size_t begin, std::size_t end) { return ByteView(bulky_).subspan(begin, end - begin); };
   const ByteView parts = between(places.front().begin, places.back().end);
   if (parts.size() > kMostBlobBytes && places.size() > 1) {
     const std::uint32_t last = std::to_underlying(places.back().section);
     const std::uint32_t half = std::bit_floor(last ^ std::to_underlying(places.front().section));
     const auto middle = std::ranges::lower_bound(places, SectionIndex{last / half * half}, {}, &Place::section);
-    TRY(MakeBlobs({places.begin(), middle}, blobs, patches));
-    return MakeBlobs({middle, places.end()}, blobs, patches);
+    TRY(MakeBlobs({places.begin(), middle}, blobs));
+    return MakeBlobs({middle, places.end()}, blobs);
   }
   if (parts.size() <= Payload::kMostInlineBytes) {
-    patches.push_back({ToBytes(parts)});
+    patches_.push_back({ToBytes(parts)});
     return {};
   }
   Patch patch{.blob = TRY(blobs.Make(parts)), .blob_bytes = static_cast<std::uint32_t>(parts.size())};
   for (const Place& place : places) Append(patch.parts, between(place.begin, place.values));
-  patches.push_back(std::move(patch));
+  patches_.push_back(std::move(patch));
   return {};
 }
 

@@ -8,10 +8,17 @@ namespace tine {
 // not on how they were cut up.
 class PatchWriter {
  public:
+  // A block may have this many, so that a part fits in a blob.
+  static constexpr std::size_t kMostBytesOfBlock = 16 << 10;
+  // One with more than this must come as a mask, which is kept as it is if it is a bitmap.
+  static constexpr std::size_t kMostListedBytes = 2 << 10;
+
   // Each call's bytes lie within one block.
   void Add(Address address, ByteView values);
   // `values` are packed, or empty for zeros.
   void Add(BlockIndex block, const Mask& mask, ByteView values);
+  // Between blocks. Makes blobs of what it holds, if that is much.
+  Result<> Spill(TaskBlobs& blobs);
   Result<std::vector<Patch>> Finish(TaskBlobs& blobs) &&;
 
  private:
@@ -26,11 +33,13 @@ class PatchWriter {
   void Enter(SectionIndex section);
   void AddRun(std::uint32_t begin, std::uint32_t length);
   void AddStripe(const Stripe& stripe);
+  void AddMask(std::uint32_t position, const Mask& mask);
   void CloseRun();
   void CloseStripe();
   void ClosePart();
+  Result<> MakeBlobs(TaskBlobs& blobs);
   // Halves their addresses until the blobs are small enough, so that siblings' blobs begin and end together.
-  Result<> MakeBlobs(std::span<const Place> places, TaskBlobs& blobs, std::vector<Patch>& patches) const;
+  Result<> MakeBlobs(std::span<const Place> places, TaskBlobs& blobs);
 
   // The part that is being written. Its last run and its last stripe may yet grow; with no length, they are absent.
   SectionIndex section_{};
@@ -44,6 +53,7 @@ class PatchWriter {
   Bytes slight_;  // Parts that are not worth a visit to a blob. They go to the parent, which sorts them by section.
   Bytes bulky_;
   std::vector<Place> places_;
+  std::vector<Patch> patches_;
 };
 
 }  // namespace tine

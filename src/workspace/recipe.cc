@@ -84,7 +84,7 @@ Result<> BlockSource::ReadBase(const Leaf& base, Block& out) {
 
 Result<Recipe> ReadRecipe(BlobSource& source, const Leaf& leaf) {
   if (!leaf.is_recipe || leaf.overlaid) return Recipe{leaf};
-  return Decode<Recipe>(TRY(leaf.payload().Read(source)).bytes(), "recipe");
+  return Decode<Recipe>(TRY(source.Get(leaf.ref)).bytes(), "recipe");
 }
 
 Result<> ForEachIngredient(BlobSource& source, const Leaf& leaf, const IngredientVisitor& visit) {
@@ -95,15 +95,14 @@ Result<> ForEachIngredient(BlobSource& source, const Leaf& leaf, const Ingredien
     if (!leaf.is_zero()) visit(leaf.ref, kBlockBytes, /*is_description=*/false);
     return {};
   }
-  const bool is_wanted = TRY(describe(leaf.ref));
+  if (!TRY(describe(leaf.ref))) return {};
   if (!leaf.overlaid) {
     const Recipe recipe = TRY(ReadRecipe(source, leaf));
     for (const Edit& edit : recipe.edits) {
-      if (edit.bytes.ref() != nullptr) visit(*edit.bytes.ref(), edit.blob_bytes(), /*is_description=*/false);
+      if (edit.bytes.ref() != nullptr) visit(*edit.bytes.ref(), edit.value_bytes(), /*is_description=*/false);
     }
     return ForEachIngredient(source, recipe.base, visit);
   }
-  if (!is_wanted) return {};
   const Overlay overlay = TRY(Overlay::Read(source, leaf.ref));
   for (const Leaf& under : overlay.under) TRY(ForEachIngredient(source, under, visit));
   if (overlay.list.ref() != nullptr && !TRY(describe(*overlay.list.ref()))) return {};

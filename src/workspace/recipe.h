@@ -12,7 +12,7 @@ struct Recipe {
   Leaf base;  // Zeros, a blob of one block, or a block of an overlay.
   std::vector<Edit> edits;
   TINE_FIELDS(base, edits)
-  bool Valid() const { return !base.portion && base.is_recipe == base.overlaid.has_value(); }
+  bool Valid() const { return base.is_recipe == base.overlaid.has_value(); }
 
   void Add(Edit edit);
   // Leaves out what later edits overwrite.
@@ -25,9 +25,9 @@ struct Recipe {
 // Of any leaf: one that can be a base has a recipe with no edits.
 Result<Recipe> ReadRecipe(BlobSource& source, const Leaf& leaf);
 
-// Calls `visit(ref, size_bytes, is_description)` for the blobs that a leaf is made from, reading only descriptions. It
-// may do so more than once for a blob. It leaves out what an overlay or its list names if `visit` returns false for
-// that, so for a leaf of an overlay it goes through all the blocks.
+// Calls `visit(ref, size_bytes, is_description)` for the blobs that a leaf is made from, perhaps more than once. It
+// reads only descriptions, and leaves out what one names if `visit` returns false for it. An overlay names all its
+// blocks.
 using IngredientVisitor = std::function<bool(const Ref&, std::size_t, bool)>;
 Result<> ForEachIngredient(BlobSource& source, const Leaf& leaf, const IngredientVisitor& visit);
 

@@ -15,6 +15,7 @@ enum class SectionIndex : std::uint32_t {};  // An address, divided by kSectionB
 constexpr SectionIndex SectionOf(Address address) { return static_cast<SectionIndex>(address / kSectionBytes); }
 constexpr SectionIndex SectionOf(BlockIndex block) { return SectionOf(StartOf(block)); }
 constexpr Address StartOf(SectionIndex section) { return static_cast<Address>(section) * kSectionBytes; }
+inline Range RangeOf(SectionIndex section) { return {StartOf(section), StartOf(section) + kSectionBytes}; }
 // A block's position in its section, and the reverse.
 constexpr std::uint32_t PositionOf(BlockIndex block) { return std::to_underlying(block) % kSectionBlocks; }
 constexpr BlockIndex BlockAt(SectionIndex section, std::uint32_t position) {
@@ -72,5 +73,12 @@ struct Stripe {
     }
   }
 };
+
+// Of the mask of the block at that position.
+void ForEachStripeOf(std::uint32_t position, const Mask& mask, auto&& visit) {
+  mask.ForEachRuns([&](std::uint32_t begin, std::uint32_t length, std::uint32_t stride, std::uint32_t runs) {
+    visit(Stripe{static_cast<std::uint32_t>(position * kBlockBytes + begin), length, stride, runs});
+  });
+}
 
 }  // namespace tine

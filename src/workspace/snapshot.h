@@ -28,18 +28,13 @@ struct Overlaid {
 struct Leaf {
   Ref ref;                           // With no hash: zeros.
   bool is_recipe = false;            // Otherwise the blob is the block itself.
-  std::optional<Portion> portion;    // If the blob is a pack of recipes.
   std::optional<Overlaid> overlaid;  // If it is an overlay.
-  TINE_FIELDS(ref, is_recipe, portion, overlaid)
+  TINE_FIELDS(ref, is_recipe, overlaid)
   bool operator==(const Leaf&) const = default;
 
   bool is_zero() const { return ref.hash.empty(); }
-  Payload payload() const { return portion ? Payload{Slice{ref, *portion}} : Payload{ref}; }
   // Differs between leaves that differ in more than their origin.
-  Hash key() const {
-    if (overlaid) return KeyInOverlay(ref.hash, overlaid->position);
-    return portion ? HashValues("portion", ref.hash, *portion) : ref.hash;
-  }
+  Hash key() const { return overlaid ? KeyInOverlay(ref.hash, overlaid->position) : ref.hash; }
   static Hash KeyInOverlay(const Hash& overlay, std::uint32_t position) {
     return HashValues("overlaid", overlay, position);
   }

@@ -21,11 +21,11 @@ std::span<const Edit* const> StagedEdits::To(BlockIndex block) const {
 }
 
 Result<> StagedEdits::Apply() {
-  std::vector<BlockIndex> left = TRY(workspace_.Graft(branch_));
+  std::vector<BlockIndex> left = workspace_.Graft(branch_);
   left.insert(left.end(), crowded_.begin(), crowded_.end());
   for (const BlockIndex block : left) {
     TRY(MakeRoom());
-    for (const Edit* edit : To(block)) TRY(workspace_.Apply(*edit));
+    for (const Edit* edit : To(block)) TRY(workspace_.ApplyBesidePatches(*edit));
   }
   return {};
 }

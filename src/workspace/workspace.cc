@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "base/check.h"
-#include "workspace/packs.h"
-
 namespace tine {
 namespace {
 
@@ -32,6 +29,17 @@ std::size_t SizeOf(const Recipe& recipe) {
   return total;
 }
 
+Result<Leaf> LeafFor(const Recipe& recipe, TaskBlobs& blobs) {
+  return recipe.edits.empty() ? recipe.base : Leaf{TRY(blobs.Make(Encode(recipe))), /*is_recipe=*/true};
+}
+
+// What merging it costs, in sixteenths of a block: the unit in which a section's overlays are weighed.
+std::uint32_t WeightOf(const Recipe& recipe) {
+  std::size_t bytes = 0;
+  for (const Edit& edit : recipe.edits) bytes += edit.mask.count();
+  return bytes / (kBlockBytes / kSectionBlocks) + (recipe.base.overlaid ? recipe.base.overlaid->weight : 0);
+}
+
 }  // namespace
 
 Result<std::optional<Leaf>> Workspace::LeafOf(BlockIndex block) const {
@@ -48,7 +56,6 @@ Result<std::optional<Hash>> Workspace::StampOf(BlockIndex begin, BlockIndex end)
 }
 
 Result<Recipe> Workspace::RecipeOf(BlockIndex block) const {
-  CHECK(PendingIn(block) == nullptr);
   if (const auto found = edited_.find(block); found != edited_.end()) return found->second.recipe;
   return ReadRecipe(blobs_, TRY(trees_.Find(snapshot_, block)));
 }
@@ -123,18 +130,17 @@ Result<std::pair<Leaf, std::uint32_t>> Workspace::LeafUnder(BlockIndex block, co
   }
   Recipe recipe = TRY(leaf ? ReadRecipe(blobs_, *leaf) : RecipeOf(block));
   if (!leaf) TRY(Shorten(block, recipe));
-  const std::uint32_t below = recipe.base.overlaid ? recipe.base.overlaid->weight : 0;
+  const std::uint32_t below = WeightOf(recipe);
   if (below + weight > kMostOverlayWeight) {
     TRY(Flatten(block, recipe));
     return std::pair(recipe.base, 0U);
   }
-  if (!leaf) leaf = recipe.edits.empty() ? recipe.base : Leaf{TRY(blobs_.Make(Encode(recipe))), /*is_recipe=*/true};
+  if (!leaf) leaf = TRY(LeafFor(recipe, blobs_));
   return std::pair(*std::move(leaf), below);
 }
 
 Result<Workspace::Edited*> Workspace::Append(Edit edit) {
   const BlockIndex block = edit.block;
-  if (PendingIn(block) != nullptr) TRY(Seal(SectionOf(block)));
   auto found = edited_.find(block);
   if (found == edited_.end()) {
     Recipe recipe = edit.mask.full() ? Recipe() : TRY(RecipeOf(block));
@@ -147,6 +153,11 @@ Result<Workspace::Edited*> Workspace::Append(Edit edit) {
 }
 
 Result<> Workspace::Apply(Edit edit) {
+  if (PendingIn(edit.block) != nullptr) TRY(Seal(SectionOf(edit.block)));
+  return ApplyBesidePatches(std::move(edit));
+}
+
+Result<> Workspace::ApplyBesidePatches(Edit edit) {
   const BlockIndex block = edit.block;
   auto& [recipe, size_bytes] = *TRY(Append(std::move(edit)));
   if (size_bytes > kMostRecipeBytes) {
@@ -163,10 +174,7 @@ Result<bool> Workspace::ApplyIfShort(Edit edit) {
   return false;
 }
 
-Result<std::vector<BlockIndex>> Workspace::Graft(Workspace& branch) {
-  for (auto at = branch.edited_.begin(); at != branch.edited_.end() && !pending_.empty(); ++at) {
-    if (PendingIn(at->first) != nullptr) TRY(Seal(SectionOf(at->first)));
-  }
+std::vector<BlockIndex> Workspace::Graft(Workspace& branch) {
   // The smaller goes into the larger, which keeps its own version of a block that both have.
   const bool swapped = edited_.size() < branch.edited_.size();
   if (swapped) edited_.swap(branch.edited_);
@@ -183,7 +191,7 @@ Result<std::vector<BlockIndex>> Workspace::Graft(Workspace& branch) {
 Result<std::vector<BlockIndex>> Workspace::Zero(Range range) {
   std::vector<SectionIndex> sections;
   for (const auto& [section, pending] : pending_) {
-    if (StartOf(section) < range.end && range.begin < StartOf(section) + kSectionBytes) sections.push_back(section);
+    if (!range.Intersect(RangeOf(section)).empty()) sections.push_back(section);
   }
   for (const SectionIndex section : sections) TRY(Seal(section));
   for (const BlockIndex block : TRY(trees_.List(snapshot_, range))) edited_.try_emplace(block);
@@ -197,15 +205,15 @@ Result<std::vector<BlockIndex>> Workspace::Zero(Range range) {
 
 Result<Ref> Workspace::TakeSnapshot() {
   TRY(SealPatches());
-  LeafMaker leaves(blobs_);
+  std::map<BlockIndex, Leaf> leaves;
   Wear wear;
   for (auto& [block, edited] : edited_) {
     Recipe& recipe = edited.recipe;
     TRY(Shorten(block, recipe));
     if (edited_.size() <= kMostBlocksWatchedForWear && IsWorn(block, recipe, wear)) TRY(Flatten(block, recipe));
-    TRY(leaves.Add(block, recipe));
+    leaves.emplace_hint(leaves.end(), block, TRY(LeafFor(recipe, blobs_)));
   }
-  snapshot_ = TRY(trees_.Update(snapshot_, TRY(std::move(leaves).Finish())));
+  snapshot_ = TRY(trees_.Update(snapshot_, leaves));
   edited_.clear();
   wear_ = std::move(wear);
   return snapshot_;

@@ -26,12 +26,14 @@ class Workspace {
   Result<> PrefetchLeaves(BlockIndex begin, BlockIndex end) const {
     return trees_.PrefetchNodes(snapshot_, begin, end);
   }
-  // Not for a block with pending patches.
+  // Without its pending patches.
   Result<Recipe> RecipeOf(BlockIndex block) const;
   Result<> Read(BlockIndex block, Block& out) const;
 
   Result<> Apply(Edit edit);
-  // Patches are pending until SealPatches, a snapshot, or another change to one of their blocks. Those that are applied
+  // The same for one that shares no byte with a pending patch, which can then stay pending.
+  Result<> ApplyBesidePatches(Edit edit);
+  // Patches are pending until SealPatches, a snapshot, or Apply or Zero on one of their blocks. Those that are applied
   // between two snapshots must share no byte, as is so for whatever a task merges between two forks.
   Result<> Apply(const Patch& patch);
   // Makes overlays of them, so that their blocks have leaves.
@@ -41,7 +43,7 @@ class Workspace {
   Result<bool> ApplyIfShort(Edit edit);
   // Moves in the blocks that only `branch` has edited, and returns those that both have. No snapshot may have been
   // taken of either since the Branch.
-  Result<std::vector<BlockIndex>> Graft(Workspace& branch);
+  std::vector<BlockIndex> Graft(Workspace& branch);
   // Zeroes whole blocks. Returns those that may not have been zero.
   Result<std::vector<BlockIndex>> Zero(Range range);
 

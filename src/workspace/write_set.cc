@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "workspace/packs.h"
 #include "workspace/patch_writer.h"
 
 namespace tine {
@@ -12,7 +11,6 @@ namespace {
 constexpr std::size_t kMostInlineContributionBytes = 16 << 10;
 // A few edits are patched into the parent's window where it stands. A patch makes it map those blocks afresh.
 constexpr std::size_t kFewestPatchedBlocks = 16;
-constexpr std::size_t kMostPatchedBytesOfBlock = Payload::kMostInlineBytes;
 
 void AddLines(PatchWriter& writer, BlockIndex block, std::span<const WrittenLine> lines) {
   for (const WrittenLine& line : lines) {
@@ -85,8 +83,8 @@ Result<> WriteSet::Zeroed(BlockIndex block) {
 }
 
 Result<> WriteSet::FinishBlock(BlockIndex block, const BlockChanges& changes, const Block& contents) {
-  // There are no more of these than the task's window holds, so they can wait for their packs in memory.
-  return MakeEdits(block, changes, contents, kMostBytesOfPackedEdit);
+  // There are no more of these than the task's window holds, so they can wait for their patches in memory.
+  return MakeEdits(block, changes, contents, PatchWriter::kMostBytesOfBlock);
 }
 
 Result<> WriteSet::FinishLines(BlockIndex block, std::span<const WrittenLine> lines) {
@@ -97,7 +95,7 @@ Result<> WriteSet::FinishLines(BlockIndex block, std::span<const WrittenLine> li
     has_net_changes |= parent_has_a_parent_ && line.changed != 0;
   }
   if (bytes == 0) return {};
-  if (bytes > kMostPatchedBytesOfBlock || has_net_changes || !keep_.Contains(RangeOf(block))) {
+  if (bytes > PatchWriter::kMostListedBytes || has_net_changes || !keep_.Contains(RangeOf(block))) {
     return MakeEdits(block, lines);
   }
   lined_blocks_.push_back({block, lines_.size(), lines.size()});
@@ -161,7 +159,8 @@ bool WriteSet::PassOn(const Written& written) {
 }
 
 bool WriteSet::CanBePatched(const Edit& edit) const {
-  return edit.bytes.ref() == nullptr && edit.mask.count() <= kMostPatchedBytesOfBlock && !held_.Touches(edit.block) &&
+  const bool is_here = edit.bytes.ref() == nullptr || edit.bytes.ref()->origin == workspace_.blobs().task();
+  return is_here && edit.mask.count() <= PatchWriter::kMostBytesOfBlock && !held_.Touches(edit.block) &&
          !std::ranges::binary_search(delta_.net_changes, edit.block, {}, &NetChange::block);
 }
 
@@ -176,18 +175,23 @@ Result<> WriteSet::MakePatches() {
   std::ranges::sort(lined_blocks_, {}, &Lines::block);
   PatchWriter writer;
   auto edit = light.begin();
-  const auto add_edits_before = [&](BlockIndex end) {
+  TaskBlobs& blobs = workspace_.blobs();
+  const auto add_edits_before = [&](BlockIndex end) -> Result<> {
     for (; edit != light.end() && edit->block < end; ++edit) {
-      writer.Add(edit->block, edit->mask, std::get<Bytes>(edit->bytes.value));
+      writer.Add(edit->block, edit->mask, TRY(edit->bytes.Read(blobs)).bytes());
+      edit->bytes = {};
+      TRY(writer.Spill(blobs));
     }
+    return {};
   };
   for (const Lines& lines : lined_blocks_) {
-    add_edits_before(lines.block);
+    TRY(add_edits_before(lines.block));
     AddLines(writer, lines.block, LinesOf(lines));
+    TRY(writer.Spill(blobs));
   }
-  add_edits_before(BlockOf(abi::kMemoryLimit));
+  TRY(add_edits_before(BlockOf(abi::kMemoryLimit)));
   edits.erase(light.begin(), light.end());
-  delta_.patches = TRY(std::move(writer).Finish(workspace_.blobs()));
+  delta_.patches = TRY(std::move(writer).Finish(blobs));
   return {};
 }
 
@@ -210,7 +214,10 @@ Result<Delta> WriteSet::Finish() && {
   for (auto* edits : {&delta_.edits, &delta_.contributions.floating, &delta_.contributions.integer}) {
     std::ranges::sort(*edits, {}, &Edit::block);
   }
-  TRY(PutInPacks(delta_.edits, workspace_.blobs()));
+  for (Edit& edit : delta_.edits) {
+    if (edit.bytes.ref() != nullptr || edit.value_bytes() <= Payload::kMostInlineBytes) continue;
+    edit.bytes = {TRY(workspace_.blobs().Make(std::get<Bytes>(edit.bytes.value)))};
+  }
   std::uint64_t place_bytes = 0;
   for (const Range& place : integer_.ranges) place_bytes += place.size();
   TRY(delta_.contributions.BundleIfBulky(siblings_, place_bytes, workspace_.blobs()));
