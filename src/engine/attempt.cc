@@ -55,6 +55,9 @@ void Attempt::StopTiming(Outcome& outcome) {
   used_.node = stopwatch_->TakeProcessorTime(used_.total());
   stopwatch_.reset();
   outcome.cost.wall = read.own() + read[Phase::kJoin];
+  const std::uint64_t bytes = reads_.bytes() + outcome.cost.made.size_bytes;
+  outcome.cost.data = {static_cast<std::uint32_t>(std::min<std::uint64_t>(bytes, UINT32_MAX)), read[Phase::kData],
+                       reads_.source()};
   outcome.cost.cpu = used_.total();
   outcome.cost.phases = Apportion(read, read, used_);
   if (auto* answer = std::get_if<schedule::Answer>(&outcome.ending)) {
@@ -89,6 +92,11 @@ Result<Hash> Attempt::Put(ByteView bytes) {
   return hash;
 }
 
+void Attempt::OnRead(const Ref& ref, std::size_t size_bytes) {
+  if (driver_.alone() || !start_.spec.fork || id().task.Contains(ref.origin)) return;
+  if (site_->recent_reads.Add(ref.hash, start_.spec.fork->first_child)) reads_.Add(ref.origin, size_bytes);
+}
+
 Result<> Attempt::Reader::OnSlow(schedule::Duration /*waited*/) {
   attempt_.SetFetching(true);
   return {};
@@ -111,7 +119,8 @@ Result<> Attempt::Fork(std::shared_ptr<const ForkSpec> fork) {
   driver_.Start(std::move(held_));
   path_.OnFork(fork->first_child, fork->count, stopwatch_->Read());
   const bool hold = quick_joins_.OnFork(fork->count, std::chrono::steady_clock::now());
-  driver_.Tell([&](Scheduler& scheduler) { scheduler.Fork(id(), fork); }, hold ? &held_ : nullptr);
+  const std::uint64_t fresh_bytes = made_.size_bytes - std::exchange(made_bytes_at_fork_, made_.size_bytes);
+  driver_.Tell([&](Scheduler& scheduler) { scheduler.Fork(id(), fork, fresh_bytes); }, hold ? &held_ : nullptr);
   if (held_) driver_.TakeBackIfSlow(held_);
   ReleaseEvents();
   return {};

@@ -24,12 +24,14 @@ std::uint64_t WindowBytes(const Engine::Options& options) {
 }
 
 schedule::Options SchedulerOptions(const Engine::Options& options, std::function<bool(RunId, const Hash&)> has_blob,
-                                   std::function<std::uint32_t(RunId)> spill_faults) {
+                                   std::function<std::uint32_t(RunId)> spill_faults,
+                                   std::function<schedule::BlobTraffic(RunId)> traffic) {
   return {.self = options.node,
           .slots = options.slots,
           .result_bytes = options.memory_bytes / 16,
           .has_blob = std::move(has_blob),
-          .spill_faults = std::move(spill_faults)};
+          .spill_faults = std::move(spill_faults),
+          .traffic = std::move(traffic)};
 }
 
 }  // namespace
@@ -49,6 +51,10 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
           [this](RunId run) {
             const auto site = SiteOf(run);
             return site ? site->cache->spill_faults() : 0;
+          },
+          [this](RunId run) {
+            const auto site = SiteOf(run);
+            return site ? schedule::BlobTraffic{site->sent_bytes, site->received_bytes} : schedule::BlobTraffic();
           })),
       task_threads_(options.slots),
       timer_([this](const std::stop_token& stop) { KeepTime(stop); }) {

@@ -7,6 +7,7 @@
 
 #include "engine/arrivals.h"
 #include "engine/fold_tree.h"
+#include "engine/read_tally.h"
 #include "schedule/ticket.h"
 #include "task/runner.h"
 
@@ -21,6 +22,9 @@ struct Site {
   Arrivals<Result<>> blobs;
   Arrivals<FoldReply> folds;                    // By the request's name.
   std::atomic<std::uint64_t> logged_bytes = 0;  // By this node's attempts. The lead keeps them all in memory.
+  std::atomic<std::uint64_t> sent_bytes = 0;    // See schedule::BlobTraffic.
+  std::atomic<std::uint64_t> received_bytes = 0;
+  RecentReads recent_reads;
 
   std::mutex context_mutex;
   std::unique_ptr<const RunContext> context;  // Made by the first attempt.

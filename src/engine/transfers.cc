@@ -54,7 +54,10 @@ void Transfers::Stop() {
 
 void Transfers::SendBlob(std::shared_ptr<Site> site, NodeId to, const Hash& hash) {
   auto send = [this, site = std::move(site), to, hash] {
-    if (const auto blob = site->cache->Find(hash)) Ship(to, {site->run, BlobCargo{ToBytes(blob->bytes())}});
+    const auto blob = site->cache->Find(hash);
+    if (!blob) return;
+    site->sent_bytes += blob->bytes().size();
+    Ship(to, {site->run, BlobCargo{ToBytes(blob->bytes())}});
   };
   copiers_.Post(std::move(send));
 }
@@ -121,6 +124,7 @@ void Transfers::OnCargo(NodeId from, ByteView bytes) {
 }
 
 void Transfers::On(NodeId from, const std::shared_ptr<Site>& site, const BlobCargo& blob) {
+  site->received_bytes += blob.bytes.size();
   const Result<Hash> hash = site->cache->PutCopy(blob.bytes);
   // With no room for it here, the attempts that wait for it had better fail, and be tried elsewhere.
   if (!hash) return site->blobs.Announce(HashBytes(blob.bytes), std::unexpected(hash.error()));

@@ -1,11 +1,12 @@
 tine_library(schedule
-  SOURCES claims.cc crew.cc directory.cc fetches.cc forks.cc invitations.cc lineage.cc pace.cc peers.cc recalls.cc
-          reports.cc run.cc scheduler.cc shares.cc slots.cc spares.cc spread.cc tasks.cc timeline.cc
+  SOURCES claims.cc crew.cc directory.cc fetches.cc forks.cc homes.cc invitations.cc lineage.cc pace.cc payoff.cc
+          peers.cc placement.cc recalls.cc reports.cc rounds.cc run.cc scheduler.cc shares.cc slots.cc source_line.cc
+          spares.cc spread.cc tasks.cc timeline.cc
   LINKS tine_workspace)
 tine_library(schedule_testing
   SOURCES testing/compute_world.cc testing/model_task.cc testing/simulated_node.cc testing/simulation.cc
   LINKS tine_schedule tine_simulation)
 tine_test(schedule
-  SOURCES cluster_test.cc peers_test.cc random_faults_test.cc scheduler_test.cc shares_test.cc spread_test.cc
+  SOURCES cluster_test.cc peers_test.cc placement_test.cc random_faults_test.cc scheduler_test.cc shares_test.cc spread_test.cc
           timeline_test.cc
   LINKS tine_schedule_testing)

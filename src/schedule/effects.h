@@ -32,6 +32,7 @@ struct Cost {
   PhaseTimes phases;
   std::uint64_t faulted_bytes = 0;  // What a node with a cold cache would have had to fetch, at least.
   MadeBlobs made;
+  DataUse data;
 };
 
 // The scheduler has already forgotten the attempt, and given its slot away.

@@ -1,5 +1,7 @@
 #include "schedule/forks.h"
 
+#include <ranges>
+
 #include "schedule/lead_trouble.h"
 
 namespace tine::schedule {
@@ -15,6 +17,8 @@ constexpr std::uint32_t kLongestGap = 1024;  // Its children are joined one by o
 constexpr Duration kSweepPeriod = 100ms;
 constexpr Duration kSlownessRemembered = 10s;
 constexpr std::uint64_t kLastRounds = 4;  // Of a fork on all its slots, which a slow node sits out.
+
+constexpr int kMostPassedOver = 64;  // Forks whose children are meant for other nodes. The next is taken anyway.
 
 // With doubling pauses, these span about 25 s.
 constexpr int kMostFailures = 10;
@@ -53,7 +57,7 @@ std::optional<std::uint32_t> Forks::Fork::FirstToPreview(const Join& join) const
   return std::nullopt;
 }
 
-void Forks::Open(const Lineage::Family& family, bool held) {
+void Forks::Open(const Lineage::Family& family, bool held, std::uint64_t fresh_bytes) {
   const std::uint32_t count = family.spec ? family.spec->count : 1;
   const Indexes all(Interval(0, count));
   Fork& fork = open_[family.id] = {&family, count, held, all, all};
@@ -67,6 +71,17 @@ void Forks::Open(const Lineage::Family& family, bool held) {
     if (loan->first.Parent() == family.id.parent) fork.pending.subtract(fork.IndexOf(loan->first));
   }
   UpdateBacklog(fork);
+  if (family.spec && !fork.unfinished.empty() && !link_.peers().live().empty()) BeginPlacing(fork, fresh_bytes);
+}
+
+void Forks::BeginPlacing(Fork& fork, std::uint64_t fresh_bytes) {
+  const ForkId& id = fork.family->id;
+  if (const Fork* before = id.first_child > 0 ? Find(id.parent.Child(id.first_child - 1)) : nullptr) {
+    if (!before->unfinished.empty() || !before->ready.empty()) fork.rank = before->rank + 1;
+  }
+  fork.placement = std::make_unique<Placement>(link_, lineage_, *fork.family->spec, fork.pending);
+  rounds_.Guide(id.parent, {fork.count, fork.rank}, fresh_bytes, *fork.placement);
+  fork.pace.Expect(fork.placement->each());
 }
 
 void Forks::Release(const TaskId& parent) {
@@ -78,6 +93,7 @@ void Forks::Release(const TaskId& parent) {
 
 std::vector<TaskId> Forks::Close(const TaskId& parent, std::uint32_t first, std::uint32_t last) {
   std::vector<TaskId> lent_here;
+  rounds_.Forget(parent, first, last);
   auto it = open_.lower_bound({parent, first});
   for (; it != open_.end() && it->first.parent == parent && it->first.first_child <= last; it = open_.erase(it)) {
     Fork& fork = it->second;
@@ -156,8 +172,38 @@ void Forks::Grant(const ForkId& id, std::uint32_t index, Range grant) {
 }
 
 std::optional<std::size_t> Forks::DeepestPending() const {
-  if (backlog_.empty()) return std::nullopt;
-  return backlog_.rbegin()->first;
+  const Fork* fork = DeepestForHere();
+  if (fork == nullptr) return std::nullopt;
+  const TaskId& parent = fork->family->id.parent;
+  return parent.empty() ? 0 : parent.depth() + 1;
+}
+
+// Of those at one depth, the first.
+const Forks::Fork* Forks::DeepestForHere() const {
+  int passed_over = 0;
+  for (auto end = backlog_.end(); end != backlog_.begin();) {
+    const auto begin = backlog_.lower_bound({std::prev(end)->first, {}});
+    for (const auto& [depth, id] : std::ranges::subrange(begin, std::exchange(end, begin))) {
+      const Fork& fork = open_.at(id);
+      if (fork.HasWorkFor(link_.self()) || ++passed_over > kMostPassedOver) return &fork;
+    }
+  }
+  return nullptr;
+}
+
+bool Forks::IsMeantForAnother(const TaskId& task) const {
+  const Fork* fork = Find(task);
+  return fork != nullptr && fork->placement && fork->placement->IsMeantForAnother(fork->IndexOf(task));
+}
+
+std::vector<NodeId> Forks::Hosts() const {
+  std::vector<NodeId> hosts;
+  for (const auto& [depth, id] : backlog_ | std::views::take(kMostPassedOver)) {
+    if (const auto& placement = open_.at(id).placement)
+      std::ranges::copy(placement->Hosts(), std::back_inserter(hosts));
+  }
+  std::erase(hosts, link_.self());
+  return hosts;
 }
 
 bool Forks::IsPending(const TaskId& task) const {
@@ -170,7 +216,8 @@ std::uint64_t Forks::Backlog() const {
   for (const auto& [depth, id] : backlog_) {
     if (leases > link_.peers().live().size()) break;
     const Fork& fork = open_.at(id);
-    if (depth > 0) leases += (icl::length(fork.pending) - 1) / fork.pace.TasksPerLease() + 1;
+    if (depth == 0 || (fork.placement && fork.placement->IsKeptHere())) continue;
+    leases += (icl::length(fork.pending) - 1) / fork.pace.TasksPerLease() + 1;
   }
   return leases;
 }
@@ -188,14 +235,14 @@ Duration Forks::BacklogTime() const {
 }
 
 Forks::Lent Forks::LendDeepest() {
-  return LendFirst(open_.at(backlog_.lower_bound({*DeepestPending(), {}})->second), 1, link_.self());
+  return LendNext(const_cast<Fork&>(*DeepestForHere()), 1, link_.self(), link_.options().slots);
 }
 
 Forks::Lent Forks::LendSiblings(const Lineage::Family& family, std::uint64_t most) {
   const auto fork = open_.find(family.id);
-  if (fork == open_.end() || fork->second.held) return {&family};
+  if (fork == open_.end() || fork->second.held || !fork->second.HasWorkFor(link_.self())) return {&family};
   const std::uint64_t share = icl::length(fork->second.pending) / (2 * link_.options().slots);
-  return LendFirst(fork->second, std::min(most, share), link_.self());
+  return LendNext(fork->second, std::min(most, share), link_.self(), link_.options().slots);
 }
 
 Forks::Lent Forks::LendHere(const TaskId& task) {
@@ -204,13 +251,17 @@ Forks::Lent Forks::LendHere(const TaskId& task) {
 }
 
 std::optional<Forks::Lent> Forks::LendShallowest(NodeId to, std::uint32_t slots, std::size_t rivals) {
-  const auto shallowest = backlog_.lower_bound({1, {}});  // The root runs only on the lead.
+  auto shallowest = backlog_.lower_bound({1, {}});  // The root runs only on the lead.
+  for (int passed_over = 0; shallowest != backlog_.end() && passed_over < kMostPassedOver; ++passed_over) {
+    if (open_.at(shallowest->second).HasWorkFor(to)) break;
+    ++shallowest;
+  }
   if (shallowest == backlog_.end()) return std::nullopt;
   Fork& fork = open_.at(shallowest->second);
   if (IsKnownSlow(to) && icl::length(fork.pending) <= kLastRounds * rivals * slots) return std::nullopt;
   // Leases shrink as the fork nears its end, so that all nodes finish together.
   const std::uint64_t share = std::max<std::uint64_t>(slots, icl::length(fork.pending) / (2 * (rivals + 1)));
-  return LendFirst(fork, std::min(slots * fork.pace.TasksPerLease(), share), to);
+  return LendNext(fork, std::min(slots * fork.pace.TasksPerLease(), share), to, slots);
 }
 
 const Forks::Loan* Forks::FindLoan(const TaskId& task) const {
@@ -226,10 +277,7 @@ bool Forks::Confirm(const TaskId& task, NodeId node, bool expected) {
   Fork* fork = Find(task);
   if (fork != nullptr ? !icl::contains(fork->unfinished, fork->IndexOf(task)) : !expected) return false;
   loans_[task] = {node, link_.now()};
-  if (fork != nullptr) {
-    fork->pending.subtract(fork->IndexOf(task));
-    UpdateBacklog(*fork);
-  }
+  if (fork != nullptr) Unpend(*fork, fork->IndexOf(task));
   return true;
 }
 
@@ -270,8 +318,14 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
     return false;
   }
   if (const Loan* rival = FindLoan(task); rival != nullptr && !rival->remake) loans_.erase(task);
-  fork->pace.Observe(from, finished.took);
+  fork->pace.Observe(from, finished.took, finished.data.waited);
   if (from != link_.self() && fork->pace.IsSteadilySlow(from)) slow_until_[from] = link_.now() + kSlownessRemembered;
+  if (fork->placement) {
+    fork->placement->Observe(fork->IndexOf(task), from, finished);
+    if (IsKnownSlow(from)) fork->placement->Avoid(from);
+    // Results can be joined only in order, and those that wait for it are bounded.
+    if (ready_bytes_ > link_.options().result_bytes / 2) fork->placement->LendInOrder();
+  }
   MakeReady(*fork, fork->IndexOf(task), finished.ending);
   return true;
 }
@@ -283,13 +337,18 @@ void Forks::Tick(const std::function<bool(const TaskId&)>& claimed) {
   if (link_.now() < next_sweep_) return;
   next_sweep_ = link_.now() + kSweepPeriod;
   NoteCrawlingNode();
-  std::vector<TaskId> late;
+  std::vector<std::pair<TaskId, bool>> late;
   for (const auto& [task, loan] : loans_) {
-    if (loan.node == link_.self() ? !claimed(task) : IsLate(task, loan)) late.push_back(task);
+    const bool is_late = loan.node == link_.self() ? !claimed(task) : IsLate(task, loan);
+    if (is_late || IsQuickerHere(task, loan)) late.emplace_back(task, !is_late);
   }
-  for (const TaskId& task : late) {
+  for (const auto& [task, is_quicker_here] : late) {
     const Loan& loan = loans_.at(task);
-    const bool slow = IsKnownSlow(loan.node) && !link_.peers().IsSuspect(loan.node);
+    Fork* fork = Find(task);
+    if (fork != nullptr && fork->placement) {
+      is_quicker_here ? fork->placement->KeepHere() : fork->placement->Avoid(loan.node);
+    }
+    const bool slow = (is_quicker_here || IsKnownSlow(loan.node)) && !link_.peers().IsSuspect(loan.node);
     NoteEnd(task, loan, slow ? Span::Kind::kSlow : Span::Kind::kLost);
     loans_.erase(task);
     ++link_.progress().retried;
@@ -340,6 +399,13 @@ bool Forks::IsLate(const TaskId& task, const Loan& loan) {
   return IsKnownSlow(loan.node);
 }
 
+bool Forks::IsQuickerHere(const TaskId& task, const Loan& loan) const {
+  const Fork* fork = Find(task);
+  if (fork == nullptr || !fork->placement || !fork->pending.empty()) return false;
+  return !loan.remake && loan.node != link_.self() &&
+         fork->placement->IsQuickerHere(fork->IndexOf(task), link_.now() - loan.lent);
+}
+
 void Forks::UpdateBacklog(const Fork& fork) {
   const ForkId& id = fork.family->id;
   const BacklogKey key{id.parent.empty() ? 0 : id.parent.depth() + 1, id};
@@ -350,8 +416,21 @@ void Forks::UpdateBacklog(const Fork& fork) {
   }
 }
 
-Forks::Lent Forks::LendFirst(Fork& fork, std::uint64_t most, NodeId to) {
+void Forks::Unpend(Fork& fork, std::uint32_t index) {
+  fork.pending.subtract(index);
+  if (fork.placement) fork.placement->OnGone(index);
+  if (fork.pending.empty()) UpdateBacklog(fork);
+}
+
+Forks::Lent Forks::LendNext(Fork& fork, std::uint64_t most, NodeId to, std::uint32_t slots) {
   Lent lent{fork.family};
+  if (most == 0) return lent;
+  for (const Interval& stretch : fork.placement ? fork.placement->Take(to, slots, most) : Indexes()) {
+    for (std::uint32_t index = stretch.lower(); index < stretch.upper(); ++index) {
+      lent.children.push_back(Lend(fork, index, to));
+    }
+  }
+  if (!lent.children.empty()) return lent;
   while (lent.children.size() < most && !fork.pending.empty()) {
     lent.children.push_back(Lend(fork, icl::first(fork.pending), to));
   }
@@ -360,8 +439,7 @@ Forks::Lent Forks::LendFirst(Fork& fork, std::uint64_t most, NodeId to) {
 
 Assignment Forks::Lend(Fork& fork, std::uint32_t index, NodeId to) {
   const TaskId task = fork.family->ChildId(index);
-  fork.pending.subtract(index);
-  if (fork.pending.empty()) UpdateBacklog(fork);
+  Unpend(fork, index);
   loans_[task] = {to, link_.now()};
   return {index, fork.GrantsOf(index), again_.contains(task)};
 }
@@ -382,9 +460,10 @@ void Forks::MakeReady(Fork& fork, std::uint32_t index, Ending ending) {
   ready_bytes_ += SizeOf(ending);
   fork.ready.emplace(index, std::move(ending));
   fork.unfinished.subtract(index);
-  if (!icl::contains(fork.pending, index)) return;
-  fork.pending.subtract(index);
-  UpdateBacklog(fork);
+  if (icl::contains(fork.pending, index)) Unpend(fork, index);
+  if (!fork.unfinished.empty() || !fork.placement) return;
+  fork.placement->OnAllFinished();
+  rounds_.Add(fork.family->id, {fork.count, fork.rank}, std::move(fork.placement));
 }
 
 std::optional<Error> Forks::RetryOrGiveUp(const TaskId& task, const Error& error) {

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <boost/icl/interval_set.hpp>
-#include <boost/icl/right_open_interval.hpp>
 #include <map>
 #include <set>
 
 #include "schedule/lineage.h"
 #include "schedule/pace.h"
+#include "schedule/rounds.h"
 #include "task/join.h"
 
 namespace tine::schedule {
@@ -32,10 +31,11 @@ class Forks {
     std::vector<Assignment> children;
   };
 
-  explicit Forks(Link& link) : link_(link) {}
+  Forks(Link& link, const Lineage& lineage) : link_(link), lineage_(lineage) {}
 
   // Children whose results are remembered are ready at once. If `held`, the rest are not lent until Release.
-  void Open(const Lineage::Family& family, bool held);
+  // The parent has made `fresh_bytes` of blobs since its last fork.
+  void Open(const Lineage::Family& family, bool held, std::uint64_t fresh_bytes = 0);
   void Release(const TaskId& parent);
   // Closes the forks of `parent` whose first child is in [first, last]. Returns the children lent to this node.
   std::vector<TaskId> Close(const TaskId& parent, std::uint32_t first, std::uint32_t last);
@@ -51,9 +51,13 @@ class Forks {
   // Makes a child that was taken pending again.
   void Grant(const ForkId& id, std::uint32_t index, Range grant);
 
-  // The depth of the deepest pending child, if there is any.
+  // The depth of the deepest pending child that this node should run, if there is any.
   std::optional<std::size_t> DeepestPending() const;
   bool IsPending(const TaskId& task) const;
+  // It is pending, but had better wait for another node.
+  bool IsMeantForAnother(const TaskId& task) const;
+  // The other nodes that children are waiting for.
+  std::vector<NodeId> Hosts() const;
   // How many other nodes the pending children could keep busy.
   std::uint64_t Backlog() const;
   // And for how much slot time, going by their siblings.
@@ -89,9 +93,6 @@ class Forks {
   std::uint64_t ready_bytes() const { return ready_bytes_; }
 
  private:
-  using Interval = boost::icl::right_open_interval<std::uint32_t>;
-  using Indexes = boost::icl::interval_set<std::uint32_t, std::less, Interval>;
-
   struct Fork {
     const Lineage::Family* family;
     std::uint32_t count = 0;
@@ -101,8 +102,11 @@ class Forks {
     std::map<std::uint32_t, Ending> ready;
     std::map<std::uint32_t, std::vector<Range>> grants;
     Pace pace;
+    std::uint32_t rank = 0;                // See Rounds::Shape.
+    std::unique_ptr<Placement> placement;  // Null once all have finished, and on a node that is alone.
 
     std::uint32_t IndexOf(const TaskId& task) const { return task.number() - family->id.first_child; }
+    bool HasWorkFor(NodeId node) const { return !placement || placement->HasWorkFor(node); }
     std::vector<Range> GrantsOf(std::uint32_t index) const;
     std::optional<std::uint32_t> FirstToPreview(const Join& join) const;
   };
@@ -110,11 +114,15 @@ class Forks {
 
   const Fork* Find(const TaskId& task) const;
   Fork* Find(const TaskId& task) { return const_cast<Fork*>(std::as_const(*this).Find(task)); }
+  void BeginPlacing(Fork& fork, std::uint64_t fresh_bytes);
+  const Fork* DeepestForHere() const;
   bool IsKnownSlow(NodeId node) const;
   void NoteCrawlingNode();
   bool IsLate(const TaskId& task, const Loan& loan);
+  bool IsQuickerHere(const TaskId& task, const Loan& loan) const;
   void UpdateBacklog(const Fork& fork);
-  Lent LendFirst(Fork& fork, std::uint64_t most, NodeId to);
+  void Unpend(Fork& fork, std::uint32_t index);
+  Lent LendNext(Fork& fork, std::uint64_t most, NodeId to, std::uint32_t slots);
   Assignment Lend(Fork& fork, std::uint32_t index, NodeId to);
   void NoteEnd(const TaskId& task, const Loan& loan, Span::Kind kind);
   void Requeue(const TaskId& task);
@@ -122,7 +130,9 @@ class Forks {
   std::optional<Error> RetryOrGiveUp(const TaskId& task, const Error& error);
 
   Link& link_;
+  const Lineage& lineage_;
   std::map<ForkId, Fork> open_;
+  Rounds rounds_;
   std::set<BacklogKey> backlog_;  // Forks that have children to lend.
   std::map<TaskId, Loan> loans_;
   std::map<NodeId, Time> slow_until_;  // What one fork has shown of a node holds for the next.

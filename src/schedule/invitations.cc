@@ -45,6 +45,13 @@ void Recruiter::Tick(std::uint64_t backlog, Duration work) {
   if (wanted > invited_.size()) InviteMore(wanted - invited_.size());
 }
 
+void Recruiter::Summon(const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    if (link_.peers().IsSuspect(node) || !invited_.try_emplace(node, link_.now()).second) continue;
+    link_.Tell(node, Invite{*link_.ticket(), /*urgent=*/true});
+  }
+}
+
 void Recruiter::OnLeased(NodeId node) { invited_[node] = {link_.now(), true}; }
 
 std::size_t Recruiter::accepted() const {

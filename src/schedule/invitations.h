@@ -15,6 +15,8 @@ class Recruiter {
 
   // `backlog`: how many more nodes could be kept busy. `work`: for how much slot time in all.
   void Tick(std::uint64_t backlog, Duration work);
+  // Invites these at once, and urgently: their data is there.
+  void Summon(const std::vector<NodeId>& nodes);
   // A child that ran here read this much. So would one on a node that has yet to fetch it.
   void OnFootprint(std::uint64_t size_bytes) { footprint_bytes_ = std::max(footprint_bytes_, size_bytes); }
   void OnLeased(NodeId node);

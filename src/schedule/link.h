@@ -10,6 +10,12 @@
 
 namespace tine::schedule {
 
+// The blobs of one run that have gone between this node and others.
+struct BlobTraffic {
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t received_bytes = 0;
+};
+
 struct Options {
   NodeId self{};
   std::uint32_t slots = 1;
@@ -20,6 +26,7 @@ struct Options {
   std::function<bool(RunId, const Hash&)> has_blob;
   // RunCache::spill_faults.
   std::function<std::uint32_t(RunId)> spill_faults = [](RunId) { return 0U; };
+  std::function<BlobTraffic(RunId)> traffic = [](RunId) { return BlobTraffic(); };
 };
 
 // What all the runs on a node share.

@@ -77,6 +77,14 @@ struct Lease {
   }
 };
 
+// What an attempt shows of where its siblings had best run.
+struct DataUse {
+  std::uint32_t bytes = 0;  // That it made, or read and no sibling on its node had just read.
+  Duration waited{};        // For other nodes.
+  TaskId source;            // The task that made most of what it read, if any did.
+  TINE_FIELDS(bytes, waited, source)
+};
+
 struct Finished {
   TaskId task;
   std::uint32_t first_child = 0;  // With the task's parent, names its fork.
@@ -85,7 +93,8 @@ struct Finished {
   Ending ending;
   Duration took{};           // Zero if it was only remembered.
   std::uint16_t age_ms = 0;  // How long it had waited to be reported. Only the timeline needs this.
-  TINE_FIELDS(task, first_child, fork, grants, ending, took, age_ms)
+  DataUse data;
+  TINE_FIELDS(task, first_child, fork, grants, ending, took, age_ms, data)
   bool Valid() const { return !task.empty() && first_child <= task.number() && task.number() < UINT32_MAX; }
 };
 

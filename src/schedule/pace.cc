@@ -16,11 +16,11 @@ constexpr double kFewestSamples = 16;
 
 }  // namespace
 
-void Pace::Observe(NodeId node, Duration took) {
+void Pace::Observe(NodeId node, Duration took, Duration waited) {
   if (took <= 0s) return;
   recent_ = recent_ == 0s ? took : recent_ + (took - recent_) / 4;
   longest_ = std::max(longest_, took);
-  const double value = std::log(static_cast<double>(took.count()));
+  const double value = std::log(static_cast<double>(std::max(took - waited, took / 100 + 1ns).count()));
   for (Sums* sums : {&all_, &by_node_[node]}) {
     *sums = {sums->count + 1, sums->sum + value, sums->squares + value * value};
   }

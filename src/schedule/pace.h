@@ -11,7 +11,10 @@ class Pace {
  public:
   static constexpr Duration kLong = std::chrono::seconds(1);
 
-  void Observe(NodeId node, Duration took);
+  // As the previous round's children did.
+  void Expect(Duration took) { recent_ = took; }
+  // That a child `waited` for its data says nothing of its node's speed.
+  void Observe(NodeId node, Duration took, Duration waited = {});
 
   // Zero until that is clear: the first few short ones are slowed by cold sandboxes.
   Duration Typical() const;

@@ -21,7 +21,9 @@ void CheckOutcome(Simulation& cluster, const std::vector<const Job*>& jobs) {
 }
 
 // On 1 to 9 nodes, unless it is told how many. Returns the trace.
-std::uint64_t CheckSeed(std::uint64_t seed, std::uint32_t widest_fork = 20, std::uint32_t node_count = 0) {
+std::uint64_t CheckSeed(
+    std::uint64_t seed, std::uint32_t widest_fork = 20, std::uint32_t node_count = 0,
+    ModelProgram (*dress)(ModelProgram) = [](ModelProgram program) { return program; }) {
   std::mt19937_64 random(seed);
   const auto nodes = node_count > 0 ? node_count : static_cast<std::uint32_t>(1 + random() % 9);
   Simulation cluster(seed, nodes, static_cast<std::uint32_t>(1 + random() % 3));
@@ -30,7 +32,7 @@ std::uint64_t CheckSeed(std::uint64_t seed, std::uint32_t widest_fork = 20, std:
 
   std::vector<const Job*> jobs;
   for (const char* user : {"ann", "bob"}) {
-    jobs.push_back(&cluster.Submit(RandomProgram(random(), widest_fork), NodeId(cluster.Below(nodes)), user));
+    jobs.push_back(&cluster.Submit(dress(RandomProgram(random(), widest_fork)), NodeId(cluster.Below(nodes)), user));
   }
   for (std::uint64_t faults = cluster.Below(16); faults > 0; --faults) {
     cluster.RunFor(1ms * static_cast<int>(cluster.Below(2000)));
@@ -44,6 +46,10 @@ std::uint64_t CheckSeed(std::uint64_t seed, std::uint32_t widest_fork = 20, std:
 
 TEST(RandomFaults, EveryJobFinishesWithTheSerialAnswerAndIsFreed) {
   simulation::ForEachSeed(400, [](std::uint64_t seed) { CheckSeed(seed); });
+}
+
+TEST(RandomFaults, TheSameHoldsWhenChildrenWaitForTheNodesThatHaveTheirData) {
+  simulation::ForEachSeed(150, [](std::uint64_t seed) { CheckSeed(seed, 60, 0, WithBulkData); });
 }
 
 // One node, which may be the lead, cannot reach half of the others. All can still reach each other through a third.

@@ -30,7 +30,7 @@ void Tasks::StopAll() {
   while (!claims_.all().empty()) Stop(TaskId(claims_.all().begin()->first));
 }
 
-void Tasks::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec) {
+void Tasks::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, std::uint64_t fresh_bytes) {
   Claim* claim = claims_.Find(id);
   if (claim == nullptr) return;
   const Lineage::Family* family = lineage_.Learn(spec);
@@ -40,7 +40,8 @@ void Tasks::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spe
     if (claim->assignment.again) BeginRecall(id.task, crew_.members());
   }
   claim->forked = spec->first_child + spec->count;
-  forks_.Open(*family, /*held=*/recalls_.Waiting(id.task));
+  forks_.Open(*family, /*held=*/recalls_.Waiting(id.task), fresh_bytes);
+  if (spec->count > 1) recruiter_.Summon(forks_.Hosts());
 }
 
 std::vector<Ending> Tasks::Await(const AttemptId& id, const Join& join) {
@@ -204,7 +205,8 @@ bool Tasks::UseSlot(std::uint32_t idle_slots) {
   const NodeId owner = queued != nullptr ? claims_.Find(*queued)->owner : link_.self();
   const std::optional<std::size_t> pending = forks_.DeepestPending();
   const Lineage::Family* started = nullptr;
-  if (const std::optional<TaskId> critical = CriticalUnstarted()) {
+  const std::optional<TaskId> critical = CriticalUnstarted();
+  if (critical && (Throttled() || !forks_.IsMeantForAnother(*critical))) {
     started = StartHere(*critical, Seat::kSlot);
   } else if (queued != nullptr && (!pending || queued->depth() >= *pending)) {
     started = StartHere(TaskId(*queued), Seat::kSlot);
@@ -258,7 +260,9 @@ void Tasks::Tick() {
   spares_.Tick();
   offers_.Tick();
   if (!crew_.enlisted()) offers_.LapseUnlessRenewed();
-  recruiter_.Tick(forks_.ready_bytes() <= link_.options().result_bytes ? forks_.Backlog() : 0, forks_.BacklogTime());
+  const bool can_lend = forks_.ready_bytes() <= link_.options().result_bytes;
+  if (can_lend) recruiter_.Summon(forks_.Hosts());
+  recruiter_.Tick(can_lend ? forks_.Backlog() : 0, forks_.BacklogTime());
 }
 
 const Claim* Tasks::FindClaim(const TaskId& task) const {
@@ -362,6 +366,7 @@ void Tasks::Conclude(const TaskId& task, Ending ending, const Cost& cost) {
   Finished finished{
       task,     claim.family->id.first_child, claim.family->fingerprint, claim.assignment.grants, std::move(ending),
       cost.wall};
+  finished.data = cost.data;
   claims_.ObserveTime(*claim.family, cost.wall);
   spares_.OnFinished(finished, cost);
   Drop(task);

@@ -25,7 +25,7 @@ class Tasks {
   void StopAll();
 
   // From attempts. They are ignored, or give false or nothing, if the attempt has been stopped.
-  void Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec);
+  void Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, std::uint64_t fresh_bytes);
   std::vector<Ending> Await(const AttemptId& id, const Join& join);
   Preview LookAhead(const AttemptId& id, const Join& join);
   void Skip(const AttemptId& id, const Join& join);
@@ -104,7 +104,7 @@ class Tasks {
   Crew& crew_;
   Fetches& fetches_;
   Lineage lineage_{link_};
-  Forks forks_{link_};
+  Forks forks_{link_, lineage_};
   Claims claims_{link_};
   Reports reports_{link_, claims_};
   Recalls recalls_{link_};

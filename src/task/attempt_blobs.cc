@@ -22,8 +22,10 @@ Result<Hash> AttemptBlobs::PutAt(ByteView bytes, Position position) {
 }
 
 Result<Blob> AttemptBlobs::Get(const Ref& ref) {
-  if (std::optional<Blob> blob = cache_.Find(ref.hash)) return *std::move(blob);
-  return host_->Get(ref);
+  std::optional<Blob> blob = cache_.Find(ref.hash);
+  if (!blob) blob = TRY(host_->Get(ref));
+  host_->OnRead(ref, blob->bytes().size());
+  return *std::move(blob);
 }
 
 void AttemptBlobs::Prefetch(std::span<const Ref> refs) {
@@ -95,6 +97,7 @@ Result<> AttemptBlobs::ReadBase(const Leaf& base, Block& out) {
 bool AttemptBlobs::CopyIfMerged(const Leaf& leaf, Block& out) { return CachedBlocks(cache_).CopyIfMerged(leaf, out); }
 
 Result<Frame> AttemptBlobs::FrameOfChunk(const Ref& chunk) {
+  host_->OnRead(chunk, kBlockBytes);
   if (std::optional<Frame> frame = cache_.FindFrame(chunk.hash)) return *std::move(frame);
   const Blob blob = TRY(Get(chunk));
   if (std::optional<Frame> frame = cache_.FindFrame(chunk.hash)) return *std::move(frame);

@@ -69,6 +69,9 @@ class TaskHost : public BlobSource {
   // Told of each blob that the task puts in the cache.
   virtual void OnMade(const Hash& /*hash*/, std::size_t /*size_bytes*/) {}
 
+  // And of each that it reads, though not again while it stays mapped. It guides where siblings run.
+  virtual void OnRead(const Ref& /*ref*/, std::size_t /*size_bytes*/) {}
+
   // Told of each event as it happens, which may be before the logged values that it rests on are committed.
   virtual Result<> Witness(TaskEvent /*event*/) { return {}; }
 

@@ -34,4 +34,12 @@ Duration ComputeWorld::QueueBlob(NodeId from) {
   return sender.link_busy_until - now();
 }
 
+Duration ComputeWorld::MoveBulk(NodeId from, NodeId to, std::uint64_t size_bytes) {
+  traffic(from).bulk.sent_bytes += size_bytes;
+  traffic(to).bulk.received_bytes += size_bytes;
+  Time& busy_until = machine(from).bulk_busy_until;
+  busy_until = std::max(busy_until, now()) + TimeToMove(size_bytes);
+  return busy_until - now() + std::chrono::milliseconds(2);
+}
+
 }  // namespace tine::schedule::testing

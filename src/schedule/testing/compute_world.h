@@ -15,12 +15,16 @@ struct Job {
   Time ended_at{};
   std::map<TaskId, int> starts;
   std::map<TaskId, NodeId> finished_on;
+  // Bulk data: where each task last made some, and how often it has; and how much has moved for each task.
+  std::map<TaskId, std::pair<NodeId, std::uint32_t>> made_on;
+  std::map<TaskId, std::uint64_t> moved_bytes;
 };
 
 struct Traffic {
   std::uint64_t messages_received = 0;
   std::uint64_t spare_blobs_sent = 0;
   std::map<Hash, int> copies_sent;
+  BlobTraffic bulk;
 };
 
 class ComputeWorld : public simulation::World {
@@ -53,6 +57,7 @@ class ComputeWorld : public simulation::World {
     int slowness = 1;
     Duration time_per_blob{};
     Time link_busy_until{};
+    Time bulk_busy_until{};
     Traffic traffic;
   };
 
@@ -68,6 +73,8 @@ class ComputeWorld : public simulation::World {
   void Carry(NodeId from, NodeId to, simulation::Line line, const std::function<void(SimulatedNode&)>& deliver);
   // How long until the blob has left.
   Duration QueueBlob(NodeId from);
+  // How long until that much bulk data has come.
+  Duration MoveBulk(NodeId from, NodeId to, std::uint64_t size_bytes);
   bool SandboxFails() { return dice().Chance(weather().sandbox_failure); }
   int slowness(NodeId node) { return machine(node).slowness; }
   Job& job(RunId run) { return jobs_.at(run); }

@@ -5,6 +5,7 @@
 namespace tine::schedule::testing {
 namespace {
 
+constexpr std::uint64_t kKilobyte = 1000;
 constexpr std::uint32_t kSavedBlobs = 4;
 constexpr std::uint32_t kFirstJoined = 2;  // In a random program, the children before this are endless.
 
@@ -78,6 +79,19 @@ ModelProgram WithLoggedCalls(ModelProgram program) {
   };
 }
 
+ModelProgram WithBulkData(ModelProgram program) {
+  return [program = std::move(program)](const TaskId& task) {
+    Script script = program(task);
+    if (task.is_root()) return script;
+    const std::uint64_t kind = std::to_underlying(FingerprintOf(Encode(task.Parent(), script.size() / 8)));
+    const auto size = static_cast<std::uint32_t>(100 << kind % 10);
+    const Op use =
+        kind % 3 == 0 ? Op{Op::kUseParents, size, task.number()} : Op{Op::kUseSiblings, size, task.number() / 2};
+    script.insert(script.begin(), {use, {Op::kMake, size}});
+    return script;
+  };
+}
+
 const BlobMap& SavedBlobs() {
   static const BlobMap saved = [] {
     BlobMap blobs;
@@ -124,6 +138,12 @@ std::optional<ModelTask::Request> ModelTask::Step(const Op& op, BlobMap& blobs) 
       return Compute{std::chrono::milliseconds(op.amount)};
     case Op::kScan:
       return Scan{spec_.fork->snapshot.hash, op.amount * std::uint64_t{1'000'000}};
+    case Op::kMake:
+      return Make{op.amount * kKilobyte};
+    case Op::kUseSiblings:
+      return Use{spec_.fork->parent.Child(op.piece), 0, op.amount * kKilobyte};
+    case Op::kUseParents:
+      return Use{spec_.fork->parent, op.piece, op.amount * kKilobyte};
     case Op::kSpin:
       return Compute{};
     case Op::kFork:

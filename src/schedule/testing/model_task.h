@@ -26,9 +26,14 @@ struct Op {
     kWrite,
     kNeedHeap,
     kReadClock,
+    // These stand for bulk data, which takes time to move and has no part in the answer. `amount` is in kB.
+    kMake,
+    kUseSiblings,  // What sibling number `piece` made.
+    kUseParents,   // Piece number `piece` of what the parent has made. Each kMake replaces them all.
   };
   Kind kind;
   std::uint32_t amount = 0;
+  std::uint32_t piece = 0;
 };
 using Script = std::vector<Op>;
 using ModelProgram = std::function<Script(const TaskId&)>;
@@ -40,6 +45,8 @@ ModelProgram FlatProgram(std::uint32_t children, std::uint32_t milliseconds);
 ModelProgram RandomProgram(std::uint64_t seed, std::uint32_t widest_fork = 20);
 // The same program, but some of its tasks read the clock: before they fork, and before they end.
 ModelProgram WithLoggedCalls(ModelProgram program);
+// The same program, but its tasks make bulk data, and read that of their parents and of earlier siblings.
+ModelProgram WithBulkData(ModelProgram program);
 
 // A task's logged call, and how many it has made before.
 struct ClockReading {
@@ -67,6 +74,14 @@ class ModelTask {
     Hash snapshot;
     std::uint64_t size_bytes;
   };
+  struct Make {
+    std::uint64_t size_bytes;
+  };
+  struct Use {
+    TaskId origin;
+    std::uint32_t piece;
+    std::uint64_t size_bytes;
+  };
   struct Grant {
     std::uint32_t first_child;
     std::uint32_t index;
@@ -77,8 +92,8 @@ class ModelTask {
   };
   // After a Ref, that blob must be in the map; after a Join or a ClockReading, Deliver must have been called. Otherwise
   // it is repeated.
-  using Request =
-      std::variant<Compute, Scan, Ref, std::shared_ptr<const ForkSpec>, Join, Grant, Abandon, ClockReading, Ending>;
+  using Request = std::variant<Compute, Scan, Make, Use, Ref, std::shared_ptr<const ForkSpec>, Join, Grant, Abandon,
+                               ClockReading, Ending>;
 
   ModelTask(const ModelProgram& program, TaskSpec spec);
 

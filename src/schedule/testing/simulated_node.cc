@@ -9,7 +9,10 @@ using namespace std::chrono_literals;
 SimulatedNode::SimulatedNode(ComputeWorld& world, NodeId id, std::uint32_t slots)
     : world_(world),
       id_(id),
-      scheduler_({.self = id, .slots = slots, .has_blob = std::bind_front(&SimulatedNode::Has, this)}) {}
+      scheduler_({.self = id,
+                  .slots = slots,
+                  .has_blob = std::bind_front(&SimulatedNode::Has, this),
+                  .traffic = [this](RunId) { return world_.traffic(id_).bulk; }}) {}
 
 void SimulatedNode::Tell(const std::function<void(Scheduler&)>& event) {
   scheduler_.Advance(world_.now());
@@ -141,6 +144,32 @@ void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Scan& scan) {
   ContinueAfter(std::max(whole - world_.now(), Duration()), attempt.id.serial);
 }
 
+void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Make& make) {
+  auto& [node, version] = world_.job(attempt.id.run).made_on[attempt.id.task];
+  node = id_;
+  ++version;
+  attempt.data.bytes += make.size_bytes;
+  attempt.fresh_bytes += make.size_bytes;
+  ContinueAfter({}, attempt.id.serial);
+}
+
+void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Use& use) {
+  Job& job = world_.job(attempt.id.run);
+  const auto made = job.made_on.find(use.origin);
+  if (made == job.made_on.end()) return ContinueAfter({}, attempt.id.serial);
+  const auto [maker, version] = made->second;
+  const auto [here, is_new] = bulk_from_.try_emplace({attempt.id.run, use.origin, version, use.piece}, world_.now());
+  if (is_new && maker != id_) {
+    here->second += world_.MoveBulk(maker, id_, use.size_bytes);
+    job.moved_bytes[attempt.id.task] += use.size_bytes;
+  }
+  const Duration wait = std::max(here->second - world_.now(), Duration());
+  if (attempt.data.source.empty()) attempt.data.source = use.origin;
+  attempt.data.bytes += use.size_bytes;
+  attempt.data.waited += wait;
+  ContinueAfter(wait, attempt.id.serial);
+}
+
 void SimulatedNode::Serve(Attempt& attempt, const Ref& ref) {
   const AttemptId id = attempt.id;
   const auto waiting = std::make_shared<bool>(true);
@@ -160,7 +189,7 @@ void SimulatedNode::Serve(Attempt& attempt, const Ref& ref) {
 void SimulatedNode::Serve(Attempt& attempt, const std::shared_ptr<const ForkSpec>& fork) {
   whole_from_[{attempt.id.run, fork->snapshot.hash}] = world_.now();
   ContinueAfter({}, attempt.id.serial);
-  Tell([&](Scheduler& scheduler) { scheduler.Fork(attempt.id, fork); });
+  Tell([&](Scheduler& scheduler) { scheduler.Fork(attempt.id, fork, std::exchange(attempt.fresh_bytes, 0)); });
 }
 
 void SimulatedNode::Serve(Attempt& attempt, const ClockReading& reading) {
@@ -195,7 +224,11 @@ void SimulatedNode::Serve(Attempt& attempt, const Ending& ending) {
   const AttemptId id = attempt.id;
   if (std::holds_alternative<Answer>(ending)) world_.job(id.run).finished_on[id.task] = id_;
   const Duration took = world_.now() - attempt.started;
-  const Cost cost{.wall = took, .cpu = took, .faulted_bytes = attempt.scanned_bytes, .made = attempt.task.made()};
+  const Cost cost{.wall = took,
+                  .cpu = took,
+                  .faulted_bytes = attempt.scanned_bytes,
+                  .made = attempt.task.made(),
+                  .data = attempt.data};
   attempts_.erase(id.serial);
   Tell([&](Scheduler& scheduler) { scheduler.Finish(id, ending, cost); });
 }

@@ -33,6 +33,8 @@ class SimulatedNode {
     Time started;
     std::shared_ptr<const RunTicket> ticket;
     std::uint64_t scanned_bytes = 0;
+    DataUse data;
+    std::uint64_t fresh_bytes = 0;
   };
 
   void Later(Duration delay, std::function<void()> action);
@@ -55,6 +57,8 @@ class SimulatedNode {
 
   void Serve(Attempt& attempt, const ModelTask::Compute& compute);
   void Serve(Attempt& attempt, const ModelTask::Scan& scan);
+  void Serve(Attempt& attempt, const ModelTask::Make& make);
+  void Serve(Attempt& attempt, const ModelTask::Use& use);
   void Serve(Attempt& attempt, const Ref& ref);
   void Serve(Attempt& attempt, const std::shared_ptr<const ForkSpec>& fork);
   void Serve(Attempt& attempt, const ClockReading& reading);
@@ -70,6 +74,7 @@ class SimulatedNode {
   std::map<std::uint64_t, Attempt> attempts_;
   std::multimap<std::pair<RunId, Hash>, Fetched> waiting_;
   std::map<std::pair<RunId, Hash>, Time> whole_from_;  // Snapshots that were made or scanned here.
+  std::map<std::tuple<RunId, TaskId, std::uint32_t, std::uint32_t>, Time> bulk_from_;  // By origin, version and piece.
   std::optional<Time> next_tick_;
 };
 

@@ -1,0 +1,170 @@
+#include "schedule/placement.h"
+
+#include <numeric>
+
+namespace tine::schedule {
+namespace {
+
+using namespace std::chrono_literals;
+namespace icl = boost::icl;
+
+// Less than this comes with the round trips that any child needs.
+constexpr std::uint64_t kLeastBytes = 16 << 10;
+// Data matters if moving it would add a fiftieth to a child's time.
+constexpr int kTimePerMove = 50;
+constexpr std::uint64_t kFewestSamples = 16;
+constexpr std::uint32_t kMostSamples = 256;
+constexpr std::uint32_t kMostLookUps = 4096;  // For one fork's homes.
+// Results of later stretches wait for their join until the first stretch has ended.
+constexpr Duration kLongestStretch = 1s;
+// Until a theft has shown what it costs. Bytes overstate that if the children share them.
+constexpr Duration kDearestGuessedMove = 50ms;
+// A loan this old is no longer queued on its node.
+constexpr Duration kLongestLoan = 100ms;
+constexpr int kSlowLoanFactor = 4;
+
+void AddToMean(Duration& mean, Duration sample) { mean = mean == 0s ? sample : mean + (sample - mean) / 4; }
+
+}  // namespace
+
+Placement::Placement(Link& link, const Lineage& lineage, const ForkSpec& fork, const Indexes& pending)
+    : link_(link), lineage_(lineage), fork_(fork), pending_(pending), payoff_(link, fork.count) {}
+
+void Placement::FollowData(const Placement& earlier, bool alike, std::uint64_t fresh_bytes) {
+  alike_ = alike;
+  earlier_bytes_each_ = earlier.BytesEach() * earlier.fork_.count / fork_.count;
+  if (alike) {
+    each_ = earlier.each_;
+    wait_at_home_ = earlier.wait_at_home_;
+    wait_if_stolen_ = earlier.wait_if_stolen_;
+  }
+  const bool is_replaced = 2 * earlier.from_parent_ > earlier.finished_ && 2 * fresh_bytes > earlier.most_bytes_;
+  if (is_replaced) {
+    earlier_bytes_each_ = 0;
+  } else if (UsesHomes()) {
+    SetHomes(SourceLine::Proportional(fork_.count, earlier.fork_.first_child, earlier.fork_.count));
+  }
+}
+
+void Placement::FollowPayoff(const Placement& earlier) {
+  payoff_.Follow(earlier.payoff_, placed_.empty() ? 0 : earlier_bytes_each_ * fork_.count);
+}
+
+bool Placement::HasData() const { return BytesEach() >= kLeastBytes; }
+
+bool Placement::HasWorkFor(NodeId node) const {
+  if (node != link_.self() && (IsKeptHere() || (!homes_.CountOf(node) && payoff_.IsBurden(node)))) return false;
+  if (IsKeptHere() || homes_.CountOf(node) > 0 || icl::length(homes_.all()) < icl::length(pending_)) return true;
+  return homes_.BestTheft(times(), link_.now()).has_value();
+}
+
+bool Placement::IsMeantForAnother(std::uint32_t index) const {
+  return !IsKeptHere() && icl::contains(homes_.all(), index) && !homes_.Has(link_.self(), index);
+}
+
+Indexes Placement::Take(NodeId node, std::uint32_t slots, std::uint64_t most) {
+  if (IsKeptHere() || !UsesHomes()) return {};
+  if (homes_.CountOf(node) == 0) {
+    if (const Indexes homeless = pending_ - homes_.all(); !homeless.empty()) {
+      std::uint64_t stretch = fork_.count / (link_.peers().live().size() + 1);
+      if (each_ > 0s) stretch = std::min<std::uint64_t>(stretch, kLongestStretch * slots / each_);
+      // A node whose children wait for the owner's data must come back for each few, so that it can be refused.
+      if (payoff_.IsStarved(node)) stretch = 0;
+      homes_.Add(node, FirstOf(homeless, std::max<std::uint64_t>(stretch, slots)), link_.now());
+    } else if (const std::optional<Homes::Theft> theft = homes_.BestTheft(times(), link_.now())) {
+      stolen_ += homes_.Steal(*theft, node, link_.now());
+    }
+  }
+  // What has been lent cannot be stolen.
+  const std::uint64_t half = std::max<std::uint64_t>(slots, homes_.CountOf(node) / 2);
+  return homes_.Take(node, std::min(most, half), times(), link_.now());
+}
+
+bool Placement::IsQuickerHere(std::uint32_t index, Duration age) const {
+  const bool has_its_data = icl::contains(placed_, index) && !icl::contains(stolen_, index);
+  return !has_its_data && took_here_ > 0s && age > kLongestLoan + kSlowLoanFactor * took_here_ &&
+         payoff_.HasBeenSending(age / kSlowLoanFactor);
+}
+
+void Placement::Observe(std::uint32_t index, NodeId node, const Finished& finished) {
+  if (finished.took <= 0s) return;
+  const DataUse& data = finished.data;
+  const Duration waited = std::clamp(data.waited, Duration(), finished.took);
+  ++finished_;
+  from_parent_ += data.source == fork_.parent;
+  total_bytes_ += data.bytes;
+  most_bytes_ = std::max<std::uint64_t>(most_bytes_, data.bytes);
+  AddToMean(each_, finished.took - waited);
+  if (node == link_.self()) AddToMean(took_here_, finished.took);
+  if (icl::contains(stolen_, index)) {
+    AddToMean(wait_if_stolen_ ? *wait_if_stolen_ : wait_if_stolen_.emplace(), waited);
+  } else {
+    AddToMean(wait_at_home_, waited);
+  }
+  payoff_.Observe(node, finished.took - waited, waited);
+  if (!UsesHomes()) return homes_.Clear();
+  homes_.ObserveTime(node, finished.took);
+  if (payoff_.IsBurden(node) && !icl::contains(placed_, index)) homes_.Drop(node);
+  ObserveSource(index, node, data.source);
+}
+
+void Placement::LendInOrder() {
+  in_order_ = true;
+  homes_.Clear();
+}
+
+// What stays mapped from one round to the next is not counted again, so the earlier round's figure stands if it is
+// more.
+std::uint64_t Placement::BytesEach() const {
+  const std::uint64_t own = finished_ > 0 ? total_bytes_ / finished_ : 0;
+  const bool is_clear = finished_ >= std::min<std::uint64_t>(kFewestSamples, fork_.count);
+  return is_clear && !alike_ ? own : std::max(own, earlier_bytes_each_);
+}
+
+bool Placement::UsesHomes() const { return !in_order_ && HasData() && TimeToMove(BytesEach()) * kTimePerMove > each_; }
+
+Homes::Times Placement::times() const {
+  const std::uint32_t slots = link_.options().slots;
+  const Duration guess = placed_.empty() ? 0s : std::min(TimeToMove(BytesEach()), kDearestGuessedMove);
+  return {each_, wait_if_stolen_ ? std::max(*wait_if_stolen_ - wait_at_home_, Duration()) : guess, slots};
+}
+
+std::optional<NodeId> Placement::HolderOf(double number) const {
+  if (number < 0 || number >= fork_.first_child) return std::nullopt;
+  const std::optional<Lineage::Done> done = lineage_.FindDone(fork_.parent.Child(static_cast<std::uint32_t>(number)));
+  if (!done) return std::nullopt;
+  const NodeId holder = done->record->holder;
+  const Peers& peers = link_.peers();
+  const bool is_well = std::ranges::binary_search(peers.live(), holder) && !peers.IsSuspect(holder);
+  return is_well || holder == link_.self() ? std::optional(holder) : std::nullopt;
+}
+
+void Placement::SetHomes(const SourceLine& line) {
+  std::map<NodeId, Indexes> planned;
+  const std::uint32_t stride = fork_.count / kMostLookUps + 1;
+  for (std::uint32_t begin = 0, end = 0; begin < fork_.count; begin = end) {
+    end = begin + std::min(stride, fork_.count - begin);
+    const std::optional<NodeId> holder = HolderOf(line.SourceOf(std::midpoint(begin, end - 1)));
+    if (holder) planned[*holder].add(Interval(begin, end));
+  }
+  homes_.Clear();
+  for (const auto& [node, children] : planned) homes_.Add(node, children & pending_, link_.now());
+  placed_ = homes_.all();
+  stolen_ -= pending_;
+}
+
+void Placement::ObserveSource(std::uint32_t index, NodeId node, const TaskId& source) {
+  if (source.empty() || source.Parent() != fork_.parent) return;
+  const std::optional<NodeId> holder = HolderOf(source.number());
+  if (!holder) return;
+  samples_.push_back({index, source.number()});
+  misplaced_ += holder != node && !icl::contains(stolen_, index);
+  if (samples_.size() < samples_wanted_) return;
+  const bool is_wrong = 2 * misplaced_ > samples_.size();
+  misplaced_ = 0;
+  samples_wanted_ = std::min(2 * samples_wanted_, kMostSamples);
+  const std::vector<SourceLine::Sample> samples = std::exchange(samples_, {});
+  if (const std::optional<SourceLine> line = is_wrong ? SourceLine::Fit(samples) : std::nullopt) SetHomes(*line);
+}
+
+}  // namespace tine::schedule
