@@ -1,5 +1,5 @@
 tine_library(schedule
-  SOURCES claims.cc crew.cc directory.cc fetches.cc forks.cc homes.cc invitations.cc lineage.cc pace.cc payoff.cc
+  SOURCES claims.cc crew.cc directory.cc fetches.cc forks.cc homes.cc invitations.cc layout.cc lineage.cc pace.cc payoff.cc
           peers.cc placement.cc recalls.cc reports.cc rounds.cc run.cc scheduler.cc shares.cc slots.cc source_line.cc
           spares.cc spread.cc tasks.cc timeline.cc
   LINKS tine_workspace)

@@ -58,9 +58,9 @@ Indexes Homes::Take(NodeId node, std::uint64_t most, const Times& times, Time no
   return taken;
 }
 
-void Homes::ObserveTime(NodeId node, Duration took) {
+void Homes::ObserveTime(NodeId node, Duration worked) {
   Duration& each = homes_[node].each;
-  each = each == 0s ? took : each + (took - each) / 4;
+  each = each == 0s ? worked : each + (worked - each) / 4;
 }
 
 std::optional<Homes::Theft> Homes::BestTheft(const Times& times, Time now) const {

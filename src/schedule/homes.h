@@ -38,7 +38,7 @@ class Homes {
 
   // Removes and returns up to `most` of the node's first children, which it is about to run.
   Indexes Take(NodeId node, std::uint64_t most, const Times& times, Time now);
-  void ObserveTime(NodeId node, Duration took);
+  void ObserveTime(NodeId node, Duration worked);
 
   // Nothing, unless some child would end sooner on a node that is idle now. A home that does not come for its children
   // is expected to stay away for as long again, so in the end they are all worth stealing.

@@ -14,10 +14,12 @@ constexpr std::uint64_t kLeastBytes = 16 << 10;
 constexpr int kTimePerMove = 50;
 constexpr std::uint64_t kFewestSamples = 16;
 constexpr std::uint32_t kMostSamples = 256;
+// Of a fork. A source so near to the expected one may be only a neighbour that was mapped along with it.
+constexpr double kNearFraction = 0.04;
 constexpr std::uint32_t kMostLookUps = 4096;  // For one fork's homes.
 // Results of later stretches wait for their join until the first stretch has ended.
 constexpr Duration kLongestStretch = 1s;
-// Until a theft has shown what it costs. Bytes overstate that if the children share them.
+// Unless a theft has shown that it costs more. Bytes overstate that if the children share them.
 constexpr Duration kDearestGuessedMove = 50ms;
 // A loan this old is no longer queued on its node.
 constexpr Duration kLongestLoan = 100ms;
@@ -35,14 +37,15 @@ void Placement::FollowData(const Placement& earlier, bool alike, std::uint64_t f
   earlier_bytes_each_ = earlier.BytesEach() * earlier.fork_.count / fork_.count;
   if (alike) {
     each_ = earlier.each_;
-    wait_at_home_ = earlier.wait_at_home_;
-    wait_if_stolen_ = earlier.wait_if_stolen_;
+    earlier_move_ = earlier.balance_.moving_time() > 0s ? earlier.earlier_move_ : earlier.times().move * 7 / 8;
   }
   const bool is_replaced = 2 * earlier.from_parent_ > earlier.finished_ && 2 * fresh_bytes > earlier.most_bytes_;
   if (is_replaced) {
     earlier_bytes_each_ = 0;
   } else if (UsesHomes()) {
-    SetHomes(SourceLine::Proportional(fork_.count, earlier.fork_.first_child, earlier.fork_.count));
+    Layout layout = LayoutAlong(SourceLine::Proportional(fork_.count, earlier.fork_.first_child, earlier.fork_.count));
+    if (alike) balance_ = earlier.balance_.Next(layout, TimeToMove(BytesEach()), link_.options().slots);
+    SetHomes(layout);
   }
 }
 
@@ -94,16 +97,16 @@ void Placement::Observe(std::uint32_t index, NodeId node, const Finished& finish
   from_parent_ += data.source == fork_.parent;
   total_bytes_ += data.bytes;
   most_bytes_ = std::max<std::uint64_t>(most_bytes_, data.bytes);
-  AddToMean(each_, finished.took - waited);
+  // The last children to end are the slow ones, so a recent mean would mislead the next round.
+  each_ += (finished.took - waited - each_) / static_cast<std::int64_t>(finished_ + (alike_ ? kFewestSamples : 0));
   if (node == link_.self()) AddToMean(took_here_, finished.took);
-  if (icl::contains(stolen_, index)) {
-    AddToMean(wait_if_stolen_ ? *wait_if_stolen_ : wait_if_stolen_.emplace(), waited);
-  } else {
-    AddToMean(wait_at_home_, waited);
-  }
+  const bool is_stolen = icl::contains(stolen_, index);
+  stolen_finished_ += is_stolen;
+  (is_stolen ? waits_of_stolen_ : waits_at_home_) += waited;
+  if (fork_.count > 1) balance_.Observe(node, link_.now() - payoff_.opened(), finished.took - waited, waited);
   payoff_.Observe(node, finished.took - waited, waited);
   if (!UsesHomes()) return homes_.Clear();
-  homes_.ObserveTime(node, finished.took);
+  homes_.ObserveTime(node, finished.took - waited);
   if (payoff_.IsBurden(node) && !icl::contains(placed_, index)) homes_.Drop(node);
   ObserveSource(index, node, data.source);
 }
@@ -124,9 +127,17 @@ std::uint64_t Placement::BytesEach() const {
 bool Placement::UsesHomes() const { return !in_order_ && HasData() && TimeToMove(BytesEach()) * kTimePerMove > each_; }
 
 Homes::Times Placement::times() const {
-  const std::uint32_t slots = link_.options().slots;
-  const Duration guess = placed_.empty() ? 0s : std::min(TimeToMove(BytesEach()), kDearestGuessedMove);
-  return {each_, wait_if_stolen_ ? std::max(*wait_if_stolen_ - wait_at_home_, Duration()) : guess, slots};
+  const Duration least = placed_.empty() ? 0s : std::min(TimeToMove(BytesEach()), kDearestGuessedMove);
+  const std::int64_t others = std::max<std::int64_t>(static_cast<std::int64_t>(finished_) - stolen_finished_, 1);
+  const Duration measured = stolen_finished_ > 0 ? waits_of_stolen_ / stolen_finished_ - waits_at_home_ / others : 0s;
+  return {each_, std::max({least, measured, earlier_move_, balance_.moving_time()}), link_.options().slots};
+}
+
+std::optional<double> Placement::FractionOf(double number) const {
+  if (number < 0 || number >= fork_.first_child) return std::nullopt;
+  const std::optional<Lineage::Done> done = lineage_.FindDone(fork_.parent.Child(static_cast<std::uint32_t>(number)));
+  if (!done || !done->family->spec) return std::nullopt;
+  return (number - done->family->id.first_child) / done->family->spec->count;
 }
 
 std::optional<NodeId> Placement::HolderOf(double number) const {
@@ -139,17 +150,22 @@ std::optional<NodeId> Placement::HolderOf(double number) const {
   return is_well || holder == link_.self() ? std::optional(holder) : std::nullopt;
 }
 
-void Placement::SetHomes(const SourceLine& line) {
-  std::map<NodeId, Indexes> planned;
+Layout Placement::LayoutAlong(const SourceLine& line) {
+  line_ = line;
+  Layout layout;
   const std::uint32_t stride = fork_.count / kMostLookUps + 1;
   for (std::uint32_t begin = 0, end = 0; begin < fork_.count; begin = end) {
     end = begin + std::min(stride, fork_.count - begin);
     const std::optional<NodeId> holder = HolderOf(line.SourceOf(std::midpoint(begin, end - 1)));
-    if (holder) planned[*holder].add(Interval(begin, end));
+    if (holder) layout[*holder].add(Interval(begin, end));
   }
+  return layout;
+}
+
+void Placement::SetHomes(const Layout& layout) {
   homes_.Clear();
-  for (const auto& [node, children] : planned) homes_.Add(node, children & pending_, link_.now());
-  placed_ = homes_.all();
+  for (const auto& [node, children] : layout) homes_.Add(node, children & pending_, link_.now());
+  placed_ += homes_.all();
   stolen_ -= pending_;
 }
 
@@ -158,13 +174,17 @@ void Placement::ObserveSource(std::uint32_t index, NodeId node, const TaskId& so
   const std::optional<NodeId> holder = HolderOf(source.number());
   if (!holder) return;
   samples_.push_back({index, source.number()});
-  misplaced_ += holder != node && !icl::contains(stolen_, index);
+  const std::optional<double> expected = line_ ? FractionOf(line_->SourceOf(index)) : std::nullopt;
+  const bool is_near =
+      expected && std::abs(*expected - FractionOf(source.number()).value_or(*expected)) < kNearFraction;
+  misplaced_ += holder != node && !is_near;
   if (samples_.size() < samples_wanted_) return;
   const bool is_wrong = 2 * misplaced_ > samples_.size();
   misplaced_ = 0;
   samples_wanted_ = std::min(2 * samples_wanted_, kMostSamples);
   const std::vector<SourceLine::Sample> samples = std::exchange(samples_, {});
-  if (const std::optional<SourceLine> line = is_wrong ? SourceLine::Fit(samples) : std::nullopt) SetHomes(*line);
+  if (const std::optional<SourceLine> line = is_wrong ? SourceLine::Fit(samples) : std::nullopt)
+    SetHomes(LayoutAlong(*line));
 }
 
 }  // namespace tine::schedule

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "schedule/homes.h"
+#include "schedule/layout.h"
 #include "schedule/lineage.h"
 #include "schedule/payoff.h"
 #include "schedule/source_line.h"
@@ -52,7 +53,10 @@ class Placement {
   bool UsesHomes() const;
   Homes::Times times() const;
   std::optional<NodeId> HolderOf(double number) const;
-  void SetHomes(const SourceLine& line);
+  // How far through its fork that sibling is, from 0 to 1.
+  std::optional<double> FractionOf(double number) const;
+  Layout LayoutAlong(const SourceLine& line);
+  void SetHomes(const Layout& layout);
   void ObserveSource(std::uint32_t index, NodeId node, const TaskId& source);
 
   Link& link_;
@@ -60,7 +64,9 @@ class Placement {
   const ForkSpec& fork_;
   const Indexes& pending_;
   Homes homes_;
+  Balance balance_;
   Payoff payoff_;
+  std::optional<SourceLine> line_;
   bool in_order_ = false;
   Indexes placed_;  // Those that were expected to find their data at their home.
   Indexes stolen_;
@@ -71,11 +77,13 @@ class Placement {
   std::uint64_t most_bytes_ = 0;
   std::uint64_t earlier_bytes_each_ = 0;
   bool alike_ = false;
-  // Recent means.
   Duration each_{};
-  Duration took_here_{};
-  Duration wait_at_home_{};
-  std::optional<Duration> wait_if_stolen_;
+  Duration took_here_{};  // A recent mean.
+  // Sums, over this round.
+  Duration waits_at_home_{};
+  Duration waits_of_stolen_{};
+  std::int64_t stolen_finished_ = 0;
+  Duration earlier_move_{};
 
   std::vector<SourceLine::Sample> samples_;  // Since the last look at them.
   std::uint32_t misplaced_ = 0;              // Of those.

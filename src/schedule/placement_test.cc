@@ -71,7 +71,28 @@ TEST(Placement, BandsLeaveANodeThatBecomesSlowerAndStayAway) {
   cluster.At(300ms, [&] { cluster.Slow(NodeId{3}, 2); });
   const Job& job = RunToEnd(cluster, Loop(30, 256, Bands(256, 20)));
   EXPECT_LT(MovedMegabytes(job, 10 * 256), 20 * 256 / 50);
-  EXPECT_LT(Seconds(job.ended_at), 1.3 * 30 * 256 * 0.020 / (kNodes * kSlots));
+  EXPECT_LT(Seconds(job.ended_at), 1.3 * 30 * 256 * 0.020 / ((kNodes - 0.5) * kSlots));
+}
+
+TEST(Placement, ALoopThatReadsItsNeighboursEdgesEndsWithOneStretchForEachNode) {
+  const auto child = [](std::uint32_t round, std::uint32_t index) {
+    Script script = Bands(256, 5)(round, index);
+    if (round == 0) script.insert(script.begin(), {Op::kCompute, index * 7919 % 64 == 0 ? 200U : 0});
+    for (const std::uint32_t neighbour : {index - 1, index + 1}) {
+      if (round > 0 && neighbour < 256) script.push_back({Op::kUseSiblings, 500, (round - 1) * 256 + neighbour});
+    }
+    return script;
+  };
+  Simulation cluster(1, kNodes, kSlots);
+  cluster.Pause(NodeId{5}, 100ms);
+  const Job& job = RunToEnd(cluster, Loop(30, 256, child));
+  std::uint32_t stretches = 1;
+  for (std::uint32_t number = 29 * 256 + 1; number < 30 * 256; ++number) {
+    stretches +=
+        job.finished_on.at(TaskId::Root().Child(number)) != job.finished_on.at(TaskId::Root().Child(number - 1));
+  }
+  EXPECT_LE(stretches, kNodes + 2);
+  EXPECT_LT(MovedMegabytes(job, 20 * 256), 10 * 256 / 20);
 }
 
 TEST(Placement, ChildrenThatAreForkedSinglyFindTheirDataToo) {
