@@ -286,6 +286,9 @@ void Forks::OnReturned(const TaskId& task, NodeId from) {
   if (loan == nullptr || loan->node != from) return;
   loans_.erase(task);
   Requeue(task);
+  if (const Fork* fork = Find(task); fork != nullptr && fork->placement) {
+    fork->placement->OnReturned(fork->IndexOf(task), from);
+  }
 }
 
 bool Forks::OnFinished(const Finished& finished, NodeId from) {

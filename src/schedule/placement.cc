@@ -89,6 +89,11 @@ bool Placement::IsQuickerHere(std::uint32_t index, Duration age) const {
          payoff_.HasBeenSending(age / kSlowLoanFactor);
 }
 
+void Placement::OnReturned(std::uint32_t index, NodeId node) {
+  if (!UsesHomes() || !icl::contains(placed_, index) || !icl::contains(pending_, index)) return;
+  homes_.Add(node, Indexes(Interval(index, index + 1)), link_.now());
+}
+
 void Placement::Observe(std::uint32_t index, NodeId node, const Finished& finished) {
   if (finished.took <= 0s) return;
   const DataUse& data = finished.data;

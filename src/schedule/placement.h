@@ -39,6 +39,8 @@ class Placement {
   // These are for when the child has been taken out of `pending`, and for when the last has ended.
   void OnGone(std::uint32_t index) { homes_.Remove(index); }
   void OnAllFinished() { payoff_.OnAllFinished(); }
+  // It was lent, but found no slot in time. Its data is still there.
+  void OnReturned(std::uint32_t index, NodeId node);
   void Observe(std::uint32_t index, NodeId node, const Finished& finished);
   void Avoid(NodeId node) { homes_.Drop(node); }
   void KeepHere() { payoff_.KeepHere(); }
