@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 constexpr Duration kLeaseTime = 40ms;
 constexpr std::int64_t kMostTasksPerLease = 512;
 constexpr int kOutlierFactor = 10;
+constexpr Duration kColdStart = 500ms;  // Of slot time. Until then a node may be slow only because it is new to the run.
 constexpr double kSlowFactor = 3;
 constexpr double kStandardErrors = 3;
 constexpr double kFewestSamples = 16;
@@ -49,6 +50,7 @@ bool Pace::IsSlow(NodeId node) const {
   if (rest.count < kFewestSamples) return false;
   const double mean = rest.sum / rest.count;
   const double variance = std::max(0.0, rest.squares / rest.count - mean * mean);
+  if (std::exp(own.sum / own.count) * own.count < kColdStart.count()) return false;
   const double excess = own.sum / own.count - mean;
   return excess > std::log(kSlowFactor) && excess > kStandardErrors * std::sqrt(variance / own.count);
 }

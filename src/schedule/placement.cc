@@ -72,7 +72,7 @@ Indexes Placement::Take(NodeId node, std::uint32_t slots, std::uint64_t most) {
       std::uint64_t stretch = fork_.count / (link_.peers().live().size() + 1);
       if (each_ > 0s) stretch = std::min<std::uint64_t>(stretch, kLongestStretch * slots / each_);
       // A node whose children wait for the owner's data must come back for each few, so that it can be refused.
-      if (payoff_.IsStarved(node)) stretch = 0;
+      if (placed_.empty() && payoff_.IsStarved(node)) stretch = 0;
       homes_.Add(node, FirstOf(homeless, std::max<std::uint64_t>(stretch, slots)), link_.now());
     } else if (const std::optional<Homes::Theft> theft = homes_.BestTheft(times(), link_.now())) {
       stolen_ += homes_.Steal(*theft, node, link_.now());
