@@ -92,6 +92,11 @@ Result<Hash> Attempt::Put(ByteView bytes) {
   return hash;
 }
 
+void Attempt::OnMade(const Hash& hash, std::size_t size_bytes) {
+  made_.Add(hash, size_bytes);
+  if (!driver_.alone()) fresh_.Add(hash, size_bytes);
+}
+
 void Attempt::OnRead(const Ref& ref, std::size_t size_bytes) {
   if (driver_.alone() || !start_.spec.fork || id().task.Contains(ref.origin)) return;
   if (site_->recent_reads.Add(ref.hash, start_.spec.fork->first_child)) reads_.Add(ref.origin, size_bytes);
@@ -119,8 +124,8 @@ Result<> Attempt::Fork(std::shared_ptr<const ForkSpec> fork) {
   driver_.Start(std::move(held_));
   path_.OnFork(fork->first_child, fork->count, stopwatch_->Read());
   const bool hold = quick_joins_.OnFork(fork->count, std::chrono::steady_clock::now());
-  const std::uint64_t fresh_bytes = made_.size_bytes - std::exchange(made_bytes_at_fork_, made_.size_bytes);
-  driver_.Tell([&](Scheduler& scheduler) { scheduler.Fork(id(), fork, fresh_bytes); }, hold ? &held_ : nullptr);
+  const schedule::FreshBlobs fresh = std::exchange(fresh_, {});
+  driver_.Tell([&](Scheduler& scheduler) { scheduler.Fork(id(), fork, fresh); }, hold ? &held_ : nullptr);
   if (held_) driver_.TakeBackIfSlow(held_);
   ReleaseEvents();
   return {};

@@ -64,7 +64,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
 
   Result<Blob> Get(const Ref& ref) override { return reader_.Get(ref); }
   void Prefetch(std::span<const Ref> refs) override { reader_.Prefetch(refs); }
-  void OnMade(const Hash& hash, std::size_t size_bytes) override { made_.Add(hash, size_bytes); }
+  void OnMade(const Hash& hash, std::size_t size_bytes) override;
   void OnRead(const Ref& ref, std::size_t size_bytes) override;
   // For a result that is too large to travel.
   Result<Hash> Put(ByteView bytes) override;
@@ -103,7 +103,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   bool is_awaited_ = false;
   std::uint32_t turns_ = 0;
   schedule::MadeBlobs made_;
-  std::uint64_t made_bytes_at_fork_ = 0;
+  schedule::FreshBlobs fresh_;
   ReadTally reads_;
   std::optional<Stopwatch> stopwatch_;  // While it runs.
   ProcessorTime used_;

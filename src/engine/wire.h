@@ -7,7 +7,7 @@
 
 namespace tine::engine {
 
-inline constexpr std::uint8_t kWireVersion = 3;
+inline constexpr std::uint8_t kWireVersion = 4;
 
 // All that one event gave a node to tell another about a run. It is received as one event, so the replies travel
 // together too.

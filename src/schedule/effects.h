@@ -25,6 +25,24 @@ struct StartAttempt {
   bool lined_up = false;
 };
 
+// The blobs that a parent has made since its last fork.
+struct FreshBlobs {
+  static constexpr std::size_t kLargestSmallBytes = 8 << 10;
+  static constexpr std::uint64_t kMostListedBytes = 1 << 20;
+
+  std::uint64_t size_bytes = 0;
+  // Nodes of its snapshot's tree, and recipes. Each names the next, so a reader would fetch them one after another.
+  std::vector<Hash> small;  // None, if there are more bytes than the above.
+  std::uint64_t small_bytes = 0;
+
+  void Add(const Hash& hash, std::size_t blob_bytes) {
+    size_bytes += blob_bytes;
+    if (blob_bytes > kLargestSmallBytes) return;
+    small_bytes += sizeof hash + blob_bytes;
+    small_bytes <= kMostListedBytes ? small.push_back(hash) : small.clear();
+  }
+};
+
 // What an attempt took.
 struct Cost {
   Duration wall{};

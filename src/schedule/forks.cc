@@ -203,6 +203,8 @@ std::vector<NodeId> Forks::Hosts() const {
       std::ranges::copy(placement->Hosts(), std::back_inserter(hosts));
   }
   std::erase(hosts, link_.self());
+  std::ranges::sort(hosts);
+  hosts.erase(std::ranges::unique(hosts).begin(), hosts.end());
   return hosts;
 }
 

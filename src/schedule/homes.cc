@@ -10,6 +10,8 @@ namespace icl = boost::icl;
 constexpr Duration kLeastGain = 10ms;
 // Data that has been moved for a passing delay will have to move back.
 constexpr int kMovesPerTheft = 2;
+// A home that has stalled will be no quicker to send its data than to use it.
+constexpr int kLatenessPerDelay = 4;
 
 }  // namespace
 
@@ -70,7 +72,9 @@ std::optional<Homes::Theft> Homes::BestTheft(const Times& times, Time now) const
     const std::int64_t count = icl::length(home.children);
     if (count == 0) continue;
     const Duration each = home.each > 0s ? home.each : times.each;
-    const Duration last_starts_in = std::chrono::abs(home.due - now) + each * ((count - 1) / times.slots);
+    const Duration back_in =
+        home.due > now ? home.due - now : (now - home.due) / (times.move > 0s ? kLatenessPerDelay : 1);
+    const Duration last_starts_in = back_in + each * ((count - 1) / times.slots);
     const Duration gain = last_starts_in - kMovesPerTheft * times.move - kLeastGain;
     if (gain <= best_gain) continue;
     // So many that both nodes end together.

@@ -41,7 +41,7 @@ class Homes {
   void ObserveTime(NodeId node, Duration worked);
 
   // Nothing, unless some child would end sooner on a node that is idle now. A home that does not come for its children
-  // is expected to stay away for as long again, so in the end they are all worth stealing.
+  // is expected to stay away for a part as long again, so in the end they are all worth stealing.
   std::optional<Theft> BestTheft(const Times& times, Time now) const;
   // Returns the children that have changed homes.
   Indexes Steal(const Theft& theft, NodeId thief, Time now);

@@ -9,6 +9,7 @@ using namespace std::chrono_literals;
 namespace icl = boost::icl;
 
 constexpr Duration kLongestEdgeWait = 20ms;  // A few round trips. A longer wait is for something else.
+constexpr int kMostBackOffs = 4;
 constexpr int kMakespanPerNoise = 8;
 constexpr int kMovePerRegret = 8;  // A loop that has begun is likely to go on for so many rounds.
 
@@ -16,14 +17,15 @@ std::uint32_t MiddleOf(const Indexes& children) { return icl::last(FirstOf(child
 
 }  // namespace
 
-void Balance::Observe(NodeId node, Duration since_fork, Duration worked, Duration waited) {
+void Balance::Observe(NodeId node, Duration worked, Duration waited) {
   Tally& tally = tallies_[node];
-  tally = {tally.count + 1, since_fork, tally.worked + worked, tally.waited + waited};
+  tally = {tally.count + 1, tally.worked + worked, tally.waited + waited};
 }
 
 Balance Balance::Next(Layout& last, Duration move, std::uint32_t slots) const {
   Balance latest;
   Balance next;
+  next.tidyings_ = tidyings_;
   if (moving_time_ > 0s) {  // Such a round shows nothing of the nodes' speeds.
     next.per_child_ = per_child_;
     return next;
@@ -32,10 +34,9 @@ Balance Balance::Next(Layout& last, Duration move, std::uint32_t slots) const {
   std::int64_t stretches = 0;
   for (const auto& [node, children] : last) {
     const auto tally = tallies_.find(node);
-    if (tally == tallies_.end()) return {};
-    const auto& [count, last_end, worked, its_waits] = tally->second;
-    const Duration busy = std::max(last_end - its_waits / std::min<std::int64_t>(count, slots), worked / slots);
-    const Duration now = latest.per_child_[node] = std::max<Duration>(busy / count, 1ns);
+    if (tally == tallies_.end()) return next;
+    const auto& [count, worked, its_waits] = tally->second;
+    const Duration now = latest.per_child_[node] = std::max<Duration>(worked / slots / count, 1ns);
     const auto before = per_child_.find(node);
     next.per_child_[node] = before == per_child_.end() ? now : before->second + (now - before->second) / 4;
     waited += its_waits;
@@ -55,7 +56,9 @@ Balance Balance::Next(Layout& last, Duration move, std::uint32_t slots) const {
   for (const auto& [node, children] : tidy) {
     most_gained = std::max<std::int64_t>(most_gained, icl::length(children - last.at(node)));
   }
-  if (next.regret_ * kMovePerRegret > move * most_gained) {
+  // If tidying has not helped, the trouble is something that it does not know of, such as other runs.
+  if (next.regret_ * kMovePerRegret > move * most_gained * (1 << (2 * tidyings_))) {
+    next.tidyings_ = std::min(tidyings_ + 1, kMostBackOffs);
     last = std::move(tidy);
     next.regret_ = 0s;
     next.moving_time_ = move * most_gained;

@@ -16,8 +16,8 @@ using Layout = std::map<NodeId, Indexes>;
 // suits its speed.
 class Balance {
  public:
-  // A child of this round ended so long after the fork.
-  void Observe(NodeId node, Duration since_fork, Duration worked, Duration waited);
+  // A child of this round.
+  void Observe(NodeId node, Duration worked, Duration waited);
   // The next round's. `last` is where this round's children ran, and moving one's data takes `move`.
   Balance Next(Layout& last, Duration move, std::uint32_t slots) const;
   // How long this round should expect to spend on moving data, because it has been given a new layout.
@@ -26,7 +26,6 @@ class Balance {
  private:
   struct Tally {
     std::int64_t count = 0;
-    Duration last_end{};
     Duration worked{};
     Duration waited{};
   };
@@ -35,9 +34,10 @@ class Balance {
   Layout Tidied(const Layout& layout) const;
 
   std::map<NodeId, Tally> tallies_;
-  std::map<NodeId, Duration> per_child_;  // Of a node as a whole, whatever else it is doing. A mean over rounds.
+  std::map<NodeId, Duration> per_child_;  // Of a node as a whole. A mean over rounds.
   Duration regret_{};
   Duration moving_time_{};
+  int tidyings_ = 0;
 };
 
 }  // namespace tine::schedule

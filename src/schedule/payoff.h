@@ -27,7 +27,6 @@ class Payoff {
   void OnAllFinished();
   void KeepHere() { kept_until_ = Time::max(); }
 
-  Time opened() const { return opened_; }
   bool IsKeptHere() const { return link_.now() < kept_until_; }
   // Its children still wait for longer than they work, though it has had time to fetch what they all share.
   bool IsStarved(NodeId node) const;

@@ -108,7 +108,7 @@ void Placement::Observe(std::uint32_t index, NodeId node, const Finished& finish
   const bool is_stolen = icl::contains(stolen_, index);
   stolen_finished_ += is_stolen;
   (is_stolen ? waits_of_stolen_ : waits_at_home_) += waited;
-  if (fork_.count > 1) balance_.Observe(node, link_.now() - payoff_.opened(), finished.took - waited, waited);
+  if (fork_.count > 1) balance_.Observe(node, finished.took - waited, waited);
   payoff_.Observe(node, finished.took - waited, waited);
   if (!UsesHomes()) return homes_.Clear();
   homes_.ObserveTime(node, finished.took - waited);

@@ -92,7 +92,7 @@ TEST(Placement, ALoopThatReadsItsNeighboursEdgesEndsWithOneStretchForEachNode) {
         job.finished_on.at(TaskId::Root().Child(number)) != job.finished_on.at(TaskId::Root().Child(number - 1));
   }
   EXPECT_LE(stretches, kNodes + 2);
-  EXPECT_LT(MovedMegabytes(job, 20 * 256), 10 * 256 / 20);
+  EXPECT_LT(MovedMegabytes(job, 25 * 256), 5 * 256 / 20);
 }
 
 TEST(Placement, ChildrenThatAreForkedSinglyFindTheirDataToo) {

@@ -156,8 +156,8 @@ void Scheduler::Abort(RunId run, std::string reason) {
   if (Run* known = Find(run)) known->link().Abort(std::move(reason));
 }
 
-void Scheduler::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, std::uint64_t fresh_bytes) {
-  if (Run* run = Find(id.run)) run->tasks().Fork(id, spec, fresh_bytes);
+void Scheduler::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, const FreshBlobs& fresh) {
+  if (Run* run = Find(id.run)) run->tasks().Fork(id, spec, fresh);
 }
 
 std::vector<Ending> Scheduler::Await(const AttemptId& id, const Join& join) {

@@ -51,8 +51,7 @@ class Scheduler {
   void Abort(RunId run, std::string reason);
 
   // From attempts, as in TaskHost. Those from an attempt that has been stopped are ignored.
-  // The parent has made `fresh_bytes` of blobs since its last fork.
-  void Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, std::uint64_t fresh_bytes = 0);
+  void Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, const FreshBlobs& fresh = {});
   // If it returns nothing, the attempt has given up its slot until WakeAttempt.
   std::vector<Ending> Await(const AttemptId& id, const Join& join);
   Preview LookAhead(const AttemptId& id, const Join& join);

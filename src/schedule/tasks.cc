@@ -1,5 +1,7 @@
 #include "schedule/tasks.h"
 
+#include <ranges>
+
 namespace tine::schedule {
 namespace {
 
@@ -10,6 +12,8 @@ constexpr std::size_t kAttemptsPerSlot = 16;
 constexpr std::size_t kSpareAttempts = 32;
 constexpr std::size_t kMostDeepChains = 4;
 constexpr std::size_t kMostCriticalAttempts = 2048;
+// To all of a fork's homes together. It takes about as long as the round trips that it saves.
+constexpr std::uint64_t kMostBytesSentAhead = 4 << 20;
 
 }  // namespace
 
@@ -30,7 +34,7 @@ void Tasks::StopAll() {
   while (!claims_.all().empty()) Stop(TaskId(claims_.all().begin()->first));
 }
 
-void Tasks::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, std::uint64_t fresh_bytes) {
+void Tasks::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, const FreshBlobs& fresh) {
   Claim* claim = claims_.Find(id);
   if (claim == nullptr) return;
   const Lineage::Family* family = lineage_.Learn(spec);
@@ -40,8 +44,14 @@ void Tasks::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spe
     if (claim->assignment.again) BeginRecall(id.task, crew_.members());
   }
   claim->forked = spec->first_child + spec->count;
-  forks_.Open(*family, /*held=*/recalls_.Waiting(id.task), fresh_bytes);
-  if (spec->count > 1) recruiter_.Summon(forks_.Hosts());
+  forks_.Open(*family, /*held=*/recalls_.Waiting(id.task), fresh.size_bytes);
+  if (spec->count == 1) return;
+  const std::vector<NodeId> hosts = forks_.Hosts();
+  recruiter_.Summon(hosts);
+  if (hosts.size() * fresh.small_bytes > kMostBytesSentAhead) return;
+  for (const NodeId host : hosts) {
+    for (const Hash& hash : fresh.small | std::views::reverse) link_.Emit(SendBlob{host, link_.run(), hash});
+  }
 }
 
 std::vector<Ending> Tasks::Await(const AttemptId& id, const Join& join) {

@@ -25,7 +25,7 @@ class Tasks {
   void StopAll();
 
   // From attempts. They are ignored, or give false or nothing, if the attempt has been stopped.
-  void Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, std::uint64_t fresh_bytes);
+  void Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spec, const FreshBlobs& fresh);
   std::vector<Ending> Await(const AttemptId& id, const Join& join);
   Preview LookAhead(const AttemptId& id, const Join& join);
   void Skip(const AttemptId& id, const Join& join);

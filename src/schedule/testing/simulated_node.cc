@@ -189,7 +189,8 @@ void SimulatedNode::Serve(Attempt& attempt, const Ref& ref) {
 void SimulatedNode::Serve(Attempt& attempt, const std::shared_ptr<const ForkSpec>& fork) {
   whole_from_[{attempt.id.run, fork->snapshot.hash}] = world_.now();
   ContinueAfter({}, attempt.id.serial);
-  Tell([&](Scheduler& scheduler) { scheduler.Fork(attempt.id, fork, std::exchange(attempt.fresh_bytes, 0)); });
+  const FreshBlobs fresh{std::exchange(attempt.fresh_bytes, 0), {fork->snapshot.hash}};
+  Tell([&](Scheduler& scheduler) { scheduler.Fork(attempt.id, fork, fresh); });
 }
 
 void SimulatedNode::Serve(Attempt& attempt, const ClockReading& reading) {
