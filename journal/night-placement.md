@@ -49,4 +49,4 @@ invites only as many nodes as would each work for longer than they fetch, which 
 
 - A small job in a busy cluster now runs on its lead's slots alone. Its user's share of other nodes is not used for it.
 - The constants in `schedule/invitations.cc` (20 ms a sandbox, 5 ns a byte) are estimates, not tuned.
-- Dead snapshots are not collected ([paging.md](paging.md)), and a second round is not placed where its data is.
+- Dead snapshots are not collected ([paging.md](paging.md)). Later rounds are now [placed where their data is](placement.md).

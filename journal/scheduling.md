@@ -13,7 +13,7 @@ The node of the task that forked owns the fork. It invites as many nodes as its 
 two more for each that accepts. Nodes pull when they have an idle slot. Pushing was set aside without measurement: an
 owner cannot know which nodes are busy with other jobs, and a node that pulls can choose fairly between users by itself.
 
-A lease is one task a slot, or 40 ms of work if tasks are shorter ([why](fixed-costs.md)). Nothing is stolen: a worker hands back whatever has
+A lease is one task a slot, or 40 ms of work if tasks are shorter ([why](fixed-costs.md)). Nothing that is lent is stolen (children may be [set aside for a node](placement.md), and those can be): a worker hands back whatever has
 waited 100 ms, which needs no extra round trip and no state at the owner.
 
 Simulated, two slots a node, forty tasks of 1 s a node (the ideal is 20 s):

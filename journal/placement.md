@@ -1,0 +1,54 @@
+# Placement: children run where their data is
+
+**The problem.** A child went to whichever node had a free slot. On eight machines, `sweeps` at a quarter of its size moved 3.5 GB for
+a grid of 64 MB, and took twice as long as on one of them. Children that only read their parent's data were spread even when sending it cost
+the parent more than running them.
+
+All times are **single runs** on eight virtual machines of 4 cores, whose traffic goes through tunnels that use those cores. The machines
+stall for 100 ms now and then. Paging and merging were being made faster meanwhile, so trust the bytes more than the seconds.
+
+## What was chosen
+
+| Part | Does |
+|---|---|
+| `Placement` | Children with little data for their time go in order, as before. Others get a *home*: where the same fraction of the last such fork ran. With no earlier fork, each node gets a stretch of neighbours |
+| `SourceLine` | Each child reports the task that made most of what it read. If those are not where they were expected, a line is fitted through them, and homes follow it. That finds mirrored, shifted and rescaled reads |
+| `Homes` | An idle node steals from the far end of another's children, if it would end them sooner, at what earlier thefts really waited |
+| `Balance` | Counts what edges between nodes and uneven speeds cost a loop, and gives each node one stretch once that would repay the move |
+| `Payoff` | Stops lending when the owner spends more on sending than it gets done, takes back children that wait for its data, and keeps a loop at home while its rounds are slower when spread |
+
+Homes only say who gets a child when nodes pull. So a node still chooses between users by itself, and recovery is unchanged. A home that
+never pulls loses its children to thieves. Nothing here reaches a hash.
+
+| Option | Verdict, by argument |
+|---|---|
+| Move a task when its first misses are all on one node | Stopping an attempt costs its sandbox, and a stencil's first miss is its neighbour's edge |
+| Push leases to homes | Saves a round trip, but a busy home would hold them for 100 ms, and could not refuse |
+| Always lend stretches | Results are joined in order, and users put their longest tests first. So only where moving the data would add a fiftieth to a child's time, and only while unjoined results are few |
+
+## What the simulator did not show
+
+Following the last round passed every simulated test at once, and gained little on real machines. `sweeps`, 30 rounds over grids of 256 MB:
+
+| Each adds to the last | s | GB moved | Stretches |
+|---|---|---|---|
+| Homes and thefts | 14.8, 16.7 | 7.3, 6.9 | 150 |
+| Tidying | 20.0 | 8.5 | 120 |
+| A returned child keeps its home | 18.1 | 6.7 | 100 |
+| A cold node is not a slow one | Not noted; rounds were no quicker | Not noted | 10 to 30, new every other round |
+| Fewer thefts and tidyings; small blobs sent ahead; and others' work on merging | 9.6 | 1.2 | 8 to 18 |
+
+- **The first fork is too short to lay data out well.** It ends before the last node has a sandbox. Each edge then costs round trips and a read-ahead in every round.
+- **A wrong guess:** that children handed back after 100 ms were what scattered the layout. They did a little. The cause was that a
+  node's first children, in cold sandboxes, took three times as long as others'. It was then taken for slow for 10 s, and lost its home each round.
+- **Stealing from a node that has stalled is useless**, since it must send the data. And when speeds were judged by when each node ended, a stall moved the whole grid.
+  Lateness now counts for a quarter, speeds come from the children's own time, and each tidying must be four times better earned than the last.
+- **With its bands at home, a child still waited 35 ms.** Some twenty of the parent's blobs, of 41 bytes to 3 KB, were fetched one after another: the snapshot's tree, and
+  recipes. The parent now sends those to the homes as it forks. The wait fell to 2 ms.
+- A task's source is often its neighbour, since blocks are mapped in groups. A line fitted to that shifted every home by two bands. Sources near the expected one now count as right.
+
+## What is left
+
+- Trees of single forks have no homes. Thieves take the shallowest pending child, as before.
+- A first fork cannot know that its parent will read all that it makes. That read is then on one core, over the network.
+- 5 ns a byte, and the other constants, are estimates. One pattern is remembered for each width of fork, so a loop that alternates two patterns of one width finds the second anew each time.
