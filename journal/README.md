@@ -25,6 +25,8 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 **Memory and joins**
 
 - [Paging: the node decides, and blocks stay writable](paging.md)
+- [Sparse writes: the kernel copies the page](sparse-writes.md)
+- [Dense writes: fewer system calls for each block](dense-writes.md)
 - [Joins: describe the merge, and let the reader do it](joins.md)
 - [Joining ahead](joining-ahead.md)
 - [Reducers: fold integers where they were made](reducers.md)

@@ -3,6 +3,9 @@
 **The problem.** A task may touch a few KiB of a 200 GB snapshot, or all of it. We must know exactly what it wrote, start
 its sibling in microseconds, and stay under 65,530 mappings. None of that may show in an answer.
 
+Two later pages overturn parts of this one. [Sparse writes](sparse-writes.md) do use the kernel's copy-on-write. [Slots](dense-writes.md) are
+moved with `mremap`, and a new block is no longer closed down to one page.
+
 ## Options
 
 The costs in this table are the first design's estimates. Only the last design was built.
@@ -78,7 +81,5 @@ nodes of a busy machine, in four turns each, the client took 0.13 to 0.20 s, aga
 
 ## Weak
 
-- The first write to a block costs a round trip and a copy of 64 KiB, so sparse writes over a large array cost several times
-  what the kernel's copy-on-write would.
-- A task that writes at random over more than a sixth of its node's budget thrashes: each miss hashes a block. So does one
-  that writes over more than 1 GiB, unless the host has raised `vm.max_map_count`.
+- A task that writes at random over more than a sixth of its node's budget, in blocks that cannot be [private](sparse-writes.md), thrashes: each
+  miss hashes a block. So does one that writes over more than 1 GiB of those, unless the host has raised `vm.max_map_count`.

@@ -27,6 +27,13 @@ def test_a_conflict_names_the_lines_of_both_stores(tine, optimise, how, other, f
     assert_in_order(outcome.stderr, "conflict: ", *stores, f"to look: tine debug {run} --task {task}\n")
 
 
+def test_a_long_memset_is_named_though_the_node_does_it(tine):
+    source = REPO / "tests/programs/conflict/value_already_there_among_many.cc"
+    number = next(n for n, text in enumerate(source.read_text().splitlines(), 1) if "memset(&table" in text)
+    outcome = tine.run(compile_program(source, "-g"), "--", "memset")
+    assert_in_order(outcome.stderr, "task 0.2 wrote it", f"{source.name}:{number}\n", "task 0.5 wrote it")
+
+
 def test_gdb_opens_at_the_step_that_conflicted(tine):
     result = tine.run(compile_program(CONFLICTS, "-O0"), "--", "siblings").result
     text = gdb(tine, result["run"], result["steps"], "print shared", "continue")

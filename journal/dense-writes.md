@@ -1,0 +1,36 @@
+# Dense writes: fewer system calls for each block
+
+**The problem.** A round that adds to each word of an array took 113 µs of a core for each 64 KiB, where threads take 10. A quarter of
+that was the sandbox in the kernel. A trace of `sweeps` showed why: a child that writes 15 blocks took about 16 faults and 75 system calls,
+and on these virtual machines a call that changes a mapping takes 5 to 20 µs. The figures are from the machine of [sparse-writes.md](sparse-writes.md).
+
+## What changed
+
+- **A free slot is parked, not unmapped.** `mremap` moves its page tables. For 512 KiB that took 9 µs, against 65 to map, touch and unmap.
+  [paging.md](paging.md) had measured this, and passed it over as a few percent. The filter allows only moves that keep their size.
+- **A new block is no longer closed down to one page.** That saved a look of 5 to 10 µs, and cost a fill four faults and a dozen calls.
+  Pages are still closed in blocks that stay.
+- **A fill is mapped as far ahead as the last task's went**, 16 blocks at a time, from its second block on. A read just after a densely written block counts as a write.
+- **A baseline is the cache's frame**, until something must change it.
+- **A block that was evicted whole is read where it is**, and a long array may be streamed three times before it is given slots.
+  A new slot costs 140 µs of fresh shared memory.
+- **A merged block that is only read has no marks mapped.**
+- **An idle block goes after 64 looks at a page**, which is about what a new fault costs. It used to stay for 16 looks at all 16.
+- **The root looks for what to retire after it has started the children**, not before.
+
+## Measured
+
+RESULTS
+
+## Wrong guesses
+
+- We expected parking alone to remove the kernel's share. It fell only from 26% to 21% of all samples. The number of calls mattered more than their kind.
+- Removing the closing of new blocks made a root that reads 60,000 children's strings pay for four moves a block, 95 µs in all, since
+  each far-off address needs page tables of its own. Hence the mapping without marks.
+
+## Not done
+
+- One mark for the whole range of a loop. A vectorised loop would store as many bytes of marks as before, unless the range could be hoisted
+  out of an outer loop too. A tiled matrix product takes 1.3 times as long as threads as it is. Marks on real RTL cost what they did.
+- A round that does next to nothing with each word stays several times slower than threads. Each block is copied in, hashed and copied out,
+  and the root handles it once at the join and once at the fork, by itself.
