@@ -50,7 +50,8 @@ struct Change {
     kPrivateArena,
     kPark,             // Moves a mapping of the scratch file to kParking.
     kUnpark,           // And from there.
-    kCopyToTray,       // With its marks.
+    kCopyToTray,       // One page: all of its contents, and its lines that have marks.
+    kCopyLinesToTray,  // Of one page, the lines that have marks or are not zero.
     kRestoreFromTray,  // And clears its marks.
   };
   Kind kind;
@@ -109,6 +110,7 @@ struct alignas(kPageBytes) Tray {
   static constexpr std::uint64_t kPages = 32;
   std::uint8_t contents[kPages * kPageBytes];
   std::uint8_t marks[kPages * kPageBytes];
+  std::uint64_t lines[kPages];  // A bit for each line of 64 bytes whose contents and marks were both copied.
 };
 
 struct Control {

@@ -115,8 +115,9 @@ void Sandbox::MapPrivateZeros(abi::Range range) { Queue({Change::Kind::kPrivateZ
 void Sandbox::DropCopies(abi::Range range) { Queue({Change::Kind::kDropCopies, range}); }
 
 // These two touch more than their ranges, so they keep their places in the queue.
-void Sandbox::CopyToTray(abi::Range range, std::uint64_t offset) {
-  changes_.push_back({Change::Kind::kCopyToTray, range, offset});
+void Sandbox::CopyToTray(abi::Address page, std::uint64_t offset, bool skips_zeros) {
+  const Change::Kind kind = skips_zeros ? Change::Kind::kCopyLinesToTray : Change::Kind::kCopyToTray;
+  changes_.push_back({kind, {page, page + monitor::kPageBytes}, offset});
 }
 
 void Sandbox::RestoreFromTray(abi::Range range, std::uint64_t offset) {

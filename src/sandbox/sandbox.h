@@ -54,9 +54,10 @@ class Sandbox {
   void MapPrivateArena(abi::Range range, std::uint64_t offset);
   void MapPrivateZeros(abi::Range range);
   void DropCopies(abi::Range range);
-  // For private pages whose marks are private too. The first copies both to that offset of the tray. The second copies
-  // the contents back from there, and clears the marks. A hostile program can change the tray at any moment.
-  void CopyToTray(abi::Range range, std::uint64_t offset);
+  // For private pages whose marks are private too. The first copies a page to that offset of the tray: its lines that
+  // have marks, and the contents of the rest, unless they are zero and may be skipped. The second copies contents back
+  // from there, and clears the marks. A hostile program can change the tray at any moment.
+  void CopyToTray(abi::Address page, std::uint64_t offset, bool skips_zeros);
   void RestoreFromTray(abi::Range range, std::uint64_t offset);
   monitor::Tray& tray() const { return control().tray; }
   // Stops the program each time that it has used about this much more processor time, which is under a second. 0:

@@ -87,11 +87,13 @@ TEST_F(PrivatePagesTest, AreThoseWrittenOrMarkedAndNotThoseRead) {
 TEST_F(PrivatePagesTest, PassThroughTheTrayBothWays) {
   Expect<GateCall>(Run("Store", kThirdPage.begin, 1));
   Expect<GateCall>(Run("Store", kThirdPage.begin + abi::kMarksOffset, kOnes));
-  sandbox_->CopyToTray(kThirdPage, 0);
+  sandbox_->CopyToTray(kThirdPage.begin, 0, /*skips_zeros=*/false);
   ASSERT_TRUE(sandbox_->Flush());
   monitor::Tray& tray = sandbox_->tray();
   EXPECT_THAT((std::array{tray.contents[0], tray.contents[8], tray.marks[0], tray.marks[8]}),
               ElementsAre(1, 7, 255, 0));
+  EXPECT_EQ(tray.lines[0], 1);
+  EXPECT_EQ(tray.contents[64], 7);
   tray.contents[0] = 2;
   sandbox_->RestoreFromTray(kThirdPage, 0);
   EXPECT_EQ(Expect<GateCall>(Run("Load", kThirdPage.begin)).call, 2);

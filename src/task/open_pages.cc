@@ -29,7 +29,8 @@ Pages OpenPages::CloseUnused() {
 Pages OpenPages::Open(Pages wanted) {
   used_ |= wanted;  // Even if the values turn out the same.
   if ((wanted & ~open_) == 0) return 0;
-  const Pages opened = (++openings_ > kMostOpeningsPerPeriod ? kAllPages : wanted) & ~open_;
+  const std::uint32_t most_openings = period_looks_ > kShortestPeriodLooks ? kMostOpeningsPerPeriod : 1;
+  const Pages opened = (++openings_ > most_openings ? kAllPages : wanted) & ~open_;
   open_ |= opened;
   return opened;
 }

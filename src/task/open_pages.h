@@ -21,11 +21,14 @@ class OpenPages {
   Pages Open(Pages wanted);
 
  private:
+  // Closing pages costs as much as several looks at all of them, and keeps the slot from being parked.
+  static constexpr std::uint32_t kShortestPeriodLooks = 16;
+
   Pages open_ = kAllPages;
   Pages used_ = 0;  // In this period.
   std::uint32_t openings_ = 0;
   std::uint32_t looks_ = 0;
-  std::uint32_t period_looks_ = 4;
+  std::uint32_t period_looks_ = kShortestPeriodLooks;
 };
 
 }  // namespace tine

@@ -87,8 +87,10 @@ Result<> Pager::Revalidate() {
   for (const BlockIndex block : KeysIn(writable_.entries())) {
     WritableBlock& writable = *writable_.Find(block);
     const bool accessible = map_.KindOf(block, depth_) == Kind::kWorkspace;
-    if (accessible && writable.leaf() && TRY(workspace_->LeafOf(block)) == writable.leaf()) continue;
-    if (accessible && writable.is_hot()) {
+    const std::optional<Leaf> leaf = accessible ? TRY(workspace_->LeafOf(block)) : std::nullopt;
+    if (leaf && leaf == writable.leaf()) continue;
+    // Every sandbox would wait for the same overlays to be merged, in the same order.
+    if (leaf && !leaf->overlaid && writable.is_hot()) {
       TRY(Reload(block, writable));
     } else {
       writable_.Remove(block);
@@ -569,7 +571,7 @@ Result<> Pager::Finish(WriteSet* writes) {
   sparse_faults_ -= std::min(sparse_faults_, kUsualSparseFaults);
   TRY(private_.LookAndUndo(
       [&](BlockIndex block, const Block& baseline, std::span<const WrittenLine> lines) -> Result<> {
-        if (writes == nullptr) return {};
+        if (writes == nullptr || !writes->Wanted(block)) return {};
         if (lines.size() <= WriteSet::kMostLines && writes->IsFresh(block)) return writes->FinishLines(block, lines);
         Block contents = baseline;
         Expand(lines, changes_, contents);

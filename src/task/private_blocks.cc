@@ -25,6 +25,10 @@ std::uint32_t PlaceOf(BlockIndex block) { return std::to_underlying(block) % kGr
 abi::Range MarksOf(abi::Range range) { return {range.begin + abi::kMarksOffset, range.end + abi::kMarksOffset}; }
 bool IsZeros(const Frame& frame) { return frame.blob.bytes().empty(); }
 
+void PrefetchPage(const std::uint8_t* page) {
+  for (std::uint32_t at = 0; at < kPageBytes; at += WrittenLine::kBytes) __builtin_prefetch(page + at, 0, 2);
+}
+
 bool SharesMapping(const Frame& below, const Frame& above) {
   return IsZeros(below) ? IsZeros(above) : !IsZeros(above) && above.arena_offset == below.arena_offset + kBlockBytes;
 }
@@ -88,59 +92,78 @@ Result<> PrivateBlocks::LookAndUndo(const Visitor& visit) {
   return {};
 }
 
-Result<std::vector<Address>> PrivateBlocks::FindCopies(Range range) const {
+const Frame& PrivateBlocks::Copy::baseline() const { return group->baselines[PlaceOf(BlockOf(page))]; }
+
+Result<std::vector<PrivateBlocks::Copy>> PrivateBlocks::FindCopies(Range range) {
+  const auto first = groups_.lower_bound(GroupOf(range.first_block()));
   std::vector<Address> pages;
-  auto group = groups_.lower_bound(GroupOf(range.first_block()));
-  while (group != groups_.end() && group->first < range.end_block()) {
-    const BlockIndex first = group->first;
-    BlockIndex end = first;
-    for (; group != groups_.end() && group->first == end; ++group) end = end + kGroupBlocks;
-    if (pages.empty()) TRY(sandbox_.Flush());
-    TRY(sandbox_.private_pages()->Find(range.Intersect({StartOf(first), StartOf(end)}), pages));
+  for (auto at = first; at != groups_.end() && at->first < range.end_block();) {
+    const BlockIndex begin = at->first;
+    BlockIndex end = begin;
+    for (; at != groups_.end() && at->first == end && end < range.end_block(); ++at) end = end + kGroupBlocks;
+    TRY(sandbox_.Flush());
+    TRY(sandbox_.private_pages()->Find(range.Intersect({StartOf(begin), StartOf(end)}), pages));
   }
-  return pages;
+  std::vector<Copy> copies;
+  copies.reserve(pages.size());
+  auto group = first;
+  for (const Address page : pages) {
+    while (group->first != GroupOf(BlockOf(page))) ++group;
+    if ((group->second.mapped >> PlaceOf(BlockOf(page)) & 1) != 0) copies.push_back({page, &group->second});
+  }
+  return copies;
+}
+
+Result<> PrivateBlocks::CopyToTray(std::span<const Copy> copies) {
+  for (std::size_t place = 0; place < std::min(monitor::Tray::kPages, copies.size()); ++place) {
+    sandbox_.CopyToTray(copies[place].page, place * kPageBytes, /*skips_zeros=*/IsZeros(copies[place].baseline()));
+  }
+  return sandbox_.Flush();
+}
+
+bool PrivateBlocks::Compare(const Copy& copy, std::size_t place, bool undo, std::vector<WrittenLine>& lines) {
+  monitor::Tray& tray = sandbox_.tray();
+  const Block& baseline = ContentsOf(copy.baseline());
+  const std::uint32_t offset = copy.page % kBlockBytes;
+  const std::uint64_t in_tray = place * kPageBytes;
+  const std::uint64_t copied = tray.lines[place];
+  const std::size_t lines_before = lines.size();
+  FindWrittenLines({offset, &tray.contents[in_tray], &tray.marks[in_tray], &baseline[offset],
+                    IsZeros(copy.baseline()) ? copied : ~0ULL, copied},
+                   lines);
+  if (lines.size() == lines_before) return false;
+  if (undo) {
+    const std::uint32_t begin = lines[lines_before].offset - offset;
+    const std::uint32_t end = lines.back().offset + WrittenLine::kBytes - offset;
+    std::memcpy(&tray.contents[in_tray + begin], &baseline[offset + begin], end - begin);
+    sandbox_.RestoreFromTray({copy.page + begin, copy.page + end}, in_tray + begin);
+  }
+  return true;
 }
 
 Result<> PrivateBlocks::Scan(Range range, bool undo, const Visitor& visit) {
-  std::vector<Address> pages = TRY(FindCopies(range));
-  std::erase_if(pages, [&](Address page) { return !Contains(BlockOf(page)); });
-  monitor::Tray& tray = sandbox_.tray();
+  const std::vector<Copy> copies = TRY(FindCopies(range));
   std::vector<WrittenLine> lines;
   std::vector<Address> unwritten;
-  auto group = groups_.begin();
-  for (std::size_t i = 0; i < pages.size(); ++i) {
-    const std::uint64_t in_tray = i % monitor::Tray::kPages * kPageBytes;
-    if (in_tray == 0) {
-      for (std::size_t k = 0; k < std::min(monitor::Tray::kPages, pages.size() - i); ++k) {
-        sandbox_.CopyToTray({pages[i + k], pages[i + k] + kPageBytes}, k * kPageBytes);
-      }
-      TRY(sandbox_.Flush());
+  for (std::size_t i = 0; i < copies.size(); ++i) {
+    const std::size_t place = i % monitor::Tray::kPages;
+    if (place == 0) TRY(CopyToTray(std::span(copies).subspan(i)));
+    if (i + 1 < copies.size() && !IsZeros(copies[i + 1].baseline())) {
+      PrefetchPage(&ContentsOf(copies[i + 1].baseline())[copies[i + 1].page % kBlockBytes]);
     }
-    const BlockIndex block = BlockOf(pages[i]);
-    while (group->first != GroupOf(block)) ++group;
-    const Block& baseline = ContentsOf(group->second.baselines[PlaceOf(block)]);
-    const std::uint32_t offset = pages[i] % kBlockBytes;
-    const std::size_t lines_before = lines.size();
-    FindWrittenLines(offset, &tray.contents[in_tray], &tray.marks[in_tray], &baseline[offset], lines);
-    if (undo && lines.size() == lines_before) {
-      unwritten.push_back(pages[i]);
-    } else if (undo) {
-      const std::uint32_t begin = lines[lines_before].offset;
-      const std::uint32_t end = lines.back().offset + WrittenLine::kBytes;
-      std::memcpy(&tray.contents[in_tray + begin - offset], &baseline[begin], end - begin);
-      sandbox_.RestoreFromTray({StartOf(block) + begin, StartOf(block) + end}, in_tray + begin - offset);
-    }
-    if (!lines.empty() && (i + 1 == pages.size() || BlockOf(pages[i + 1]) != block)) {
-      group->second.idle_looks = 0;
-      TRY(visit(block, baseline, lines));
-      lines.clear();
-    }
+    if (!Compare(copies[i], place, undo, lines)) unwritten.push_back(copies[i].page);
+    const BlockIndex block = BlockOf(copies[i].page);
+    if (lines.empty() || (i + 1 < copies.size() && BlockOf(copies[i + 1].page) == block)) continue;
+    copies[i].group->idle_looks = 0;
+    TRY(visit(block, ContentsOf(copies[i].baseline()), lines));
+    lines.clear();
   }
+  if (!undo) return {};
   for (const Address page : unwritten) {
     sandbox_.DropCopies({page, page + kPageBytes});
     sandbox_.DropCopies(MarksOf({page, page + kPageBytes}));
   }
-  return undo && !pages.empty() ? sandbox_.Flush() : Result<>();
+  return sandbox_.Flush();
 }
 
 void PrivateBlocks::Remove(Range range) {

@@ -57,7 +57,18 @@ class PrivateBlocks {
     std::array<Frame, kGroupBlocks> baselines;  // Empty: zeros.
   };
 
-  Result<std::vector<Address>> FindCopies(Range range) const;
+  // A page that may have been written.
+  struct Copy {
+    Address page = 0;
+    Group* group = nullptr;
+
+    const Frame& baseline() const;
+  };
+
+  Result<std::vector<Copy>> FindCopies(Range range);
+  Result<> CopyToTray(std::span<const Copy> copies);
+  // Appends the written lines of the page at that place in the tray. Returns whether it has any.
+  bool Compare(const Copy& copy, std::size_t place, bool undo, std::vector<WrittenLine>& lines);
   Result<> Scan(Range range, bool undo, const Visitor& visit);
   void AddMappings(Group& group, std::int32_t count);
   void Recharge();

@@ -2,6 +2,8 @@
 
 #include <immintrin.h>
 
+#include <bit>
+
 namespace tine {
 namespace {
 
@@ -16,18 +18,19 @@ std::uint64_t NonZeroBytes(__m256i low, __m256i high) {
 
 }  // namespace
 
-void FindWrittenLines(std::uint32_t offset, const std::uint8_t* contents, const std::uint8_t* marks,
-                      const std::uint8_t* baseline, std::vector<WrittenLine>& lines) {
-  for (std::uint32_t at = 0; at < kPageBytes; at += WrittenLine::kBytes) {
-    const __m256i low_marks = Load(marks + at);
-    const __m256i high_marks = Load(marks + at + 32);
-    const __m256i low = Load(contents + at) ^ Load(baseline + at);
-    const __m256i high = Load(contents + at + 32) ^ Load(baseline + at + 32);
-    const __m256i any = low_marks | high_marks | low | high;
-    if (_mm256_testz_si256(any, any) != 0) continue;
-    const std::uint64_t stored = NonZeroBytes(low_marks, high_marks);
-    lines.push_back({offset + at, stored, NonZeroBytes(low, high) & ~stored});
-    std::memcpy(lines.back().bytes.data(), contents + at, WrittenLine::kBytes);
+void FindWrittenLines(const PageToCompare& page, std::vector<WrittenLine>& lines) {
+  for (std::uint64_t rest = page.lines; rest != 0; rest &= rest - 1) {
+    const int line = std::countr_zero(rest);
+    const std::uint32_t at = line * WrittenLine::kBytes;
+    const __m256i low = Load(page.contents + at) ^ Load(page.baseline + at);
+    const __m256i high = Load(page.contents + at + 32) ^ Load(page.baseline + at + 32);
+    const bool has_marks = (page.marked_lines >> line & 1) != 0;
+    if (!has_marks && _mm256_testz_si256(low | high, low | high) != 0) continue;
+    const std::uint64_t stored = has_marks ? NonZeroBytes(Load(page.marks + at), Load(page.marks + at + 32)) : 0;
+    const std::uint64_t changed = NonZeroBytes(low, high) & ~stored;
+    if ((stored | changed) == 0) continue;
+    lines.push_back({page.offset + at, stored, changed});
+    std::memcpy(lines.back().bytes.data(), page.contents + at, WrittenLine::kBytes);
   }
 }
 

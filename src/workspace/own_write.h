@@ -26,9 +26,18 @@ struct WrittenLine {
   std::array<std::uint8_t, kBytes> bytes;
 };
 
-// Appends those of the page at that offset of a block.
-void FindWrittenLines(std::uint32_t offset, const std::uint8_t* contents, const std::uint8_t* marks,
-                      const std::uint8_t* baseline, std::vector<WrittenLine>& lines);
+// One page, of which only some lines need a look.
+struct PageToCompare {
+  std::uint32_t offset = 0;  // In its block.
+  const std::uint8_t* contents = nullptr;
+  const std::uint8_t* marks = nullptr;
+  const std::uint8_t* baseline = nullptr;
+  std::uint64_t lines = 0;         // A bit for each that may have been written.
+  std::uint64_t marked_lines = 0;  // Those of them that may have marks. The marks of the rest are not read.
+};
+
+// Appends those that were written.
+void FindWrittenLines(const PageToCompare& page, std::vector<WrittenLine>& lines);
 // `contents` is the block's baseline, and becomes the block.
 void Expand(std::span<const WrittenLine> lines, BlockChanges& changes, Block& contents);
 

@@ -45,6 +45,10 @@ class WriteSet {
   Result<> FinishLines(BlockIndex block, std::span<const WrittenLine> lines);
   // Whether nothing has been written or merged there, as far as this has been told.
   bool IsFresh(BlockIndex block) const { return !written_.contains(block) && !held_.Touches(block); }
+  // Whether the parent will look at any of it.
+  bool Wanted(BlockIndex block) const {
+    return keep_.Touches(block) || floating_.Touches(block) || integer_.Touches(block);
+  }
   Result<Delta> Finish() &&;
 
  private:
@@ -61,9 +65,6 @@ class WriteSet {
     std::size_t count = 0;
   };
 
-  bool Wanted(BlockIndex block) const {
-    return keep_.Touches(block) || floating_.Touches(block) || integer_.Touches(block);
-  }
   void Add(BlockIndex block, const Mask& stored, const Mask& changed, const Edit* edit);
   Result<> MakeEdits(BlockIndex block, const BlockChanges& changes, const Block& contents, std::size_t most_held_bytes);
   Result<> MakeEdits(BlockIndex block, std::span<const WrittenLine> lines);

@@ -50,6 +50,31 @@ void Clear(abi::Address at, std::uint64_t size_bytes) {
   asm volatile("rep stosb" : "+D"(at), "+c"(size_bytes) : "a"(0) : "memory");
 }
 
+constexpr std::uint64_t kLineBytes = 64;
+using Line = std::uint64_t[kLineBytes / 8];
+
+bool IsZero(const Line& line) {
+  return (line[0] | line[1] | line[2] | line[3] | line[4] | line[5] | line[6] | line[7]) == 0;
+}
+
+// The pages are cold, and far apart. So it prefetches the `next` as it goes.
+void CopyToTray(const Change& change, abi::Address next) {
+  const bool is_whole = change.kind == Change::Kind::kCopyToTray;
+  const abi::Address page = change.range.begin;
+  std::uint64_t copied = 0;
+  for (std::uint64_t at = 0; at < kPageBytes; at += kLineBytes) {
+    asm volatile("prefetcht1 (%0); prefetcht1 %%gs:(%0)" : : "r"(next + at));
+    const Line& contents = *reinterpret_cast<const Line*>(page + at);
+    const Line& marks = *reinterpret_cast<const Line*>(page + at + abi::kMarksOffset);
+    if (IsZero(marks) && (is_whole || IsZero(contents))) continue;
+    __builtin_memcpy_inline(&control.tray.marks[change.offset + at], marks, kLineBytes);
+    if (!is_whole) __builtin_memcpy_inline(&control.tray.contents[change.offset + at], contents, kLineBytes);
+    copied |= 1ULL << at / kLineBytes;
+  }
+  if (is_whole) Copy(reinterpret_cast<abi::Address>(&control.tray.contents[change.offset]), page, kPageBytes);
+  control.tray.lines[change.offset / kPageBytes] = copied;
+}
+
 // Carries out the first few changes, which are of this kind, and returns how many. Together they share one flush of
 // the TLB, which is most of the cost.
 std::uint32_t DropCopies(const Change* changes, std::uint32_t most) {
@@ -99,10 +124,6 @@ long Make(const Change& change) {
       return MoveScratch(kParking + offset, range.begin, range.size(), offset);
     case Change::Kind::kHide:
       return Syscall(SYS_prctl, PR_SET_DUMPABLE, 0);
-    case Change::Kind::kCopyToTray:
-      Copy(reinterpret_cast<abi::Address>(&control.tray.contents[offset]), range.begin, range.size());
-      Copy(reinterpret_cast<abi::Address>(&control.tray.marks[offset]), range.begin + abi::kMarksOffset, range.size());
-      return 0;
     case Change::Kind::kRestoreFromTray:
       Copy(range.begin, reinterpret_cast<abi::Address>(&control.tray.contents[offset]), range.size());
       Clear(range.begin + abi::kMarksOffset, range.size());
@@ -117,8 +138,11 @@ long Make(const Change& change) {
 void MakeChanges() {
   const std::uint32_t count = control.order.change_count;
   for (std::uint32_t i = 0; i < count;) {
-    if (control.changes[i].kind == Change::Kind::kDropCopies) {
-      i += DropCopies(&control.changes[i], count - i);
+    const Change& change = control.changes[i];
+    if (change.kind == Change::Kind::kDropCopies) {
+      i += DropCopies(&change, count - i);
+    } else if (change.kind == Change::Kind::kCopyToTray || change.kind == Change::Kind::kCopyLinesToTray) {
+      CopyToTray(change, ++i < count ? control.changes[i].range.begin : change.range.begin);
     } else if (Make(control.changes[i++]) < 0) {
       Quit(Exit::kCannotMap);
     }
