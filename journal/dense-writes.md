@@ -20,7 +20,26 @@ and on these virtual machines a call that changes a mapping takes 5 to 20 µs. T
 
 ## Measured
 
-RESULTS
+Seconds in the kernel, of all processes, and in brackets the wall time. Each row of a table was run in turns, once or twice.
+
+| | Parking and baselines | And no closing, and mapping ahead |
+|---|---|---|
+| `update` | 11.1 to 14.1 (5.2 to 5.8) | 5.6 to 5.9 (4.5 to 5.0) |
+| `sweeps` | 9.7 (8.2) | 5.0 (7.9) |
+| `objects` | 7.1 (6.5) | 3.6 (6.2) |
+| 200,000 empty tasks | 2.3 to 2.5 (2.2 to 2.9) | 2.2 to 2.3 (2.4 to 2.5) |
+| 10,000 forks and joins | 0.4 to 0.5 (1.3 to 1.7) | 0.4 to 0.5 (1.5) |
+| A regression of 3,000 short tests | 0.3 to 0.4 (3.0) | 0.3 to 0.5 (2.8 to 2.9) |
+
+| | None of this page | All but the later closing of pages |
+|---|---|---|
+| `update` | 17.3 (7.1) | 7.2 (5.5) |
+| `tiles` | 20.4 (13.5) | 18.4 (9.5) |
+| `frontier` | 42.9 (22.3) | 40.7 (14.1) |
+| 10,000 forks and joins | 0.4 (1.5) | 0.5 (1.7) |
+
+Closing a slot's pages after 16 looks instead of 4, and not reloading hot blocks from overlays, then took `tiles` to 5.1 s and `frontier` to 8.4,
+together with a change to joins.
 
 ## Wrong guesses
 

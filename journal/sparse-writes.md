@@ -57,7 +57,16 @@ tells a debugger's watchpoints.
 
 ## Measured
 
-RESULTS
+Seconds, one run each. The second column has private pages and the zeroing. The third also has [dense-writes.md](dense-writes.md), and the
+changes to reading and to joins that were made at the same time, without which a join was most of the rest.
+
+| | Threads | Before | This alone | With the rest |
+|---|---|---|---|---|
+| `scatter` | 4.9 | 28.5 | 12 | 8.4 |
+| `transpose` | 4.6 | 58.7 | not run | 9.5 |
+
+The monitor first copied both pages whole. It now prefetches the next page, and copies only lines that have marks or, over zeros, are not zero.
+That took `transpose` from 12 s to 9.5, together with a change to joins.
 
 ## Weak
 
