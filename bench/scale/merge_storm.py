@@ -29,6 +29,9 @@ class Storms:
         return report
 
     def parents_mb(self, report):
+        """Only the nodes' logs say which is the parent's. Without them, this is the most that any received."""
+        if self.options.cluster:
+            return max(report.phases["write"].received) / rig.MB
         ids = [node["id"] for node in self.cluster.nodes()]
         return report.phases["write"].received[ids.index(self.cluster.lead_of(report.result["run"]))] / rig.MB
 
@@ -91,8 +94,8 @@ class Storms:
 
 def main():
     cases = ("plain", "dense", "tail", "conflict", "interleaved", "shuffled", "merging", "coverage", "saturated")
-    options = rig.parse_arguments(__doc__, nodes=32, cases=cases)
-    with rig.local_cluster(options.nodes, options.slots) as cluster:
+    options = rig.parse_arguments(__doc__, nodes=32, cases=cases, anywhere=True)
+    with rig.chosen_cluster(options) as cluster:
         storms = Storms(cluster, options)
         lines = [f"{case}: {getattr(storms, case)()}" for case in options.cases]
     print("\nIn short", *lines, sep="\n")

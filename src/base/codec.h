@@ -32,6 +32,7 @@ concept HasFields = requires(const T& value) { value.Fields(); };
 class Encoder {
  public:
   std::size_t size_bytes() const { return out_.size(); }
+  void Reserve(std::size_t size_bytes) { out_.reserve(size_bytes); }
   Bytes Take() && { return std::move(out_); }
 
   void Put(std::unsigned_integral auto number) {
@@ -154,6 +155,11 @@ class Decoder {
   bool Get(Bytes& bytes) {
     std::size_t size = 0;
     return GetCount(size) && (bytes = ToBytes(TakeBytes(size)), true);
+  }
+  // A view of the input.
+  bool Get(ByteView& bytes) {
+    std::size_t size = 0;
+    return GetCount(size) && (bytes = TakeBytes(size), true);
   }
   bool Get(std::string& text) {
     std::size_t size = 0;

@@ -102,6 +102,11 @@ void Attempt::OnRead(const Ref& ref, std::size_t size_bytes) {
   if (site_->recent_reads.Add(ref.hash, start_.spec.fork->first_child)) reads_.Add(ref.origin, size_bytes);
 }
 
+std::uint32_t Attempt::SiblingsHere() const {
+  if (driver_.node_count() == 1) return 0;
+  return start_.spec.fork ? start_.spec.fork->count / driver_.node_count() + 1 : 1;
+}
+
 Result<> Attempt::Reader::OnSlow(schedule::Duration /*waited*/) {
   attempt_.SetFetching(true);
   return {};
@@ -124,7 +129,9 @@ Result<> Attempt::Fork(std::shared_ptr<const ForkSpec> fork) {
   driver_.Start(std::move(held_));
   path_.OnFork(fork->first_child, fork->count, stopwatch_->Read());
   const bool hold = quick_joins_.OnFork(fork->count, std::chrono::steady_clock::now());
-  const schedule::FreshBlobs fresh = std::exchange(fresh_, {});
+  const CompanionChooser::Choice choice = fresh_.Take(fork->count);
+  site_->companions.Add(fork->snapshot.hash, choice.hashes);
+  const schedule::FreshBlobs fresh{choice.made_bytes, choice.size_bytes};
   driver_.Tell([&](Scheduler& scheduler) { scheduler.Fork(id(), fork, fresh); }, hold ? &held_ : nullptr);
   if (held_) driver_.TakeBackIfSlow(held_);
   ReleaseEvents();

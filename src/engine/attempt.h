@@ -42,6 +42,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
         : SiteReader(attempt.driver_, attempt.site_, attempt.stop_.get_token()), attempt_(attempt) {}
 
    private:
+    bool IsImpatient() const override { return attempt_.start_.waits_often; }
     Result<> OnSlow(schedule::Duration waited) override;
     void OnSlowEnded() override { attempt_.SetFetching(false); }
 
@@ -66,6 +67,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   void Prefetch(std::span<const Ref> refs) override { reader_.Prefetch(refs); }
   void OnMade(const Hash& hash, std::size_t size_bytes) override;
   void OnRead(const Ref& ref, std::size_t size_bytes) override;
+  std::uint32_t SiblingsHere() const override;
   // For a result that is too large to travel.
   Result<Hash> Put(ByteView bytes) override;
   std::vector<Edit> Fold(std::span<const Reducer> reducers, std::vector<Ref>& bundles) override;
@@ -103,7 +105,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   bool is_awaited_ = false;
   std::uint32_t turns_ = 0;
   schedule::MadeBlobs made_;
-  schedule::FreshBlobs fresh_;
+  CompanionChooser fresh_;
   ReadTally reads_;
   std::optional<Stopwatch> stopwatch_;  // While it runs.
   ProcessorTime used_;

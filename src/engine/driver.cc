@@ -194,6 +194,12 @@ void Driver::BeginLane(std::shared_ptr<Lane>* next) {
 void Driver::Apply(schedule::Send& send) { outbox_[{send.to, send.message.run}].push_back(std::move(send.message)); }
 
 void Driver::SendOutbox() {
+  for (auto& [address, hashes] : std::exchange(blob_outbox_, {})) {
+    const auto site = SiteOf(address.second);
+    if (!site) continue;
+    deferred_.emplace_back(
+        [this, site, to = address.first, hashes = std::move(hashes)] { transfers_.SendBlobs(site, to, hashes); });
+  }
   if (outbox_.empty()) return;
   deferred_.emplace_back([this, outbox = std::exchange(outbox_, {})]() mutable {
     for (auto& [address, messages] : outbox) {
@@ -209,10 +215,7 @@ void Driver::Apply(const schedule::StopAttempt& stop) {
 
 void Driver::Apply(const schedule::WakeAttempt& wake) { to_wake_.push_back(attempts_.at(wake.serial)); }
 
-void Driver::Apply(const schedule::SendBlob& send) {
-  const auto site = SiteOf(send.run);
-  if (site) deferred_.emplace_back([this, send, site] { transfers_.SendBlob(site, send.to, send.hash); });
-}
+void Driver::Apply(const schedule::SendBlob& send) { blob_outbox_[{send.to, send.run}].push_back(send.hash); }
 
 void Driver::Apply(schedule::SendSpares& send) {
   const auto site = SiteOf(send.keep.ticket.run);

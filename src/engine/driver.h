@@ -107,6 +107,7 @@ class Driver final : public Engine {
   schedule::Scheduler scheduler_;
   std::vector<schedule::Effect> effects_;
   std::map<std::pair<NodeId, RunId>, std::vector<schedule::Message>> outbox_;
+  std::map<std::pair<NodeId, RunId>, std::vector<Hash>> blob_outbox_;
   Deferred deferred_;
   Attempts to_wake_;
   std::map<RunId, std::shared_ptr<Site>> sites_;

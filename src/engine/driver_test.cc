@@ -34,14 +34,31 @@ class NoServices : public RunServices {
   void DoubtLead(const RunTicket& /*ticket*/) override {}
 };
 
-// The test calls its handlers. What is sent is lost.
+// The test calls its handlers. Of what is sent, it keeps the hashes of the blobs.
 struct HandFedTransport : Transport {
   NodeId self() const override { return kSelf; }
-  void Send(NodeId /*to*/, Channel /*channel*/, Bytes /*message*/) override {}
+  void Send(NodeId /*to*/, Channel channel, Bytes message) override {
+    if (channel != Channel::kBlobs) return;
+    const Cargo cargo = FromWire<Cargo>(message).value();
+    const std::lock_guard lock(mutex);
+    std::ranges::transform(std::get<BlobCargo>(cargo.body).blobs, std::back_inserter(blobs), HashBytes);
+    ++cargoes;
+    sent.notify_all();
+  }
   void Listen(Channel channel, Handler handler) override { handlers[channel] = std::move(handler); }
   void OnLoss(LossHandler /*handler*/) override {}
 
+  std::vector<Hash> AwaitBlobs(std::size_t count) {
+    std::unique_lock lock(mutex);
+    sent.wait(lock, [&] { return blobs.size() >= count; });
+    return blobs;
+  }
+
   std::map<Channel, Handler> handlers;
+  std::mutex mutex;
+  std::condition_variable sent;
+  std::vector<Hash> blobs;
+  int cargoes = 0;
 };
 
 class PatientReader : public SiteReader {
@@ -88,9 +105,30 @@ TEST_F(DriverTest, AReaderDoesNotSpinOnASpilledBlobThatThereIsNoMemoryToReadBack
   EXPECT_TRUE(reader.Get({hashes[0]}));
 }
 
+TEST_F(DriverTest, BlobsThatAreAskedForTogetherTravelTogether) {
+  Mail mail{kRun};
+  std::vector<Hash> hashes;
+  for (std::uint8_t i = 0; i < 100; ++i) {
+    hashes.push_back(site_->cache->Put(Bytes(1000, i)).value());
+    mail.messages.push_back({kRun, Epoch{1}, schedule::Want{.ref = {hashes.back()}, .as_peer = true}});
+  }
+  transport_.handlers.at(Channel::kSchedule)(kPeer, ToWire(mail));
+  EXPECT_EQ(transport_.AwaitBlobs(hashes.size()), hashes);
+  EXPECT_EQ(transport_.cargoes, 1);
+}
+
+TEST_F(DriverTest, AHeadIsPassedOnWithTheCompanionsThatCameWithIt) {
+  const Bytes node(100, 1), recipe(100, 2), head(100, 3);
+  const std::vector hashes = {HashBytes(node), HashBytes(recipe), HashBytes(head)};
+  transport_.handlers.at(Channel::kBlobs)(kPeer, ToWire(Cargo{kRun, BlobCargo{{node, recipe, head}, hashes.back()}}));
+  while (site_->companions.Of(hashes.back()).empty()) std::this_thread::sleep_for(1ms);
+  driver_.transfers().SendBlobs(site_, kPeer, {&hashes.back(), 1});
+  EXPECT_EQ(transport_.AwaitBlobs(hashes.size()), hashes);
+}
+
 TEST_F(DriverTest, AMessageThatCannotBeDecodedIsReportedAndTheNextIsServed) {
   const Bytes blob(100, 1);
-  const Bytes cargo = ToWire(Cargo{kRun, BlobCargo{blob}});
+  const Bytes cargo = ToWire(Cargo{kRun, BlobCargo{{blob}}});
   std::size_t sent = 0;
   for (const auto& [channel, sound] : {std::pair(Channel::kSchedule, ToWire(Mail{kRun})), {Channel::kBlobs, cargo}}) {
     Bytes of_another_version = sound;

@@ -6,6 +6,7 @@
 #include <stop_token>
 
 #include "engine/arrivals.h"
+#include "engine/companions.h"
 #include "engine/fold_tree.h"
 #include "engine/read_tally.h"
 #include "schedule/ticket.h"
@@ -19,6 +20,7 @@ struct Site {
   RunId run{};
   std::unique_ptr<RunCache> cache;
   std::stop_source ended;
+  Companions companions;
   Arrivals<Result<>> blobs;
   Arrivals<FoldReply> folds;                    // By the request's name.
   std::atomic<std::uint64_t> logged_bytes = 0;  // By this node's attempts. The lead keeps them all in memory.

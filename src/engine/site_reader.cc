@@ -37,7 +37,7 @@ Result<> SiteReader::Fetch(const Ref& ref, Mailbox<Result<>>& arrival) {
   const PhaseScope phase(Phase::kData);
   const auto ask = [&] { driver_.Tell([&](Scheduler& scheduler) { scheduler.Fetch(site_->run, ref); }); };
   ask();
-  std::optional<Result<>> outcome = arrival.WaitFor(stop_, kPromptWait);
+  std::optional<Result<>> outcome = arrival.WaitFor(stop_, IsImpatient() ? 0ms : kPromptWait);
   if (outcome) return *outcome;
   for (Duration waited = kPromptWait; !outcome; waited += kReminder) {
     if (stop_.stop_requested()) {

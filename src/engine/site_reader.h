@@ -17,6 +17,8 @@ class SiteReader : public BlobSource {
   void Prefetch(std::span<const Ref> refs) override;
 
  protected:
+  // Whether to call OnSlow as soon as a wait begins.
+  virtual bool IsImpatient() const { return false; }
   // Called a moment into a wait, and then every second. An error ends the wait.
   virtual Result<> OnSlow(schedule::Duration waited) = 0;
   // A wait that was slow is over.

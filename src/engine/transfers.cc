@@ -12,6 +12,11 @@ namespace {
 using schedule::Scheduler;
 
 constexpr std::size_t kLoaders = 8;
+// Enough to spread the cost of a message and its wake-ups, and little enough to stay in a processor's own cache.
+constexpr std::size_t kBytesPerCargo = 256 << 10;
+constexpr std::size_t kFramingBytes = 64 + 4 * BlobCargo::kMostBlobs;
+constexpr std::size_t kUnspillers = 8;  // A disk is fast only with several reads under way.
+constexpr std::size_t kSpilledBlobsPerJob = 8;
 // Of what peers send or ask for. More is dropped, as the network might have dropped it.
 constexpr std::size_t kMostQueued = 8192;
 // They wait for each other, so a request that found none free would only be late.
@@ -36,6 +41,7 @@ Transfers::Transfers(Driver& driver, const Engine::Options& options, Transport* 
     : driver_(driver),
       transport_(transport),
       copiers_(2 + options.slots / 4, kMostQueued),
+      unspillers_(kUnspillers, kMostQueued),
       disk_readers_(std::min<std::size_t>(options.slots, kLoaders)),
       loaders_(kLoaders),
       folders_(kFolders, kFolders) {
@@ -47,19 +53,51 @@ Transfers::Transfers(Driver& driver, const Engine::Options& options, Transport* 
 
 void Transfers::Stop() {
   copiers_.Stop();
+  unspillers_.Stop();
   disk_readers_.Stop();
   loaders_.Stop();
   folders_.Stop();
 }
 
-void Transfers::SendBlob(std::shared_ptr<Site> site, NodeId to, const Hash& hash) {
-  auto send = [this, site = std::move(site), to, hash] {
-    const auto blob = site->cache->Find(hash);
-    if (!blob) return;
-    site->sent_bytes += blob->bytes().size();
-    Ship(to, {site->run, BlobCargo{ToBytes(blob->bytes())}});
+void Transfers::SendBlobs(const std::shared_ptr<Site>& site, NodeId to, std::span<const Hash> hashes) {
+  std::vector<Hash> in_memory;
+  std::vector<Hash> on_disk;
+  for (const Hash& hash : hashes) {
+    std::vector<Hash> companions = site->companions.Of(hash);
+    if (companions.empty()) {
+      (site->cache->IsInMemory(hash) ? in_memory : on_disk).push_back(hash);
+      continue;
+    }
+    // The head goes last, or its reader would ask for what is on its way.
+    companions.push_back(hash);
+    copiers_.Post([this, site, to, all = std::move(companions)] { ShipBlobs(*site, to, all, all.back()); });
+  }
+  const auto post = [&](WorkerPool& pool, std::span<const Hash> rest, std::size_t per_job) {
+    for (std::span<const Hash> job; !rest.empty(); rest = rest.subspan(job.size())) {
+      job = rest.first(std::min(per_job, rest.size()));
+      pool.Post([this, site, to, own = std::vector(job.begin(), job.end())] { ShipBlobs(*site, to, own); });
+    }
   };
-  copiers_.Post(std::move(send));
+  post(copiers_, in_memory, BlobCargo::kMostBlobs);
+  post(unspillers_, on_disk, kSpilledBlobsPerJob);
+}
+
+void Transfers::ShipBlobs(Site& site, NodeId to, std::span<const Hash> hashes, const std::optional<Hash>& head) {
+  while (!hashes.empty()) {
+    std::vector<Blob> held;
+    BlobCargo cargo{.head = head};
+    std::size_t size_bytes = 0;
+    for (; !hashes.empty() && size_bytes < kBytesPerCargo && held.size() < BlobCargo::kMostBlobs;
+         hashes = hashes.subspan(1)) {
+      std::optional<Blob> blob = site.cache->Find(hashes.front());
+      if (!blob) continue;
+      size_bytes += cargo.blobs.emplace_back(blob->bytes()).size();
+      held.push_back(*std::move(blob));
+    }
+    if (held.empty()) return;
+    site.sent_bytes += size_bytes;
+    transport_->Send(to, Channel::kBlobs, ToWire(Cargo{site.run, std::move(cargo)}, size_bytes + kFramingBytes));
+  }
 }
 
 void Transfers::SendSpares(std::shared_ptr<Site> site, schedule::SendSpares send) {
@@ -123,14 +161,19 @@ void Transfers::OnCargo(NodeId from, ByteView bytes) {
   }
 }
 
-void Transfers::On(NodeId from, const std::shared_ptr<Site>& site, const BlobCargo& blob) {
-  site->received_bytes += blob.bytes.size();
-  const Result<Hash> hash = site->cache->PutCopy(blob.bytes);
-  // With no room for it here, the attempts that wait for it had better fail, and be tried elsewhere.
-  if (!hash) return site->blobs.Announce(HashBytes(blob.bytes), std::unexpected(hash.error()));
+void Transfers::On(NodeId from, const std::shared_ptr<Site>& site, const BlobCargo& cargo) {
+  std::vector<Hash> stored;
+  for (const ByteView blob : cargo.blobs) {
+    site->received_bytes += blob.size();
+    const Result<Hash> hash = site->cache->PutCopy(blob);
+    // With no room for it here, the attempts that wait for it had better fail, and be tried elsewhere.
+    hash ? stored.push_back(*hash) : site->blobs.Announce(HashBytes(blob), std::unexpected(hash.error()));
+  }
+  if (stored.empty()) return;
+  if (cargo.head) site->companions.Add(*cargo.head, stored);
   driver_.Tell([&](Scheduler& scheduler) {
     scheduler.OnCargo(from);
-    scheduler.OnBlobStored(site->run, *hash);
+    for (const Hash& hash : stored) scheduler.OnBlobStored(site->run, hash);
   });
 }
 

@@ -17,7 +17,7 @@ class Transfers {
   Transfers(Driver& driver, const Engine::Options& options, Transport* transport);
   void Stop();
 
-  void SendBlob(std::shared_ptr<Site> site, NodeId to, const Hash& hash);
+  void SendBlobs(const std::shared_ptr<Site>& site, NodeId to, std::span<const Hash> hashes);
   void SendSpares(std::shared_ptr<Site> site, schedule::SendSpares send);
   void StoreSpares(std::shared_ptr<Site> site, std::vector<Bytes> blobs);
   void LoadSaved(std::shared_ptr<Site> site, const schedule::LoadSaved& load);
@@ -28,8 +28,9 @@ class Transfers {
   void Retire(const Site& site, const Retirement& retirement);
 
  private:
+  void ShipBlobs(Site& site, NodeId to, std::span<const Hash> hashes, const std::optional<Hash>& head = std::nullopt);
   void OnCargo(NodeId from, ByteView bytes);
-  void On(NodeId from, const std::shared_ptr<Site>& site, const BlobCargo& blob);
+  void On(NodeId from, const std::shared_ptr<Site>& site, const BlobCargo& cargo);
   void On(NodeId from, const std::shared_ptr<Site>& site, const FoldRequest& request);
   void On(NodeId from, const std::shared_ptr<Site>& site, const FoldReply& reply);
   void On(NodeId, const std::shared_ptr<Site>& site, const Retirement& retirement) { Retire(*site, retirement); }
@@ -38,6 +39,7 @@ class Transfers {
   Driver& driver_;
   Transport* transport_;
   WorkerPool copiers_;       // Never wait for another node.
+  WorkerPool unspillers_;    // Send what is on disk, so that what is in memory does not wait for that.
   WorkerPool disk_readers_;  // Every node of a run looks in its own vault first, so these are few.
   WorkerPool loaders_;
   WorkerPool folders_;

@@ -7,7 +7,7 @@
 
 namespace tine::engine {
 
-inline constexpr std::uint8_t kWireVersion = 4;
+inline constexpr std::uint8_t kWireVersion = 5;
 
 // All that one event gave a node to tell another about a run. It is received as one event, so the replies travel
 // together too.
@@ -17,11 +17,17 @@ struct Mail {
   TINE_FIELDS(run, messages)
 };
 
-// The receiver finds out which blob it is by hashing it.
+// The receiver finds out which blobs they are by hashing them. They are views: of the cache, or of the message.
 struct BlobCargo {
-  Bytes bytes;
-  TINE_FIELDS(bytes)
-  bool Valid() const { return bytes.size() <= kMaxBlobBytes; }
+  static constexpr std::size_t kMostBlobs = 256;
+
+  std::vector<ByteView> blobs;
+  std::optional<Hash> head;  // If they are its Companions.
+  TINE_FIELDS(blobs, head)
+  bool Valid() const {
+    return blobs.size() <= kMostBlobs &&
+           std::ranges::all_of(blobs, [](ByteView blob) { return blob.size() <= kMaxBlobBytes; });
+  }
 };
 
 // See TaskHost::Retire. It goes down a tree: the receiver passes it on to the nodes in `onward`.
@@ -38,7 +44,13 @@ struct Cargo {
   TINE_FIELDS(run, body)
 };
 
-Bytes ToWire(const auto& message) { return Encode(kWireVersion, message); }
+Bytes ToWire(const auto& message, std::size_t likely_bytes = 0) {
+  Encoder encoder;
+  encoder.Reserve(likely_bytes);
+  encoder.Put(kWireVersion);
+  encoder.Put(message);
+  return std::move(encoder).Take();
+}
 
 // Both kinds of message begin with their run.
 inline RunId RunOnWire(ByteView bytes) {

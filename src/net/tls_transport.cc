@@ -109,15 +109,16 @@ class LinkedTransport final : public TlsTransport {
   }
 
   void Send(NodeId to, Channel channel, Bytes message) override {
+    WireFrame frame{FrameKind::kMessage, channel, std::move(message)};
+    if (to != self()) frame.Seal();  // It reads every byte, so not under the lock.
     const std::lock_guard lock(mutex_);
     if (stopped_) return;
     if (to == self()) {
-      return LoopFor(IsBulk(channel), 0).Post([=, this, message = std::move(message)]() mutable {
+      return LoopFor(IsBulk(channel), 0).Post([=, this, message = std::move(frame.body)]() mutable {
         Deliver(to, channel, std::move(message));
       });
     }
     ++messages_sent_;
-    WireFrame frame{FrameKind::kMessage, channel, std::move(message)};
     if (!IsKnownLocked(to) || EnqueueLocked(to, frame) != Link::Queued::kYes) {
       control_loop_.Post([this, to] { HintLoss(to); });
     }

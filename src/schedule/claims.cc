@@ -9,6 +9,9 @@ constexpr Duration kLongestQueueing = 100ms;
 constexpr Duration kLeaseNotice = 10ms;  // A round trip, between nodes whose cores are all busy.
 constexpr Duration kLineTime = 2ms;
 constexpr std::int64_t kLongestLine = 64;
+// Longer tasks are not worth hoarding, while other nodes may run out of them.
+constexpr Duration kLongestOverlapped = 500ms;
+constexpr std::uint32_t kMostFetchingPerSlot = 3;
 
 }  // namespace
 
@@ -39,7 +42,8 @@ Claim& Claims::Start(const TaskId& task, Seat seat) {
   link_.Emit(StartAttempt{{link_.run(), task, claim.serial},
                           {claim.family->spec, claim.assignment.index, claim.assignment.grants},
                           link_.ticket(),
-                          seat == Seat::kLinedUp});
+                          seat == Seat::kLinedUp,
+                          claim.family == timed_ && WaitsOften()});
   return claim;
 }
 
@@ -85,8 +89,16 @@ const std::pair<const TaskId, Claim>& Claims::LastAwaiting(const TaskId& task) c
   return *last;
 }
 
-void Claims::ObserveTime(const Lineage::Family& family, Duration took) {
+void Claims::ObserveTime(const Lineage::Family& family, Duration took, Duration fetching) {
+  // The first to end has also waited for what all its siblings need, so that says nothing of them.
+  recent_fetching_ = timed_ == &family ? recent_fetching_ + (fetching - recent_fetching_) / 4 : 0s;
   recent_time_ = std::exchange(timed_, &family) == &family ? recent_time_ + (took - recent_time_) / 4 : took;
+}
+
+bool Claims::WaitsOften() const { return recent_time_ < kLongestOverlapped && recent_fetching_ > recent_time_ / 4; }
+
+bool Claims::AreTooManyFetching() const {
+  return fetching_ > link_.options().slots * (WaitsOften() ? kMostFetchingPerSlot : 1);
 }
 
 std::uint64_t Claims::LineLength(const Lineage::Family& family) const {

@@ -69,7 +69,7 @@ class Claims {
   // they wait too. A step costs the same at any depth.
   const std::pair<const TaskId, Claim>& LastAwaiting(const TaskId& task) const;
 
-  void ObserveTime(const Lineage::Family& family, Duration took);
+  void ObserveTime(const Lineage::Family& family, Duration took, Duration fetching);
   // How many children of the fork are worth running in a row with no word to the scheduler in between.
   std::uint64_t LineLength(const Lineage::Family& family) const;
 
@@ -78,13 +78,15 @@ class Claims {
 
   std::size_t queued() const { return queued_.size(); }
   std::size_t started() const { return claims_.size() - queued_.size() - lined_up_; }
-  std::size_t fetching() const { return fetching_; }
+  // Whether so many attempts wait for blobs that no more should be started beside them.
+  bool AreTooManyFetching() const;
   bool lined_up() const { return lined_up_ > 0; }
   bool extra_running() const { return extra_running_ > 0; }
 
  private:
   using QueueKey = std::pair<std::ptrdiff_t, TaskId>;
   static QueueKey KeyOf(const TaskId& task) { return {-static_cast<std::ptrdiff_t>(task.depth()), task}; }
+  bool WaitsOften() const;
   void Count(const Claim& claim, int change);
 
   Link& link_;
@@ -93,6 +95,7 @@ class Claims {
   std::set<TaskId> critical_;
   const Lineage::Family* timed_ = nullptr;
   Duration recent_time_{};
+  Duration recent_fetching_{};  // Of that.
   std::uint32_t lined_up_ = 0;
   std::uint32_t fetching_ = 0;
   std::uint32_t extra_running_ = 0;

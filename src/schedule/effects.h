@@ -23,24 +23,14 @@ struct StartAttempt {
   // It is expected to be tiny, so it shares a slot with the attempt in the effect before: run it after that one, and
   // report them together. If they take longer than a tick, report what has finished, and Promote or PutBack the rest.
   bool lined_up = false;
+  // Its siblings have spent much of their time waiting for blobs. So whenever it waits for one, SetFetching at once.
+  bool waits_often = false;
 };
 
 // The blobs that a parent has made since its last fork.
 struct FreshBlobs {
-  static constexpr std::size_t kLargestSmallBytes = 8 << 10;
-  static constexpr std::uint64_t kMostListedBytes = 1 << 20;
-
   std::uint64_t size_bytes = 0;
-  // Nodes of its snapshot's tree, and recipes. Each names the next, so a reader would fetch them one after another.
-  std::vector<Hash> small;  // None, if there are more bytes than the above.
-  std::uint64_t small_bytes = 0;
-
-  void Add(const Hash& hash, std::size_t blob_bytes) {
-    size_bytes += blob_bytes;
-    if (blob_bytes > kLargestSmallBytes) return;
-    small_bytes += sizeof hash + blob_bytes;
-    small_bytes <= kMostListedBytes ? small.push_back(hash) : small.clear();
-  }
+  std::uint64_t companion_bytes = 0;  // Of those that are sent whenever the head of the fork's snapshot is.
 };
 
 // What an attempt took.

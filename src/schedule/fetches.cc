@@ -9,7 +9,10 @@ constexpr double kLeastWindow = 16;
 constexpr double kMostWindow = 1024;
 constexpr double kBurstsPerWindow = 4;
 constexpr Duration kPromptFetch = 400ms;
-constexpr std::size_t kMostGuesses = 4096;
+constexpr std::size_t kMostGuesses = 16384;
+// 4 MiB: several round trips' worth on any link within a site. It is topped up by halves, so that Wants share messages.
+constexpr std::size_t kMostAskedOfOne = 64;
+constexpr std::size_t kFewAskedOfOne = kMostAskedOfOne / 2;
 constexpr Duration kInterest = 5s;
 constexpr Duration kShortestRest = 10ms;
 constexpr Duration kLongestRest = 200ms;
@@ -29,8 +32,10 @@ void Fetches::Demand(const Ref& ref, std::uint8_t relay) {
   fetch->second.wanted_until = link_.now() + kInterest;
 }
 
-void Fetches::Guess(const Ref& ref) {
-  if (guesses_.size() < kMostGuesses) guesses_.push_back(ref);
+void Fetches::Guess(std::span<const Ref> refs) {
+  for (const Ref& ref : refs) {
+    if (queued_guesses_ < kMostGuesses && !Fetching(ref.hash)) Queue(ref, NearestTo(ref.origin).node);
+  }
   BeginGuesses();
 }
 
@@ -48,7 +53,9 @@ void Fetches::OnLease(NodeId lender) {
 void Fetches::OnHint(const Hint& hint) {
   for (const Location& sibling : hint.siblings) known_.try_emplace(sibling.task, sibling);
   for (auto it = active_.lower_bound({hint.hash, {}}); it != active_.end() && it->first.first == hint.hash; ++it) {
-    if (it->second.want.serial == hint.serial) return Follow(it->second, hint);
+    if (it->second.want.serial != hint.serial) continue;
+    Follow(it->second, hint);
+    return BeginGuesses();
   }
 }
 
@@ -71,7 +78,11 @@ void Fetches::RetryWaiting(const TaskId& remade) {
 }
 
 void Fetches::Tick() {
-  std::erase_if(active_, [&](const auto& entry) { return entry.second.wanted_until < link_.now(); });
+  for (auto it = active_.begin(); it != active_.end();) {
+    const bool is_wanted = it->second.wanted_until >= link_.now();
+    if (!is_wanted) SetSource(it->second, std::nullopt);
+    it = is_wanted ? std::next(it) : active_.erase(it);
+  }
   for (auto& [key, fetch] : active_) {
     if (fetch.stage == Fetch::Stage::kResting && link_.now() >= fetch.deadline) {
       Ask(fetch);
@@ -89,13 +100,50 @@ void Fetches::Begin(const Ref& ref, std::optional<std::uint8_t> relay) {
   LoadFromOutside(fetch, /*own_disk_only=*/link_.lead() != link_.self());
 }
 
+void Fetches::Queue(const Ref& guess, NodeId node) {
+  Source& source = sources_[node];
+  source.guesses.push_back(guess);
+  ++queued_guesses_;
+  if (source.asked <= kFewAskedOfOne) ready_.insert(node);
+}
+
 void Fetches::BeginGuesses() {
   // In bursts, which cost a holder little more than a single Want does.
   if (window_ - static_cast<double>(active_.size()) < window_ / kBurstsPerWindow) return;
-  for (; !guesses_.empty() && static_cast<double>(active_.size()) < window_; guesses_.pop_front()) {
-    const Ref& ref = guesses_.front();
-    if (!Fetching(ref.hash) && !link_.options().has_blob(link_.run(), ref.hash)) Begin(ref, std::nullopt);
+  const auto has_room = [&] { return static_cast<double>(active_.size()) < window_; };
+  while (!ready_.empty() && has_room()) {
+    const auto next = ready_.upper_bound(last_served_);
+    last_served_ = ready_.extract(next != ready_.end() ? next : ready_.begin()).value();
+    Source& source = sources_[last_served_];
+    while (!source.guesses.empty() && source.asked < kMostAskedOfOne && has_room()) BeginGuess(last_served_, source);
+    if (!source.guesses.empty() && source.asked <= kFewAskedOfOne) ready_.insert(last_served_);
   }
+}
+
+void Fetches::BeginGuess(NodeId node, Source& source) {
+  const Ref ref = std::move(source.guesses.front());
+  source.guesses.pop_front();
+  --queued_guesses_;
+  if (Fetching(ref.hash) || link_.options().has_blob(link_.run(), ref.hash)) return;
+  const NodeId nearest = NearestTo(ref.origin).node;
+  nearest == node ? Begin(ref, std::nullopt) : Queue(ref, nearest);
+}
+
+void Fetches::SetSource(Fetch& fetch, std::optional<NodeId> node) {
+  if (node) ++sources_[*node].asked;
+  const std::optional<NodeId> old = std::exchange(fetch.source, node);
+  if (!old) return;
+  Source& source = sources_.at(*old);
+  if (--source.asked <= kFewAskedOfOne && !source.guesses.empty()) ready_.insert(*old);
+}
+
+Location Fetches::NearestTo(const TaskId& origin) const {
+  for (TaskId task = origin; !task.empty(); task = task.Parent()) {
+    const auto known = known_.find(task);
+    if (known == known_.end() || known->second.trouble != Trouble::kNone) continue;
+    if (!link_.peers().IsSuspect(known->second.location.node)) return known->second.location;
+  }
+  return {.node = link_.lead()};
 }
 
 // A fast link needs many blobs on their way. But they wait in their holder's memory, and if it has many readers a long
@@ -103,7 +151,7 @@ void Fetches::BeginGuesses() {
 void Fetches::AdjustWindow(Duration took) {
   if (took > kPromptFetch) {
     window_ = std::max(window_ - 0.5, kLeastWindow);
-  } else if (!guesses_.empty()) {
+  } else if (!ready_.empty()) {
     window_ = std::min(window_ + 1, kMostWindow);
   }
 }
@@ -115,15 +163,9 @@ void Fetches::Ask(Fetch& fetch) {
   if (want.via.empty() && (link_.lead() == link_.self() || link_.peers().IsSuspect(link_.lead()))) {
     return LoadFromOutside(fetch, /*own_disk_only=*/false);
   }
-  for (; !want.via.empty(); want.via = want.via.Parent()) {
-    const auto known = known_.find(want.via);
-    if (known == known_.end()) continue;
-    if (known->second.trouble == Trouble::kNone && !link_.peers().IsSuspect(known->second.location.node)) {
-      fetch.asked = known->second.location;
-      want.via_ended = fetch.asked.generation > 0;
-      break;
-    }
-  }
+  fetch.asked = NearestTo(want.ref.origin);
+  want.via = fetch.asked.task;
+  want.via_ended = fetch.asked.generation > 0;
   if (want.via != want.ref.origin) {
     const auto next = known_.find(want.ref.origin.AncestorAt(want.via.empty() ? 0 : want.via.depth() + 1));
     if (next != known_.end()) want.failed = next->second.location;
@@ -143,11 +185,14 @@ void Fetches::SendWant(Fetch& fetch) {
   fetch.want.serial = link_.node().next_serial++;
   fetch.stage = Fetch::Stage::kAsking;
   fetch.deadline = link_.now() + link_.peers().patience();
+  // A peer may be waiting for the blob itself, which should not hold up what else it has.
+  SetSource(fetch, fetch.want.as_peer ? std::nullopt : std::optional(fetch.asked.node));
   link_.Tell(fetch.asked.node, fetch.want);
   if (fetch.want.via.empty() && !fetch.want.as_peer) RelayIfCutOff(fetch, link_.lead());
 }
 
 void Fetches::LoadFromOutside(Fetch& fetch, bool own_disk_only) {
+  SetSource(fetch, std::nullopt);
   fetch.want.serial = 0;
   fetch.stage = own_disk_only ? Fetch::Stage::kOwnDisk : Fetch::Stage::kSavedElsewhere;
   link_.Emit(LoadSaved{link_.ticket(), fetch.want.ref.hash, own_disk_only});
@@ -159,7 +204,10 @@ void Fetches::Follow(Fetch& fetch, const Hint& hint) {
       if (hint.location.task.empty() || !hint.location.task.Contains(fetch.want.ref.origin)) return;
       if (hint.location.generation == 0) link_.peers().OnVouchedFor(hint.location.node);
       Learn(hint.location);
-      return Ask(fetch);
+      if (fetch.relay || sources_[hint.location.node].asked < kMostAskedOfOne) return Ask(fetch);
+      Queue(fetch.want.ref, hint.location.node);
+      SetSource(fetch, std::nullopt);
+      return void(active_.erase({fetch.want.ref.hash, fetch.want.ref.origin}));
     case Hint::Kind::kTryPeer:
       return AskPeer(fetch, hint.location.node);
     case Hint::Kind::kParked:
@@ -227,6 +275,7 @@ void Fetches::RelayIfCutOff(const Fetch& fetch, NodeId node) {
 }
 
 void Fetches::Rest(Fetch& fetch) {
+  SetSource(fetch, std::nullopt);
   fetch.stage = Fetch::Stage::kResting;
   fetch.rest = std::clamp(2 * fetch.rest, kShortestRest, kLongestRest);
   fetch.deadline = link_.now() + fetch.rest;
@@ -236,7 +285,8 @@ void Fetches::EndAll(const Hash& hash, std::optional<Error> error) {
   auto it = active_.lower_bound({hash, {}});
   for (; it != active_.end() && it->first.first == hash; it = active_.erase(it)) {
     // After a timeout there is no telling which of the Wants has been answered.
-    const Fetch& fetch = it->second;
+    Fetch& fetch = it->second;
+    SetSource(fetch, std::nullopt);
     AdjustWindow(link_.now() - fetch.begun);
     if (fetch.stage == Fetch::Stage::kAsking && fetch.timeouts == 0) {
       link_.peers().OnAnswered(fetch.asked.node, fetch.deadline);

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "schedule/link.h"
 
@@ -20,9 +21,10 @@ class Fetches {
   explicit Fetches(Link& link) : link_(link) {}
 
   // Ends in FetchEnded, provided that it is repeated every second or so. Demands go first; guesses wait their turn, and
-  // are dropped if too many are waiting.
+  // are dropped if too many are waiting. Each node that is asked has its own queue of guesses, so that many links are
+  // busy at once, and a demand finds little ahead of it on any.
   void Demand(const Ref& ref, std::uint8_t relay = 0);
-  void Guess(const Ref& ref);
+  void Guess(std::span<const Ref> refs);
   bool Fetching(const Hash& hash) const;
 
   void Learn(const Location& location) { known_[location.task] = {location}; }
@@ -35,7 +37,7 @@ class Fetches {
   void RetryWaiting(const TaskId& remade);
 
   void Tick();
-  bool empty() const { return active_.empty(); }
+  bool empty() const { return active_.empty() && queued_guesses_ == 0; }
 
  private:
   static constexpr double kFirstWindow = 64;
@@ -52,6 +54,11 @@ class Fetches {
     int timeouts = 0;
     int waits = 0;
     std::optional<std::uint8_t> relay;  // Of the latest Demand. A guess has none.
+    std::optional<NodeId> source;       // Whose `asked` it counts in.
+  };
+  struct Source {
+    std::deque<Ref> guesses;
+    std::size_t asked = 0;
   };
   enum class Trouble : std::uint8_t { kNone, kStuck, kDenied };  // kStuck: it talks, but the blob never comes.
   struct Known {
@@ -66,7 +73,13 @@ class Fetches {
   using Key = std::pair<Hash, TaskId>;
 
   void Begin(const Ref& ref, std::optional<std::uint8_t> relay);
+  void Queue(const Ref& guess, NodeId node);
   void BeginGuesses();
+  // Begins the first of a node's guesses, unless it is no longer wanted or is now known to be elsewhere.
+  void BeginGuess(NodeId node, Source& source);
+  void SetSource(Fetch& fetch, std::optional<NodeId> node);
+  // The origin or its nearest ancestor whose location is known and in good standing. Else the lead, with no task.
+  Location NearestTo(const TaskId& origin) const;
   void AdjustWindow(Duration took);
   void Ask(Fetch& fetch);
   void AskPeer(Fetch& fetch, NodeId peer);
@@ -82,7 +95,10 @@ class Fetches {
 
   Link& link_;
   std::map<Key, Fetch> active_;
-  std::deque<Ref> guesses_;
+  std::map<NodeId, Source> sources_;
+  std::set<NodeId> ready_;  // Those with guesses, and room for a burst of them.
+  NodeId last_served_{};
+  std::size_t queued_guesses_ = 0;
   double window_ = kFirstWindow;  // A guess begins only while fewer fetches than this are under way.
   std::map<TaskId, Known> known_;
   std::map<NodeId, Cut> cuts_;

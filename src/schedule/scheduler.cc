@@ -214,9 +214,7 @@ void Scheduler::Fetch(RunId run, const Ref& ref) {
 }
 
 void Scheduler::Prefetch(RunId run, std::span<const Ref> refs) {
-  Run* known = Find(run);
-  if (known == nullptr) return;
-  for (const Ref& ref : refs) known->fetches().Guess(ref);
+  if (Run* known = Find(run)) known->fetches().Guess(refs);
 }
 
 void Scheduler::OnBlobStored(RunId run, const Hash& hash) {

@@ -1,7 +1,5 @@
 #include "schedule/tasks.h"
 
-#include <ranges>
-
 namespace tine::schedule {
 namespace {
 
@@ -48,10 +46,8 @@ void Tasks::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spe
   if (spec->count == 1) return;
   const std::vector<NodeId> hosts = forks_.Hosts();
   recruiter_.Summon(hosts);
-  if (hosts.size() * fresh.small_bytes > kMostBytesSentAhead) return;
-  for (const NodeId host : hosts) {
-    for (const Hash& hash : fresh.small | std::views::reverse) link_.Emit(SendBlob{host, link_.run(), hash});
-  }
+  if (hosts.size() * fresh.companion_bytes > kMostBytesSentAhead) return;
+  for (const NodeId host : hosts) link_.Emit(SendBlob{host, link_.run(), spec->snapshot.hash});
 }
 
 std::vector<Ending> Tasks::Await(const AttemptId& id, const Join& join) {
@@ -308,7 +304,7 @@ bool Tasks::Throttled() const {
   const std::size_t ancestors =
       forks_.DeepestPending().value_or(0) * std::min<std::size_t>(options.slots, kMostDeepChains);
   return claims_.started() >= kAttemptsPerSlot * options.slots + kSpareAttempts + ancestors ||
-         claims_.fetching() > options.slots || forks_.ready_bytes() > options.result_bytes;
+         claims_.AreTooManyFetching() || forks_.ready_bytes() > options.result_bytes;
 }
 
 const Lineage::Family* Tasks::StartHere(const TaskId& task, Seat seat) {
@@ -377,7 +373,7 @@ void Tasks::Conclude(const TaskId& task, Ending ending, const Cost& cost) {
       task,     claim.family->id.first_child, claim.family->fingerprint, claim.assignment.grants, std::move(ending),
       cost.wall};
   finished.data = cost.data;
-  claims_.ObserveTime(*claim.family, cost.wall);
+  claims_.ObserveTime(*claim.family, cost.wall, cost.phases[tine::Phase::kData]);
   spares_.OnFinished(finished, cost);
   Drop(task);
   Accept(link_.self(), finished);

@@ -27,6 +27,7 @@ class AttemptBlobs : public TaskBlobs {
   Result<> ReadBase(const Leaf& base, Block& out) override;
   bool CopyIfMerged(const Leaf& leaf, Block& out) override;
 
+  std::uint32_t siblings_here() const { return host_->SiblingsHere(); }
   RunCache& cache() const { return cache_; }
   void RetireInTime(std::span<const Hash> hashes) { cache_.RetireInTime(hashes); }
   // For a blob that this task has made, and has not told anybody of.

@@ -66,6 +66,10 @@ class TaskHost : public BlobSource {
   // than use up what the rest of its run needs.
   virtual Result<> AwaitTurn() { return {}; }
 
+  // About how many children of the task's fork will run on this node, itself included. None if there is no other node,
+  // and so nothing to fetch.
+  virtual std::uint32_t SiblingsHere() const { return 0; }
+
   // Told of each blob that the task puts in the cache.
   virtual void OnMade(const Hash& /*hash*/, std::size_t /*size_bytes*/) {}
 

@@ -9,7 +9,6 @@ namespace tine {
 namespace {
 
 constexpr std::uint32_t kMostBlocksAhead = 32;
-constexpr std::uint64_t kMostBytesFetchedAhead = 64 << 20;
 constexpr std::uint32_t kBlocksStreamedAtOnce = 16;  // With their marks, they fit in a processor's cache.
 constexpr std::uint32_t kLongestUsualRun = 64;
 constexpr std::int64_t kCreditPerComeback = 16;
@@ -65,13 +64,14 @@ Pager::Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const 
       readable_(sandbox, blobs.cache(), {.own_bytes = window_bytes / 2, .mappings = MostMappings() / 8 * 3}),
       writable_(sandbox, budget, window_bytes / 2),
       private_(sandbox, budget, window_bytes / 2),
-      read_ahead_(std::min(window_bytes / 4, kMostBytesFetchedAhead) / kBlockBytes) {}
+      prefetcher_(*this, blobs, map, window_bytes, budget.limit_bytes()) {}
 
 Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth) {
   if (!finished_) TRY(Finish(nullptr));
   finished_ = false;
   faulted_blocks_ = 0;
   workspace_ = &workspace;
+  prefetcher_.Begin(workspace, depth);
   const bool same = shown_ == snapshot && depth_ == depth;
   if (!shown_) outline_ = {};
   shown_ = snapshot;
@@ -81,7 +81,7 @@ Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size
 
 Result<> Pager::Revalidate() {
   const PhaseScope phase(Phase::kPaging);
-  read_ahead_.Forget();
+  prefetcher_.Forget();
   private_.Clear();
   TRY(RevalidateReadable());
   for (const BlockIndex block : KeysIn(writable_.entries())) {
@@ -144,7 +144,7 @@ Result<bool> Pager::Fault(Address address, Access access) {
     ClearWindow();
   }
   TRY(MakeRoom());
-  TRY(FetchAhead(block, kind));
+  TRY(prefetcher_.OnFault(block, RunBelow(block, /*writable_only=*/false)));
   if (access == Access::kWrite && TRY(TryMapPrivate(block))) return true;
   // A scan that has changed the last block will change this one too, once it has read it.
   TRY(write || (kind == Kind::kWorkspace && IsDense(block - 1)) ? FaultToWrite(block) : FaultToRead(block));
@@ -187,26 +187,6 @@ Result<> Pager::StoreZeros(Range range) {
     if (masks_matter_) evicted_.emplace(block, OwnWrite{.stored = Mask::Full(), .edit = {block, Mask::Full()}});
   }
   return {};
-}
-
-Result<> Pager::FetchAhead(BlockIndex block, Kind kind) {
-  const auto [begin, end] = read_ahead_.OnFault(block, RunBelow(block, /*writable_only=*/false));
-  std::vector<Ref> wanted;
-  for (BlockIndex next = begin; next < end && map_.KindOf(next, depth_) == kind; ++next) {
-    const std::optional<Leaf> leaf = IsMapped(next) ? std::nullopt : TRY(SourceOf(next));
-    if (!leaf || leaf->is_zero()) continue;
-    if (leaf->overlaid) {
-      blobs_.MergeAhead(*leaf);
-    } else if (leaf->is_recipe && blobs_.AreHere({&leaf->ref, 1})) {
-      std::ranges::move(TRY(ReadRecipe(blobs_, *leaf)).Ingredients(), std::back_inserter(wanted));
-    } else {
-      wanted.push_back(leaf->ref);
-    }
-  }
-  blobs_.Prefetch(wanted);
-  // The next leaves too, or else the wait for them would be behind all these blocks, and leave the link idle.
-  if (kind != Kind::kWorkspace || end < block + kMostBlocksAhead) return {};
-  return workspace_->PrefetchLeaves(end, end + (std::to_underlying(end) - std::to_underlying(block)));
 }
 
 Result<> Pager::FaultToRead(BlockIndex block) {
@@ -500,7 +480,7 @@ void Pager::HideEvicted() {
 }
 
 Result<> Pager::Show(const Edit& edit) {
-  read_ahead_.Forget();
+  prefetcher_.Forget();
   readable_.Remove(RangeOf(edit.block));
   WritableBlock* writable = writable_.Find(edit.block);
   if (writable == nullptr) return {};
@@ -511,7 +491,7 @@ Result<> Pager::Show(const Edit& edit) {
 }
 
 Result<> Pager::Show(const StagedEdits& edits) {
-  read_ahead_.Forget();
+  prefetcher_.Forget();
   for (const std::vector<BlockIndex>& blocks : {readable_.List(), KeysIn(writable_.entries())}) {
     for (const BlockIndex block : blocks) {
       for (const Edit* edit : edits.To(block)) TRY(Show(*edit));

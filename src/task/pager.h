@@ -4,8 +4,8 @@
 
 #include "task/address_map.h"
 #include "task/attempt_blobs.h"
+#include "task/prefetcher.h"
 #include "task/private_blocks.h"
-#include "task/read_ahead.h"
 #include "task/readable_blocks.h"
 #include "task/writable_blocks.h"
 #include "workspace/outline.h"
@@ -18,7 +18,7 @@ namespace tine {
 // writes. The window outlives the task, so a sibling usually runs without a single fault.
 //
 // What is mapped, read ahead or evicted depends on the host and on earlier tasks. Nothing that the Pager returns does.
-class Pager {
+class Pager final : private Prefetcher::Window {
  public:
   Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const AddressMap& map, std::uint64_t window_bytes);
 
@@ -64,7 +64,6 @@ class Pager {
   Result<bool> Fault(Address address, Access access);
   Result<> Revalidate();
   Result<> RevalidateReadable();
-  Result<> FetchAhead(BlockIndex block, Kind kind);
   Result<> FaultToRead(BlockIndex block);
   // Maps the blocks around this one that cost nothing to map, if the task seems to be reading most of them.
   Result<> MapAround(BlockIndex block, Kind kind);
@@ -85,11 +84,11 @@ class Pager {
   Result<> EvictFilledBelow(BlockIndex block, std::uint32_t run);
   // How many of the blocks just below this one are mapped: the length of the scan that seems to be going on.
   std::uint32_t RunBelow(BlockIndex block, bool writable_only);
-  bool IsMapped(BlockIndex block) { return readable_.Contains(block) || IsWritable(block); }
+  bool IsMapped(BlockIndex block) override { return readable_.Contains(block) || IsWritable(block); }
   bool IsWritable(BlockIndex block) { return writable_.Find(block) != nullptr || private_.Contains(block); }
 
   // The snapshot's leaf, the input's chunk or a whole evicted block; nothing if the block has other changes.
-  Result<std::optional<Leaf>> SourceOf(BlockIndex block);
+  Result<std::optional<Leaf>> SourceOf(BlockIndex block) override;
   Result<bool> IsAtHand(const Leaf& leaf);
   Result<Frame> FrameOf(const Leaf& source);
   Result<> MapToRead(BlockIndex block, const Leaf& source);
@@ -115,7 +114,7 @@ class Pager {
   ReadableBlocks readable_;
   WritableBlocks writable_;
   PrivateBlocks private_;
-  ReadAhead read_ahead_;
+  Prefetcher prefetcher_;
   std::map<BlockIndex, OwnWrite> evicted_;        // Not yet sealed, so that eviction never moves a baseline.
   std::map<BlockIndex, Hash> recipes_read_;       // By the last few read faults on merged blocks.
   std::vector<BlockIndex> dropped_by_last_task_;  // In order. If its sibling wants one back, so will the next.

@@ -41,6 +41,22 @@ TEST(ReadAhead, AScanLikeTheLastAsksForNothingBeyondItsEndAndALongerOneStillGets
   EXPECT_GT(asked_end(1000, 1000), 1200);
 }
 
+TEST(ReadAhead, AfterTwoScansOfOneLengthTheNextAsksForAllOfItsOwnAlmostAtOnce) {
+  ReadAhead read_ahead(kMostBlocks);
+  const auto asked_early = [&](std::uint32_t start, std::uint32_t length) {
+    BlockIndex last{start};
+    for (std::uint32_t step = 0; step < length; ++step) {
+      const BlockIndex end = read_ahead.OnFault(BlockIndex{start + step}, std::min(step, 32U)).end;
+      if (step < 3) last = std::max(last, end);
+    }
+    return std::to_underlying(last) - start;
+  };
+  EXPECT_LT(asked_early(9000, 100), 10);
+  EXPECT_LT(asked_early(7000, 300), 10);
+  EXPECT_LT(asked_early(5000, 300), 10);
+  EXPECT_EQ(asked_early(3000, 300), 300);
+}
+
 TEST(ReadAhead, LongScansSideBySideGetFarAheadAndAskForEachBlockOnce) {
   constexpr std::uint32_t kLength = 4000;
   const std::vector<std::uint32_t> starts = {0, 10'000, 20'000};

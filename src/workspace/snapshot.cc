@@ -79,6 +79,26 @@ Result<Leaf> SnapshotTrees::BranchAt(const Ref& tree, BlockIndex block, int last
   return leaf;
 }
 
+Result<std::optional<BlockIndex>> SnapshotTrees::Next(const Ref& snapshot, BlockIndex block) {
+  const auto head = TRY(heads_.Load(snapshot));
+  const std::optional<BlockIndex> next = TRY(NextUnder(head->tree, kTopLevel, BlockIndex{0}, block));
+  const auto recent = head->recent.lower_bound(block);
+  return recent != head->recent.end() && (!next || recent->first < *next) ? recent->first : next;
+}
+
+Result<std::optional<BlockIndex>> SnapshotTrees::NextUnder(const Ref& ref, int level, BlockIndex first,
+                                                           BlockIndex block) {
+  const std::uint32_t span = 1U << (kBitsPerLevel * level);
+  const std::shared_ptr<const Node> node = TRY(nodes_.Load(ref));
+  for (const auto& [branch, leaf] : *node) {
+    const BlockIndex begin = first + branch * span;
+    if (begin + span <= block) continue;
+    if (level == 0) return begin;
+    if (const std::optional<BlockIndex> next = TRY(NextUnder(leaf.ref, level - 1, begin, block))) return next;
+  }
+  return std::nullopt;
+}
+
 Result<std::vector<BlockIndex>> SnapshotTrees::List(const Ref& snapshot, Range range) {
   std::vector<BlockIndex> blocks;
   const auto head = TRY(heads_.Load(snapshot));

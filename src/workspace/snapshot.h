@@ -62,6 +62,8 @@ class SnapshotTrees {
   Result<std::optional<Hash>> NodeOf(const Ref& snapshot, BlockIndex begin, BlockIndex end);
   // So that Find will not have to wait for another node in these blocks.
   Result<> PrefetchNodes(const Ref& snapshot, BlockIndex begin, BlockIndex end);
+  // The first block from this one on that the head or the tree has a leaf for. The head's may be of zeros.
+  Result<std::optional<BlockIndex>> Next(const Ref& snapshot, BlockIndex block);
   // The blocks of `range` that are not zero, in order.
   Result<std::vector<BlockIndex>> List(const Ref& snapshot, Range range);
   // A new snapshot, at a cost that depends only on the changes.
@@ -99,6 +101,7 @@ class SnapshotTrees {
     std::unordered_map<Hash, std::shared_ptr<const T>> kept_;
   };
 
+  Result<std::optional<BlockIndex>> NextUnder(const Ref& ref, int level, BlockIndex first, BlockIndex block);
   Result<> ListUnder(const Ref& ref, int level, BlockIndex first, Range range, std::vector<BlockIndex>& blocks);
   // Adds the nodes and blocks under `before` that differ from those under `after`.
   Result<> CompareUnder(const Ref& before, const Ref& after, int level, BlockIndex first, std::vector<Leaf>& nodes,

@@ -50,6 +50,21 @@ Result<std::optional<Leaf>> Workspace::LeafOf(BlockIndex block) const {
   return recipe.edits.empty() ? std::optional(recipe.base) : std::nullopt;
 }
 
+Result<std::optional<BlockIndex>> Workspace::NextInUse(BlockIndex block) const {
+  for (;; ++block) {
+    std::optional<BlockIndex> next = TRY(trees_.Next(snapshot_, block));
+    const auto edited = edited_.lower_bound(block);
+    if (edited != edited_.end() && (!next || edited->first < *next)) next = edited->first;
+    if (!next || TRY(LeafOf(*next)) != Leaf()) return next;
+    block = *next;
+  }
+}
+
+std::vector<Ref> Workspace::IngredientsIfEdited(BlockIndex block) const {
+  const auto found = edited_.find(block);
+  return found == edited_.end() ? std::vector<Ref>() : found->second.recipe.Ingredients();
+}
+
 Result<std::optional<Hash>> Workspace::StampOf(BlockIndex begin, BlockIndex end) const {
   if (!pending_.empty() || edited_.lower_bound(begin) != edited_.lower_bound(end)) return std::nullopt;
   return trees_.NodeOf(snapshot_, begin, end);

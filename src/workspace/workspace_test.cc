@@ -62,6 +62,10 @@ TEST_F(WorkspaceTest, FindsAndListsTheLatestLeavesWhetherInTheHeadOrTheTree) {
       if (!leaf.is_zero() && block < BlockIndex{100}) listed.push_back(block);
     }
     ASSERT_EQ(trees_.List(snapshot, {0, 100 * kBlockBytes}).value(), listed);
+    const BlockIndex from = BlockIndex{0} + round % 160;
+    const auto next = std::find_if(plain.lower_bound(from), plain.end(), [](auto& at) { return !at.second.is_zero(); });
+    ASSERT_EQ(Workspace(trees_, trees_.blobs(), snapshot).NextInUse(from).value(),
+              next == plain.end() ? std::nullopt : std::optional(next->first));
   }
 }
 

@@ -189,7 +189,7 @@ void SimulatedNode::Serve(Attempt& attempt, const Ref& ref) {
 void SimulatedNode::Serve(Attempt& attempt, const std::shared_ptr<const ForkSpec>& fork) {
   whole_from_[{attempt.id.run, fork->snapshot.hash}] = world_.now();
   ContinueAfter({}, attempt.id.serial);
-  const FreshBlobs fresh{std::exchange(attempt.fresh_bytes, 0), {fork->snapshot.hash}};
+  const FreshBlobs fresh{std::exchange(attempt.fresh_bytes, 0)};
   Tell([&](Scheduler& scheduler) { scheduler.Fork(attempt.id, fork, fresh); });
 }
 
