@@ -129,3 +129,9 @@ The other options, of which only one was built:
   first window. After a large probe has passed, those of the next 2 s are small, since a thousand nodes may be probing one.
 - **A lead that refuses watchers when it has no news** was the attacker's idea. But a steward on its side of the cut goes on sending news; and while etcd has no quorum, every
   client would go to look its run up, fail, and give up on a job that is going well. A client that only changes node loses nothing by being wrong.
+
+## A test of the partial cut that fails for the right reason
+
+Our first test of that finding failed at 1d053b8 only because no health was reported there: its jobs were over before two leads could fight for one.
+The finder's own script still stalled that commit (4 of 90 jobs, and 1 of 91). The difference was nested forks, which the cut slows.
+With those, `test_leads_on_two_sides_of_a_cut_do_not_both_give_a_run_up` stalls at 1d053b8 in two runs of three, as the script does. It is a race, so not in all.

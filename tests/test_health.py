@@ -264,3 +264,14 @@ def test_every_run_finds_a_lead_across_a_partial_cut(seven_behind_firewalls, pro
     run_many(cluster, 60, first, *job)
     failed = lambda: sorted(node_id for node_id, health in cluster.health().items() if health == "failed")
     wait_until(lambda: failed() in sides, "the cluster does without one side", STUCK_S)
+
+
+@needs_firewall
+def test_leads_on_two_sides_of_a_cut_do_not_both_give_a_run_up(seven_behind_firewalls, compile_program):
+    """It takes a job that the cut slows, so that it lasts until each side has taken it from the other."""
+    cluster, sides = seven_behind_firewalls, (["n0", "n1", "n5"], ["n3", "n4", "n6"])
+    nested = compile_program(REPO / "tests/faults/nested_rounds.cc")
+    first = cluster.run(nested)
+    cluster.cut(*sides)
+    cluster.cut(*reversed(sides))
+    run_many(cluster, 100, first, nested)
