@@ -27,6 +27,8 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Paging: the node decides, and blocks stay writable](paging.md)
 - [Sparse writes: the kernel copies the page](sparse-writes.md)
 - [Dense writes: fewer system calls for each block](dense-writes.md)
+- [Reading a table of gigabytes](reading.md)
+- [What a block costs to make, map and free](huge-slabs.md)
 - [Joins: describe the merge, and let the reader do it](joins.md)
 - [Joining ahead](joining-ahead.md)
 - [Reducers: fold integers where they were made](reducers.md)

@@ -71,6 +71,7 @@ Tried only in that small program, in µs a block to fill, map and free:
 Moving slots with `mremap` took 1.2 µs a block instead of 5. It would widen the sandbox's filter, for a few percent.
 
 We later built the huge pages after all, and [removed them](peers.md#on-a-quiet-machine-we-lose): they gained 7% on one virtual machine and lost far more on another.
+They are [back now](huge-slabs.md), and [reading](reading.md) has been redesigned.
 
 ## Ending a run
 

@@ -58,6 +58,7 @@ void Runners::Purge(const Site& site) {
     const auto idle = it++;
     if (idle->site.get() == &site) purged.splice(purged.end(), idle_, idle);
   }
+  for (const PooledRunner& pooled : purged) pooled.runner->Kill();  // Each may have gigabytes to unmap.
 }
 
 void Runners::ForgetPrograms() {

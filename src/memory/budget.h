@@ -62,9 +62,9 @@ class MemoryBudget {
   std::uint64_t limit_bytes() const { return limit_bytes_; }
   Pressure pressure() const;
   // Whether windows may pin more frames than their shares, as a table that all of them read at random needs.
-  bool MayPinMore() const { return FirmBytes() < Sixteenths(12); }
+  bool MayPinMore() const { return FirmBytes() < Sixteenths(13); }
   // Whether they may map more of those that are pinned already.
-  bool MayMapMore() const { return FirmBytes() < Sixteenths(25) / 2; }
+  bool MayMapMore() const { return FirmBytes() < Sixteenths(27) / 2; }
   // Whether pinned frames are so many that a task should not keep more than its share while it waits.
   bool IsMuchPinned() const { return FirmBytes() > Sixteenths(8); }
   // How much must be evicted before `wanted_bytes` more can be used. Negative if there is room to spare.

@@ -60,8 +60,7 @@ Pager::Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const 
     : budget_(budget),
       blobs_(blobs),
       map_(map),
-      // The writable blocks need half of the mappings.
-      readable_(sandbox, blobs.cache(), {.own_bytes = window_bytes / 2, .mappings = MostMappings() / 8 * 3}),
+      readable_(sandbox, blobs.cache(), {.own_bytes = window_bytes / 2, .mappings = MostMappings() / 2}),
       writable_(sandbox, budget, window_bytes / 2),
       private_(sandbox, budget, window_bytes / 2),
       prefetcher_(*this, blobs, map, window_bytes, budget.limit_bytes()) {}
@@ -144,6 +143,8 @@ Result<bool> Pager::Fault(Address address, Access access) {
     ClearWindow();
   }
   TRY(MakeRoom());
+  // Reading has what writing leaves. The last eighth is for blocks that are split, and for what this fault adds.
+  readable_.SetMostMappings(MostMappings() / 8 * 7 - std::min(MappingsToWrite(), MostMappings() / 4 * 3));
   TRY(prefetcher_.OnFault(block, RunBelow(block, /*writable_only=*/false)));
   if (access == Access::kWrite && TRY(TryMapPrivate(block))) return true;
   // A scan that has changed the last block will change this one too, once it has read it.
@@ -219,6 +220,12 @@ Result<> Pager::MapAround(BlockIndex block, Kind kind) {
   const ReadableBlocks::Appetite appetite = readable_.AppetiteAt(block);
   if (appetite == ReadableBlocks::Appetite::kNothing) return {};
   const BlockIndex group = ReadableBlocks::GroupOf(block);
+  // A window that overflows faults all the time, so it first looks at just one neighbour.
+  const BlockIndex neighbour{std::to_underlying(block) ^ 1};
+  if (appetite == ReadableBlocks::Appetite::kPinned && map_.KindOf(neighbour, depth_) == kind &&
+      !TRY(FindFrameAround(neighbour, appetite))) {
+    return {};
+  }
   RunCache::Slab frames;
   ReadableBlocks::Members members = 0;
   for (std::uint32_t member = 0; member < kGroupBlocks; ++member) {
@@ -318,7 +325,9 @@ bool Pager::IsDense(BlockIndex block) {
   return writable != nullptr && writable->LooksDense();
 }
 
-bool Pager::HasSpareMappings() const { return 2 * writable_.share().size() + private_.mappings() < MostMappings() / 2; }
+std::uint32_t Pager::MappingsToWrite() const { return 2 * writable_.share().size() + private_.mappings(); }
+
+bool Pager::HasSpareMappings() const { return MappingsToWrite() < MostMappings() / 2; }
 
 Result<> Pager::EvictPrivate(Range range) {
   if (private_.empty()) return {};

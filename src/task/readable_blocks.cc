@@ -46,7 +46,7 @@ ReadableBlocks::ReadableBlocks(Sandbox& sandbox, RunCache& cache, Limits limits)
     : sandbox_(sandbox),
       cache_(cache),
       budget_(cache.account().budget()),
-      most_passing_(std::clamp<std::uint64_t>(limits.own_bytes / kBlockBytes / 2, kFewestBlocks, kMostPassingBlocks)),
+      most_passing_(std::clamp<std::uint64_t>(limits.own_bytes / kBlockBytes / 8, kFewestBlocks, kMostPassingBlocks)),
       own_blocks_(std::max<std::uint64_t>(limits.own_bytes / kBlockBytes, most_passing_) - most_passing_),
       most_mappings_(limits.mappings) {}
 
@@ -177,6 +177,11 @@ void ReadableBlocks::Clear() {
   loan_.reset();
   is_recalled_ = false;
   came_back_ = ran_out_of_mappings_ = false;
+}
+
+void ReadableBlocks::SetMostMappings(std::uint32_t count) {
+  most_mappings_ = count;
+  LimitMappings();
 }
 
 void ReadableBlocks::Park() {

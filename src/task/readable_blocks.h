@@ -66,6 +66,7 @@ class ReadableBlocks {
   // Each of these may remove others too, since a hole takes one more mapping.
   void Remove(Range range);
   void Forget(BlockIndex block);  // It is about to be mapped in another way.
+  void SetMostMappings(std::uint32_t count);
   void Clear();
   // For a task that may wait, and so cannot be interrupted. It keeps more than its share only if the node has plenty.
   void Park();
@@ -105,7 +106,7 @@ class ReadableBlocks {
   MemoryBudget& budget_;
   const std::uint32_t most_passing_;
   const std::uint32_t own_blocks_;  // Not counting those that pass.
-  const std::uint32_t most_mappings_;
+  std::uint32_t most_mappings_;
 
   Groups groups_;
   std::uint32_t blocks_ = 0;

@@ -37,6 +37,8 @@ Result<TaskResult> Runner::Run(const TaskSpec& task, TaskHost& host, const std::
   return result;
 }
 
+void Runner::Kill() { state_->sandbox->Kill(); }
+
 ProcessorTime Runner::TakeProcessorTime() { return state_->sandbox->TakeProcessorTime(); }
 
 std::uint64_t Runner::faulted_bytes() const { return state_->pager.faulted_bytes(); }

@@ -34,6 +34,9 @@ class Runner {
   // task's own code, but the host must interrupt its own calls. After an error the Runner must be destroyed.
   Result<TaskResult> Run(const TaskSpec& task, TaskHost& host, const std::stop_token& stop);
 
+  // Lets its sandbox begin to end, so that many can do so at once. It must then be destroyed.
+  void Kill();
+
   // The sandbox's, since the last call.
   ProcessorTime TakeProcessorTime();
   // How much of its snapshot and inputs the last task read that the one before had not.
