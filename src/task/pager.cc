@@ -72,7 +72,6 @@ Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size
   workspace_ = &workspace;
   prefetcher_.Begin(workspace, depth);
   const bool same = shown_ == snapshot && depth_ == depth;
-  if (!shown_) outline_ = {};
   shown_ = snapshot;
   depth_ = depth;
   return same ? Result<>() : Revalidate();
@@ -111,7 +110,9 @@ Result<> Pager::RevalidateReadable() {
   std::erase_if(regions, [](BlockIndex region) {
     return abi::kInputs.Contains(StartOf(region)) || kStacks.Contains(StartOf(region));
   });
-  for (const Range& range : TRY(outline_.MoveTo(workspace_->trees(), *shown_, regions))) {
+  std::vector<Range> suspect = TRY(outline_.MoveTo(workspace_->trees(), *shown_, regions));
+  for (const BlockIndex group : std::exchange(groups_read_since_seal_, {})) suspect.push_back(RangeOf(group));
+  for (const Range& range : suspect) {
     for (const BlockIndex group : readable_.ListSpans(kGroupBlocks, range)) {
       TRY(readable_.Revalidate(group, TRY(workspace_->StampOf(group, group + kGroupBlocks)), leaf_of));
     }
@@ -205,6 +206,7 @@ Result<> Pager::FaultToRead(BlockIndex block) {
   const BlockIndex end =
       std::min(block + std::min(run, readable_.MakeRoom()), ReadableBlocks::GroupOf(block) + kGroupBlocks);
   const Kind kind = map_.KindOf(block, depth_);
+  if (!shown_ && kind == Kind::kWorkspace) groups_read_since_seal_.insert(ReadableBlocks::GroupOf(block));
   TRY(MapToRead(block, *source));
   TRY(MapAround(block, kind));
   for (BlockIndex next = block + 1; next < end && map_.KindOf(next, depth_) == kind; ++next) {
@@ -501,6 +503,12 @@ Result<> Pager::Show(const Edit& edit) {
 
 Result<> Pager::Show(const StagedEdits& edits) {
   prefetcher_.Forget();
+  if (edits.blocks().size() < readable_.bytes() / kBlockBytes) {
+    for (const BlockIndex block : edits.blocks()) {
+      for (const Edit* edit : edits.To(block)) TRY(Show(*edit));
+    }
+    return {};
+  }
   for (const std::vector<BlockIndex>& blocks : {readable_.List(), KeysIn(writable_.entries())}) {
     for (const BlockIndex block : blocks) {
       for (const Edit* edit : edits.To(block)) TRY(Show(*edit));

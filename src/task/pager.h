@@ -44,7 +44,7 @@ class Pager final : private Prefetcher::Window {
   void set_masks_matter(bool matter) { masks_matter_ = matter; }
   // Between Seal and the task's next instruction: this edit is being made to the workspace.
   Result<> Show(const Edit& edit);
-  // The same for all of these, at a cost that goes by the size of the window.
+  // The same for all of these, at a cost that goes by the size of the window if that is less.
   Result<> Show(const StagedEdits& edits);
   // After Seal, for a task that may wait: it keeps its window only if the node can spare that.
   void Park();
@@ -124,7 +124,8 @@ class Pager final : private Prefetcher::Window {
   const Workspace* workspace_ = nullptr;
   std::size_t depth_ = 0;
   std::optional<Ref> shown_;  // The snapshot that every baseline and read-only block shows, if there is one.
-  Outline outline_;           // Of `shown_`.
+  Outline outline_;  // Of the snapshot that the task began with. Read-only blocks show that, unless they are in these:
+  std::set<BlockIndex> groups_read_since_seal_;
   std::uint64_t faulted_blocks_ = 0;
   // Evicting a filled block early earns one, and wanting it again costs several. In debt, it stops.
   static constexpr std::int64_t kMostStreamingCredit = 256;

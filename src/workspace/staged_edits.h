@@ -1,5 +1,6 @@
 #pragma once
 
+#include <ranges>
 #include <set>
 
 #include "workspace/workspace.h"
@@ -18,6 +19,7 @@ class StagedEdits {
   Result<> Add(const Edit& edit);
   // In the order that they were added.
   std::span<const Edit* const> To(BlockIndex block) const;
+  auto blocks() const { return std::views::keys(by_block_); }
 
   // Leaves the workspace just as applying each in turn would. That is done for the blocks that have had other edits
   // since the last snapshot, and for those with very many; the rest cost nothing. Only once.

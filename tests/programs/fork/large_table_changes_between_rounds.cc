@@ -1,8 +1,10 @@
 // A child sees its own fork's snapshot of a large table, whatever its sandbox had mapped for earlier forks: when a few
-// blocks have changed, or many, and when two forks that see different tables run at once.
+// blocks have changed, or many, and when two forks that see different tables run at once. Nor does it see what a
+// sibling had joined.
 
 #include <tine/tine.h>
 
+#include <algorithm>
 #include <cassert>
 #include <cstdint>
 #include <cstdlib>
@@ -31,6 +33,15 @@ void Check(size_t child) {
   }
 }
 
+// Reads a block that a child of its own has replaced, as the next sibling will not.
+void CheckAndReplace(size_t child) {
+  Check(2 * child + 1);
+  for (size_t block = 0; block < kBlocks; block += 100) assert(table[block * kStride] == expected[block]);
+  uint32_t* const replaced = table + (child + 1) * 100 * kStride;
+  tine::fork([=] { std::fill(replaced - kStride, replaced + kStride, 77); }).join();
+  assert(*replaced == 77);
+}
+
 int main() {
   table = static_cast<uint32_t*>(std::calloc(kBlocks * kStride, sizeof(uint32_t)));
   uint64_t round = 0;
@@ -43,4 +54,5 @@ int main() {
     tine::fork([=] { Change(round + 100, count / 2); }).join();
     Check(round);
   }
+  tine::parallel_for(12, CheckAndReplace, {.keep = tine::only()});
 }
