@@ -19,7 +19,7 @@ Only the last was built. We measured the kernel's primitives first: see [huge sl
 - Blocks are mapped by the *group* of 32, once a task seems to read most of one. Neighbouring frames share a mapping. Reading has all the
   mappings that writing leaves.
 - A frame counts as pinned once, however many sandboxes hold it.
-- A window keeps to its share until tasks come back to what it let go. Then it may grow until thirteen sixteenths of `--memory` cannot be evicted.
+- A window keeps to its share until tasks come back to what it let go, or are seen to read at random. Then it may grow until thirteen sixteenths of `--memory` cannot be evicted.
   That is a loan: if the node runs short, it interrupts the task with a signal and clears the window, before it stops any run.
 - Beyond that, new blocks only pass through a small queue, and the rest stay. Evicting round the address space, as before, would free nothing:
   the other sandboxes still pin the same frames.

@@ -77,7 +77,6 @@ class Pager final : private Prefetcher::Window {
   bool IsDense(BlockIndex block);
   // How many to map for a fill that has got this far: up to where the last task's ended, and then more and more.
   std::uint32_t BlocksAhead(BlockIndex block);
-  bool HasDenseNeighbour(BlockIndex block);
   std::uint32_t MappingsToWrite() const;
   bool HasSpareMappings() const;
   Result<> EvictPrivate(Range range);

@@ -17,6 +17,9 @@ constexpr std::uint32_t kPassingPerAged = 8;
 // Small tasks touch a few blocks here and there, and would pay for each neighbour at every new snapshot.
 constexpr std::size_t kFewestGroupsOfLargeWindow = 64;
 constexpr int kFewestPinnedAround = 8;
+// Tasks that read at random return to a group long before they return to a block. Reads in order count against that.
+constexpr int kScatterPerReturn = 4;
+constexpr int kScatterOfRandomReads = 16 * kScatterPerReturn;
 // What the kernel keeps.
 constexpr std::uint64_t kPageTableBytes = 4096;
 constexpr std::uint64_t kMappingBytes = 256;
@@ -102,8 +105,13 @@ std::uint32_t ReadableBlocks::MakeRoom() {
 
 void ReadableBlocks::Add(BlockIndex block, Frame frame) {
   CHECK(!Contains(block));
-  came_back_ |= evicted_groups_.contains(block);
-  const auto group = groups_.try_emplace(GroupOf(block)).first;
+  const auto [group, is_new] = groups_.try_emplace(GroupOf(block));
+  if (Contains(block - 1) || Contains(block + 1)) {
+    scatter_ = std::max(scatter_ - 1, 0);
+  } else if (!is_new && groups_.size() >= kFewestGroupsOfLargeWindow) {
+    scatter_ = std::min(scatter_ + kScatterPerReturn, kScatterOfRandomReads);
+  }
+  came_back_ |= evicted_groups_.contains(block) || scatter_ == kScatterOfRandomReads;
   Map(group, MemberOf(block), std::move(frame));
   SetMembers(group, group->second.members | BitOf(block));
   if (adds_pass_) passing_.push_back(block);
@@ -115,7 +123,7 @@ ReadableBlocks::Appetite ReadableBlocks::AppetiteAt(BlockIndex block) const {
   const bool is_large = groups_.size() >= kFewestGroupsOfLargeWindow;
   const bool mostly_whole = is_large && 2 * blocks_ > groups_.size() * kGroupBlocks;
   if (adds_pass_) return came_back_ && budget_.MayMapMore() ? kPinned : kNothing;
-  if (std::popcount(members) < (mostly_whole ? 1 : 2)) return kNothing;
+  if (std::popcount(members) < (mostly_whole ? 1 : 2)) return is_large && came_back_ ? kZerosToo : kNothing;
   if (came_back_ && (is_large || ran_out_of_mappings_)) return kAll;
   return is_large ? kZerosToo : kInMemory;
 }
@@ -125,12 +133,14 @@ Result<> ReadableBlocks::AddAround(BlockIndex first, RunCache::Slab frames, Memb
   const auto group = groups_.find(first);
   const Members present = group->second.members;
   CHECK((members & present) == 0);
-  if (ran_out_of_mappings_ && AppetiteAt(first) == Appetite::kAll && (members | present) == kAllMembers) {
+  if ((members | present) == kAllMembers) {
     ForEach(present, [&](std::uint32_t member) { frames[member] = group->second.frames[member]; });
-    if (CountMappings(frames, kAllMembers) > 2) {
-      frames = TRY(cache_.Gather(frames));
-      members = kAllMembers;
-    }
+    const bool may_gather = ran_out_of_mappings_ && came_back_ && !adds_pass_;
+    const std::uint32_t mappings = CountMappings(frames, kAllMembers);
+    const bool gathers = may_gather && mappings > 2;
+    if (gathers) frames = TRY(cache_.Gather(frames));
+    // One that is mapped anew in one piece loses its table of small pages, and can be one huge page.
+    if (gathers || mappings == 1) members = kAllMembers;
   }
   if (adds_pass_) std::erase_if(passing_, [&](BlockIndex block) { return GroupOf(block) == first; });
   ForEach(members, [&](std::uint32_t member) { Map(group, member, std::move(frames[member])); });
@@ -176,6 +186,7 @@ void ReadableBlocks::Clear() {
   passing_.clear();
   loan_.reset();
   is_recalled_ = false;
+  scatter_ = 0;
   came_back_ = ran_out_of_mappings_ = false;
 }
 

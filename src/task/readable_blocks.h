@@ -120,7 +120,8 @@ class ReadableBlocks {
   std::optional<MemoryBudget::Loan> loan_;  // While it is beyond its share.
   BlockIndex hand_{};
   std::set<BlockIndex> evicted_groups_;  // Those whose first block was evicted, as a sample.
-  bool came_back_ = false;
+  int scatter_ = 0;
+  bool came_back_ = false;  // Or surely will.
   bool ran_out_of_mappings_ = false;
 };
 
