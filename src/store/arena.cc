@@ -13,6 +13,7 @@ constexpr std::uint64_t kSlackBytes = 16ULL << 30;
 constexpr std::uint32_t kAllFrames = ~0U;
 constexpr std::int64_t kEnoughSpareFrames = 8 * kFramesPerSlab;
 constexpr std::int64_t kMostSpareFrames = 4 * kEnoughSpareFrames;
+constexpr std::int64_t kFramesOfLargeRun = (256 << 20) / kFrameBytes;
 constexpr int kCollapse = 25;  // MADV_COLLAPSE, which Linux has had for files in memory since 6.1.
 constexpr int kSmallSlabsAfterRefusal = 64;
 
@@ -76,10 +77,12 @@ Result<std::uint64_t> Arena::Take(Position position) {
     return OffsetOf(index, frame);
   }
 
-  // A lane that has used one slab will hardly waste the next.
+  // A lane that has used one slab will hardly waste the next. But small pages that were freed a moment ago are better
+  // than a huge one that a virtual machine has to ask its host for, and a host has enough of those for a small run.
+  const bool is_bulk = std::max(lane.run, lane.last_run) >= kFramesPerSlab / 4 || resident_frames_ >= kFramesOfLargeRun;
   const Frames frame = LowestOf(slab.cold);
-  const bool is_whole =
-      slab.cold == kAllFrames && lane.frames_taken > kFramesPerSlab && budget_.KeepWarm(kSlabBytes - kFrameBytes);
+  const bool is_whole = slab.cold == kAllFrames && lane.frames_taken > kFramesPerSlab && is_bulk &&
+                        budget_.KeepWarm(kSlabBytes - kFrameBytes);
   const Frames ahead = is_whole ? ~frame : 0;
   slab.cold &= ~(frame | ahead);
   if (const Result<> populated = Populate(lock, index, frame | ahead); !populated) {
