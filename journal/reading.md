@@ -28,7 +28,25 @@ Only the last was built. We measured the kernel's primitives first: see [huge sl
 - A new snapshot costs what it changed. Our first version compared one hash for each group, which we took to be cheap. With a thousand rounds over 4 GB,
   that was an eighth of the profile, in cache misses. Now `workspace/outline.h` compares one for each 256 MiB, and looks at the few blocks in the snapshot's head.
 
-RESULTS
+## Measured
+
+By `bench-shapes`, on an idle virtual machine of 8 cores and 31 GB; one run each, and runs differ by a fifth. These include the changes to
+[writes](sparse-writes.md) of the same time. In `tables` the threads clear the table on one core first, which flatters us; in `readers` they do not.
+
+| `tables`, in MB | 100 | 300 | 1,000 | 3,000 | 6,000 | 12,000 |
+|---|---|---|---|---|---|---|
+| Threads, s | 3.0 | 3.4 | 4.1 | 6.1 | 8.4 | 12.8 |
+| Tine, s | 3.8 | 3.9 | 4.8 | 6.8 | 8.8 | 10.5 |
+
+| `readers`, over 4 GB | `alike` | `pieces` | `sparse` | `scans` | `rounds` |
+|---|---|---|---|---|---|
+| Threads, s | 4.6 | 5.0 | 2.8 | 2.2 | 5.1 |
+| Tine, s | 5.4 | 12.2 | 5.4 | 3.4 | 10.5 |
+
+`rounds` leaves the cores idle for 38% of the time even with a tiny table, so what remains there is not reading.
+We had 32 cores only on a host at a load of 30 to 70. There `lookup` took 110 core-seconds, and 75 once a window saw random reads after some
+hundreds of faults instead of thousands. Threads take 40.
+
 ## Weak
 
 - Uniformly random reads fall off steeply once a table and its bookkeeping pass the loan, at about three quarters of `--memory`. A miss costs some
