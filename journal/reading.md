@@ -47,6 +47,8 @@ By `bench-shapes`, on an idle virtual machine of 8 cores and 31 GB; one run each
 We had 32 cores only on a host at a load of 30 to 70. There `lookup` took 110 core-seconds, and 75 once a window saw random reads after some
 hundreds of faults instead of thousands. Threads take 40.
 
+Empty tasks on one node, before and after the first version, in two turns each: 108,000 and 139,000 a second against 121,000 and 113,000.
+
 ## Weak
 
 - Uniformly random reads fall off steeply once a table and its bookkeeping pass the loan, at about three quarters of `--memory`. A miss costs some
