@@ -52,3 +52,20 @@ Following the last round passed every simulated test at once, and gained little 
 - Trees of single forks have no homes. Thieves take the shallowest pending child, as before.
 - A first fork cannot know that its parent will read all that it makes. That read is then on one core, over the network.
 - 5 ns a byte, and the other constants, are estimates. One pattern is remembered for each width of fork, so a loop that alternates two patterns of one width finds the second anew each time.
+
+## The night on separate machines
+
+At 22% of its size on the eight machines, one run each. Its answers were not compared with a plain build's, so the efficiency here is the tasks' own
+processor time over the cores', which flatters us by some 5%.
+
+| | Last job, s | Efficiency | Sent, GB |
+|---|---|---|---|
+| Before this work, no faults | 70.9 | 0.87 | 2.4 |
+| After it, with two nodes killed and one paused, each for 10 s | 82.0 | 0.77 | 2.3 |
+| After it, at 11%, no faults | 39.6 | 0.81 | 1.8 |
+
+The last jobs were giants, which spread well, and the one machine that we watched was busy to the end. So the 0.47 that was once measured came, we infer, from a night too small for its
+cluster: a campaign's rounds follow one another on one node, and that took a fifth of the time. The faults' absence alone is 0.04 of the second row.
+
+By `perf` on one machine in the third row: sandboxes 78%, idle 7%, the node's workers 6% (a third of that makes huge pages), transport 2%, etcd 2%, and the
+machine's own tunnels 4%. Placement has nothing to give here. The idle time is the next thing to explain.
