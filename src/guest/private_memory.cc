@@ -4,17 +4,25 @@
 #include <array>
 #include <bit>
 
+#include "guest/marked/mark.h"
+
 namespace tine::guest {
 namespace {
 
 // Powers of two from a free list each. The standard pool resource cannot be used before static constructors have run.
 class PowerOfTwoPool final : public std::pmr::memory_resource {
   static constexpr std::size_t kAlignment = alignof(std::max_align_t);
+  static constexpr std::size_t kMostMarkedBytes = 1024;
 
   static int ClassOf(std::size_t size_bytes) { return std::bit_width(std::max(size_bytes, kAlignment) - 1); }
 
+  // Marks mean nothing here, but they give a snapshot one run of bytes in place of each byte that happened to change.
   void* do_allocate(std::size_t size_bytes, std::size_t) override {
     const int size_class = ClassOf(size_bytes);
+    return marked::Mark(Take(size_class), std::min(std::size_t{1} << size_class, kMostMarkedBytes));
+  }
+
+  void* Take(int size_class) {
     if (void*& free = free_[size_class]; free != nullptr) return std::exchange(free, *static_cast<void**>(free));
 
     const std::size_t class_bytes = std::size_t{1} << size_class;

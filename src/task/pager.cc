@@ -8,6 +8,7 @@
 namespace tine {
 namespace {
 
+constexpr std::uint32_t kMostRecipesReadAlone = 4;
 constexpr std::uint32_t kMostBlocksAhead = 32;
 constexpr std::uint32_t kBlocksStreamedAtOnce = 16;  // With their marks, they fit in a processor's cache.
 constexpr std::uint32_t kLongestUsualRun = 64;
@@ -65,10 +66,11 @@ Pager::Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const 
       private_(sandbox, budget, window_bytes / 2),
       prefetcher_(*this, blobs, map, window_bytes, budget.limit_bytes()) {}
 
-Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth) {
+Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth, bool is_only_child) {
   if (!finished_) TRY(Finish(nullptr));
   finished_ = false;
-  faulted_blocks_ = 0;
+  faulted_blocks_ = recipes_read_alone_ = 0;
+  is_only_child_ = is_only_child;
   workspace_ = &workspace;
   prefetcher_.Begin(workspace, depth);
   const bool same = shown_ == snapshot && depth_ == depth;
@@ -195,9 +197,13 @@ Result<> Pager::FaultToRead(BlockIndex block) {
   const std::optional<Leaf> source = TRY(SourceOf(block));
   // A block that changes at every fork or join is cheaper to patch in a copy of our own than to map anew each time.
   const bool has_few_such = sparse_faults_ < kSparseFaultsToGoPrivate / 2;
-  if (!source || (source->is_recipe && IsChanging(block, source->key()) && has_few_such)) {
+  const bool is_changing = source && source->is_recipe && IsChanging(block, source->key()) && has_few_such;
+  // And the first that an only child reads are its parent's stack and closure, whose frames nobody else would use.
+  const bool is_read_alone =
+      source && source->is_recipe && is_only_child_ && ++recipes_read_alone_ <= kMostRecipesReadAlone;
+  if (!source || is_changing || is_read_alone) {
     WritableBlock& writable = *TRY(MapSlot(block, evicted_.contains(block) ? Use::kWrite : Use::kRead));
-    source ? writable.MakeHot() : writable.Used();
+    is_changing ? writable.MakeHot() : writable.Used();
     return {};
   }
 

@@ -23,7 +23,7 @@ class Pager final : private Prefetcher::Window {
   Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const AddressMap& map, std::uint64_t window_bytes);
 
   // Forgets the last task, however it ended. `workspace` is at `snapshot`, and must stay valid until the next call.
-  Result<> Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth);
+  Result<> Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth, bool is_only_child = false);
 
   // The blocks, other than zeros, that have been mapped since.
   std::uint64_t faulted_bytes() const { return faulted_blocks_ * kBlockBytes; }
@@ -122,6 +122,8 @@ class Pager final : private Prefetcher::Window {
 
   const Workspace* workspace_ = nullptr;
   std::size_t depth_ = 0;
+  bool is_only_child_ = false;
+  std::uint64_t recipes_read_alone_ = 0;
   std::optional<Ref> shown_;  // The snapshot that every baseline and read-only block shows, if there is one.
   Outline outline_;  // Of the snapshot that the task began with. Read-only blocks show that, unless they are in these:
   std::set<BlockIndex> groups_read_since_seal_;

@@ -18,7 +18,7 @@ TaskMemory::TaskMemory(const TaskSpec& task, const Ref& snapshot, SnapshotTrees&
 
 Result<> TaskMemory::Begin(const Ref& snapshot) {
   Resume();
-  return pager_.Begin(workspace_, snapshot, workspace_.blobs().task().depth());
+  return pager_.Begin(workspace_, snapshot, workspace_.blobs().task().depth(), writes_ && writes_->siblings() == 1);
 }
 
 Result<> TaskMemory::Pause() {

@@ -242,8 +242,13 @@ Result<> Workspace::Shorten(BlockIndex block, Recipe& recipe) {
   if (edits.end() - first > 1) {
     Bitmap covered;
     for (auto edit = first; edit != edits.end(); ++edit) edit->mask.AddTo(covered);
-    Mask mask(covered);
     Block contents;
+    // Over zeros, whole lines cost nothing to know. A stack's exact mask would have hundreds of runs.
+    if (first == edits.begin() && recipe.base.is_zero()) {
+      for (std::uint64_t& line : covered.words()) line = line != 0 ? ~0ULL : 0;
+      covered.CopyLines(ZeroBlock().data(), contents.data());
+    }
+    Mask mask(covered);
     if (Edit::CarriesWholeBlock(mask.count())) contents.fill(0);  // Otherwise nothing outside the mask is read.
     for (auto edit = first; edit != edits.end(); ++edit) TRY(edit->ApplyTo(contents, blobs_));
     edits.erase(first, edits.end());

@@ -4,7 +4,9 @@
 
 #include <random>
 
+#include "base/codec.h"
 #include "workspace/test_blobs.h"
+#include "workspace/write_set.h"
 
 namespace tine {
 namespace {
@@ -89,6 +91,18 @@ TEST_F(WorkspaceTest, MergesAndSnapshotsLargeEditsWithoutReadingThem) {
   ASSERT_TRUE(workspace_.Apply(blobs_.Fill({start + 30000, start + kBlockBytes}, 2)));
   ASSERT_TRUE(workspace_.Apply(blobs_.Fill(RangeOf(BlockOf(start) + 1), 3)));
   ASSERT_TRUE(workspace_.TakeSnapshot());
+  EXPECT_EQ(blobs_.reads, 0);
+}
+
+TEST_F(WorkspaceTest, AChildsWholeBlockIsPassedOnUnreadWhateverWasWrittenBefore) {
+  const Address start = abi::kHeap.begin;
+  WriteSet writes(workspace_, Ref(), {{abi::kHeap}}, {}, /*siblings=*/1);
+  const std::vector<Edit> edits = {blobs_.Fill({start, start + 30000}, 1), blobs_.Fill(RangeOf(BlockOf(start)), 2)};
+  for (const Edit& edit : edits) {
+    writes.Merged(edit, {});
+    ASSERT_TRUE(workspace_.Apply(edit));
+  }
+  EXPECT_EQ(Encode(std::move(writes).Finish().value().edits), Encode(std::vector{edits.back()}));
   EXPECT_EQ(blobs_.reads, 0);
 }
 

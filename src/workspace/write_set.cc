@@ -61,7 +61,11 @@ void WriteSet::Add(BlockIndex block, const Mask& stored, const Mask& changed, co
 
 void WriteSet::Merged(const Edit& edit, std::span<const NetChange> net_changes) {
   const auto net = std::ranges::lower_bound(net_changes, edit.block, {}, &NetChange::block);
-  if (net == net_changes.end() || net->block != edit.block) return Add(edit.block, edit.mask, {}, &edit);
+  if (net == net_changes.end() || net->block != edit.block) {
+    // It hides all that came before. So each level of a divide and conquer passes its leaves' blocks on unread.
+    if (edit.mask.full()) written_.erase(edit.block);
+    return Add(edit.block, edit.mask, {}, &edit);
+  }
   if (net->mask == edit.mask) return Add(edit.block, {}, edit.mask, &edit);
   Add(edit.block, Mask(edit.mask.ToBitmap() -= net->mask.ToBitmap()), net->mask, &edit);
 }

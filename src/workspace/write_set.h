@@ -28,6 +28,8 @@ class WriteSet {
            std::uint32_t siblings);
   WriteSet(const WriteSet&) = delete;
 
+  std::uint32_t siblings() const { return siblings_; }
+
   // Each follows the same change to the workspace.
   void Wrote(const OwnWrite& write) { Add(write.edit.block, write.stored, write.changed, &write.edit); }
   // `net_changes` are all those of the child that made the edit.
