@@ -15,52 +15,50 @@ constexpr auto kLeastTimeBetweenMoves = 2ms;  // Tiny tasks change threads too o
 
 thread_local CoreSeat* seat = nullptr;
 
-// Returns the cores that the thread was allowed before.
-std::optional<cpu_set_t> Pin(pid_t thread, int core) {
-  cpu_set_t allowed;
-  if (sched_getaffinity(thread, sizeof allowed, &allowed) != 0 || !CPU_ISSET(core, &allowed)) return std::nullopt;
-  cpu_set_t only{};
-  CPU_SET(core, &only);
-  return sched_setaffinity(thread, sizeof only, &only) == 0 ? std::optional(allowed) : std::nullopt;
-}
-
-void Unpin(const std::optional<cpu_set_t>& allowed) {
-  if (allowed) sched_setaffinity(0, sizeof *allowed, &*allowed);
-}
-
 }  // namespace
+
+Cores::Cores(unsigned slots, const std::vector<int>& cores)
+    : slots_(slots), has_every_core_(slots == cores.size()), vacant_(slots) {
+  for (std::size_t slot = 0; has_every_core_ && slot < slots; ++slot) vacant_[slot].core = cores[slot];
+}
 
 std::optional<Cores::Vacancy> Cores::Take(int present_core, Time now) {
   const std::lock_guard lock(mutex_);
-  std::optional<Vacancy> vacancy = Remove(present_core, now);
-  if (!vacancy) return std::nullopt;
-  if (vacancy->core == present_core || now - moved_ < kLeastTimeBetweenMoves) vacancy->core.reset();
-  if (vacancy->core) moved_ = now;
+  if (vacant_.empty()) return std::nullopt;
+  Vacancy vacancy = Occupy(Choose(present_core, now));
+  if (vacancy.core == present_core || now - moved_ < kLeastTimeBetweenMoves) vacancy.is_worth_a_move = false;
+  if (vacancy.is_worth_a_move) moved_ = now;
   return vacancy;
 }
 
 std::optional<Cores::Vacancy> Cores::TakeForSleeper(int preferred_core, Time now) {
   const std::lock_guard lock(mutex_);
-  return Remove(preferred_core, now);
+  if (vacant_.empty()) return std::nullopt;
+  const auto chosen = Choose(preferred_core, now);
+  return chosen->is_worth_a_move ? std::optional(Occupy(chosen)) : std::nullopt;
 }
 
-std::optional<Cores::Vacancy> Cores::Remove(int preferred_core, Time now) {
-  if (vacant_.empty()) return std::nullopt;
-  auto chosen = std::ranges::find(vacant_, preferred_core, &Vacancy::core);
-  if (chosen == vacant_.end()) --chosen;
-  Vacancy vacancy = *chosen;
+Cores::Vacancy Cores::Occupy(std::vector<Vacancy>::iterator chosen) {
+  const Vacancy vacancy = *chosen;
   vacant_.erase(chosen);
-  if (now - vacancy.since > kLongestVacancy) vacancy.core.reset();
+  if (has_every_core_) is_taken_[*vacancy.core] = true;
   return vacancy;
 }
 
-void Cores::Leave(int core, Time now) {
+std::vector<Cores::Vacancy>::iterator Cores::Choose(int preferred_core, Time now) {
+  auto chosen = std::ranges::find(vacant_, preferred_core, &Vacancy::core);
+  if (chosen == vacant_.end()) --chosen;
+  // Once most cores are ours, the kernel's own choice would likely be one of those.
+  const bool is_mostly_ours = has_every_core_ && 2 * vacant_.size() <= slots_;
+  chosen->is_worth_a_move = chosen->core && (is_mostly_ours || now - chosen->since <= kLongestVacancy);
+  return chosen;
+}
+
+void Cores::Leave(const Vacancy& taken, int present_core, Time now) {
   const std::lock_guard lock(mutex_);
-  // Two slots have met on this core. The kernel is left to find the other a better one.
-  for (Vacancy& other : vacant_) {
-    if (other.core == core) other.core.reset();
-  }
-  vacant_.push_back({core, now});
+  // Going by the present core, two slots that the kernel had once put together would stay so.
+  vacant_.push_back({has_every_core_ ? taken.core : present_core, now});
+  if (has_every_core_) is_taken_[*taken.core] = false;
 }
 
 CoreSeat::CoreSeat(Cores& cores) : cores_(cores) { seat = this; }
@@ -72,14 +70,13 @@ CoreSeat::~CoreSeat() {
 
 void CoreSeat::Take() {
   if (seat == nullptr || seat->taken_) return;
-  const auto vacancy = seat->cores_.Take(sched_getcpu(), std::chrono::steady_clock::now());
-  seat->taken_ = vacancy.has_value();
-  if (vacancy && vacancy->core) Unpin(Pin(0, *vacancy->core));
+  const auto vacancy = seat->taken_ = seat->cores_.Take(sched_getcpu(), std::chrono::steady_clock::now());
+  if (vacancy && vacancy->is_worth_a_move) MoveToCore(0, *vacancy->core);
 }
 
 void CoreSeat::Leave() {
-  if (seat == nullptr || !std::exchange(seat->taken_, false)) return;
-  seat->cores_.Leave(sched_getcpu(), std::chrono::steady_clock::now());
+  if (seat == nullptr || !seat->taken_) return;
+  seat->cores_.Leave(*std::exchange(seat->taken_, std::nullopt), sched_getcpu(), std::chrono::steady_clock::now());
 }
 
 bool Sleeper::Sleep(const std::stop_token& stop, std::optional<std::chrono::seconds> limit) {
@@ -89,20 +86,31 @@ bool Sleeper::Sleep(const std::stop_token& stop, std::optional<std::chrono::seco
     CoreSeat::Leave();
     asleep_ = seat;
     thread_ = kThisThread;
-    const auto is_woken = [&] { return woken_; };
+    if (seat != nullptr) Spin(seat->cores_, lock);
+    const auto is_woken = [&] { return woken_.load(); };
     limit ? changed_.wait_for(lock, stop, *limit, is_woken) : changed_.wait(lock, stop, is_woken);
     asleep_ = nullptr;
-    Unpin(std::exchange(allowed_, std::nullopt));
+    pin_.reset();
   }
-  return std::exchange(woken_, false);
+  return woken_.exchange(false);
+}
+
+void Sleeper::Spin(const Cores& cores, std::unique_lock<std::mutex>& lock) {
+  const int core = sched_getcpu();
+  const auto end = std::chrono::steady_clock::now() + 300us;
+  spinning_on_ = core;
+  lock.unlock();
+  while (!woken_ && cores.MaySpinOn(core) && std::chrono::steady_clock::now() < end) __builtin_ia32_pause();
+  lock.lock();
+  spinning_on_.reset();
 }
 
 void Sleeper::Wake() {
   std::unique_lock lock(mutex_);
-  if (!std::exchange(woken_, true) && asleep_ != nullptr) {
-    const auto vacancy = asleep_->cores_.TakeForSleeper(sched_getcpu(), std::chrono::steady_clock::now());
-    asleep_->taken_ = vacancy.has_value();
-    if (vacancy && vacancy->core) allowed_ = Pin(thread_, *vacancy->core);
+  if (!woken_.exchange(true) && asleep_ != nullptr) {
+    asleep_->taken_ =
+        asleep_->cores_.TakeForSleeper(spinning_on_.value_or(sched_getcpu()), std::chrono::steady_clock::now());
+    if (asleep_->taken_ && asleep_->taken_->core != spinning_on_) pin_.emplace(thread_, *asleep_->taken_->core);
   }
   lock.unlock();
   changed_.notify_one();

@@ -3,8 +3,8 @@
 // two. Nothing stays pinned, so the kernel can still move tasks as it likes.
 #pragma once
 
-#include <sched.h>
-
+#include <array>
+#include <atomic>
 #include <chrono>
 #include <condition_variable>
 #include <mutex>
@@ -12,31 +12,41 @@
 #include <stop_token>
 #include <vector>
 
+#include "base/affinity.h"
+
 namespace tine::engine {
 
-// Where a node's vacant slots last ran. Thread-safe.
+// Where a node's vacant slots last ran. If it has a slot for each of its cores, each slot keeps to one. Thread-safe.
 class Cores {
  public:
   using Time = std::chrono::steady_clock::time_point;
 
   struct Vacancy {
-    std::optional<int> core;  // If it is worth moving there.
+    std::optional<int> core;
     Time since;
+    bool is_worth_a_move = false;
   };
 
-  explicit Cores(unsigned slots) : vacant_(slots) {}
+  // `cores` are those that the node may use.
+  Cores(unsigned slots, const std::vector<int>& cores);
 
   // The one on the present core, or else the latest. There is none while more tasks are running than there are slots.
   std::optional<Vacancy> Take(int present_core, Time now);
-  // Likewise for a thread that is asleep, and so costs nothing to move.
+  // Likewise for a thread that is asleep, and so costs nothing to move. Nothing, unless it is worth one.
   std::optional<Vacancy> TakeForSleeper(int preferred_core, Time now);
-  void Leave(int core, Time now);
+  // Whether a thread on that core is in the way of none of the node's slots, and the node has the host to itself.
+  bool MaySpinOn(int core) const { return has_every_core_ && core >= 0 && core < CPU_SETSIZE && !is_taken_[core]; }
+  void Leave(const Vacancy& taken, int present_core, Time now);
 
  private:
-  std::optional<Vacancy> Remove(int preferred_core, Time now);
+  std::vector<Vacancy>::iterator Choose(int preferred_core, Time now);
+  Vacancy Occupy(std::vector<Vacancy>::iterator chosen);
 
+  const std::size_t slots_;
+  const bool has_every_core_;
   std::mutex mutex_;
   std::vector<Vacancy> vacant_;
+  std::array<std::atomic<bool>, CPU_SETSIZE> is_taken_{};  // By core.
   Time moved_;
 };
 
@@ -55,7 +65,7 @@ class CoreSeat {
   friend class Sleeper;
 
   Cores& cores_;
-  bool taken_ = false;
+  std::optional<Cores::Vacancy> taken_;
 };
 
 // Where one thread waits for others to give it a slot. Whoever wakes it takes a vacancy for it, and has it woken on
@@ -68,12 +78,15 @@ class Sleeper {
   void Wake();
 
  private:
+  void Spin(const Cores& cores, std::unique_lock<std::mutex>& lock);
+
   std::mutex mutex_;
   std::condition_variable_any changed_;
-  bool woken_ = false;
+  std::atomic<bool> woken_ = false;  // Set under the lock.
+  std::optional<int> spinning_on_;
   CoreSeat* asleep_ = nullptr;  // While it is, the waker may use it.
   pid_t thread_ = 0;
-  std::optional<cpu_set_t> allowed_;  // If the waker has pinned it.
+  std::optional<Pin> pin_;  // The waker's, until it is awake.
 };
 
 }  // namespace tine::engine

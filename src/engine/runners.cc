@@ -1,11 +1,17 @@
 #include "engine/runners.h"
 
+#include <sched.h>
+
 namespace tine::engine {
 namespace {
 
 constexpr std::size_t kMostPrograms = 8;
 // Unless memory is plentiful, a Runner that has been idle for this long is not worth its window.
 constexpr std::chrono::milliseconds kLongestIdleWhenCrowded{50};
+// The number of waiting parents in a tree of forks rises and falls by dozens.
+constexpr std::chrono::seconds kLongestIdleBeyondMost{1};
+
+std::size_t DepthOf(const std::shared_ptr<const ForkSpec>& fork) { return fork ? fork->parent.depth() + 1 : 0; }
 
 }  // namespace
 
@@ -18,10 +24,12 @@ Result<PooledRunner> Runners::Take(const std::shared_ptr<Site>& site, const JobS
                                    BlobSource& source) {
   {
     const std::lock_guard lock(mutex_);
-    auto found = std::ranges::find_if(
-        idle_, [&](const PooledRunner& idle) { return idle.site == site && idle.last_fork == task.fork; });
-    if (found == idle_.end()) found = std::ranges::find(idle_, site, &PooledRunner::site);
-    if (found != idle_.end()) {
+    const auto fitness = [&, core = sched_getcpu()](const PooledRunner& idle) {
+      return std::tuple(idle.site == site, idle.last_fork == task.fork, DepthOf(idle.last_fork) == DepthOf(task.fork),
+                        idle.core == core);
+    };
+    const auto found = std::ranges::max_element(idle_, {}, fitness);
+    if (found != idle_.end() && found->site == site) {
       PooledRunner taken = std::move(*found);
       idle_.erase(found);
       return taken;
@@ -36,9 +44,15 @@ void Runners::Put(PooledRunner runner) {
   const std::lock_guard lock(mutex_);
   if (runner.site->ended.stop_requested()) return;
   const auto now = runner.idle_since = std::chrono::steady_clock::now();
+  runner.core = sched_getcpu();
   idle_.push_front(std::move(runner));
-  const bool is_stale = now - idle_.back().idle_since > kLongestIdleWhenCrowded;
-  if (idle_.size() > most_idle_ || (is_stale && budget_.pressure() != MemoryBudget::Pressure::kNone)) {
+  const bool is_crowded = budget_.pressure() != MemoryBudget::Pressure::kNone;
+  const auto is_spare = [&](std::chrono::nanoseconds idle_for) {
+    if (is_crowded) return idle_.size() > most_idle_ || idle_for > kLongestIdleWhenCrowded;
+    return idle_.size() > most_idle_ && idle_for > kLongestIdleBeyondMost;
+  };
+  // Two, so that the surplus shrinks.
+  while (evicted.size() < 2 && is_spare(now - idle_.back().idle_since)) {
     evicted.splice(evicted.end(), idle_, std::prev(idle_.end()));
   }
 }

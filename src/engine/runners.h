@@ -11,6 +11,7 @@ struct PooledRunner {
   std::unique_ptr<Runner> runner;
   std::shared_ptr<const ForkSpec> last_fork;
   std::chrono::steady_clock::time_point idle_since{};
+  int core = 0;  // Where it last ran.
 };
 
 // A node's idle Runners, and the programs that it has loaded lately. Both are costly to make. Thread-safe.
@@ -18,7 +19,8 @@ class Runners {
  public:
   Runners(MemoryBudget& budget, std::size_t most_idle, std::uint64_t window_bytes);
 
-  // Prefers one that last ran a sibling of the task. The program is read from `source` if need be.
+  // Prefers one that last ran a sibling of the task, then one that has the right stacks mapped, and then one that last
+  // ran on this core. The program is read from `source` if need be.
   Result<PooledRunner> Take(const std::shared_ptr<Site>& site, const JobSpec& job, const TaskSpec& task,
                             BlobSource& source);
   void Put(PooledRunner runner);

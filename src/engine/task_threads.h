@@ -13,7 +13,7 @@ namespace tine::engine {
 // is woken on the core of a vacant slot. Thread-safe.
 class TaskThreads {
  public:
-  explicit TaskThreads(unsigned slots) : cores_(slots) {}
+  explicit TaskThreads(unsigned slots) : cores_(slots, CoresOfThisThread()) {}
   ~TaskThreads() { Stop(); }
 
   // The job runs in a CoreSeat. It is dropped if Stop has been called.

@@ -20,6 +20,9 @@ struct alignas(64) Doorbell {
     return state.exchange(kRung) == kAsleep;
   }
 
+  // Linux puts the core's NUMA node in the higher bits.
+  int ringer_core() const { return static_cast<int>(ringer_cpu.load(std::memory_order_relaxed) & 0xfff); }
+
   std::atomic<State> state;
   std::atomic<unsigned> ringer_cpu;
 };

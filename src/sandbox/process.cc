@@ -9,6 +9,8 @@
 
 #include <vector>
 
+#include "base/affinity.h"
+
 extern "C" const std::uint8_t tine_monitor_begin[], tine_monitor_end[];
 
 namespace tine {
@@ -137,7 +139,13 @@ MonitorProcess::~MonitorProcess() {
 }
 
 void MonitorProcess::Ring() {
-  if (hand_over_) return hand_over_->Give();
+  if (hand_over_) {
+    // Linux may keep a process that has just gone to sleep in its core's queue, and then wakes it there. That core may
+    // have another task by now, and this thread would follow.
+    const int core = sched_getcpu();
+    if (core != control_.report_bell.ringer_core()) MoveToCore(pid_, core);
+    return hand_over_->Give();
+  }
   const char byte = 0;
   if (control_.order_bell.Ring()) std::ignore = write(orders_.writer.get(), &byte, 1);
 }
