@@ -25,7 +25,9 @@ Cores::Cores(unsigned slots, const std::vector<int>& cores)
 std::optional<Cores::Vacancy> Cores::Take(int present_core, Time now) {
   const std::lock_guard lock(mutex_);
   if (vacant_.empty()) return std::nullopt;
-  Vacancy vacancy = Occupy(Choose(present_core, now));
+  const auto chosen = Choose(present_core, now);
+  Vacancy vacancy = *chosen;
+  vacant_.erase(chosen);
   if (vacancy.core == present_core || now - moved_ < kLeastTimeBetweenMoves) vacancy.is_worth_a_move = false;
   if (vacancy.is_worth_a_move) moved_ = now;
   return vacancy;
@@ -35,13 +37,9 @@ std::optional<Cores::Vacancy> Cores::TakeForSleeper(int preferred_core, Time now
   const std::lock_guard lock(mutex_);
   if (vacant_.empty()) return std::nullopt;
   const auto chosen = Choose(preferred_core, now);
-  return chosen->is_worth_a_move ? std::optional(Occupy(chosen)) : std::nullopt;
-}
-
-Cores::Vacancy Cores::Occupy(std::vector<Vacancy>::iterator chosen) {
   const Vacancy vacancy = *chosen;
+  if (!vacancy.is_worth_a_move) return std::nullopt;
   vacant_.erase(chosen);
-  if (has_every_core_) is_taken_[*vacancy.core] = true;
   return vacancy;
 }
 
@@ -58,7 +56,6 @@ void Cores::Leave(const Vacancy& taken, int present_core, Time now) {
   const std::lock_guard lock(mutex_);
   // Going by the present core, two slots that the kernel had once put together would stay so.
   vacant_.push_back({has_every_core_ ? taken.core : present_core, now});
-  if (has_every_core_) is_taken_[*taken.core] = false;
 }
 
 CoreSeat::CoreSeat(Cores& cores) : cores_(cores) { seat = this; }
@@ -86,31 +83,19 @@ bool Sleeper::Sleep(const std::stop_token& stop, std::optional<std::chrono::seco
     CoreSeat::Leave();
     asleep_ = seat;
     thread_ = kThisThread;
-    if (seat != nullptr) Spin(seat->cores_, lock);
-    const auto is_woken = [&] { return woken_.load(); };
+    const auto is_woken = [&] { return woken_; };
     limit ? changed_.wait_for(lock, stop, *limit, is_woken) : changed_.wait(lock, stop, is_woken);
     asleep_ = nullptr;
     pin_.reset();
   }
-  return woken_.exchange(false);
-}
-
-void Sleeper::Spin(const Cores& cores, std::unique_lock<std::mutex>& lock) {
-  const int core = sched_getcpu();
-  const auto end = std::chrono::steady_clock::now() + 300us;
-  spinning_on_ = core;
-  lock.unlock();
-  while (!woken_ && cores.MaySpinOn(core) && std::chrono::steady_clock::now() < end) __builtin_ia32_pause();
-  lock.lock();
-  spinning_on_.reset();
+  return std::exchange(woken_, false);
 }
 
 void Sleeper::Wake() {
   std::unique_lock lock(mutex_);
-  if (!woken_.exchange(true) && asleep_ != nullptr) {
-    asleep_->taken_ =
-        asleep_->cores_.TakeForSleeper(spinning_on_.value_or(sched_getcpu()), std::chrono::steady_clock::now());
-    if (asleep_->taken_ && asleep_->taken_->core != spinning_on_) pin_.emplace(thread_, *asleep_->taken_->core);
+  if (!std::exchange(woken_, true) && asleep_ != nullptr) {
+    asleep_->taken_ = asleep_->cores_.TakeForSleeper(sched_getcpu(), std::chrono::steady_clock::now());
+    if (asleep_->taken_) pin_.emplace(thread_, *asleep_->taken_->core);
   }
   lock.unlock();
   changed_.notify_one();

@@ -3,8 +3,6 @@
 // two. Nothing stays pinned, so the kernel can still move tasks as it likes.
 #pragma once
 
-#include <array>
-#include <atomic>
 #include <chrono>
 #include <condition_variable>
 #include <mutex>
@@ -34,19 +32,15 @@ class Cores {
   std::optional<Vacancy> Take(int present_core, Time now);
   // Likewise for a thread that is asleep, and so costs nothing to move. Nothing, unless it is worth one.
   std::optional<Vacancy> TakeForSleeper(int preferred_core, Time now);
-  // Whether a thread on that core is in the way of none of the node's slots, and the node has the host to itself.
-  bool MaySpinOn(int core) const { return has_every_core_ && core >= 0 && core < CPU_SETSIZE && !is_taken_[core]; }
   void Leave(const Vacancy& taken, int present_core, Time now);
 
  private:
   std::vector<Vacancy>::iterator Choose(int preferred_core, Time now);
-  Vacancy Occupy(std::vector<Vacancy>::iterator chosen);
 
   const std::size_t slots_;
   const bool has_every_core_;
   std::mutex mutex_;
   std::vector<Vacancy> vacant_;
-  std::array<std::atomic<bool>, CPU_SETSIZE> is_taken_{};  // By core.
   Time moved_;
 };
 
@@ -78,12 +72,9 @@ class Sleeper {
   void Wake();
 
  private:
-  void Spin(const Cores& cores, std::unique_lock<std::mutex>& lock);
-
   std::mutex mutex_;
   std::condition_variable_any changed_;
-  std::atomic<bool> woken_ = false;  // Set under the lock.
-  std::optional<int> spinning_on_;
+  bool woken_ = false;
   CoreSeat* asleep_ = nullptr;  // While it is, the waker may use it.
   pid_t thread_ = 0;
   std::optional<Pin> pin_;  // The waker's, until it is awake.
