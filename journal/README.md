@@ -16,6 +16,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Wild addresses above the task's memory](wild-addresses.md)
 - [A heap that children can allocate in](guest-heap.md)
 - [Addresses for deep trees: pick at random, and check at the join](common-heap.md)
+- [A slot changes threads every millisecond](slots-and-cores.md)
 - [Keeping the libraries' bookkeeping out of conflicts](library-bookkeeping.md)
 - [What is never merged, and why the default is to merge](never-merged.md)
 - [Closures and return values](closures.md)
