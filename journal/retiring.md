@@ -37,5 +37,8 @@ A task that comes back to a block that was evicted retires that version too, so 
 and run no task twice. On four nodes with disks of 512 MiB the job survives losing one before its last round. A fault campaign
 of the night peaks at 422 MB instead of 2,606.
 
-**Weak.** Only the root retires, and a fork that stays open holds back all that comes after it. Memory that is written twice
+**Other tasks.** A quicksort in place kept a copy of its array for each level. So a task that ends retires the blobs of its own writes that its
+result does not name. A remake does not, since those may be what it is run for.
+
+**Weak.** A task other than the root retires nothing until it ends, nor what its children made. And a fork that stays open holds back all that comes after it. Memory that is written twice
 between two forks, with a join between, is missed.

@@ -35,5 +35,4 @@ About 1.2 ms of CPU a task, with no one cause: 7 faults, 28 changes of mappings,
 
 ## Not done
 
-A child does not run in its waiting parent's sandbox, and a waiting parent still keeps a thread and a process. What a task other than the root
-writes before it forks is never [retired](retiring.md), so a quicksort in place keeps a copy of its array for each level.
+A child does not run in its waiting parent's sandbox, and a waiting parent still keeps a thread and a process.

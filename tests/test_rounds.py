@@ -93,3 +93,30 @@ def test_a_node_can_be_lost_after_many_rounds(writer, small_disks, job, gate):
     gate.write_text("open")
     outcome = running.wait()
     assert outcome.stdout == expected_text(), outcome
+
+
+# Each level rewrites all of the array, and then hands it on.
+LEVELS_PROGRAM = """
+#include <tine/tine.h>
+#include <cstdio>
+#include <numeric>
+std::vector<uint64_t> state(1 << 21);
+void Step() { for (uint64_t& word : state) word = word * 0x9e3779b97f4a7c15 + 1; }
+int main() {
+  std::iota(state.begin(), state.end(), 0);
+  for (int round = 0; round < 40; ++round) tine::fork([] { Step(), tine::fork(Step).join(); }).join();
+  printf("%lu", std::reduce(state.begin(), state.end()));
+}"""
+
+
+def test_what_a_child_wrote_for_its_own_children_does_not_pile_up(tine, compile_program):
+    running = tine.start_run("--memory", "64M", compile_program(LEVELS_PROGRAM))
+    with sampling(lambda: spilled_mib(running.pid)) as spilled:
+        outcome = running.wait()
+    count = STATE_MIB << 17
+    total = count * (count - 1) // 2
+    for _ in range(80):
+        total = (total * 0x9E3779B97F4A7C15 + count) % 2**64
+    assert outcome.stdout == str(total), outcome
+    assert outcome.result["stats"]["attempts"] == outcome.result["stats"]["tasks"]
+    assert max(spilled) <= 4 * STATE_MIB

@@ -275,6 +275,11 @@ void Attempt::Retire(std::vector<Ref> refs, bool are_lineage) {
   }
 }
 
+void Attempt::RetireOwn(std::span<const Hash> hashes) {
+  if (start_.remake) return;  // It may be just these that are wanted.
+  driver_.alone() ? site_->cache->Retire(hashes) : site_->cache->RetireInTime(hashes);
+}
+
 Result<> Attempt::Witness(TaskEvent event) {
   if (id().task.is_root()) events_.push_back(std::move(event));
   return {};

@@ -80,6 +80,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   Result<> AwaitTurn() override;
   void Publish(Transcript addition) override;
   void Retire(std::vector<Ref> refs, bool are_lineage) override;
+  void RetireOwn(std::span<const Hash> hashes) override;
   Result<> Witness(TaskEvent event) override;
   // Hands the root's events to its lead. The log must have been committed, or another attempt might differ.
   void ReleaseEvents();

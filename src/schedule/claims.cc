@@ -43,7 +43,8 @@ Claim& Claims::Start(const TaskId& task, Seat seat) {
                           {claim.family->spec, claim.assignment.index, claim.assignment.grants},
                           link_.ticket(),
                           seat == Seat::kLinedUp,
-                          claim.family == timed_ && WaitsOften()});
+                          claim.family == timed_ && WaitsOften(),
+                          claim.remake});
   return claim;
 }
 

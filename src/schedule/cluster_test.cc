@@ -287,6 +287,19 @@ TEST(Cluster, ADeepTreeBlocksFewParentsAtATime) {
   EXPECT_LE(cluster.most_attempts_on_a_node(), 4 * scripts.size());
 }
 
+TEST(Cluster, ALongChainOfWaitingAncestorsLeavesEverySlotInUse) {
+  Simulation cluster(1, 1, 4);
+  const Job& job = cluster.Submit(
+      [](const TaskId& task) -> Script {
+        if (task.depth() < 200) return {{Op::kFork, 1}, {Op::kJoin}};
+        if (task.depth() == 200) return {{Op::kFork, 40}, {Op::kJoin}};
+        return {{Op::kCompute, 100}};
+      },
+      kLead);
+  ExpectRightAnswer(cluster, job);
+  EXPECT_LT(job.ended_at, 1500ms);
+}
+
 TEST(Cluster, ASmallJobIsNotStuckBehindAnotherUsersBigOnes) {
   Simulation cluster(1, 8, 2);
   for (std::uint32_t node = 0; node < 8; ++node) cluster.Submit(FlatProgram(10'000, 50), NodeId{node}, "ann");

@@ -25,6 +25,7 @@ struct StartAttempt {
   bool lined_up = false;
   // Its siblings have spent much of their time waiting for blobs. So whenever it waits for one, SetFetching at once.
   bool waits_often = false;
+  bool remake = false;  // It has ended before, and is run for the sake of a blob.
 };
 
 // The blobs that a parent has made since its last fork.

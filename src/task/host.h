@@ -83,6 +83,10 @@ class TaskHost : public BlobSource {
   // been joined would need them to make its blobs again.
   virtual void Retire(std::vector<Ref> /*refs*/, bool /*are_lineage*/) {}
 
+  // Not the root, and as it ends: it made these for its own snapshots, and its result does not need them. A child of
+  // its would, to make its blobs again.
+  virtual void RetireOwn(std::span<const Hash> /*hashes*/) {}
+
   virtual TaskLog& log() = 0;
 
   // Root only: what has been added to its transcript since the last call, all of it final. It is what a running or

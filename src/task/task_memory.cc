@@ -32,6 +32,7 @@ Result<> TaskMemory::Absorb(std::vector<OwnWrite> writes) {
     TRY(MakeRoom());
     history_.Wrote(write.edit.block, write.stored, write.changed);
     if (writes_) writes_->Wrote(write);
+    if (const Ref* ref = write.edit.bytes.ref(); ref != nullptr && writes_) own_blobs_.insert(ref->hash);
     // All of a block, as the task itself left it, needs no recipe.
     if (Edit::CarriesWholeBlock(write.edit.mask.count())) write.edit.mask = Mask::Full();
     FoldIntoDigest("write", write.edit);
@@ -122,7 +123,13 @@ Result<Delta> TaskMemory::Finish(const RangeSet& dropped) {
   writes_->Drop(dropped);
   TRY(Absorb(pager_.TakeEvicted()));
   TRY(pager_.Finish(&*writes_));
-  return std::move(*writes_).Finish();
+  Delta delta = TRY(std::move(*writes_).Finish());
+  if (own_blobs_.empty()) return delta;
+  for (const Edit& edit : delta.edits) {
+    if (const Ref* ref = edit.bytes.ref()) own_blobs_.erase(ref->hash);
+  }
+  host_.RetireOwn(std::vector(own_blobs_.begin(), own_blobs_.end()));
+  return delta;
 }
 
 Result<Ref> InitialSnapshot(const Program& program, SnapshotTrees& trees, TaskBlobs& blobs) {

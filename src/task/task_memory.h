@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <unordered_set>
 
 #include "task/pager.h"
 #include "task/result.h"
@@ -56,6 +57,7 @@ class TaskMemory {
   History history_;
   std::optional<WriteSet> writes_;                    // The root has none.
   std::unordered_map<SectionIndex, Blocks> unshown_;  // Patched, and perhaps still in the pager's window.
+  std::unordered_set<Hash> own_blobs_;                // Of its own writes, unless it is the root.
   Hash digest_;
 };
 

@@ -46,6 +46,8 @@ struct OwnWrite {
   Mask stored;
   Mask changed;
   Edit edit;  // Covers both.
+
+  bool is_exact() const { return edit.mask.count() == stored.count() + changed.count(); }
 };
 
 }  // namespace tine

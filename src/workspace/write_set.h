@@ -31,7 +31,9 @@ class WriteSet {
   std::uint32_t siblings() const { return siblings_; }
 
   // Each follows the same change to the workspace.
-  void Wrote(const OwnWrite& write) { Add(write.edit.block, write.stored, write.changed, &write.edit); }
+  void Wrote(const OwnWrite& write) {
+    Add(write.edit.block, write.stored, write.changed, write.is_exact() ? &write.edit : nullptr);
+  }
   // `net_changes` are all those of the child that made the edit.
   void Merged(const Edit& edit, std::span<const NetChange> net_changes);
   void Merged(const Patch& patch) { held_.Add(patch); }
