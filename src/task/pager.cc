@@ -451,8 +451,9 @@ Result<> Pager::SetAside(BlockIndex block, const Block& contents, const Block& b
     mask = write.changed.empty() ? write.stored : Mask(changes_.All());
     // An only child may well be a level of a divide and conquer, whose own children would each have to merge this.
     if (is_only_child_ && mask.code_bytes() > kMostNeedlessMaskBytes && mask.count() > kBlockBytes / 8 &&
-        !Edit::CarriesWholeBlock(mask.count()))
+        !Edit::CarriesWholeBlock(mask.count())) {
       mask = Mask::Full();
+    }
   } else {
     // An evicted block then keeps no marks, so the edit must not depend on them.
     mask = SimpleCoverOf(Bitmap::OfDifferences(contents.data(), baseline.data(), pages));

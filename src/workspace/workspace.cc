@@ -40,6 +40,11 @@ std::uint32_t WeightOf(const Recipe& recipe) {
   return bytes / (kBlockBytes / kSectionBlocks) + (recipe.base.overlaid ? recipe.base.overlaid->weight : 0);
 }
 
+bool FillsItsLinesWell(const Bitmap& bytes) {
+  constexpr std::ptrdiff_t kFewestBytesPerLine = 16;
+  return bytes.count() >= kFewestBytesPerLine * (Bitmap::kWords - std::ranges::count(bytes.words(), 0));
+}
+
 }  // namespace
 
 Result<std::optional<Leaf>> Workspace::LeafOf(BlockIndex block) const {
@@ -244,7 +249,7 @@ Result<> Workspace::Shorten(BlockIndex block, Recipe& recipe) {
     for (auto edit = first; edit != edits.end(); ++edit) edit->mask.AddTo(covered);
     Block contents;
     // Over zeros, whole lines cost nothing to know. A stack's exact mask would have hundreds of runs.
-    if (first == edits.begin() && recipe.base.is_zero()) {
+    if (first == edits.begin() && recipe.base.is_zero() && FillsItsLinesWell(covered)) {
       for (std::uint64_t& line : covered.words()) line = line != 0 ? ~0ULL : 0;
       covered.CopyLines(ZeroBlock().data(), contents.data());
     }
