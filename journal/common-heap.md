@@ -32,6 +32,8 @@ function, and nodes would rightly report that two attempts disagree. So a second
 has its top bit set. The scheduler, the log, the trail and replay needed no new state. The bit is dropped where a name is shown or seeds
 `random()`, and a name that a user gives is looked up in the run's steps.
 
+With this alone, `tree` took 8.1 s and ran each task once. [slots-and-cores.md](slots-and-cores.md) has the rest.
+
 ## What it costs
 
 - The largest allocation falls from 55 TiB to 39, and a task can fork 2^31 − 1 children rather than twice that.

@@ -33,6 +33,28 @@ About 1.2 ms of CPU a task, with no one cause: 7 faults, 28 changes of mappings,
 - The runtime marks its own allocations, and edits over zeros are widened to whole lines. Exact masks of unmarked pointers have hundreds of runs, and every child decoded them.
 - A child's edit of a whole block hides all earlier ones, so an ancestor passes it on without reading or hashing it.
 
+`sort`, a quicksort in place, gained nothing from those. Its time went on fresh memory: each level left a packed edit and a merged frame for most blocks.
+An only child now keeps a densely written block whole, and [retires](retiring.md) it when it ends. That took it from 14.2 s to 11.5.
+
+## Where it stands
+
+Seconds, one run each of `make bench-shapes ARGS="tree nested depths"`. The second pair of columns includes the changes to reading and writing, and the
+machine was slower then, as the threads show. Nothing was timed on 32 cores.
+
+| | Threads | Tine, before | Threads | Tine, after | Ratio |
+|---|---|---|---|---|---|
+| tree | 4.3 | 14.2 | 5.5 | 8.0 | 1.45 |
+| loops | 2.8 | 3.5 | 3.0 | 3.4 | 1.11 |
+| rounds | 3.3 | 5.6 | 3.4 | 5.0 | 1.46 |
+| sort | 1.7 | 13.9 | 2.1 | 10.8 | 5.1 |
+| depth 13 | 4.3 | 9.8 | 4.4 | 8.3 | 1.86 |
+| depth 50 | 6.1 | 16.5 | 7.3 | 8.9 | 1.21 |
+| depth 250 | 18.1 | over 40 | 18.5 | 11.3 | 0.61 |
+
+The threads slow down with depth because their yardstick runs out of spare threads, so the last two ratios flatter us. Against the work over the cores, depth 13 takes
+1.9 times and depth 250 takes 2.6.
+
 ## Not done
 
-A child does not run in its waiting parent's sandbox, and a waiting parent still keeps a thread and a process.
+A child does not run in its waiting parent's sandbox, and a waiting parent still keeps a thread and a process. The top levels of a
+quicksort are serial, and page and hash every block at several times the cost of partitioning it.
