@@ -148,10 +148,11 @@ Result<bool> Pager::Fault(Address address, Access access) {
   TRY(MakeRoom());
   // Reading has what writing leaves. The last eighth is for blocks that are split, and for what this fault adds.
   readable_.SetMostMappings(MostMappings() / 8 * 7 - std::min(MappingsToWrite(), MostMappings() / 4 * 3));
-  TRY(prefetcher_.OnFault(block, RunBelow(block, /*writable_only=*/false)));
+  TRY(prefetcher_.OnFault(block, RunBelow(block)));
   if (access == Access::kWrite && TRY(TryMapPrivate(block))) return true;
   // A scan that has changed the last block will change this one too, once it has read it.
-  TRY(write || (kind == Kind::kWorkspace && IsDense(block - 1)) ? FaultToWrite(block) : FaultToRead(block));
+  const bool will_write = write || (kind == Kind::kWorkspace && (IsDense(block - 1) || IsDense(block + 1)));
+  TRY(will_write ? FaultToWrite(block) : FaultToRead(block));
   return true;
 }
 
@@ -207,7 +208,7 @@ Result<> Pager::FaultToRead(BlockIndex block) {
     return {};
   }
 
-  const std::uint32_t run = RunBelow(block, /*writable_only=*/false);
+  const std::uint32_t run = RunBelow(block);
   // A group that is mapped all at once can be one huge page.
   const BlockIndex end =
       std::min(block + std::min(run, readable_.MakeRoom()), ReadableBlocks::GroupOf(block) + kGroupBlocks);
@@ -268,22 +269,26 @@ Result<> Pager::FaultToWrite(BlockIndex block) {
     const bool is_cheaper_so = evicted_.size() > writable_.share().own() && streamed->second < kMostStreamedPasses;
     if (!is_cheaper_so) streaming_credit_ -= kCreditPerComeback;
   }
-  const std::uint32_t run = RunBelow(block, /*writable_only=*/true);
-  const bool goes_on =
-      run > 0 && (IsDense(block - 1) || (run == 1 && block == last_write_fault_ + 1 && usual_run_ > 2));
-  if (goes_on) TRY(EvictFilledBelow(block, run));
-  const std::uint32_t count = goes_on ? BlocksAhead(block) : 1;
-  last_write_fault_ = block;
-  const bool beyond_own = evicted_.contains(block) && HasSpareMappings();
-  TRY(MapSlot(block, count > 1 ? Use::kFill : Use::kWrite));
+  // The first block of a fill may be written only at its end.
+  const bool starts_as_usual = block == std::exchange(last_write_fault_, block) + 1 && usual_run_ > 2 &&
+                               writable_.Find(block - 1) != nullptr && writable_.Find(block - 2) == nullptr;
+  const Step step = IsDense(block - 1) || starts_as_usual ? 1 : IsDense(block + 1) ? -1 : 0;
+  if (step == 0) {
+    TRY(MapSlot(block, Use::kWrite));
+    return {};
+  }
 
-  for (BlockIndex next = block + 1; next < block + count && map_.KindOf(next, depth_) == Kind::kWorkspace; ++next) {
-    const std::optional<Leaf> source = TRY(SourceOf(next));
-    if (IsWritable(next) || !source || !TRY(IsAtHand(*source))) break;
+  TRY(EvictFilledBehind(block, step));
+  const bool beyond_own = evicted_.contains(block) && HasSpareMappings();
+  const std::vector<BlockIndex> ahead = TRY(BlocksAhead(block, step));
+  // Always upwards, so that neighbours share a mapping.
+  if (step > 0) TRY(MapSlot(block, Use::kFill));
+  for (const BlockIndex next : ahead) {
     WritableBlock* writable = writable_.Add(next, Use::kFill, beyond_own && evicted_.contains(next));
     if (writable == nullptr) break;
     TRY(Load(next, *writable));
   }
+  if (step < 0) TRY(MapSlot(block, Use::kFill));
   return {};
 }
 
@@ -299,11 +304,22 @@ Result<WritableBlock*> Pager::MapSlot(BlockIndex block, Use use) {
   return writable;
 }
 
-std::uint32_t Pager::BlocksAhead(BlockIndex block) {
+Result<std::vector<BlockIndex>> Pager::BlocksAhead(BlockIndex block, Step step) {
   std::uint32_t run = 0;
-  const auto is_in_run = [&](BlockIndex below) { return writable_.Find(below) != nullptr || evicted_.contains(below); };
-  while (run < kLongestUsualRun + kBlocksStreamedAtOnce && is_in_run(block - (run + 1))) ++run;
-  return std::min(run < usual_run_ ? usual_run_ - run : run - usual_run_ + 1, kBlocksStreamedAtOnce);
+  const auto is_in_run = [&](BlockIndex other) { return writable_.Find(other) != nullptr || evicted_.contains(other); };
+  while (run < kLongestUsualRun + kBlocksStreamedAtOnce && is_in_run(block - step * (run + 1))) ++run;
+  const std::uint32_t count =
+      std::min(run < usual_run_ ? usual_run_ - run : run - usual_run_ + 1, kBlocksStreamedAtOnce);
+
+  std::vector<BlockIndex> ahead;
+  for (BlockIndex next = block + step; ahead.size() + 1 < count; next = next + step) {
+    if (IsWritable(next) || map_.KindOf(next, depth_) != Kind::kWorkspace) break;
+    const std::optional<Leaf> source = TRY(SourceOf(next));
+    if (!source || !TRY(IsAtHand(*source))) break;
+    ahead.push_back(next);
+  }
+  std::ranges::sort(ahead);
+  return ahead;
 }
 
 Result<bool> Pager::TryMapPrivate(BlockIndex block) {
@@ -351,24 +367,28 @@ Result<> Pager::EvictPrivate(Range range) {
   return {};
 }
 
-Result<> Pager::EvictFilledBelow(BlockIndex block, std::uint32_t run) {
-  if (streaming_credit_ < 0 || run < kBlocksStreamedAtOnce / 2) return {};
+Result<> Pager::EvictFilledBehind(BlockIndex block, Step step) {
+  if (streaming_credit_ < 0) return {};
+  // Once slots have piled up, a pass that changes only some of each block is streamed too.
+  const bool are_many = writable_.entries().size() > kLongestUsualRun;
   std::vector<BlockIndex> filled;
-  for (BlockIndex below = block - run; below + 1 < block; ++below) {  // A store may be half way into the last.
-    if (writable_.Find(below)->LooksFilledOnce()) filled.push_back(below);
+  for (std::uint32_t distance = 2; distance <= 2 * kBlocksStreamedAtOnce; ++distance) {  // A store may straddle.
+    const WritableBlock* writable = writable_.Find(block - step * distance);
+    if (writable == nullptr) break;
+    if (writable->LooksFilledOnce() || (are_many && writable->is_new() && writable->LooksDense())) {
+      filled.push_back(block - step * distance);
+    }
   }
   if (filled.size() < kBlocksStreamedAtOnce / 2) return {};
+  std::ranges::sort(filled);
   streaming_credit_ = std::min(streaming_credit_ + std::ssize(filled), kMostStreamingCredit);
-  for (const BlockIndex below : filled) ++streamed_[below];
+  for (const BlockIndex other : filled) ++streamed_[other];
   return EvictWritable(filled);
 }
 
-std::uint32_t Pager::RunBelow(BlockIndex block, bool writable_only) {
+std::uint32_t Pager::RunBelow(BlockIndex block) {
   std::uint32_t run = 0;
-  const auto counts = [&](BlockIndex below) {
-    return writable_only ? writable_.Find(below) != nullptr : IsMapped(below);
-  };
-  while (run < kMostBlocksAhead && counts(block - (run + 1))) ++run;
+  while (run < kMostBlocksAhead && IsMapped(block - (run + 1))) ++run;
   return run;
 }
 

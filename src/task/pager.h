@@ -57,6 +57,7 @@ class Pager final : private Prefetcher::Window {
 
  private:
   using Kind = AddressMap::Kind;
+  using Step = std::int32_t;  // Of a fill, from block to block: 1 or -1.
   using Use = WritableBlocks::Use;
 
   enum class Access : std::uint8_t { kRead, kWrite, kWriteByNode };
@@ -75,16 +76,16 @@ class Pager final : private Prefetcher::Window {
   // Maps the block and its group as private, if tasks have lately been writing a little in many places.
   Result<bool> TryMapPrivate(BlockIndex block);
   bool IsDense(BlockIndex block);
-  // How many to map for a fill that has got this far: up to where the last task's ended, and then more and more.
-  std::uint32_t BlocksAhead(BlockIndex block);
+  // Those to map for a fill that has got this far: up to where the last task's ended, and then more and more.
+  Result<std::vector<BlockIndex>> BlocksAhead(BlockIndex block, Step step);
   std::uint32_t MappingsToWrite() const;
   bool HasSpareMappings() const;
   Result<> EvictPrivate(Range range);
   // A task that fills its memory once is best served by a few slots, each emptied while it is still in the processor's
   // cache.
-  Result<> EvictFilledBelow(BlockIndex block, std::uint32_t run);
+  Result<> EvictFilledBehind(BlockIndex block, Step step);
   // How many of the blocks just below this one are mapped: the length of the scan that seems to be going on.
-  std::uint32_t RunBelow(BlockIndex block, bool writable_only);
+  std::uint32_t RunBelow(BlockIndex block);
   bool IsMapped(BlockIndex block) override { return readable_.Contains(block) || IsWritable(block); }
   bool IsWritable(BlockIndex block) { return writable_.Find(block) != nullptr || private_.Contains(block); }
 

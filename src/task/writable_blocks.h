@@ -61,6 +61,7 @@ class WritableBlock {
   // A new fault costs as much as looking at sixty pages or so. So a block stays writable for a while after its last
   // use: the longer, the more often it has been used and the fewer pages it has open.
   bool is_idle() const;
+  bool is_new() const { return uses_ == 0; }
   bool is_hot() const { return uses_ > 1; }
   void Used();
   void MakeHot() { uses_ = kMostIdleLooks; }

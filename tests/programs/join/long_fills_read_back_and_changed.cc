@@ -15,6 +15,10 @@ constexpr std::size_t kWords = 600'000;
   for (std::size_t i = 0; i < kWords; ++i) words[i] += amount * i;
 }
 
+[[gnu::noinline]] void AddDownwards(std::vector<long>& words, long amount) {
+  for (std::size_t i = kWords; i-- > 0;) words[i] += amount * i;
+}
+
 [[gnu::noinline]] void Check(const std::vector<long>& words, long amount) {
   for (std::size_t i = 0; i < kWords; ++i) assert(words[i] == long(amount * i));
 }
@@ -22,7 +26,7 @@ constexpr std::size_t kWords = 600'000;
 void AddTwice(std::vector<long>& words, long before) {
   Check(words, before);
   Add(words, 1), Check(words, before + 1);
-  Add(words, 1), Check(words, before + 2);
+  AddDownwards(words, 1), Check(words, before + 2);
 }
 
 int main() {
