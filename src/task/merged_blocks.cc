@@ -19,15 +19,17 @@ Result<Frame> MergeFromCache(RunCache& cache, const Leaf& leaf) {
   const std::lock_guard lock(cache.DerivationMutex(leaf.ref.hash));
   if (std::optional<Frame> frame = cache.FindDerivedFrame(leaf.key())) return *std::move(frame);
   CachedBlocks source(cache);
-  return MergeFrom(source, cache, leaf);
+  if (Result<Frame> frame = MergeFrom(source, cache, leaf)) return frame;
+  // What lay under a neighbour that has since been overwritten may be retired, and would have to be made again.
+  return MergeFrom(source, cache, leaf, /*alone=*/true);
 }
 
-Result<Frame> MergeFrom(BlockSource& source, RunCache& cache, const Leaf& leaf) {
+Result<Frame> MergeFrom(BlockSource& source, RunCache& cache, const Leaf& leaf, bool alone) {
   const std::uint32_t wanted = leaf.overlaid->position;
   const auto key_at = [&](std::uint32_t position) { return Leaf::KeyInOverlay(leaf.ref.hash, position); };
   const Overlay overlay = TRY(Overlay::Read(source, leaf.ref));
   Blocks missing = OnlyAt(wanted);
-  if (cache.account().budget().pressure() != MemoryBudget::Pressure::kTight) {
+  if (!alone && cache.account().budget().pressure() != MemoryBudget::Pressure::kTight) {
     for (const std::uint32_t position : PositionsIn{overlay.blocks}) {
       if (!cache.IsInMemory(RunCache::DerivedKey(key_at(position)))) missing |= OnlyAt(position);
     }
