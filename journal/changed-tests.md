@@ -173,3 +173,14 @@ All of those seeds passed with the first two tightenings below, and the first 1,
 | `make test` has one queue | It takes ctest's own list, fails if that is empty, and only reorders the rest |
 | `scheduler_test`, `holdings_test`, `judge_test`, `disk_probe_test`, `log_test`, `run_table_test`, `children_test`, `test_model.py`, `test_cli.py`, `wire.py`, `test_overload.py` | They follow a format or an interface, and ask the same or more |
 | Five planted bugs were brought up to date | The same bugs. At 4fb52d3, before the tightenings, the simulator caught all 16 that it can, the slowest at its 566th seed |
+
+### The speed work, from f35c14f to c8a0027
+
+| Change | Verdict |
+|---|---|
+| `Patches.ThatAreDamaged...` went from 3,000 rounds to 600 | Only for its time, which is 2.5 s. **Restored.** It keeps 40 bytes of each shape, so it never damages the new parts that have a bitmap |
+| `packs_test.cc` was deleted | Packs have gone, and `patch_test.cc` compares what replaced them with a plain memory |
+| `patch_test.cc` hands over by lines only up to `kMostLines` | That is the interface's limit. The other blocks take the general way, and are compared as before |
+| `census_test.cc` names the lost disks | The same counts and demands |
+| The schedulers' simulation, `driver_test`, `sandbox_test`, `large_table_changes_between_rounds` | Only added to |
+| Three planted bugs no longer applied | **Brought up to date**, and each is caught within four seeds. Nothing in `make test` notices a patch that has gone stale |

@@ -120,7 +120,7 @@ TEST_F(Patches, ThatAreDamagedAreRefusedOrHarmless) {
   std::array<Block, 1> scratch;
   SectionView view;
   view.fill(scratch.data());
-  for (int round = 0; round < 600; ++round) {
+  for (int round = 0; round < 3000; ++round) {
     Offsets offsets = AnyShape(random_);
     offsets.resize(std::min<std::size_t>(offsets.size(), 40));
     Patch patch = PatchesOf(offsets, memory_).front();
