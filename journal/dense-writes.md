@@ -11,6 +11,8 @@ and on these virtual machines a call that changes a mapping takes 5 to 20 µs. T
 - **A new block is no longer closed down to one page.** That saved a look of 5 to 10 µs, and cost a fill four faults and a dozen calls.
   Pages are still closed in blocks that stay.
 - **A fill is mapped as far ahead as the last task's went**, 16 blocks at a time, from its second block on. A read just after a densely written block counts as a write.
+- **A pass that goes downwards is treated alike**, and so, once slots have piled up, is one that changes only a quarter of each block.
+  That took `quicksort` from 17 s to 15, in one run each.
 - **A baseline is the cache's frame**, until something must change it.
 - **A block that was evicted whole is read where it is**, and a long array may be streamed three times before it is given slots.
   A new slot costs 140 µs of fresh shared memory.
@@ -46,10 +48,14 @@ together with a change to joins.
 - We expected parking alone to remove the kernel's share. It fell only from 26% to 21% of all samples. The number of calls mattered more than their kind.
 - Removing the closing of new blocks made a root that reads 60,000 children's strings pay for four moves a block, 95 µs in all, since
   each far-off address needs page tables of its own. Hence the mapping without marks.
+- `lu-blocks` took 12 times as long as threads, and we blamed marks. But its cores were idle: a child was waiting for a retired blob to be made again.
+  A section is merged whole, and wanted what lay under a neighbour that had since been overwritten. Now such a block is merged alone. Reading ahead can
+  still ask for the retired blob, and on a cluster so can a fault; the cure is to retire nothing of an overlay until all of it can go.
 
 ## Not done
 
 - One mark for the whole range of a loop. A vectorised loop would store as many bytes of marks as before, unless the range could be hoisted
   out of an outer loop too. A tiled matrix product takes 1.3 times as long as threads as it is. Marks on real RTL cost what they did.
+- Rows of a KiB in tasks of half a millisecond (`lu-rows`) are still slow by either mechanism: ten times threads.
 - A round that does next to nothing with each word stays several times slower than threads. Each block is copied in, hashed and copied out,
   and the root handles it once at the join and once at the fork, by itself.

@@ -24,6 +24,7 @@ class CachedBlocks : public BlockSource {
 // Fails if the cache lacks something that this needs.
 Result<Frame> MergeFromCache(RunCache& cache, const Leaf& leaf);
 // The same from any source. It neither waits for another thread nor makes one wait.
+// `alone` leaves the neighbours out.
 Result<Frame> MergeFrom(BlockSource& source, RunCache& cache, const Leaf& leaf, bool alone = false);
 
 }  // namespace tine

@@ -60,6 +60,11 @@ class Pager final : private Prefetcher::Window {
   using Step = std::int32_t;  // Of a fill, from block to block: 1 or -1.
   using Use = WritableBlocks::Use;
 
+  static constexpr abi::Range kStacks = {abi::kInputs.end, abi::kHeap.begin};
+  static constexpr std::uint32_t kLongestUsualRun = 64;
+  static constexpr std::int64_t kCreditPerComeback = 16;
+  static constexpr std::uint32_t kSparseFaultsToGoPrivate = 48;
+
   enum class Access : std::uint8_t { kRead, kWrite, kWriteByNode };
 
   Result<bool> Fault(Address address, Access access);
