@@ -47,8 +47,27 @@ Following the last round passed every simulated test at once, and gained little 
   recipes. The parent now sends those to the homes as it forks. The wait fell to 2 ms.
 - A task's source is often its neighbour, since blocks are mapped in groups. A line fitted to that shifted every home by two bands. Sources near the expected one now count as right.
 
+## Where it stands
+
+The shapes at full size. The times on eight are of two builds; the later also has [the new read-ahead](fetching.md). One machine's times are of the earlier.
+
+| s | One machine | Eight | Eight, later | GB moved |
+|---|---|---|---|---|
+| sweeps | 12.1 | 7.1 | 7.7 | 0.7, 1.3 |
+| scatter | 20.8 | 3.3 | | 0.04 |
+| transpose | 19.4 | 8.2 | 6.5 | 4.7, 4.6 |
+| tree | 16.3 | 2.6 | | 0.01 |
+| objects | 12.6 | Over 30 | 7.8 | 1.2 |
+| lookup | 15.7 | | **24.8** | 42 |
+
+The Zipf round, at an eighth of its size, took 2.3 s before this work, and its parent sent 846 MB. With `Payoff` it was 1.9 s and 764 MB in a first run, 0.7 s and 193 MB in a second,
+and 1.9 s and 1,043 MB with the new read-ahead. So the gain is not dependable. The parent's share of the traffic stayed over 80%: it alone has the cold blocks, and
+with seven readers it could not be under a seventh.
+
 ## What is left
 
+- `lookup` is slower on eight machines than on one. Its table is spread by the fork that fills it, and then every node needs all of it.
+- `sweeps` was not measured round by round. In the run of 9.6 s the seven other nodes received 8% of a grid for each round, first rounds and one tidying included.
 - Trees of single forks have no homes. Thieves take the shallowest pending child, as before.
 - A first fork cannot know that its parent will read all that it makes. That read is then on one core, over the network.
 - 5 ns a byte, and the other constants, are estimates. One pattern is remembered for each width of fork, so a loop that alternates two patterns of one width finds the second anew each time.
