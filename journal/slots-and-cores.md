@@ -12,7 +12,7 @@ the next, for up to 9 ms. All figures are from one virtual machine of 8 cores. O
 | `SCHED_BATCH`, so that nobody preempts a waker | 16% | Not kept |
 | Threads pinned for as long as they have a slot | 13% | Not kept: the kernel could not move a task away from another program. But it pointed to the next |
 | **The sandbox is moved too, when it last ran on another core** | **11%** | |
-| An idle thread spins for 300 µs ("Keep each slot and its sandbox on one core") | 11% | Removed in the next commit. `rounds` took 1.42 s against 1.44, for a sixth more CPU |
+| An idle thread spins for 300 µs (b6050ac) | 11% | Removed in the next commit. `rounds` took 1.42 s against 1.44, for a sixth more CPU |
 
 Our first guess was that idle cores are slow to wake, hence the spinning. They are, but that was not the loss. We had also trusted a hand-over to wake the
 sandbox on its thread's core. Our reading is that Linux, since 6.12, keeps a process that has just gone to sleep in its old core's queue, and wakes it there. The effect is measured; the cause is not.
