@@ -63,7 +63,7 @@ struct StoreFinder final : Debuggee::Driver {
     const auto* joined = std::get_if<event::Joined>(&event);
     if (from_fork_of || joined == nullptr || !joined->merged()) return {};
     const Range byte(address, address + 1);
-    if (!joined->result->Writes(byte) && !TRY(joined->result->contributions.Touch(byte, blobs))) return {};
+    if (!TRY(joined->result->Writes(byte, blobs)) && !TRY(joined->result->contributions.Touch(byte, blobs))) return {};
     merged_from = joined->child;
     return Enough();
   }

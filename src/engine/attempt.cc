@@ -125,6 +125,15 @@ std::vector<Edit> Attempt::Fold(std::span<const Reducer> reducers, std::vector<R
   return totals;
 }
 
+std::vector<SectionIndex> Attempt::Compare(std::span<const PatchComparison> comparisons) {
+  if (comparisons.empty() || driver_.alone()) return {};
+  SiteFolds peers(driver_, *site_, stop_.get_token());
+  SetFetching(true);
+  std::vector<SectionIndex> apart = CompareAtHolders(comparisons, peers);
+  SetFetching(false);
+  return apart;
+}
+
 Result<> Attempt::Fork(std::shared_ptr<const ForkSpec> fork) {
   driver_.Start(std::move(held_));
   path_.OnFork(fork->first_child, fork->count, stopwatch_->Read());

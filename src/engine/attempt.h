@@ -71,6 +71,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   // For a result that is too large to travel.
   Result<Hash> Put(ByteView bytes) override;
   std::vector<Edit> Fold(std::span<const Reducer> reducers, std::vector<Ref>& bundles) override;
+  std::vector<SectionIndex> Compare(std::span<const PatchComparison> comparisons) override;
 
   Result<> Fork(std::shared_ptr<const ForkSpec> fork) override;
   Result<Siblings> Await(const Join& join) override;

@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t kFanIn = 4;
 constexpr std::size_t kMostToReadDirectly = 16;
 constexpr int kRounds = 3;
+constexpr std::size_t kMostComparedAtHolder = 16;
+constexpr std::uint32_t kSectionsComparedTogether = 8;  // Neighbours often have the same outlines.
 
 std::vector<FoldRequest> Split(std::span<const Reducer> reducers, std::span<const FoldShare> shares, std::size_t most) {
   std::vector<FoldRequest> requests(std::min(most, shares.size()), {{reducers.begin(), reducers.end()}});
@@ -66,6 +68,32 @@ std::vector<Edit> FoldAtHolders(std::span<const Reducer> reducers, std::vector<R
   return totals;
 }
 
+std::vector<SectionIndex> CompareAtHolders(std::span<const PatchComparison> comparisons, FoldPeers& peers) {
+  const std::set<NodeId> nodes = peers.Healthy();
+  if (nodes.empty()) return {};
+  std::vector<Ref> firsts;
+  for (const PatchComparison& comparison : comparisons) firsts.push_back(comparison.outlines.front());
+  const std::vector<std::optional<NodeId>> holders = peers.HoldersOf(firsts);
+
+  // A section keeps to one node, which then has its earlier outlines. If many children share it, they share many.
+  std::map<NodeId, FoldRequest> by_node;
+  for (std::size_t i = 0; i < comparisons.size(); ++i) {
+    const bool at_holder =
+        holders[i] && nodes.contains(*holders[i]) && comparisons[i].outlines.size() <= kMostComparedAtHolder;
+    const std::size_t turn = std::to_underlying(comparisons[i].section) / kSectionsComparedTogether % nodes.size();
+    by_node[at_holder ? *holders[i] : *std::next(nodes.begin(), turn)].comparisons.push_back(comparisons[i]);
+  }
+  std::vector<FoldRequest> requests;
+  for (auto& [node, request] : by_node) {
+    request.shares = {{node}};
+    requests.push_back(std::move(request));
+  }
+  std::vector<SectionIndex> apart;
+  for (const FoldReply& reply : peers.Ask(requests)())
+    apart.insert(apart.end(), reply.apart.begin(), reply.apart.end());
+  return apart;
+}
+
 Result<FoldReply> AnswerFold(const FoldRequest& request, BlobSource& source, FoldPeers& peers,
                              const std::function<void(std::span<const Hash>)>& retire) {
   FoldReply reply{request.Name()};
@@ -76,6 +104,12 @@ Result<FoldReply> AnswerFold(const FoldRequest& request, BlobSource& source, Fol
     reply.folded.push_back(request.shares.front().node);
   } else {
     reduction.emplace(request.reducers, source);
+  }
+  for (const PatchComparison& comparison : request.comparisons) source.Prefetch(comparison.outlines);
+  for (const PatchComparison& comparison : request.comparisons) {
+    const Result<bool> are_apart = comparison.AreApart(source);
+    if (!are_apart) break;  // A holder is late, and the asker will not wait for long.
+    if (*are_apart) reply.apart.push_back(comparison.section);
   }
   for (const FoldReply& other : await_others()) {
     reply.folded.insert(reply.folded.end(), other.folded.begin(), other.folded.end());

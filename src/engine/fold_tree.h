@@ -11,7 +11,7 @@
 #include <set>
 
 #include "base/ids.h"
-#include "workspace/edit.h"
+#include "workspace/closed_patches.h"
 #include "workspace/reducer.h"
 
 namespace tine::engine {
@@ -25,7 +25,8 @@ struct FoldShare {
 struct FoldRequest {
   std::vector<Reducer> reducers;
   std::vector<FoldShare> shares;  // For different nodes. The first is the receiver's, which hands on the rest.
-  TINE_FIELDS(reducers, shares)
+  std::vector<PatchComparison> comparisons;  // For the receiver too.
+  TINE_FIELDS(reducers, shares, comparisons)
   bool Valid() const { return !shares.empty() && PlacesOf(reducers).Valid(); }
 
   // A reply is good for any request of the same name, however late and whoever asked.
@@ -38,7 +39,8 @@ struct FoldReply {
   Hash request;
   std::vector<NodeId> folded;  // The shares that are in `totals`.
   std::vector<Edit> totals;
-  TINE_FIELDS(request, folded, totals)
+  std::vector<SectionIndex> apart;  // By the comparisons that it could make.
+  TINE_FIELDS(request, folded, totals, apart)
 };
 
 // How a fold reaches the other nodes of its run.
@@ -58,6 +60,9 @@ class FoldPeers {
 
 // For the joining task, as TaskHost::Fold.
 std::vector<Edit> FoldAtHolders(std::span<const Reducer> reducers, std::vector<Ref>& bundles, FoldPeers& peers);
+
+// As TaskHost::Compare. These travel as folds of nothing, since they too go to where blobs lie, and may go unanswered.
+std::vector<SectionIndex> CompareAtHolders(std::span<const PatchComparison> comparisons, FoldPeers& peers);
 
 // For a node that is asked. It leaves its own share out if `source` fails it, and otherwise tells `retire` of the
 // blobs that it has read.

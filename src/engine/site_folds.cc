@@ -20,6 +20,7 @@ FoldPeers::Replies SiteFolds::Ask(std::span<const FoldRequest> requests) {
   for (const FoldRequest& request : requests) {
     std::size_t most_bundles = 0;
     for (const FoldShare& share : request.shares) most_bundles = std::max(most_bundles, share.bundles.size());
+    for (const PatchComparison& comparison : request.comparisons) most_bundles += comparison.outlines.size();
     const auto deadline =
         std::chrono::steady_clock::now() + request.Levels() * patience + most_bundles * kTimePerBundle;
     const Hash name = request.Name();

@@ -4,7 +4,7 @@ namespace tine {
 namespace {
 
 Result<std::optional<Blame::Effect>> EffectOn(Range place, const event::Joined& joined, BlobSource& blobs) {
-  const bool stored = joined.result->Writes(place);
+  const bool stored = TRY(joined.result->Writes(place, blobs));
   if (!stored && !TRY(joined.result->contributions.Touch(place, blobs))) return std::nullopt;
   if (joined.conflicted) return Blame::Effect::kConflicted;
   return stored ? Blame::Effect::kMerged : Blame::Effect::kReduced;

@@ -13,8 +13,10 @@ bool Shows(Bitmap bytes, Bitmap& unknown) {
   return !bytes.empty();
 }
 
-Bitmap BytesIn(BlockIndex /*block*/, const Edit& edit) { return edit.mask.ToBitmap(); }
-Bitmap BytesIn(BlockIndex block, const Patch& patch) { return patch.In(block); }
+Result<Bitmap> BytesIn(BlockIndex /*block*/, const Edit& edit, BlobSource& /*source*/) { return edit.mask.ToBitmap(); }
+Result<Bitmap> BytesIn(BlockIndex block, const Patch& patch, BlobSource& source) {
+  return patch.is_closed() ? TRY(patch.Open(source)).In(block) : patch.In(block);
+}
 
 const Ref* BlobOf(const Edit& edit) { return edit.bytes.ref(); }
 const Ref* BlobOf(const Patch& patch) { return patch.is_inline() ? nullptr : &patch.blob; }
@@ -138,16 +140,17 @@ Result<> PastMemory::ReadWorkspace(BlockIndex block, Range range, Block& out) {
   Bitmap unknown = RangeSet{{range}}.In(block);
   std::vector<Change> visible;  // The last first.
   std::vector<Ref> refs;
-  const auto consider = [&](const auto* change) {
-    if (!Shows(BytesIn(block, *change), unknown)) return;
+  const auto consider = [&](const auto* change) -> Result<> {
+    if (unknown.empty() || !Shows(TRY(BytesIn(block, *change, blobs_)), unknown)) return {};
     visible.emplace_back(change);
     if (const Ref* ref = BlobOf(*change)) refs.push_back(*ref);
+    return {};
   };
   if (const auto edited = edits_.find(block); edited != edits_.end()) {
-    for (const Change& change : edited->second | std::views::reverse) std::visit(consider, change);
+    for (const Change& change : edited->second | std::views::reverse) TRY(std::visit(consider, change));
   }
   const Recipe start = unknown.empty() ? Recipe() : TRY(ReadRecipe(blobs_, TRY(LeafOf(block))));
-  for (const Edit& edit : start.edits | std::views::reverse) consider(&edit);
+  for (const Edit& edit : start.edits | std::views::reverse) TRY(consider(&edit));
   blobs_.Prefetch(refs);
   TRY(Recipe{unknown.empty() ? Leaf() : start.base}.Materialize(blobs_, out));
   for (const Change& change : visible | std::views::reverse) {

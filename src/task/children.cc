@@ -72,7 +72,8 @@ Result<Children::Joined> Children::Join(const abi::Join& join) {
 
   TRY(memory_.Pause());
   const auto end = static_cast<std::uint32_t>(fork.next + join.count);
-  Joining joining{fork, end, Totals(spec, memory_.workspace(), blobs_, host_)};
+  Joining joining{fork, fork.next, end, Totals(spec, memory_.workspace(), blobs_, host_),
+                  PatchChecks(memory_.history(), blobs_)};
   while (fork.next < end && !joining.stopped()) {
     TRY(joining.staged && joining.staged->first() == fork.next ? JoinStaged(joining) : JoinSome(joining));
   }
@@ -129,6 +130,8 @@ Result<> Children::AwaitSome(Joining& joining) {
     return {};
   }
   blobs_.Prefetch(ContributionsLeftBehind(siblings.results));
+  // Comparing goes over all the earlier ones again, which is too much to do for each child that is joined by itself.
+  if (joining.end - joining.begin > 1) joining.patches.CompareElsewhere(siblings.results, host_);
   std::ranges::move(siblings.results, std::back_inserter(fork.handed_over));
   return {};
 }
@@ -161,7 +164,7 @@ Result<> Children::JoinOne(Joining& joining, const std::shared_ptr<const TaskRes
   if (joining.staged && joining.staged->MayClashWith(child, result)) DropStaged(joining);
   joining.joined.conflict = TRY(FindConflict(joining, child, result));
   const bool conflicted = joining.joined.conflict.has_value();
-  if (!conflicted && result.outcome == Outcome::kOk) TRY(memory_.Merge(child, result));
+  if (!conflicted && result.outcome == Outcome::kOk) TRY(memory_.Merge(child, result, joining.patches.checked()));
   return Record(joining, child, shared, HashOfJoin(child, conflicted, result));
 }
 
@@ -190,15 +193,13 @@ Result<> Children::Record(Joining& joining, const TaskId& child, const std::shar
   return host_.Witness(event::Joined{child.number(), shared, conflict.has_value(), memory_.digest()});
 }
 
-Result<std::optional<Conflict>> Children::FindConflict(const Joining& joining, const TaskId& child,
+Result<std::optional<Conflict>> Children::FindConflict(Joining& joining, const TaskId& child,
                                                        const TaskResult& result) {
   if (result.outcome == Outcome::kConflict) return result.conflict;
 
   const OpenFork& fork = joining.fork;
-  std::optional<History::Clash> clash = TRY(memory_.history().CheckEdits(fork.point, result.edits));
-  for (const Patch& patch : result.patches) {
-    clash = History::Lower(std::move(clash), TRY(memory_.history().CheckPatch(fork.point, patch)));
-  }
+  std::optional<History::Clash> clash = TRY(joining.patches.Check(fork.point, result, fork.reduced));
+  clash = History::Lower(std::move(clash), TRY(memory_.history().CheckEdits(fork.point, result.edits)));
   // No child of this fork can store to its reducers' places, so one look serves all that one call joins.
   if (result.outcome == Outcome::kOk && joining.last_contributor.empty()) {
     clash = History::Lower(std::move(clash), memory_.history().CheckReductions(fork.point, fork.reduced));
@@ -239,7 +240,7 @@ void Children::Stage(Joining& joining, const Siblings& later) {
 Result<> Children::JoinStaged(Joining& joining) {
   const OpenFork& fork = joining.fork;
   StagedJoins& staged = *joining.staged;
-  if (staged.results().empty() ||
+  if (staged.results().empty() || (!fork.reduced.ranges.empty() && !memory_.history().closed_patches().empty()) ||
       (joining.last_contributor.empty() && memory_.history().CheckReductions(fork.point, fork.reduced))) {
     DropStaged(joining);
     return {};

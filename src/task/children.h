@@ -6,6 +6,7 @@
 
 #include "base/worker_pool.h"
 #include "task/out_files.h"
+#include "task/patch_checks.h"
 #include "task/picks.h"
 #include "task/staged_joins.h"
 #include "task/superseded.h"
@@ -49,8 +50,10 @@ class Children {
   // The state of one call to Join.
   struct Joining {
     OpenFork& fork;
+    std::uint32_t begin;
     std::uint32_t end;
     Totals totals;
+    PatchChecks patches;
     TaskId last_contributor;
     Joined joined;
     std::unique_ptr<StagedJoins> staged;
@@ -69,7 +72,7 @@ class Children {
   Result<> AwaitSome(Joining& joining);
   Result<> StartSecondTry(OpenFork& fork);
   Result<> JoinOne(Joining& joining, const std::shared_ptr<const TaskResult>& shared);
-  Result<std::optional<Conflict>> FindConflict(const Joining& joining, const TaskId& child, const TaskResult& result);
+  Result<std::optional<Conflict>> FindConflict(Joining& joining, const TaskId& child, const TaskResult& result);
   // All of a join but its edits. `hash` is its HashOfJoin.
   Result<> Record(Joining& joining, const TaskId& child, const std::shared_ptr<const TaskResult>& shared,
                   const Hash& hash);

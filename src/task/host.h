@@ -10,6 +10,7 @@
 #include "store/cache.h"
 #include "task/event.h"
 #include "task/join.h"
+#include "workspace/closed_patches.h"
 
 namespace tine {
 
@@ -57,6 +58,9 @@ class TaskHost : public BlobSource {
   // Has other nodes combine what they can of these bundles of the task's children, all of one section, and takes those
   // out of the list. Returns contributions that stand for them.
   virtual std::vector<Edit> Fold(std::span<const Reducer> /*reducers*/, std::vector<Ref>& /*bundles*/) { return {}; }
+
+  // Has other nodes make these comparisons. Returns the sections that they found to be apart; it need not try.
+  virtual std::vector<SectionIndex> Compare(std::span<const PatchComparison> /*comparisons*/) { return {}; }
 
   // The task has used up its grants. With one more, it goes on just as if it had been run again with that in its spec;
   // with nothing, it ends as kNeedsHeap.

@@ -83,8 +83,11 @@ struct TaskResult {
               contributions, picks, transcript, files)
 
   // Whether it has a write to any byte of `range`. Contributions do not count.
-  bool Writes(Range range) const {
-    return Touches(edits, range) || std::ranges::any_of(patches, [&](const Patch& p) { return p.Touches(range); });
+  Result<bool> Writes(Range range, BlobSource& source) const {
+    for (const Patch& patch : patches) {
+      if (TRY(patch.Touches(range, source))) return true;
+    }
+    return Touches(edits, range);
   }
 };
 

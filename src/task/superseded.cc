@@ -13,6 +13,7 @@ constexpr std::size_t kMostOverlaysKept = 256;
 }  // namespace
 
 Result<> Superseded::OnFork(const ForkSpec& fork, const Ref& own) {
+  forked_ = fork.first_child + fork.count;
   // Merged blocks stay for one more round, in which their successors are merged from them.
   Batch merged{fork.first_child + fork.count};
   TRY(Add(fork.first_child, std::exchange(latest_, own), own, &merged.refs));
@@ -21,6 +22,12 @@ Result<> Superseded::OnFork(const ForkSpec& fork, const Ref& own) {
 }
 
 void Superseded::OnJoin(const TaskResult& child) {
+  // Only a join with a fork that is open now can want these.
+  for (const Patch& patch : child.patches) {
+    if (!patch.is_closed()) continue;
+    if (waiting_.empty() || waiting_.back().needed_below != forked_) waiting_.push_back({forked_});
+    waiting_.back().refs.push_back(patch.outline);
+  }
   children_left_blobs_ =
       children_left_blobs_ || !child.files.empty() || !std::ranges::all_of(child.patches, &Patch::is_inline) ||
       std::ranges::any_of(child.edits, [](const Edit& edit) { return edit.bytes.ref(); }) ||

@@ -53,6 +53,7 @@ class Superseded {
   SnapshotTrees& trees_;
   TaskHost& host_;
   Ref latest_;
+  std::uint64_t forked_ = 0;
   std::deque<Batch> waiting_;
   std::vector<Ref> due_;
   std::map<Ref, std::uint64_t, ByName> superseded_shares_;  // Of blobs that are still partly in use.

@@ -5,6 +5,7 @@
 #include <random>
 #include <unordered_set>
 
+#include "task/testing/idle_host.h"
 #include "workspace/patch_writer.h"
 #include "workspace/test_blobs.h"
 #include "workspace/workspace.h"
@@ -12,21 +13,13 @@
 namespace tine {
 namespace {
 
-class Host : public TaskHost {
+class Host : public IdleHost {
  public:
   std::unordered_set<Hash> retired;
 
   void Retire(std::vector<Ref> refs, bool /*are_lineage*/) override {
     for (const Ref& ref : refs) retired.insert(ref.hash);
   }
-
-  Result<Blob> Get(const Ref& /*ref*/) override { std::abort(); }
-  Result<> Fork(std::shared_ptr<const ForkSpec> /*fork*/) override { std::abort(); }
-  Result<Siblings> Await(const Join& /*join*/) override { std::abort(); }
-  Result<> Grant(std::uint32_t /*first_child*/, std::uint32_t /*index*/, Range /*grant*/) override { std::abort(); }
-  void Abandon(std::uint32_t /*first_child*/) override {}
-  TaskLog& log() override { std::abort(); }
-  void Publish(Transcript /*addition*/) override {}
 };
 
 TEST(Superseded, RetiresOldPatchesAndNoneThatASnapshotStillNeeds) {

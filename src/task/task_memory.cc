@@ -42,12 +42,12 @@ Result<> TaskMemory::Absorb(std::vector<OwnWrite> writes) {
   return {};
 }
 
-Result<> TaskMemory::Merge(const TaskId& child, const TaskResult& result) {
+Result<> TaskMemory::Merge(const TaskId& child, const TaskResult& result, std::span<const Patch* const> checked) {
+  for (const Patch* patch : checked) history_.Merged(child, *patch);
   std::set<BlockIndex> patched;  // Of the edits' blocks.
   for (const Patch& patch : result.patches) {
     TRY(MakeRoom());
-    history_.Merged(child, patch);
-    if (writes_) writes_->Merged(patch);
+    if (writes_) writes_->Merged(patch.is_closed() ? TRY(patch.Open(workspace_.blobs())) : patch);
     patch.ForEachPart([&](const PatchPart& part) {
       unshown_[part.section] |= part.blocks;
       for (const Edit& edit : EditsIn(result.edits, RangeOf(part.section))) {

@@ -24,7 +24,8 @@ class TaskMemory {
   Result<> Pause();
   void Resume() { pager_.set_masks_matter(writes_ || history_.open_forks() > 0); }
 
-  Result<> Merge(const TaskId& child, const TaskResult& result);
+  // `checked` are its patches again, open or not, for the history.
+  Result<> Merge(const TaskId& child, const TaskResult& result, std::span<const Patch* const> checked);
   // At the end of each call that joins. Returns a block of each section that it has patched.
   Result<std::vector<BlockIndex>> ShowPatches();
   // Merge, in two parts: first all the edits, and then each child that made some. The history need not hear of them

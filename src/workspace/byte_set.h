@@ -51,6 +51,7 @@ class SectionSet {
 // An exact set of addresses.
 class ByteSet {
  public:
+  bool Touches(SectionIndex section) const { return sections_.contains(section); }
   void Add(const PatchPart& part) { sections_[part.section].Add(part); }
   bool Overlaps(const PatchPart& part) const;
   bool Overlaps(BlockIndex block, const Mask& mask) const;

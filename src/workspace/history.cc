@@ -12,6 +12,7 @@ History::ForkPoint History::OpenFork(Ref snapshot) {
 
 void History::CloseFork(const ForkPoint& fork) {
   open_.erase(fork.moment);
+  if (open_.empty()) closed_.Clear();
   const auto next = open_.lower_bound(fork.moment);
   patched_.CloseFork(fork.moment, next != open_.begin() ? std::optional(*std::prev(next)) : std::nullopt);
   if (!open_.empty() && clock_ < next_sweep_) return;
@@ -38,7 +39,36 @@ void History::Wrote(BlockIndex block, const Mask& stored, const Mask& changed) {
 void History::Merged(const TaskId& child, const Edit& edit) { Add(merged_, edit.block, child, edit.mask); }
 
 void History::Merged(const TaskId& child, const Patch& patch) {
-  if (!open_.empty()) patched_.Add(*open_.rbegin(), patch, StampFor(child));
+  if (open_.empty()) return;
+  patch.is_closed() ? closed_.Add(patch, StampFor(child)) : patched_.Add(*open_.rbegin(), patch, StampFor(child));
+}
+
+Result<> History::OpenPatchesIn(SectionIndex section, Blocks blocks) {
+  if (!closed_.Touch(section, blocks)) return {};
+  std::vector<ClosedPatches::Write> writes = closed_.Take(section);
+  std::erase_if(writes, [&](const ClosedPatches::Write& write) { return write.stamp.moment < *open_.begin(); });
+  std::vector<Ref> outlines;
+  for (const auto& [stamp, patch] : writes) outlines.push_back(patch.outline);
+  workspace_.blobs().Prefetch(outlines);
+  for (const auto& [stamp, patch] : writes) {
+    patched_.Add(*std::prev(open_.lower_bound(stamp.moment)), TRY(patch.Open(workspace_.blobs())), stamp);
+  }
+  return {};
+}
+
+Blocks History::BlocksWritten(const ForkPoint& fork, SectionIndex section) const {
+  Blocks written = 0;
+  for (const WriteLog* log : {&stored_, &changed_, &merged_, &reduced_})
+    written |= log->BlocksWritten(section, fork.moment);
+  return written;
+}
+
+bool History::MayClash(const ForkPoint& fork, const Patch& patch) const {
+  bool may_clash = false;
+  patch.ForEachPart([&](const PatchPart& part) {
+    may_clash |= patched_.Touches(part.section, fork.moment) || (BlocksWritten(fork, part.section) & part.blocks) != 0;
+  });
+  return may_clash;
 }
 
 void History::Reduced(const TaskId& child, const RangeSet& places) {
@@ -78,14 +108,13 @@ History::Clash History::ClashAt(const ForkPoint& fork, Address address, std::spa
 }
 
 Result<std::optional<History::Clash>> History::CheckPatch(const ForkPoint& fork, const Patch& patch) const {
+  CHECK(!patch.is_closed());
   // Nearly always none. They are then checked as edits would be.
   std::vector<std::pair<PatchPart, Blocks>> suspects;
   patch.ForEachPart([&](const PatchPart& part) {
-    Blocks written = patched_.Overlaps(part, fork.moment) ? part.blocks : 0;
-    for (const WriteLog* log : {&stored_, &changed_, &merged_, &reduced_}) {
-      written |= log->BlocksWritten(part.section, fork.moment);
-    }
-    if ((written &= part.blocks) != 0) suspects.emplace_back(part, written);
+    const Blocks written =
+        patched_.Overlaps(part, fork.moment) ? part.blocks : BlocksWritten(fork, part.section) & part.blocks;
+    if (written != 0) suspects.emplace_back(part, written);
   });
   std::optional<Clash> lowest;
   for (const auto& [part, blocks] : suspects) {
@@ -101,6 +130,7 @@ Result<std::optional<History::Clash>> History::CheckPatch(const ForkPoint& fork,
 }
 
 bool History::MayClash(const ForkPoint& fork, const Edit& edit) const {
+  if (closed_.Touch(SectionOf(edit.block), OnlyAt(PositionOf(edit.block)))) return true;
   if (patched_.Overlap(edit.block, edit.mask, fork.moment)) return true;
   return std::ranges::any_of(std::array{&stored_, &changed_, &merged_, &reduced_}, [&](const WriteLog* log) {
     return log->Overlap(edit.block, edit.mask, fork.moment) != nullptr;

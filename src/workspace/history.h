@@ -3,6 +3,7 @@
 #include <optional>
 #include <set>
 
+#include "workspace/closed_patches.h"
 #include "workspace/own_write.h"
 #include "workspace/patch_log.h"
 #include "workspace/workspace.h"
@@ -39,10 +40,18 @@ class History {
   void Merged(const TaskId& child, const Patch& patch);
   void Reduced(const TaskId& child, const RangeSet& places);
 
+  // Each check below must come after this, for all that it is to look at. It reads the outlines of the closed patches
+  // that were merged there.
+  Result<> OpenPatchesIn(SectionIndex section, Blocks blocks);
+  const ClosedPatches& closed_patches() const { return closed_; }
+  // For a closed patch: whether anything but closed patches may have been written near it.
+  bool MayClash(const ForkPoint& fork, const Patch& patch) const;
+
   // For a child's edits, in block order.
   Result<std::optional<Clash>> CheckEdits(const ForkPoint& fork, std::span<const Edit> edits) const;
+  // For one that is open.
   Result<std::optional<Clash>> CheckPatch(const ForkPoint& fork, const Patch& patch) const;
-  // Whether CheckEdits might find a clash. It reads no block.
+  // Whether CheckEdits might find a clash. It reads no block, and needs no patch to be opened.
   bool MayClash(const ForkPoint& fork, const Edit& edit) const;
   // For a child's reductions, which clash only with what other children stored.
   std::optional<Clash> CheckReductions(const ForkPoint& fork, const RangeSet& places) const;
@@ -50,6 +59,8 @@ class History {
  private:
   const WriteLog::Stamp& StampFor(const TaskId& author);
   void Add(WriteLog& log, BlockIndex block, const TaskId& author, const Mask& mask);
+  // Of all but patches.
+  Blocks BlocksWritten(const ForkPoint& fork, SectionIndex section) const;
   // Of these logs and the patches.
   Clash ClashAt(const ForkPoint& fork, Address address, std::span<const WriteLog* const> logs) const;
   // The parent's unmarked changes to the edit's bytes, less those that it has undone since the fork.
@@ -64,6 +75,7 @@ class History {
   WriteLog changed_;
   WriteLog merged_;
   PatchLog patched_;
+  ClosedPatches closed_;
   WriteLog reduced_;
 };
 

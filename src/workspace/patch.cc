@@ -1,5 +1,7 @@
 #include "workspace/patch.h"
 
+#include "base/check.h"
+
 namespace tine {
 namespace {
 
@@ -59,6 +61,11 @@ bool IsSound(const PatchPart& part) {
          part.section < SectionOf(abi::kMemoryLimit);
 }
 
+bool IsSoundWhenClosed(const PatchPart& part) {
+  return part.stripes.empty() && part.blocks != 0 && part.bytes <= kSectionBytes &&
+         part.section < SectionOf(abi::kMemoryLimit);
+}
+
 }  // namespace
 
 void PatchPart::AddTo(BlockIndex block, Bitmap& bitmap) const {
@@ -96,22 +103,39 @@ Result<> ApplyParts(ByteView parts, SectionIndex section, const SectionView& vie
 }
 
 bool Patch::Valid() const {
-  bool sound = !parts.empty();
+  bool sound = !parts.empty() && !(is_closed() && is_inline());
   std::optional<SectionIndex> last;
   const bool parsed = tine::ForEachPart(parts, is_inline(), [&](const PatchPart& part) {
     const std::optional<SectionIndex> before = std::exchange(last, part.section);
-    sound = sound && (is_inline() ? before <= part.section : before < part.section) && IsSound(part);
+    sound = sound && (is_inline() ? before <= part.section : before < part.section) &&
+            (is_closed() ? IsSoundWhenClosed(part) : IsSound(part));
   });
   return parsed && sound;
 }
 
+Result<Patch> Patch::Open(BlobSource& source) const {
+  if (!is_closed()) return *this;
+  Patch open{ToBytes(TRY(source.Get(outline)).bytes()), blob, blob_bytes};
+  if (!open.Valid()) return Malformed();
+  return open;
+}
+
+Result<bool> Patch::Touches(Range range, BlobSource& source) const {
+  if (!is_closed()) return Touches(range);
+  bool is_near = false;
+  ForEachBlock([&](BlockIndex block) { is_near |= !range.Intersect(RangeOf(block)).empty(); });
+  return is_near && TRY(Open(source)).Touches(range);
+}
+
 Bitmap Patch::In(BlockIndex block) const {
+  CHECK(!is_closed());
   Bitmap bitmap;
   ForEachPart([&](const PatchPart& part) { part.AddTo(block, bitmap); });
   return bitmap;
 }
 
 bool Patch::Touches(Range range) const {
+  CHECK(!is_closed());
   bool touches = false;
   ForEachPart([&](const PatchPart& part) {
     const Address start = StartOf(part.section);

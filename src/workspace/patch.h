@@ -41,10 +41,15 @@ struct Patch {
   Bytes parts;
   Ref blob;  // The whole parts, which stay where they were made.
   std::uint32_t blob_bytes = 0;
-  TINE_FIELDS(parts, blob, blob_bytes)
+  // If the stripes are bulky too, `parts` leaves them out, and the patch is *closed*. This is then the whole outline.
+  Ref outline;
+  TINE_FIELDS(parts, blob, blob_bytes, outline)
   bool Valid() const;
 
   bool is_inline() const { return blob.hash.empty(); }
+  bool is_closed() const { return !outline.hash.empty(); }
+  // The same patch with its stripes.
+  Result<Patch> Open(BlobSource& source) const;
   void ForEachPart(auto visit) const { tine::ForEachPart(parts, is_inline(), visit); }
   // Calls `visit(block)` for each block of each part.
   void ForEachBlock(auto visit) const {
@@ -52,8 +57,11 @@ struct Patch {
       for (const std::uint32_t position : PositionsIn{part.blocks}) visit(BlockAt(part.section, position));
     });
   }
+  // Not of one that is closed.
   Bitmap In(BlockIndex block) const;
   bool Touches(Range range) const;
+  // Of any. It opens one that has a block of the range.
+  Result<bool> Touches(Range range, BlobSource& source) const;
   Result<> ApplyTo(SectionIndex section, const SectionView& view, BlobSource& source) const;
 };
 

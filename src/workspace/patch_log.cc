@@ -32,6 +32,10 @@ void PatchLog::CloseFork(Moment fork, std::optional<Moment> before) {
   if (kept.writes.size() > 2 * kept.compacted_size) kept.Compact();
 }
 
+bool PatchLog::Touches(SectionIndex section, Moment fork) const {
+  return std::ranges::any_of(Since(fork), [&](const Interval& interval) { return interval.all.Touches(section); });
+}
+
 bool PatchLog::Overlaps(const PatchPart& part, Moment fork) const {
   return std::ranges::any_of(Since(fork), [&](const Interval& interval) { return interval.all.Overlaps(part); });
 }

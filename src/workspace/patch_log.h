@@ -15,6 +15,8 @@ class PatchLog {
   // `before` is the open fork before that one, if there is any.
   void CloseFork(Moment fork, std::optional<Moment> before);
 
+  // Whether it has anything in the section.
+  bool Touches(SectionIndex section, Moment fork) const;
   // Exact, and quick.
   bool Overlaps(const PatchPart& part, Moment fork) const;
   // These two look at every patch once they have found an overlap, which ends the task.

@@ -8,6 +8,10 @@ constexpr std::size_t kFewestBulkyBytes = 256;
 // A reader of one section fetches whole blobs, and a blob costs a message. Halving leaves them at 24 KiB or more.
 constexpr std::size_t kMostBlobBytes = 48 << 10;
 constexpr std::size_t kMostHeldBytes = 2 << 20;
+// Closing a patch costs the parent a reference, and a question to another node.
+constexpr std::size_t kValuesPerStripeByte = 256;
+constexpr std::size_t kFewestClosedBytes = 1 << 10;
+constexpr std::size_t kPlainStripeBytes = 32;  // In each section.
 
 void PutNumber(Bytes& out, std::uint32_t number) {
   for (; number >= 0x80; number >>= 7) out.push_back(static_cast<std::uint8_t>(number | 0x80));
@@ -104,9 +108,10 @@ void PatchWriter::ClosePart() {
   PutNumber(out, std::to_underlying(section_));
   PutNumber(out, std::exchange(blocks_, 0));
   PutNumber(out, values_.size());
+  const std::size_t stripes = out.size();
   PutNumber(out, code_.size());
   Append(out, code_);
-  if (is_bulky) places_.push_back({section_, begin, out.size(), out.size() + values_.size()});
+  if (is_bulky) places_.push_back({section_, begin, stripes, out.size(), out.size() + values_.size()});
   Append(out, values_);
   coded_end_ = 0;
   code_.clear();
@@ -123,28 +128,40 @@ Result<std::vector<Patch>> PatchWriter::Finish(TaskBlobs& blobs) && {
 }
 
 Result<> PatchWriter::MakeBlobs(TaskBlobs& blobs) {
-  if (!places_.empty()) TRY(MakeBlobs(places_, blobs));
+  std::size_t stripe_bytes = 0;
+  for (const Place& place : places_) stripe_bytes += place.values - place.stripes;
+  // All or none, since the parent must open whatever shares a block with an open one.
+  const bool closed = may_close_ && stripe_bytes > std::max(bulky_.size() / kValuesPerStripeByte,
+                                                            kFewestClosedBytes + kPlainStripeBytes * places_.size());
+  if (!places_.empty()) TRY(MakeBlobs(places_, closed, blobs));
   places_.clear();
   bulky_.clear();
   return {};
 }
 
-Result<> PatchWriter::MakeBlobs(std::span<const Place> places, TaskBlobs& blobs) {
+Result<> PatchWriter::MakeBlobs(std::span<const Place> places, bool closed, TaskBlobs& blobs) {
   const auto between = [&](std::size_t begin, std::size_t end) { return ByteView(bulky_).subspan(begin, end - begin); };
   const ByteView parts = between(places.front().begin, places.back().end);
   if (parts.size() > kMostBlobBytes && places.size() > 1) {
     const std::uint32_t last = std::to_underlying(places.back().section);
     const std::uint32_t half = std::bit_floor(last ^ std::to_underlying(places.front().section));
     const auto middle = std::ranges::lower_bound(places, SectionIndex{last / half * half}, {}, &Place::section);
-    TRY(MakeBlobs({places.begin(), middle}, blobs));
-    return MakeBlobs({middle, places.end()}, blobs);
+    TRY(MakeBlobs({places.begin(), middle}, closed, blobs));
+    return MakeBlobs({middle, places.end()}, closed, blobs);
   }
-  if (parts.size() <= Payload::kMostInlineBytes) {
+  if (parts.size() <= Payload::kMostInlineBytes && !closed) {
     patches_.push_back({ToBytes(parts)});
     return {};
   }
   Patch patch{.blob = TRY(blobs.Make(parts)), .blob_bytes = static_cast<std::uint32_t>(parts.size())};
   for (const Place& place : places) Append(patch.parts, between(place.begin, place.values));
+  if (closed) {
+    patch.outline = TRY(blobs.Make(std::exchange(patch.parts, {})));
+    for (const Place& place : places) {
+      Append(patch.parts, between(place.begin, place.stripes));
+      PutNumber(patch.parts, 0);
+    }
+  }
   patches_.push_back(std::move(patch));
   return {};
 }

@@ -13,6 +13,9 @@ class PatchWriter {
   // One with more than this must come as a mask, which is kept as it is if it is a bitmap.
   static constexpr std::size_t kMostListedBytes = 2 << 10;
 
+  // With `may_close`, patches whose stripes are too bulky to send to the parent are closed.
+  explicit PatchWriter(bool may_close = false) : may_close_(may_close) {}
+
   // Each call's bytes lie within one block.
   void Add(Address address, ByteView values);
   // `values` are packed, or empty for zeros.
@@ -26,6 +29,7 @@ class PatchWriter {
   struct Place {
     SectionIndex section{};
     std::size_t begin = 0;
+    std::size_t stripes = 0;  // Their size, and then themselves.
     std::size_t values = 0;
     std::size_t end = 0;
   };
@@ -39,7 +43,9 @@ class PatchWriter {
   void ClosePart();
   Result<> MakeBlobs(TaskBlobs& blobs);
   // Halves their addresses until the blobs are small enough, so that siblings' blobs begin and end together.
-  Result<> MakeBlobs(std::span<const Place> places, TaskBlobs& blobs);
+  Result<> MakeBlobs(std::span<const Place> places, bool closed, TaskBlobs& blobs);
+
+  bool may_close_;
 
   // The part that is being written. Its last run and its last stripe may yet grow; with no length, they are absent.
   SectionIndex section_{};

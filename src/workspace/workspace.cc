@@ -99,7 +99,8 @@ const PendingPatches* Workspace::PendingIn(BlockIndex block) const {
 Result<> Workspace::Apply(const Patch& patch) {
   std::shared_ptr<PendingPatches::Shared> shared;
   if (!patch.is_inline()) {
-    shared = std::make_shared<PendingPatches::Shared>(PatchBlob{patch.blob, patch.blob_bytes}, HashBytes(patch.parts));
+    shared = std::make_shared<PendingPatches::Shared>(PatchBlob{patch.blob, patch.blob_bytes},
+                                                      patch.is_closed() ? patch.outline.hash : HashBytes(patch.parts));
   }
   std::vector<SectionIndex> full;
   patch.ForEachPart([&](const PatchPart& part) {

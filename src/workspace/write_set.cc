@@ -177,7 +177,8 @@ Result<> WriteSet::MakePatches() {
   }
   std::ranges::sort(light, {}, &Edit::block);
   std::ranges::sort(lined_blocks_, {}, &Lines::block);
-  PatchWriter writer;
+  // A parent that has a parent needs the stripes to hand them on.
+  PatchWriter writer(/*may_close=*/!parent_has_a_parent_ && siblings_ > 1);
   auto edit = light.begin();
   TaskBlobs& blobs = workspace_.blobs();
   const auto add_edits_before = [&](BlockIndex end) -> Result<> {
