@@ -31,6 +31,8 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Reading a table of gigabytes](reading.md)
 - [What a block costs to make, map and free](huge-slabs.md)
 - [Joins: describe the merge, and let the reader do it](joins.md)
+- [Patches: scattered writes as a shuffle](patches.md)
+- [Closed patches: conflicts checked where the stripes lie](closed-patches.md)
 - [Joining ahead](joining-ahead.md)
 - [Reducers: fold integers where they were made](reducers.md)
 - [Retiring old snapshots](retiring.md)

@@ -40,6 +40,7 @@ the chain. We had guessed that 4 µs a child would remain; about 1 does.
 
 - There is one stage, of consecutive children. It stops at a second straggler, a child that asks for heap, or a result of over 64 KiB.
   What follows is staged only once the parent waits again.
+- A child with [patches](patches.md) ends the stage too, and one in the gap drops it.
 - Nothing is staged once the run holds a quarter of its node's memory, or the node is crowded.
 - If the stage does not end its fork, or another fork is open, the history must still be told of each edit; and a parent that is not the
   root must add each to its write set. Those cases are not measured.

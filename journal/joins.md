@@ -41,6 +41,8 @@ wrote 280 MB no node received more than 0.2 MB, and the join returned 12 ms afte
 
 ## Interleaved writes
 
+Packs have since been replaced by [patches](patches.md), and irregular masks now [stay behind](closed-patches.md). This is how it stood before.
+
 Eight children share each block. The figures here are for 500 MB on 12 nodes, three runs on a busy 32-core VM, where processor
 time is a steadier guide than the clock.
 
@@ -71,9 +73,9 @@ That left 10,000 messages, and 1.5 to 2.1 times the mean at that size.
 - two stripes of one period are told apart by arithmetic, so the parent builds no bitmap for siblings that interleave regularly;
 - an irregular set of 4- or 8-byte words costs a bit a word, 2 or 1 KiB a block, in place of 8.
 
-*What is not solved.* Irregular masks still travel to the parent, since it alone decides conflicts. If eight children share
+*What was not solved.* Irregular masks still travel to the parent, since it alone decides conflicts. If eight children share
 single bytes at random, their masks are as large as the data, and no code can be much shorter (0.54 bits a byte each, against
-1). They must also fit in its memory: a node of 2 GB aborted such a job at about 800 MB. Curing that means leaving masks behind and having other nodes compare them, before the join may publish a step. Not built.
+1). They must also fit in its memory: a node of 2 GB aborted such a job at about 800 MB. Curing that means leaving masks behind and having other nodes compare them, before the join may publish a step. That has since been [built](closed-patches.md).
 
 ## Wrong guesses
 
