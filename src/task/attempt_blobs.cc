@@ -94,6 +94,28 @@ Result<> AttemptBlobs::ReadBase(const Leaf& base, Block& out) {
   return {};
 }
 
+Result<std::vector<std::optional<Ref>>> AttemptBlobs::FlattenMerged(std::span<const BlockIndex> blocks,
+                                                                    std::span<const Hash> keys) {
+  constexpr std::size_t kBlocksAtOnce = kFramesPerSlab;
+  std::vector<std::optional<Ref>> made(blocks.size());
+  if (blocks.empty() || cache_.account().budget().pressure() != MemoryBudget::Pressure::kNone) return made;
+  TRY(host_->AwaitTurn());
+  ForEachInParallel((blocks.size() + kBlocksAtOnce - 1) / kBlocksAtOnce, kMergingThreads, [&](std::size_t turn) {
+    const Account::Scope scope(&cache_.account());
+    for (std::size_t i = turn * kBlocksAtOnce; i < std::min(blocks.size(), (turn + 1) * kBlocksAtOnce); ++i) {
+      const std::optional<Frame> frame = cache_.FindDerivedFrame(keys[i]);
+      if (!frame || std::memcmp(frame->blob.bytes().data(), ZeroBlock().data(), kBlockBytes) == 0) continue;
+      // An error will come again when the caller does it the slow way.
+      if (const Result<Hash> hash = cache_.Put(frame->blob.bytes(), std::to_underlying(blocks[i])))
+        made[i] = Ref{*hash, task_};
+    }
+  });
+  for (const std::optional<Ref>& ref : made) {
+    if (ref) host_->OnMade(ref->hash, kBlockBytes);
+  }
+  return made;
+}
+
 bool AttemptBlobs::CopyIfMerged(const Leaf& leaf, Block& out) { return CachedBlocks(cache_).CopyIfMerged(leaf, out); }
 
 Result<Frame> AttemptBlobs::FrameOfChunk(const Ref& chunk) {

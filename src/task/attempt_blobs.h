@@ -26,6 +26,8 @@ class AttemptBlobs : public TaskBlobs {
   void Prefetch(std::span<const Ref> refs) override;
   Result<> ReadBase(const Leaf& base, Block& out) override;
   bool CopyIfMerged(const Leaf& leaf, Block& out) override;
+  Result<std::vector<std::optional<Ref>>> FlattenMerged(std::span<const BlockIndex> blocks,
+                                                        std::span<const Hash> keys) override;
 
   std::uint32_t siblings_here() const { return host_->SiblingsHere(); }
   RunCache& cache() const { return cache_; }

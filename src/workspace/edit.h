@@ -27,6 +27,13 @@ class TaskBlobs : public BlockSource, public BlobSink {
   // Like Put, for the contents of a block. Where they belong is only a hint.
   virtual Result<Hash> PutBlock(BlockIndex /*block*/, ByteView contents) { return Put(contents); }
 
+  // As PutBlock, and in parallel, for the merged blocks that it has at hand under these keys. Gives nothing for the
+  // rest, nor for zeros.
+  virtual Result<std::vector<std::optional<Ref>>> FlattenMerged(std::span<const BlockIndex> blocks,
+                                                                std::span<const Hash> /*keys*/) {
+    return std::vector<std::optional<Ref>>(blocks.size());
+  }
+
   Result<Ref> Make(ByteView bytes) { return Ref{TRY(Put(bytes)), task()}; }
 };
 

@@ -15,6 +15,7 @@ static_assert(2 * kMostRecipeBytes <= kMaxBlobBytes);
 // Of overlays on top of each other: 32 slight ones, or four that each change nearly all.
 constexpr std::uint32_t kLeastOverlayWeight = 2;
 constexpr std::uint32_t kMostOverlayWeight = 4 * kSectionBlocks;
+constexpr std::size_t kMostSectionsSealedAtOnce = 64;
 
 std::size_t SizeOf(const Edit& edit) {
   constexpr std::size_t kOverheadBytes = 48;
@@ -109,7 +110,7 @@ Result<> Workspace::Apply(const Patch& patch) {
     if (shared) ++shared->blob.sections;
     if (pending.is_full()) full.push_back(part.section);
   });
-  for (const SectionIndex section : full) TRY(Seal(section));
+  for (const SectionIndex section : full) TRY(Seal({&section, 1}));
   return {};
 }
 
@@ -118,31 +119,49 @@ Result<> Workspace::SealPatches() {
   std::vector<SectionIndex> sections;
   for (const auto& [section, pending] : pending_) sections.push_back(section);
   std::ranges::sort(sections);
-  for (const SectionIndex section : sections) TRY(Seal(section));
+  for (std::span<const SectionIndex> rest = sections; !rest.empty();) {
+    const auto some = rest.first(std::min(rest.size(), kMostSectionsSealedAtOnce));
+    TRY(Seal(some));
+    rest = rest.subspan(some.size());
+  }
   last_list_ = {};
   return {};
 }
 
-Result<> Workspace::Seal(SectionIndex section) {
-  PendingPatches pending = std::move(pending_.extract(section).mapped());
-  const bool hides_all = pending.bytes() == kSectionBytes;
-  const auto weight = std::clamp<std::uint32_t>(pending.bytes() / kBlockBytes, kLeastOverlayWeight, kSectionBlocks);
-  Overlay overlay = TRY(std::move(pending).ToOverlay(section, blobs_, last_list_));
-  std::array<std::uint32_t, kSectionBlocks> weights{};
-  for (const std::uint32_t position : PositionsIn{overlay.blocks}) {
-    Leaf& under = overlay.under.emplace_back();
-    if (hides_all) continue;
-    std::tie(under, weights[position]) = TRY(LeafUnder(BlockAt(section, position), overlay.shape, weight));
+Result<> Workspace::Seal(std::span<const SectionIndex> sections) {
+  std::vector<Overlay> overlays;
+  overlays.reserve(sections.size());
+  std::vector<std::uint8_t> weights;  // Of each block of each.
+  std::vector<std::pair<BlockIndex, Leaf*>> heavy;
+  for (const SectionIndex section : sections) {
+    PendingPatches pending = std::move(pending_.extract(section).mapped());
+    const bool hides_all = pending.bytes() == kSectionBytes;
+    const auto weight = std::clamp<std::uint32_t>(pending.bytes() / kBlockBytes, kLeastOverlayWeight, kSectionBlocks);
+    Overlay& overlay = overlays.emplace_back(TRY(std::move(pending).ToOverlay(section, blobs_, last_list_)));
+    overlay.under.reserve(kSectionBlocks);
+    for (const std::uint32_t position : PositionsIn{overlay.blocks}) {
+      auto [leaf, below] =
+          hides_all ? std::pair(Leaf(), 0U) : TRY(LeafUnder(BlockAt(section, position), overlay.shape));
+      overlay.under.push_back(std::move(leaf));
+      const bool is_heavy = below + weight > kMostOverlayWeight;
+      if (is_heavy) heavy.emplace_back(BlockAt(section, position), &overlay.under.back());
+      weights.push_back(is_heavy ? weight : below + weight);
+    }
   }
-  const Ref ref = TRY(blobs_.Make(Encode(overlay)));
-  for (const std::uint32_t position : PositionsIn{overlay.blocks}) {
-    const Overlaid overlaid(position, weights[position] + weight);
-    edited_[BlockAt(section, position)] = {Recipe{{.ref = ref, .is_recipe = true, .overlaid = overlaid}}};
+  TRY(Flatten(heavy));
+
+  auto weight = weights.begin();
+  for (const Overlay& overlay : overlays) {
+    const Ref ref = TRY(blobs_.Make(Encode(overlay)));
+    for (const std::uint32_t position : PositionsIn{overlay.blocks}) {
+      const Leaf leaf{.ref = ref, .is_recipe = true, .overlaid = Overlaid(position, *weight++)};
+      edited_[BlockAt(overlay.section, position)] = {Recipe{leaf}};
+    }
   }
   return {};
 }
 
-Result<std::pair<Leaf, std::uint32_t>> Workspace::LeafUnder(BlockIndex block, const Hash& shape, std::uint32_t weight) {
+Result<std::pair<Leaf, std::uint32_t>> Workspace::LeafUnder(BlockIndex block, const Hash& shape) {
   std::optional<Leaf> leaf = TRY(LeafOf(block));
   if (leaf && leaf->overlaid && !shape.empty()) {
     // Rounds that write the same bytes each time need only the last.
@@ -150,14 +169,27 @@ Result<std::pair<Leaf, std::uint32_t>> Workspace::LeafUnder(BlockIndex block, co
     if (last.shape == shape && Has(last.blocks, PositionOf(block))) leaf = last.Under(PositionOf(block));
   }
   Recipe recipe = TRY(leaf ? ReadRecipe(blobs_, *leaf) : RecipeOf(block));
-  if (!leaf) TRY(Shorten(block, recipe));
-  const std::uint32_t below = WeightOf(recipe);
-  if (below + weight > kMostOverlayWeight) {
-    TRY(Flatten(block, recipe));
-    return std::pair(recipe.base, 0U);
+  if (!leaf) {
+    TRY(Shorten(block, recipe));
+    leaf = TRY(LeafFor(recipe, blobs_));
   }
-  if (!leaf) leaf = TRY(LeafFor(recipe, blobs_));
-  return std::pair(*std::move(leaf), below);
+  return std::pair(*std::move(leaf), WeightOf(recipe));
+}
+
+Result<> Workspace::Flatten(std::span<const std::pair<BlockIndex, Leaf*>> leaves) {
+  std::vector<BlockIndex> blocks;
+  std::vector<Hash> keys;
+  for (const auto& [block, leaf] : leaves) {
+    blocks.push_back(block);
+    keys.push_back(leaf->key());
+  }
+  std::vector<std::optional<Ref>> made = TRY(blobs_.FlattenMerged(blocks, keys));
+  for (std::size_t i = 0; i < leaves.size(); ++i) {
+    Recipe recipe = made[i] ? Recipe{{*std::move(made[i])}} : TRY(ReadRecipe(blobs_, *leaves[i].second));
+    if (!made[i]) TRY(Flatten(blocks[i], recipe));
+    *leaves[i].second = std::move(recipe.base);
+  }
+  return {};
 }
 
 Result<Workspace::Edited*> Workspace::Append(Edit edit) {
@@ -174,7 +206,7 @@ Result<Workspace::Edited*> Workspace::Append(Edit edit) {
 }
 
 Result<> Workspace::Apply(Edit edit) {
-  if (PendingIn(edit.block) != nullptr) TRY(Seal(SectionOf(edit.block)));
+  if (PendingIn(edit.block) != nullptr) TRY(Seal(std::array{SectionOf(edit.block)}));
   return ApplyBesidePatches(std::move(edit));
 }
 
@@ -214,7 +246,7 @@ Result<std::vector<BlockIndex>> Workspace::Zero(Range range) {
   for (const auto& [section, pending] : pending_) {
     if (!range.Intersect(RangeOf(section)).empty()) sections.push_back(section);
   }
-  for (const SectionIndex section : sections) TRY(Seal(section));
+  for (const SectionIndex section : sections) TRY(Seal({&section, 1}));
   for (const BlockIndex block : TRY(trees_.List(snapshot_, range))) edited_.try_emplace(block);
   std::vector<BlockIndex> blocks;
   for (auto at = edited_.lower_bound(range.first_block()); at != edited_.end() && at->first < range.end_block(); ++at) {

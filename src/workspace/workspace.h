@@ -68,13 +68,14 @@ class Workspace {
   };
 
   const PendingPatches* PendingIn(BlockIndex block) const;
-  Result<> Seal(SectionIndex section);
-  // What an overlay of that shape and weight is to have under it in this block, and the weight of that.
-  Result<std::pair<Leaf, std::uint32_t>> LeafUnder(BlockIndex block, const Hash& shape, std::uint32_t weight);
+  Result<> Seal(std::span<const SectionIndex> sections);
+  // What an overlay of that shape is to have under it in this block, and the weight of that.
+  Result<std::pair<Leaf, std::uint32_t>> LeafUnder(BlockIndex block, const Hash& shape);
   Result<Edited*> Append(Edit edit);
   // Keeps a recipe short: by combining and dropping edits, and in the end by flattening it into the block itself.
   Result<> Shorten(BlockIndex block, Recipe& recipe);
   Result<> Flatten(BlockIndex block, Recipe& recipe);
+  Result<> Flatten(std::span<const std::pair<BlockIndex, Leaf*>> leaves);
   // Whether its edits have been written into so many snapshots in a row that flattening would have been cheaper.
   bool IsWorn(BlockIndex block, const Recipe& recipe, Wear& wear) const;
 
