@@ -71,7 +71,7 @@ class Storms:
         return "; ".join(figures)
 
     def shuffled(self):
-        """A sixteenth as much, since irregular masks must fit in the parent's node's memory."""
+        """A sixteenth as much, which is all that fitted when irregular masks went to the parent."""
         return self.interleaved("--shuffle", children=SHARERS * max(1, self.children // SHARERS // 16))
 
     def merging(self):
