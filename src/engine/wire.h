@@ -7,7 +7,7 @@
 
 namespace tine::engine {
 
-inline constexpr std::uint8_t kWireVersion = 5;
+inline constexpr std::uint8_t kWireVersion = 6;
 
 // All that one event gave a node to tell another about a run. It is received as one event, so the replies travel
 // together too.
