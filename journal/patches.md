@@ -42,7 +42,8 @@ redesigned at the same time, so only the first step is this work alone, and it i
 | frontier | 2.3 | | 21.5 | 11.6 |
 | halves | 2.3 | | 7.1 | 7.1 |
 
-In a profile of `lu-rows` (31.6 s), merging sections was 3.5% of the samples and making patches 1.6%. Finding the children's writes was 25%.
+Flattening in parallel came last, and made little difference on 8 cores: `tiles` took 6.3 s, and `lu-rows` 31.2 s in place of 31.6.
+In a profile of `lu-rows`, merging sections was 3.5% of the samples and making patches 1.6%. Finding the children's writes was 25%.
 
 ## Wrong guesses
 
