@@ -47,6 +47,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Fair share, priorities, and starting at once](fair-share.md)
 - [Finding blobs: ask down the fork tree](finding-blobs.md)
 - [Fetching over real links](fetching.md)
+- [Waiting less for other machines](read-ahead.md)
 - [Recovery: soft state, and results named by their task](recovery.md)
 - [Not waiting for a node that is paused or cut off](silent-nodes.md)
 - [One judge of nodes' health](health.md)

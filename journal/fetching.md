@@ -4,6 +4,8 @@
 bring it to the last, when most links needed 5 to 17 s. The code of just before these changes brought it to the last in 30 to 38 s,
 and a profile of two readers showed them 70% idle.
 
+[Later work](read-ahead.md) gave each holder its own queue, and reads ahead of more than upward scans.
+
 All figures are measured with `make bench-hot-snapshot ARGS="--cases broadcast"`, on the first of
 [two sets of machines](../docs/performance.md#on-separate-machines). Runs are few and noisy. Much depends on which machine is the
 parent's, and that is random.

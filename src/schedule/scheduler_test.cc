@@ -90,6 +90,24 @@ class Lead : public ::testing::Test {
   std::shared_ptr<const ForkSpec> fork_;
 };
 
+TEST_F(Lead, OnlyShortTasksWithLittleDataWhoseSiblingsHaveWaitedGiveUpTheirSlotsAtOnce) {
+  Fork(100);
+  Await(0, 100);
+  StartAttempt latest = Take<StartAttempt>().at(0);
+  const auto after_ten = [&](Duration wall, Duration waited, std::uint32_t bytes) {
+    for (int i = 0; i < 10; ++i) {
+      scheduler_.Finish(latest.id, AnswerOf("done"), {.wall = wall, .data = {bytes, waited}});
+      Await(0, 100);
+      latest = Take<StartAttempt>().at(0);
+    }
+    return latest.waits_often;
+  };
+  EXPECT_FALSE(after_ten(50ms, 1ms, 1 << 20));
+  EXPECT_TRUE(after_ten(50ms, 40ms, 1 << 20));
+  EXPECT_FALSE(after_ten(50ms, 40ms, 8 << 20));
+  EXPECT_FALSE(after_ten(5s, 4s, 1 << 20));
+}
+
 TEST_F(Lead, TellsAWorkerWhichOfItsTasksAJoinIsWaitingFor) {
   Fork(100);
   const auto reply_to = [&](NodeId node, auto body) {

@@ -12,6 +12,8 @@ constexpr std::size_t kMostDeepChains = 4;
 constexpr std::size_t kMostCriticalAttempts = 2048;
 // To all of a fork's homes together. It takes about as long as the round trips that it saves.
 constexpr std::uint64_t kMostBytesSentAhead = 4 << 20;
+// A task with more data waits for bandwidth. Others beside it would only be taken from the nodes that have theirs.
+constexpr std::uint32_t kMostBytesOfLightTask = 2 << 20;
 
 }  // namespace
 
@@ -373,7 +375,8 @@ void Tasks::Conclude(const TaskId& task, Ending ending, const Cost& cost) {
       task,     claim.family->id.first_child, claim.family->fingerprint, claim.assignment.grants, std::move(ending),
       cost.wall};
   finished.data = cost.data;
-  claims_.ObserveTime(*claim.family, cost.wall, cost.phases[tine::Phase::kData]);
+  const bool waited_for_round_trips = cost.data.bytes <= kMostBytesOfLightTask;
+  claims_.ObserveTime(*claim.family, cost.wall, waited_for_round_trips ? cost.data.waited : Duration());
   spares_.OnFinished(finished, cost);
   Drop(task);
   Accept(link_.self(), finished);
