@@ -43,6 +43,15 @@ Seconds in the kernel, of all processes, and in brackets the wall time. Each row
 Closing a slot's pages after 16 looks instead of 4, and not reloading hot blocks from overlays, then took `tiles` to 5.1 s and `frontier` to 8.4,
 together with a change to joins.
 
+At the end, with all that changed in reading, joins and forks meanwhile, one run of each took this many times as long as threads:
+
+| `scatter` | `transpose` | `sweeps` | `objects` | `lu-blocks` | `fill` | `update` | `product` | `visit` | `count` | `prepare` |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1.8 | 2.0 | 1.5 | 1.4 | 2.6 | 0.8 | 3.1 | 1.4 | 1.3 | 2.2 | 3.2 |
+
+`prepare` took 2.4 s in one run and over 5 s in two; we suspect memory that the virtual machine had handed back. Against the build before all
+these changes, 200,000 empty tasks went from 1.4 s to 1.6, and 10,000 forks and joins from 1.3 to 1.5, in one run each. The regression did not change.
+
 ## Wrong guesses
 
 - We expected parking alone to remove the kernel's share. It fell only from 26% to 21% of all samples. The number of calls mattered more than their kind.
