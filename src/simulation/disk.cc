@@ -30,20 +30,39 @@ void Flip(std::string& contents, std::size_t bit) {
 
 fs::path Disk::Mount() {
   const Files current = Current();
-  Files durable = Durable();
-  replacement_.reset();
-  synced_files_.clear();
-  synced_folders_.clear();
-  mounted_.erase(folder_);
-  folder_ = root_ / std::to_string(mounts_++);
+  const fs::path last = std::exchange(folder_, root_ / std::to_string(mounts_++));
+  mounted_.erase(last);
   mounted_[folder_] = this;
   WriteOut(current, folder_);
+  const auto last_files = std::exchange(synced_files_, {});
+  const auto last_folders = std::exchange(synced_folders_, {});
+  if (std::exchange(replacement_, std::nullopt)) {
+    for (const auto& [name, contents] : current) {
+      const fs::path path = folder_ / name;
+      synced_folders_[InodeOf(path.parent_path())][name.filename()] = InodeOf(path);
+      synced_files_[InodeOf(path)] = contents;
+    }
+    return folder_;
+  }
+  // Only the process has died. A file keeps what was synced of it, even under a name that has not been.
+  std::map<ino_t, ino_t> inodes;
+  for (const auto& [name, contents] : current) inodes[InodeOf(last / name)] = InodeOf(folder_ / name);
   ino_t unused_inode = -1;
-  for (auto& [name, contents] : durable) {
-    const fs::path path = folder_ / name;
-    const ino_t inode = current.contains(name) ? InodeOf(path) : unused_inode--;
-    synced_folders_[InodeOf(path.parent_path())][name.filename()] = inode;
-    synced_files_[inode] = std::move(contents);
+  const auto carry_listing = [&](const fs::path& folder) {
+    const auto listing = last_folders.find(InodeOf(folder));
+    if (listing == last_folders.end()) return;
+    for (const auto& [name, inode] : listing->second) {
+      const ino_t now = inodes.try_emplace(inode, unused_inode--).first->second;
+      synced_folders_[InodeOf(folder_ / folder.lexically_relative(last))][name] = now;
+    }
+  };
+  if (!fs::exists(last)) return folder_;
+  carry_listing(last);
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(last)) {
+    if (entry.is_directory()) carry_listing(entry);
+  }
+  for (const auto& [before, now] : inodes) {
+    if (last_files.contains(before)) synced_files_[now] = last_files.at(before);
   }
   return folder_;
 }
