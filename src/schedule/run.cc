@@ -5,8 +5,11 @@ namespace tine::schedule {
 void Run::Adopt(const RunTicket& ticket) {
   if (ticket.epoch <= this->ticket().epoch) return;
   Resign({ErrorKind::kCancelled, fmt::format("node {} has taken over the run", ToString(ticket.lead))});
-  if (link_.lead() != ticket.lead) link_.peers().OnRumour(link_.lead());
+  const NodeId replaced = link_.lead();
   link_.SetTicket(ticket);
+  if (replaced != ticket.lead) link_.peers().OnRumour(replaced);
+  // It may be cut off from all who would tell it, while attempts here wait for it to make their logs safe.
+  if (replaced != ticket.lead && replaced != link_.self() && busy()) link_.Tell(replaced, NewEpoch{ticket});
   crew_.OnNewEpoch();
 }
 

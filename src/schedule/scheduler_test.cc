@@ -285,5 +285,17 @@ TEST_F(Lead, ForgetsAnInvitationThatItHadNoSlotForUnlessThatIsRenewed) {
   EXPECT_FALSE(scheduler_.ticket(kOther));
 }
 
+TEST_F(Lead, TellsTheLeadOfAnotherRunThatItHasBeenReplaced) {
+  constexpr RunId kOther{8};
+  constexpr NodeId kNext{2};
+  const Epoch later{std::to_underlying(kEpoch) + 1};
+  scheduler_.OnMessage(kWorker, {kOther, kEpoch, Invite{{kOther, kEpoch, kWorker}}});
+  Take<Send>();
+  scheduler_.OnMessage(kNext, {kOther, later, NewEpoch{{kOther, later, kNext}}});
+  EXPECT_TRUE(std::ranges::any_of(Take<Send>(), [](const Send& send) {
+    return send.to == kWorker && std::holds_alternative<NewEpoch>(send.message.body);
+  }));
+}
+
 }  // namespace
 }  // namespace tine::schedule
