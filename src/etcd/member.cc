@@ -408,7 +408,7 @@ Result<> Member::KeepRunning() {
     voting_ = false;
     SetCleared(false);
   }
-  if (voting_ && !server_.HasLog()) {
+  if ((voting_ || (server_.started() && charter_.has_log() && !joining_)) && !server_.HasLog()) {
     // It would go on saying that it had saved what it wrote to files which have no names.
     spdlog::error("etcd's log has been removed under it; check the disk");
     server_.Kill();
@@ -496,7 +496,8 @@ Result<> Member::Attend() {
 }
 
 // Only the last seat can be dropped, and its member stops at once. With one of four dead, or two of five, that would
-// cost the quorum. So members that are leaving and do not vote are evicted first.
+// cost the quorum. So members that are leaving and do not vote are evicted first. Not one that may vote at any moment:
+// the administrator would count on it, and drop a seat that cannot be spared.
 void Member::TendVacancies() {
   const std::size_t seats = options_.members.size();
   MemberOptions staying = options_;
@@ -509,7 +510,7 @@ void Member::TendVacancies() {
     if (seat == options_.self || (heard && heard->voting && !Passed(heard->at + kMissedAfter))) {
       ++leaving_voters;
       may_have_just_died |= seat != options_.self && !(heard->IsDirectAndFresh() && heard->at > leaving_set_at_);
-    } else {
+    } else if (!heard || Passed(heard->hopeful_at + kMissedAfter)) {
       staying.members.erase(staying.members.begin() + static_cast<std::ptrdiff_t>(seat));
       staying.self -= seat < staying.self;
     }
@@ -611,12 +612,12 @@ void Member::OnMessage(NodeId from, const Bytes& message) {
   const bool direct = from == author->node;
   if (!direct && heard && heard->IsDirectAndFresh()) return;
   if (heard) charter.LearnStamps(heard->charter);  // If its disk is old, we may be the only witness.
-  heard = {std::move(charter),
-           announcement->report,
-           announcement->life,
-           announcement->voting,
-           std::chrono::steady_clock::now(),
-           direct ? message : Bytes()};
+  const Deadline now = std::chrono::steady_clock::now();
+  const bool is_joining =
+      announcement->report.cleared && charter.has_log() && MayBeLearner(charter, author - options_.members.begin());
+  const Deadline hopeful_at = announcement->voting || is_joining ? now : heard ? heard->hopeful_at : Deadline();
+  heard = {std::move(charter), announcement->report,      announcement->life, announcement->voting, now,
+           hopeful_at,         direct ? message : Bytes()};
   news_.notify_one();
   if (!direct || !announcement->asks || is_stalled()) return;
   transport_.Send(from, Channel::kEtcd, AnnouncementLocked(CouncilLocked().Informed(), /*ask=*/false));

@@ -68,7 +68,8 @@ class Member {
     Life life{};
     bool voting = false;
     Deadline at;
-    Bytes message;  // As its author sent it to us. Empty if another passed it on.
+    Deadline hopeful_at;  // When it last voted, or was a learner that runs.
+    Bytes message;        // As its author sent it to us. Empty if another passed it on.
 
     bool IsDirectAndFresh() const;
   };

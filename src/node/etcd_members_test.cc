@@ -150,5 +150,36 @@ TEST(EtcdMembers, AMemberOnASlowDiskStopsCountingAsSoonAsItHasNoQuorum) {
   });
 }
 
+TEST(EtcdMembers, ALogThatVanishesJustAsTheQuorumEndsIsKnownToBeLost) {
+  CheckScenario(3, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    scenario.Empty(NodeId{1});
+    cluster.Crash(NodeId{2}, 5s);
+    scenario.Await("it has no quorum", [&] { return !cluster.process(NodeId{0})->votes(); });
+    cluster.disk(NodeId{0}).model_state().reset();
+    scenario.Await("it asks for `recover`", [&] { return cluster.process(NodeId{0})->needs_recover(); });
+  });
+}
+
+TEST(EtcdMembers, ADrainingMemberIsNotEvictedJustAsItGetsItsVote) {
+  CheckScenario(3, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    constexpr NodeId kLeaving{4};
+    scenario.Finish("it is draining", [&] {
+      ClusterConfig config = cluster.config();
+      config.inactive[kLeaving] = NodeState::kDraining;
+      ++config.generation;
+      std::ignore = cluster.Ask(NodeId{0}, EncodeRequest(UserRequest(WriteConfig{config})), kAdministrator);
+    });
+    // So it takes a while from its promotion until it can say that it votes.
+    cluster.Afflict(kLeaving, {.until = kForever, .delay = 400ms});
+    scenario.Empty(kLeaving);
+    scenario.Await("it votes", [&] { return cluster.process(kLeaving) && cluster.process(kLeaving)->votes(); });
+    if (cluster.RunUntil([&] { return !cluster.process(kLeaving)->votes(); }, 5s)) cluster.Breach("it was evicted");
+  });
+}
+
 }  // namespace
 }  // namespace tine::simulation
