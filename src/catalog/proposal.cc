@@ -46,6 +46,13 @@ Proposal Proposal::ForRepair(RunEntry entry) {
   return proposal;
 }
 
+Proposal Proposal::ForSettling(RunEntry entry, std::chrono::milliseconds now) {
+  Proposal proposal(std::move(entry));
+  proposal.recorded_ = proposal.entry_.parts;
+  proposal.entry_.MarkSettled(now);
+  return proposal;
+}
+
 Result<Proposal::Step> Proposal::Next(const ClusterView& view) {
   if (!lacking_.empty()) {
     Copy copy{.files = lacking_.begin()->second};
@@ -56,12 +63,15 @@ Result<Proposal::Step> Proposal::Next(const ClusterView& view) {
     return copy;
   }
   TRY(ChooseHolders(view));
+  if (recorded_) ChooseStage();
   AskToKeep ask{entry_.Holders()};
   std::erase_if(ask.nodes, [&](NodeId node) {
     return kept_.contains(node) || failures_.contains(node) || !view.live.contains(node);
   });
-  if (ask.nodes.empty()) return Secured();
-  return ask;
+  if (!ask.nodes.empty()) return ask;
+  if (!recorded_ || entry_.stage == RunStage::kSettled) return Secured();
+  recorded_ = entry_.parts;
+  return Next(view);
 }
 
 void Proposal::OnAnswer(NodeId node, std::vector<FileRef> lacking) {
@@ -108,6 +118,15 @@ Result<> Proposal::ChooseHolders(const ClusterView& view) {
     }
   }
   return {};
+}
+
+void Proposal::ChooseStage() {
+  const auto has_same_holders = [](const Part& one, const Part& other) {
+    return std::ranges::is_permutation(one.holders, other.holders);
+  };
+  const bool is_proved = std::ranges::equal(entry_.parts, *recorded_, has_same_holders);
+  const RunStage stage = is_proved ? RunStage::kSettled : RunStage::kRecorded;
+  if (std::exchange(entry_.stage, stage) != stage) kept_.clear();
 }
 
 std::vector<Member> Proposal::HoldersInRepair(std::size_t part, const ClusterView& view) const {

@@ -34,6 +34,10 @@ class Proposal {
   // its Next never fails.
   static Proposal ForRepair(RunEntry entry);
 
+  // For a recorded entry. A holder that hears that it is settled may tell a client at once, and name the holders. So
+  // any list of holders that has not been proved is first secured as recorded. `now` is since 1970.
+  static Proposal ForSettling(RunEntry entry, std::chrono::milliseconds now);
+
   // A job and an answer need all their copies, and fail as ExplainShortage says. A run that has ended with no answer
   // makes do with the nodes that are up, and is topped up by repair.
   Result<Step> Next(const ClusterView& view);
@@ -54,11 +58,13 @@ class Proposal {
 
  private:
   Result<> ChooseHolders(const ClusterView& view);
+  void ChooseStage();
   Result<std::vector<Member>> HoldersOf(std::size_t part, const ClusterView& view) const;
   std::vector<Member> HoldersInRepair(std::size_t part, const ClusterView& view) const;
 
   RunEntry entry_;
   std::optional<std::vector<Part>> before_repair_;
+  std::optional<std::vector<Part>> recorded_;  // In settling: as they were last secured.
   Failures failures_;
   Failures declined_;
   std::set<std::uint32_t> doubted_parts_;  // One node could not fetch them.

@@ -180,5 +180,20 @@ TEST(Proposal, TwoNodesNeverAcknowledge) {
   EXPECT_FALSE(CarryOut(AnsweredRun(RunStage::kSettled), ViewOf(2))->acknowledged());
 }
 
+TEST(Proposal, NobodyHearsThatARunIsSettledOnAHolderThatHasYetToKeepIt) {
+  const ClusterView view = ViewOf(5);
+  Proposal proposal = Proposal::ForSettling(CarryOut(AnsweredRun(RunStage::kRecorded), view).value(), {});
+  const std::vector<NodeId> first = Asked(proposal, view);
+  EXPECT_EQ(proposal.entry().stage, RunStage::kSettled) << "with no fault, one round is enough";
+  for (const NodeId node : first) node == first[0] ? proposal.OnFailure(node, kSilent) : proposal.OnAnswer(node, {});
+  for (const RunStage stage : {RunStage::kRecorded, RunStage::kSettled}) {
+    const std::vector<NodeId> asked = Asked(proposal, view);
+    EXPECT_EQ(proposal.entry().stage, stage);
+    EXPECT_THAT(asked, UnorderedElementsAreArray(proposal.entry().Holders()));
+    for (const NodeId node : asked) proposal.OnAnswer(node, {});
+  }
+  EXPECT_TRUE(std::holds_alternative<Proposal::Secured>(*proposal.Next(view)));
+}
+
 }  // namespace
 }  // namespace tine

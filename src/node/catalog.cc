@@ -25,35 +25,41 @@ Result<> Perform(const Proposal::Copy& copy, Proposal& proposal, Courier& courie
   return {};
 }
 
-}  // namespace
-
-Result<> Catalog::Secure(RunEntry& entry, Sources from, const std::stop_token& stop, const Failures& failures) const {
-  Errand errand(peers, stop);
-  Proposal proposal(entry);
-  for (const auto& [node, error] : failures) proposal.OnFailure(node, error);
+Result<RunEntry> CarryOut(const Catalog& catalog, Proposal proposal, Catalog::Sources from,
+                          const std::stop_token& stop) {
+  Errand errand(catalog.peers, stop);
+  const std::vector<NodeId> first_holders = proposal.entry().Holders();
+  Vault* const own_vault = from == Catalog::Sources::kOwnVaultFirst ? &catalog.vault : nullptr;
   while (!stop.stop_requested()) {
-    const Proposal::Step step = TRY(proposal.Next(*peers.view()));
+    const Proposal::Step step = TRY(proposal.Next(*catalog.peers.view()));
     if (const auto* ask = std::get_if<Proposal::AskToKeep>(&step)) {
       TRY(Perform(*ask, proposal, errand));
     } else if (const auto* copy = std::get_if<Proposal::Copy>(&step)) {
-      const std::shared_ptr<const ClusterView> view = peers.view();
-      std::vector<NodeId> sources = view->LiveFirst(entry.Holders(), proposal.entry().Holders());
+      const std::shared_ptr<const ClusterView> view = catalog.peers.view();
+      std::vector<NodeId> sources = view->LiveFirst(first_holders, proposal.entry().Holders());
       // Or a file that went with them would never be known to be lost.
       std::erase_if(sources, [&](NodeId node) { return view->removed.contains(node); });
-      RemoteBlobs source(errand, std::move(sources), from == Sources::kOwnVaultFirst ? &vault : nullptr);
+      RemoteBlobs source(errand, std::move(sources), own_vault);
       TRY(Perform(*copy, proposal, errand, source));
     } else {
-      entry = proposal.entry();
-      return {};
+      return proposal.entry();
     }
   }
   return Fail(ErrorKind::kCancelled, "stopped");
 }
 
+}  // namespace
+
+Result<> Catalog::Secure(RunEntry& entry, Sources from, const std::stop_token& stop, const Failures& failures) const {
+  Proposal proposal(entry);
+  for (const auto& [node, error] : failures) proposal.OnFailure(node, error);
+  entry = TRY(CarryOut(*this, std::move(proposal), from, stop));
+  return {};
+}
+
 Result<> Catalog::SecureAsSettled(RunEntry& entry, Sources from, const std::stop_token& stop) const {
-  if (IsUnconfirmed(entry)) TRY(Secure(entry, from, stop));
-  entry.MarkSettled(WallClock());
-  return Secure(entry, from, stop);
+  entry = TRY(CarryOut(*this, Proposal::ForSettling(entry, WallClock()), from, stop));
+  return {};
 }
 
 void Catalog::AskForRepair() const { peers.Tell(Stewards(*peers.view()), RepairSoon()); }

@@ -28,8 +28,7 @@ struct Catalog {
   // has a file. `failures` are nodes known not to be worth asking. kCancelled if a holder keeps another answer.
   Result<> Secure(RunEntry& entry, Sources from, const std::stop_token& stop, const Failures& failures = {}) const;
 
-  // Marks a recorded entry as settled, and secures that. Any holder that hears so may tell a client, so an unconfirmed
-  // one is first secured as it is; if that fails, it is left recorded.
+  // Marks a recorded entry as settled, and secures that, by Proposal::ForSettling. If that fails, it is left as it was.
   Result<> SecureAsSettled(RunEntry& entry, Sources from, const std::stop_token& stop) const;
 
   // For a change that leaves runs short of copies, with no change of view to show it.

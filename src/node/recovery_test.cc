@@ -490,5 +490,32 @@ TEST(Recovery, AnAcknowledgedRunSurvivesTheRemovalOfTheOnlyHolderThatHadItAsSett
   });
 }
 
+// The lead is cut off from one holder, so its proposal is never whole. It then restarts, and makes the write in seeking
+// proof, as any holder would.
+TEST(Recovery, NoHolderHearsThatARunIsSettledBeforeAllHaveItsResults) {
+  CheckScenario(4, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(1, 1000));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is led", [&] { return scenario.EntryOf(client).epoch > Epoch{}; });
+    const NodeId lead = scenario.EntryOf(client).lead.node;
+    const auto last = NodeId((std::to_underlying(lead) + 1) % 3);
+    const auto stage_on = [&](NodeId node) {
+      const Result<Holdings::Held> held = cluster.roles(node)->holdings().Find(client.run());
+      return held ? held->entry.stage : RunStage::kOpen;
+    };
+    cluster.CutOneWay(lead, last, 8s);
+    cluster.CutOneWay(last, lead, 8s);
+    cluster.RunFor(7500ms);
+    cluster.Crash(lead, 100ms);
+    cluster.etcd().Kill(cluster.etcd_host());
+    cluster.etcd().Start(cluster.etcd_host());
+    scenario.Await("it has started", [&] { return cluster.roles(lead) != nullptr; });
+    scenario.Finish("it is settled", [&] {
+      while (stage_on(lead) != RunStage::kSettled) cluster.threads().Sleep(200us);
+      if (stage_on(last) == RunStage::kOpen) cluster.Breach("a client could be told, with only two copies");
+    });
+  });
+}
+
 }  // namespace
 }  // namespace tine::simulation

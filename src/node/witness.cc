@@ -129,7 +129,9 @@ Result<> Witness::CompareVaultWithEtcd() {
     if (!held) continue;
     if (held->entry.era() == era && IsNextWrite(catalog_.peers.self(), held->entry, read)) {
       // Nobody can tell whether etcd has forgotten this write or never had it, and either way it may be made now.
-      TRY(unproved_table_.Replace({{held->entry, read.revision}}));
+      RunEntry proposed = held->entry;
+      proposed.ForgetProofs();  // The other holders may never have had the files.
+      TRY(unproved_table_.Replace({{std::move(proposed), read.revision}}));
       continue;
     }
     // It is read again, since it may have been settled only just now.
