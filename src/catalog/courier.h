@@ -9,7 +9,7 @@
 
 namespace tine {
 
-inline constexpr std::uint8_t kCatalogProtocol = 4;
+inline constexpr std::uint8_t kCatalogProtocol = 5;
 
 // For a PeerRequest or a UserRequest.
 Bytes EncodeRequest(const auto& request) { return Encode(kCatalogProtocol, request); }

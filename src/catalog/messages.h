@@ -160,7 +160,8 @@ struct ExtendLog {
   LogName name;
   std::uint64_t offset = 0;
   Bytes bytes;
-  TINE_FIELDS(name, offset, bytes)
+  std::vector<Member> replicas;  // Only these incarnations may begin a copy.
+  TINE_FIELDS(name, offset, bytes, replicas)
 };
 
 struct SealLog {

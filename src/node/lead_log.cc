@@ -197,7 +197,9 @@ Result<> LeadLog::Perform(const LogWriter::Step& step, const std::stop_token& st
   if (const auto* write = std::get_if<LogWriter::Write>(&step)) {
     const std::vector<NodeId> nodes = NodesOf(write->place.replicas);
     const auto replies =
-        Errand(peers_, stop).AskAll(nodes, ExtendLog{{run_, write->place.generation}, write->offset, write->bytes});
+        Errand(peers_, stop)
+            .AskAll(nodes,
+                    ExtendLog{{run_, write->place.generation}, write->offset, write->bytes, write->place.replicas});
     Failures failures;
     NoteFailures(nodes, replies, failures);
     const std::lock_guard lock(mutex_);

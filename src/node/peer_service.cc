@@ -36,7 +36,8 @@ void PassOn(Peers& peers, NodeId node, const Request& request, const Respond<Req
 }  // namespace
 
 PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector,
-                         Repairer& repairer, const Gauge& gauge, const ConfigRelay& configs, Witness& witness)
+                         Repairer& repairer, const Gauge& gauge, const ConfigRelay& configs, Witness& witness,
+                         const etcd::Membership& membership)
     : catalog_(catalog),
       logs_(logs),
       leads_(leads),
@@ -45,6 +46,7 @@ PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& 
       gauge_(gauge),
       configs_(configs),
       witness_(witness),
+      membership_(membership),
       reads_(4, kMaxQueued),
       writes_(8, kMaxQueued),
       long_proofs_(64, kMaxQueued),  // Most of them wait for a reading that they share.
@@ -140,6 +142,12 @@ void PeerService::Serve(RepairSoon /*request*/, const Respond<RepairSoon>& respo
 }
 
 void PeerService::Serve(ExtendLog request, Respond<ExtendLog> respond) {
+  // Or a first write that comes again, after the disk has been emptied, would make a short copy that passes for whole.
+  if (const auto own = membership_.registration();
+      request.offset == 0 &&
+      !(own && std::ranges::count(request.replicas, Member{catalog_.peers.self(), own->incarnation}) > 0)) {
+    return respond(Fail(ErrorKind::kUnavailable, "{} has registered afresh", ToString(catalog_.peers.self())));
+  }
   RespondFrom(log_writes_, std::move(respond), [this, request = std::move(request)] {
     return AsDone(
         logs_.With([&](LogReplica& logs) { return logs.Extend(request.name, request.offset, request.bytes); }));

@@ -15,7 +15,7 @@ namespace tine {
 class PeerService {
  public:
   PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector, Repairer& repairer,
-              const Gauge& gauge, const ConfigRelay& configs, Witness& witness);
+              const Gauge& gauge, const ConfigRelay& configs, Witness& witness, const etcd::Membership& membership);
 
   // A Peers::Handler.
   void Handle(PeerRequest request, Rpc::Reply reply);
@@ -61,6 +61,7 @@ class PeerService {
   const Gauge& gauge_;
   const ConfigRelay& configs_;
   Witness& witness_;
+  const etcd::Membership& membership_;
   Succession succession_{catalog_, leads_};
 
   // Apart, so that a read or a log's commit never waits behind a large file, nor repair behind new work.

@@ -76,6 +76,8 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       disk_watcher_(*vault_, {config.data_dir / kLogFolder, config.data_dir / kSpillFolder}, surroundings.membership),
       scrubber_(*vault_, logs_, config.scrub_bytes_per_second),
       gauge_{catalog_, *engine_, leads_, repairer_, disk_watcher_, scrubber_, mender_, config.memory_bytes},
+      peer_service_(catalog_, logs_, leads_, collector_, repairer_, gauge_, config_relay_, witness_,
+                    surroundings.membership),
       user_service_(catalog_, weights_, configs_,
                     proved_.may_need_proof() ? std::bind_front(&Roles::Recover, this) : surroundings.recover,
                     surroundings.describe_member) {}

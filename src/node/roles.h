@@ -39,6 +39,7 @@ class Roles {
   Vault& vault() const { return *vault_; }
   const etcd::ProvedStore& proved_store() const { return proved_; }
   bool is_introduced() const { return census_taker_.is_introduced(); }
+  Peers& peers() { return peers_; }
   Holdings& holdings() { return holdings_; }
   SharedLogReplica& logs() { return logs_; }
 
@@ -90,7 +91,7 @@ class Roles {
   Scrubber scrubber_;
   CopyMender mender_{catalog_, collector_};
   const Gauge gauge_;
-  PeerService peer_service_{catalog_, logs_, leads_, collector_, repairer_, gauge_, config_relay_, witness_};
+  PeerService peer_service_;
   UserService user_service_;
 };
 

@@ -226,5 +226,25 @@ TEST(StuckNodes, AJobOutlastsAHangOfAllTheDisksThatHoldItsLog) {
   });
 }
 
+TEST(StuckNodes, ALateFirstWriteOfALogMakesNoCopyOnADiskThatHasBeenEmptiedSince) {
+  CheckScenario(2, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    scenario.SaveRun();
+    constexpr NodeId kSender{0};
+    constexpr NodeId kReplica{1};
+    Peers& peers = cluster.roles(kSender)->peers();
+    const ExtendLog first{{RunId{1}, {Epoch{1}, 1}}, 0, Bytes(8), Place(*peers.view(), PlacementKey{})};
+    const auto is_taken = [&] {
+      std::optional<bool> taken;
+      cluster.threads().Start(kSender, [&] { taken = Errand(peers).Ask(kReplica, first).has_value(); });
+      scenario.Await("it answers", [&] { return taken.has_value(); });
+      return taken == true;
+    };
+    if (!is_taken()) cluster.Breach("it was refused at first");
+    scenario.Empty(kReplica);
+    cluster.RunFor(5s);
+    if (is_taken()) cluster.Breach("it was taken again");
+  });
+}
+
 }  // namespace
 }  // namespace tine::simulation
