@@ -60,7 +60,7 @@ and slow or hung disks; its five stalls, and their fixes, are in [health.md](hea
 
 ## Still open
 
-- The checker's seed 200 [broke at 0e5e4f8](promise-checker.md#two-long-runs-at-0e5e4f8). Neither its fixes nor the [new way of putting runs back](putting-back.md) has had a long check.
+- The checker's four long runs [held at 0ecc1c0](../docs/promises.md#runs), but the joins, placement and fetching since then have had none. A job that crashes its lead goes on to crash each node in turn.
 - **One seed of the simulator aborts an acknowledged run**, after `recover` and the removal of two nodes. Two more leave etcd without a quorum until somebody gives `recover` ([sweeps.md](sweeps.md)). No sweep of 100,000 seeds has been clean yet.
 - A wild load, or an unmarked store, that lands exactly in mapped marks or in the monitor is not seen ([wild-addresses.md](wild-addresses.md)).
 - Grade B: truncating `index.db-shm` kills a node.

@@ -184,3 +184,4 @@ All of those seeds passed with the first two tightenings below, and the first 1,
 | `census_test.cc` names the lost disks | The same counts and demands |
 | The schedulers' simulation, `driver_test`, `sandbox_test`, `large_table_changes_between_rounds` | Only added to |
 | Three planted bugs no longer applied | **Brought up to date**, and each is caught within four seeds. Nothing in `make test` notices a patch that has gone stale |
+| `superseded_test.cc`, up to 08aad61 | Its host moved to a header |
