@@ -149,6 +149,11 @@ void Roles::ApplyView() {
   if (!view.live.contains(self) || !before->IsLive({self, view.live.at(self)})) lapsed_.clear();
   std::set<NodeId> distrusted = lapsed_;
   distrusted.insert(failed_.begin(), failed_.end());
+  // Likewise one that left before this process started, which may inherit its tasks.
+  for (const auto& [node, incarnation] : registered_) ever_registered_.insert(node);
+  for (const NodeId node : cluster_.AllNodes()) {
+    if (!registered_.empty() && !ever_registered_.contains(node)) distrusted.insert(node);
+  }
   engine_->SetPeers(view.LiveNodes(), std::move(distrusted));
   steward_.OnViewChanged();
   repairer_.OnViewChanged();

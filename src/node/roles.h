@@ -62,6 +62,7 @@ class Roles {
   health::Verdicts verdicts_;
   std::set<NodeId> failed_;
   std::set<NodeId> lapsed_;  // They have left the roster while this node stayed in it.
+  std::set<NodeId> ever_registered_;
 
   // Each uses only those above it, but for the handlers, which run only while the network does.
   std::unique_ptr<Vault> vault_;

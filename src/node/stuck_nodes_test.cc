@@ -246,5 +246,20 @@ TEST(StuckNodes, ALateFirstWriteOfALogMakesNoCopyOnADiskThatHasBeenEmptiedSince)
   });
 }
 
+TEST(StuckNodes, ALeadThatHasRestartedDoesNotWaitForAStuckNodeThatLeftBeforeThat) {
+  CheckScenario(4, 4, [](SimulatedCluster& cluster, Scenario& scenario) {
+    using namespace schedule::testing;
+    ModelClient client(cluster, ByDepth({{{Op::kFork, 8}, {Op::kJoin}}, {{Op::kCompute, 1500}, {Op::kReadSaved}}}));
+    const NodeId lead = StartLongJob(cluster, scenario, client);
+    const auto stuck = NodeId((std::to_underlying(lead) + 1) % 4);
+    cluster.Afflict(stuck, {.until = kForever, .delay = kForever, .everywhere = true});
+    cluster.disk(stuck).Erase("input-logs");
+    for (const NodeId node : cluster.config().AllNodes()) {
+      if (node != stuck) cluster.Crash(node, 8s);
+    }
+    scenario.Await("it is acknowledged", [&] { return scenario.EntryOf(client).acknowledged(); });
+  });
+}
+
 }  // namespace
 }  // namespace tine::simulation
