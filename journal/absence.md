@@ -30,7 +30,7 @@ The one sound disk may be that of the holder which never heard that the run was 
 | The proof of a site's etcd looked only at settled runs, so every node vouched | A proposal that builds on a write which etcd lacks opens a new era |
 | A proposal for the very next write may be forgotten, or merely never made | Its holder makes that write. A new era would abort every job whenever etcd restarts under load; ignoring it would compute the run again, from a log that may be old |
 
-The last has a price: the holder does not know that the other two have the files. If it and the lead are then both lost, the run has a result that nobody keeps. It was never acknowledged.
+The last has a price: the holder does not know that the other two have the files. So its write counts no copy, and the run is given up if the files cannot be had. At first it counted them all, which [lost a result](sweeps.md#the-first-try-at-a-million).
 
 ## An id is a trace
 

@@ -140,6 +140,12 @@ later commit. [sweeps.md](sweeps.md) has the causes.
 | 1c325e5 | 9,000,000 | 72,225 | 5 | 2 |
 | ~e02d8e7 | 10,000,000 | 27,725 | 1 | 1 |
 | 47b50d9 | 11,000,000 | 21,800 | 1 | 0 |
+| 0ecc1c0 | 12,000,000 | 49,075 | 0 | 0 |
+| ~b46942f | 13,000,000 | 35,000 | 0 | 0 |
+| b46942f | 14,000,000 | About 46,000 | None seen. We last looked at 20,075 | 0 |
+| d0088e6, on 28 machines | 20,000,000 | 817,675 so far | 17 | 10. Two of those were errors of the simulator |
+| ~c0cfd80, on one | 16,000,000 | 1,500 | 0 | 0 |
+| The commit after c0cfd80 that distrusts a node which left earlier, on one | 17,000,000 | 500 | 0 | 0 |
 
 No sweep of 100,000 has yet been clean. Of the 25, we did not read five jobs that never finished on three nodes; the four like them that we read had stayed recorded.
 
