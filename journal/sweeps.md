@@ -107,6 +107,10 @@ After over 100,000 clean seeds, at three commits, we swept d0088e6 on 28 machine
 | 24750156 | A job stalled beside a cut-off lead that never heard that it was replaced | A busy worker tells it. We believe that an attempt waited for its log. Three scenarios failed to show that, so there is only a unit test, and the seed |
 | 20222153, 20832448 | The simulator's own. If a process died between a rename and the sync of its folder, the disk forgot that the file had been synced | What is synced follows the inode. Both seeds then pass |
 
+**A second reading** of 20329710 and 20680407 found the same causes. In the first, the repeated write reached n1 at 6.248 s, and the new lead adopted its 18 appends, though 20 were safe.
+That seed takes another course once the message has grown, so its passing shows nothing; the scenario does. The second keeps its course up to the moment of the bug, and then passes.
+Its scenario restarts the lead, so it passed even when the holder's write still counted copies. A second one restarts no node, and fails then.
+
 **Our own mistake.** Early in that sweep we deleted its scratch folders by accident. That made 117 seeds fail and cut six batches short. Each was run again with the same program, and passed. They are not counted.
 
 ## Open

@@ -517,5 +517,29 @@ TEST(Recovery, NoHolderHearsThatARunIsSettledBeforeAllHaveItsResults) {
   });
 }
 
+// As above, but no node restarts, so only the entry itself can show that the list of holders was never proved.
+TEST(Recovery, AProposalThatIsWrittenInSeekingProofCountsNoCopyThatWasNeverMade) {
+  CheckScenario(4, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(1, 1000));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is led", [&] { return scenario.EntryOf(client).epoch > Epoch{}; });
+    const NodeId lead = scenario.EntryOf(client).lead.node;
+    const auto last = NodeId((std::to_underlying(lead) + 1) % 3);
+    cluster.CutOneWay(lead, last, 20s);
+    cluster.CutOneWay(last, lead, 20s);
+    cluster.RunFor(7500ms);
+    cluster.etcd().Kill(cluster.etcd_host());
+    cluster.etcd().Start(cluster.etcd_host());
+    scenario.Await("it has a result", [&] { return scenario.EntryOf(client).results() != nullptr; });
+    const RunEntry entry = scenario.EntryOf(client);
+    const auto counts = [&](const Member& holder) { return holder.node == last && holder.incarnation != kUnproven; };
+    if (std::ranges::any_of(entry.results()->holders, counts) &&
+        !cluster.roles(last)->holdings().Find(client.run()).value().entry.HasResultsOf(entry)) {
+      cluster.Breach("etcd counts a copy that was never made");
+    }
+    scenario.Await("it is acknowledged", [&] { return scenario.EntryOf(client).acknowledged(); });
+  });
+}
+
 }  // namespace
 }  // namespace tine::simulation
