@@ -77,6 +77,29 @@ def curves(figures, target=None):
     return figures.values(), draw
 
 
+def seconds_along(place, label):
+    """Each commit's time, and that of threads, as `place` grows. A cross is a run that was given up, at its limit."""
+
+    def draw(axes, rows):
+        rows = [row for row in rows if place in row]
+        lines = {"threads": values_by(place, rows, "threads_s")}
+        for commit in dict.fromkeys(row["commit"] for row in rows):
+            lines[commit] = values_by(place, [row for row in rows if row["commit"] == commit], "seconds")
+        for colour, (name, groups) in enumerate(lines.items()):
+            ended = {x: values for x, values in sorted(groups.items()) if values}
+            axes.plot(ended.keys(), list(map(statistics.median, ended.values())), ".-", color=f"C{colour}", label=name)
+            for row in rows:
+                if row["commit"] == name and row["seconds"] is None:
+                    axes.plot(row[place], row["limit_s"], "x", color=f"C{colour}")
+        axes.set(xscale="log", xlabel=label, ylim=(0, None))
+        places = sorted(lines["threads"])
+        axes.set_xticks(places, map(str, places), fontsize=7)
+        axes.xaxis.set_minor_locator(NullLocator())
+        axes.legend(fontsize=8)
+
+    return [place], draw
+
+
 def busiest_and_median(figure):
     return curves({"busiest node": f"job.most_{figure}", "median node": f"job.median_{figure}"})
 
@@ -101,6 +124,10 @@ PLOTS = {
         "Empty tasks a second": bars("system", "empty_per_s"),
         "Regression with a worker killed, s": bars("system", "worker_killed_s"),
         "Regression with the master killed, s": bars("system", "master_killed_s"),
+    },
+    "shapes": {
+        "Random reads of a table, s": seconds_along("table_mb", "MB"),
+        "8,192 leaves of a fork tree, s": seconds_along("depth", "depth"),
     },
     "growth": {
         "Messages in one job": busiest_and_median("messages"),

@@ -22,7 +22,7 @@ from harness.cluster import Cluster, ClusterClient
 from harness.command import Tine
 
 HERE = Path(__file__).resolve().parent
-THREADS_FLAGS = ("-march=x86-64-v3", "-ffp-contract=off", "-pthread", f"-I{HERE / 'threads'}")
+THREADS_FLAGS = ("-march=x86-64-v3", "-ffp-contract=off", "-pthread", "-DON_THREADS", "-Ithreads")  # Beside the source.
 MB = 1e6
 
 
@@ -36,6 +36,7 @@ class Case:
 
 SHAPES = ("tree", "objects", "sweeps", "scatter", "transpose", "lookup")
 KERNELS = ("md5", "matrices", "quicksort", "black-scholes", "fft", "lu-blocks", "lu-rows")
+OUTSIDE = ("cache_regress", "coherence_check", "fault_grade")  # Written from the guide alone.
 READERS = ("alike", "pieces", "sparse", "scans", "rounds")
 WRITES = ("fill", "update", "product", "visit", "count", "prepare")
 SHUFFLES = ("cyclic", "tiles", "permute", "frontier", "halves")
@@ -48,6 +49,7 @@ def families(scale):
     return {
         "shapes": [Case(name, "shapes.cc", (name, scale)) for name in SHAPES],
         "kernels": [Case(name, "kernels.cc", (name,)) for name in KERNELS],
+        "outside": [Case(name, f"outside/{name}.cc", ()) for name in OUTSIDE],
         "readers": [Case(name, "readers.cc", (name, scale)) for name in READERS],
         "writes": [Case(name, "writes.cc", (name,)) for name in WRITES],
         "shuffles": [Case(name, "shuffles.cc", (name,)) for name in SHUFFLES],
@@ -123,7 +125,8 @@ def measure(tine, case, options):
     cores = len(after) * options.slots or len(os.sched_getaffinity(0))
     yardstick_s = work_s / cores if after else threads_s
     row = {"commit": options.commit, "case": case.name, **case.place, "nodes": len(after) or 1, "cores": cores}
-    row |= {"threads_s": round(threads_s, 2), "work_s": round(work_s, 1), "seconds": None, "ratio": None}
+    row |= {"threads_s": round(threads_s, 2), "work_s": round(work_s, 1), "limit_s": options.limit}
+    row |= {"seconds": None, "ratio": None}
     if finished:
         row |= {"seconds": round(seconds, 2), "ratio": round(seconds / yardstick_s, 2)}
     if after:
