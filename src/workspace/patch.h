@@ -1,5 +1,5 @@
 // A child that writes a little in each of many blocks hands those bytes over as patches, since an edit for each block
-// would cost its parent far more than the bytes are worth. A patch is a string of parts, one for each section.
+// would cost its parent far more than the bytes are worth. A patch is a string of parts, each within one section.
 #pragma once
 
 #include <cstring>

@@ -116,6 +116,20 @@ TEST_F(Patches, DescribeAColumnInAFewBytesForEachSection) {
   EXPECT_LE(bytes, 3 * 20);
 }
 
+TEST_F(Patches, MayGoOnWithASectionThatTheyHaveFilled) {
+  Patch patch;
+  for (std::uint32_t at = 0; at < kSectionBytes; at += 64) {
+    PatchWriter writer;
+    std::ranges::generate_n(&memory_[at], 63, std::ref(random_));
+    writer.Add(kAt + at, {&memory_[at], 63});
+    Append(patch.parts, std::move(writer).Finish(blobs_).value().front().parts);
+  }
+  ASSERT_TRUE(patch.Valid());
+  ASSERT_TRUE(workspace_.Apply(patch));
+  ASSERT_TRUE(workspace_.SealPatches());
+  EXPECT_TRUE(Holds(workspace_, memory_));
+}
+
 TEST_F(Patches, ThatAreDamagedAreRefusedOrHarmless) {
   std::array<Block, 1> scratch;
   SectionView view;

@@ -1,5 +1,7 @@
 #include "workspace/workspace.h"
 
+#include "base/check.h"
+
 #include <algorithm>
 
 namespace tine {
@@ -103,12 +105,12 @@ Result<> Workspace::Apply(const Patch& patch) {
     shared = std::make_shared<PendingPatches::Shared>(PatchBlob{patch.blob, patch.blob_bytes},
                                                       patch.is_closed() ? patch.outline.hash : HashBytes(patch.parts));
   }
-  std::vector<SectionIndex> full;
+  std::set<SectionIndex> full;  // A section can have several parts.
   patch.ForEachPart([&](const PatchPart& part) {
     PendingPatches& pending = pending_[part.section];
     pending.Add(part, shared);
     if (shared) ++shared->blob.sections;
-    if (pending.is_full()) full.push_back(part.section);
+    if (pending.is_full()) full.insert(part.section);
   });
   for (const SectionIndex section : full) TRY(Seal({&section, 1}));
   return {};
@@ -134,6 +136,7 @@ Result<> Workspace::Seal(std::span<const SectionIndex> sections) {
   std::vector<std::uint8_t> weights;  // Of each block of each.
   std::vector<std::pair<BlockIndex, Leaf*>> heavy;
   for (const SectionIndex section : sections) {
+    CHECK(pending_.contains(section));
     PendingPatches pending = std::move(pending_.extract(section).mapped());
     const bool hides_all = pending.bytes() == kSectionBytes;
     const auto weight = std::clamp<std::uint32_t>(pending.bytes() / kBlockBytes, kLeastOverlayWeight, kSectionBlocks);
