@@ -1,4 +1,5 @@
 // Scenarios on whole nodes: what is put back after etcd has forgotten it. See journal/recover.md.
+#include "node/testing/census.h"
 #include "node/testing/scenario.h"
 
 namespace tine::simulation {
@@ -538,6 +539,40 @@ TEST(Recovery, AProposalThatIsWrittenInSeekingProofCountsNoCopyThatWasNeverMade)
       cluster.Breach("etcd counts a copy that was never made");
     }
     scenario.Await("it is acknowledged", [&] { return scenario.EntryOf(client).acknowledged(); });
+  });
+}
+
+// A holder goes down as the run is being settled, and so have all that could take its place. The two that are left
+// would give a client, or an etcd that has gone back, the holders that their own entries name.
+TEST(Recovery, ASettledEntryNamesNoReplacementThatLacksItsCopy) {
+  CheckScenario(8, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.NewClient();
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
+    const RunEntry recorded = scenario.EntryOf(client);
+    std::set<NodeId> left = {recorded.lead.node};
+    for (const NodeId node : NodesOf(recorded.results()->holders)) {
+      if (left.size() < 2) left.insert(node);
+    }
+    for (const NodeId node : cluster.config().AllNodes()) {
+      if (!left.contains(node)) cluster.Crash(node, 30s);
+    }
+    cluster.RunFor(10s);
+    scenario.Finish("the copies are counted", [&] {
+      Census census(cluster, cluster.config().AllNodes());
+      for (const NodeId node : left) {
+        const RunEntry held = cluster.roles(node)->holdings().Find(client.run()).value().entry;
+        if (!held.acknowledged()) continue;
+        for (const Part& part : held.parts) {
+          for (const NodeId holder : NodesOf(part.holders)) {
+            if (!census.CheckCopy(holder, client.run(), part)) cluster.Breach(ToString(holder) + " has no copy");
+          }
+        }
+      }
+    });
+    scenario.Finish("it is acknowledged", [&] {
+      if (!client.Wait().acknowledged()) cluster.Breach("it was aborted");
+    });
   });
 }
 
