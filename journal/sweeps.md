@@ -99,7 +99,7 @@ After over 100,000 clean seeds, at three commits, we swept d0088e6 on 28 machine
 | Seed | Bug | Fix |
 |---|---|---|
 | 20680407 | **An acknowledged result was lost with two disks.** A holder that sought proof made the lead's write, though the third holder never had the files. The other two were told at once that the run was settled, and told a client | That write counts no copy. Settling first secures, as recorded, any list of holders that is not proved. With no fault it is still one round |
-| 20858860, and we think 20868582 | A holder was replaced during settling. The others named it to a client before it had a copy | The same |
+| 20858860, 20868582, 20446205 | A holder was replaced during settling. The others were told that the run was settled, with the replacement among its holders, before that had a copy. It never got one, and they named it to a client. In 20446205 the settler was not the lead, and had an old reading of etcd. We traced each by the entries that its holders pinned | The same |
 | 20329710 | **A logged value changed.** A log's first write came again, at a replica that had been emptied and restarted. Its short copy passed for a whole one | Only the incarnations that the lead chose may begin a copy. Checking that when the log is read would abort jobs whose replicas had merely lost their leases |
 | 20322099, and by their outlines 20799483 and 20623872 | A member's log vanished while it had no quorum. It ran on, so nobody was told that only `recover` would do | It stops, whether it votes or not |
 | 20787764 | A draining member was evicted just as it got its vote. The administrator counted on it, and dropped a seat | One that voted or was a learner in the last 4 s is spared |
@@ -120,7 +120,9 @@ All are of d0088e6. We read only their outlines.
 - **A list lacked an acknowledged run** (20868422). `recover` had left one member, whose disk then went back to before that. So the old history went on, and nodes that had never heard of the new one believed it.
   20838926 never finished, after the same. Having every node prove every full restart of etcd would mend it, at a high price.
 - **A list showed an acknowledged run with no answer** (20201259). Two of three members were emptied or went back, more than once, and etcd forgot a write without `recover`.
-- A run that was put back named an unproved holder that had no copy, as a client was told of it (20446205).
 - A proposal that a holder had written for its lead was given up, since its files could not be had (20024243). We saw no sign that a client had been told. The check takes it for a result that etcd
   chose. We left the check as it is.
 - A job never finished, after four of five disks had hung (20057607).
+
+One more was found by reading, and no seed has failed by it. Repair still sends a settled entry to the old holders and to a new one at once. If the new one fails, the old ones keep an entry that names it.
+So without etcd, or after a putting back, `replicas` may name a node that has no copy. No copy is let go on that entry's word.
