@@ -10,7 +10,8 @@ using namespace std::chrono_literals;
 constexpr Duration kLeaseTime = 40ms;
 constexpr std::int64_t kMostTasksPerLease = 512;
 constexpr int kOutlierFactor = 10;
-constexpr Duration kColdStart = 500ms;  // Of slot time. Until then a node may be slow only because it is new to the run.
+constexpr Duration kColdStart =
+    500ms;  // Of slot time. Until then a node may be slow only because it is new to the run.
 constexpr double kSlowFactor = 3;
 constexpr double kStandardErrors = 3;
 constexpr double kFewestSamples = 16;

@@ -14,7 +14,8 @@ TEST(Outline, CoversWhatDiffersBetweenAnyTwoSnapshotsAndLeavesOutRegionsThatDoNo
   TestBlobs blobs;
   SnapshotTrees trees(blobs);
   std::mt19937 random(1);
-  const std::vector regions = {BlockIndex{0}, BlockIndex{Outline::kRegionBlocks}, BlockIndex{5 * Outline::kRegionBlocks}};
+  const std::vector regions = {BlockIndex{0}, BlockIndex{Outline::kRegionBlocks},
+                               BlockIndex{5 * Outline::kRegionBlocks}};
   const BlockIndex constant = regions.back();
   std::vector<std::pair<Ref, std::map<BlockIndex, Leaf>>> versions(1);
   Outline outline;

@@ -1,8 +1,9 @@
 #include "workspace/workspace.h"
 
-#include "base/check.h"
-
 #include <algorithm>
+#include <set>
+
+#include "base/check.h"
 
 namespace tine {
 namespace {
