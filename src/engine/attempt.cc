@@ -39,6 +39,8 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
   driver_.Start(std::move(held_));
   FinishPublishing();
   outcome.cost.made = std::move(made_);
+  // Most were superseded long ago, and the root will not say so again.
+  if (answer && start_.remake) site_->cache->RetireIfFull(remade_);
   // A node that is alone shares its output with the job.
   if (!answer && !stop_.stop_requested() && !driver_.alone()) {
     spdlog::info("run {}: an attempt at task {} ended: {}", ToString(id().run), id().task.ToString(),
@@ -94,10 +96,12 @@ Result<Hash> Attempt::Put(ByteView bytes) {
 
 void Attempt::OnMade(const Hash& hash, std::size_t size_bytes) {
   made_.Add(hash, size_bytes);
+  if (start_.remake) remade_.push_back(hash);
   if (!driver_.alone()) fresh_.Add(hash, size_bytes);
 }
 
 void Attempt::OnRead(const Ref& ref, std::size_t size_bytes) {
+  if (!start_.remake) site_->cache->KeepEvenIfFull(ref.hash);  // If it was remade, it is what the remakes were for.
   if (driver_.alone() || !start_.spec.fork || id().task.Contains(ref.origin)) return;
   if (site_->recent_reads.Add(ref.hash, start_.spec.fork->first_child)) reads_.Add(ref.origin, size_bytes);
 }

@@ -107,6 +107,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   bool is_awaited_ = false;
   std::uint32_t turns_ = 0;
   schedule::MadeBlobs made_;
+  std::vector<Hash> remade_;  // All that it has made, if it is a remake.
   CompanionChooser fresh_;
   ReadTally reads_;
   std::optional<Stopwatch> stopwatch_;  // While it runs.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <unordered_set>
 
 #include "store/eviction_order.h"
 
@@ -46,6 +47,32 @@ class HashQueue {
   std::atomic<std::size_t> size_ = 0;
 };
 
+// The same, where a hash can leave before its turn. That is cheap while this is empty, as it nearly always is.
+class RevocableHashQueue {
+ public:
+  void Push(std::span<const Hash> hashes) {
+    const std::lock_guard lock(mutex_);
+    members_.insert(hashes.begin(), hashes.end());
+    order_.Push(hashes);
+  }
+  void Erase(const Hash& hash) {
+    if (order_.size() == 0) return;
+    const std::lock_guard lock(mutex_);
+    members_.erase(hash);
+  }
+  std::optional<Hash> Pop() {
+    const std::lock_guard lock(mutex_);
+    std::optional<Hash> oldest = order_.PopBeyond(0);
+    while (oldest && members_.erase(*oldest) == 0) oldest = order_.PopBeyond(0);
+    return oldest;
+  }
+
+ private:
+  std::mutex mutex_;
+  HashQueue order_;
+  std::unordered_set<Hash> members_;
+};
+
 }  // namespace
 
 struct Cache::State {
@@ -63,8 +90,9 @@ struct RunCache::State {
   cache::EvictionOrder& order;
   std::shared_ptr<cache::Shelf> shelf;
   Account account;
-  HashQueue past;     // To be retired.
-  HashQueue retired;  // Perhaps still in memory.
+  HashQueue past;                 // To be retired.
+  HashQueue retired;              // Perhaps still in memory.
+  RevocableHashQueue expendable;  // See RetireIfFull.
 
   std::mutex gathered_mutex;
   std::unordered_map<Hash, std::weak_ptr<const Slab>> gathered;
@@ -177,6 +205,7 @@ struct RunCache::State {
   }
 
   void Retire(const Hash& hash, Worth most) {
+    if (most == Worth::kMadeOnce) expendable.Erase(hash);  // The next to make these bytes may need them.
     auto lock = order.Lock(hash);
     Entry* entry = shelf->Find(hash);
     if (entry == nullptr || entry->worth > most) return;
@@ -195,6 +224,17 @@ struct RunCache::State {
     const std::size_t most = account.budget().limit_bytes() / kFrameBytes * kMostPastBytesPerBudgetByte;
     while (past.size() > most || (past.size() > 0 && shelf->spill->IsCramped())) {
       if (const std::optional<Hash> oldest = past.PopBeyond(0)) Retire(*oldest, Worth::kMadeOnce);
+    }
+  }
+
+  Result<> MakeRoomOnDisk() {
+    if (shelf->spill->CheckRoom()) return {};
+    TrimPast();
+    while (true) {
+      Result<> room = shelf->spill->CheckRoom();
+      const std::optional<Hash> oldest = room ? std::nullopt : expendable.Pop();
+      if (!oldest) return room;
+      Retire(*oldest, Worth::kMadeOnce);
     }
   }
 
@@ -253,10 +293,7 @@ RunCache::~RunCache() {
 
 Result<Hash> RunCache::Put(ByteView bytes, Position position) {
   // The blame falls on the run that adds blobs, not on the one whose turn it is to evict.
-  if (!state_->shelf->spill->CheckRoom()) {
-    state_->TrimPast();
-    TRY(state_->shelf->spill->CheckRoom());
-  }
+  TRY(state_->MakeRoomOnDisk());
   return state_->Put(bytes, /*made=*/true, position);
 }
 
@@ -345,6 +382,10 @@ void RunCache::RetireInTime(std::span<const Hash> hashes) {
   state_->past.Push(hashes);
   state_->TrimPast();
 }
+
+void RunCache::RetireIfFull(std::span<const Hash> hashes) { state_->expendable.Push(hashes); }
+
+void RunCache::KeepEvenIfFull(const Hash& hash) { state_->expendable.Erase(hash); }
 
 std::uint32_t RunCache::spill_faults() const { return state_->shelf->spill->faults(); }
 

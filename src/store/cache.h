@@ -83,7 +83,12 @@ class RunCache : public BlobSink {
   void Retire(std::span<const Hash> hashes);
   // The same, but only once the disk is filling up or many more have followed. For what a lost task might still need.
   void RetireInTime(std::span<const Hash> hashes);
-  // The same, for those that were not made here.
+  // The same, oldest first, but only as many as it takes to save a Put from failing. For what can be made again, and
+  // may or may not be in use.
+  void RetireIfFull(std::span<const Hash> hashes);
+  // Takes that back for one of them.
+  void KeepEvenIfFull(const Hash& hash);
+  // As Retire, for those that were not made here.
   void RetireCopies(std::span<const Hash> hashes);
 
   // Whether its spill file takes more than a third of what that disk has left.

@@ -1,10 +1,13 @@
 #include "store/cache.h"
 
 #include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/mount.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
+#include <fstream>
 #include <random>
 #include <thread>
 
@@ -136,6 +139,40 @@ TEST_F(CacheTest, KeepsOnlyTheRecentPast) {
   run_->RetireInTime(past);
   EXPECT_FALSE(run_->Contains(past.front()));
   EXPECT_TRUE(run_->Find(past.back()));
+}
+
+// Covers the folder for this process alone, which must have one thread.
+void MountDiskOf64Frames(const std::string& folder) {
+  const auto [user, group] = std::pair(geteuid(), getegid());
+  CHECK(unshare(CLONE_NEWUSER | CLONE_NEWNS) == 0);
+  std::ofstream("/proc/self/setgroups") << "deny";
+  std::ofstream("/proc/self/uid_map") << "0 " << user << " 1";
+  std::ofstream("/proc/self/gid_map") << "0 " << group << " 1";
+  CHECK(mount("disk", folder.c_str(), "tmpfs", 0, "size=4m") == 0);
+}
+
+void OverfillSmallDisk() {
+  const std::string folder = testing::TempDir();
+  MountDiskOf64Frames(folder);
+  Cache cache(8 * kFrameBytes, folder);
+  const std::unique_ptr<RunCache> run = cache.OpenRun().value();
+  std::vector<Hash> remade;
+  for (std::uint32_t i = 0; i < 200; ++i) {
+    remade.push_back(run->Put(Numbered(i)).value());
+    run->RetireIfFull({&remade.back(), 1});
+    if (i == 1) run->KeepEvenIfFull(remade[0]);
+  }
+  CHECK(run->Find(remade[0]) && !run->Contains(remade[1]));
+  CHECK(std::ranges::all_of(std::span(remade).last(40), [&](const Hash& hash) { return run->Contains(hash); }));
+
+  std::uint32_t lasting = 0;
+  while (lasting < 200 && run->Put(Numbered(1000 + lasting))) ++lasting;
+  CHECK(lasting >= 40 && lasting < 200 && run->Find(remade[0]));
+  _exit(0);
+}
+
+TEST(CacheDeathTest, AFullDiskGivesUpOnlyTheOldestOfWhatItMay) {
+  EXPECT_EXIT(OverfillSmallDisk(), testing::ExitedWithCode(0), "");
 }
 
 TEST(Cache, GathersFramesOnceAndThenFindsThemSideBySide) {
