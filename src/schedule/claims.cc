@@ -12,6 +12,8 @@ constexpr std::int64_t kLongestLine = 64;
 // Longer tasks are not worth hoarding, while other nodes may run out of them.
 constexpr Duration kLongestOverlapped = 500ms;
 constexpr std::uint32_t kMostFetchingPerSlot = 3;
+constexpr std::size_t kWaitingRemakesPerSlot = 4;
+constexpr std::size_t kSpareWaitingRemakes = 8;
 
 }  // namespace
 
@@ -29,6 +31,7 @@ Claim& Claims::Add(const TaskId& task, Claim claim) {
   claim.since = link_.now();
   queued_.insert(KeyOf(task));
   if (claim.remake || task.is_root()) MarkCritical(task);
+  if (claim.remake) remakes_.insert(task);
   return claims_.emplace(task, std::move(claim)).first->second;
 }
 
@@ -59,10 +62,30 @@ void Claims::Remove(const TaskId& task) {
   Count(claim->second, -1);
   queued_.erase(KeyOf(task));
   critical_.erase(task);
+  const bool was_remake = remakes_.erase(task) > 0;
   if (Claim* parent = Find(task.Parent()); parent != nullptr && parent->awaited_child == &*claim) {
     parent->awaited_child = nullptr;
   }
   claims_.erase(claim);
+  if (was_remake) LimitWaitingRemakes();
+}
+
+void Claims::LimitWaitingRemakes() {
+  const std::size_t most = kWaitingRemakesPerSlot * link_.options().slots + kSpareWaitingRemakes;
+  std::size_t count = 0;
+  for (const TaskId& task : remakes_) {
+    Claim& claim = claims_.at(task);
+    if (claim.forked > 0) continue;
+    const bool is_early = ++count <= most;
+    if (is_early && claim.phase == Claim::Phase::kDeferred) {
+      SetPhase(claim, Claim::Phase::kQueued);
+      queued_.insert(KeyOf(task));
+      link_.Stir();
+    } else if (!is_early && claim.phase == Claim::Phase::kFetching) {
+      link_.Emit(StopAttempt{std::exchange(claim.serial, 0)});
+      SetPhase(claim, Claim::Phase::kDeferred);
+    }
+  }
 }
 
 std::vector<TaskId> Claims::Stale() const {
@@ -117,6 +140,7 @@ std::uint32_t Claims::SlotsSoonIdle() const {
 void Claims::Count(const Claim& claim, int change) {
   if (claim.phase == Claim::Phase::kLinedUp) lined_up_ += change;
   if (claim.phase == Claim::Phase::kFetching) fetching_ += change;
+  if (claim.phase == Claim::Phase::kDeferred) deferred_ += change;
   if (claim.phase != Claim::Phase::kRunning) return;
   link_.Stir();
   link_.progress().running += change;

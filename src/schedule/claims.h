@@ -15,6 +15,7 @@ struct Claim {
     kRunning,  // The only phase that holds a slot.
     kAwaiting,
     kFetching,
+    kDeferred,  // A remake that has no attempt, and is queued again once fewer come before it.
   };
 
   const Lineage::Family* family;
@@ -56,6 +57,11 @@ class Claims {
   // Stopping its attempt is up to the caller.
   void Remove(const TaskId& task);
 
+  // A remake may need another, and so on back through every round of a loop, and each that waits holds a sandbox. So
+  // all but the earliest few are stopped when they wait, and queued again in their turn. That cannot deadlock: until it
+  // forks, a task reads only what tasks before it made. Those that have forked are left alone, and not counted.
+  void LimitWaitingRemakes();
+
   // The deepest, and of those the first.
   const TaskId* NextQueued() const { return queued_.empty() ? nullptr : &queued_.begin()->second; }
   // Queued tasks that have waited for a slot so long that their owners should try elsewhere.
@@ -77,7 +83,7 @@ class Claims {
   std::uint32_t SlotsSoonIdle() const;
 
   std::size_t queued() const { return queued_.size(); }
-  std::size_t started() const { return claims_.size() - queued_.size() - lined_up_; }
+  std::size_t started() const { return claims_.size() - queued_.size() - lined_up_ - deferred_; }
   // Whether so many attempts wait for blobs that no more should be started beside them.
   bool AreTooManyFetching() const;
   bool lined_up() const { return lined_up_ > 0; }
@@ -93,11 +99,13 @@ class Claims {
   std::map<TaskId, Claim> claims_;
   std::set<QueueKey> queued_;
   std::set<TaskId> critical_;
+  std::set<TaskId> remakes_;
   const Lineage::Family* timed_ = nullptr;
   Duration recent_time_{};
   Duration recent_fetching_{};  // Of that.
   std::uint32_t lined_up_ = 0;
   std::uint32_t fetching_ = 0;
+  std::uint32_t deferred_ = 0;
   std::uint32_t extra_running_ = 0;
 };
 

@@ -241,6 +241,35 @@ TEST_F(Lead, ARootThatIsMissingABlobStartsAgainOnceForEachFaultOfTheSpillFile) {
   }
 }
 
+TEST_F(Lead, RunsALongChainOfRemakesAFewAtATime) {
+  constexpr std::uint32_t kLength = 200;
+  const auto chain = std::make_shared<const ForkSpec>(TaskId::Root().Child(0), 0, kLength);
+  std::map<std::uint32_t, AttemptId> waiting;
+  const auto wait_in_all_that_start = [&] {
+    for (auto starts = Take<StartAttempt>(); !starts.empty(); starts = Take<StartAttempt>()) {
+      for (const StartAttempt& start : starts) {
+        waiting[start.id.task.number()] = start.id;
+        scheduler_.SetFetching(start.id, true);
+      }
+    }
+    for (const StopAttempt& stop : Take<StopAttempt>()) {
+      std::erase_if(waiting, [&](const auto& entry) { return entry.second.serial == stop.serial; });
+    }
+  };
+  scheduler_.SetFetching(root_, true);
+  for (std::uint32_t index = kLength; index-- > 0;) {
+    scheduler_.OnMessage(kWorker, {kRun, kEpoch, Lease{chain, {{index}}, /*remake=*/true}});
+    wait_in_all_that_start();
+    ASSERT_LT(waiting.size(), 20);
+  }
+  for (std::uint32_t index = 0; index < kLength; ++index) {
+    ASSERT_TRUE(waiting.contains(index)) << index;
+    scheduler_.Finish(waiting.extract(index).mapped(), AnswerOf("again"), {});
+    wait_in_all_that_start();
+    ASSERT_LT(waiting.size(), 20);
+  }
+}
+
 TEST_F(Lead, NeverGivesUpOnATaskForWantOfItsLead) {
   std::vector<StartAttempt> starts{{root_}};
   for (int failures = 0; failures < 30; ++failures, starts = Take<StartAttempt>()) {

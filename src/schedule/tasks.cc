@@ -44,6 +44,7 @@ void Tasks::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spe
     if (claim->assignment.again) BeginRecall(id.task, crew_.members());
   }
   claim->forked = spec->first_child + spec->count;
+  if (claim->remake) claims_.LimitWaitingRemakes();
   forks_.Open(*family, /*held=*/recalls_.Waiting(id.task), fresh.size_bytes);
   if (spec->count == 1) return;
   const std::vector<NodeId> hosts = forks_.Hosts();
@@ -90,7 +91,10 @@ bool Tasks::IsAwaited(TaskId task) const {
 }
 
 void Tasks::SetFetching(const AttemptId& id, bool fetching) {
-  if (Claim* claim = claims_.Find(id)) claims_.SetPhase(*claim, fetching ? Phase::kFetching : Phase::kRunning);
+  Claim* claim = claims_.Find(id);
+  if (claim == nullptr) return;
+  claims_.SetPhase(*claim, fetching ? Phase::kFetching : Phase::kRunning);
+  if (claim->remake && fetching) claims_.LimitWaitingRemakes();
 }
 
 void Tasks::Finish(const AttemptId& id, Ending ending, const Cost& cost) {
@@ -411,7 +415,8 @@ void Tasks::WakeIfReady(const TaskId& parent, bool in_bulk) {
 }
 
 void Tasks::Stop(const TaskId& task) {
-  if (const Claim& claim = *claims_.Find(task); claim.phase != Phase::kQueued) link_.Emit(StopAttempt{claim.serial});
+  const Claim& claim = *claims_.Find(task);
+  if (claim.phase != Phase::kQueued && claim.phase != Phase::kDeferred) link_.Emit(StopAttempt{claim.serial});
   Drop(task);
 }
 
