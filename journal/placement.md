@@ -17,7 +17,7 @@ stall for 100 ms now and then. Paging and merging were being made faster meanwhi
 | `Balance` | Counts what edges between nodes and uneven speeds cost a loop, and gives each node one stretch once that would repay the move |
 | `Payoff` | Stops lending when the owner spends more on sending than it gets done, takes back children that wait for its data, and keeps a loop at home while its rounds are slower when spread |
 
-Homes only say who gets a child when nodes pull. So a node still chooses between users by itself, and recovery is unchanged. A home that
+Homes only say who gets a child when nodes pull. So a node still chooses between users by itself, and recovery works as before, though it costs more (see below). A home that
 never pulls loses its children to thieves. Nothing here reaches a hash.
 
 | Option | Verdict, by argument |
@@ -66,6 +66,10 @@ with seven readers it could not be under a seventh.
 
 ## What is left
 
+- **A lost node now costs its share of every round so far**, not only of the last few: nobody else has a copy of any of it. The chain is run in order, on the node that asks.
+  In `test_rounds.py` (80 rounds, 1,281 tasks, four nodes; eight runs on a busy machine) four losses cost next to nothing. The other four cost 227 to 728 more attempts, counting those that
+  were stopped, 2 to 5 s of processor time on top of 4.5, and 16 to 19 s of waiting, in a job of 3 to 9 s. We infer that ten of those seconds are the wait before the root starts again for a retired blob.
+  At first this [aborted the job](retiring.md#long-chains-of-remakes). Copying a round to another node now and then would bound it, and is not built.
 - `lookup` is slower on eight machines than on one. Its table is spread by the fork that fills it, and then every node needs all of it.
 - `sweeps` was not measured round by round. In the run of 9.6 s the seven other nodes received 8% of a grid for each round, first rounds and one tidying included.
 - Trees of single forks have no homes. Thieves take the shallowest pending child, as before.

@@ -42,3 +42,28 @@ result does not name. A remake does not, since those may be what it is run for.
 
 **Weak.** A task other than the root retires nothing until it ends, nor what its children made. And a fork that stays open holds back all that comes after it. Memory that is written twice
 between two forks, with a join between, is missed.
+
+## Long chains of remakes
+
+Once [child i of every round ran on one node](placement.md), losing that node meant remaking all 80 rounds of its share, on the node that asked.
+`test_a_node_can_be_lost_after_many_rounds[children]` began to fail. We guessed one cause, and there were two.
+
+1. **The disk.** The root says only once that a blob is superseded, so a remade one stayed for good. Now the blobs of finished remakes go, oldest first,
+   when a `Put` would otherwise fail. One that an ordinary task has read is exempt: the chain was run for it.
+2. **Memory.** Each remake waited, in its sandbox, for the one before. Now a node keeps only the earliest 8, and 4 more for each slot. The
+   others are stopped when they wait, and started again in their turn. Until it forks, a task reads only what earlier tasks made, so the earliest can always go on.
+
+| Measured on 8 cores, four clusters at once | Failed |
+|---|---|
+| Before | 8 of 12. The four that we read had filled the disk. |
+| With the first | 2 of 16, both for memory |
+| With both | 0 of 24, nor did the variant in which the root writes |
+
+| Not built | Against it |
+|---|---|
+| Retire remade blobs in time, as lineage is | A disk that is cramped by live data would drop the wanted blob at once, again and again. The last resort acts only where the job was aborted. |
+| Remember what the root has superseded | Exact, but every node would keep a hash for every blob of every round. |
+| Retire what a remake has overwritten | A block that is partly overwritten is still needed, and reads by the merger are not reported. |
+
+**Weak.** A long recovery keeps the spill file at its limit, three quarters of the room it has. A remade blob that is live but has not been read yet can be dropped, and is then
+remade again. Remakes that have forked are not limited, so a chain of those can still run out of memory.
