@@ -169,6 +169,20 @@ TEST_F(Lead, AWaitingParentGivesItsSlotToItsChild) {
   EXPECT_THAT(Await(0, 1), ElementsAre("child"));
 }
 
+TEST_F(Lead, AJoinBehindPausedTasksDoesNotWaitForABatchThatCannotStart) {
+  Fork(300);
+  EXPECT_THAT(Await(2, 300), IsEmpty());
+  scheduler_.Finish(Take<StartAttempt>().at(0).id, AnswerOf("child"), {});
+  for (int paused = 0; paused < 2; ++paused) scheduler_.SetFetching(Take<StartAttempt>().at(0).id, true);
+  Pass(10ms);
+  for (std::uint32_t index = 3; index < 300; ++index) {
+    ASSERT_EQ(Take<WakeAttempt>().size(), 1) << index;
+    ASSERT_THAT(Await(index - 1, 300), ElementsAre("child"));
+    ASSERT_THAT(Await(index, 300), IsEmpty());
+    scheduler_.Finish(Take<StartAttempt>().at(0).id, AnswerOf("child"), {});
+  }
+}
+
 TEST_F(Lead, LendsAChildAgainOnlyWhenItsWorkerGoesQuiet) {
   Fork(1);
   EXPECT_THAT(PullFor(kWorker), ElementsAre(0));

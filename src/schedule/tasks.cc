@@ -401,7 +401,11 @@ void Tasks::Accept(NodeId from, const Finished& finished) {
   if (const Claim* rival = claims_.Find(task); rival != nullptr && rival->owner == link_.self() && !rival->remake) {
     Stop(task);
   }
-  if (!task.is_root()) return WakeIfReady(task.Parent(), /*in_bulk=*/true);
+  if (!task.is_root()) {
+    // While throttled, the next child starts only once the parent is waiting for it, so no batch would fill.
+    const bool is_next_held_back = Throttled() && forks_.IsPending(task.Parent().Child(task.number() + 1));
+    return WakeIfReady(task.Parent(), /*in_bulk=*/!is_next_held_back);
+  }
   crew_.OnRootEnded(forks_.Take(TaskId(), {0, 0, 1}).front());
   StopRoot();
 }
