@@ -61,6 +61,7 @@ and slow or hung disks; its five stalls, and their fixes, are in [health.md](hea
 ## Still open
 
 - The checker's four long runs [held at 0ecc1c0](../docs/promises.md#runs), but the joins, placement and fetching since then have had none. A job that crashes its lead goes on to crash each node in turn.
+- An emptied member of etcd could not rejoin while another had a slow disk ([the checker's seed 15562](../docs/promises.md#runs)). The simulator does not model how a new member learns the list.
 - **Six seeds of the simulator are not mended**, of 817,675. In two, `ls` was wrong about an acknowledged run after two old disks ([sweeps.md](sweeps.md#open)). No sweep of 100,000 seeds has been clean yet.
 - Tasks that are paused for memory count as fetching, so with more of them than slots the run is throttled, and a join's children run one at a time. At `--slots 1 --memory 64M` that looked like a deadlock:
   the parent was waiting for a batch of 128 results that could not start, and only a tick woke it, for 20 tasks a second. It is now woken for each child, but the other slots still idle.

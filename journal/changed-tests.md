@@ -184,4 +184,5 @@ All of those seeds passed with the first two tightenings below, and the first 1,
 | `census_test.cc` names the lost disks | The same counts and demands |
 | The schedulers' simulation, `driver_test`, `sandbox_test`, `large_table_changes_between_rounds` | Only added to |
 | Three planted bugs no longer applied | **Brought up to date**, and each is caught within four seeds. Nothing in `make test` notices a patch that has gone stale |
-| `superseded_test.cc`, up to 08aad61 | Its host moved to a header |
+| `superseded_test.cc`, `wire.py`, up to 2e3c2e2 | A host moved to a header; a version rose |
+| Simulator: a file keeps what was synced of it across a crash in the middle of a rename (eff4e9c) | The model was wrong: the death of a process undoes no sync. Names and contents still count only once synced, and both planted bugs that skip a sync are still caught |
