@@ -102,6 +102,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 
 - [The baseline](baseline.md)
 - [What Tine costs on one core](overhead.md)
+- [Ordinary programs: how we judge them, and what is left](ordinary-programs.md)
 - [Saying why a job is slow](profile.md)
 - [What a task, a fork and a job cost](fixed-costs.md)
 - [The night: what it measures, and where its time goes](night.md)

@@ -21,6 +21,7 @@ conflict or failure, or a hang that escapes `max_ticks`. Only what was reproduce
 | 3 | 485a2a8 | etcd | 6 aimed scenarios; 49 random episodes beside 1,744 runs; 86 wrong bytes | 3 | 1 |
 | 4 | 47e3697 | Answers | 130 programs, 100 peeks, 7 blames, 3 gdb sessions | **0** | 2 |
 | 4 | 0e5e4f8 | Storage | Misplaced pages and logs, damaged spills, full disks; 128 random faults of files beside 1,917 jobs | 2 | 4 |
+| 5 | a75cfab | Answers, after the redesign of paging and joins | 1,050 generated programs, each against a model under three settings; 164 peeks | **0** | 1 |
 | 4 | 0e5e4f8 | Network | About 30 lasting or flapping faults of links and disks, and 3 random runs: 6,813 runs in 30 clusters. No replays | **0** | 5 |
 
 **The passes on answers have come to one that found nothing of grade A. Those on storage and etcd have not.** Only one aimed cuts, closed ports,

@@ -135,3 +135,8 @@ The other options, of which only one was built:
 Our first test of that finding failed at 1d053b8 only because no health was reported there: its jobs were over before two leads could fight for one.
 The finder's own script still stalled that commit (4 of 90 jobs, and 1 of 91). The difference was nested forks, which the cut slows.
 With those, `test_leads_on_two_sides_of_a_cut_do_not_both_give_a_run_up` stalls at 1d053b8 in two runs of three, as the script does. It is a race, so not in all.
+
+## Measured again
+
+`make bench-half-working` at f35c14f, once, on a quiet machine of 8 cores. Over a dead node, the 99th percentile was 1.18 (hung), 1.23 (slow) and 1.08 (deaf), and repair 0.91, 0.93 and 0.97.
+The slowest job took 3.3, 9.2 and 1.0 s, against 0.4.
