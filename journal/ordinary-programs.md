@@ -15,7 +15,7 @@ All are measured; [the tables](../docs/performance.md#ordinary-programs) have th
 evidence that the target is met. Holding the kernels back paid at once: LU in rows took 24 times as long as threads, and LU in blocks had got worse, while every shape was under 2.5.
 
 The designs are in [reading.md](reading.md), [huge-slabs.md](huge-slabs.md), [sparse-writes.md](sparse-writes.md), [dense-writes.md](dense-writes.md),
-[common-heap.md](common-heap.md), [slots-and-cores.md](slots-and-cores.md), [placement.md](placement.md) and [read-ahead.md](read-ahead.md); and [closed-patches.md](closed-patches.md).
+[common-heap.md](common-heap.md), [slots-and-cores.md](slots-and-cores.md), [placement.md](placement.md) and [read-ahead.md](read-ahead.md); and [patches.md](patches.md).
 
 ## What went wrong
 
