@@ -21,10 +21,11 @@ conflict or failure, or a hang that escapes `max_ticks`. Only what was reproduce
 | 3 | 485a2a8 | etcd | 6 aimed scenarios; 49 random episodes beside 1,744 runs; 86 wrong bytes | 3 | 1 |
 | 4 | 47e3697 | Answers | 130 programs, 100 peeks, 7 blames, 3 gdb sessions | **0** | 2 |
 | 4 | 0e5e4f8 | Storage | Misplaced pages and logs, damaged spills, full disks; 128 random faults of files beside 1,917 jobs | 2 | 4 |
-| 5 | a75cfab | Answers, after the redesign of paging and joins | 1,050 generated programs, each against a model under three settings; 164 peeks | **0** | 1 |
 | 4 | 0e5e4f8 | Network | About 30 lasting or flapping faults of links and disks, and 3 random runs: 6,813 runs in 30 clusters. No replays | **0** | 5 |
+| 5 | a75cfab | Answers, after the redesign of paging and joins | 1,050 generated programs, each against a model under three settings; 164 peeks | **0** | 1 |
+| 5 | 05b5893 | Storage | 182 runs under damaged vaults, logs and spills, full disks and kills; 28 replays. No I/O errors or unmounts | **0** | 3 |
 
-**The passes on answers have come to one that found nothing of grade A. Those on storage and etcd have not.** Only one aimed cuts, closed ports,
+**The passes on answers and storage have come to one that found nothing of grade A. Those on etcd have not.** Only one aimed cuts, closed ports,
 and slow or hung disks; its five stalls, and their fixes, are in [health.md](health.md#the-probe-was-not-like-the-work). No pass saw timing leak into a task's result.
 
 ## Grade A
@@ -61,6 +62,10 @@ and slow or hung disks; its five stalls, and their fixes, are in [health.md](hea
 
 ## Still open
 
+- Grade B, from the fifth pass on storage, with causes from reading only:
+  - One cut spill file made a job of 10 s take 134. `Transfers::ShipBlobs` says nothing of a blob that it finds damaged, so each costs its own timeout.
+  - On nodes of 96 MiB, after a kill, a remake spent its 11 attempts in 9 ms and the job was aborted. Remakes skip the pause between retries, and `Link::abort_` may outlive its epoch.
+  - On those nodes, after its lead was killed, `shuffles cyclic` was aborted as too large. With no fault it fits.
 - The checker's four long runs [held at 0ecc1c0](../docs/promises.md#runs), but the joins, placement and fetching since then have had none. A job that crashes its lead goes on to crash each node in turn.
 - An emptied member of etcd could not rejoin while another had a slow disk ([the checker's seed 15562](../docs/promises.md#runs)). The simulator does not model how a new member learns the list.
 - **Six seeds of the simulator are not mended**, of 817,675. In two, `ls` was wrong about an acknowledged run after two old disks ([sweeps.md](sweeps.md#open)). No sweep of 100,000 seeds has been clean yet.
