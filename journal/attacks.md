@@ -62,13 +62,14 @@ and slow or hung disks; its five stalls, and their fixes, are in [health.md](hea
 
 ## Still open
 
+- **Grade A: in a cluster of three nodes, two old disks can give a run a second answer.** And in a cluster of more than five, one old disk just after `recover` can have an acknowledged run denied.
+  The simulator found both. A mend is written, and not in ([sweeps.md](sweeps.md#open)). In all, 14 of its 26 failures in a million seeds are open.
 - Grade B, from the fifth pass on storage, with causes from reading only:
   - One cut spill file made a job of 10 s take 134. `Transfers::ShipBlobs` says nothing of a blob that it finds damaged, so each costs its own timeout.
   - On nodes of 96 MiB, after a kill, a remake spent its 11 attempts in 9 ms and the job was aborted. Remakes skip the pause between retries, and `Link::abort_` may outlive its epoch.
   - On those nodes, after its lead was killed, `shuffles cyclic` was aborted as too large. With no fault it fits.
 - The checker's four long runs [held at 0ecc1c0](../docs/promises.md#runs), but the joins, placement and fetching since then have had none. A job that crashes its lead goes on to crash each node in turn.
 - An emptied member of etcd could not rejoin while another had a slow disk ([the checker's seed 15562](../docs/promises.md#runs)). The simulator does not model how a new member learns the list.
-- **Six seeds of the simulator are not mended**, of 817,675. In two, `ls` was wrong about an acknowledged run after two old disks ([sweeps.md](sweeps.md#open)). No sweep of 100,000 seeds has been clean yet.
 - Tasks that are paused for memory count as fetching, so with more of them than slots the run is throttled, and a join's children run one at a time. At `--slots 1 --memory 64M` that looked like a deadlock:
   the parent was waiting for a batch of 128 results that could not start, and only a tick woke it, for 20 tasks a second. It is now woken for each child, but the other slots still idle.
 - A wild load, or an unmarked store, that lands exactly in mapped marks or in the monitor is not seen ([wild-addresses.md](wild-addresses.md)).

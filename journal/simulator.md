@@ -143,7 +143,7 @@ later commit. [sweeps.md](sweeps.md) has the causes.
 | 0ecc1c0 | 12,000,000 | 49,075 | 0 | 0 |
 | ~b46942f | 13,000,000 | 35,000 | 0 | 0 |
 | b46942f | 14,000,000 | About 46,000 | None seen. We last looked at 20,075 | 0 |
-| d0088e6, on 28 machines | 20,000,000 | 817,675 so far | 17 | 10. Two of those were errors of the simulator |
+| d0088e6, on 28 machines | 20,000,000 | 1,000,300 | 26 | 12. Two of those were errors of the simulator |
 | ~c0cfd80, on one | 16,000,000 | 1,500 | 0 | 0 |
 | The commit after c0cfd80 that distrusts a node which left earlier, on one | 17,000,000 | 500 | 0 | 0 |
 

@@ -94,7 +94,7 @@ A job was aborted since all three replicas of its input log hung for 60 s (11002
 
 ## The first try at a million
 
-After over 100,000 clean seeds, at three commits, we swept d0088e6 on 28 machines. These had failed after 817,675 seeds. Seed 24750156 is from a small sweep beside it.
+After over 100,000 clean seeds, at three commits, we swept d0088e6 on 28 machines. Of 1,000,300 seeds, 26 failed. The 12 in this table are mended, and the rest are [open](#open). Seed 24750156 is from a small sweep beside it.
 
 | Seed | Bug | Fix |
 |---|---|---|
@@ -111,7 +111,7 @@ After over 100,000 clean seeds, at three commits, we swept d0088e6 on 28 machine
 That seed takes another course once the message has grown, so its passing shows nothing; the scenario does. The second keeps its course up to the moment of the bug, and then passes.
 Its scenario restarts the lead, so it passed even when the holder's write still counted copies. A second one restarts no node, and fails then.
 
-**Our own mistake.** Early in that sweep we deleted its scratch folders by accident. That made 117 seeds fail and cut six batches short. Each was run again with the same program, and passed. They are not counted.
+**Our own mistake.** Early in that sweep we deleted its scratch folders by accident. That made 117 seeds fail and cut six batches short. Some may also have passed falsely. So the 900 seeds around that moment, on each machine, were run again with the same program, and only those results count.
 
 ## Open
 
@@ -123,7 +123,7 @@ All are of d0088e6. We read only their outlines, unless it says otherwise.
 - **One old disk can undo `recover`** (20868422; traced). etcd was started over on one member while the other four were down, and three nodes with no seat acknowledged a run. Then that member's disk went back, and the
   holders went down. No member knew of the new history, so all five proved the old one, and `ls` left the run out. In a scenario a client was told that there is no such run. The mend is to take no job, after etcd has
   gone back, until the census has heard three members. With that the scenario passed. Having every node prove every full restart would let one dead node of 400 stop the cluster.
-- Neither mend is in yet. With them, seed 1 of `ALeadThatHasNotHeardOfANewEra...` fails: the lead's word misses the scenario's delay, and comes before any holder has heard of the new era. The run is rightly put back, so
+- Neither mend is in yet. Both, with their scenarios, are in [two-old-disks.patch](two-old-disks.patch); `KeepThePromisesUnderRandomFaults` has not been seen to end with it. With them, seed 1 of `ALeadThatHasNotHeardOfANewEra...` fails: the lead's word misses the scenario's delay, and comes before any holder has heard of the new era. The run is rightly put back, so
   the scenario is wrong. Pausing the lead instead let a broken system pass, and we have no replacement that is as strict.
 - 20838926 never finished, after the same as 20868422. We believe that the simulator is at fault. Its administrator goes by the last census that was *written*, in the forgotten history, and so never removes the lost node.
 - A proposal that a holder had written for its lead was given up, since its files could not be had (20024243). We saw no sign that a client had been told. The check takes it for a result that etcd
@@ -132,3 +132,9 @@ All are of d0088e6. We read only their outlines, unless it says otherwise.
 
 One more was found by reading, and no seed has failed by it. Repair still sends a settled entry to the old holders and to a new one at once. If the new one fails, the old ones keep an entry that names it.
 So without etcd, or after a putting back, `replicas` may name a node that has no copy. No copy is let go on that entry's word.
+- 20606733 is 20024243 again. 20642639 has the same message, and was not traced.
+- A client was told of an answer whose files were already lost (20422260). By its trace that is 20680407's cause, which is mended. We have not shown that with this seed.
+- A flipped bit in a tombstone brought back a purged run, whose entry repair then rewrote for ever (20168815).
+- A member got its vote, and seems to have stopped on an older configuration just as another seat was dropped. etcd lost its quorum (20142533, which also fails at d077d8b).
+- The simulator's audit skips runs whose client heard no answer, and so allowed a third loss too early (20746171).
+- Three more stalls: 20461189 is probably the vanished log, which is mended; 20425930 and 20571275 are unexplained.
