@@ -64,6 +64,8 @@ and slow or hung disks; its five stalls, and their fixes, are in [health.md](hea
 
 - **Grade A: in a cluster of three nodes, two old disks can give a run a second answer.** And in a cluster of more than five, one old disk just after `recover` can have an acknowledged run denied.
   The simulator found both. A mend is written, and not in ([sweeps.md](sweeps.md#open)). In all, 14 of its 26 failures in a million seeds are open.
+- Two tests each failed once under load, and we do not know why. In `test_one_node_keeps_to_its_budget…`, at 6ccf79d, a node's own count peaked 0.2 MiB over its 128. In 18 more runs it was 119 or 120, as at 485a2a8.
+  `test_nor_can_it_from_another_node_or_by_filling_a_disk[text]` was aborted, and did not repeat in 12.
 - Grade B, from the fifth pass on storage, with causes from reading only:
   - One cut spill file made a job of 10 s take 134. `Transfers::ShipBlobs` says nothing of a blob that it finds damaged, so each costs its own timeout.
   - On nodes of 96 MiB, after a kill, a remake spent its 11 attempts in 9 ms and the job was aborted. Remakes skip the pause between retries, and `Link::abort_` may outlive its epoch.
