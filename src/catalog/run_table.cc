@@ -184,6 +184,30 @@ Result<StoredEntry> RunTable::Update(StoredEntry known, const Change& change) {
   }
 }
 
+Result<std::size_t> RunTable::UpdateAll(std::vector<RunId> runs, const Next& next, const std::stop_token& stop) {
+  constexpr std::size_t kRunsAtOnce = 128;
+  std::size_t count = 0;
+  while (!runs.empty() && !stop.stop_requested()) {
+    const std::size_t taken = std::min(runs.size(), kRunsAtOnce);
+    const std::vector<StoredEntry> current = TRY(Read(std::span(runs).last(taken)));
+    runs.resize(runs.size() - taken);
+    std::vector<StoredEntry> writes;
+    std::vector<RunId> owed;
+    std::size_t bytes = 0;
+    for (const StoredEntry& read : current) {
+      std::optional<RunEntry> entry = TRY(next(read));
+      if (!entry) continue;
+      owed.push_back(entry->id);
+      bytes += EncodeEntry(*entry).size();
+      if (writes.empty() || bytes <= kMaxEntryBytes) writes.push_back({*std::move(entry), read.revision});
+    }
+    const std::set<RunId> written = TRY(Replace(std::move(writes)));
+    std::ranges::copy_if(owed, std::back_inserter(runs), [&](RunId run) { return !written.contains(run); });
+    count += written.size();
+  }
+  return count;
+}
+
 Result<std::set<RunId>> RunTable::Replace(std::vector<StoredEntry> entries) {
   std::set<RunId> written;
   while (entries.size() > kEntriesPerWrite) {

@@ -2,8 +2,10 @@
 
 #include <atomic>
 #include <functional>
+#include <optional>
 #include <set>
 #include <span>
+#include <stop_token>
 
 #include "base/mutex.h"
 #include "catalog/run_entry.h"
@@ -48,6 +50,10 @@ class RunTable {
   // Writes each entry whose `revision` is still etcd's, many in each transaction, and returns those runs. Together
   // the entries are no larger than one may be.
   Result<std::set<RunId>> Replace(std::vector<StoredEntry> entries);
+  // Reads these runs, many at a time, and writes what `next` makes of each, if anything. It is asked again about one
+  // that changed meanwhile, or did not fit. Returns how many were written.
+  using Next = std::function<Result<std::optional<RunEntry>>(const StoredEntry&)>;
+  Result<std::size_t> UpdateAll(std::vector<RunId> runs, const Next& next, const std::stop_token& stop = {});
 
   // The runs whose entries could not be read since the last call.
   std::set<RunId> TakeUnreadable();

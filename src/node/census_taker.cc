@@ -12,7 +12,6 @@ using namespace std::chrono_literals;
 // All nodes together ask etcd 40 times a second at most.
 constexpr std::chrono::milliseconds kIntervalPerNode = 25ms;
 constexpr std::chrono::milliseconds kLeastInterval = 2s;
-constexpr std::size_t kRunsAtOnce = 128;
 
 }  // namespace
 
@@ -76,30 +75,15 @@ Result<> CensusTaker::Enrol(etcd::Era era, bool was_counted) {
 // Many at a time, since no run can be listed or removed until every node has finished.
 Result<> CensusTaker::PutBackAll(etcd::Era era) {
   TRY(PutBackTombstones());
-  std::size_t count = 0;
-  for (std::vector<RunId> waiting = TRY(catalog_.holdings.List()); !waiting.empty();) {
-    const std::size_t taken = std::min(waiting.size(), kRunsAtOnce);
-    const std::vector<StoredEntry> current = TRY(catalog_.table.Read(std::span(waiting).last(taken)));
-    waiting.resize(waiting.size() - taken);
-    std::vector<StoredEntry> writes;
-    std::vector<RunId> owed;
-    std::size_t bytes = 0;
-    for (const StoredEntry& read : current) {
-      const Result<Holdings::Held> held = catalog_.holdings.Find(read.entry.id);
-      // A manifest that is damaged is as lost as one on an emptied disk.
-      if (!held && held.error().kind != ErrorKind::kUnavailable) continue;
-      TRY(CheckEraOf(TRY(held).entry));
-      std::optional<RunEntry> next = PutBackProposal(catalog_.peers.self(), held->entry, read, era);
-      if (!next) next = Reconcile(held->entry, read, era);
-      if (!next) continue;
-      owed.push_back(next->id);
-      bytes += EncodeEntry(*next).size();
-      if (writes.empty() || bytes <= RunTable::kMaxEntryBytes) writes.push_back({*std::move(next), read.revision});
-    }
-    const std::set<RunId> written = TRY(catalog_.table.Replace(std::move(writes)));
-    std::ranges::copy_if(owed, std::back_inserter(waiting), [&](RunId run) { return !written.contains(run); });
-    count += written.size();
-  }
+  const auto put_back = [&](const StoredEntry& read) -> Result<std::optional<RunEntry>> {
+    const Result<Holdings::Held> held = catalog_.holdings.Find(read.entry.id);
+    // A manifest that is damaged is as lost as one on an emptied disk.
+    if (!held && held.error().kind != ErrorKind::kUnavailable) return std::nullopt;
+    TRY(CheckEraOf(TRY(held).entry));
+    if (std::optional<RunEntry> next = PutBackProposal(catalog_.peers.self(), held->entry, read, era)) return next;
+    return Reconcile(held->entry, read, era);
+  };
+  const std::size_t count = TRY(catalog_.table.UpdateAll(TRY(catalog_.holdings.List()), put_back));
   if (eras_.is_first_era() && count == 0) return {};
   spdlog::info("put back {} runs", count);
   catalog_.AskForRepair();

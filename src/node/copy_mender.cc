@@ -89,25 +89,14 @@ Result<> CopyMender::ListDamage() {
 // Many at a time, since one damaged chunk of a program damages every run of it.
 Result<std::map<RunId, RunEntry>> CopyMender::DisownAll(const std::stop_token& stop) {
   std::map<RunId, RunEntry> entries;
-  for (std::vector<RunId> waiting(damaged_.begin(), damaged_.end()); !waiting.empty() && !stop.stop_requested();) {
-    const std::size_t taken = std::min(waiting.size(), kRunsAtOnce);
-    const std::vector<StoredEntry> current = TRY(catalog_.table.Read(std::span(waiting).last(taken)));
-    waiting.resize(waiting.size() - taken);
-    std::vector<StoredEntry> writes;
-    std::vector<RunId> owed;
-    std::size_t bytes = 0;
-    for (const StoredEntry& read : current) {
-      if (read.revision == 0) continue;
-      RunEntry& entry = entries[read.entry.id] = read.entry;
-      if (!Disown(entry, catalog_.peers.self(), catalog_.vault)) continue;
-      ++entry.version;
-      owed.push_back(entry.id);
-      bytes += EncodeEntry(entry).size();
-      if (writes.empty() || bytes <= RunTable::kMaxEntryBytes) writes.push_back({entry, read.revision});
-    }
-    const std::set<RunId> written = TRY(catalog_.table.Replace(std::move(writes)));
-    std::ranges::copy_if(owed, std::back_inserter(waiting), [&](RunId run) { return !written.contains(run); });
-  }
+  const auto disown = [&](const StoredEntry& read) -> std::optional<RunEntry> {
+    if (read.revision == 0) return std::nullopt;
+    RunEntry& entry = entries[read.entry.id] = read.entry;
+    if (!Disown(entry, catalog_.peers.self(), catalog_.vault)) return std::nullopt;
+    ++entry.version;
+    return entry;
+  };
+  TRY(catalog_.table.UpdateAll({damaged_.begin(), damaged_.end()}, disown, stop));
   return entries;
 }
 

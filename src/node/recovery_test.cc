@@ -5,18 +5,24 @@
 namespace tine::simulation {
 namespace {
 
+// On three nodes. Returns the client, which has been told the result.
+ModelClient& LoseAllButAHolderThatMissedTheSettling(SimulatedCluster& cluster, Scenario& scenario) {
+  ModelClient& client = scenario.NewClient();
+  scenario.Finish("it is submitted", [&] { client.Submit(); });
+  scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
+  const auto last = NodeId((std::to_underlying(scenario.EntryOf(client).lead.node) + 1) % 3);
+  cluster.Crash(last, 30s);
+  scenario.Finish("a client is told", [&] { client.Wait(); });
+  for (const NodeId node : cluster.config().AllNodes()) {
+    if (node != last) scenario.Empty(node);
+  }
+  scenario.EmptySiteEtcd();
+  return client;
+}
+
 TEST(Recovery, KeepsAResultWhoseLastHolderNeverHeardThatItWasSettled) {
   CheckScenario(4, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
-    ModelClient& client = scenario.NewClient();
-    scenario.Finish("it is submitted", [&] { client.Submit(); });
-    scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
-    const auto last = NodeId((std::to_underlying(scenario.EntryOf(client).lead.node) + 1) % 3);
-    cluster.Crash(last, 30s);
-    scenario.Finish("a client is told", [&] { client.Wait(); });
-    for (const NodeId node : cluster.config().AllNodes()) {
-      if (node != last) scenario.Empty(node);
-    }
-    scenario.EmptySiteEtcd();
+    ModelClient& client = LoseAllButAHolderThatMissedTheSettling(cluster, scenario);
     scenario.Finish("it is served again", [&] {
       while (!client.Verify()) cluster.threads().Sleep(1s);
     });
@@ -25,16 +31,7 @@ TEST(Recovery, KeepsAResultWhoseLastHolderNeverHeardThatItWasSettled) {
 
 TEST(Recovery, AnAdoptedResultIsNeverShownAsRunning) {
   CheckScenario(4, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
-    ModelClient& client = scenario.NewClient();
-    scenario.Finish("it is submitted", [&] { client.Submit(); });
-    scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
-    const auto last = NodeId((std::to_underlying(scenario.EntryOf(client).lead.node) + 1) % 3);
-    cluster.Crash(last, 30s);
-    scenario.Finish("a client is told", [&] { client.Wait(); });
-    for (const NodeId node : cluster.config().AllNodes()) {
-      if (node != last) scenario.Empty(node);
-    }
-    scenario.EmptySiteEtcd();
+    ModelClient& client = LoseAllButAHolderThatMissedTheSettling(cluster, scenario);
     cluster.threads().Start(cluster.client_host(), [&] { client.KeepAsking(100ms); });
     cluster.RunFor(1min);
   });
