@@ -19,6 +19,7 @@ class PrivatePages {
   static std::optional<PrivatePages> Of(pid_t pid, std::uint64_t most_bytes);
 
   // Appends, in order, those of `range` that have a copy, or whose marks have; and perhaps some that were only read.
+  // It may miss any if the process has been killed: see Sandbox::FindCopies.
   Result<> Find(abi::Range range, std::vector<abi::Address>& pages) const;
   // Of all the process's copies.
   Result<std::uint64_t> ResidentBytes() const;

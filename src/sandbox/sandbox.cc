@@ -106,6 +106,17 @@ Result<> Sandbox::Flush() {
   return {};
 }
 
+Result<std::vector<abi::Address>> Sandbox::FindCopies(std::span<const abi::Range> ranges) {
+  std::vector<abi::Address> pages;
+  if (ranges.empty()) return pages;
+  TRY(Flush());
+  for (const abi::Range& range : ranges) TRY(private_pages_->Find(range, pages));
+  // A process that has been killed can lose its pages before it exits, and the kernel then lists none, without an
+  // error. But it never runs again. So the list is true if the monitor answers afterwards.
+  TRY(Exchange({.action = Order::Action::kWait}));
+  return pages;
+}
+
 void Sandbox::MapPrivateArena(abi::Range range, std::uint64_t offset) {
   Queue({Change::Kind::kPrivateArena, range, offset});
 }

@@ -48,6 +48,9 @@ class Sandbox {
   // Makes all these changes now.
   Result<> Flush();
 
+  // The private pages of these ranges that may have been written, in order. It first makes the changes.
+  Result<std::vector<abi::Address>> FindCopies(std::span<const abi::Range> ranges);
+
   // Null if it may not have any. The rest of this group take effect like the changes above.
   const PrivatePages* private_pages() const { return private_pages_ ? &*private_pages_ : nullptr; }
   // Writable: the kernel copies each page that is written.

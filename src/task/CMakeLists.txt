@@ -8,4 +8,5 @@ tine_library(task
 tine_test(task
   SOURCES children_test.cc draft_file_test.cc island_scan_test.cc open_pages_test.cc read_ahead_test.cc
           merged_blocks_test.cc read_around_test.cc readable_blocks_test.cc patch_checks_test.cc superseded_test.cc
+          private_blocks_test.cc
   LINKS tine_specimen)

@@ -96,14 +96,14 @@ const Frame& PrivateBlocks::Copy::baseline() const { return group->baselines[Pla
 
 Result<std::vector<PrivateBlocks::Copy>> PrivateBlocks::FindCopies(Range range) {
   const auto first = groups_.lower_bound(GroupOf(range.first_block()));
-  std::vector<Address> pages;
+  std::vector<abi::Range> mapped;
   for (auto at = first; at != groups_.end() && at->first < range.end_block();) {
     const BlockIndex begin = at->first;
     BlockIndex end = begin;
     for (; at != groups_.end() && at->first == end && end < range.end_block(); ++at) end = end + kGroupBlocks;
-    TRY(sandbox_.Flush());
-    TRY(sandbox_.private_pages()->Find(range.Intersect({StartOf(begin), StartOf(end)}), pages));
+    mapped.push_back(range.Intersect({StartOf(begin), StartOf(end)}));
   }
+  const std::vector<Address> pages = TRY(sandbox_.FindCopies(mapped));
   std::vector<Copy> copies;
   copies.reserve(pages.size());
   auto group = first;
