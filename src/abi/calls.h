@@ -116,14 +116,16 @@ struct GrowHeap {
   Range grant;  // Out. Empty: refused.
 };
 
-// The first two are the job's. A child has the others if its parent had sent that descriptor to a file. They lead, at
-// the join, to wherever the parent's descriptor then does.
-enum class Stream : std::uint64_t { kStdout, kStderr, kParentStdout, kParentStderr, kLast = kParentStderr };
-constexpr Stream JobStreamOf(Stream stream) {
-  return stream == Stream::kStdout || stream == Stream::kParentStdout ? Stream::kStdout : Stream::kStderr;
+// The first two are the job's. A task has one of the others if an ancestor had sent its stdout or stderr to a file. It
+// leads, at that ancestor's join, to wherever the ancestor's descriptor then does.
+enum class Stream : std::uint64_t { kStdout, kStderr, kLast = 2 * kMaxDepth + 1 };
+constexpr Stream JobStreamOf(Stream stream) { return Stream{static_cast<std::uint64_t>(stream) % 2}; }
+// The one for the ancestor at `depth`.
+constexpr Stream StreamOf(std::uint32_t depth, Stream job_stream) {
+  return Stream{2 * (depth + 1) + static_cast<std::uint64_t>(job_stream)};
 }
 
-// Where later joins put what children wrote to kParentStdout or kParentStderr. By default it is JobStreamOf that.
+// Where later joins put what children wrote to a stream. By default it stays in that stream.
 struct RouteText {
   enum Kind : std::uint64_t { kToStream, kToEndOfFile, kNowhere, kLast = kNowhere };
   Stream from;

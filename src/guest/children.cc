@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cfenv>
 #include <cstring>
 #include <optional>
 
@@ -45,6 +46,9 @@ std::int64_t CapOr(std::uint64_t cap, std::int64_t otherwise, std::int64_t most)
   return cap == 0 ? otherwise : std::cmp_less(cap, most) ? static_cast<std::int64_t>(cap) : most;
 }
 
+// With the x87's exception flags added: fetestexcept asks both units, and only this one's can be set without a trap.
+std::uint32_t Mxcsr() { return _mm_getcsr() | std::fetestexcept(FE_ALL_EXCEPT); }
+
 std::uint16_t X87Control() {
   std::uint16_t control = 0;
   asm volatile("fnstcw %0" : "=m"(control));
@@ -66,7 +70,7 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
                   .keeps_heap = options.keep.all,
                   .heap_budget_bytes = CapOr(options.heap_bytes, task.heap.budget_bytes(), task.heap.budget_bytes()),
                   .tick_cap = CapOr(options.max_ticks, task.tick_cap, kNoTickCap),
-                  .mxcsr = _mm_getcsr(),
+                  .mxcsr = Mxcsr(),
                   .x87_control = X87Control()};
   ChooseWhatIsKept(options.keep, planned);  // It may allocate, so before any addresses are lent.
   planned.loan = task.heap.space().BeginFork(options.keep.all ? count : 0);
@@ -154,7 +158,7 @@ std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::b
     }
     if (stopped) grant = space.Grant(fork.loan, *reinterpret_cast<const std::uint64_t*>(reports.back().bytes.data()));
   }
-  AfterJoiningText();
+  if (AfterJoiningText()) ForgetStandardPositions();
   if (end == fork.count) Retire(fork);
   // Each child may use all that its parent had left, since none sees what its siblings take.
   if (gained_bytes > 0 && task.heap.budget_bytes() < 0) throw HeapCapPassed(std::move(failures));

@@ -106,6 +106,12 @@ extern "C" {
   ExitWithStatus(status);
 }
 
+[[noreturn, gnu::weak]] void __real_quick_exit(int status);
+[[noreturn]] void __wrap_quick_exit(int status) {
+  if (task.is_root()) __real_quick_exit(status);
+  ExitWithStatus(status);
+}
+
 // The library would jump to the root's first frame, and the child would then write all over the root's stack.
 [[noreturn, gnu::weak]] void __real_pthread_exit(void* value);
 [[noreturn]] void __wrap_pthread_exit(void* value) {

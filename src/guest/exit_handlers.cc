@@ -4,6 +4,8 @@
 
 extern "C" int __real___cxa_atexit(void (*run)(void*), void* argument, void* module);
 extern "C" int __real___cxa_thread_atexit(void (*run)(void*), void* argument, void* module);
+extern "C" [[gnu::weak]] int __real_on_exit(void (*run)(void*), void* argument);
+extern "C" [[gnu::weak]] int __real___cxa_at_quick_exit(void (*run)(void*), void* module);
 
 namespace tine::guest {
 namespace {
@@ -13,6 +15,8 @@ int Add(const ExitHandler& handler) {
     task.exit_handlers->push_back(handler);
     return 0;
   }
+  if (handler.kind == ExitHandler::Kind::kWithStatus) return __real_on_exit(handler.run, handler.argument);
+  if (handler.kind == ExitHandler::Kind::kQuick) return __real___cxa_at_quick_exit(handler.run, handler.module);
   const auto add = handler.kind == ExitHandler::Kind::kProcess ? __real___cxa_atexit : __real___cxa_thread_atexit;
   return add(handler.run, handler.argument, handler.module);
 }
@@ -33,6 +37,14 @@ int __wrap___cxa_atexit(void (*run)(void*), void* argument, void* module) {
 
 int __wrap___cxa_thread_atexit(void (*run)(void*), void* argument, void* module) {
   return Add({ExitHandler::Kind::kThread, run, argument, module});
+}
+
+int __wrap_on_exit(void (*run)(void*), void* argument) {
+  return Add({ExitHandler::Kind::kWithStatus, run, argument, nullptr});
+}
+
+int __wrap___cxa_at_quick_exit(void (*run)(void*), void* module) {
+  return Add({ExitHandler::Kind::kQuick, run, nullptr, module});
 }
 
 }  // extern "C"

@@ -7,7 +7,7 @@
 namespace tine::guest {
 
 struct ExitHandler {
-  enum class Kind : std::uint64_t { kProcess, kThread };
+  enum class Kind : std::uint64_t { kProcess, kThread, kWithStatus, kQuick };
 
   Kind kind;
   void (*run)(void*);

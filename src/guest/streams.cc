@@ -1,7 +1,9 @@
 // Built with -fno-access-control: it reads the insides of libstdc++'s streams.
 #include "guest/streams.h"
 
+#include <fcntl.h>
 #include <stdio_ext.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -13,6 +15,7 @@
 #include "guest/gate.h"
 #include "guest/image.h"
 #include "guest/linux/descriptors.h"
+#include "guest/linux/mappings.h"
 #include "guest/malloc.h"
 #include "guest/own_buffers.h"
 #include "guest/stream_buffers.h"
@@ -126,9 +129,10 @@ Range Allocation(const void* object) {
 
 // The start of glibc's _IO_wide_data.
 struct WideData {
-  wchar_t* positions[6];
-  wchar_t* buffer_begin;
-  wchar_t* buffer_end;
+  wchar_t *read_position, *read_end, *read_begin;
+  wchar_t* write_positions[3];
+  wchar_t *buffer_begin, *buffer_end;
+  wchar_t *save_begin, *backup_begin, *save_end;
 };
 
 // What iword, pword and register_callback have allocated.
@@ -174,18 +178,33 @@ void FlushStreams() {
     }
   }
   for (std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
-    const bool wide = file->_mode > 0;
-    if (file->_fileno != kClosed && (wide || file->_IO_write_ptr > file->_IO_write_base)) fflush_unlocked(file);
+    if (file->_fileno == kClosed) continue;
+    // Flushing one that is being read would drop what was pushed back.
+    if (file->_IO_write_ptr > file->_IO_write_base || (file->_mode > 0 && __fpending(file) > 0)) fflush_unlocked(file);
   }
+  FlushMappings();
   SendText();
 }
 
 void UnbufferOwnFiles() {
   for (std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
-    if (file->_fileno >= 0 && __fwritable(file) != 0 && task.heap.Owns(AddressOf(file))) {
-      std::setvbuf(file, nullptr, _IONBF, 0);
-    }
+    if (file->_fileno == kClosed || !task.heap.Owns(AddressOf(file))) continue;
+    if (__fwritable(file) != 0) std::setvbuf(file, nullptr, _IONBF, 0);
+    if (HidesParentsDescriptor(file->_fileno)) file->_fileno = kChildsDescriptor;
   }
+}
+
+void ForgetStandardPositions() {
+  for (std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
+    if (file->_fileno == STDOUT_FILENO || file->_fileno == STDERR_FILENO) file->_offset = -1;
+  }
+}
+
+bool HasStream(int descriptor) {
+  for (const std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
+    if (file->_fileno == descriptor) return true;
+  }
+  return false;
 }
 
 std::array<const std::ios*, 8> StandardStreams() {
@@ -222,6 +241,8 @@ PrivateVector<StreamFile> RemoveStreams(RangeSet& kept) {
     if (file->_mode <= 0) continue;
     const auto* wide = reinterpret_cast<const WideData*>(file->_wide_data);
     kept.Remove(Between(wide->buffer_begin, wide->buffer_end));
+    kept.Remove(Between(wide->save_begin, wide->save_end));
+    kept.Remove(Between(wide->read_begin, wide->read_end));
   }
   for (const std::ios* stream : StandardStreams()) {
     if (stream != nullptr) RemoveExtensions(*stream, kept);
@@ -291,6 +312,17 @@ void ReplaceStream(const FormerStream& stream, std::span<const char> bytes) {
 }
 
 extern "C" {
+
+// freopen keeps the stream's number. A child's must stay unused, so the stream is first given one of this task's.
+#define REOPENS(name)                                                                          \
+  [[gnu::weak]] std::FILE* __real_##name(const char* path, const char* mode, std::FILE* file); \
+  std::FILE* __wrap_##name(const char* path, const char* mode, std::FILE* file) {              \
+    if (IsChildsDescriptor(file->_fileno))                                                     \
+      file->_fileno = std::max<int>(AddDescriptor({FindFile("/dev/null"), O_RDWR}), kClosed);  \
+    return __real_##name(path, mode, file);                                                    \
+  }
+REOPENS(freopen)
+REOPENS(freopen64)
 
 // __basic_file's constructor, which every basic_filebuf calls unless it is being moved to.
 void __real__ZNSt12__basic_fileIcEC1EP15pthread_mutex_t(std::__basic_file<char>* file, void* lock);

@@ -20,8 +20,14 @@ void SetStandardBuffers();
 void FlushStreams();
 
 // At the end of a child. The parent would never flush a FILE that the join brings it, so a write to one must go
-// straight to its descriptor, which says what is wrong.
+// straight to its own function, or to its descriptor, which says what is wrong.
 void UnbufferOwnFiles();
+
+// After a join has added text to the files of stdout and stderr.
+void ForgetStandardPositions();
+
+// Whether a FILE or a file stream reads from it.
+bool HasStream(int descriptor);
 
 // cin, cout and the rest, each null unless it has been constructed. A wide one's pointers lie where a narrow one's do.
 std::array<const std::ios*, 8> StandardStreams();

@@ -46,6 +46,10 @@ struct Fork {
   PrivateVector<StreamFormat> formats;
 };
 
+struct PrivateRangeSet : RangeSet {
+  PrivateRangeSet() : RangeSet(PrivateMemory()) {}
+};
+
 struct ThisTask {
   const Fork* origin = nullptr;  // The fork that made it. The root has none.
   std::uint32_t depth = 0;
@@ -58,6 +62,8 @@ struct ThisTask {
   Lazy<PrivateMap<std::uint64_t, Fork>> forks;   // By Fork::first_child.
   Lazy<PrivateVector<Address>> freed_inherited;  // For the parent to free.
   Lazy<PrivateVector<FormerStream>> former_streams;
+  Lazy<PrivateRangeSet> childrens_descriptors;                         // Those that its own joins have brought.
+  Lazy<PrivateVector<Range>> unmapped_inherited;                       // For the parent to forget.
   Lazy<PrivateVector<ExitHandler>> exit_handlers;                      // On their way to the root.
   Lazy<PrivateSet<std::pair<Address, std::uint64_t>>> reduced_places;  // Of `forks`, each with its key there.
   Lazy<PrivateMap<Address, regex_t>> regex_copies;  // By the automaton of the original. See regexes.h.

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "guest/closures.h"
+#include "guest/linux/descriptors.h"
+#include "guest/linux/mappings.h"
 #include "guest/locales.h"
 #include "guest/malloc.h"
 #include "guest/task.h"
@@ -21,6 +23,10 @@ struct Header {
   std::uint64_t files = 0;
   std::uint64_t formats = 0;
   std::uint64_t locales = 0;
+  std::uint64_t descriptors = 0;
+  std::uint64_t refills = 0;
+  std::uint64_t unmapped = 0;
+  std::uint64_t mappings = 0;
   std::uint64_t closure_releases = 0;
   std::uint64_t closure_bytes = 0;
 };
@@ -73,6 +79,22 @@ LibraryChanges FindLibraryChanges() {
   return {ChangedStreams(origin.files, origin.moment), ChangedFormats(origin.formats, origin.moment), OwnLocales()};
 }
 
+// What the parent must know of the child's files, because memory that refers to them comes with the join.
+struct FileChanges {
+  PrivateVector<Range> descriptors;
+  PrivateVector<Refill> refills;
+  PrivateVector<Range> unmapped;
+  PrivateVector<LeftMapping> mappings;
+
+  bool empty() const { return descriptors.empty() && refills.empty() && unmapped.empty() && mappings.empty(); }
+};
+
+FileChanges FindFileChanges() {
+  if (!task.origin->keeps_heap) return {DescriptorsLeftOpen()};
+  return {DescriptorsLeftOpen(), RefilledBuffers(),
+          task.unmapped_inherited.made() ? *task.unmapped_inherited : PrivateVector<Range>(), MappingsLeft()};
+}
+
 bool HasAnythingToLeave() {
   return task.origin->keeps_heap && (task.heap.used() || task.freed_inherited.made() || task.former_streams.made() ||
                                      task.exit_handlers.made() || !ChangedClosure().empty());
@@ -82,7 +104,8 @@ bool HasAnythingToLeave() {
 
 std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   const LibraryChanges library = FindLibraryChanges();
-  if (value.empty() && library.empty() && !HasAnythingToLeave()) return std::nullopt;
+  const FileChanges files = FindFileChanges();
+  if (value.empty() && library.empty() && files.empty() && !HasAnythingToLeave()) return std::nullopt;
   const std::span<const Address> freed = SortedFrees();
   std::span<const FormerStream> streams;
   if (task.former_streams.made()) streams = *task.former_streams;
@@ -93,7 +116,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   Legacy legacy = FinishHeap();
   WrittenWill will = {.unused = std::move(legacy.unused), .picks = std::move(legacy.picks)};
   if (value.empty() && freed.empty() && streams.empty() && handlers.empty() && closure.empty() && library.empty() &&
-      legacy.kept_blocks.empty())
+      files.empty() && legacy.kept_blocks.empty())
     return will;
 
   const Header header = {
@@ -106,6 +129,10 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
       .files = library.files.size(),
       .formats = library.formats.size(),
       .locales = library.locales.size(),
+      .descriptors = files.descriptors.size(),
+      .refills = files.refills.size(),
+      .unmapped = files.unmapped.size(),
+      .mappings = files.mappings.size(),
       .closure_releases = releases.size(),
       .closure_bytes = closure.size()};
   Append(will.message, std::span(&header, 1));
@@ -121,6 +148,10 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   Append<StreamFile>(will.message, library.files);
   Append<FormatChange>(will.message, library.formats);
   Append<Address>(will.message, library.locales);
+  Append<Range>(will.message, files.descriptors);
+  Append<Refill>(will.message, files.refills);
+  Append<Range>(will.message, files.unmapped);
+  Append<LeftMapping>(will.message, files.mappings);
   Append<Release>(will.message, releases);
   Append(will.message, closure);
   Append(will.message, value);
@@ -141,6 +172,10 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   for (const StreamFile& file : Consume<StreamFile>(message, header.files)) AdoptStream(file, fork.files, fork.moment);
   for (const FormatChange& change : Consume<FormatChange>(message, header.formats)) AdoptFormat(change, fork.moment);
   for (const Address locale : Consume<Address>(message, header.locales)) AdoptLocale(locale);
+  for (const Range numbers : Consume<Range>(message, header.descriptors)) AdoptDescriptorsLeftOpen(numbers);
+  for (const Refill& refill : Consume<Refill>(message, header.refills)) AdoptRefill(refill);
+  for (const Range pages : Consume<Range>(message, header.unmapped)) ForgetMappings(pages);
+  for (const LeftMapping& mapping : Consume<LeftMapping>(message, header.mappings)) AdoptMapping(mapping);
   CheckReleases(fork, Consume<Release>(message, header.closure_releases));
   if (header.closure_bytes != 0) AdoptClosure(fork, Consume<char>(message, header.closure_bytes), !freed.empty());
   for (const Address object : freed) borrowed.CheckNotIn(object);

@@ -34,7 +34,7 @@ Result<> Transcriber::AddChildText(const Transcript& child, OutFiles& files) {
   for (const TextPiece& piece : child.text) {
     const auto route = routes_.find(piece.stream);
     if (route == routes_.end()) {
-      transcript_.text.push_back({piece.task, JobStreamOf(piece.stream), piece.text});
+      transcript_.text.push_back({piece.task, Own(piece.stream), piece.text});
     } else if (const auto* stream = std::get_if<abi::Stream>(&route->second)) {
       transcript_.text.push_back({piece.task, Own(*stream), piece.text});
     } else if (const auto* name = std::get_if<std::string>(&route->second)) {

@@ -35,6 +35,7 @@ nanoseconds ProcessorTime() {
 timeval TimevalOf(nanoseconds time) { return {time / 1s, time % 1s / 1us}; }
 
 long ClockGetTime(clockid_t clock, timespec* result) {
+  if (clock > CLOCK_TAI) return -EINVAL;
   const bool processor = clock < 0 || clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID;
   const nanoseconds time = processor ? ProcessorTime() : Now();
   return Fill(result, {time / 1s, time % 1s / 1ns});
@@ -77,7 +78,7 @@ void Sleep(const timespec& time, bool absolute) {
   // These keep the clock within 64 bits of nanoseconds.
   constexpr std::chrono::seconds kLongest = std::chrono::years(140);
   const nanoseconds length = std::min(std::chrono::seconds(time.tv_sec), kLongest) + nanoseconds(time.tv_nsec);
-  slept = std::clamp<nanoseconds>(absolute ? length - last_logged : slept + length, slept, kLongest);
+  slept = std::clamp<nanoseconds>(absolute ? length - LoggedTime() : slept + length, slept, kLongest);
 }
 
 Answer AnswerClockCall(const SystemCall& call) {

@@ -1,23 +1,26 @@
 #include "guest/linux/descriptors.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
+#include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
+#include <climits>
 #include <memory>
 
 #include "guest/exit.h"
 #include "guest/linux/identity.h"
+#include "guest/linux/mappings.h"
 #include "guest/linux/system_call.h"
+#include "guest/numbers.h"
 #include "guest/task.h"
 
 namespace tine::guest {
 namespace {
-
-constexpr int kDescriptorRanges = 500'000;
 
 using SharedFile = std::shared_ptr<OpenFile>;
 
@@ -25,54 +28,52 @@ SharedFile Share(OpenFile file) {
   return std::allocate_shared<OpenFile>(PrivateAllocator<OpenFile>(), std::move(file));
 }
 
+struct Entry {
+  SharedFile open;
+  std::uint32_t depth = 0;  // Of the task that gave it this number.
+  bool close_on_exec = false;
+};
+
 struct Table {
-  PrivateMap<int, SharedFile> files = {{0, Share({{FileKind::kStdin, "/dev/stdin"}, O_RDONLY})},
-                                       {1, Share({FindFile("/dev/stdout"), O_WRONLY})},
-                                       {2, Share({FindFile("/dev/stderr"), O_WRONLY})}};
-  PrivateSet<int> ranges_used;  // Of kMaxDescriptors numbers each, by this task and its ancestors.
+  PrivateMap<int, Entry> entries = {{0, {Share({{FileKind::kStdin, "/dev/stdin"}, O_RDONLY})}},
+                                    {1, {Share({FindFile("/dev/stdout"), O_WRONLY})}},
+                                    {2, {Share({FindFile("/dev/stderr"), O_WRONLY})}}};
 };
 constinit Lazy<Table> table;
 // Until one of them has been a file, here or in an ancestor, no child writes to the streams that need a route.
 constinit bool standard_files_redirected = false;
 
-constexpr std::pair<int, abi::Stream> kRoutedStreams[] = {{STDOUT_FILENO, abi::Stream::kParentStdout},
-                                                          {STDERR_FILENO, abi::Stream::kParentStderr}};
+struct StandardFile {
+  int descriptor;
+  abi::Stream stream;
+};
+constexpr StandardFile kStandardFiles[] = {{STDOUT_FILENO, abi::Stream::kStdout},
+                                           {STDERR_FILENO, abi::Stream::kStderr}};
+constinit std::uint64_t sizes_before_join[STDERR_FILENO + 1] = {};
 
 bool IsWritableFile(const OpenFile* open) {
   return open != nullptr && open->file().kind == FileKind::kStored && (open->flags() & O_ACCMODE) != O_RDONLY;
 }
 
 // Null closes the descriptor.
-long Assign(int descriptor, SharedFile file) {
+long Assign(int descriptor, SharedFile file, bool close_on_exec = false) {
   standard_files_redirected |=
       (descriptor == STDOUT_FILENO || descriptor == STDERR_FILENO) && IsWritableFile(file.get());
-  const auto former = table->files.extract(descriptor);
-  if (file != nullptr) table->files.emplace(descriptor, std::move(file));
-  if (former) RemoveUnlessOpen(former.mapped()->file().path);
+  const auto former = table->entries.extract(descriptor);
+  if (file != nullptr) table->entries.emplace(descriptor, Entry{std::move(file), task.depth, close_on_exec});
+  if (former) RemoveUnlessOpen(former.mapped().open->file().path);
   return descriptor;
 }
 
-// A join can bring a stream that a child left open. Its number must not be that of another task's file.
-int FirstOwnDescriptor() {
-  return task.is_root() ? 0 : static_cast<int>(1 + task.identity % kDescriptorRanges) * kMaxDescriptors;
-}
-
-// Otherwise the stream would only set an error flag, which few programs look at.
-void FailIfAChildOpened(int descriptor) {
-  if (descriptor < kMaxDescriptors || descriptor >= (kDescriptorRanges + 1) * kMaxDescriptors) return;
-  if (table->ranges_used.contains(descriptor / kMaxDescriptors)) return;
-  FailTask("a file that a child opened cannot be used after its join: open it before the fork, or open it again");
-}
-
-long AddFrom(int descriptor, SharedFile file) {
-  if (table->files.size() >= kMaxDescriptors) return -EMFILE;
+long AddFrom(int descriptor, SharedFile file, bool close_on_exec) {
+  if (table->entries.size() >= kMaxDescriptors) return -EMFILE;
   for (;; ++descriptor) {
-    if (descriptor > STDERR_FILENO) descriptor = std::max(descriptor, FirstOwnDescriptor());
-    if (!table->files.contains(descriptor)) break;
+    if (descriptor > STDERR_FILENO) descriptor = NextOwnNumber(descriptor);
+    if (!table->entries.contains(descriptor)) return Assign(descriptor, std::move(file), close_on_exec);
   }
-  table->ranges_used.insert(descriptor / kMaxDescriptors);
-  return Assign(descriptor, std::move(file));
 }
+
+Entry& EntryOf(int descriptor) { return table->entries.at(descriptor); }
 
 // The rest are called only with a descriptor that is open.
 
@@ -92,7 +93,7 @@ long TransferPieces(int descriptor, const iovec* pieces, unsigned count) {
   long total = 0;
   for (const iovec& piece : std::span(pieces, count)) {
     const long result = kTransfer(descriptor, static_cast<char*>(piece.iov_base), piece.iov_len);
-    if (result < 0) return result;
+    if (result < 0) return total > 0 ? total : result;
     total += result;
     if (std::cmp_less(result, piece.iov_len)) break;
   }
@@ -112,104 +113,222 @@ long Close(int descriptor) {
   return 0;
 }
 
-long Duplicate(int descriptor) { return AddFrom(0, table->files[descriptor]); }
+long Duplicate(int descriptor) { return AddFrom(0, EntryOf(descriptor).open, false); }
+
+long DuplicateWithFlags(int descriptor, int copy, int flags) {
+  if (copy == descriptor || (flags & ~O_CLOEXEC) != 0) return -EINVAL;
+  if (FileOf(copy) == nullptr && (copy < 0 || copy >= kMaxDescriptors)) return -EBADF;
+  return Assign(copy, EntryOf(descriptor).open, flags != 0);
+}
 
 long DuplicateTo(int descriptor, int copy) {
-  if (copy < 0 || (copy >= kMaxDescriptors && FileOf(copy) == nullptr)) return -EBADF;
-  return Assign(copy, table->files[descriptor]);
+  return copy == descriptor ? copy : DuplicateWithFlags(descriptor, copy, 0);
 }
 
 long Control(int descriptor, int command, long argument) {
-  if (command == F_DUPFD || command == F_DUPFD_CLOEXEC) {
-    const int least = static_cast<int>(argument);
-    return least < 0 || least >= kMaxDescriptors ? -EINVAL : AddFrom(least, table->files[descriptor]);
+  constexpr int kChangeableFlags = O_APPEND | O_NONBLOCK;
+  Entry& entry = EntryOf(descriptor);
+  const int number = static_cast<int>(argument);
+  switch (command) {
+    case F_DUPFD:
+    case F_DUPFD_CLOEXEC:
+      return number < 0 || number >= kMaxDescriptors ? -EINVAL : AddFrom(number, entry.open, command != F_DUPFD);
+    case F_GETFD:
+      return entry.close_on_exec ? FD_CLOEXEC : 0;
+    case F_SETFD:
+      entry.close_on_exec = (number & FD_CLOEXEC) != 0;
+      return 0;
+    case F_GETFL:
+      return entry.open->flags() & ~(O_CREAT | O_EXCL | O_NOCTTY | O_TRUNC | O_CLOEXEC);
+    case F_SETFL:
+      entry.open->SetFlags((entry.open->flags() & ~kChangeableFlags) | (number & kChangeableFlags));
+      return 0;
+    // These locks are the process's, and there is no other.
+    case F_GETLK:
+      SystemCall::As<struct flock*>(argument)->l_type = F_UNLCK;
+      return 0;
+    case F_SETLK:
+    case F_SETLKW:
+      return 0;
+    default:
+      return -EINVAL;
   }
-  OpenFile& open = *FileOf(descriptor);
-  if (command == F_SETFL) open.SetFlags((open.flags() & ~O_APPEND) | (static_cast<int>(argument) & O_APPEND));
-  if (command == F_GETLK || command == F_OFD_GETLK) SystemCall::As<struct flock*>(argument)->l_type = F_UNLCK;
-  return command == F_GETFL ? open.flags() : 0;
 }
 
-long NotATerminal() { return -ENOTTY; }
+long Lock(int descriptor, int operation) {
+  const int wanted = operation & ~LOCK_NB;
+  if (wanted != LOCK_SH && wanted != LOCK_EX && wanted != LOCK_UN) return -EINVAL;
+  OpenFile& open = *FileOf(descriptor);
+  open.SetLock(LOCK_UN);
+  for (const auto& [number, other] : table->entries) {
+    if (wanted == LOCK_UN || other.open->lock() == LOCK_UN || other.open->file().path != open.file().path) continue;
+    if (wanted == LOCK_SH && other.open->lock() == LOCK_SH) continue;
+    if ((operation & LOCK_NB) != 0) return -EWOULDBLOCK;
+    FailTask("deadlock: flock waits for " + open.file().path + ", which is locked through another descriptor");
+  }
+  open.SetLock(wanted);
+  return 0;
+}
+
+long Allocate(int descriptor, int mode, off_t offset, off_t size_bytes) {
+  const OpenFile& open = *FileOf(descriptor);
+  off_t end = 0;
+  if (offset < 0 || size_bytes <= 0 || __builtin_add_overflow(offset, size_bytes, &end)) return -EINVAL;
+  if (!IsWritableFile(&open)) return -EBADF;
+  if (mode != 0) return -EOPNOTSUPP;
+  return std::cmp_greater(end, open.file().Size()) ? open.Resize(end) : 0;
+}
+
+// Nothing is a terminal.
+long ControlDevice(int descriptor, unsigned request, int* result) {
+  const OpenFile& open = *FileOf(descriptor);
+  if (request != FIONREAD || !open.file().is_regular()) return -ENOTTY;
+  const std::uint64_t size_bytes = open.file().Size();
+  return Fill(result, std::min<std::uint64_t>(size_bytes - std::min(size_bytes, open.position()), INT_MAX));
+}
+
 long NothingToDo() { return 0; }
 
 }  // namespace
 
 OpenFile* FileOf(int descriptor) {
-  const auto entry = table->files.find(descriptor);
-  return entry == table->files.end() ? nullptr : entry->second.get();
+  if (const auto entry = table->entries.find(descriptor); entry != table->entries.end())
+    return entry->second.open.get();
+  if (descriptor == kChildsDescriptor) {
+    FailTask(
+        "a stream that a child opened, moved or swapped cannot be used after its join: open it again, or give the "
+        "child a stream of its own");
+  }
+  if (IsChildsDescriptor(descriptor)) {
+    FailTask("a file that a child opened cannot be used after its join: open it before the fork, or open it again");
+  }
+  return nullptr;
 }
 
-long AddDescriptor(OpenFile file) { return AddFrom(0, Share(std::move(file))); }
+long AddDescriptor(OpenFile file) {
+  const bool close_on_exec = (file.flags() & O_CLOEXEC) != 0;
+  return AddFrom(0, Share(std::move(file)), close_on_exec);
+}
 
 void RedirectDescriptors(const PrivateString& path, const File& file) {
-  for (const auto& [descriptor, open] : table->files) {
-    if (open->file().path == path) open->Redirect(file);
+  for (const auto& [descriptor, entry] : table->entries) {
+    if (entry.open->file().path == path) entry.open->Redirect(file);
   }
+  RedirectMappings(path, file);
 }
 
 void RemoveUnlessOpen(const PrivateString& path) {
-  const auto has_it_open = [&](const auto& entry) { return entry.second->file().path == path; };
-  if (IsUnlinked(path) && std::ranges::none_of(table->files, has_it_open)) RemoveFile(StoredNameOf(path));
+  const auto has_it_open = [&](const auto& entry) { return entry.second.open->file().path == path; };
+  if (!IsUnlinked(path) || std::ranges::any_of(table->entries, has_it_open) || IsMapped(path)) return;
+  RemoveFile(StoredNameOf(path));
 }
 
 void DetachStandardFiles() {
   if (!standard_files_redirected) return;
-  for (const auto& [descriptor, stream] : kRoutedStreams) {
+  // The parent may yet send one of the two elsewhere.
+  if (OpenFile* errors = FileOf(STDERR_FILENO); IsWritableFile(errors) && errors == FileOf(STDOUT_FILENO)) {
+    EntryOf(STDERR_FILENO).open = Share(*errors);
+  }
+  for (const auto& [descriptor, stream] : kStandardFiles) {
     // In place, so that the descriptor's duplicates follow.
     OpenFile* open = FileOf(descriptor);
-    if (IsWritableFile(open)) open->Redirect({FileKind::kText, "/dev/stdout", {}, stream});
+    if (IsWritableFile(open)) open->Redirect({FileKind::kText, "/dev/stdout", {}, StreamOf(task.depth - 1, stream)});
   }
 }
 
 void BeforeJoiningText() {
   if (!standard_files_redirected) return;
-  for (const auto& [descriptor, stream] : kRoutedStreams) {
+  for (const auto& [descriptor, stream] : kStandardFiles) {
     const OpenFile* open = FileOf(descriptor);
-    abi::RouteText route = {.from = stream, .kind = abi::RouteText::kNowhere};
+    abi::RouteText route = {.from = StreamOf(task.depth, stream), .kind = abi::RouteText::kNowhere};
     if (IsWritableFile(open)) {
-      route = {.from = stream, .kind = abi::RouteText::kToEndOfFile, .file = ArrayOf(StoredNameOf(open->file().path))};
+      route.kind = abi::RouteText::kToEndOfFile;
+      route.file = ArrayOf(StoredNameOf(open->file().path));
+      sizes_before_join[descriptor] = open->file().Size();
     } else if (open != nullptr && open->file().kind == FileKind::kText) {
-      route = {.from = stream, .kind = abi::RouteText::kToStream, .stream = open->file().stream};
+      route.kind = abi::RouteText::kToStream;
+      route.stream = open->file().stream;
     }
     CallNode(Call::kRouteText, route);
   }
 }
 
-void AfterJoiningText() {
-  if (!standard_files_redirected) return;
-  for (const auto& [descriptor, stream] : kRoutedStreams) {
-    if (OpenFile* open = FileOf(descriptor); IsWritableFile(open)) open->Seek(0, SEEK_END);
+bool AfterJoiningText() {
+  if (!standard_files_redirected) return false;
+  bool moved = false;
+  for (const auto& [descriptor, stream] : kStandardFiles) {
+    OpenFile* open = FileOf(descriptor);
+    if (!IsWritableFile(open) || open->file().Size() == sizes_before_join[descriptor]) continue;
+    CheckNotShared(StoredNameOf(open->file().path), {sizes_before_join[descriptor], open->file().Size()});
+    open->Seek(0, SEEK_END);
+    moved = true;
+  }
+  return moved;
+}
+
+bool HidesParentsDescriptor(int descriptor) {
+  const auto entry = table->entries.find(descriptor);
+  return entry != table->entries.end() && entry->second.depth == task.depth && !IsOwnNumber(descriptor);
+}
+
+PrivateVector<Range> DescriptorsLeftOpen() {
+  PrivateVector<Range> numbers;
+  if (task.childrens_descriptors.made()) {
+    numbers.assign(task.childrens_descriptors->by_address().begin(), task.childrens_descriptors->by_address().end());
+  }
+  if (!table.made()) return numbers;
+  for (const auto& [descriptor, entry] : table->entries) {
+    const std::uint64_t number = descriptor;
+    if (entry.depth == task.depth && IsOwnNumber(descriptor)) numbers.push_back({number, number + 1});
+  }
+  return numbers;
+}
+
+void AdoptDescriptorsLeftOpen(Range numbers) {
+  const auto taken = table->entries.lower_bound(static_cast<int>(numbers.begin));
+  if (taken != table->entries.end() && numbers.Contains(taken->first)) {
+    FailTask("a child left descriptor " + NumberText(taken->first) +
+             " open, and its parent has given that number to dup2: choose one below 512");
+  }
+  NoteChildsDescriptors(numbers);
+  if (!task.is_root()) task.childrens_descriptors->Add(numbers);
+}
+
+PrivateVector<Refill> RefilledBuffers() {
+  PrivateVector<Refill> refills;
+  if (!table.made()) return refills;
+  for (const auto& [descriptor, entry] : table->entries) {
+    const Range buffer = entry.open->RefilledBuffer();
+    // A stream's own buffer is private, and what it reads past that is not read ahead.
+    if (!buffer.empty() && !HasStream(descriptor)) refills.push_back({entry.open->opened(), buffer});
+  }
+  return refills;
+}
+
+void AdoptRefill(const Refill& refill) {
+  for (const auto& [descriptor, entry] : table->entries) {
+    if (entry.open->opened() == refill.opened) entry.open->NoteChildsRefill(refill.buffer);
   }
 }
 
 Answer AnswerDescriptorCall(const SystemCall& call) {
-  const auto if_open = [&](auto answer) {
-    if (static_cast<int>(call.arguments[0]) == kChildsDescriptor) {
-      FailTask(
-          "a stream that a child opened, moved or swapped cannot be used after its join: open it again, or give the "
-          "child a stream of its own");
-    }
-    return FileOf(static_cast<int>(call.arguments[0])) == nullptr ? -EBADF : call(answer);
-  };
-  const auto transfer = [&](auto answer) {
-    const int descriptor = static_cast<int>(call.arguments[0]);
-    if (FileOf(descriptor) == nullptr) FailIfAChildOpened(descriptor);
-    return if_open(answer);
-  };
+  const int descriptor = static_cast<int>(call.arguments[0]);
+  const auto if_open = [&](auto answer) { return FileOf(descriptor) == nullptr ? -EBADF : call(answer); };
+  // A child's file was complete, and closed, when the child ended.
+  const auto unless_childs = [&](auto answer) { return IsChildsDescriptor(descriptor) ? 0 : if_open(answer); };
   switch (call.number) {
     case SYS_read:
-      return transfer(Read);
+      return if_open(Read);
     case SYS_write:
-      return transfer(Write);
+      return if_open(Write);
     case SYS_pread64:
-      return transfer(ReadAt);
+      return if_open(ReadAt);
     case SYS_pwrite64:
-      return transfer(WriteAt);
+      return if_open(WriteAt);
     case SYS_readv:
-      return transfer(TransferPieces<Read>);
+      return if_open(TransferPieces<Read>);
     case SYS_writev:
-      return transfer(TransferPieces<Write>);
+      return if_open(TransferPieces<Write>);
     case SYS_lseek:
       return if_open(Seek);
     case SYS_ftruncate:
@@ -217,24 +336,28 @@ Answer AnswerDescriptorCall(const SystemCall& call) {
     case SYS_fstat:
       return if_open(Status);
     case SYS_getdents64:
-      return transfer(ReadEntries);
+      return if_open(ReadEntries);
     case SYS_close:
-      return if_open(Close);
+      return unless_childs(Close);
     case SYS_dup:
       return if_open(Duplicate);
     case SYS_dup2:
-    case SYS_dup3:
       return if_open(DuplicateTo);
+    case SYS_dup3:
+      return if_open(DuplicateWithFlags);
     case SYS_fcntl:
       return if_open(Control);
     case SYS_ioctl:
-      return if_open(NotATerminal);
+      return if_open(ControlDevice);
+    case SYS_flock:
+      return if_open(Lock);
+    case SYS_fallocate:
+      return if_open(Allocate);
     case SYS_fsync:
     case SYS_fdatasync:
     case SYS_fadvise64:
     case SYS_fchmod:
-    case SYS_flock:
-      return if_open(NothingToDo);
+      return unless_childs(NothingToDo);
     default:
       return std::nullopt;
   }

@@ -1,20 +1,19 @@
 // The task's table of file descriptors, and the system calls on them.
 #pragma once
 
+#include "guest/linux/descriptor_numbers.h"
 #include "guest/linux/open_file.h"
 
 namespace tine::guest {
 
-// What a file stream holds in a parent whose child gave it another file. Any use of it fails the task.
-inline constexpr int kChildsDescriptor = 0x7FFF'FFFF;
-
-// Null if it is not open.
+// Null if it is not open. Fails the task if a child opened it: otherwise a stream would only set an error flag, which
+// few programs look at.
 OpenFile* FileOf(int descriptor);
 
 // Returns the lowest free descriptor of the standard three and this task's own, or -EMFILE.
 long AddDescriptor(OpenFile file);
 
-// Makes all that have `path` open refer to `file` instead.
+// Makes all that have `path` open or mapped refer to `file` instead.
 void RedirectDescriptors(const PrivateString& path, const File& file);
 // Frees a file that is unlinked, once nobody can reach it.
 void RemoveUnlessOpen(const PrivateString& path);
@@ -23,6 +22,22 @@ void RemoveUnlessOpen(const PrivateString& path);
 // child calls the first as it starts, and the parent the others around each join.
 void DetachStandardFiles();
 void BeforeJoiningText();
-void AfterJoiningText();
+// Returns whether the join has moved either descriptor.
+bool AfterJoiningText();
+
+// Whether this task put a file on a number that may be another file's in its parent, as with dup2.
+bool HidesParentsDescriptor(int descriptor);
+
+// For a child's will: the numbers that it, and the children that it joined, left open.
+PrivateVector<Range> DescriptorsLeftOpen();
+void AdoptDescriptorsLeftOpen(Range numbers);
+
+// For a child's will: see OpenFile::Read.
+struct Refill {
+  Moment opened;  // Names the open file.
+  Range buffer;
+};
+PrivateVector<Refill> RefilledBuffers();
+void AdoptRefill(const Refill& refill);
 
 }  // namespace tine::guest

@@ -3,9 +3,9 @@
 #include <array>
 #include <utility>
 
-#include "guest/exit.h"
 #include "guest/gate.h"
 #include "guest/linux/identity.h"
+#include "guest/linux/mappings.h"
 #include "guest/numbers.h"
 
 namespace tine::guest {
@@ -32,7 +32,7 @@ constexpr auto kFixedFiles = std::to_array<std::pair<std::string_view, FileKind>
 });
 
 constinit Lazy<PrivateSet<PrivateString>> made_folders;
-constinit Lazy<PrivateMap<abi::Address, PrivateString>> shared_mappings;
+constinit Lazy<PrivateMap<PrivateString, ino_t>> moved_inodes;  // Any other is a hash of its path.
 constinit std::uint64_t unlinked_files = 0;
 
 // Removes and returns what comes before the first `separator`, or all of `text`.
@@ -44,21 +44,6 @@ std::string_view TakePart(std::string_view& text, char separator) {
 
 std::uint64_t StoredSize(std::string_view name) { return CallNode(Call::kFileSize, abi::FileAccess{ArrayOf(name)}); }
 
-void CheckNotMapped(std::string_view name) {
-  if (!shared_mappings.made()) return;
-  for (const auto& [pages, mapped] : *shared_mappings) {
-    if (mapped == name) FailTask(mapped + " was changed while it was mapped with MAP_SHARED; unmap it first");
-  }
-}
-
-// The mappings of one file now belong to another name, or to none.
-void RenameMappings(std::string_view from, std::string_view to) {
-  if (!shared_mappings.made()) return;
-  for (auto& [pages, mapped] : *shared_mappings) {
-    if (mapped == from) mapped = to;
-  }
-}
-
 }  // namespace
 
 std::uint64_t File::Size() const {
@@ -69,7 +54,7 @@ std::uint64_t File::Size() const {
 
 struct stat File::Status() const {
   struct stat status = {.st_dev = 1, .st_nlink = IsUnlinked(path) ? 0U : 1U, .st_uid = kUserId, .st_gid = kUserId};
-  status.st_ino = std::hash<std::string_view>()(path);
+  status.st_ino = InodeOf(path);
   status.st_mode = kind == FileKind::kFolder   ? S_IFDIR | 0755
                    : kind == FileKind::kInput  ? S_IFREG | 0444
                    : kind == FileKind::kStored ? S_IFREG | 0644
@@ -141,6 +126,21 @@ FolderEntries ListFolder(const PrivateString& path) {
 void MakeFolder(const PrivateString& path) { made_folders->insert(path); }
 void RemoveFolder(const PrivateString& path) { made_folders->erase(path); }
 
+ino_t InodeOf(const PrivateString& path) {
+  if (moved_inodes.made() && moved_inodes->contains(path)) return moved_inodes->at(path);
+  return std::hash<std::string_view>()(path);
+}
+
+void MoveInode(const PrivateString& from, const PrivateString& to) {
+  const ino_t inode = InodeOf(from);
+  (*moved_inodes)[to] = inode;
+  if (IsUnlinked(from)) {
+    moved_inodes->erase(from);
+  } else {
+    (*moved_inodes)[from] = Scramble(inode + unlinked_files);
+  }
+}
+
 std::string_view StoredNameOf(std::string_view path) {
   if (path.starts_with(kOutPrefix)) return path.substr(kOutPrefix.size());
   if (IsUnlinked(path)) return path.substr(1);
@@ -161,35 +161,28 @@ std::optional<abi::Range> FindInput(std::string_view name) {
 }
 
 void ResizeFile(std::string_view name, std::uint64_t size_bytes) {
-  CheckNotMapped(name);
+  if (HasMappings()) CheckNotShared(name, {size_bytes, StoredSize(name)});
   CallNode(Call::kResizeFile, abi::FileAccess{ArrayOf(name), size_bytes});
 }
 
 void WriteFile(std::string_view name, std::uint64_t offset, std::span<const char> bytes) {
-  CheckNotMapped(name);
+  CheckNotShared(name, {offset, offset + bytes.size()});
   if (!bytes.empty()) CallNode(Call::kWriteFile, abi::FileAccess{ArrayOf(name), offset, ArrayOf(bytes)});
 }
 
 std::uint64_t ReadFile(std::string_view name, std::uint64_t offset, std::span<char> bytes) {
-  return CallNode(Call::kReadFile, abi::FileAccess{ArrayOf(name), offset, ArrayOf(bytes)});
+  const std::uint64_t size_bytes = CallNode(Call::kReadFile, abi::FileAccess{ArrayOf(name), offset, ArrayOf(bytes)});
+  OverlaySharedMappings(name, offset, bytes.first(size_bytes));
+  return size_bytes;
 }
 
 bool RemoveFile(std::string_view name) {
-  if (CallNode(Call::kRemoveFile, abi::FileAccess{ArrayOf(name)}) != 1) return false;
-  RenameMappings(name, "");
-  return true;
+  if (moved_inodes.made()) moved_inodes->erase(PrivateString("/").append(name));  // If it was unlinked.
+  return CallNode(Call::kRemoveFile, abi::FileAccess{ArrayOf(name)}) == 1;
 }
 
 bool RenameFile(std::string_view from, std::string_view to) {
-  if (CallNode(Call::kRenameFile, abi::FileAccess{ArrayOf(from), 0, ArrayOf(to)}) != 1) return false;
-  RenameMappings(from, to);
-  return true;
-}
-
-void NoteSharedMapping(abi::Address pages, std::string_view name) { (*shared_mappings)[pages] = name; }
-
-void ForgetMapping(abi::Address pages) {
-  if (shared_mappings.made()) shared_mappings->erase(pages);
+  return CallNode(Call::kRenameFile, abi::FileAccess{ArrayOf(from), 0, ArrayOf(to)}) == 1;
 }
 
 }  // namespace tine::guest

@@ -44,6 +44,10 @@ FolderEntries ListFolder(const PrivateString& path);
 void MakeFolder(const PrivateString& path);
 void RemoveFolder(const PrivateString& path);
 
+// It stays with a file that is renamed, and a later file of the old name has another.
+ino_t InodeOf(const PrivateString& path);
+void MoveInode(const PrivateString& from, const PrivateString& to);
+
 // What the node calls the file. Empty unless the path is one at which a file can be stored.
 std::string_view StoredNameOf(std::string_view path);
 // For a file that is to have no name. It is new each time, and no path that a program gives leads to it.
@@ -59,9 +63,5 @@ std::uint64_t ReadFile(std::string_view name, std::uint64_t offset, std::span<ch
 // False, with nothing changed, if it is an output that another task made.
 bool RemoveFile(std::string_view name);
 bool RenameFile(std::string_view from, std::string_view to);
-
-// A mapping is a copy of the file. If it is meant to be shared, changing the file fails the task until it is unmapped.
-void NoteSharedMapping(abi::Address pages, std::string_view name);
-void ForgetMapping(abi::Address pages);
 
 }  // namespace tine::guest

@@ -8,14 +8,19 @@
 #include <cstddef>
 #include <cstring>
 
+#include "guest/exit.h"
 #include "guest/gate.h"
 #include "guest/heap/range_set.h"
 #include "guest/numbers.h"
+#include "guest/task.h"
 #include "guest/text.h"
 #include "guest/ticks.h"
 
 namespace tine::guest {
 namespace {
+
+// Less is taken for a value that the program asked for, and not for reading ahead.
+constexpr std::size_t kLeastBufferBytes = 512;
 
 // One logged number is stretched over the whole read, or filling a stream's buffer would take a thousand calls.
 std::uint64_t FillRandomly(std::span<char> bytes) {
@@ -61,9 +66,31 @@ std::uint64_t Fetch(const File& file, std::uint64_t offset, std::span<char> byte
 }  // namespace
 
 long OpenFile::Read(std::span<char> bytes) {
+  const Range buffer = {AddressOf(bytes.data()), AddressOf(bytes.data()) + bytes.size()};
+  if (buffer.begin < refilled_by_child_.end && refilled_by_child_.begin < buffer.end) {
+    FailTask("a child read on in " + file_.path +
+             " through a buffer that came with its join, but each task has its own position: seek before reading "
+             "again, fork with only(...), or let the child open the file itself");
+  }
   const long result = ReadAt(position_, bytes);
-  if (result > 0) position_ += result;
+  if (result <= 0) return result;
+  position_ += result;
+  if (file_.is_regular() && bytes.size() >= kLeastBufferBytes) NoteRefill(buffer);
   return result;
+}
+
+void OpenFile::NoteRefill(Range buffer) {
+  if (task.is_root() || opened_ > task.origin->moment || !task.Keeps(buffer.begin)) return;
+  if (kProgramHeap.Contains(buffer.begin) && task.heap.Owns(buffer.begin)) return;
+  refilled_ = buffer;
+  refilled_at_depth_ = task.depth;
+}
+
+Range OpenFile::RefilledBuffer() const { return refilled_at_depth_ == task.depth ? refilled_ : Range{}; }
+
+void OpenFile::NoteChildsRefill(Range buffer) {
+  refilled_by_child_ = buffer;
+  NoteRefill(buffer);
 }
 
 long OpenFile::ReadAt(std::uint64_t offset, std::span<char> bytes) const {
@@ -73,15 +100,15 @@ long OpenFile::ReadAt(std::uint64_t offset, std::span<char> bytes) const {
 }
 
 long OpenFile::Write(std::span<const char> bytes) {
-  if ((flags_ & O_APPEND) != 0) position_ = file_.Size();
   const long result = WriteAt(position_, bytes);
-  if (result > 0) position_ += result;
+  if (result > 0) position_ = (flags_ & O_APPEND) != 0 ? file_.Size() : position_ + result;
   return result;
 }
 
 long OpenFile::WriteAt(std::uint64_t offset, std::span<const char> bytes) const {
   if ((flags_ & O_ACCMODE) == O_RDONLY) return -EBADF;
   SpendOnBytes(bytes.size());
+  if ((flags_ & O_APPEND) != 0) offset = file_.Size();  // Even for pwrite, as on Linux.
   if (file_.kind == FileKind::kStored) WriteFile(StoredNameOf(file_.path), offset, bytes);
   if (file_.kind == FileKind::kText) WriteText(file_.stream, {bytes.data(), bytes.size()});
   return std::ssize(bytes);
@@ -94,6 +121,7 @@ long OpenFile::Seek(std::int64_t offset, int whence) {
   const auto position = static_cast<long>(origin + offset);
   if (position < 0) return -EINVAL;
   position_ = position;
+  if (whence != SEEK_CUR) refilled_by_child_ = {};
   return position;
 }
 
@@ -105,24 +133,26 @@ long OpenFile::Resize(std::int64_t size_bytes) const {
 
 long OpenFile::ReadEntries(std::span<char> bytes) {
   if (file_.kind != FileKind::kFolder) return -ENOTDIR;
-  if (position_ == 0) {
-    entries_ = ListFolder(file_.path);
-    entries_.insert({{".", true}, {"..", true}});
+  if (position_ == 0 || entries_.empty()) {
+    FolderEntries entries = ListFolder(file_.path);
+    entries.insert({{".", true}, {"..", true}});
+    entries_.assign(entries.begin(), entries.end());
   }
   std::size_t used_bytes = 0;
-  for (; !entries_.empty(); entries_.erase(entries_.begin())) {
-    const auto& [name, is_folder] = *entries_.begin();
+  while (position_ < entries_.size()) {
+    const auto& [name, is_folder] = entries_[position_];
     constexpr std::size_t kHeaderBytes = offsetof(dirent64, d_name);
     const std::size_t entry_bytes = RoundUp(kHeaderBytes + name.size() + 1, alignof(dirent64));
     if (entry_bytes > bytes.size() - used_bytes) break;
     ++position_;
-    const dirent64 header = {position_, static_cast<off64_t>(position_), static_cast<unsigned short>(entry_bytes),
+    const dirent64 header = {InodeOf(AbsolutePath(file_.path, name)), static_cast<off64_t>(position_),
+                             static_cast<unsigned short>(entry_bytes),
                              static_cast<unsigned char>(is_folder ? DT_DIR : DT_REG)};
     std::memcpy(&bytes[used_bytes], &header, kHeaderBytes);
     std::memcpy(&bytes[used_bytes + kHeaderBytes], name.c_str(), name.size() + 1);
     used_bytes += entry_bytes;
   }
-  return used_bytes == 0 && !entries_.empty() ? -EINVAL : static_cast<long>(used_bytes);
+  return used_bytes == 0 && position_ < entries_.size() ? -EINVAL : static_cast<long>(used_bytes);
 }
 
 }  // namespace tine::guest

@@ -1,10 +1,13 @@
 #pragma once
 
+#include <sys/file.h>
+
 #include <cstdint>
 #include <span>
 #include <utility>
 
 #include "guest/linux/file_tree.h"
+#include "guest/moment.h"
 
 namespace tine::guest {
 
@@ -17,10 +20,20 @@ class OpenFile {
   const File& file() const { return file_; }
   int flags() const { return flags_; }
   void SetFlags(int flags) { flags_ = flags; }
+  std::uint64_t position() const { return position_; }
+  Moment opened() const { return opened_; }
+  int lock() const { return lock_; }  // As flock calls it.
+  void SetLock(int lock) { lock_ = lock; }
   // For when the file is renamed or removed.
   void Redirect(File file) { file_ = std::move(file); }
 
+  // A reader with a buffer of its own is torn if a child refills that: the buffer comes with the join, and the position
+  // does not. So reading into it again, with no seek between, fails the task.
   long Read(std::span<char> bytes);
+  // In a child: the inherited, merged buffer that it last read into. Empty if there is none.
+  abi::Range RefilledBuffer() const;
+  void NoteChildsRefill(abi::Range buffer);
+
   long ReadAt(std::uint64_t offset, std::span<char> bytes) const;
   long Write(std::span<const char> bytes);
   long WriteAt(std::uint64_t offset, std::span<const char> bytes) const;
@@ -29,10 +42,18 @@ class OpenFile {
   long ReadEntries(std::span<char> bytes);
 
  private:
+  void NoteRefill(abi::Range buffer);
+
   File file_;
   int flags_;
+  int lock_ = LOCK_UN;
+  Moment opened_ = NextMoment();
   std::uint64_t position_ = 0;  // In a folder, it counts entries.
-  FolderEntries entries_;       // As they were at position 0, so that removing them while reading skips none.
+  // As they were at position 0, so that removing them while reading skips none.
+  PrivateVector<std::pair<PrivateString, bool>> entries_;
+  abi::Range refilled_;
+  std::uint32_t refilled_at_depth_ = 0;
+  abi::Range refilled_by_child_;
 };
 
 }  // namespace tine::guest

@@ -13,10 +13,12 @@
 namespace tine::guest {
 namespace {
 
+// So that the logs and waveforms that a bench names by relative paths are among the outputs.
 struct WorkingFolder {
-  PrivateString path = "/";
+  PrivateString path = "/out";
 };
 constinit Lazy<WorkingFolder> working_folder;
+constinit mode_t creation_mask = S_IWGRP | S_IWOTH;
 
 // Empty, which names nothing, if `path` is empty or `folder` is not an open folder.
 PrivateString Resolve(int folder, const char* path) {
@@ -69,8 +71,10 @@ long OpenAt(int folder, const char* path, int flags) {
 }
 
 long StatusAt(int folder, const char* path, struct stat* result, int flags) {
-  const OpenFile* open = (flags & AT_EMPTY_PATH) != 0 && *path == '\0' ? FileOf(folder) : nullptr;
-  const File file = open == nullptr ? Find(folder, path) : open->file();
+  const bool of_descriptor = (flags & AT_EMPTY_PATH) != 0 && (path == nullptr || *path == '\0');
+  if (of_descriptor && folder != AT_FDCWD && FileOf(folder) == nullptr) return -EBADF;
+  const File file =
+      of_descriptor && folder != AT_FDCWD ? FileOf(folder)->file() : Find(folder, of_descriptor ? "." : path);
   return file.kind == FileKind::kMissing ? -ENOENT : Fill(result, file.Status());
 }
 
@@ -98,6 +102,7 @@ std::optional<PrivateString> Unlink(const PrivateString& path) {
   const File unlinked = {FileKind::kStored, NewUnlinkedPath()};
   if (!RenameFile(StoredNameOf(path), StoredNameOf(unlinked.path))) return std::nullopt;
   RedirectDescriptors(path, unlinked);
+  MoveInode(path, unlinked.path);
   MakeFolder(AbsolutePath(path, ".."));  // Or it would vanish with its last file.
   return unlinked.path;
 }
@@ -135,6 +140,7 @@ long RenameAt(int from_folder, const char* from_path, int to_folder, const char*
   if (const std::optional<PrivateString> replaced = Unlink(to.path)) RemoveUnlessOpen(*replaced);
   RenameFile(StoredNameOf(*moving), StoredNameOf(to.path));
   RedirectDescriptors(*moving, {FileKind::kStored, to.path});
+  MoveInode(*moving, to.path);
   return 0;
 }
 
@@ -148,6 +154,12 @@ long ChangeFolder(const char* path) {
   if (file.kind != FileKind::kFolder) return file.kind == FileKind::kMissing ? -ENOENT : -ENOTDIR;
   working_folder->path = file.path;
   return 0;
+}
+
+long ChangeToOpenFolder(int descriptor) {
+  const OpenFile* open = FileOf(descriptor);
+  if (open == nullptr) return -EBADF;
+  return open->file().kind == FileKind::kFolder ? ChangeFolder(open->file().path.c_str()) : -ENOTDIR;
 }
 
 long GetFolder(char* result, std::size_t room_bytes) {
@@ -208,10 +220,12 @@ Answer AnswerPathCall(const SystemCall& call) {
       return call(Truncate);
     case SYS_chdir:
       return call(ChangeFolder);
+    case SYS_fchdir:
+      return call(ChangeToOpenFolder);
     case SYS_getcwd:
       return call(GetFolder);
     case SYS_umask:
-      return S_IWGRP | S_IWOTH;
+      return std::exchange(creation_mask, a & ACCESSPERMS);
     default:
       return std::nullopt;
   }

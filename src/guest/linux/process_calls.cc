@@ -47,16 +47,34 @@ long Signal(int signal) {
 long Kill(pid_t process, int signal) { return process == kProcessId || process == 0 ? Signal(signal) : -ESRCH; }
 long KillThread(pid_t, pid_t thread, int signal) { return Kill(thread, signal); }
 
-// No signal is ever delivered, so handlers and masks are accepted and forgotten.
-long SetSignalAction(int, const void*, std::array<std::uint64_t, 4>* old) { return Fill(old, {}); }
-long SetSignalMask(int, const void*, std::uint64_t* old) { return Fill(old, 0); }
+// No signal is ever delivered, so handlers and masks are only remembered.
+using SignalAction = std::array<std::uint64_t, 4>;
+constinit Lazy<PrivateMap<int, SignalAction>> signal_actions;
+constinit std::uint64_t signal_mask = 0;
+
+long SetSignalAction(int signal, const SignalAction* wanted, SignalAction* old) {
+  if (signal <= 0 || signal >= NSIG || (wanted != nullptr && (signal == SIGKILL || signal == SIGSTOP))) return -EINVAL;
+  SignalAction& action = (*signal_actions)[signal];
+  return Fill(old, std::exchange(action, wanted != nullptr ? *wanted : SignalAction(action)));
+}
+
+long SetSignalMask(int how, const std::uint64_t* signals, std::uint64_t* old) {
+  const std::uint64_t former = signal_mask;
+  if (signals != nullptr) {
+    if (how != SIG_BLOCK && how != SIG_UNBLOCK && how != SIG_SETMASK) return -EINVAL;
+    signal_mask = how == SIG_BLOCK ? former | *signals : how == SIG_UNBLOCK ? former & ~*signals : *signals;
+  }
+  return Fill(old, former);
+}
 
 long Futex(const std::uint32_t* word, int operation, std::uint32_t expected, const timespec* timeout) {
   const int command = operation & FUTEX_CMD_MASK;
-  if (command != FUTEX_WAIT && command != FUTEX_WAIT_BITSET) return 0;
-  if (*word != expected) return -EAGAIN;
+  // The C library asks for a lock that inherits priority only once it has found it taken.
+  const bool locks = command == FUTEX_LOCK_PI || command == FUTEX_LOCK_PI2;
+  if (command != FUTEX_WAIT && command != FUTEX_WAIT_BITSET && !locks) return 0;
+  if (!locks && *word != expected) return -EAGAIN;
   if (timeout == nullptr) FailTask("deadlock: waiting on a lock or condition, with no other thread to end the wait");
-  Sleep(*timeout, command == FUTEX_WAIT_BITSET);
+  Sleep(*timeout, command != FUTEX_WAIT);
   return -ETIMEDOUT;
 }
 

@@ -3,6 +3,8 @@
 //
 // Most have glibc's internal names. Its own wrappers, which set errno, and functions such as sinhl then reach them too.
 
+#include <cfenv>
+
 using Quad = __float128;
 
 extern "C" {
@@ -36,15 +38,17 @@ long double __powl_helper(long double x, long double y) { return powf128(x, y); 
 long double __ieee754_logl(long double x) {
   struct Answer {
     long double x, logarithm;
+    int rounding;
   };
-  static Answer newer = {1, 0};
-  static Answer older = {1, 0};
-  if (x == newer.x) return newer.logarithm;
-  if (x == older.x) return older.logarithm;
+  static Answer newer = {1, 0, FE_TONEAREST};
+  static Answer older = {1, 0, FE_TONEAREST};
+  const int rounding = std::fegetround();
+  if (x == newer.x && rounding == newer.rounding) return newer.logarithm;
+  if (x == older.x && rounding == older.rounding) return older.logarithm;
   const long double logarithm = logf128(x);
   if (x > 0) {  // The rest raise an exception, each time.
     older = newer;
-    newer = {x, logarithm};
+    newer = {x, logarithm, rounding};
   }
   return logarithm;
 }

@@ -1,0 +1,31 @@
+"""A reader that reads ahead is memory, which is merged, over a position, which is not. See journal/bugs/W17."""
+
+import pytest
+
+from harness.build import compile_program
+
+READS_AHEAD_THROUGH_A_FILE = r"""
+#include <tine/tine.h>
+#include <cstdio>
+FILE* file;
+char buffer[4];
+std::size_t next, end;
+char Get() {
+  if (next == end) end = std::fread(buffer, 1, sizeof buffer, file), next = 0;
+  return buffer[next++];
+}
+int main() {
+  file = std::tmpfile();
+  std::fputs("abcdefghijklmnop", file);
+  std::rewind(file);
+  tine::fork([] { Get(), Get(); }).join();
+  for (int i = 0; i < 4; ++i) std::putchar(Get());
+}
+"""
+
+
+@pytest.mark.xfail(reason="W17: the parent goes on in the child's buffer, and then from its own position", strict=True)
+def test_parent_reads_in_order_or_fails(tine, tmp_path):
+    (tmp_path / "reader.cc").write_text(READS_AHEAD_THROUGH_A_FILE)
+    outcome = tine.run(compile_program(tmp_path / "reader.cc"))
+    assert outcome.result["status"] != "ok" or outcome.stdout in ("abcd", "cdef")
