@@ -80,8 +80,6 @@ them are looked at each second.
 
 ## Known limits
 
-- Blobs under 64 KiB lie in the index, which a proof reads past SQLite's cache but through the kernel's. Rot beneath that is
-  found by the scrubber, which reads the index from the disk at the start of each pass.
 - Nothing was measured at 200 GB, or on a spinning disk. `O_DIRECT` does not get past a drive's or a controller's cache.
 - A submission returns on an earlier reading and the packs' stamps. Only the acknowledgement waits for a fresh one.
 - `cluster status` lists every run in etcd to count the short ones. It leaves out entries that cannot be read.

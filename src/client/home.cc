@@ -4,16 +4,46 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "base/small_file.h"
 
 namespace tine {
 namespace {
 
 constexpr char kGarbageNote[] = "has-garbage";
+// Commands that find the same damage together each let go for a moment, until one of them is alone.
+constexpr int kTriesToBeAlone = 40;
+constexpr std::chrono::milliseconds kPauseBetweenTries{25};
 
 std::filesystem::path PathFromEnvironment(const char* name) {
   const char* value = std::getenv(name);
   return value == nullptr ? "" : value;
+}
+
+// With a shared lock on `in_use`. A vault that cannot be opened is salvaged, if nobody else is using it.
+Result<std::unique_ptr<Vault>> OpenVault(const std::filesystem::path& folder, const Fd& in_use) {
+  const auto salvage_if_alone = [&]() -> Result<bool> {
+    flock(in_use.get(), LOCK_UN);
+    if (flock(in_use.get(), LOCK_EX | LOCK_NB) != 0) return false;
+    const std::string report = TRY(Vault::SalvageIfDamaged(folder));
+    if (!report.empty()) fmt::print(stderr, "tine: {} was damaged; {}\n", folder.native(), report);
+    return true;
+  };
+  // If this fails, all that is not unread can still be had.
+  if (Vault::CanSalvageMore(folder)) std::ignore = salvage_if_alone();
+  bool was_alone = false;
+  for (int tries = 0;; ++tries) {
+    if (flock(in_use.get(), LOCK_SH) != 0) return FailWithErrno("cannot lock " + folder.parent_path().native());
+    Result<std::unique_ptr<Vault>> vault = Vault::Open(folder);
+    if (vault || was_alone || !Vault::IsDamaged(folder)) return vault;
+    if (tries == kTriesToBeAlone) {
+      return Fail(ErrorKind::kUnavailable, "{}; it will be salvaged once no other command or run is using it",
+                  vault.error().message);
+    }
+    was_alone = TRY(salvage_if_alone());
+    if (!was_alone) std::this_thread::sleep_for(kPauseBetweenTries);
+  }
 }
 
 }  // namespace
@@ -30,8 +60,13 @@ Result<std::unique_ptr<Home>> Home::Open(const std::filesystem::path& folder) {
     return Fail(ErrorKind::kBadInput, "{}; set TINE_HOME to a folder that you can write", made.error().message);
   }
   Fd in_use = TRY(Fd::Open(folder, O_RDONLY | O_DIRECTORY));
-  if (flock(in_use.get(), LOCK_SH) != 0) return FailWithErrno("cannot lock " + folder.native());
-  std::unique_ptr<Vault> vault = TRY(Vault::Open(folder / "vault"));
+  std::unique_ptr<Vault> vault = TRY(OpenVault(folder / "vault", in_use));
+  if (vault->has_unread()) {
+    fmt::print(stderr,
+               "tine: some of {0} cannot be read, so runs may seem to be missing; check its disk and its modes, or "
+               "give that part up by deleting {0}/vault/unread\n",
+               folder.native());
+  }
   return std::unique_ptr<Home>(new Home(std::filesystem::absolute(folder), std::move(in_use), std::move(vault)));
 }
 

@@ -19,11 +19,11 @@ Result<bool> IsIndexed(Database& database, const Hash& hash) {
 
 using Row = std::tuple<std::uint64_t, std::uint64_t, Bytes>;
 
-Result<std::vector<Row>> RowsOf(VaultIndex& index, const Hash& hash) {
-  return index.Read([&](Database& database) {
+auto RowsOf(const Hash& hash) {
+  return [&](Database& database) {
     return database.Rows<std::uint64_t, std::uint64_t, Bytes>("SELECT pack, position, bytes FROM blobs WHERE hash = ?",
                                                               hash);
-  });
+  };
 }
 
 }  // namespace
@@ -51,7 +51,7 @@ Result<bool> BlobTable::Reuse(const Hash& hash) {
 
 Result<Blob> BlobTable::Get(const Hash& hash) {
   if (std::optional<Blob> blob = FindUnwritten(hash)) return *std::move(blob);
-  std::vector<Row> rows = TRY(RowsOf(index_, hash));
+  std::vector<Row> rows = TRY(index_.Read(RowsOf(hash)));
   if (rows.empty()) return Fail(ErrorKind::kNotFound, "blob {} is not saved here", hash.Hex());
 
   auto& [pack, position, inline_bytes] = rows[0];
@@ -75,7 +75,8 @@ Result<std::optional<BlobTable::Stamps>> BlobTable::ReadBack(std::span<const Has
   bool sound = true;
   std::map<std::uint64_t, Chunks> packed;
   for (const Hash& hash : hashes) {
-    const std::vector<Row> rows = TRY(RowsOf(index_, hash));
+    std::vector<Row> rows = TRY(index_.Read(RowsOf(hash)));
+    if (!rows.empty() && std::get<0>(rows[0]) == 0) rows = TRY(index_.ReadUncached(RowsOf(hash)));
     sound &= !rows.empty();
     for (const auto& [pack, position, inline_bytes] : rows) {
       if (pack != 0) {
@@ -225,7 +226,7 @@ Result<> BlobTable::Forget(std::uint64_t pack, std::span<const Hash> hashes) {
   return {};
 }
 
-Result<> BlobTable::Collect(std::uint64_t cutoff_ms) {
+Result<> BlobTable::Collect(std::uint64_t cutoff_ms, const std::set<std::uint64_t>& spared_packs) {
   std::vector<std::tuple<std::uint64_t, std::uint64_t>> freed;
   // Synced before any space is given back, or a power cut could bring back rows that name holes.
   std::unique_lock collecting(collect_mutex_);
@@ -245,6 +246,7 @@ Result<> BlobTable::Collect(std::uint64_t cutoff_ms) {
     // Or they would be some other vault's.
     TRY(packs_.CheckFolder());
     for (const std::uint64_t pack : TRY(packs_.List())) {
+      if (spared_packs.contains(pack)) continue;
       if (!TRY(database.Any("SELECT 1 FROM blobs WHERE pack = ? LIMIT 1", pack))) unnamed.push_back(pack);
     }
     return {};

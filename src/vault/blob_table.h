@@ -39,8 +39,8 @@ class BlobTable {
 
   // Enters all that has been put in the index. After an error those blobs are gone.
   Result<> Flush();
-  // Frees the blobs that belong to no file and were put no later than `cutoff_ms`.
-  Result<> Collect(std::uint64_t cutoff_ms);
+  // Frees the blobs that belong to no file and were put no later than `cutoff_ms`, and the packs that no row names.
+  Result<> Collect(std::uint64_t cutoff_ms, const std::set<std::uint64_t>& spared_packs);
 
  private:
   using Group = std::unordered_map<Hash, Blob>;

@@ -9,6 +9,7 @@
 
 #include "base/check.h"
 #include "base/disk_call.h"
+#include "vault/write_ahead_log.h"
 
 namespace tine {
 namespace {
@@ -36,6 +37,7 @@ struct Trailer {
 
 constexpr std::size_t kBodyBytes = kIndexPageBytes - sizeof(Trailer);
 constexpr std::size_t kFrameBytes = 24 + kIndexPageBytes;  // In the log: a header, and a page.
+constexpr std::size_t kLogHeaderBytes = 32;
 
 // The system's own file follows it in memory.
 struct File : sqlite3_file {
@@ -43,6 +45,9 @@ struct File : sqlite3_file {
   File* database;  // This one, or that of which it is the log.
   DiskAlarm* alarm;
   IndexLedgers* ledgers;
+  const UncachedIndex* uncached;
+  const Leniency* leniency;
+  LogSurvey::Headers headers;  // Of a log: to be shown in place of its own, from a recovery to the next write.
 
   sqlite3_file* inner() { return reinterpret_cast<sqlite3_file*>(this + 1); }
 
@@ -66,6 +71,29 @@ struct File : sqlite3_file {
     errno = number;
     return status;
   }
+
+  // The bytes as they are stored.
+  int ReadStored(MutableByteView bytes, sqlite3_int64 offset) {
+    const DiskCall call;
+    const int status =
+        database->uncached != nullptr && bytes.size() == kIndexPageBytes
+            ? ReadUncached(bytes, offset)
+            : Noted(inner()->pMethods->xRead(inner(), bytes.data(), static_cast<int>(bytes.size()), offset));
+    if (status != SQLITE_OK && status != SQLITE_IOERR_SHORT_READ && database->alarm != nullptr) {
+      database->alarm->NoteFailedRead();
+    }
+    return status;
+  }
+
+  int ReadUncached(MutableByteView bytes, sqlite3_int64 offset) const {
+    Bytes buffer;
+    const auto read =
+        (database == this ? uncached->database : database->uncached->log).Read(offset, bytes.size(), buffer);
+    if (!read && IsDiskFault(errno)) Raise(read.error().message);
+    if (!read) return SQLITE_IOERR_READ;
+    std::fill(std::ranges::copy(*read, bytes.begin()).out, bytes.end(), 0);
+    return read->size() == bytes.size() ? SQLITE_OK : SQLITE_IOERR_SHORT_READ;
+  }
 };
 
 template <Sharing kSharing>
@@ -80,22 +108,57 @@ bool IsOfAnEarlierFormat(ByteView page) {
   return AsText(page).starts_with("SQLite format 3") && page[kReservedBytesField] == 0;
 }
 
+// The database's header is read under no lock, and may be being written. So it raises no alarm. Given zeros, SQLite
+// waits to see the whole page.
+int ReadDatabaseHeader(File& file, MutableByteView bytes, sqlite3_int64 offset) {
+  Page first;
+  if (file.ReadStored(first, 0) != SQLITE_OK) return file.ReadStored(bytes, offset);
+  if (UnsealPage(first) == kDamaged && !IsOfAnEarlierFormat(first)) first = {};
+  std::copy_n(first.begin() + offset, bytes.size(), bytes.begin());
+  return SQLITE_OK;
+}
+
+// Recovery would take the first wrong header for the end of the log, and the next write would destroy the rest.
+int BeginRecovery(File& log) {
+  Bytes buffer;
+  int status = SQLITE_OK;
+  Result<LogSurvey> survey = SurveyLog([&](std::uint64_t offset, std::size_t size) -> Result<MutableByteView> {
+    buffer.resize(size);
+    status = log.ReadStored(buffer, static_cast<sqlite3_int64>(offset));
+    if (status == SQLITE_IOERR_SHORT_READ) return MutableByteView();
+    if (status != SQLITE_OK) return Fail(ErrorKind::kUnavailable, "cannot read the log");
+    return buffer;
+  });
+  const Leniency* leniency = log.database->leniency;
+  if (!survey) return status;
+  const DiskAlarm* alarm = log.database->alarm;
+  if (survey->is_broken || (!survey->corrected.empty() && alarm != nullptr && alarm->is_watched())) {
+    log.Raise("the log is damaged");
+  }
+  log.headers = std::move(survey->corrected);
+  if (leniency != nullptr && leniency->reads_past_break) log.headers.merge(survey->past_break);
+  return survey->is_broken && leniency == nullptr ? SQLITE_CORRUPT : SQLITE_OK;
+}
+
+// The first page, or any other. Its count of pages may be out of date, and without one SQLite goes by the files.
+void ReadLeniently(const File& file, MutableByteView page, sqlite3_int64 offset, Checksum::Finding& finding) {
+  constexpr std::size_t kPageCountField = 28;
+  const Bytes& spare = file.database->leniency->spare_first_page;
+  if (finding == kDamaged && file.database == &file && offset == 0 && spare.size() == page.size()) {
+    std::ranges::copy(spare, page.begin());
+    finding = kCorrected;
+  }
+  if (AsText(page).starts_with("SQLite format 3")) std::ranges::fill(page.subspan(kPageCountField, 4), 0);
+}
+
 int Read(sqlite3_file* base, void* data, int size, sqlite3_int64 offset) {
   File& file = *static_cast<File*>(base);
-  const auto read = [&](void* into, int count, sqlite3_int64 from) {
-    const DiskCall call;
-    return file.Noted(file.inner()->pMethods->xRead(file.inner(), into, count, from));
-  };
   const MutableByteView bytes(static_cast<std::uint8_t*>(data), size);
-  if (file.database == &file && offset + bytes.size() < kIndexPageBytes) {
-    // The database's header, which is read under no lock, and may be being written. So it raises no alarm.
-    Page first;
-    if (read(first.data(), first.size(), 0) != SQLITE_OK) return read(data, size, offset);
-    UnsealPage(first);
-    std::copy_n(first.begin() + offset, size, bytes.begin());
-    return SQLITE_OK;
+  if (file.database == &file && offset + bytes.size() < kIndexPageBytes) return ReadDatabaseHeader(file, bytes, offset);
+  if (file.database != &file && offset == 0 && size == kLogHeaderBytes) {
+    if (const int begun = BeginRecovery(file); begun != SQLITE_OK) return begun;
   }
-  const int status = read(data, size, offset);
+  const int status = file.ReadStored(bytes, offset);
   // SQLite takes a page that is beyond the end of its database for zeros.
   if (status == SQLITE_IOERR_SHORT_READ && size == kIndexPageBytes && file.ledger() != nullptr &&
       file.ledger()->Knows(offset / size)) {
@@ -104,11 +167,15 @@ int Read(sqlite3_file* base, void* data, int size, sqlite3_int64 offset) {
   if (status != SQLITE_OK) return status;
   // Whole frames are read in recovery, where a torn one is the usual end of the log, and SQLite can tell.
   if (bytes.size() == kFrameBytes) UnsealPage(bytes.last(kIndexPageBytes));
+  if (const auto header = file.headers.find(offset); header != file.headers.end()) {
+    std::copy_n(header->second.begin(), std::min(header->second.size(), bytes.size()), bytes.begin());
+  }
   if (bytes.size() != kIndexPageBytes) return SQLITE_OK;
 
   const bool is_as_noted = file.ledger() == nullptr || file.ledger()->Allows(offset / size, StoredChecksum(bytes));
   Checksum::Finding finding = UnsealPage(bytes);
   if (finding == kIntact && !is_as_noted) finding = kDamaged;
+  if (file.database->leniency != nullptr) ReadLeniently(file, bytes, offset, finding);
   if (finding == kIntact || (finding == kDamaged && IsOfAnEarlierFormat(bytes))) return SQLITE_OK;
   if (finding == kDamaged || (file.database->alarm != nullptr && file.database->alarm->is_watched())) {
     file.Raise(fmt::format("the page at byte {} is damaged", offset));
@@ -119,6 +186,7 @@ int Read(sqlite3_file* base, void* data, int size, sqlite3_int64 offset) {
 int Write(sqlite3_file* base, const void* data, int size, sqlite3_int64 offset) {
   File& file = *static_cast<File*>(base);
   const DiskCall call;
+  file.headers.clear();
   if (size != kIndexPageBytes) return file.Noted(file.inner()->pMethods->xWrite(file.inner(), data, size, offset));
   Page page;
   std::memcpy(page.data(), data, kBodyBytes);
@@ -144,6 +212,13 @@ int Sync(sqlite3_file* base, int flags) {
   return file.Noted(file.inner()->pMethods->xSync(file.inner(), flags), /*is_sync=*/true);
 }
 
+int Close(sqlite3_file* base) {
+  File& file = *static_cast<File*>(base);
+  file.headers.clear();  // SQLite frees the file without destroying it.
+  const DiskCall call;
+  return file.inner()->pMethods->xClose(file.inner());
+}
+
 // Converts to any method, which then calls that of the inner file.
 template <auto Method>
 constexpr auto kPassedOn = [](sqlite3_file* base, auto... arguments) {
@@ -155,7 +230,7 @@ constexpr auto kPassedOn = [](sqlite3_file* base, auto... arguments) {
 // Version 2 has no way to map a database into memory, which would go round the checks.
 constexpr sqlite3_io_methods kMethods = {
     .iVersion = 2,
-    .xClose = kPassedOn<&sqlite3_io_methods::xClose>,
+    .xClose = Close,
     .xRead = Read,
     .xWrite = Write,
     .xTruncate = Truncate,
@@ -221,6 +296,10 @@ void AttachAlarm(sqlite3* connection, DiskAlarm& alarm) {
 }
 
 void AttachLedgers(sqlite3* connection, IndexLedgers& ledgers) { DatabaseOf(connection).ledgers = &ledgers; }
+
+void AttachUncached(sqlite3* connection, const UncachedIndex& files) { DatabaseOf(connection).uncached = &files; }
+
+void AttachLeniency(sqlite3* connection, const Leniency& leniency) { DatabaseOf(connection).leniency = &leniency; }
 
 std::uint64_t StoredChecksum(ByteView page) {
   CHECK(page.size() == kIndexPageBytes);

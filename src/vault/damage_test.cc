@@ -1,4 +1,5 @@
 // What a vault does when its files are damaged, under it or while it is closed.
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -30,13 +31,42 @@ struct Fault {
 Fault sync_fault;
 Fault read_fault;
 
+// Bytes that the page cache has and the disk lacks: a read past the cache finds zeros there.
+struct Hole {
+  std::string path;
+  off_t begin = 0;
+  off_t end = 0;
+
+  bool IsIn(int fd) const {
+    return begin < end && std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd)) == path;
+  }
+};
+Hole hole;
+// Where O_DIRECT is refused, that is what marks the next read as one past the cache.
+thread_local bool is_told_to_forget = false;
+
 }  // namespace
 
 // NOLINTBEGIN(readability-identifier-naming, readability-inconsistent-declaration-parameter-name)
 extern "C" int fsync(int fd) { return sync_fault.Strikes(fd) ? -1 : static_cast<int>(syscall(SYS_fsync, fd)); }
 extern "C" int fdatasync(int fd) { return fsync(fd); }
 extern "C" ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
-  return read_fault.Strikes(fd) ? -1 : syscall(SYS_pread64, fd, bytes, size, offset);
+  const bool is_past_cache = std::exchange(is_told_to_forget, false) || (fcntl(fd, F_GETFL) & O_DIRECT) != 0;
+  const ssize_t count = read_fault.Strikes(fd) ? -1 : syscall(SYS_pread64, fd, bytes, size, offset);
+  if (!is_past_cache || !hole.IsIn(fd)) return count;
+  for (off_t at = std::max(offset, hole.begin); at < std::min(offset + count, hole.end); ++at) {
+    static_cast<char*>(bytes)[at - offset] = 0;
+  }
+  return count;
+}
+extern "C" ssize_t pread64(int fd, void* bytes, size_t size, off_t offset) { return pread(fd, bytes, size, offset); }
+extern "C" int posix_fadvise(int /*fd*/, off_t /*offset*/, off_t /*size*/, int advice) noexcept {
+  is_told_to_forget = advice == POSIX_FADV_DONTNEED;
+  return 0;
+}
+extern "C" int ftruncate64(int fd, off_t size) noexcept {
+  if (hole.IsIn(fd) && size <= hole.begin) hole = {};
+  return static_cast<int>(syscall(SYS_ftruncate, fd, size));
 }
 // NOLINTEND(readability-identifier-naming, readability-inconsistent-declaration-parameter-name)
 
@@ -110,6 +140,7 @@ class VaultDamage : public testing::Test {
  protected:
   ~VaultDamage() override {
     sync_fault = read_fault = {};
+    hole = {};
     fs::remove_all(top_);
   }
 
@@ -129,6 +160,16 @@ class VaultDamage : public testing::Test {
   static void ExpectAllKept(Vault& vault) {
     ASSERT_TRUE(vault.Collect(0s));
     for (std::uint64_t run = 1; run <= kRuns; ++run) EXPECT_TRUE(Gives(vault, run)) << "run " << run;
+  }
+
+  // As a process that is killed leaves it.
+  void FillAndCrash() { OpenFilled()->MarkFailed("so that it writes no more"); }
+
+  std::unique_ptr<Vault> OpenAs(bool is_node) {
+    if (is_node) return Open();
+    if (Result<std::unique_ptr<Vault>> vault = Vault::Open(folder_)) return *std::move(vault);
+    EXPECT_TRUE(Vault::SalvageIfDamaged(folder_));
+    return Vault::Open(folder_).value();
   }
 
   fs::path AnyPack() const { return fs::directory_iterator(folder_ / "packs")->path(); }
@@ -368,6 +409,118 @@ TEST_F(VaultDamage, ABadSectorCostsOnlyItsChunks) {
   ASSERT_TRUE(vault->Recover({}));
   EXPECT_TRUE(ScrubAll(*vault));
   EXPECT_EQ(vault->ListDamagedRuns()->size(), 1);
+}
+
+TEST_F(VaultDamage, NothingIsSavedBeyondAHoleThatAnEarlierProcessLeftInTheLog) {
+  for (const bool is_node : {true, false}) {
+    FillAndCrash();
+    hole = {folder_ / "index.db-wal", 2 * kPage, 3 * kPage};
+    std::unique_ptr<Vault> vault = OpenAs(is_node);
+    ASSERT_TRUE(SaveRun(*vault, kRuns + 1));
+    // The power is cut.
+    vault->MarkFailed("so that it writes no more");
+    vault.reset();
+    Edit(folder_ / "index.db-wal", [](std::string& log) { std::fill(&log[hole.begin], &log[hole.end], 0); });
+    hole = {};
+    EXPECT_FALSE(Vault::IsDamaged(folder_)) << is_node;
+    vault = OpenAs(is_node);
+    ExpectAllKept(*vault);
+    EXPECT_TRUE(Gives(*vault, kRuns + 1)) << is_node;
+  }
+}
+
+// Or it would report a proposal that its last life had not synced, and that a power cut then takes away.
+TEST_F(VaultDamage, ANodeSyncsTheLogThatItFindsBeforeItSpeaksForIt) {
+  FillAndCrash();
+  sync_fault = {"-wal", 1};
+  EXPECT_FALSE(Open()->ListManifests());
+}
+
+TEST_F(VaultDamage, OneWrongByteInTheLogOfAClosedIndexLosesNothing) {
+  constexpr std::uint64_t kFrame = 24 + kPage;
+  FillAndCrash();
+  const std::uint64_t size = fs::file_size(folder_ / "index.db-wal");
+  // The log's header and the first frame's; one in the middle; and the last.
+  for (const auto& [begin, end] :
+       {std::pair(0UL, 60UL), {32 + 9 * kFrame, 60 + 9 * kFrame}, {size - kFrame, size - kPage}}) {
+    for (std::uint64_t offset = begin; offset < end && !HasFailure(); ++offset) {
+      for (const bool is_node : {true, false}) {
+        SCOPED_TRACE(fmt::format("byte {}, on a node: {}", offset, is_node));
+        FillAndCrash();
+        Flip(folder_ / "index.db-wal", offset, end != size && is_node ? 0x80 : 1);
+        const std::unique_ptr<Vault> vault = OpenAs(is_node);
+        EXPECT_TRUE(SaveRun(*vault, kRuns + 1));
+        ExpectAllKept(*vault);
+      }
+    }
+  }
+}
+
+TEST_F(VaultDamage, RunsAfterARuinedStretchOfTheLogAreSalvaged) {
+  for (const std::size_t offset : {0UL, kPage, 5 * kPage}) {
+    for (const bool is_node : {true, false}) {
+      FillAndCrash();
+      Edit(folder_ / "index.db-wal", [&](std::string& log) { std::fill_n(&log[offset], 512, 0); });
+      EXPECT_TRUE(Vault::IsDamaged(folder_));
+      const std::unique_ptr<Vault> vault = OpenAs(is_node);
+      for (const std::uint64_t run : {1UL, kRuns / 2, kRuns}) EXPECT_TRUE(Gives(*vault, run)) << offset << " " << run;
+    }
+  }
+}
+
+TEST_F(VaultDamage, ALogThatIsTornAtItsEndIsNotDamaged) {
+  FillAndCrash();
+  Edit(folder_ / "index.db-wal", [](std::string& log) { std::fill(log.end() - 3 * kPage, log.end(), 0); });
+  EXPECT_FALSE(Vault::IsDamaged(folder_));
+}
+
+TEST_F(VaultDamage, ARuinedFirstPageLosesNothing) {
+  for (const std::size_t offset : {0, 16, 3000}) {
+    OpenFilled();
+    Edit(folder_ / "index.db", [&](std::string& file) { std::fill_n(&file[offset], 3, 0x20); });
+    ExpectAllKept(*Open());
+  }
+}
+
+TEST_F(VaultDamage, WhatCannotBeReadDuringASalvageIsKeptAndTakenBack) {
+  for (const bool is_pack : {true, false}) {
+    SCOPED_TRACE(is_pack);
+    OpenFilled();
+    const std::unique_ptr<Vault> vault = Open();
+    const std::string path = is_pack ? AnyPack().native() : "/index.db";
+    read_fault = {path, INT_MAX};
+    std::ignore = vault->Check();
+    EXPECT_FALSE(ScrubAll(*vault));
+    std::ignore = vault->Recover({});
+    if (is_pack) ASSERT_TRUE(vault->Collect(0s));
+    read_fault = {};
+    if (!ScrubAll(*vault)) ASSERT_TRUE(vault->Recover({}));
+    ExpectAllKept(*vault);
+    EXPECT_TRUE(ScrubAll(*vault));
+    EXPECT_TRUE(vault->ListDamagedRuns()->empty());
+  }
+}
+
+TEST_F(VaultDamage, ASmallBlobIsProvedFromTheDiskItself) {
+  for (const auto& [name, run] : {std::pair("index.db", 3), {"index.db-wal", 9}}) {
+    const std::unique_ptr<Vault> vault = OpenFilled();
+    ASSERT_TRUE(SaveRun(*vault, 9) && vault->ReadBack(FileOf(run)).value());
+    hole = {folder_ / name, 2 * kPage, INT_MAX};
+    std::ignore = vault->Check();
+    EXPECT_EQ(vault->ReadBack(FileOf(run)).value_or(nullptr), nullptr) << name;
+    hole = {};
+    ASSERT_TRUE(vault->Recover({}));
+    ExpectAllKept(*vault);
+  }
+}
+
+TEST_F(VaultDamage, ALostIndexIsNeverReplacedByAnEmptyOne) {
+  for (const char* name : {"index.salvaged", "elsewhere"}) {
+    OpenFilled();
+    fs::rename(folder_ / "index.db", folder_ / name);
+    EXPECT_FALSE(Vault::Open(folder_));
+    EXPECT_FALSE(fs::exists(folder_ / "index.db"));
+  }
 }
 
 TEST_F(VaultDamage, AScrubGoesOnWhereItWas) {

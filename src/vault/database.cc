@@ -2,10 +2,15 @@
 
 #include <sqlite3.h>
 
+#include <algorithm>
+
 namespace tine {
 namespace {
 
 constexpr int kBusyTimeoutMs = 60'000;
+// These say nothing about what is in the files.
+constexpr std::array kCodesOfCircumstance = {SQLITE_IOERR, SQLITE_CANTOPEN, SQLITE_PERM,    SQLITE_NOMEM,
+                                             SQLITE_FULL,  SQLITE_BUSY,     SQLITE_READONLY};
 
 }  // namespace
 
@@ -38,6 +43,18 @@ void Database::Abandon() {
 }
 
 void Database::Keep(IndexLedgers& ledgers) { AttachLedgers(connection_.get(), ledgers); }
+
+void Database::ReadFrom(const UncachedIndex& files) { AttachUncached(connection_.get(), files); }
+
+void Database::Allow(const Leniency& leniency) { AttachLeniency(connection_.get(), leniency); }
+
+Result<Bytes> Database::FirstPage() {
+  sqlite3_int64 size = 0;
+  const std::unique_ptr<std::uint8_t, decltype(&sqlite3_free)> pages(
+      sqlite3_serialize(connection_.get(), "main", &size, 0), sqlite3_free);
+  if (!pages || std::cmp_less(size, kIndexPageBytes)) return LastError();
+  return Bytes(pages.get(), pages.get() + kIndexPageBytes);
+}
 
 void Database::DropCache() {
   if (connection_) sqlite3_db_release_memory(connection_.get());
@@ -88,14 +105,15 @@ Result<bool> Database::Step(sqlite3_stmt* statement) {
 std::unexpected<Error> Database::LastError() const {
   if (!connection_) return Fail(ErrorKind::kUnavailable, "{} is not open", file_.native());
   const int code = sqlite3_errcode(connection_.get());
+  const bool is_cut_short = sqlite3_extended_errcode(connection_.get()) == SQLITE_IOERR_SHORT_READ;
+  if (!is_cut_short && std::ranges::count(kCodesOfCircumstance, code) > 0) alarm_->NoteFailedRead();
   if (code == SQLITE_FULL || (code == SQLITE_IOERR && sqlite3_system_errno(connection_.get()) == ENOSPC)) {
     return Fail(
         ErrorKind::kUnavailable,
         "{}: the disk is full; free some space, or remove runs with `tine rm` and, on a cluster, `tine bin purge`",
         file_.parent_path().native());
   }
-  const bool damaged = code == SQLITE_CORRUPT || code == SQLITE_NOTADB ||
-                       sqlite3_extended_errcode(connection_.get()) == SQLITE_IOERR_SHORT_READ;
+  const bool damaged = code == SQLITE_CORRUPT || code == SQLITE_NOTADB || is_cut_short;
   const std::string message = fmt::format("{}: {}", file_.native(), sqlite3_errmsg(connection_.get()));
   if (damaged || code == SQLITE_READONLY) std::ignore = alarm_->Raise(message);
   return Fail(damaged ? ErrorKind::kBadInput : ErrorKind::kUnavailable, "{}", message);

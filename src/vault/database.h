@@ -31,6 +31,11 @@ class Database {
   void DropCache();
   // See AttachLedgers. They must outlive it.
   void Keep(IndexLedgers& ledgers);
+  // See AttachUncached and AttachLeniency.
+  void ReadFrom(const UncachedIndex& files);
+  void Allow(const Leniency& leniency);
+  // It copies all the pages, so the database should be small.
+  Result<Bytes> FirstPage();
   // The start of the log's index, as SQLite has it in memory; or nothing.
   ByteView LogIndex() const;
 

@@ -39,9 +39,14 @@ class DiskAlarm {
     return Fail(ErrorKind::kUnavailable, "{}", *why_);
   }
 
+  // Some of the index could not be read, which says nothing about its bytes.
+  void NoteFailedRead() { has_failed_read_ = true; }
+  bool has_failed_read() const { return has_failed_read_; }
+
  private:
   const bool is_watched_;
   std::atomic<bool> raised_ = false;
+  std::atomic<bool> has_failed_read_ = false;
   mutable Mutex mutex_;
   std::optional<std::string> why_ GUARDED_BY(mutex_);
 };

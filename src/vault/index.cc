@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/small_file.h"
 #include "vault/checked_pages.h"
 #include "vault/write_ahead_log.h"
 
@@ -81,17 +82,65 @@ Result<> VaultIndex::StartWatching() {
     if (stat(path.c_str(), &status) != 0) return FailWithErrno(path);
     named_files_.push_back({path, status.st_dev, status.st_ino});
   }
-  pages_ = TRY(UncachedFile::Open(file_));
+  uncached_ = {TRY(UncachedFile::Open(file_)), TRY(UncachedFile::Open(file_.native() + "-wal"))};
   TRY(NoteAllPages());
   writer_.Keep(ledgers_);
   reader_.Keep(ledgers_);
+  const MutexLock lock(prover_mutex_);
+  prover_ = TRY(Database::Open(file_, alarm_, Sharing::kOneProcess));
+  prover_.Keep(ledgers_);
+  prover_.ReadFrom(uncached_);
+  // On a full disk this has to wait for the first write. Until then the node can still give out what it has.
+  std::ignore = TakeOverLog();
   return {};
+}
+
+// After a failed sync Linux keeps the pages that it could not write, and calls them clean. It tells those who have the
+// file open, but not whoever opens it later. To them the log looks whole, and all that they add lies beyond a hole.
+Result<> VaultIndex::TakeOverLog() {
+  if (has_taken_over_log_) return {};
+  const Result<UncachedFile> on_disk = UncachedFile::Open(file_.native() + "-wal");
+  const Result<Fd> cached = Fd::Open(file_.native() + "-wal", O_RDONLY);
+  if (!on_disk || !cached) return Noted(on_disk ? cached.error() : on_disk.error());
+  // An earlier process may have died before it could, and this one will speak for what it finds there.
+  Result<> synced = cached->SyncData();
+  if (synced) synced = SyncFolder(file_.parent_path());
+  if (!synced) {
+    if (errno == EMFILE || errno == ENFILE) return synced;
+    return alarm_->Raise(fmt::format("{}: {}", file_.native(), synced.error().message));
+  }
+  Bytes buffer;
+  const LogReader read_disk = [&](std::uint64_t offset, std::size_t size) {
+    return on_disk->Read(offset, size, buffer);
+  };
+  const LogReader read_cache = [&](std::uint64_t offset, std::size_t size) -> Result<MutableByteView> {
+    buffer.resize(size);
+    const Result<> read = cached->ReadAt(offset, buffer);
+    if (!read && read.error().kind != ErrorKind::kBadInput) return std::unexpected(read.error());
+    return read ? MutableByteView(buffer) : MutableByteView();
+  };
+  bool is_on_disk = false;
+  Database& database = writer_;
+  TRY(database.Transact(Durability::kUnsynced, [&]() -> Result<> {
+    is_on_disk = CheckLogIsRecoverable(database.LogIndex(), read_disk).has_value();
+    const Result<> usable = is_on_disk ? Result<>() : CheckLogIsCorrectable(database.LogIndex(), read_cache);
+    return usable ? usable : Noted(usable.error());
+  }));
+  if (!is_on_disk) TRY(Checkpoint());
+  has_taken_over_log_ = true;
+  return {};
+}
+
+void VaultIndex::DropCaches() {
+  is_prover_stale_ = true;
+  const MutexLock lock(reader_mutex_);
+  reader_.DropCache();
 }
 
 Result<> VaultIndex::NoteAllPages() {
   Bytes buffer;
   for (std::uint64_t offset = 0;; offset += kScrubBytes) {
-    const ByteView pages = TRY(pages_.Read(offset, kScrubBytes, buffer));
+    const ByteView pages = TRY(uncached_.database.Read(offset, kScrubBytes, buffer));
     for (std::size_t start = 0; start + kIndexPageBytes <= pages.size(); start += kIndexPageBytes) {
       ledgers_.database.Note((offset + start) / kIndexPageBytes, StoredChecksum(pages.subspan(start, kIndexPageBytes)));
     }
@@ -117,15 +166,21 @@ bool VaultIndex::IsDamaged(const std::filesystem::path& file) {
   return !is_sound || !alarm->Check();
 }
 
-std::unique_ptr<VaultIndex> VaultIndex::OpenToSalvage(const std::filesystem::path& file) {
-  if (access(file.c_str(), F_OK) != 0) return nullptr;
+std::unique_ptr<VaultIndex> VaultIndex::OpenToSalvage(const std::filesystem::path& file, Leniency leniency,
+                                                      std::shared_ptr<DiskAlarm> alarm) {
+  std::ignore = alarm->Raise(file.native() + " is being salvaged");
+  struct stat status{};
+  if (stat(file.c_str(), &status) != 0 && errno != ENOENT) alarm->NoteFailedRead();
+  if (status.st_size == 0) return nullptr;  // SQLite would delete its log.
   auto opened = std::make_unique<VaultIndex>();
   VaultIndex& index = *opened;
-  index.alarm_ = std::make_shared<DiskAlarm>();
-  std::ignore = index.alarm_->Raise(file.native() + " is being salvaged");
+  index.alarm_ = std::move(alarm);
+  index.leniency_ = std::move(leniency);
   Result<Database> database = Database::Open(file, index.alarm_);
+  if (!database) return nullptr;
+  database->Allow(index.leniency_);
   // Or else a file that is shorter than its header says would give nothing at all.
-  if (!database || !database->RunScript("PRAGMA writable_schema = ON")) return nullptr;
+  if (!database->RunScript("PRAGMA writable_schema = ON")) return nullptr;
   const MutexLock lock(index.reader_mutex_);
   index.reader_ = *std::move(database);
   return opened;
@@ -139,6 +194,7 @@ VaultIndex::~VaultIndex() {
 Result<> VaultIndex::Write(Durability durability, const std::function<Result<>(Database&)>& body) {
   const MutexLock lock(writer_mutex_);
   TRY(alarm_->Check());
+  TRY(TakeOverLog());
   Database& database = writer_;
   const Result<> written = database.Transact(durability, [&]() -> Result<> {
     TRY(body(database));
@@ -161,7 +217,7 @@ Result<> VaultIndex::CheckCommitIsSafe() {
         return buffer;
       });
   if (!recoverable) return Noted(recoverable.error());
-  const Result<MutableByteView> first_page = pages_.Read(0, kIndexPageBytes, buffer);
+  const Result<MutableByteView> first_page = uncached_.database.Read(0, kIndexPageBytes, buffer);
   if (!first_page) return Noted(first_page.error());
   if (!IsCurrent(0, *first_page)) return alarm_->Raise(file_.native() + ": its first page is damaged");
   return CheckFiles();
@@ -187,6 +243,10 @@ void VaultIndex::Reserve() const {
 
 Result<> VaultIndex::EmptyLog() {
   const MutexLock lock(writer_mutex_);
+  return Checkpoint();
+}
+
+Result<> VaultIndex::Checkpoint() {
   TRY(writer_.RunScript("PRAGMA synchronous = FULL"));
   const auto [is_busy] = TRY(writer_.Rows<std::uint64_t>("PRAGMA wal_checkpoint(TRUNCATE)")).at(0);
   if (is_busy != 0) return Fail(ErrorKind::kUnavailable, "{} is in use", file_.native());
@@ -196,6 +256,8 @@ Result<> VaultIndex::EmptyLog() {
 void VaultIndex::Abandon() {
   const MutexLock writing(writer_mutex_);
   const MutexLock reading(reader_mutex_);
+  const MutexLock proving(prover_mutex_);
+  prover_.Abandon();
   reader_.Abandon();
   writer_.Abandon();
 }
@@ -230,7 +292,7 @@ Result<std::uint64_t> VaultIndex::ScrubLog() {
 
 Result<std::uint64_t> VaultIndex::ScrubPages(std::uint64_t offset) {
   Bytes buffer;
-  const Result<MutableByteView> pages = pages_.Read(offset, kScrubBytes, buffer);
+  const Result<MutableByteView> pages = uncached_.database.Read(offset, kScrubBytes, buffer);
   if (!pages) return Noted(pages.error());
   for (std::size_t start = 0; start < pages->size(); start += kIndexPageBytes) {
     const MutableByteView page = pages->subspan(start, std::min(kIndexPageBytes, pages->size() - start));
@@ -244,7 +306,7 @@ Result<std::uint64_t> VaultIndex::ScrubPages(std::uint64_t offset) {
 Result<> VaultIndex::CheckLastPage() {
   const std::uint64_t offset = (std::max<std::uint64_t>(ledgers_.database.size(), 1) - 1) * kIndexPageBytes;
   Bytes buffer;
-  const Result<MutableByteView> page = pages_.Read(offset, kIndexPageBytes, buffer);
+  const Result<MutableByteView> page = uncached_.database.Read(offset, kIndexPageBytes, buffer);
   if (!page) return Noted(page.error());
   return IsCurrent(offset, *page) ? Result<>() : RecheckPage(offset);
 }
@@ -261,7 +323,7 @@ Result<> VaultIndex::RecheckPage(std::uint64_t offset) {
     is_complete = is_busy == 0 && moved == frames;
   }
   Bytes buffer;
-  const Result<MutableByteView> page = pages_.Read(offset, kIndexPageBytes, buffer);
+  const Result<MutableByteView> page = uncached_.database.Read(offset, kIndexPageBytes, buffer);
   if (!page) return Noted(page.error());
   const bool may_be_a_hole = !is_complete && std::ranges::count(*page, 0) == std::ssize(*page);
   const bool may_be_absent = !ledgers_.database.Knows(offset / kIndexPageBytes) && (may_be_a_hole || page->empty());

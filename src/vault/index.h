@@ -11,7 +11,8 @@ namespace tine {
 // The vault's database, which says what it holds and where. Thread-safe. A read never waits for a write.
 //
 // Once `alarm` is raised, it writes nothing. If the alarm is watched, no other process can open it, and a synced write
-// succeeds only if a process that opened the files afresh would find it.
+// succeeds only if a process that opened the files afresh would find it. Watched or not, it adds nothing to a log that
+// it has not found to be on the disk itself.
 class VaultIndex {
  public:
   static constexpr const char* kFileName = "index.db";
@@ -20,8 +21,9 @@ class VaultIndex {
   static Result<std::unique_ptr<VaultIndex>> Open(const std::filesystem::path& file, std::shared_ptr<DiskAlarm> alarm);
   // Reads all of it. One wrong byte counts, although it could be corrected.
   static bool IsDamaged(const std::filesystem::path& file);
-  // Only for reading, whatever state it is in. Null if it cannot even be opened.
-  static std::unique_ptr<VaultIndex> OpenToSalvage(const std::filesystem::path& file);
+  // Only for reading, whatever state it is in. Null if it cannot even be opened. It raises `alarm`.
+  static std::unique_ptr<VaultIndex> OpenToSalvage(const std::filesystem::path& file, Leniency leniency,
+                                                   std::shared_ptr<DiskAlarm> alarm);
   ~VaultIndex();
 
   // Each returns what `body(database)` does.
@@ -29,7 +31,16 @@ class VaultIndex {
     const MutexLock lock(reader_mutex_);
     return body(reader_);
   }
+  // If it is watched, this sees only pages that were read from the disk itself since the last DropCaches.
+  auto ReadUncached(const auto& body) {
+    if (!alarm_->is_watched()) return Read(body);
+    const MutexLock lock(prover_mutex_);
+    if (is_prover_stale_.exchange(false)) prover_.DropCache();
+    return body(prover_);
+  }
   Result<> Write(Durability durability, const std::function<Result<>(Database&)>& body);
+  // So that later reads are of the files.
+  void DropCaches();
 
   // For a write that deletes. Even that takes room, so if it fails, it is tried again in room that was set aside.
   Result<> WriteToFreeSpace(Durability durability, const std::function<Result<>(Database&)>& body);
@@ -60,6 +71,8 @@ class VaultIndex {
 
   Result<> StartWatching() REQUIRES(writer_mutex_, reader_mutex_);
   Result<> NoteAllPages();
+  Result<> TakeOverLog() REQUIRES(writer_mutex_);
+  Result<> Checkpoint() REQUIRES(writer_mutex_);
   // Whether the page read at `offset` is the one that was last written there. It is unsealed.
   bool IsCurrent(std::uint64_t offset, MutableByteView page) const;
   Result<> CheckCommitIsSafe() REQUIRES(writer_mutex_);
@@ -72,13 +85,18 @@ class VaultIndex {
   std::shared_ptr<DiskAlarm> alarm_;
   std::vector<NamedFile> named_files_;
   // Closed last: closing any descriptor of a file lets go of all the process's locks on it, SQLite's included.
-  UncachedFile pages_;
+  UncachedIndex uncached_;
+  Leniency leniency_;
   IndexLedgers ledgers_;  // Empty unless it is watched.
 
   Mutex reader_mutex_;
   Database reader_ GUARDED_BY(reader_mutex_);
   Mutex writer_mutex_;
   Database writer_ GUARDED_BY(writer_mutex_);
+  bool has_taken_over_log_ GUARDED_BY(writer_mutex_) = false;
+  Mutex prover_mutex_;
+  Database prover_ GUARDED_BY(prover_mutex_);
+  std::atomic<bool> is_prover_stale_ = false;
 };
 
 // A time as the index stores it.

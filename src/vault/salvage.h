@@ -9,15 +9,21 @@
 
 namespace tine {
 
-// Whether the folder's index is damaged, or is missing although there are packs. Reads all of it.
+// Whether a salvage was cut short in its last step, or the index is missing although there are packs. To make an empty
+// one then would be to deny every run, and to delete its packs.
+Result<bool> LacksItsIndex(const std::filesystem::path& folder);
+// That, or the index is damaged, or something that was unread can now be read. Reads all of it.
 bool NeedsSalvage(const std::filesystem::path& folder);
 
 // Fails, having changed nothing, unless the disk takes writes and gives them back. Moves the old index to a new folder,
-// `FOLDER.damaged-TIME`. `failed`, if there is one, is still open, and so may know what the folder no longer has; it is
-// abandoned. Returns a line about what was saved.
+// `FOLDER.damaged-TIME`, unless it is unread: see unread.h. `failed`, if there is one, is still open, and so may know
+// what the folder no longer has; it is abandoned. Returns a line about what was saved.
 Result<std::string> Salvage(const std::filesystem::path& folder, VaultFiles* failed, const std::stop_token& stop);
 
 // If a crash came in the last step of Salvage, takes that step again.
 Result<> FinishSalvage(const std::filesystem::path& folder);
+
+// Blobs that a salvage found no use for are kept while anything is unread. For when nothing is, in a transaction.
+Result<> StartOrphansTime(Database& database);
 
 }  // namespace tine

@@ -6,6 +6,7 @@
 #include "run/run_id.h"
 #include "vault/manifest_table.h"
 #include "vault/salvage.h"
+#include "vault/unread.h"
 
 namespace tine {
 namespace {
@@ -68,8 +69,7 @@ Result<std::unique_ptr<Vault>> Vault::Open(const std::filesystem::path& folder) 
 }
 
 Result<std::unique_ptr<Vault>> Vault::OpenWatched(const std::filesystem::path& folder, std::string& salvaged) {
-  TRY(FinishSalvage(folder));
-  if (NeedsSalvage(folder)) salvaged = TRY(Salvage(folder, nullptr, {}));
+  salvaged = TRY(SalvageIfDamaged(folder));
   std::unique_ptr<Vault> vault(new Vault(folder));
   TRY(vault->OpenFiles(/*is_watched=*/true));
   return vault;
@@ -77,9 +77,20 @@ Result<std::unique_ptr<Vault>> Vault::OpenWatched(const std::filesystem::path& f
 
 bool Vault::IsDamaged(const std::filesystem::path& folder) { return NeedsSalvage(folder); }
 
+bool Vault::CanSalvageMore(const std::filesystem::path& folder) { return CanReadMore(folder); }
+
+Result<std::string> Vault::SalvageIfDamaged(const std::filesystem::path& folder) {
+  TRY(FinishSalvage(folder));
+  return NeedsSalvage(folder) ? Salvage(folder, nullptr, {}) : "";
+}
+
 Result<> Vault::OpenFiles(bool is_watched) {
+  if (TRY(LacksItsIndex(folder_))) {
+    return Fail(ErrorKind::kUnavailable, "{} has lost its index, and has yet to be salvaged", folder_.native());
+  }
   std::shared_ptr<VaultFiles> opened =
       TRY(VaultFiles::Open(folder_, VaultIndex::kFileName, is_watched, damaged_blobs_));
+  has_unread_ = !TRY(ListUnread(folder_)).empty();
   const MutexLock lock(mutex_);
   files_.swap(opened);
   return {};
@@ -96,7 +107,7 @@ Result<> Vault::Check() {
   const std::shared_ptr<VaultFiles> open = files();
   TRY(open->alarm->Check());
   TRY(open->packs->CheckFolder());
-  open->index->Read([](Database& database) { database.DropCache(); });
+  open->index->DropCaches();
   return open->index->CheckFiles();
 }
 
@@ -131,7 +142,15 @@ Result<Hash> Vault::Put(ByteView bytes) {
   return open->Doubted(open->blobs->Put(bytes));
 }
 
-Result<Blob> Vault::Get(const Ref& ref) { return files()->Get(ref); }
+Result<Blob> Vault::Get(const Ref& ref) { return WithDoubt(files()->Get(ref)); }
+
+template <class T>
+Result<T> Vault::WithDoubt(Result<T> result) const {
+  if (result || result.error().kind != ErrorKind::kNotFound || !has_unread_) return result;
+  return Fail(ErrorKind::kNotFound,
+              "{}, unless it is in what could not be read, which {} names; check the disk, and try again",
+              result.error().message, UnreadFolder(folder_).native());
+}
 
 Result<bool> Vault::Contains(const Hash& hash) {
   const std::shared_ptr<VaultFiles> open = files();
@@ -265,13 +284,13 @@ Result<> Vault::SaveManifests(std::span<const Manifest> manifests, std::span<con
 
 Result<Manifest> Vault::LoadManifest(RunId run) {
   const std::shared_ptr<VaultFiles> open = files();
-  return open->Doubted([&]() -> Result<Manifest> {
+  return WithDoubt(open->Doubted([&]() -> Result<Manifest> {
     const auto rows = TRY(open->index->Read([&](Database& database) {
       return database.Rows<Bytes>("SELECT manifest FROM manifests WHERE run = ?", std::to_underlying(run));
     }));
     if (rows.empty()) return NoSuchRun(ToString(run));
     return UnsealManifest(std::get<Bytes>(rows[0]), run);
-  }());
+  }()));
 }
 
 Result<std::vector<RunSummary>> Vault::ListManifests() {
@@ -294,10 +313,12 @@ Result<> Vault::RemoveManifest(RunId run, Durability durability) {
 Result<> Vault::Collect(std::chrono::seconds grace, std::chrono::seconds put_grace) {
   const std::shared_ptr<VaultFiles> open = files();
   const std::uint64_t cutoff_ms = MillisecondsSince1970(grace);
-  TRY(open->index->WriteToFreeSpace(kUnsynced, [&](Database& database) {
+  const Unread unread = TRY(ListUnread(folder_));
+  TRY(open->index->WriteToFreeSpace(kUnsynced, [&](Database& database) -> Result<> {
+    if (unread.empty()) TRY(StartOrphansTime(database));
     return database.Run("DELETE FROM files WHERE used_ms <= ? AND id NOT IN (SELECT file FROM pins)", cutoff_ms);
   }));
-  TRY(open->blobs->Collect(MillisecondsSince1970(std::max(grace, put_grace))));
+  TRY(open->blobs->Collect(MillisecondsSince1970(std::max(grace, put_grace)), unread.packs));
   open->index->Reserve();
   return {};
 }

@@ -25,13 +25,18 @@ struct VaultFiles;
 // can.
 class Vault : public BlobSource, public BlobSink {
  public:
-  // Makes the folder if need be. Several processes may have it open like this at once.
+  // Makes the folder if need be. Several processes may have it open like this at once. It never puts an empty index in
+  // the place of one that is lost.
   static Result<std::unique_ptr<Vault>> Open(const std::filesystem::path& folder);
   // For a node, which is its only writer, and calls Check and Recover. Such a vault also fails if its files are deleted
   // or replaced, or if one byte of its index is wrong. One that IsDamaged is salvaged first, and `salvaged` says how.
   static Result<std::unique_ptr<Vault>> OpenWatched(const std::filesystem::path& folder, std::string& salvaged);
   // Whether the folder's index is damaged or lost, which no Put can mend. Reads all of the index.
   static bool IsDamaged(const std::filesystem::path& folder);
+  // The part of that which is quick: whether something that the last salvage could not read can be read now.
+  static bool CanSalvageMore(const std::filesystem::path& folder);
+  // Nobody may have it open. Returns a line about what was saved, or nothing if there was no need.
+  static Result<std::string> SalvageIfDamaged(const std::filesystem::path& folder);
   ~Vault() override;
 
   // An error says why it has failed. It never waits.
@@ -47,6 +52,9 @@ class Vault : public BlobSource, public BlobSink {
   // mark is in the index, so a vault that is new, was emptied or has been salvaged lacks it.
   Result<bool> HasKeptAll();
   Result<> MarkKeptAll();
+
+  // Whether its last salvage could not read everything. What seems absent may then come back.
+  bool has_unread() const { return has_unread_; }
 
   // What its disk has left. If that cannot be found out, the largest number.
   std::uint64_t FreeBytes() const;
@@ -103,9 +111,13 @@ class Vault : public BlobSource, public BlobSink {
   Result<> OpenFiles(bool is_watched);
   // A call takes these once, so that it never mixes those from before a recovery with those from after.
   std::shared_ptr<VaultFiles> files() const;
+  // Adds to a kNotFound that the last salvage could not read everything, if that is so.
+  template <class T>
+  Result<T> WithDoubt(Result<T> result) const;
 
   const std::filesystem::path folder_;
   std::atomic<std::uint64_t> damaged_blobs_ = 0;
+  std::atomic<bool> has_unread_ = false;
   mutable Mutex mutex_;
   std::shared_ptr<VaultFiles> files_ GUARDED_BY(mutex_);
 };

@@ -8,6 +8,8 @@ namespace tine {
 namespace {
 
 constexpr std::chrono::seconds kSaveInterval{2};
+constexpr std::chrono::seconds kLeastRetryInterval{5};
+constexpr int kRestsPerRetry = 100;
 
 std::chrono::milliseconds Now() { return std::chrono::milliseconds(MillisecondsSince1970()); }
 
@@ -30,6 +32,11 @@ Result<> VaultScrub::SavePlace() {
 Result<VaultScrub::Step> VaultScrub::Advance() {
   const std::shared_ptr<VaultFiles> files = vault_.files();
   TRY(files->alarm->Check());
+  if (const auto now = std::chrono::steady_clock::now(); now >= retry_unread_at_) {
+    if (Vault::CanSalvageMore(vault_.folder_)) return files->alarm->Raise("what could not be read can be read again");
+    // A bad sector can take seconds to say so.
+    retry_unread_at_ = now + kLeastRetryInterval + kRestsPerRetry * (std::chrono::steady_clock::now() - now);
+  }
   const std::optional<std::uint64_t> bytes = TRY(files->Doubted(AdvanceInStage(*files)));
   TRY(files->alarm->Check());
   const Step step{bytes.value_or(0), !bytes && place_.stage == Stage::kLast};

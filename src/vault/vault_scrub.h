@@ -7,8 +7,8 @@
 namespace tine {
 
 // Reads all of a watched vault from the disk itself, a little at a time: the pages of the index, the manifests
-// and every blob. Damage to a blob makes the vault forget it, and any other makes the vault fail. It keeps its place in
-// a file of the vault's. Not thread-safe.
+// and every blob. Damage to a blob makes the vault forget it, and any other makes the vault fail; so does finding that
+// a salvage could now read more. It keeps its place in a file of the vault's. Not thread-safe.
 class VaultScrub {
  public:
   explicit VaultScrub(Vault& vault);
@@ -40,6 +40,7 @@ class VaultScrub {
   const std::filesystem::path place_file_;
   Place place_;
   std::chrono::steady_clock::time_point saved_;
+  std::chrono::steady_clock::time_point retry_unread_at_;
 };
 
 }  // namespace tine

@@ -1,0 +1,13 @@
+# L16: one wrong byte in a vault's log dropped all later runs
+
+**Status:** fixed
+
+**Showed:** One bit in the header of a frame, while the vault was closed, lost every later commit without a word (K13, K14).
+
+**Cause:** SQLite takes a wrong header for the end of its log.
+
+**Fix:** Before a recovery the log is surveyed, and one wrong byte in a header is undone. A worse break with commits after it makes the index damaged, and the salvage reads on past it. A last commit that is ruined beyond one byte still cannot be told from a torn one.
+
+**Test:** `VaultDamage.OneWrongByteInTheLogOfAClosedIndexLosesNothing` and `RunsAfterARuinedStretchOfTheLogAreSalvaged`, which fail at 04c87ab.
+
+**Cost:** a recovery reads the log twice. A power cut that wrote the log's unsynced end out of order now leads to a salvage.

@@ -1,0 +1,69 @@
+"""Doubt about TINE_HOME's files never costs a run whose bytes are sound."""
+
+import signal
+
+import pytest
+
+from harness.build import REPO, compile_tool
+
+OUTPUT = """
+#include <tine/tine.h>
+#include <random>
+int main(int, char** argv) {
+  std::vector<std::uint64_t> words(40'000);
+  std::generate(words.begin(), words.end(), std::mt19937_64(std::stoi(argv[1])));
+  tine::output("words", std::as_bytes(std::span(words)));
+}
+"""
+
+
+@pytest.fixture
+def run(tine, compile_program):
+    program = compile_program(OUTPUT)
+    return lambda seed: tine.run(program, "--", seed)
+
+
+def unreadable(part_of_path, **more):
+    preload = compile_tool(REPO / "tests/faults/unreadable.cc", "-shared", "-fPIC")
+    return {"LD_PRELOAD": str(preload), "UNREADABLE": part_of_path, **more}
+
+
+def assert_kept(tine, run, outcomes):
+    tine.check("rm", run(99).result["run"])  # Which collects the garbage.
+    for before in outcomes:
+        after = tine.wait(before.result["run"])
+        assert after.code == 0 and after.files == before.files, after
+
+
+def save_with_one_pack(tine, run):
+    """A run, and the name of a pack that it needs."""
+    run(0)
+    earlier = set((tine.home / "vault/packs").iterdir())
+    saved = run(1)
+    pack = next(pack for pack in set((tine.home / "vault/packs").iterdir()) - earlier
+                if saved.files["words"][:64] in pack.read_bytes())
+    return saved, pack.name
+
+
+@pytest.mark.parametrize("part", ["pack", "index"])
+def test_a_read_error_that_passes_loses_nothing(tine, run, part):
+    saved, pack = save_with_one_pack(tine, run)
+    fault = unreadable(pack if part == "pack" else "/index.db")
+    for _ in range(2):
+        assert tine.wait(saved.result["run"], env=fault).code != 0
+    assert_kept(tine, run, [saved])
+    assert tine("ls").stderr == ""
+
+
+def test_a_salvage_that_is_killed_in_its_last_step_is_finished_by_the_next_command(tine, run):
+    saved, pack = save_with_one_pack(tine, run)
+    assert tine("export", saved.result["run"], tine.home / "exported", env=unreadable(pack, FATAL_RENAME="index.salvaged")).code == -signal.SIGKILL
+    assert_kept(tine, run, [saved])
+
+
+def test_a_ruined_first_page_of_the_index_loses_nothing(tine, run):
+    saved = run(1)
+    with open(tine.home / "vault/index.db", "r+b") as index:
+        index.write(b"\x55" * 4096)
+    assert "was damaged" in tine("ls").stderr
+    assert_kept(tine, run, [saved])
