@@ -73,6 +73,9 @@ position, so it is left out like a `FILE`; the entry that `readdir` points to is
 parent does not learn of a child's library objects, so an automaton that a child compiled and its parent grew would be half merged. Instead `regcomp` keeps
 the pattern, and a child compiles its own copy at its first match, and frees it as it ends (`regexes.h`).
 
+A `gzFile` that is being read is left out in the same way. The `DIR` of a `directory_iterator` is not, since the iterator's entry is merged. See
+[W17](bugs/W17-reader-torn-by-a-join.md) for other readers.
+
 A free `shared_mutex` is put back as it was made, so that it has no net change.
 
 ## Still weak

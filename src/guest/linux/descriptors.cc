@@ -81,10 +81,12 @@ long Read(int descriptor, char* bytes, std::size_t size) { return FileOf(descrip
 long Write(int descriptor, char* bytes, std::size_t size) { return FileOf(descriptor)->Write({bytes, size}); }
 
 long ReadAt(int descriptor, char* bytes, std::size_t size, off_t offset) {
+  if (FileOf(descriptor)->file().is_pipe()) return -ESPIPE;
   return offset < 0 ? -EINVAL : FileOf(descriptor)->ReadAt(offset, {bytes, size});
 }
 
 long WriteAt(int descriptor, const char* bytes, std::size_t size, off_t offset) {
+  if (FileOf(descriptor)->file().is_pipe()) return -ESPIPE;
   return offset < 0 ? -EINVAL : FileOf(descriptor)->WriteAt(offset, {bytes, size});
 }
 

@@ -27,6 +27,7 @@ struct File {
   abi::Stream stream = abi::Stream::kStdout;  // A kText's.
 
   bool is_regular() const { return kind == FileKind::kInput || kind == FileKind::kStored; }
+  bool is_pipe() const { return kind >= FileKind::kStdin; }
   std::uint64_t Size() const;
   struct stat Status() const;
 };

@@ -19,18 +19,31 @@ char* BytesAt(const Mapping& mapping, std::uint64_t offset) {
   return reinterpret_cast<char*>(mapping.pages.begin + (offset - mapping.offset));
 }
 
-// Only what differs is written: writing to another task's output is a conflict.
-void WriteBack(const Mapping& mapping) {
-  if (!mapping.writes_file()) return;
+// Calls `visit` with the offset and the bytes of each piece of the mapping that is not as in its file.
+void ForEachChange(const Mapping& mapping, auto visit) {
   const abi::Buffer name = ArrayOf(StoredNameOf(mapping.file.path));
   const Range offsets = Common(mapping.part_of_file(), {0, mapping.file.Size()});
   PrivateVector<char> stored(abi::kBlockBytes);
   for (std::uint64_t offset = offsets.begin; offset < offsets.end; offset += stored.size()) {
     const std::span piece(BytesAt(mapping, offset), std::min(stored.size(), offsets.end - offset));
     CallNode(Call::kReadFile, abi::FileAccess{name, offset, {AddressOf(stored.data()), piece.size()}});
-    if (std::memcmp(stored.data(), piece.data(), piece.size()) == 0) continue;
-    CallNode(Call::kWriteFile, abi::FileAccess{name, offset, ArrayOf(piece)});
+    if (std::memcmp(stored.data(), piece.data(), piece.size()) != 0) visit(offset, piece);
   }
+}
+
+// Only what differs is written: writing to another task's output is a conflict.
+void WriteBack(const Mapping& mapping) {
+  if (!mapping.writes_file()) return;
+  ForEachChange(mapping, [&](std::uint64_t offset, std::span<char> piece) {
+    CallNode(Call::kWriteFile, abi::FileAccess{ArrayOf(StoredNameOf(mapping.file.path)), offset, ArrayOf(piece)});
+  });
+}
+
+// A scratch file is never merged. So a child's mapping of one shows the parent's file only if the child left it alone.
+bool ShowsOwnScratchFile(const Mapping& mapping) {
+  bool same = mapping.shared && !IsUnlinked(mapping.file.path) && FindFile(mapping.file.path).kind == FileKind::kStored;
+  if (same) ForEachChange(mapping, [&](std::uint64_t, std::span<char>) { same = false; });
+  return same;
 }
 
 void Insert(const Mapping& mapping) { mappings->insert_or_assign(mapping.pages.begin, mapping); }
@@ -144,12 +157,8 @@ PrivateVector<LeftMapping> MappingsLeft() {
 
 void AdoptMapping(const LeftMapping& left) {
   Mapping mapping = {left, {left.kind, left.path.data(), left.input}, task.depth};
-  if (left.kind == FileKind::kStored && StoredNameOf(mapping.file.path).starts_with('/')) {
-    // A scratch file is never merged. But stores to a shared mapping are, so that goes on with the parent's own file.
-    if (!left.shared || FindFile(mapping.file.path).kind != FileKind::kStored || IsUnlinked(mapping.file.path)) {
-      mapping.file = {};
-    }
-  }
+  const bool is_scratch = left.kind == FileKind::kStored && StoredNameOf(mapping.file.path).starts_with('/');
+  if (is_scratch && !ShowsOwnScratchFile(mapping)) mapping.file = {};
   SetMapping(mapping);
 }
 

@@ -22,6 +22,8 @@ namespace {
 // Less is taken for a value that the program asked for, and not for reading ahead.
 constexpr std::size_t kLeastBufferBytes = 512;
 
+Range RangeOf(std::span<char> bytes) { return {AddressOf(bytes.data()), AddressOf(bytes.data()) + bytes.size()}; }
+
 // One logged number is stretched over the whole read, or filling a stream's buffer would take a thousand calls.
 std::uint64_t FillRandomly(std::span<char> bytes) {
   SpendOnBytes(bytes.size());
@@ -66,17 +68,19 @@ std::uint64_t Fetch(const File& file, std::uint64_t offset, std::span<char> byte
 }  // namespace
 
 long OpenFile::Read(std::span<char> bytes) {
-  const Range buffer = {AddressOf(bytes.data()), AddressOf(bytes.data()) + bytes.size()};
-  if (buffer.begin < refilled_by_child_.end && refilled_by_child_.begin < buffer.end) {
-    FailTask("a child read on in " + file_.path +
-             " through a buffer that came with its join, but each task has its own position: seek before reading "
-             "again, fork with only(...), or let the child open the file itself");
-  }
+  CheckNotRefilled(RangeOf(bytes));
   const long result = ReadAt(position_, bytes);
   if (result <= 0) return result;
   position_ += result;
-  if (file_.is_regular() && bytes.size() >= kLeastBufferBytes) NoteRefill(buffer);
+  if (file_.is_regular() && bytes.size() >= kLeastBufferBytes) NoteRefill(RangeOf(bytes));
   return result;
+}
+
+void OpenFile::CheckNotRefilled(Range buffer) const {
+  if (buffer.begin >= refilled_by_child_.end || refilled_by_child_.begin >= buffer.end) return;
+  FailTask("a child read on in " + file_.path +
+           " through a buffer that came with its join, but each task has its own position: seek before reading "
+           "again, fork with only(...), or let the child open the file itself");
 }
 
 void OpenFile::NoteRefill(Range buffer) {
@@ -115,7 +119,7 @@ long OpenFile::WriteAt(std::uint64_t offset, std::span<const char> bytes) const 
 }
 
 long OpenFile::Seek(std::int64_t offset, int whence) {
-  if (file_.kind >= FileKind::kStdin) return -ESPIPE;
+  if (file_.is_pipe()) return -ESPIPE;
   if (whence != SEEK_SET && whence != SEEK_CUR && whence != SEEK_END) return -EINVAL;
   const std::uint64_t origin = whence == SEEK_SET ? 0 : whence == SEEK_CUR ? position_ : file_.Size();
   const auto position = static_cast<long>(origin + offset);
@@ -133,6 +137,7 @@ long OpenFile::Resize(std::int64_t size_bytes) const {
 
 long OpenFile::ReadEntries(std::span<char> bytes) {
   if (file_.kind != FileKind::kFolder) return -ENOTDIR;
+  CheckNotRefilled(RangeOf(bytes));
   if (position_ == 0 || entries_.empty()) {
     FolderEntries entries = ListFolder(file_.path);
     entries.insert({{".", true}, {"..", true}});
@@ -152,6 +157,7 @@ long OpenFile::ReadEntries(std::span<char> bytes) {
     std::memcpy(&bytes[used_bytes + kHeaderBytes], name.c_str(), name.size() + 1);
     used_bytes += entry_bytes;
   }
+  if (used_bytes != 0) NoteRefill(RangeOf(bytes));
   return used_bytes == 0 && position_ < entries_.size() ? -EINVAL : static_cast<long>(used_bytes);
 }
 

@@ -42,6 +42,7 @@ class OpenFile {
   long ReadEntries(std::span<char> bytes);
 
  private:
+  void CheckNotRefilled(abi::Range buffer) const;
   void NoteRefill(abi::Range buffer);
 
   File file_;

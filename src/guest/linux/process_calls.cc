@@ -67,6 +67,11 @@ long SetSignalMask(int how, const std::uint64_t* signals, std::uint64_t* old) {
   return Fill(old, former);
 }
 
+long SetSignalStack(const stack_t* wanted, stack_t* old) {
+  constinit static stack_t stack = {.ss_flags = SS_DISABLE};
+  return Fill(old, std::exchange(stack, wanted != nullptr ? *wanted : stack_t(stack)));
+}
+
 long Futex(const std::uint32_t* word, int operation, std::uint32_t expected, const timespec* timeout) {
   const int command = operation & FUTEX_CMD_MASK;
   // The C library asks for a lock that inherits priority only once it has found it taken.
@@ -128,6 +133,8 @@ Answer AnswerProcessCall(const SystemCall& call) {
       return call(SetSignalAction);
     case SYS_rt_sigprocmask:
       return call(SetSignalMask);
+    case SYS_sigaltstack:
+      return call(SetSignalStack);
     case SYS_pause:
     case SYS_rt_sigsuspend:
       Refuse("pause", "no signal will ever come");
@@ -187,7 +194,6 @@ Answer AnswerProcessCall(const SystemCall& call) {
     case SYS_sched_yield:
     case SYS_sched_setaffinity:
     case SYS_set_robust_list:
-    case SYS_sigaltstack:
     case SYS_alarm:
       return 0;
     default:

@@ -48,6 +48,10 @@ int main() {
   assert(close(file) == 0 && rename("/tmp/draft", "/out/renamed") == 0);
   bytes[0] = 'X';
 
+  munmap(Map("/tmp/own"), 3);
+  tine::fork([] { Map("/tmp/own")[0] = 'X'; }).join();  // That file is never merged.
+  assert(pread(open("/tmp/own", O_RDONLY), &first, 1, 0) == 1 && first == 'a');
+
   tine::fork([] { Map("/out/childs")[0] = 'X'; }).join();
   Map("/out/left")[0] = 'X';
 }

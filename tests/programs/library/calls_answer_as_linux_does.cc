@@ -1,6 +1,6 @@
 // Each case holds in a plain build too, with a fork and its join as a call.
 //
-// each: flock append fcntl fallocate seekdir inode fts sbrk signals umask rounding exceptions
+// each: flock append fcntl fallocate seekdir inode fts sbrk signals umask rounding exceptions pipes
 
 #include <dirent.h>
 #include <fcntl.h>
@@ -93,6 +93,13 @@ void Signals() {
   sigemptyset(&set), sigaddset(&set, SIGTERM);
   assert(sigprocmask(SIG_BLOCK, &set, &set) == 0 && sigprocmask(SIG_BLOCK, nullptr, &set) == 0);
   assert(sigismember(&set, SIGTERM));
+  stack_t stack = {};
+  assert(sigaltstack(nullptr, &stack) == 0 && stack.ss_flags == SS_DISABLE);
+}
+
+void Pipes() {
+  char byte = 0;
+  assert(pread(STDIN_FILENO, &byte, 1, 5) == -1 && pwrite(STDOUT_FILENO, "x", 1, 5) == -1 && errno == ESPIPE);
 }
 
 void Umask() { umask(077), assert(umask(0) == 077); }
@@ -116,6 +123,7 @@ int main(int, char** argv) {
   const std::map<std::string, void (*)()> cases = {
       {"flock", Flock},     {"append", Append}, {"fcntl", Fcntl},       {"fallocate", Fallocate},
       {"seekdir", Seekdir}, {"inode", Inodes},  {"fts", Fts},           {"sbrk", Sbrk},
-      {"signals", Signals}, {"umask", Umask},   {"rounding", Rounding}, {"exceptions", Exceptions}};
+      {"signals", Signals}, {"umask", Umask},   {"rounding", Rounding}, {"exceptions", Exceptions},
+      {"pipes", Pipes}};
   cases.at(argv[1])();
 }
