@@ -120,3 +120,25 @@ def test_what_a_child_wrote_for_its_own_children_does_not_pile_up(tine, compile_
     assert outcome.stdout == str(total), outcome
     assert outcome.result["stats"]["attempts"] == outcome.result["stats"]["tasks"]
     assert max(spilled) <= 4 * STATE_MIB
+
+
+NESTED_COLUMNS_PROGRAM = """
+#include <tine/tine.h>
+#include <cstdio>
+constexpr size_t kSide = 1500;
+int main() {
+  std::vector<unsigned char> matrix(kSide * kSide);
+  tine::fork([&] {
+    tine::parallel_for(kSide, [&](size_t column) {
+      for (size_t row = 0; row < kSide; ++row) matrix[row * kSide + column] = row * 7 + column;
+    });
+  }).join();
+  size_t wrong = 0;
+  for (size_t i = 0; i < matrix.size(); ++i) wrong += matrix[i] != static_cast<unsigned char>(i / kSide * 7 + i % kSide);
+  printf("%zu wrong", wrong);
+}"""
+
+
+def test_a_child_can_hand_on_all_the_columns_that_its_own_children_wrote(tine, compile_program):
+    outcome = tine.run(compile_program(NESTED_COLUMNS_PROGRAM))
+    assert outcome.stdout == "0 wrong", outcome

@@ -17,6 +17,7 @@ using schedule::Scheduler;
 constexpr std::uint64_t kMostBytesUnpackedAtOnce = 4 << 20;
 constexpr std::uint64_t kShareOfMemoryForLookingAhead = 4;  // A run that holds a quarter joins one by one.
 constexpr std::size_t kMostStepsPublishedInLine = 4096;
+constexpr std::size_t kMostTextBytesPublishedAtOnce = 256 << 10;
 constexpr int kMostSharingThread = 16;  // Each takes more of its stack.
 constexpr std::size_t kMostRefsRetiredAtOnce = 2048;
 constexpr std::uint64_t kShareOfMemoryNeverAborted = 8;  // See MemoryBudget::StopLargest.
@@ -81,7 +82,7 @@ Result<schedule::Answer> Attempt::RunAndPack(PooledRunner& pooled, schedule::Cos
   cost.faulted_bytes = pooled.runner->faulted_bytes();
   if (!result) {
     pooled.runner.reset();
-    return std::unexpected(result.error());
+    return std::unexpected(text_read_ ? result.error() : text_read_.error());
   }
   ReleaseEvents();
   pooled.last_fork = start_.spec.fork;
@@ -109,6 +110,17 @@ void Attempt::OnRead(const Ref& ref, std::size_t size_bytes) {
 std::uint32_t Attempt::SiblingsHere() const {
   if (driver_.node_count() == 1) return 0;
   return start_.spec.fork ? start_.spec.fork->count / driver_.node_count() + 1 : 1;
+}
+
+Result<> Attempt::Reader::Ask(const Ref& ref) {
+  const schedule::AttemptId& id = attempt_.id();
+  // Every attempt makes its own blobs before it reads them. Waiting for one would be waiting for itself.
+  if (ref.origin == id.task && !attempt_.site_->cache->Contains(ref.hash)) {
+    attempt_.driver_.Tell([&](Scheduler& scheduler) { scheduler.OnOwnBlobLost(id); });
+    return std::unexpected(schedule::OwnBlobLost());
+  }
+  attempt_.driver_.Tell([&](Scheduler& scheduler) { scheduler.Fetch(id.run, ref, id.task); });
+  return {};
 }
 
 Result<> Attempt::Reader::OnSlow(schedule::Duration /*waited*/) {
@@ -260,8 +272,10 @@ Result<> Attempt::AwaitTurn() {
 
 void Attempt::Publish(Transcript addition) {
   auto leadership = driver_.FindLeadership(id().run, start_.ticket->epoch);
-  if (!leadership) return;
+  if (!leadership || !text_read_) return;
   FinishPublishing();
+  text_read_ = PublishText(*leadership, std::exchange(addition.text, {}));
+  if (!text_read_) return Stop();
   const bool is_bulky = addition.steps.size() > kMostStepsPublishedInLine;
   auto publish = [this, leadership = std::move(leadership), addition = std::move(addition),
                   events = std::exchange(events_, {})]() mutable {
@@ -273,17 +287,46 @@ void Attempt::Publish(Transcript addition) {
   publishing_ = StartAsync(std::move(publish));
 }
 
+Result<> Attempt::PublishText(Leadership& leadership, std::vector<TextPiece> text) {
+  const std::span<TextPiece> fresh = std::span(text).subspan(leadership.SkipPublishedText(text.size(), published_));
+  std::vector<Ref> refs;
+  for (const TextPiece& piece : fresh) {
+    if (const Ref* ref = piece.text.ref()) refs.push_back(*ref);
+  }
+  reader_.Prefetch(refs);
+  Transcript batch;
+  std::size_t size_bytes = 0;
+  const auto publish = [&] {
+    size_bytes = 0;
+    if (!batch.text.empty()) leadership.Publish(std::exchange(batch, {}), published_);
+  };
+  for (TextPiece& piece : fresh) {
+    if (const Ref* ref = piece.text.ref()) {
+      if (size_bytes >= kMostTextBytesPublishedAtOnce || !site_->cache->Contains(ref->hash)) publish();
+      const Blob blob = TRY(reader_.Get(*ref));
+      size_bytes += blob.bytes().size();
+      piece.text.value = ToBytes(blob.bytes());
+    }
+    batch.text.push_back(std::move(piece));
+  }
+  publish();
+  return {};
+}
+
 void Attempt::FinishPublishing() {
   if (publishing_.valid()) publishing_.get();
 }
 
 void Attempt::Retire(std::vector<Ref> refs, bool are_lineage) {
-  std::vector<NodeId> nodes = driver_.Tell([&](Scheduler& scheduler) { return scheduler.BeginRetiring(id().run); });
+  std::vector<NodeId> nodes = driver_.Tell([&](Scheduler& scheduler) {
+    // One that has been stopped must not speak for its successor, which is further behind.
+    return scheduler.IsUnderWay(id()) ? scheduler.BeginRetiring(id().run) : std::vector<NodeId>();
+  });
   if (nodes.empty()) return;
   nodes.erase(nodes.begin());  // The lead, which is this node.
   for (std::span<const Ref> rest = refs; !rest.empty();) {
     const auto some = rest.first(std::min(rest.size(), kMostRefsRetiredAtOnce));
-    driver_.transfers().Retire(*site_, {{some.begin(), some.end()}, are_lineage, nodes});
+    driver_.transfers().Retire(*site_, {start_.ticket->epoch, {some.begin(), some.end()}, are_lineage, nodes});
     rest = rest.subspan(some.size());
   }
 }

@@ -42,6 +42,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
         : SiteReader(attempt.driver_, attempt.site_, attempt.stop_.get_token()), attempt_(attempt) {}
 
    private:
+    Result<> Ask(const Ref& ref) override;
     bool IsImpatient() const override { return attempt_.start_.waits_often; }
     Result<> OnSlow(schedule::Duration waited) override;
     void OnSlowEnded() override { attempt_.SetFetching(false); }
@@ -57,6 +58,9 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   void RunIfAwaited(std::shared_ptr<Lane> lane, const std::optional<TaskId>& child);
   // Nothing, if there is nothing to show yet.
   std::optional<Siblings> LookAhead(const Join& join);
+  // Reads the text as the attempt reads all else: with no lock held, without a slot while it waits, and only until it
+  // is stopped. The lead is handed the bytes themselves.
+  Result<> PublishText(Leadership& leadership, std::vector<TextPiece> text);
   void FinishPublishing();
   // Whether the run has used so much of this node's memory or disk, or of its share of the input log, that what is left
   // must be kept for the tasks that it is waiting for.
@@ -64,6 +68,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   void CountLogged(std::uint64_t value_bytes) { site_->logged_bytes += sizeof(LogEntry) + value_bytes; }
 
   Result<Blob> Get(const Ref& ref) override { return reader_.Get(ref); }
+  Result<Blob> GetIfKept(const Ref& ref) override { return reader_.GetIfKept(ref); }
   void Prefetch(std::span<const Ref> refs) override { reader_.Prefetch(refs); }
   void OnMade(const Hash& hash, std::size_t size_bytes) override;
   void OnRead(const Ref& ref, std::size_t size_bytes) override;
@@ -118,6 +123,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   std::shared_ptr<const RunTicket> log_ticket_;
   std::unique_ptr<TaskLog> log_;
   Leadership::Position published_;
+  Result<> text_read_;  // An error here has stopped the attempt, and is its ending.
   std::vector<TaskEvent> events_;
   std::future<void> publishing_;  // It has `published_` to itself.
 };

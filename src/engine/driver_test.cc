@@ -41,6 +41,10 @@ struct HandFedTransport : Transport {
     if (channel != Channel::kBlobs) return;
     const Cargo cargo = FromWire<Cargo>(message).value();
     const std::lock_guard lock(mutex);
+    if (const auto* lacking = std::get_if<Lacking>(&cargo.body)) {
+      std::ranges::copy(lacking->hashes, std::back_inserter(lacked));
+      return sent.notify_all();
+    }
     std::ranges::transform(std::get<BlobCargo>(cargo.body).blobs, std::back_inserter(blobs), HashBytes);
     ++cargoes;
     sent.notify_all();
@@ -58,6 +62,7 @@ struct HandFedTransport : Transport {
   std::mutex mutex;
   std::condition_variable sent;
   std::vector<Hash> blobs;
+  std::vector<Hash> lacked;
   int cargoes = 0;
 };
 
@@ -103,6 +108,28 @@ TEST_F(DriverTest, AReaderDoesNotSpinOnASpilledBlobThatThereIsNoMemoryToReadBack
     EXPECT_TRUE(!blob && blob.error().kind == ErrorKind::kUnavailable);
   }).join();
   EXPECT_TRUE(reader.Get({hashes[0]}));
+}
+
+TEST_F(DriverTest, AReplacedLeadCannotRetireItsSuccessorsBlobs) {
+  std::vector<Ref> refs;
+  for (std::uint64_t i = 0; i < 2 * kMemoryBytes / kFrameBytes; ++i) {
+    Bytes bytes(kFrameBytes);
+    std::ranges::copy(BytesOf(i), bytes.begin());
+    refs.push_back({site_->cache->Put(bytes).value(), TaskId::Root()});
+  }
+  const auto successor = driver_.Lead({.run = kRun, .epoch = Epoch{2}, .lead = kSelf}).value();
+  driver_.transfers().Retire(*site_, {.epoch = Epoch{1}, .refs = refs});
+  EXPECT_TRUE(site_->cache->Contains(refs[0].hash));
+  driver_.transfers().Retire(*site_, {.epoch = Epoch{2}, .refs = refs});
+  EXPECT_FALSE(site_->cache->Contains(refs[0].hash));
+}
+
+TEST_F(DriverTest, WhoeverWasToBeSentABlobIsToldIfItHasGone) {
+  const Hash gone = HashBytes(Bytes(100, 1));
+  driver_.transfers().SendBlobs(site_, kPeer, {&gone, 1});
+  std::unique_lock lock(transport_.mutex);
+  transport_.sent.wait_for(lock, 30s, [&] { return !transport_.lacked.empty(); });
+  EXPECT_THAT(transport_.lacked, testing::ElementsAre(gone));
 }
 
 TEST_F(DriverTest, BlobsThatAreAskedForTogetherTravelTogether) {

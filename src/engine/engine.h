@@ -48,8 +48,8 @@ class RunServices {
 // be destroyed before its Engine, after Compute has returned, and after every Blob that it handed out.
 class LedRun : public BlobSource {
  public:
-  // Called on the root's thread with each addition to the root's transcript, once even if the root is retried. It may
-  // read blobs through this LedRun.
+  // Called on the root's thread with each addition to the root's transcript, once even if the root is retried. Its
+  // text is all inline. It must not wait for a blob, since the root's next attempt would wait for it.
   using Publish = std::function<void(const Transcript& addition)>;
   // The same for the root's events, once they are final. It must not block.
   using Witness = std::function<void(std::vector<TaskEvent> events)>;

@@ -35,6 +35,13 @@ void Leadership::Publish(const Transcript& addition, Position& position) {
   if (publish_ != nullptr && *publish_ && !(fresh.text.empty() && fresh.steps.empty())) (*publish_)(fresh);
 }
 
+std::size_t Leadership::SkipPublishedText(std::size_t count, Position& position) {
+  const std::lock_guard lock(publish_mutex_);
+  const std::size_t repeated = std::min(count, published_.text - position.text);
+  position.text += repeated;
+  return repeated;
+}
+
 void Leadership::Witness(std::vector<TaskEvent> events, Position& position) {
   const std::lock_guard lock(publish_mutex_);
   if (witness_ != nullptr) (*witness_)(Unpublished(std::move(events), position.events, published_.events));

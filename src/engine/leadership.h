@@ -29,13 +29,15 @@ class Leadership {
   // Passes on whatever an earlier attempt at the root has not, and advances this attempt's `position`.
   void Publish(const Transcript& addition, Position& position);
   void Witness(std::vector<TaskEvent> events, Position& position);
+  // Advances `position` over those of the next `count` pieces that have been published, and returns how many they are.
+  std::size_t SkipPublishedText(std::size_t count, Position& position);
 
  private:
   Mailbox<schedule::Ending> ending_;
   Mailbox<Error> failure_;
   std::stop_source lost_;
 
-  std::mutex publish_mutex_;
+  std::mutex publish_mutex_;  // Nobody waits for a blob while holding it.
   const LedRun::Publish* publish_ = nullptr;
   const LedRun::Witness* witness_ = nullptr;
   Position published_;

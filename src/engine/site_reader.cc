@@ -33,10 +33,28 @@ void SiteReader::Prefetch(std::span<const Ref> refs) {
   if (!missing.empty()) driver_.Tell([&](Scheduler& scheduler) { scheduler.Prefetch(site_->run, missing); });
 }
 
+Result<Blob> SiteReader::GetIfKept(const Ref& ref) {
+  if (!site_->cache->Contains(ref.hash)) {
+    const PhaseScope phase(Phase::kData);
+    const auto arrival = site_->blobs.Expect(ref.hash);
+    driver_.Tell([&](Scheduler& scheduler) { scheduler.TryFetch(site_->run, ref); });
+    if (!arrival->WaitFor(stop_, IsImpatient() ? 0ms : kPromptWait)) {
+      if (OnSlow(kPromptWait)) arrival->WaitFor(stop_, kReminder);
+      OnSlowEnded();
+    }
+  }
+  if (auto blob = site_->cache->Find(ref.hash)) return *std::move(blob);
+  return Fail(ErrorKind::kNotFound, "no node has a blob at hand");
+}
+
+Result<> SiteReader::Ask(const Ref& ref) {
+  driver_.Tell([&](Scheduler& scheduler) { scheduler.Fetch(site_->run, ref); });
+  return {};
+}
+
 Result<> SiteReader::Fetch(const Ref& ref, Mailbox<Result<>>& arrival) {
   const PhaseScope phase(Phase::kData);
-  const auto ask = [&] { driver_.Tell([&](Scheduler& scheduler) { scheduler.Fetch(site_->run, ref); }); };
-  ask();
+  TRY(Ask(ref));
   std::optional<Result<>> outcome = arrival.WaitFor(stop_, IsImpatient() ? 0ms : kPromptWait);
   if (outcome) return *outcome;
   for (Duration waited = kPromptWait; !outcome; waited += kReminder) {
@@ -44,8 +62,9 @@ Result<> SiteReader::Fetch(const Ref& ref, Mailbox<Result<>>& arrival) {
       outcome = Fail(ErrorKind::kCancelled, "the run has been stopped");
     } else if (Result<> patient = OnSlow(waited); !patient) {
       outcome = std::move(patient);
+    } else if (Result<> asked = waited > kPromptWait ? Ask(ref) : Result<>(); !asked) {
+      outcome = std::move(asked);
     } else {
-      if (waited > kPromptWait) ask();
       outcome = arrival.WaitFor(stop_, kReminder);
     }
   }

@@ -15,8 +15,12 @@ class SiteReader : public BlobSource {
 
   Result<Blob> Get(const Ref& ref) override;
   void Prefetch(std::span<const Ref> refs) override;
+  // See TaskHost::GetIfKept.
+  Result<Blob> GetIfKept(const Ref& ref);
 
  protected:
+  // Tells the scheduler that the blob is needed, as the wait begins and then every second. An error ends the wait.
+  virtual Result<> Ask(const Ref& ref);
   // Whether to call OnSlow as soon as a wait begins.
   virtual bool IsImpatient() const { return false; }
   // Called a moment into a wait, and then every second. An error ends the wait.

@@ -86,14 +86,17 @@ void Transfers::ShipBlobs(Site& site, NodeId to, std::span<const Hash> hashes, c
   while (!hashes.empty()) {
     std::vector<Blob> held;
     BlobCargo cargo{.head = head};
+    Lacking lacking;
     std::size_t size_bytes = 0;
     for (; !hashes.empty() && size_bytes < kBytesPerCargo && held.size() < BlobCargo::kMostBlobs;
          hashes = hashes.subspan(1)) {
       std::optional<Blob> blob = site.cache->Find(hashes.front());
+      if (!blob && !site.cache->Contains(hashes.front())) lacking.hashes.push_back(hashes.front());
       if (!blob) continue;
       size_bytes += cargo.blobs.emplace_back(blob->bytes()).size();
       held.push_back(*std::move(blob));
     }
+    if (!lacking.hashes.empty()) Ship(to, {site.run, std::move(lacking)});
     if (held.empty()) return;
     site.sent_bytes += size_bytes;
     transport_->Send(to, Channel::kBlobs, ToWire(Cargo{site.run, std::move(cargo)}, size_bytes + kFramingBytes));
@@ -138,11 +141,15 @@ void Transfers::Retire(const Site& site, const Retirement& retirement) {
   const std::span<const NodeId> onward = retirement.onward;
   for (const auto half : {onward.first(onward.size() / 2), onward.subspan(onward.size() / 2)}) {
     if (half.empty()) continue;
-    Ship(half.front(), {site.run, Retirement{retirement.refs, retirement.are_lineage, {half.begin() + 1, half.end()}}});
+    Retirement passed_on = retirement;
+    passed_on.onward.assign(half.begin() + 1, half.end());
+    Ship(half.front(), {site.run, std::move(passed_on)});
   }
   std::vector<Hash> all;
   std::vector<Hash> made_here;
   driver_.Tell([&](Scheduler& scheduler) {
+    const std::shared_ptr<const RunTicket> ticket = scheduler.ticket(site.run);
+    if (!ticket || ticket->epoch > retirement.epoch) return;
     for (const Ref& ref : retirement.refs) {
       all.push_back(ref.hash);
       if (scheduler.IsHolder(site.run, ref.origin)) made_here.push_back(ref.hash);
@@ -186,6 +193,12 @@ void Transfers::On(NodeId from, const std::shared_ptr<Site>& site, const FoldReq
     if (reply) Ship(from, {site->run, *std::move(reply)});
   };
   folders_.Post(std::move(fold));
+}
+
+void Transfers::On(NodeId from, const std::shared_ptr<Site>& site, const Lacking& lacking) {
+  driver_.Tell([&](Scheduler& scheduler) {
+    for (const Hash& hash : lacking.hashes) scheduler.OnBlobLacking(site->run, from, hash);
+  });
 }
 
 void Transfers::On(NodeId /*from*/, const std::shared_ptr<Site>& site, const FoldReply& reply) {

@@ -34,6 +34,7 @@ class Transfers {
   void On(NodeId from, const std::shared_ptr<Site>& site, const FoldRequest& request);
   void On(NodeId from, const std::shared_ptr<Site>& site, const FoldReply& reply);
   void On(NodeId, const std::shared_ptr<Site>& site, const Retirement& retirement) { Retire(*site, retirement); }
+  void On(NodeId from, const std::shared_ptr<Site>& site, const Lacking& lacking);
   void Ship(NodeId to, const Cargo& cargo) { transport_->Send(to, Channel::kBlobs, ToWire(cargo)); }
 
   Driver& driver_;

@@ -7,7 +7,7 @@
 
 namespace tine::engine {
 
-inline constexpr std::uint8_t kWireVersion = 6;
+inline constexpr std::uint8_t kWireVersion = 7;
 
 // All that one event gave a node to tell another about a run. It is received as one event, so the replies travel
 // together too.
@@ -30,17 +30,24 @@ struct BlobCargo {
   }
 };
 
+// The sender was about to send these, and found that it no longer has them.
+struct Lacking {
+  std::vector<Hash> hashes;
+  TINE_FIELDS(hashes)
+};
+
 // See TaskHost::Retire. It goes down a tree: the receiver passes it on to the nodes in `onward`.
 struct Retirement {
+  Epoch epoch{};  // The root's. One of a later epoch may be further behind, and still live on these blobs.
   std::vector<Ref> refs;
   bool are_lineage = false;
   std::vector<NodeId> onward;
-  TINE_FIELDS(refs, are_lineage, onward)
+  TINE_FIELDS(epoch, refs, are_lineage, onward)
 };
 
 struct Cargo {
   RunId run{};
-  std::variant<BlobCargo, FoldRequest, FoldReply, Retirement> body;
+  std::variant<BlobCargo, FoldRequest, FoldReply, Retirement, Lacking> body;
   TINE_FIELDS(run, body)
 };
 

@@ -31,7 +31,7 @@ Claim& Claims::Add(const TaskId& task, Claim claim) {
   claim.since = link_.now();
   queued_.insert(KeyOf(task));
   if (claim.remake || task.is_root()) MarkCritical(task);
-  if (claim.remake) remakes_.insert(task);
+  if (claim.remake) remakes_.emplace(task.Name(), task);
   return claims_.emplace(task, std::move(claim)).first->second;
 }
 
@@ -62,30 +62,34 @@ void Claims::Remove(const TaskId& task) {
   Count(claim->second, -1);
   queued_.erase(KeyOf(task));
   critical_.erase(task);
-  const bool was_remake = remakes_.erase(task) > 0;
+  if (claim->second.remake) remakes_.erase({task.Name(), task});
   if (Claim* parent = Find(task.Parent()); parent != nullptr && parent->awaited_child == &*claim) {
     parent->awaited_child = nullptr;
   }
   claims_.erase(claim);
-  if (was_remake) LimitWaitingRemakes();
 }
 
-void Claims::LimitWaitingRemakes() {
+std::vector<TaskId> Claims::LimitWaitingRemakes() {
   const std::size_t most = kWaitingRemakesPerSlot * link_.options().slots + kSpareWaitingRemakes;
   std::size_t count = 0;
-  for (const TaskId& task : remakes_) {
+  std::vector<TaskId> parents;
+  for (auto it = remakes_.begin(); it != remakes_.end();) {
+    const auto& [name, task] = *it++;
     Claim& claim = claims_.at(task);
-    if (claim.forked > 0) continue;
-    const bool is_early = ++count <= most;
+    const bool is_early = count < most;
+    if (it == remakes_.end() || !name.Contains(it->first)) ++count;
     if (is_early && claim.phase == Claim::Phase::kDeferred) {
       SetPhase(claim, Claim::Phase::kQueued);
       queued_.insert(KeyOf(task));
       link_.Stir();
-    } else if (!is_early && claim.phase == Claim::Phase::kFetching) {
+    } else if (!is_early && (claim.phase == Claim::Phase::kFetching || claim.phase == Claim::Phase::kAwaiting)) {
       link_.Emit(StopAttempt{std::exchange(claim.serial, 0)});
       SetPhase(claim, Claim::Phase::kDeferred);
+      claim.join = {};
+      if (std::exchange(claim.forked, 0) > 0) parents.push_back(task);
     }
   }
+  return parents;
 }
 
 std::vector<TaskId> Claims::Stale() const {

@@ -29,7 +29,7 @@ struct Claim {
   bool extra = false;        // It runs beside the node's slots rather than in one.
   bool awaited = false;      // Its owner, on another node, has said that it is.
   Join join;                 // Its latest.
-  std::uint32_t forked = 0;  // How many children it has had.
+  std::uint32_t forked = 0;  // How many children it has had, second tries apart.
   // Claims::LastAwaiting's note of the child that it last found this one waiting for. Null once that has ended.
   mutable const std::pair<const TaskId, Claim>* awaited_child = nullptr;
 };
@@ -54,13 +54,14 @@ class Claims {
   Claim& Start(const TaskId& task, Seat seat);
   // A blocked attempt takes its slot back at once, even if the node is full: it then starts nothing until it is not.
   void SetPhase(Claim& claim, Claim::Phase phase);
-  // Stopping its attempt is up to the caller.
+  // Stopping its attempt is up to the caller, and so is LimitWaitingRemakes.
   void Remove(const TaskId& task);
 
   // A remake may need another, and so on back through every round of a loop, and each that waits holds a sandbox. So
-  // all but the earliest few are stopped when they wait, and queued again in their turn. That cannot deadlock: until it
-  // forks, a task reads only what tasks before it made. Those that have forked are left alone, and not counted.
-  void LimitWaitingRemakes();
+  // all but the earliest few are stopped when they wait, and queued again in their turn. That cannot deadlock: a task
+  // needs only its own family line and the tasks whose names come before its own, and a remake is not counted while one
+  // of its descendants is. Returns those that it has stopped and whose forks are to be closed.
+  [[nodiscard]] std::vector<TaskId> LimitWaitingRemakes();
 
   // The deepest, and of those the first.
   const TaskId* NextQueued() const { return queued_.empty() ? nullptr : &queued_.begin()->second; }
@@ -99,7 +100,7 @@ class Claims {
   std::map<TaskId, Claim> claims_;
   std::set<QueueKey> queued_;
   std::set<TaskId> critical_;
-  std::set<TaskId> remakes_;
+  std::set<std::pair<TaskId, TaskId>> remakes_;  // The name first: a second try's id sorts after later rounds.
   const Lineage::Family* timed_ = nullptr;
   Duration recent_time_{};
   Duration recent_fetching_{};  // Of that.

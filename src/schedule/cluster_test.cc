@@ -235,6 +235,26 @@ TEST(Cluster, RemakesLostBlobsFromTheirLineage) {
   for (const TaskId& task : Repeated(job)) EXPECT_EQ(before.finished_on.at(task), NodeId{2});
 }
 
+TEST(Cluster, AChainOfRemakesThatForkHoldsFewAttemptsAtATime) {
+  constexpr std::uint32_t kRounds = 300;
+  Simulation cluster(1, 2, 1);
+  // The root keeps its slot while it computes, so the other node takes each round.
+  Script root;
+  for (std::uint32_t round = 0; round < kRounds; ++round) {
+    root.insert(root.end(), {{Op::kFork, 1}, {Op::kCompute, 100}, {Op::kJoin}});
+  }
+  root.insert(root.end(), {{Op::kCompute, 5000}, {Op::kReadLatest}});
+  const Job& job =
+      cluster.Submit(ByDepth({root, {{Op::kFork, 1}, {Op::kJoin}}, {{Op::kReadLatest}, {Op::kWrite}}}), kLead);
+  const TaskId last = TaskId::Root().Child(kRounds - 1);
+  ASSERT_TRUE(cluster.RunUntil([&] { return job.finished_on.contains(last); }, kForever));
+  cluster.RunFor(1s);
+  cluster.Crash(NodeId{1}, kForever);
+  ExpectRightAnswer(cluster, job);
+  EXPECT_GT(Repeated(job).size(), kRounds);
+  EXPECT_LT(cluster.most_attempts_on_a_node(), 50);
+}
+
 TEST(Cluster, DoesNotAskAgainForBlobsThatAreQueuedOnASlowLink) {
   Simulation cluster(1, 2, 1);
   cluster.SetTimePerBlobSent(NodeId{1}, 50ms);

@@ -6,7 +6,7 @@ namespace {
 using Kind = Hint::Kind;
 
 // A holder denies having a blob after it restarts, which is rare; or every time, if the task does not make that blob.
-constexpr int kMostDenials = 20;
+constexpr std::size_t kMostDenials = 20;
 // Over 10 s of asking, and twice as long as a fetch outlives its task.
 constexpr int kAsksThatShowNeed = 60;
 constexpr std::uint32_t kSiblingsAtOnce = 1024;
@@ -36,6 +36,12 @@ void Directory::OnSavedMissing(const Hash& hash, const Error& error) {
   if (fetches_.OnSavedMissing(hash, error)) spread_.OnFetchEnded(hash, /*stored=*/false);
 }
 
+void Directory::OnOwnBlobLost(const TaskId& task) {
+  const std::uint32_t faults = link_.options().spill_faults(link_.run());
+  const bool is_damaged = faults > std::exchange(spill_faults_[task], faults);
+  if (task.is_root() && !is_damaged) retiring_ = Retiring::kNeverAgain;
+}
+
 bool Directory::BeginRetiring() {
   const Claim* root = tasks_.FindClaim(TaskId::Root());
   if (root == nullptr || root->remake || retiring_ == Retiring::kNeverAgain) return false;
@@ -50,7 +56,9 @@ bool Directory::IsNeeded(NodeId from, const Hash& hash, const Claim& root) {
 
 Hint Directory::AnswerForOwn(NodeId from, const Want& want) {
   const Claim* claim = tasks_.FindClaim(want.via);
-  if (claim == nullptr || want.via_ended) return HintFor(want, Kind::kDenied);
+  if (claim == nullptr || want.via_ended || want.guess) return HintFor(want, Kind::kDenied);
+  // A reader that an earlier attempt forked may be ahead of this one.
+  if (want.reader && !tasks_.HasForked(want.via.Child(*want.reader))) return HintFor(want, Kind::kWait);
   if (want.via.is_root() && retiring_ == Retiring::kBegun) {
     if (IsNeeded(from, want.ref.hash, *claim)) {
       retiring_ = Retiring::kNeverAgain;
@@ -60,12 +68,12 @@ Hint Directory::AnswerForOwn(NodeId from, const Want& want) {
   }
   // Only a first attempt can have told anybody of its blobs, so this one made the blob, and the cache has lost it.
   const bool first = !claim->assignment.again && !link_.ticket()->resumed;
-  // A later one may have yet to make it. But after a fault of the spill file it may have lost it, so it starts again,
-  // once.
+  // A later one may have yet to make it, unless it has forked the reader. But after a fault of the spill file it may
+  // have lost it, so it starts again, once.
   const std::uint32_t faults = link_.options().spill_faults(link_.run());
-  if (claim->forked > 0 && (first || faults > spill_faults_[want.via])) {
+  if (claim->forked > 0 && (first || want.reader || faults > spill_faults_[want.via])) {
     spill_faults_[want.via] = faults;
-    tasks_.FailAttempt(want.via, {ErrorKind::kUnavailable, "a blob that it had made was damaged on disk"});
+    tasks_.FailAttempt(want.via, OwnBlobLost());
   }
   return HintFor(want, Kind::kWait);
 }
@@ -95,7 +103,9 @@ std::vector<Location> Directory::SiblingsWorthTelling(NodeId to, const TaskId& c
 
 Hint Directory::AnswerForChild(NodeId from, const Want& want) {
   const TaskId child = want.ref.origin.AncestorAt(want.via.empty() ? 0 : want.via.depth() + 1);
-  const std::optional<Lineage::Done> done = tasks_.lineage().FindDone(child);
+  // A node that leads again runs the root again, whatever it remembers of its last time.
+  const bool is_led_again = child.is_root() && tasks_.forks().IsOpen(child);
+  const std::optional<Lineage::Done> done = is_led_again ? std::nullopt : tasks_.lineage().FindDone(child);
   const Forks::Loan* loan = tasks_.forks().FindLoan(child);
   if (loan != nullptr && (loan->remake || !done)) {
     const bool failed = want.failed && want.failed->node == loan->node;
@@ -112,9 +122,15 @@ Hint Directory::AnswerForChild(NodeId from, const Want& want) {
   if (!done || !(done->family->spec || child.is_root())) {
     return HintFor(want, Oversees(want) ? Kind::kWait : Kind::kDenied);
   }
-  if (want.denied && ++denials_[child] > kMostDenials) {
+  // Only a remake that has ended, and still not brought the blob, counts against the task.
+  const auto count_denial = [&] {
+    std::set<std::uint32_t>& generations = denials_[{child, want.ref.hash}];
+    generations.insert(done->record->generation);
+    return generations.size();
+  };
+  if (want.denied && count_denial() > kMostDenials) {
     link_.Abort(fmt::format("running task {} again does not bring back its data", child.ToString()));
-  } else {
+  } else if (!tasks_.forks().IsPausing(child)) {
     tasks_.Remake(*done, from);
   }
   return HintFor(want, Kind::kWait);

@@ -79,7 +79,7 @@ struct LoadSaved {
   bool own_disk_only = false;
 };
 
-// The blob is in the cache, or never will be.
+// The blob is in the cache, or never will be; or nobody has demanded it, and it has been given up.
 struct FetchEnded {
   RunId run{};
   Hash hash;

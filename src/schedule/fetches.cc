@@ -14,6 +14,7 @@ constexpr std::size_t kMostGuesses = 16384;
 constexpr std::size_t kMostAskedOfOne = 64;
 constexpr std::size_t kFewAskedOfOne = kMostAskedOfOne / 2;
 constexpr Duration kInterest = 5s;
+constexpr Duration kReaderInterest = 2s;
 constexpr Duration kShortestRest = 10ms;
 constexpr Duration kLongestRest = 200ms;
 constexpr int kMostTimeouts = 3;
@@ -24,12 +25,25 @@ constexpr std::uint8_t kMostRelays = 4;  // So that nodes that relay for each ot
 
 }  // namespace
 
-void Fetches::Demand(const Ref& ref, std::uint8_t relay) {
+void Fetches::Demand(const Ref& ref, std::uint8_t relay, const TaskId& reader) {
   if (link_.options().has_blob(link_.run(), ref.hash)) return link_.Emit(FetchEnded{link_.run(), ref.hash});
-  const auto fetch = active_.find({ref.hash, ref.origin});
-  if (fetch == active_.end()) return Begin(ref, relay);
-  fetch->second.relay = relay;
-  fetch->second.wanted_until = link_.now() + kInterest;
+  const auto [entry, is_new] = active_.try_emplace({ref.hash, ref.origin});
+  Fetch& fetch = entry->second;
+  if (!ref.origin.empty() && reader != ref.origin && ref.origin.Contains(reader)) {
+    const std::uint32_t child = reader.AncestorAt(ref.origin.depth() + 1).number();
+    if (!fetch.reader || child <= *fetch.reader || link_.now() > fetch.reader_until) {
+      fetch.reader = child;
+      fetch.reader_until = link_.now() + kReaderInterest;
+    }
+  }
+  if (is_new) return Begin(ref, relay);
+  fetch.relay = relay;
+  fetch.wanted_until = link_.now() + kInterest;
+}
+
+void Fetches::Try(const Ref& ref) {
+  if (link_.options().has_blob(link_.run(), ref.hash)) return link_.Emit(FetchEnded{link_.run(), ref.hash});
+  if (!Fetching(ref.hash)) Begin(ref, std::nullopt);
 }
 
 void Fetches::Guess(std::span<const Ref> refs) {
@@ -56,6 +70,12 @@ void Fetches::OnHint(const Hint& hint) {
     if (it->second.want.serial != hint.serial) continue;
     Follow(it->second, hint);
     return BeginGuesses();
+  }
+}
+
+void Fetches::OnLacking(NodeId node, const Hash& hash) {
+  for (auto it = active_.lower_bound({hash, {}}); it != active_.end() && it->first.first == hash; ++it) {
+    if (it->second.stage == Fetch::Stage::kAsking && it->second.asked.node == node) Ask(it->second);
   }
 }
 
@@ -94,8 +114,11 @@ void Fetches::Tick() {
 }
 
 void Fetches::Begin(const Ref& ref, std::optional<std::uint8_t> relay) {
-  Fetch& fetch = active_[{ref.hash, ref.origin}] = {
-      .want = {ref}, .begun = link_.now(), .wanted_until = link_.now() + kInterest, .relay = relay};
+  Fetch& fetch = active_[{ref.hash, ref.origin}];
+  fetch.want = {ref};
+  fetch.begun = link_.now();
+  fetch.wanted_until = link_.now() + kInterest;
+  fetch.relay = relay;
   if (!ref.origin.empty()) return Ask(fetch);
   LoadFromOutside(fetch, /*own_disk_only=*/link_.lead() != link_.self());
 }
@@ -158,7 +181,8 @@ void Fetches::AdjustWindow(Duration took) {
 
 void Fetches::Ask(Fetch& fetch) {
   Want& want = fetch.want;
-  want = {.ref = want.ref, .via = want.ref.origin};
+  want = {.ref = want.ref, .via = want.ref.origin, .guess = !fetch.relay};
+  if (link_.now() <= fetch.reader_until) want.reader = fetch.reader;
   fetch.asked = {.node = link_.lead()};
   if (want.via.empty() && (link_.lead() == link_.self() || link_.peers().IsSuspect(link_.lead()))) {
     return LoadFromOutside(fetch, /*own_disk_only=*/false);
@@ -217,8 +241,18 @@ void Fetches::Follow(Fetch& fetch, const Hint& hint) {
     case Hint::Kind::kWait:
       return OnToldToWait(fetch);
     case Hint::Kind::kDenied:
-      return OnFailure(fetch, Trouble::kDenied);
+      return OnDenied(fetch);
   }
+}
+
+void Fetches::OnDenied(Fetch& fetch) {
+  const Ref ref = fetch.want.ref;
+  if (!fetch.want.guess || ref.origin.empty() || fetch.want.via != ref.origin)
+    return OnFailure(fetch, Trouble::kDenied);
+  if (fetch.relay) return Ask(fetch);  // It has been demanded since.
+  SetSource(fetch, std::nullopt);
+  active_.erase({ref.hash, ref.origin});
+  link_.Emit(FetchEnded{link_.run(), ref.hash});
 }
 
 void Fetches::CheckPromptness(Fetch& fetch) {

@@ -23,14 +23,19 @@ class Fetches {
   // Ends in FetchEnded, provided that it is repeated every second or so. Demands go first; guesses wait their turn, and
   // are dropped if too many are waiting. Each node that is asked has its own queue of guesses, so that many links are
   // busy at once, and a demand finds little ahead of it on any.
-  void Demand(const Ref& ref, std::uint8_t relay = 0);
+  void Demand(const Ref& ref, std::uint8_t relay = 0, const TaskId& reader = {});
+  // A guess is given up if the blob's holder denies having it, since it may be retired and needed by nobody.
   void Guess(std::span<const Ref> refs);
+  // A guess that does not wait its turn.
+  void Try(const Ref& ref);
   bool Fetching(const Hash& hash) const;
 
   void Learn(const Location& location) { known_[location.task] = {location}; }
   void OnLease(NodeId lender);
   void OnHint(const Hint& hint);
   void OnStored(const Hash& hash) { EndAll(hash, std::nullopt); }
+  // The node has found, in sending the blob, that it no longer has it.
+  void OnLacking(NodeId node, const Hash& hash);
   // Returns whether that ended the fetch.
   bool OnSavedMissing(const Hash& hash, const Error& error);
   // The task has just run again on this node, so fetches of its blobs need wait no longer.
@@ -53,8 +58,10 @@ class Fetches {
     Duration rest{};
     int timeouts = 0;
     int waits = 0;
-    std::optional<std::uint8_t> relay;  // Of the latest Demand. A guess has none.
-    std::optional<NodeId> source;       // Whose `asked` it counts in.
+    std::optional<std::uint8_t> relay;    // Of the latest Demand. A guess has none.
+    std::optional<std::uint32_t> reader;  // See Want. The lowest of those that still ask.
+    Time reader_until{};
+    std::optional<NodeId> source;  // Whose `asked` it counts in.
   };
   struct Source {
     std::deque<Ref> guesses;
@@ -86,6 +93,7 @@ class Fetches {
   void SendWant(Fetch& fetch);
   void LoadFromOutside(Fetch& fetch, bool own_disk_only);
   void Follow(Fetch& fetch, const Hint& hint);
+  void OnDenied(Fetch& fetch);
   void CheckPromptness(Fetch& fetch);
   void OnFailure(Fetch& fetch, Trouble trouble);
   void OnToldToWait(Fetch& fetch);

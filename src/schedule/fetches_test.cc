@@ -90,5 +90,13 @@ TEST_F(FetchesTest, ADemandDoesNotWaitBehindGuesses) {
   EXPECT_EQ(asked_[HolderOf(0)].back(), RefOf(0, 1999).hash);
 }
 
+TEST_F(FetchesTest, ABlobThatItsHolderFindsDamagedIsAskedForAgainAtOnce) {
+  fetches_.Demand(RefOf(0, 0));
+  Deliver();
+  fetches_.OnLacking(HolderOf(0), RefOf(0, 0).hash);
+  Deliver();
+  EXPECT_EQ(asked_[HolderOf(0)].size(), 2);
+}
+
 }  // namespace
 }  // namespace tine::schedule

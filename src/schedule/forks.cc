@@ -213,6 +213,10 @@ bool Forks::IsPending(const TaskId& task) const {
   return fork != nullptr && !fork->held && icl::contains(fork->pending, fork->IndexOf(task));
 }
 
+bool Forks::IsPausing(const TaskId& task) const {
+  return std::ranges::any_of(retries_, [&](const auto& retry) { return retry.second == task; });
+}
+
 std::uint64_t Forks::Backlog() const {
   std::uint64_t leases = 0;
   for (const auto& [depth, id] : backlog_) {
@@ -342,6 +346,7 @@ void Forks::Tick(const std::function<bool(const TaskId&)>& claimed) {
   if (link_.now() < next_sweep_) return;
   next_sweep_ = link_.now() + kSweepPeriod;
   NoteCrawlingNode();
+  DropSuspectHomes();
   std::vector<std::pair<TaskId, bool>> late;
   for (const auto& [task, loan] : loans_) {
     const bool is_late = loan.node == link_.self() ? !claimed(task) : IsLate(task, loan);
@@ -391,6 +396,16 @@ void Forks::NoteCrawlingNode() {
     ++outliers;
   }
   if (outliers > 1 && crawler != link_.self()) slow_until_[*crawler] = link_.now() + kSlownessRemembered;
+}
+
+// One that dies with nothing on loan is never late, and its children would wait to be stolen.
+void Forks::DropSuspectHomes() {
+  for (const auto& [depth, id] : backlog_ | std::views::take(kMostPassedOver)) {
+    Placement* placement = open_.at(id).placement.get();
+    for (const NodeId host : placement != nullptr ? placement->Hosts() : std::vector<NodeId>()) {
+      if (link_.peers().IsSuspect(host)) placement->Avoid(host);
+    }
+  }
 }
 
 bool Forks::IsLate(const TaskId& task, const Loan& loan) {

@@ -54,6 +54,12 @@ class Forks {
   // The depth of the deepest pending child that this node should run, if there is any.
   std::optional<std::size_t> DeepestPending() const;
   bool IsPending(const TaskId& task) const;
+  // Whether its fork is.
+  bool IsOpen(const TaskId& task) const { return Find(task) != nullptr; }
+  // An attempt at it has just failed, and it is too soon for the next.
+  bool IsPausing(const TaskId& task) const;
+  // A new lead deserves as many attempts as the last had.
+  void ForgetFailures() { failures_.clear(); }
   // It is pending, but had better wait for another node.
   bool IsMeantForAnother(const TaskId& task) const;
   // The other nodes that children are waiting for.
@@ -118,6 +124,7 @@ class Forks {
   const Fork* DeepestForHere() const;
   bool IsKnownSlow(NodeId node) const;
   void NoteCrawlingNode();
+  void DropSuspectHomes();
   bool IsLate(const TaskId& task, const Loan& loan);
   bool IsQuickerHere(const TaskId& task, const Loan& loan) const;
   void UpdateBacklog(const Fork& fork);

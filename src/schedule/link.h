@@ -89,6 +89,7 @@ class Link {
     Stir();
     if (!abort_) abort_ = Error{ErrorKind::kAbort, std::move(reason)};
   }
+  void ForgetAbort() { abort_.reset(); }
   const std::optional<Error>& abort() const { return abort_; }
 
   // When the first pulse was sent that the lead has not answered. It may be dead, or not yet have begun.

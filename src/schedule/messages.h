@@ -215,7 +215,10 @@ struct Want {
   bool denied = false;  // It failed by a denial rather than by silence.
   // If not 0, the receiver is to fetch the blob for a sender that is cut off from it. It counts the hops so far.
   std::uint8_t relay = 0;
-  TINE_FIELDS(ref, serial, via, via_ended, as_peer, failed, denied, relay)
+  bool guess = false;  // No task has to have it, so no attempt is stopped for it.
+  // The origin's child that waits for it, or whose descendant does. An attempt that has forked that child has made it.
+  std::optional<std::uint32_t> reader;
+  TINE_FIELDS(ref, serial, via, via_ended, as_peer, failed, denied, relay, guess, reader)
   bool Valid() const { return via.Contains(ref.origin); }
 };
 

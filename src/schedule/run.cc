@@ -1,6 +1,13 @@
 #include "schedule/run.h"
 
+#include "schedule/lead_trouble.h"
+
 namespace tine::schedule {
+namespace {
+
+constexpr Duration kReplacedLeadReminder = std::chrono::seconds(2);
+
+}  // namespace
 
 void Run::Adopt(const RunTicket& ticket) {
   if (ticket.epoch <= this->ticket().epoch) return;
@@ -9,7 +16,15 @@ void Run::Adopt(const RunTicket& ticket) {
   link_.SetTicket(ticket);
   if (replaced != ticket.lead) link_.peers().OnRumour(replaced);
   // It may be cut off from all who would tell it, while attempts here wait for it to make their logs safe.
-  if (replaced != ticket.lead && replaced != link_.self() && busy()) link_.Tell(replaced, NewEpoch{ticket});
+  if (replaced != ticket.lead && replaced != link_.self() && busy()) {
+    link_.Tell(replaced, NewEpoch{ticket});
+    replaced_leads_[replaced] = link_.node().next_serial;
+    replaced_leads_told_ = link_.now();
+  }
+  replaced_leads_.erase(ticket.lead);
+  // That may be just why the run has been handed over.
+  if (link_.abort() && IsOutOfAttempts(*link_.abort())) link_.ForgetAbort();
+  tasks_.ForgetFailures();
   crew_.OnNewEpoch();
 }
 
@@ -53,9 +68,18 @@ void Run::Tick() {
     link_.Emit(RootEnded{link_.run(), ticket().epoch, *link_.abort()});
     tasks_.StopRoot();
   }
+  TellReplacedLeads();
   tasks_.Tick();
   fetches_.Tick();
   crew_.Tick(tasks_.working());
+}
+
+// The first telling may have been lost.
+void Run::TellReplacedLeads() {
+  if (replaced_leads_.empty() || link_.now() - replaced_leads_told_ < kReplacedLeadReminder) return;
+  replaced_leads_told_ = link_.now();
+  std::erase_if(replaced_leads_, [&](const auto& entry) { return !tasks_.HasAttemptBefore(entry.second); });
+  for (const auto& [node, serial] : replaced_leads_) link_.Tell(node, NewEpoch{ticket()});
 }
 
 bool Run::expired() const { return !leading_ && (crew_.enlisted() ? crew_.Leaderless() : !busy()); }

@@ -41,6 +41,7 @@ class Run {
 
  private:
   std::string DescribeWait() const;
+  void TellReplacedLeads();
 
   void On(NodeId from, const Report& report);
   void On(NodeId from, const Pulse& pulse);
@@ -55,6 +56,8 @@ class Run {
   Tasks tasks_{link_, crew_, fetches_};
   Directory directory_{link_, tasks_, fetches_};
   bool leading_ = false;
+  std::map<NodeId, std::uint64_t> replaced_leads_;  // With the serial of the first attempt that knew better.
+  Time replaced_leads_told_{};
 };
 
 }  // namespace tine::schedule

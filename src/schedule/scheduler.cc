@@ -182,6 +182,12 @@ void Scheduler::Abandon(const AttemptId& id, std::uint32_t first_child) {
   if (Run* run = Find(id.run)) run->tasks().Abandon(id, first_child);
 }
 
+bool Scheduler::IsUnderWay(const AttemptId& id) const {
+  const Run* run = Find(id.run);
+  const Claim* claim = run != nullptr ? run->tasks().FindClaim(id.task) : nullptr;
+  return claim != nullptr && claim->serial == id.serial;
+}
+
 bool Scheduler::IsAwaited(const AttemptId& id) const {
   const Run* run = Find(id.run);
   return run != nullptr && run->tasks().IsAwaited(id.task);
@@ -209,8 +215,12 @@ void Scheduler::PutBack(const AttemptId& id) {
   if (Run* run = Find(id.run)) run->tasks().PutBack(id);
 }
 
-void Scheduler::Fetch(RunId run, const Ref& ref) {
-  if (Run* known = Find(run)) known->fetches().Demand(ref);
+void Scheduler::Fetch(RunId run, const Ref& ref, const TaskId& reader) {
+  if (Run* known = Find(run)) known->fetches().Demand(ref, /*relay=*/0, reader);
+}
+
+void Scheduler::TryFetch(RunId run, const Ref& ref) {
+  if (Run* known = Find(run)) known->fetches().Try(ref);
 }
 
 void Scheduler::Prefetch(RunId run, std::span<const Ref> refs) {
@@ -219,6 +229,14 @@ void Scheduler::Prefetch(RunId run, std::span<const Ref> refs) {
 
 void Scheduler::OnBlobStored(RunId run, const Hash& hash) {
   if (Run* known = Find(run)) known->directory().OnStored(hash);
+}
+
+void Scheduler::OnBlobLacking(RunId run, NodeId node, const Hash& hash) {
+  if (Run* known = Find(run)) known->fetches().OnLacking(node, hash);
+}
+
+void Scheduler::OnOwnBlobLost(const AttemptId& id) {
+  if (IsUnderWay(id)) Find(id.run)->directory().OnOwnBlobLost(id.task);
 }
 
 void Scheduler::OnSavedMissing(RunId run, const Hash& hash, const Error& error) {

@@ -58,6 +58,7 @@ class Scheduler {
   void Skip(const AttemptId& id, const Join& join);
   void Grant(const AttemptId& id, std::uint32_t first_child, std::uint32_t index, Range grant);
   void Abandon(const AttemptId& id, std::uint32_t first_child);
+  bool IsUnderWay(const AttemptId& id) const;
   bool IsAwaited(const AttemptId& id) const;  // See Tasks::IsAwaited.
   // An attempt holds no slot while it waits for a slow fetch.
   void SetFetching(const AttemptId& id, bool fetching);
@@ -67,9 +68,14 @@ class Scheduler {
   void PutBack(const AttemptId& id);
 
   // For blobs that the run's cache lacks. Fetch ends in FetchEnded if it is repeated every second until then.
-  void Fetch(RunId run, const Ref& ref);
+  // `reader` is the task that waits, if one does.
+  void Fetch(RunId run, const Ref& ref, const TaskId& reader = {});
+  // For a blob that can be done without. It mostly ends in FetchEnded, with or without the blob.
+  void TryFetch(RunId run, const Ref& ref);
   void Prefetch(RunId run, std::span<const Ref> refs);
   void OnBlobStored(RunId run, const Hash& hash);
+  void OnBlobLacking(RunId run, NodeId node, const Hash& hash);
+  void OnOwnBlobLost(const AttemptId& id);
   void OnSavedMissing(RunId run, const Hash& hash, const Error& error);
 
   // The nodes to tell that the root has superseded some blobs, the lead first. None, if they must be kept all the same.

@@ -284,6 +284,134 @@ TEST_F(Lead, RunsALongChainOfRemakesAFewAtATime) {
   }
 }
 
+TEST_F(Lead, DoesNotDeferTheRemakeOfASecondTryBehindThoseThatNeedIt) {
+  const TaskId parent = TaskId::Root().Child(0);
+  const auto later = std::make_shared<const ForkSpec>(parent, 1, 100);
+  const auto second_try = std::make_shared<const ForkSpec>(parent, TaskId::kSecondTry, 1);
+  const auto remake_and_wait = [&](const std::shared_ptr<const ForkSpec>& fork, std::uint32_t index) {
+    scheduler_.OnMessage(kWorker, {kRun, kEpoch, Lease{fork, {{index}}, /*remake=*/true}});
+    const AttemptId id = Take<StartAttempt>().at(0).id;
+    scheduler_.SetFetching(id, true);
+    return id.serial;
+  };
+  scheduler_.SetFetching(root_, true);
+  for (std::uint32_t index = later->count; index-- > 0;) remake_and_wait(later, index);
+  const std::uint64_t needed = remake_and_wait(second_try, 0);
+  for (const StopAttempt& stop : Take<StopAttempt>()) EXPECT_NE(stop.serial, needed);
+}
+
+// The root's only child has ended on a worker, and another asks for a blob that it has not found there.
+class LostBlob : public Lead {
+ protected:
+  void SetUp() override {
+    Lead::SetUp();
+    Fork(1);
+    PullFor(kWorker);
+    ReportFrom(kWorker, 0, AnswerOf("0"));
+  }
+
+  bool IsRemadeWhenAskedFor() {
+    Take<Send>();
+    Want want{.ref = {HashBytes({}), fork_->ChildId(0)}, .via = TaskId::Root(), .denied = true};
+    want.failed = {fork_->ChildId(0), kWorker, 1};
+    scheduler_.OnMessage(kOtherWorker, {kRun, kEpoch, want});
+    return std::ranges::any_of(Take<Send>(),
+                               [](const Send& send) { return std::holds_alternative<Lease>(send.message.body); });
+  }
+};
+
+TEST_F(LostBlob, ARemakeThatFailsPausesLikeAnyOtherAttempt) {
+  for (const Time end = now_ + 5s; now_ < end; Pass(10ms)) {
+    if (IsRemadeWhenAskedFor()) ReportFrom(kOtherWorker, 0, Error{ErrorKind::kUnavailable, "the sandbox was killed"});
+  }
+  EXPECT_THAT(Take<RootEnded>(), IsEmpty());
+}
+
+TEST_F(LostBlob, RemakesThatNeverEndedDoNotShowThatTheTaskCannotBringItBack) {
+  for (int lost = 0; lost < 50; ++lost) {
+    ASSERT_TRUE(IsRemadeWhenAskedFor());
+    scheduler_.OnLoss(kOtherWorker);
+    Pass(200ms);
+  }
+  EXPECT_THAT(Take<RootEnded>(), IsEmpty());
+}
+
+TEST_F(Lead, ANewEpochForgetsThatTheLastRanOutOfAttempts) {
+  scheduler_.Abort(kRun, fmt::format("task 0.1 {} 11 attempts", kOutOfAttempts));
+  Pass(10ms);
+  const Epoch later{std::to_underlying(kEpoch) + 1};
+  ASSERT_TRUE(scheduler_.Lead({.run = kRun, .epoch = later}));
+  Take<RootEnded>();
+  scheduler_.StartRoot(kRun, later);
+  Pass(1s);
+  EXPECT_THAT(Take<RootEnded>(), IsEmpty());
+}
+
+TEST_F(Lead, ANodeThatLeadsAgainDoesNotTakeItsNewRootForARemake) {
+  scheduler_.Finish(root_, AnswerOf("root"), {});
+  const Epoch later{std::to_underlying(kEpoch) + 1};
+  ASSERT_TRUE(scheduler_.Lead({.run = kRun, .epoch = later}));
+  scheduler_.StartRoot(kRun, later);
+  const AttemptId again = Take<StartAttempt>().at(0).id;
+  Want want{.ref = {HashBytes({}), TaskId::Root()}, .denied = true};
+  want.failed = {TaskId::Root(), NodeId{0}, 1};
+  scheduler_.OnMessage(kWorker, {kRun, later, want});
+  scheduler_.StopRoot(kRun, later);
+  const std::vector<StopAttempt> stops = Take<StopAttempt>();
+  ASSERT_EQ(stops.size(), 1);
+  EXPECT_EQ(stops[0].serial, again.serial);
+}
+
+TEST_F(Lead, KeepsTellingAReplacedLeadWhileAnAttemptMayBeWaitingForIt) {
+  constexpr RunId kOther{8};
+  const Epoch later{std::to_underlying(kEpoch) + 1};
+  scheduler_.SetFetching(root_, true);
+  scheduler_.OnMessage(kWorker, {kOther, kEpoch, Invite{{kOther, kEpoch, kWorker}}});
+  scheduler_.OnMessage(kWorker, {kOther, kEpoch, Lease{std::make_shared<const ForkSpec>(TaskId::Root(), 0, 1), {{0}}}});
+  const AttemptId waiting = Take<StartAttempt>().at(0).id;
+  scheduler_.OnMessage(kOtherWorker, {kOther, later, NewEpoch{{kOther, later, kOtherWorker}}});
+  const auto is_told_again = [&] {
+    Take<Send>();
+    Pass(3s);
+    return std::ranges::any_of(Take<Send>(), [](const Send& send) {
+      return send.to == kWorker && std::holds_alternative<NewEpoch>(send.message.body);
+    });
+  };
+  EXPECT_TRUE(is_told_again());
+  scheduler_.Finish(waiting, AnswerOf("done"), {});
+  EXPECT_FALSE(is_told_again());
+}
+
+// The root is at its second attempt, and has forked one child.
+class SecondRoot : public Lead {
+ protected:
+  void SetUp() override {
+    Lead::SetUp();
+    scheduler_.Finish(root_, Error{ErrorKind::kUnavailable, "the sandbox was killed"}, {});
+    Pass(1s);
+    root_ = Take<StartAttempt>().at(0).id;
+    Fork(1);
+  }
+
+  bool IsStoppedByAsking(Want want) {
+    want.ref = {HashBytes({}), TaskId::Root()};
+    want.via = TaskId::Root();
+    for (int ask = 0; ask < 200; ++ask) scheduler_.OnMessage(kWorker, {kRun, kEpoch, want});
+    return !Take<StopAttempt>().empty();
+  }
+};
+
+TEST_F(SecondRoot, StartsAgainIfAChildThatItHasForkedMissesOneOfItsBlobs) {
+  EXPECT_TRUE(IsStoppedByAsking({.reader = 0}));
+}
+
+TEST_F(SecondRoot, IsNotStoppedByAChildThatIsAheadOfItNorByAGuess) {
+  ASSERT_FALSE(scheduler_.BeginRetiring(kRun).empty());
+  EXPECT_FALSE(IsStoppedByAsking({.reader = 1}));
+  EXPECT_FALSE(IsStoppedByAsking({.guess = true}));
+  EXPECT_TRUE(IsStoppedByAsking({.reader = 0}));
+}
+
 TEST_F(Lead, NeverGivesUpOnATaskForWantOfItsLead) {
   std::vector<StartAttempt> starts{{root_}};
   for (int failures = 0; failures < 30; ++failures, starts = Take<StartAttempt>()) {

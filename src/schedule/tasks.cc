@@ -43,8 +43,7 @@ void Tasks::Fork(const AttemptId& id, const std::shared_ptr<const ForkSpec>& spe
     fetches_.Learn({id.task, link_.self()});
     if (claim->assignment.again) BeginRecall(id.task, crew_.members());
   }
-  claim->forked = spec->first_child + spec->count;
-  if (claim->remake) claims_.LimitWaitingRemakes();
+  if (spec->first_child < TaskId::kSecondTry) claim->forked = spec->first_child + spec->count;
   forks_.Open(*family, /*held=*/recalls_.Waiting(id.task), fresh.size_bytes);
   if (spec->count == 1) return;
   const std::vector<NodeId> hosts = forks_.Hosts();
@@ -58,8 +57,10 @@ std::vector<Ending> Tasks::Await(const AttemptId& id, const Join& join) {
   if (claim == nullptr) return {};
   std::vector<Ending> endings = forks_.Take(id.task, join);
   claim->join = join;
-  if (endings.empty()) claims_.SetPhase(*claim, Phase::kAwaiting);
-  return endings;
+  if (!endings.empty()) return endings;
+  claims_.SetPhase(*claim, Phase::kAwaiting);
+  if (claim->remake) LimitWaitingRemakes();
+  return {};
 }
 
 Preview Tasks::LookAhead(const AttemptId& id, const Join& join) {
@@ -94,7 +95,7 @@ void Tasks::SetFetching(const AttemptId& id, bool fetching) {
   Claim* claim = claims_.Find(id);
   if (claim == nullptr) return;
   claims_.SetPhase(*claim, fetching ? Phase::kFetching : Phase::kRunning);
-  if (claim->remake && fetching) claims_.LimitWaitingRemakes();
+  if (claim->remake && fetching) LimitWaitingRemakes();
 }
 
 void Tasks::Finish(const AttemptId& id, Ending ending, const Cost& cost) {
@@ -184,8 +185,9 @@ void Tasks::On(NodeId from, const Report& report) {
   for (const TaskId& task : report.holding) {
     const Claim* parent = claims_.Find(task.Parent());
     // A new lead's root may still be waiting for a slot.
-    const bool expected =
-        parent != nullptr ? task.number() >= parent->forked : task.depth() == 1 && forks_.IsPending(TaskId::Root());
+    const bool expected = parent != nullptr
+                              ? parent->phase != Phase::kDeferred && TaskId::FirstTryOf(task.number()) >= parent->forked
+                              : task.depth() == 1 && forks_.IsPending(TaskId::Root());
     if (!forks_.Confirm(task, from, expected)) receipt.unwanted.push_back(task);
     if (IsAwaited(task)) receipt.awaited.push_back(task);
   }
@@ -280,6 +282,16 @@ void Tasks::Tick() {
 const Claim* Tasks::FindClaim(const TaskId& task) const {
   const auto claim = claims_.all().find(task);
   return claim == claims_.all().end() ? nullptr : &claim->second;
+}
+
+bool Tasks::HasForked(const TaskId& child) const {
+  const Claim* parent = FindClaim(child.Parent());
+  return parent != nullptr && TaskId::FirstTryOf(child.number()) < parent->forked;
+}
+
+bool Tasks::HasAttemptBefore(std::uint64_t serial) const {
+  return std::ranges::any_of(
+      claims_.all(), [&](const auto& entry) { return entry.second.serial != 0 && entry.second.serial < serial; });
 }
 
 std::vector<TaskId> Tasks::CriticalEnds() const {
@@ -426,8 +438,14 @@ void Tasks::Stop(const TaskId& task) {
 
 void Tasks::Drop(const TaskId& task) {
   const bool forked = claims_.Find(task)->forked > 0;
+  const bool remake = claims_.Find(task)->remake;
   claims_.Remove(task);
   if (forked) CloseForks(task, 0, UINT32_MAX);
+  if (remake) LimitWaitingRemakes();
+}
+
+void Tasks::LimitWaitingRemakes() {
+  for (const TaskId& parent : claims_.LimitWaitingRemakes()) CloseForks(parent, 0, UINT32_MAX);
 }
 
 void Tasks::CloseForks(const TaskId& parent, std::uint32_t first, std::uint32_t last) {

@@ -66,6 +66,8 @@ class Tasks {
   // Stops the task's attempt, as if it had ended with that error.
   void FailAttempt(const TaskId& task, Error error);
 
+  void ForgetFailures() { forks_.ForgetFailures(); }
+
   void Tick();
   bool working() const { return !claims_.all().empty() || !forks_.empty() || !reports_.empty(); }
   bool lined_up() const { return claims_.lined_up(); }
@@ -78,6 +80,10 @@ class Tasks {
   const Lineage& lineage() const { return lineage_; }
   const Forks& forks() const { return forks_; }
   const Claim* FindClaim(const TaskId& task) const;
+  // Whether an attempt that is under way here has got as far as forking this child.
+  bool HasForked(const TaskId& child) const;
+  // Whether any is under way whose serial is lower.
+  bool HasAttemptBefore(std::uint64_t serial) const;
 
  private:
   // Where each chain of critical joins leaves this node's started attempts.
@@ -98,6 +104,7 @@ class Tasks {
   void WakeIfReady(const TaskId& parent, bool in_bulk);
   void Stop(const TaskId& task);
   void Drop(const TaskId& task);
+  void LimitWaitingRemakes();
   void CloseForks(const TaskId& parent, std::uint32_t first, std::uint32_t last);
 
   Link& link_;

@@ -6,6 +6,27 @@
 #include "workspace/recipe.h"
 
 namespace tine {
+namespace {
+
+// For merging a block's neighbours too. What lay under one that has since been overwritten may be retired.
+class KeptBlocks final : public CachedBlocks {
+ public:
+  KeptBlocks(AttemptBlobs& blobs, TaskHost& host) : CachedBlocks(blobs.cache()), blobs_(blobs), host_(host) {}
+
+  Result<Blob> Get(const Ref& ref) override {
+    Result<Blob> blob = CachedBlocks::Get(ref);
+    if (!blob) blob = host_.GetIfKept(ref);
+    if (blob) host_.OnRead(ref, blob->bytes().size());
+    return blob;
+  }
+  void Prefetch(std::span<const Ref> refs) override { blobs_.Prefetch(refs); }
+
+ private:
+  AttemptBlobs& blobs_;
+  TaskHost& host_;
+};
+
+}  // namespace
 
 void AttemptBlobs::Begin(TaskId task, TaskHost& host) {
   task_ = std::move(task);
@@ -53,11 +74,12 @@ Result<Frame> AttemptBlobs::FrameOfOverlaid(const Leaf& leaf) {
   // Neighbouring tasks wait for the same blobs. Once those are here, only one need merge them.
   const std::vector<Ref> refs = TRY(IngredientsOf(TRY(Overlay::Read(*this, leaf.ref))));
   Prefetch(refs);
-  for (const Ref& ref : refs) {
-    if (!cache_.Contains(ref.hash)) TRY(Get(ref));
+  KeptBlocks kept(*this, *host_);
+  if (std::ranges::all_of(refs, [&](const Ref& ref) { return cache_.Contains(ref.hash) || kept.Get(ref); })) {
+    if (Result<Frame> frame = MergeFromCache(cache_, leaf)) return frame;
+    if (Result<Frame> frame = MergeFrom(kept, cache_, leaf)) return frame;
   }
-  if (Result<Frame> frame = MergeFromCache(cache_, leaf)) return frame;
-  return MergeFrom(*this, cache_, leaf);
+  return MergeFrom(*this, cache_, leaf, /*alone=*/true);
 }
 
 Result<std::vector<Ref>> AttemptBlobs::IngredientsOf(const Overlay& overlay) {

@@ -37,6 +37,9 @@ struct Siblings {
 // As a BlobSource it is asked only for what the run's cache lacks, and leaves what it finds there.
 class TaskHost : public BlobSource {
  public:
+  // For a blob that would only save work, and may have been retired. It fails soon rather than have a task run again.
+  virtual Result<Blob> GetIfKept(const Ref& ref) { return Get(ref); }
+
   // Lets the children start. From now on, `fork->first_child` names the fork.
   virtual Result<> Fork(std::shared_ptr<const ForkSpec> fork) = 0;
 

@@ -10,7 +10,8 @@ constexpr std::size_t kMostPartsBytes = 512 << 10;
 constexpr std::size_t kMostListBytes = 512 << 10;
 // Many slight parts are scattered words, which seldom fall in the same places again.
 constexpr std::size_t kMostShapedPartsBytes = 8 << 10;
-static_assert(kMostPartsBytes + (256 << 10) < kMaxBlobBytes && kMostListBytes < kMaxBlobBytes);
+constexpr std::size_t kRoomForPartsBytes = kMostPartsBytes + (256 << 10);
+static_assert(kRoomForPartsBytes < kMaxBlobBytes && kMostListBytes < kMaxBlobBytes);
 
 // Fills `view` with what lies under the overlay. Overlays further down are merged in the same memory, once for all the
 // blocks that share them, unless the source has those blocks ready.
@@ -78,6 +79,10 @@ void PendingPatches::Add(const PatchPart& part, const std::shared_ptr<const Shar
 }
 
 bool PendingPatches::is_full() const { return parts_.size() > kMostPartsBytes || listed_bytes_ > kMostListBytes; }
+
+bool PendingPatches::HasRoomFor(const PatchPart& part) const {
+  return parts_.size() + part.encoded.size() <= kRoomForPartsBytes;
+}
 
 Result<> PendingPatches::ApplyTo(BlockIndex block, Block& contents, BlobSource& source) const {
   SectionView view{};

@@ -59,6 +59,8 @@ class PendingPatches {
   std::uint32_t bytes() const { return bytes_; }
   // Whether an overlay could not hold many more.
   bool is_full() const;
+  // Whether it could hold this part, with its values. A child hands on all that its own children wrote as one patch.
+  bool HasRoomFor(const PatchPart& part) const;
 
   Result<> ApplyTo(BlockIndex block, Block& contents, BlobSource& source) const;
   // With nothing under it yet.

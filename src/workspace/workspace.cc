@@ -107,12 +107,20 @@ Result<> Workspace::Apply(const Patch& patch) {
                                                       patch.is_closed() ? patch.outline.hash : HashBytes(patch.parts));
   }
   std::set<SectionIndex> full;  // A section can have several parts.
+  Result<> sealed;
   patch.ForEachPart([&](const PatchPart& part) {
+    if (!sealed) return;
+    const auto earlier = shared ? pending_.end() : pending_.find(part.section);
+    if (earlier != pending_.end() && !earlier->second.HasRoomFor(part)) {
+      sealed = Seal({&part.section, 1});
+      full.erase(part.section);
+    }
     PendingPatches& pending = pending_[part.section];
     pending.Add(part, shared);
     if (shared) ++shared->blob.sections;
     if (pending.is_full()) full.insert(part.section);
   });
+  TRY(std::move(sealed));
   for (const SectionIndex section : full) TRY(Seal({&section, 1}));
   return {};
 }

@@ -129,6 +129,7 @@ std::optional<ModelTask::Request> ModelTask::Step(const Op& op, BlobMap& blobs) 
   if (op.kind == Op::kJoin) return StepJoin();
   if (op.kind == Op::kReadClock) return ClockReading{spec_.id(), clock_readings_};
   if (op.kind == Op::kReadSaved) return Read({HashBytes(SavedBlob(op.amount))}, blobs);
+  if (op.kind == Op::kReadLatest && !state_.blobs.empty()) return Read(state_.blobs.back(), blobs);
   if (op.kind == Op::kRead && !state_.blobs.empty()) {
     return Read(state_.blobs[state_.value % state_.blobs.size()], blobs);
   }

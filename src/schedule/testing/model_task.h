@@ -15,12 +15,13 @@ using BlobMap = std::unordered_map<Hash, Bytes>;
 
 struct Op {
   enum Kind : std::uint8_t {
-    kCompute,  // For `amount` milliseconds.
-    kSpin,     // For ever.
-    kFork,     // `amount` children.
-    kJoin,     // All of the latest fork that is still open.
-    kAbandon,  // Likewise.
-    kRead,     // One of the blobs that it has inherited, made or joined.
+    kCompute,     // For `amount` milliseconds.
+    kSpin,        // For ever.
+    kFork,        // `amount` children.
+    kJoin,        // All of the latest fork that is still open.
+    kAbandon,     // Likewise.
+    kRead,        // One of the blobs that it has inherited, made or joined.
+    kReadLatest,  // The last of those.
     kReadSaved,
     kScan,  // Reads `amount` MB of its snapshot, which takes time on a node that has yet to fetch them.
     kWrite,

@@ -30,16 +30,17 @@ void SimulatedNode::Store(RunId run, const Bytes& blob) {
   Tell([&](Scheduler& scheduler) { scheduler.OnBlobStored(run, HashBytes(blob)); });
 }
 
-void SimulatedNode::Fetch(RunId run, const Ref& ref, const std::function<bool()>& wanted, const Fetched& then) {
+void SimulatedNode::Fetch(RunId run, const Ref& ref, const std::function<bool()>& wanted, const Fetched& then,
+                          const TaskId& reader) {
   if (!wanted() || !scheduler_.ticket(run)) return;
   const auto arrived = std::make_shared<bool>(false);
   waiting_.emplace(std::pair(run, ref.hash), [=](const std::optional<Error>& error) {
     if (!std::exchange(*arrived, true) && wanted()) then(error);
   });
   Later(1s, [=, this] {
-    if (!std::exchange(*arrived, true)) Fetch(run, ref, wanted, then);
+    if (!std::exchange(*arrived, true)) Fetch(run, ref, wanted, then, reader);
   });
-  Tell([&](Scheduler& scheduler) { scheduler.Fetch(run, ref); });
+  Tell([&](Scheduler& scheduler) { scheduler.Fetch(run, ref, reader); });
 }
 
 void SimulatedNode::Later(Duration delay, std::function<void()> action) {
@@ -183,7 +184,8 @@ void SimulatedNode::Serve(Attempt& attempt, const Ref& ref) {
         if (error) return Serve(attempts_.at(id.serial), Ending(*error));
         Tell([&](Scheduler& scheduler) { scheduler.SetFetching(id, false); });
         Continue(id.serial);
-      });
+      },
+      id.task);
 }
 
 void SimulatedNode::Serve(Attempt& attempt, const std::shared_ptr<const ForkSpec>& fork) {

@@ -19,7 +19,8 @@ class SimulatedNode {
   void Store(RunId run, const Bytes& blob);
   // Calls `then` once the blob is here or never will be, unless the run is forgotten or `wanted` stops being true
   // first.
-  void Fetch(RunId run, const Ref& ref, const std::function<bool()>& wanted, const Fetched& then);
+  void Fetch(RunId run, const Ref& ref, const std::function<bool()>& wanted, const Fetched& then,
+             const TaskId& reader = {});
 
   // It has no run, attempt or blob.
   bool empty() const { return !scheduler_.TickPeriod() && attempts_.empty() && blobs_.empty(); }

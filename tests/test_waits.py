@@ -1,0 +1,133 @@
+"""No wait is endless: whatever data or processor a task has lost, its job goes on."""
+
+import contextlib
+import json
+import os
+import re
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.half_working import HalfWorkingCluster
+from harness.processes import descendants, wait_until
+
+FAULTS = Path(__file__).parent / "faults"
+
+
+@pytest.fixture
+def gate(tmp_path):
+    (tmp_path / "gate").write_text("0")
+    return tmp_path / "gate"
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with HalfWorkingCluster(tmp_path / "c") as cluster:
+        yield cluster
+
+
+def total(cluster, metric):
+    return sum(cluster.metric(node["id"], metric) for node in cluster.nodes())
+
+
+def open_gate(gate):
+    with open(gate, "r+") as file:
+        file.write("1")
+
+
+def expect_no_stall(cluster):
+    """The last guard would hide the bug."""
+    assert "has stood still" not in cluster.node_logs()
+
+
+def test_a_root_that_waits_for_lost_text_can_be_run_again(cluster, compile_program, gate):
+    cluster.up(5, "--slots", 1, "--memory", "128M")
+    running = cluster.start_run("--live", f"gate={gate}", compile_program(FAULTS / "lost_text.cc"))
+    wait_until(lambda: "forked" in running.text_so_far(), "the printers have been forked", 280)
+    run = running.run_id()
+    wait_until(lambda: total(cluster, "tine_attempts_total") >= 12 + 300 + 12, "they have ended")
+    for victim in [node["id"] for node in cluster.nodes() if node["id"] != cluster.lead_of(run)][:2]:
+        cluster.kill(victim)
+    open_gate(gate)
+    outcome = running.wait()
+    assert outcome.stdout == "begun\nforked\n" + "".join(f"{3 * i}\n" for i in range(0, 12 << 17, 64)), outcome
+    expect_no_stall(cluster)
+
+
+ENDLESS = """
+#include <tine/tine.h>
+int main() { tine::parallel_for(16, [](size_t) { for (volatile bool on = true; on;) continue; }); }"""
+
+
+def test_a_new_root_leaves_its_seat_to_the_child_whose_text_it_waits_for(cluster, compile_program, gate):
+    cluster.up(4, "--slots", 1, "--memory", "256M")
+    endless = cluster.submit(compile_program(ENDLESS))
+    wait_until(lambda: total(cluster, "tine_busy_slots") >= 4, "it has every slot")
+    while True:
+        running = cluster.start_run("--live", f"gate={gate}", compile_program(FAULTS / "child_prints.cc"))
+        wait_until(lambda: "joined" in running.text_so_far("stderr"), "the child has been joined")
+        if (lead := cluster.lead_of(running.run_id())) != cluster.lead_of(endless):
+            break
+        cluster.check("cancel", running.run_id())
+    time.sleep(3)  # The lead sends the child's result to a neighbour. If it has yet to, the test is only easier.
+    cluster.kill(lead)
+    open_gate(gate)
+    outcome = running.wait()
+    assert outcome.stdout == "".join(f"{i}\n" for i in range(500_000)), outcome
+    expect_no_stall(cluster)
+
+
+def large_spill_file(pid):
+    """It has no name, so it is reached through a descriptor."""
+    for process in [pid, *descendants(pid)]:
+        with contextlib.suppress(OSError):
+            for descriptor in Path(f"/proc/{process}/fd").iterdir():
+                if "/spill-" in os.readlink(descriptor) and descriptor.stat().st_size > 60 << 20:
+                    return descriptor
+    return None
+
+
+def test_a_task_that_has_not_forked_outlasts_a_wrong_bit_in_what_it_spilled(start_cluster, compile_program, gate):
+    cluster = start_cluster(1, "--slots", 1, "--memory", "128M")
+    pid = cluster.nodes()[0]["pid"]
+    running = cluster.start_run("--live", f"gate={gate}", compile_program(FAULTS / "spilling_child.cc"))
+    with open(wait_until(lambda: large_spill_file(pid), "the child has spilled"), "r+b") as file:
+        at = 30 << 20
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 1]), at)
+    open_gate(gate)
+    outcome = running.wait()
+    count = 200 << 17
+    assert outcome.stdout == f"{count * (count - 1) // 2}\n", outcome
+    assert re.search("an attempt at task 0.0 ended: a blob that it had made was damaged", cluster.node_logs())
+    expect_no_stall(cluster)
+
+
+HALF_OVERWRITTEN = """
+#include <tine/tine.h>
+#include <cstdio>
+constexpr size_t kBlocks = 4096, kWords = 8192;
+alignas(1 << 20) uint64_t blocks[kBlocks][kWords];
+void Fill(size_t block, uint64_t salt) {
+  for (size_t i = 0; i < kWords; ++i) blocks[block][i] = (block * kWords + i) * 6364136223846793005 + salt;
+}
+int main() {
+  for (size_t block = 0; block < kBlocks; ++block) Fill(block, 1);
+  tine::fork([] { for (auto& block : blocks) block[0] = 7; }).join();
+  for (int round = 2; round < 4; ++round) {
+    for (size_t block = 0; block < kBlocks; block += 2) Fill(block, round);
+    tine::fork([] {}).join();
+  }
+  auto reader = tine::fork([] { return blocks[1][5] + blocks[101][0]; });
+  for (volatile long i = 0; i < 4'000'000'000; i = i + 1) continue;  // So that another node gets the reader.
+  printf("%lu", reader.join());
+}"""
+
+
+def test_reading_a_block_does_not_wait_for_what_lay_under_its_neighbours(start_cluster, compile_program):
+    cluster = start_cluster(3, "--slots", 1, "--memory", "1G")
+    outcome = cluster.run(compile_program(HALF_OVERWRITTEN))
+    assert outcome.stdout == str(((8192 + 5) * 6364136223846793005 + 1 + 7) % 2**64), outcome
+    profile = json.loads(cluster.check("profile", outcome.result["run"], "--json"))
+    stats = outcome.result["stats"]
+    assert stats["attempts"] == stats["tasks"] or profile["critical_path"]["split"]["waiting_for_data"] < 10
