@@ -20,7 +20,8 @@ constexpr NodeId kForger{1};
 // A cluster of one node, and a peer from outside it.
 struct Scene {
   explicit Scene(const std::filesystem::path& folder) {
-    const NodeConfig config = {.data_dir = folder, .slots = 1, .memory_bytes = 64 << 20, .cluster = {{HostPort()}}};
+    const NodeConfig config = {
+        .data_dir = folder, .slots = 1, .memory_bytes = 64 << 20, .cluster = {.nodes = {HostPort()}}};
     server = Roles::Start(config, {network.transport(kServer), store, membership, Engine::Start}).value();
     for (const NodeId node : {kServer, kForger}) network.Set(node, MemoryNetwork::State::kUp);
     membership.Start();

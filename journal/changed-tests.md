@@ -186,3 +186,9 @@ All of those seeds passed with the first two tightenings below, and the first 1,
 | Three planted bugs no longer applied | **Brought up to date**, and each is caught within four seeds. Nothing in `make test` notices a patch that has gone stale |
 | `superseded_test.cc`, `wire.py`, up to 2e3c2e2 | A host moved to a header; a version rose |
 | Simulator: a file keeps what was synced of it across a crash in the middle of a rename (eff4e9c) | The model was wrong: the death of a process undoes no sync. Names and contents still count only once synced, and both planted bugs that skip a sync are still caught |
+
+### A cluster's identity
+
+| Change | Verdict |
+|---|---|
+| Three tests in `test_denials.py` run `tine node --found` on the emptied n0 | They need it to take itself for the whole cluster, which it no longer does unasked (L10). With the administrator's mistake added they demand the same of clients as before. `test_identity.py` demands that without it n0 does not start |

@@ -61,6 +61,11 @@ def test_empty_disks_do_not_take_an_emptied_etcd_for_a_new_cluster(start_cluster
         assert_kept(cluster, before)
 
 
+def found_anew(cluster):
+    """An administrator's mistake, without which the emptied n0 would not start."""
+    cluster.check("node", "--config", cluster.dir / "nodes/n0/node.toml", "--found")
+
+
 def test_a_client_passes_over_an_emptied_node_that_takes_itself_for_the_whole_cluster(start_cluster, stamped):
     """Its host has the configuration from before the cluster grew."""
     cluster = start_cluster(1, "--slots", 1)
@@ -71,6 +76,7 @@ def test_a_client_passes_over_an_emptied_node_that_takes_itself_for_the_whole_cl
     # With another port for its etcd, no other node comes across that.
     port = original.split('client = ')[1].split("\n")[0].strip("'\"").split(":")[1]
     file.write_text(original.replace(f":{port}", f":{int(port) + 50}"))
+    found_anew(cluster)
     cluster.start("node", "--config", file.with_name("node.toml"))
     wait_until(lambda: cluster.node("n0")["ready"], "it has founded an etcd of its own")
     assert_kept(cluster, *[before] * 20)
@@ -84,6 +90,7 @@ def test_a_client_does_not_believe_such_a_node_when_it_is_the_only_one_up(start_
     cluster.down()
     shutil.rmtree(data_of(cluster, "n0"))
     file.write_text(original)
+    found_anew(cluster)
     cluster.restart("n0")
     assert_cannot_tell(cluster, [("wait", before.result["run"]), ("ls",), ("submit", stamped, "--", 0)], naming="n0")
     restart_together(cluster, "n1", "n2")
@@ -133,6 +140,7 @@ def test_an_emptied_first_node_with_its_first_configuration_denies_no_run_to_a_u
     cluster.down()
     shutil.rmtree(data_of(cluster, "n0"))
     file.write_text(original)
+    found_anew(cluster)
     cluster.restart("n0")
     wait_until(lambda: tine("ls", "--cluster", user).code == 0, "it has founded an etcd of its own")
     for verb in ("wait", "logs", "steps", "replay", "cancel", "rm"):

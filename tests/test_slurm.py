@@ -1,5 +1,6 @@
 """tine-slurm, under Debian's slurmctld, slurmd and munge."""
 
+import hashlib
 import json
 
 import pytest
@@ -46,3 +47,26 @@ def test_a_held_cluster_serves_others_survives_a_node_and_ends_with_its_job(slur
 
     slurm("scancel", job.stdout.strip())
     wait_until(lambda: not slurm.programs() & {"tine", "etcd", "srun"}, "the nodes have ended")
+
+
+def test_a_data_folder_that_was_planted_is_not_used(slurm, tmp_path):
+    planted = tmp_path / "scratch" / ("tine-" + hashlib.md5(f"{tmp_path}/night\n".encode()).hexdigest()[:12])
+    (tmp_path / "theirs/n0").mkdir(parents=True)
+    (tmp_path / "precious").write_text("mine")
+    (tmp_path / "theirs/n0/era.new").symlink_to(tmp_path / "precious")
+    planted.parent.mkdir()
+    planted.symlink_to(tmp_path / "theirs")
+    refused = slurm("salloc", "--nodes", 1, "tine-slurm", "--data-dir", "scratch", "night", "true")
+    assert refused.returncode == 4 and "is not a folder of this user's" in refused.stderr, refused.stderr
+    assert (tmp_path / "precious").read_text() == "mine" and len(list((tmp_path / "theirs/n0").iterdir())) == 1
+
+
+def test_runs_on_the_hosts_own_disks_are_not_denied_by_other_hosts(slurm):
+    def allocate(hosts, *arguments):
+        return slurm("salloc", "--nodelist", hosts, "tine-slurm", *arguments)
+
+    local = "--data-dir", "scratch", "night"
+    assert allocate("h1", *local, "tine", "run", EXAMPLES / "hello").returncode == 0
+    for refused in allocate("h2", *local, "tine", "ls"), allocate("h1", "night", "tine", "ls"):
+        assert refused.returncode == 2 and "scratch on 127.0.0.1," in refused.stderr, refused.stderr
+    assert "hello" in allocate("h[1-2]", *local, "tine", "ls").stdout

@@ -12,7 +12,7 @@ namespace {
 
 Result<> Replace(const std::filesystem::path& path, std::string_view contents, int mode, bool sync) {
   const std::string draft = path.native() + ".new";
-  const Fd file = TRY(Fd::Open(draft, O_WRONLY | O_CREAT | O_TRUNC, mode));
+  const Fd file = TRY(Fd::Open(draft, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, mode));
   if (!file.WriteAt(0, AsBytes(contents)) || (sync && !file.SyncData()) || rename(draft.c_str(), path.c_str()) != 0) {
     return FailWithErrno("cannot write " + path.native());
   }

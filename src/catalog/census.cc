@@ -98,6 +98,11 @@ Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::func
   }
 }
 
+Result<std::vector<NodeId>> CensusTable::ReadUnheard() {
+  const Census census = TRY(Read()).census;
+  return census.era == era() ? census.unheard : std::vector<NodeId>();
+}
+
 Result<Census> CensusTable::ReadComplete() {
   Census census = TRY(Read()).census;
   if (census.era == era() && census.unheard.empty()) return census;

@@ -50,6 +50,8 @@ class CensusTable {
   Result<Census> Update(const ClusterConfig& cluster, const std::function<void(Census&)>& change);
   // kUnavailable, which says for whom, until every node has been heard.
   Result<Census> ReadComplete();
+  // Those that the present era's is known to wait for.
+  Result<std::vector<NodeId>> ReadUnheard();
 
  private:
   struct Stored {

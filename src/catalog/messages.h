@@ -104,7 +104,9 @@ struct GetBlobs {
 struct KeepRun {
   using Reply = std::vector<FileRef>;
   RunEntry entry;
-  TINE_FIELDS(entry)
+  // The incarnations that will be credited with a copy. Any other process of one of those nodes refuses.
+  std::vector<Member> credited;
+  TINE_FIELDS(entry, credited)
 };
 
 // As KeepRun, for many runs and with one sync; but it first fetches what it lacks.
@@ -127,7 +129,8 @@ struct MendRuns {
     std::vector<NodeId> sources;  // Where to look, besides the entry's holders.
     bool may_decline = false;
     std::vector<std::uint32_t> left_parts;  // Those that it is not to fetch or prove, though it may be listed for them.
-    TINE_FIELDS(entry, sources, may_decline, left_parts)
+    std::vector<Member> credited;           // As in KeepRun.
+    TINE_FIELDS(entry, sources, may_decline, left_parts, credited)
   };
   std::vector<Run> runs;
   TINE_FIELDS(runs)
@@ -431,10 +434,12 @@ struct CountDuties {
   struct Reply {
     std::uint64_t runs_led = 0;
     std::uint64_t runs_held = 0;
-    TINE_FIELDS(runs_led, runs_held)
+    std::vector<NodeId> awaited;  // If there are any, nothing was counted.
+    TINE_FIELDS(runs_led, runs_held, awaited)
   };
   std::vector<NodeId> nodes;
-  TINE_FIELDS(nodes)
+  bool names_awaited = false;  // Those of them that are down, and without which the census cannot end.
+  TINE_FIELDS(nodes, names_awaited)
 };
 
 // How many runs are short of copies. Those on `absent` nodes do not count, even if their leases have not run out.

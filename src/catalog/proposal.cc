@@ -68,6 +68,7 @@ Result<Proposal::Step> Proposal::Next(const ClusterView& view) {
   std::erase_if(ask.nodes, [&](NodeId node) {
     return kept_.contains(node) || failures_.contains(node) || !view.live.contains(node);
   });
+  for (const NodeId node : ask.nodes) ask.credited.push_back({node, view.live.at(node)});
   if (!ask.nodes.empty()) return ask;
   if (!recorded_ || entry_.stage == RunStage::kSettled) return Secured();
   recorded_ = entry_.parts;

@@ -18,6 +18,7 @@ class Proposal {
   // These nodes are to keep entry().
   struct AskToKeep {
     std::vector<NodeId> nodes;
+    std::vector<Member> credited;  // The same, as the incarnations for which alone an answer may count.
   };
   // These nodes lack these files.
   struct Copy {

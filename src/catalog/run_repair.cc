@@ -27,14 +27,16 @@ void RunRepair::Step(const ClusterView& view) {
   secured_ = std::holds_alternative<Proposal::Secured>(*step);
   wanted_.clear();
   if (!secured_ && choices_ <= kMostChoices) {
-    for (const NodeId node : std::get<Proposal::AskToKeep>(*step).nodes) wanted_.insert(node);
+    const auto& ask = std::get<Proposal::AskToKeep>(*step);
+    wanted_.insert(ask.nodes.begin(), ask.nodes.end());
+    credited_ = ask.credited;
   }
 }
 
 MendRuns::Run RunRepair::Ask(NodeId node) {
   CHECK(Wants(node));
   asked_[node] = choices_;
-  return {proposal_.entry(), before_.entry.Holders(), proposal_.MayDecline(node), proposal_.left_parts()};
+  return {proposal_.entry(), before_.entry.Holders(), proposal_.MayDecline(node), proposal_.left_parts(), credited_};
 }
 
 void RunRepair::OnReply(NodeId node, const MendRuns::Outcome& outcome) {

@@ -36,6 +36,7 @@ class RunRepair {
   StoredEntry before_;
   Proposal proposal_;
   std::set<NodeId> wanted_;
+  std::vector<Member> credited_;      // Their incarnations.
   unsigned choices_ = 0;              // How often the holders have been chosen anew.
   std::map<NodeId, unsigned> asked_;  // Those that have yet to reply, each with the choice that it was sent.
   bool secured_ = false;

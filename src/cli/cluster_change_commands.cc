@@ -46,9 +46,11 @@ class Change {
 
   Result<> Resume() { return administrator_.Resume(nodes_); }
 
-  Result<> Remove() {
+  Result<> Remove() { return DrainAndRemove(Administrator::IfDownAndUnheard::kWait); }
+
+  Result<> DrainAndRemove(Administrator::IfDownAndUnheard unheard) {
     TRY(administrator_.Drain(nodes_));
-    if (!flags_.force) TRY(administrator_.AwaitIdle(nodes_));
+    if (!flags_.force) TRY(administrator_.AwaitIdle(nodes_, unheard));
     TRY(administrator_.Remove(nodes_));
     for (const NodeId node : nodes_) {
       std::cerr << fmt::format("{0} is removed; its data, and {1}, can be deleted\n", ToString(node),
@@ -59,18 +61,19 @@ class Change {
 
   Result<> Replace() {
     TRY(administrator_.AwaitReady(TRY(AddNodes(nodes_.size()))));
-    return Remove();
+    return DrainAndRemove(Administrator::IfDownAndUnheard::kRemove);
   }
 
   Result<> Retain() {
     const auto seconds = [](double days) { return std::chrono::ceil<std::chrono::seconds>(Days(days)); };
-    Retention retention = cluster().retention;
-    if (flags_.days) {
-      retention.ok = seconds(*flags_.days);
-      retention.not_ok = seconds(flags_.not_ok_days.value_or(*flags_.days));
-    }
-    if (flags_.bin_days) retention.bin = seconds(*flags_.bin_days);
-    TRY(administrator_.Retain(retention));
+    TRY(administrator_.Retain([&](Retention& retention) {
+      if (flags_.days) {
+        retention.ok = seconds(*flags_.days);
+        retention.not_ok = seconds(flags_.not_ok_days.value_or(*flags_.days));
+      }
+      if (flags_.bin_days) retention.bin = seconds(*flags_.bin_days);
+    }));
+    const Retention& retention = cluster().retention;
     const double ok = Days(retention.ok).count();
     const double not_ok = Days(retention.not_ok).count();
     const double bin = Days(retention.bin).count();
@@ -99,8 +102,8 @@ class Change {
     const NodeConfig like = TRY(NodeConfig::Load(folder_.node_file(model)));
     const NodeResources resources{flags_.resources.slots.value_or(like.slots),
                                   flags_.resources.memory_bytes.value_or(like.memory_bytes)};
-    std::vector<NodeId> added =
-        TRY(administrator_.Add(TRY(FreeLocalAddresses(cluster(), count)), resources, flags_.data_dir));
+    const auto free_addresses = [&](const ClusterConfig& latest) { return FreeLocalAddresses(latest, count); };
+    std::vector<NodeId> added = TRY(administrator_.Add(free_addresses, resources, flags_.data_dir));
     for (const NodeId node : added) TRY(RestartLocalNode(folder_.path(), node));
     return added;
   }
@@ -110,7 +113,8 @@ class Change {
     for (const std::string& host : flags_.hosts) {
       addresses.push_back(TRY(HostPort::Parse(host, cluster().nodes[0].port)));
     }
-    std::vector<NodeId> added = TRY(administrator_.Add(addresses, flags_.resources, flags_.data_dir));
+    const auto given = [&](const ClusterConfig& /*latest*/) { return addresses; };
+    std::vector<NodeId> added = TRY(administrator_.Add(given, flags_.resources, flags_.data_dir));
     for (const NodeId node : added) {
       std::cerr << fmt::format("copy {} to {}, and there run `tine node --config FOLDER/node.toml`\n",
                                folder_.node_folder(node).string(), cluster().address(node).host);

@@ -4,6 +4,7 @@
 #include "cli/command_line.h"
 #include "client/administrator.h"
 #include "client/cluster_link.h"
+#include "cluster/data_folder.h"
 #include "cluster/local_cluster.h"
 #include "cluster/plan.h"
 #include "cluster/survey.h"
@@ -26,6 +27,7 @@ struct Flags {
   std::vector<std::string> hosts;
   std::uint16_t port = kDefaultPort;
   std::string data_dir;
+  std::string cluster_id;
   std::vector<std::string> users;
   std::uint32_t weight = 0;
   std::vector<std::string> etcd_urls;
@@ -235,9 +237,16 @@ Result<> Init(const Flags& flags) {
   for (const std::string& user : flags.users) TRY(Authority::CheckUserName(user));
   const ClusterFolder folder(flags.folder);
   TRY(flags.resources.OnThisHost());
-  TRY(folder.Create(TRY(PlanCluster(nodes, TRY(SiteEtcdOf(flags)))), flags.resources, flags.data_dir));
+  ClusterConfig cluster = TRY(PlanCluster(nodes, TRY(SiteEtcdOf(flags))));
+  const std::optional<ClusterId> id = flags.cluster_id.empty() ? NewClusterId() : ParseClusterId(flags.cluster_id);
+  if (!id) return Fail(ErrorKind::kBadInput, "'{}' is not a cluster's id; see its cluster.toml", flags.cluster_id);
+  cluster.id = *id;
+  TRY(folder.Create(cluster, flags.resources, flags.data_dir));
   std::cerr << fmt::format("copy {} to {}, and so on, and on each host run `tine node --config FOLDER/node.toml`\n",
                            folder.node_folder(NodeId{0}).string(), nodes[0].host);
+  if (NeedsFounding(cluster, NodeId{0})) {
+    std::cerr << fmt::format("on {}, first run that once with --found\n", nodes[0].host);
+  }
   return AddUsers(flags);
 }
 
@@ -281,6 +290,8 @@ void AddClusterCommands(CommandLine& command_line) {
       ->capture_default_str();
   init.add_option("--data-dir", flags->data_dir, "Node n3 keeps its data in DIR/n3; by default, beside its node.toml")
       ->type_name("DIR");
+  // For tine-slurm, whose cluster has other hosts in each allocation.
+  init.add_option("--cluster-id", flags->cluster_id)->group("");
   AddResourceOptions(init, flags->resources);
   AddSiteEtcdOptions(init, *flags);
   add_users(init);

@@ -7,6 +7,7 @@
 #include "cli/interruption.h"
 #include "cli/json_log.h"
 #include "cli/log_sink.h"
+#include "cluster/data_folder.h"
 #include "dashboard/node_site.h"
 #include "node/node.h"
 
@@ -16,10 +17,15 @@ namespace {
 struct Flags {
   std::string config_file;
   std::string log_format = "text";
+  bool found = false;
 };
 
 Result<ExitCode> RunNode(const Flags& flags) {
   const NodeConfig config = TRY(NodeConfig::Load(flags.config_file));
+  if (flags.found) {
+    TRY(FoundDataFolder(config));
+    return ExitCode::kOk;
+  }
   const Interruption interruption;
   spdlog::set_default_logger(spdlog::create<LogSink>(ToString(config.id)));
   if (flags.log_format == "json") spdlog::set_formatter(std::make_unique<JsonLogFormatter>());
@@ -41,6 +47,8 @@ void AddNodeCommand(CommandLine& command_line) {
   command.add_option("--config", flags->config_file, "A node.toml, as written by `tine cluster init`")
       ->required()
       ->type_name("FILE");
+  command.add_flag("--found", flags->found,
+                   "Let n0 of a cluster that never had three nodes start with an empty data folder, and exit");
   command.add_option("--log-format", flags->log_format, "Of what it writes to stderr")
       ->check(CLI::IsMember({"text", "json"}))
       ->envname("TINE_LOG_FORMAT")

@@ -44,6 +44,48 @@ Result<std::optional<NodeId>> OverruleWitnesses(const ClientConfig& client) {
   return TRY(ClusterLink(client).Call(RecoverEtcd()));
 }
 
+// Until a command has changed it, the file has no checksum. So there is no telling which of the two is right.
+Result<> CheckAgree(const ClusterFolder& folder, const ClusterConfig& own, NodeId node, const ClusterConfig& nodes) {
+  const std::string file = folder.path() / kClusterFile;
+  if (own.id != nodes.id) {
+    return Fail(ErrorKind::kBadInput,
+                "{} describes another cluster than {} is in; if that folder was made for new credentials, copy its "
+                "authority and credentials into the cluster's own folder, and use that",
+                file, ToString(node));
+  }
+  if (own.generation != 0 || nodes.generation != 0 || own.Shared() == nodes) return {};
+  return Fail(ErrorKind::kBadInput,
+              "{0} differs from the one that {1} started with; mend whichever is damaged or was not edited, and "
+              "restart {1} if it was that one",
+              file, ToString(node));
+}
+
+// With the folder's lock held.
+Result<> RefreshLocked(const ClusterFolder& folder, ClientConfig& client) {
+  ClusterConfig own = TRY(ClusterConfig::Load(folder.path() / kClusterFile));
+  const ClusterConfig saved = own;
+  if (own.generation >= client.cluster.generation) client.cluster = std::move(own);
+  ClusterLink link(client);
+  ClusterConfig latest = TRY(link.Call(ReadConfig()));
+  TRY(CheckAgree(folder, client.cluster, link.node(), latest));
+  // etcd has gone back, and the nodes that heard of the last change are out of reach, or they would have put it back.
+  if (latest.generation < client.cluster.generation) {
+    TRY(link.Call(WriteConfig{client.cluster}));
+  } else {
+    client.cluster.Adopt(std::move(latest));
+  }
+  return client.cluster == saved ? Result<>() : folder.Update(client.cluster);
+}
+
+Result<> CheckAreDraining(const ClusterConfig& cluster, std::span<const NodeId> nodes) {
+  for (const NodeId node : nodes) {
+    if (cluster.state(node) != NodeState::kActive) continue;
+    return Fail(ErrorKind::kBadInput, "someone else has just resumed {}; run the command again if you still mean it",
+                ToString(node));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::optional<NodeId>> RecoverCluster(const ClusterFolder& folder) {
@@ -76,24 +118,22 @@ Result<std::optional<NodeId>> RecoverCluster(const ClusterFolder& folder) {
 }
 
 Result<> RefreshConfig(const ClusterFolder& folder, ClientConfig& client) {
-  ClusterConfig latest = TRY(ClusterLink(client).Call(ReadConfig()));
-  // etcd has gone back, and the nodes that heard of the last change are out of reach, or they would have put it back.
-  if (latest.generation < client.cluster.generation) TRY(ClusterLink(client).Call(WriteConfig{client.cluster}));
-  if (latest.generation <= client.cluster.generation) return {};
-  client.cluster.Adopt(std::move(latest));
-  return folder.Update(client.cluster);
+  const Fd lock = TRY(folder.TryLockConfig());
+  return RefreshLocked(folder, client);
 }
 
 Result<Administrator> Administrator::Open(const ClusterFolder& folder, Report report) {
-  ClientConfig client = TRY(ClientConfig::Load(folder.path()));
-  TRY(RefreshConfig(folder, client));
-  return Administrator(folder, std::move(client), std::move(report));
+  Administrator administrator(folder, TRY(ClientConfig::Load(folder.path())), std::move(report));
+  TRY(administrator.LockLatest());
+  return administrator;
 }
 
-Result<std::vector<NodeId>> Administrator::Add(std::span<const HostPort> addresses, const NodeResources& resources,
+Result<std::vector<NodeId>> Administrator::Add(const ChooseAddresses& choose, const NodeResources& resources,
                                                const std::filesystem::path& data_root) {
+  TRY(CheckMayGrow());
   std::vector<NodeId> nodes;
   TRY(Change([&](ClusterConfig& next) -> Result<> {
+    const std::vector<HostPort> addresses = TRY(choose(cluster()));
     for (const HostPort& address : addresses) nodes.push_back(TRY(AddNode(next, address)));
     for (std::size_t id = cluster().nodes.size(); id < next.nodes.size(); ++id) {
       TRY(folder_.AddNode(next, NodeId(id), resources, data_root));
@@ -103,8 +143,24 @@ Result<std::vector<NodeId>> Administrator::Add(std::span<const HostPort> address
   return nodes;
 }
 
+// A node with an old disk goes by that file. Up to this many, such nodes could be a quorum of the cluster as it was.
+Result<> Administrator::CheckMayGrow() const {
+  constexpr std::size_t kMostThatMustRemember = 3;
+  if (cluster().AllNodes().size() > kMostThatMustRemember) return {};
+  for (const NodeReport& report : Survey(folder_, client_, cluster().AllNodes())) {
+    if (!report.status.cluster_file_is_fixed) continue;
+    return Fail(ErrorKind::kBadInput,
+                "{0} may not rewrite its cluster.toml, so an old disk would make it forget the new nodes; let it write "
+                "in that file's folder, and restart {0}",
+                ToString(report.id));
+  }
+  return {};
+}
+
 Result<> Administrator::AwaitReady(std::span<const NodeId> nodes) {
   return Persist([&]() -> Result<> {
+    TRY(LockLatest());
+    for (const NodeId node : nodes) TRY(cluster().CheckHas(node));
     const std::set<NodeId> ready = TRY(Ready(nodes));
     for (const NodeId node : nodes) {
       if (ready.contains(node)) continue;
@@ -116,16 +172,19 @@ Result<> Administrator::AwaitReady(std::span<const NodeId> nodes) {
   });
 }
 
-Result<> Administrator::SeatEtcd() {
+Result<> Administrator::SeatEtcd(std::span<const NodeId> draining) {
   while (!IsWellSeated(cluster())) {
     const ClusterConfig before = cluster();
     TRY(Persist([&]() -> Result<> {
       // A write that seemed to fail may have been made.
-      TRY(RefreshConfig(folder_, client_));
+      TRY(LockLatest());
       if (cluster().generation != before.generation) return {};
       const std::set<NodeId> ready = TRY(Ready(cluster().AllNodes()));
-      return Change([&](ClusterConfig& next) { return ChangeOneSeat(next, ready, vacant_seats_, unfit_); });
+      return Change([&](ClusterConfig& next) {
+        return next.generation == before.generation ? ChangeOneSeat(next, ready, vacant_seats_, unfit_) : Result<>();
+      });
     }));
+    TRY(CheckAreDraining(cluster(), draining));
     std::vector<NodeId> seated;
     for (const etcd::MemberAddress& member : cluster().etcd) {
       if (!before.EtcdPosition(member.node)) seated.push_back(member.node);
@@ -138,14 +197,27 @@ Result<> Administrator::SeatEtcd() {
 
 Result<> Administrator::Drain(std::span<const NodeId> nodes) {
   TRY(Change([&](ClusterConfig& next) { return DrainNodes(next, nodes); }));
-  return SeatEtcd();
+  return SeatEtcd(nodes);
 }
 
-Result<> Administrator::AwaitIdle(std::span<const NodeId> nodes) {
+Result<> Administrator::AwaitIdle(std::vector<NodeId> nodes, IfDownAndUnheard unheard) {
   // Some node may have been about to give them more, before it heard of the change.
   Deadline idle_enough = After(1s);
   return Persist([&]() -> Result<> {
-    const auto [led, held] = TRY(ClusterLink(client_).Call(CountDuties{{nodes.begin(), nodes.end()}}));
+    TRY(LockLatest());
+    TRY(CheckAreDraining(cluster(), nodes));
+    auto [led, held, awaited] =
+        TRY(ClusterLink(client_).Call(CountDuties{nodes, unheard == IfDownAndUnheard::kRemove}));
+    if (!awaited.empty()) {
+      for (const NodeReport& report : Survey(folder_, client_, awaited)) {
+        if (report.state != NodeReport::State::kUp) continue;
+        return Fail(ErrorKind::kUnavailable, "{} is up, and has yet to say which runs it keeps", ToString(report.id));
+      }
+      TRY(Remove(awaited));
+      std::erase_if(nodes, [&](NodeId node) { return cluster().state(node) == NodeState::kRemoved; });
+      if (nodes.empty()) return {};
+      return Fail(ErrorKind::kUnavailable, "{} has yet to be drained", ToString(nodes.front()));
+    }
     if (led + held > 0) idle_enough = After(1s);
     if (Passed(idle_enough)) return {};
     return Fail(ErrorKind::kUnavailable, "{} runs have yet to end, and {} to be copied elsewhere", led, held);
@@ -165,20 +237,33 @@ Result<> Administrator::Resume(std::span<const NodeId> nodes) {
 
 Result<> Administrator::Remove(std::span<const NodeId> nodes) {
   TRY(Change([&](ClusterConfig& next) -> Result<> {
+    TRY(CheckAreDraining(next, nodes));
     for (const NodeId node : nodes) next.inactive[node] = NodeState::kRemoved;
-    return {};
+    if (next.Valid()) return {};
+    return Fail(ErrorKind::kBadInput, "someone else has just given one of them a seat in etcd; run the command again");
   }));
   return KillNodeProcesses(folder_, nodes);
 }
 
-Result<> Administrator::Retain(const Retention& retention) {
+Result<> Administrator::Retain(const std::function<void(Retention&)>& change) {
   return Change([&](ClusterConfig& next) -> Result<> {
-    next.retention = retention;
+    change(next.retention);
     return {};
   });
 }
 
+Result<Fd> Administrator::LockLatest() {
+  Fd lock;
+  TRY(Persist([&]() -> Result<> {
+    lock = TRY(folder_.TryLockConfig());
+    return {};
+  }));
+  TRY(RefreshLocked(folder_, client_));
+  return lock;
+}
+
 Result<> Administrator::Change(const std::function<Result<>(ClusterConfig&)>& change) {
+  const Fd lock = TRY(LockLatest());
   ClusterConfig next = cluster();
   TRY(change(next));
   if (next == cluster()) return {};

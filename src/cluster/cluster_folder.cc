@@ -1,5 +1,7 @@
 #include "cluster/cluster_folder.h"
 
+#include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include "base/small_file.h"
@@ -61,6 +63,14 @@ std::vector<NodeId> ClusterFolder::ListNodes() const {
 Result<> ClusterFolder::Create(const ClusterConfig& cluster, const NodeResources& resources,
                                const fs::path& data_root) const {
   if (has_cluster()) return Fail(ErrorKind::kBadInput, "{} already holds a cluster; name a new folder", path_.string());
+  // Its data would be stranded under a new identity, and its credentials lost. One that was never started may go.
+  for (const NodeId node : ListNodes()) {
+    const Result<fs::path> data_dir = DataDirIn(node_file(node));
+    if (!data_dir || access(data_dir->c_str(), F_OK) != 0) continue;
+    return Fail(ErrorKind::kBadInput,
+                "{} holds a cluster that has lost its {}; copy that from {}, or name a new folder", path_.string(),
+                kClusterFile, node_folder(node).string());
+  }
   TRY(MakeSyncedFolder(path_));
   const Authority authority = TRY(Authority::Create(authority_folder()));
   std::vector written = {authority_folder(), path_ / kCredentialsFolder};
@@ -79,6 +89,14 @@ Result<> ClusterFolder::AddNode(const ClusterConfig& cluster, NodeId node, const
   TRY(WriteNode(*this, TRY(Authority::Load(authority_folder())), {node, cluster.address(node), resources, data_root},
                 cluster.ToToml()));
   return SyncTree(node_folder(node));
+}
+
+// Not on the folder itself, whose lock is held for as long as local nodes take to start.
+Result<Fd> ClusterFolder::TryLockConfig() const {
+  Fd lock = TRY(Fd::Open(path_ / kCredentialsFolder, O_RDONLY | O_DIRECTORY));
+  // A file system that has no locks is taken on trust.
+  if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return lock;
+  return Fail(ErrorKind::kUnavailable, "another command is changing the files in {}", path_.string());
 }
 
 Result<> ClusterFolder::Update(const ClusterConfig& cluster) const {

@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "base/fd.h"
 #include "cluster/config.h"
 
 namespace tine {
@@ -33,6 +34,9 @@ class ClusterFolder {
   // Writes the folder of one of `cluster`'s nodes.
   Result<> AddNode(const ClusterConfig& cluster, NodeId node, const NodeResources& resources,
                    const std::filesystem::path& data_root) const;
+  // To be held from reading the configuration until the folder has been updated. kUnavailable if another command has
+  // it.
+  Result<Fd> TryLockConfig() const;
   // Rewrites every cluster.toml that is here.
   Result<> Update(const ClusterConfig& cluster) const;
   // Running nodes accept the new credential at once.

@@ -122,9 +122,19 @@ std::string SiteEtcdToml(const etcd::SiteEtcd& site) {
 
 // The highest generation wins, all over the cluster. So one wrong digit could let an old file undo every change since,
 // or pass on a setting that nobody made.
-std::string ChecksumOf(ClusterConfig config) {
-  config.site_etcd.reset();  // That is each host's own, to edit.
-  return HashValues("cluster.toml", config).Hex().substr(0, 16);
+std::string ChecksumOf(const ClusterConfig& config) {
+  return HashValues("cluster.toml", config.Shared()).Hex().substr(0, 16);
+}
+
+Result<ClusterId> ReadId(const TomlFile& file) {
+  const toml::node* value = file.root().get("cluster_id");
+  if (!value) {
+    return file.Complain(file.root().source(),
+                         "it has no 'cluster_id', so it is damaged or of an earlier format; copy it again from the "
+                         "cluster's folder, or use the release that made it");
+  }
+  if (const std::optional<ClusterId> id = ParseClusterId(value->value_or(std::string()))) return *id;
+  return file.Complain(value->source(), fmt::format("'cluster_id' is damaged; {}", kCopyAgain));
 }
 
 Result<fs::path> DataDir(const TomlFile& file) { return file.Path("data_dir", "data"); }
@@ -141,10 +151,10 @@ std::string TextWithResources(toml::table table, const NodeResources& resources)
 
 Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
   const TomlFile file = TRY(TomlFile::Parse(path));
-  TRY(file.CheckKeys(file.root(),
-                     {"nodes", "node_count", "etcd", "site_etcd", "lease_seconds", "generation", "checksum", "draining",
-                      "removed", "keep_ok_seconds", "keep_not_ok_seconds", "keep_bin_seconds"}));
-  ClusterConfig config;
+  TRY(file.CheckKeys(
+      file.root(), {"cluster_id", "nodes", "node_count", "etcd", "site_etcd", "lease_seconds", "generation", "checksum",
+                    "draining", "removed", "keep_ok_seconds", "keep_not_ok_seconds", "keep_bin_seconds"}));
+  ClusterConfig config{.id = TRY(ReadId(file))};
   config.generation = TRY(file.Count("generation", INT64_MAX)).value_or(0);
   config.lease = TRY(Seconds(file, "lease_seconds", kLongestLease, config.lease));
   config.retention = {TRY(Seconds(file, "keep_ok_seconds", Retention::kLongest)),
@@ -182,7 +192,7 @@ Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
 std::string ClusterConfig::ToToml() const {
   std::string text = fmt::format("lease_seconds = {}\nnode_count = {}\nnodes = [\n", lease.count(), nodes.size());
   for (std::size_t i = 0; i < nodes.size(); ++i) text += fmt::format("  \"{}\",  # n{}\n", nodes[i].ToString(), i);
-  text += "]\n";
+  text += fmt::format("]\ncluster_id = \"{}\"\n", ToString(id));
   for (const auto& [key, state] : kInactiveKeys) {
     std::vector<std::string> names;
     for (const NodeId node : NodesIn(state)) names.push_back(ToString(node));
@@ -208,6 +218,14 @@ void ClusterConfig::Adopt(ClusterConfig later) {
   later.site_etcd = std::move(site_etcd);
   *this = std::move(later);
 }
+
+ClusterConfig ClusterConfig::Shared() const {
+  ClusterConfig shared = *this;
+  shared.site_etcd.reset();
+  return shared;
+}
+
+std::string ClusterConfig::Greeting() const { return ToString(id) + (site_etcd ? " under " + site_etcd->prefix : ""); }
 
 std::optional<std::size_t> ClusterConfig::EtcdPosition(NodeId node) const {
   const auto member = std::ranges::find(etcd, node, &etcd::MemberAddress::node);
@@ -279,7 +297,9 @@ Result<NodeConfig> NodeConfig::Load(const fs::path& path) {
   config.cluster_file = TRY(file.Path("cluster", kClusterFile));
   config.cluster = TRY(ClusterConfig::Load(config.cluster_file));
   const Result<ClusterConfig> saved = ClusterConfig::Load(config.data_dir / kClusterFile);
-  if (saved && saved->generation > config.cluster.generation) config.cluster.Adopt(*saved);
+  if (saved && saved->id == config.cluster.id && saved->generation > config.cluster.generation) {
+    config.cluster.Adopt(*saved);
+  }
   config.id = TRY(file.Node(root, "id", config.cluster.nodes.size()));
   return config;
 }

@@ -11,6 +11,7 @@
 
 #include "base/error.h"
 #include "base/ids.h"
+#include "cluster/cluster_id.h"
 #include "etcd/site_etcd.h"
 #include "net/credentials.h"
 #include "net/host_port.h"
@@ -45,6 +46,7 @@ struct Retention {
 
 // cluster.toml: the same for every node and client. Once it has been changed on a running cluster, etcd has the latest.
 struct ClusterConfig {
+  ClusterId id{};
   std::vector<HostPort> nodes;            // By id. Nodes with equal `host`s are taken to fail together.
   std::vector<etcd::MemberAddress> etcd;  // Empty if there is a `site_etcd`.
   std::chrono::seconds lease{5};          // How long a silent node counts as live.
@@ -54,7 +56,7 @@ struct ClusterConfig {
   // Each folder goes by its own file for this, and it is never sent: it must be possible to change it when etcd has
   // moved.
   std::optional<etcd::SiteEtcd> site_etcd;
-  TINE_FIELDS(nodes, etcd, lease, inactive, retention, generation)
+  TINE_FIELDS(id, nodes, etcd, lease, inactive, retention, generation)
   bool Valid() const;
   bool operator==(const ClusterConfig&) const = default;
 
@@ -62,6 +64,10 @@ struct ClusterConfig {
   std::string ToToml() const;
   // Becomes `later`, but keeps its `site_etcd`.
   void Adopt(ClusterConfig later);
+  // What every folder must agree on: all but the `site_etcd`.
+  ClusterConfig Shared() const;
+  // What nodes must have in common to work together.
+  std::string Greeting() const;
 
   // Which member of etcd the node runs, if any.
   std::optional<std::size_t> EtcdPosition(NodeId node) const;

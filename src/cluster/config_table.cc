@@ -6,7 +6,7 @@
 namespace tine {
 namespace {
 
-constexpr std::uint8_t kVersion = 2;
+constexpr std::uint8_t kVersion = 3;
 
 }  // namespace
 
@@ -23,10 +23,11 @@ Result<ClusterConfig> ConfigTable::Read() {
   // A node that has been told of a change puts it back as soon as its watch shows the damage.
   if (found.damaged) return Fail(ErrorKind::kUnavailable, "etcd's copy of the configuration is damaged; try again");
   const std::optional<ClusterConfig> stored = Parse(found.value);
-  return stored && stored->generation >= initial_.generation ? *stored : initial_;
+  return stored && stored->id == initial_.id && stored->generation >= initial_.generation ? *stored : initial_;
 }
 
 Result<> ConfigTable::Write(const ClusterConfig& config) {
+  if (config.id != initial_.id) return Fail(ErrorKind::kBadInput, "that configuration is another cluster's");
   const etcd::Put put{etcd::kConfigKey, ValueOf(config)};
   while (true) {
     const etcd::Entry found = TRY(store_.Read(put.key)).value_or(etcd::Entry());

@@ -10,6 +10,7 @@
 
 #include "base/fd.h"
 #include "base/small_file.h"
+#include "cluster/data_folder.h"
 #include "cluster/node_process.h"
 #include "cluster/plan.h"
 #include "cluster/survey.h"
@@ -72,7 +73,9 @@ Result<> Create(const ClusterFolder& folder, const LocalClusterOptions& options)
   }
   const NodeResources each = TRY(options.resources.OnThisHost(*options.nodes));
   if (options.site_etcd) TRY(CheckReaches(*options.site_etcd));
-  return folder.Create(TRY(PlanOnLoopback(*options.nodes, options.site_etcd)), each);
+  ClusterConfig cluster = TRY(PlanOnLoopback(*options.nodes, options.site_etcd));
+  cluster.id = NewClusterId();
+  return folder.Create(cluster, each);
 }
 
 std::vector<NodeId> EtcdNodes(const ClusterConfig& cluster) {
@@ -80,6 +83,26 @@ std::vector<NodeId> EtcdNodes(const ClusterConfig& cluster) {
   nodes.reserve(cluster.etcd.size());
   for (const etcd::MemberAddress& member : cluster.etcd) nodes.push_back(member.node);
   return nodes;
+}
+
+// The node's own configuration, if that is later than `cluster`.
+std::optional<ClusterConfig> SavedLater(const ClusterFolder& folder, ClusterConfig cluster, NodeId node) {
+  const Result<NodeConfig> own = NodeConfig::Load(folder.node_file(node));
+  if (!own || own->cluster.id != cluster.id || own->cluster.generation <= cluster.generation) return std::nullopt;
+  cluster.Adopt(own->cluster);
+  return cluster;
+}
+
+// A command that was interrupted may have told the nodes of a change, and not the folder. Returns whether it had.
+bool CatchUp(const ClusterFolder& folder, ClusterConfig& cluster) {
+  const std::uint64_t before = cluster.generation;
+  for (const NodeId node : cluster.AllNodes()) cluster = SavedLater(folder, cluster, node).value_or(cluster);
+  if (cluster.generation == before) return false;
+  // If this fails, the next command that reaches the cluster sees to it.
+  const Result<Fd> lock = folder.TryLockConfig();
+  const Result<ClusterConfig> saved = ClusterConfig::Load(folder.path() / kClusterFile);
+  if (lock && saved && saved->generation < cluster.generation) std::ignore = folder.Update(cluster);
+  return true;
 }
 
 // Starts nodes and waits for them.
@@ -96,6 +119,8 @@ class Launcher {
       if (options_.resources.any()) {
         TRY(UpdateNodeFile(folder_.node_file(node), options_.resources));
       }
+      // The administrator's own folder would know if the cluster had grown.
+      if (NeedsFounding(client_.cluster, node)) TRY(FoundDataFolder(TRY(NodeConfig::Load(folder_.node_file(node)))));
       TRY(StartNodeProcess(folder_, node, options_.die_with_caller));
       if (client_.cluster.nodes.size() > kCrowd && client_.cluster.EtcdPosition(node)) FavourNodeProcess(folder_, node);
       started_.push_back(node);
@@ -103,8 +128,11 @@ class Launcher {
     return {};
   }
 
-  // Until all are ready, and know of each other. kAbort if etcd needs `tine cluster recover`.
-  Result<> AwaitReady(const std::vector<NodeId>& nodes) const {
+  enum class Until { kReady, kReadyOrWaiting };
+
+  // Until all are ready, and know of each other; or one knows of a later configuration, which may have other nodes.
+  // kAbort if etcd needs `tine cluster recover`.
+  Result<> Await(const std::vector<NodeId>& nodes, Until until) const {
     std::map<NodeId, std::int64_t> ready;  // With the newest incarnation that each knew of.
     std::int64_t newest = 0;
     std::vector<NodeId> pending = nodes;
@@ -113,6 +141,9 @@ class Launcher {
       const std::vector<NodeReport> reports = TRY(Ask(pending));
       for (const NodeReport& report : reports) {
         if (report.status.needs_recover) return Fail(ErrorKind::kAbort, "{}", report.status.waiting);
+        if (report.status.generation > client_.cluster.generation && SavedLater(folder_, client_.cluster, report.id))
+          return {};
+        if (until == Until::kReadyOrWaiting && !report.status.waiting.empty()) return {};
         if (!report.status.ready) continue;
         // A node that restarts meanwhile must not set the others back, or we might never finish.
         if (ready.insert_or_assign(report.id, report.status.newest_incarnation).second) {
@@ -183,12 +214,14 @@ class Launcher {
   std::vector<NodeId> started_;
 };
 
-// etcd's nodes go first, so that a thousand others do not crowd it while it starts.
-Result<> StartAll(Launcher& launcher, const ClusterConfig& cluster) {
-  for (const std::vector<NodeId>& nodes : {EtcdNodes(cluster), cluster.AllNodes()}) {
-    TRY(launcher.Start(nodes));
-    TRY(launcher.AwaitReady(nodes));
-  }
+// etcd's nodes go first, so that a thousand others do not crowd it while it starts. But they may be waiting for those.
+Result<> StartAll(Launcher& launcher, const ClusterFolder& folder, ClusterConfig& cluster) {
+  do {
+    TRY(launcher.Start(EtcdNodes(cluster)));
+    TRY(launcher.Await(EtcdNodes(cluster), Launcher::Until::kReadyOrWaiting));
+    TRY(launcher.Start(cluster.AllNodes()));
+    TRY(launcher.Await(cluster.AllNodes(), Launcher::Until::kReady));
+  } while (CatchUp(folder, cluster));
   return {};
 }
 
@@ -206,7 +239,7 @@ Result<> StartLocalCluster(const fs::path& path, const LocalClusterOptions& opti
   const Fd lock = TRY(Lock(folder));
   if (options.nodes && !folder.has_cluster()) TRY(Create(folder, options));
 
-  const ClientConfig client = TRY(ClientConfig::Load(path));
+  ClientConfig client = TRY(ClientConfig::Load(path));
   if (const std::size_t nodes = client.cluster.AllNodes().size(); options.nodes.value_or(nodes) != nodes) {
     return Fail(ErrorKind::kBadInput, "the cluster in {0} has {1} nodes; use --nodes {1}, or another folder",
                 path.string(), nodes);
@@ -218,7 +251,7 @@ Result<> StartLocalCluster(const fs::path& path, const LocalClusterOptions& opti
   }
   if (site) TRY(CheckReaches(*site));
   Launcher launcher(folder, client, options);
-  const Result<> started = StartAll(launcher, client.cluster);
+  const Result<> started = StartAll(launcher, folder, client.cluster);
   // Then the nodes still give out what they keep, and `tine cluster recover` needs them.
   const bool needs_recover = !started && started.error().kind == ErrorKind::kAbort;
   if (needs_recover) TRY(launcher.Start(client.cluster.AllNodes()));

@@ -1,15 +1,14 @@
 #include "cluster/node_network.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
+#include <unistd.h>
 
 #include <algorithm>
-#include <thread>
 
 #include "base/small_file.h"
 #include "base/threads.h"
 #include "cluster/config_table.h"
+#include "cluster/data_folder.h"
 #include "etcd/client.h"
 #include "etcd/member.h"
 #include "etcd/sealed_store.h"
@@ -22,25 +21,11 @@ namespace {
 // Encryption is what a bulk thread spends its time on, so a node with more slots has more to feed.
 unsigned BulkThreads(unsigned slots) { return std::clamp(slots / 2, 1U, 4U); }
 
-// One wrong byte in `data_dir` can name a neighbour's folder, and two nodes in one folder ruin its vault in turn.
-Result<Fd> LockDataFolder(const std::filesystem::path& folder) {
-  using namespace std::chrono_literals;
-  TRY(MakeSyncedFolder(folder));
-  Fd lock = TRY(Fd::Open(folder, O_RDONLY | O_DIRECTORY));
-  // The children of this node's last process may still be ending. A file system that has no locks is taken on trust.
-  for (const Deadline give_up = After(5s); flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;) {
-    if (Passed(give_up)) {
-      return Fail(ErrorKind::kBadInput, "another node is using {}; check data_dir in node.toml", folder.native());
-    }
-    std::this_thread::sleep_for(20ms);
-  }
-  return lock;
-}
-
 // A node whose data folder is emptied or goes back starts from this file. If that were from before the cluster grew,
 // the first nodes would have a quorum of etcd among themselves.
 Result<> UpdateClusterFile(const NodeConfig& config, const ClusterConfig& later) {
   ClusterConfig given = TRY(ClusterConfig::Load(config.cluster_file));
+  if (given.id != later.id) return Fail(ErrorKind::kBadInput, "it is now another cluster's");
   if (given.generation >= later.generation || (given.nodes == later.nodes && given.etcd == later.etcd)) return {};
   given.Adopt(later);
   // Under a name of its own, since the administrator or another node may be writing the same file.
@@ -48,6 +33,13 @@ Result<> UpdateClusterFile(const NodeConfig& config, const ClusterConfig& later)
   TRY(WriteSyncedFile(draft, given.ToToml()));
   if (rename(draft.c_str(), config.cluster_file.c_str()) != 0) return FailWithErrno("cannot rename " + draft);
   return SyncFolder(config.cluster_file.parent_path());
+}
+
+void KeepClusterFileCurrent(const NodeConfig& config, const ClusterConfig& later) {
+  if (const Result<> updated = UpdateClusterFile(config, later); !updated) {
+    spdlog::warn("cannot update {}: {}; copy it from the cluster's folder", config.cluster_file.native(),
+                 updated.error().message);
+  }
 }
 
 std::set<NodeId> Removed(const ClusterConfig& cluster) {
@@ -76,10 +68,13 @@ Result<std::unique_ptr<NodeNetwork>> NodeNetwork::Open(const NodeConfig& config)
     return Fail(ErrorKind::kBadInput, "{} has been removed; `tine cluster add` makes a new node", ToString(config.id));
   }
   TransportOptions options{config.listen, cluster.nodes, BulkThreads(config.slots)};
+  options.greeting = cluster.Greeting();
   options.max_queued_bytes_per_connection = std::min(options.max_queued_bytes_per_connection, config.memory_bytes / 8);
   options.max_queued_bytes = std::min(options.max_queued_bytes, config.memory_bytes / 4);
   network->transport_ = TRY(TlsTransport::Open(std::move(options), credentials));
-  network->data_lock_ = TRY(LockDataFolder(config.data_dir));
+  network->data_lock_ = TRY(OpenDataFolder(config));
+  network->cluster_file_is_fixed_ = access(config.cluster_file.parent_path().c_str(), W_OK) != 0;
+  KeepClusterFileCurrent(config, cluster);
   network->Connect(cluster);
   network->transport_->Listen(Channel::kEtcd, [self = network.get()](NodeId from, const Bytes& message) {
     const std::shared_ptr<etcd::Member> member = self->member();
@@ -113,6 +108,7 @@ void NodeNetwork::Connect(const ClusterConfig& cluster) {
 
 void NodeNetwork::OnConfig(std::string_view value) {
   std::optional<ClusterConfig> cluster = ConfigTable::Parse(value);
+  if (cluster && cluster->id != heard_.id) return spdlog::error("etcd has another cluster's configuration");
   if (cluster) cluster->site_etcd = heard_.site_etcd;
   const std::uint64_t generation = cluster ? cluster->generation : 0;
   // etcd has been founded afresh, or restored from a member that lagged.
@@ -135,10 +131,7 @@ void NodeNetwork::Adopt(const ClusterConfig& cluster) {
 }
 
 Result<> NodeNetwork::Apply(const ClusterConfig& cluster) {
-  if (const Result<> updated = UpdateClusterFile(config_, cluster); !updated) {
-    spdlog::warn("cannot update {}: {}; copy it from the cluster's folder", config_.cluster_file.native(),
-                 updated.error().message);
-  }
+  KeepClusterFileCurrent(config_, cluster);
   const Result<> saved = WriteSyncedFile(config_.data_dir / kClusterFile, cluster.ToToml());
   if (!saved) spdlog::warn("cannot save the cluster's configuration: {}", saved.error().message);
   const std::optional<std::size_t> position = cluster.EtcdPosition(config_.id);
@@ -225,7 +218,8 @@ NodeStatus NodeNetwork::Status() const {
   NodeStatus status{.generation = config_.cluster.generation,
                     .memory_bytes = config_.memory_bytes,
                     .peak_memory_bytes = PeakMemoryBytes(),
-                    .trouble = member_ ? member_->trouble() : trouble_};
+                    .trouble = member_ ? member_->trouble() : trouble_,
+                    .cluster_file_is_fixed = cluster_file_is_fixed_};
   if (member_) {
     etcd::Member::Wait wait = member_->wait();
     status.waiting = std::move(wait.reason);

@@ -27,7 +27,7 @@ class Member;
 // Open it, register handlers with its parts, and Start it once the node can take jobs. Nothing here waits for etcd.
 class NodeNetwork {
  public:
-  // Fails at once on a bad credential, a port in use or a missing etcd program.
+  // Fails at once on a bad credential, a port in use, a data folder that is not its own or a missing etcd program.
   static Result<std::unique_ptr<NodeNetwork>> Open(const NodeConfig& config);
   ~NodeNetwork();
 
@@ -65,6 +65,7 @@ class NodeNetwork {
 
   const Credentials credentials_;
   Fd data_lock_;
+  bool cluster_file_is_fixed_ = false;
   std::unique_ptr<TlsTransport> transport_;
   std::unique_ptr<etcd::Client> client_;
   std::unique_ptr<etcd::KeyValueStore> store_;

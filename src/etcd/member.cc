@@ -497,14 +497,15 @@ Result<> Member::Attend() {
 
 // Only the last seat can be dropped, and its member stops at once. With one of four dead, or two of five, that would
 // cost the quorum. So members that are leaving and do not vote are evicted first. Not one that may vote at any moment:
-// the administrator would count on it, and drop a seat that cannot be spared.
+// the administrator would count on it, and drop a seat that cannot be spared. Of two seats, the second is vacant if its
+// node died before it joined.
 void Member::TendVacancies() {
   const std::size_t seats = options_.members.size();
   MemberOptions staying = options_;
   std::size_t leaving_voters = 0;
   bool may_have_just_died = false;
   std::unique_lock lock(mutex_);
-  for (std::size_t seat = seats; seats >= 4 && !new_seats_ && seat-- > 0;) {
+  for (std::size_t seat = seats; (seats >= 4 || seats == 2) && !new_seats_ && seat-- > 0;) {
     if (std::ranges::count(leaving_, options_.members[seat].node) == 0) continue;
     const std::optional<Heard>& heard = heard_[seat];
     if (seat == options_.self || (heard && heard->voting && !Passed(heard->at + kMissedAfter))) {
@@ -522,7 +523,7 @@ void Member::TendVacancies() {
   const Result<std::size_t> voters = any_absent || charter_.lineage.restorations > 0 ? seat_->CountVoters() : seats;
   if (!voters) return;
   // One that votes is at least as good as an empty seat, though the administrator may not be able to reach it.
-  const bool all_are_heard = *voters == heard_voters && !may_have_just_died;
+  const bool all_are_heard = seats >= 4 && *voters == heard_voters && !may_have_just_died;
   vacant_seats_ = seats - std::min(*voters, seats) + (all_are_heard ? leaving_voters : 0);
   // Not in the first beat with a quorum, when the others have yet to say that they vote.
   if (!any_absent || *voters <= heard_voters || !voting_) return;

@@ -33,10 +33,17 @@ WireFrame::Header WireFrame::HeaderOf(FrameKind kind, Channel channel, ByteView 
   return header;
 }
 
-WireFrame Hello(Channel channel) { return {FrameKind::kHello, channel, ToBytes(AsBytes(kProtocol))}; }
+WireFrame Hello(Channel channel, std::string_view greeting) {
+  const std::string body = greeting.empty() ? std::string(kProtocol) : fmt::format("{} {}", kProtocol, greeting);
+  return {FrameKind::kHello, channel, ToBytes(AsBytes(body))};
+}
 
-Result<> CheckHello(const WireFrame& frame) {
-  if (frame.kind == FrameKind::kHello && AsText(frame.body) == kProtocol) return {};
+Result<> CheckHello(const WireFrame& frame, std::string_view greeting) {
+  if (frame.kind == FrameKind::kHello && frame.body == Hello({}, greeting).body) return {};
+  if (frame.kind == FrameKind::kHello && AsText(frame.body).starts_with(fmt::format("{} ", kProtocol))) {
+    return Fail(ErrorKind::kBadInput, "it belongs to another cluster than {}; give both nodes the same cluster.toml",
+                greeting);
+  }
   return Fail(ErrorKind::kBadInput, "it speaks another version of Tine's protocol; run the same release on both");
 }
 

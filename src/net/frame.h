@@ -37,9 +37,10 @@ struct WireFrame {
   Header header() const { return sealed ? *sealed : HeaderOf(kind, channel, body); }
 };
 
-WireFrame Hello(Channel channel);
-// kBadInput unless `frame` is a hello in our version of the protocol.
-Result<> CheckHello(const WireFrame& frame);
+// Only nodes have a `greeting` for each other.
+WireFrame Hello(Channel channel, std::string_view greeting = {});
+// kBadInput unless `frame` is a hello in our version of the protocol, and with that greeting.
+Result<> CheckHello(const WireFrame& frame, std::string_view greeting = {});
 
 // Cuts a stream of untrusted bytes into frames. It touches memory only as the bytes arrive.
 class FrameReader {

@@ -23,6 +23,11 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
  private:
   enum class Stage { kTls, kOpening, kHello, kGreeted };
 
+  // Once TLS has said who the peer is.
+  std::string_view greeting() const {
+    return std::holds_alternative<NodeId>(stream_->peer()) ? options_.greeting : std::string_view();
+  }
+
   void Beat(unsigned beats) {
     if (!stream_) return;
     if (beats > options_.silent_beats) return Finish(Fail(ErrorKind::kUnavailable, "no answer in time"));
@@ -48,7 +53,7 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
       if (size == 0) break;
       if (const std::optional<WireFrame> hello = TRY(reader_.Filled(size))) {
         TRY(stream_->Flush());  // Our own, so that the other side too can say what is wrong.
-        TRY(CheckHello(*hello));
+        TRY(CheckHello(*hello, greeting()));
         if (!dialled_) channel_ = hello->channel;
         stage_ = Stage::kGreeted;
       }
@@ -65,7 +70,7 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
     }
     stage_ = is_http_ ? Stage::kGreeted : Stage::kHello;
     if (is_http_) return {};
-    const WireFrame hello = Hello(channel_);
+    const WireFrame hello = Hello(channel_, greeting());
     TRY(stream_->Write(hello.header()));
     return stream_->Write(hello.body);
   }

@@ -25,9 +25,10 @@ struct NodeStatus {
   std::uint64_t vacant_seats = 0;       // See etcd::Member.
   std::string health = "ok";            // Or "slow" or "failed": see health/report.h.
   std::string health_reason;
+  bool cluster_file_is_fixed = false;  // It may not rewrite the cluster.toml that it was given.
   TINE_FIELDS(ready, newest_incarnation, generation, bytes_sent, bytes_received, messages_sent, messages_received,
               connections, memory_bytes, peak_memory_bytes, trouble, waiting, needs_recover, vacant_seats, health,
-              health_reason)
+              health_reason, cluster_file_is_fixed)
 };
 
 }  // namespace tine

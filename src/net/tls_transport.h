@@ -30,6 +30,8 @@ struct TransportOptions {
   std::vector<HostPort> nodes;  // By id.
   unsigned bulk_threads = 2;    // One more serves the other channels, and another makes connections.
 
+  std::string greeting;  // Names the cluster. A node that has another is hung up on.
+
   // Beyond this many, the connections to nodes that were used least recently are closed as soon as they are quiet.
   std::size_t max_node_connections = 2048;
   std::size_t max_client_connections = 2048;  // The last quarter are kept for users who have few.

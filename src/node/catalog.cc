@@ -7,7 +7,7 @@ namespace tine {
 namespace {
 
 Result<> Perform(const Proposal::AskToKeep& ask, Proposal& proposal, Courier& courier) {
-  auto replies = courier.AskAll(ask.nodes, KeepRun{proposal.entry()});
+  auto replies = courier.AskAll(ask.nodes, KeepRun{proposal.entry(), ask.credited});
   for (std::size_t i = 0; i < replies.size(); ++i) {
     if (!replies[i] && replies[i].error().kind == ErrorKind::kCancelled) return std::unexpected(replies[i].error());
     if (replies[i]) proposal.OnAnswer(ask.nodes[i], *std::move(replies[i]));

@@ -106,6 +106,7 @@ void PeerService::Serve(GetBlobs request, Respond<GetBlobs> respond) {
 }
 
 void PeerService::Serve(KeepRun request, Respond<KeepRun> respond) {
+  if (const Result<> own = CheckIsCredited(request.credited); !own) return respond(std::unexpected(own.error()));
   std::uint64_t bytes = 0;
   for (const Part& part : request.entry.parts) bytes += part.bytes();
   RespondFrom(PoolToProve(bytes), std::move(respond),
@@ -119,6 +120,9 @@ void PeerService::Serve(KeepRun request, Respond<KeepRun> respond) {
 }
 
 void PeerService::Serve(MendRuns request, Respond<MendRuns> respond) {
+  for (const MendRuns::Run& run : request.runs) {
+    if (const Result<> own = CheckIsCredited(run.credited); !own) return respond(std::unexpected(own.error()));
+  }
   RespondFrom(repairs_, std::move(respond),
               [this, request = std::move(request)] { return Mend(catalog_, request, {}); });
 }
@@ -206,6 +210,14 @@ void PeerService::Serve(WatchRun request, Respond<WatchRun> respond) {
   const auto lead = leads_.Find(request.run);
   if (!lead) return respond(std::unexpected(lead.error()));
   (*lead)->Watch(std::move(request), std::move(respond));
+}
+
+Result<> PeerService::CheckIsCredited(std::span<const Member> credited) const {
+  const NodeId self = catalog_.peers.self();
+  const auto named = std::ranges::find(credited, self, &Member::node);
+  const std::optional<etcd::Registration> own = membership_.registration();
+  if (named == credited.end() || (own && own->incarnation == named->incarnation)) return {};
+  return Fail(ErrorKind::kUnavailable, "{} has registered afresh, or is running twice", ToString(self));
 }
 
 WorkerPool& PeerService::PoolToProve(std::uint64_t bytes) {

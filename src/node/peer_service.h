@@ -49,6 +49,8 @@ class PeerService {
   void Serve(ObserveRun request, Respond<ObserveRun> respond);
   void Serve(WatchRun request, Respond<WatchRun> respond);
 
+  // A node may be running twice, as on a cloned host. One process must not vouch for what is on the other's disk.
+  Result<> CheckIsCredited(std::span<const Member> credited) const;
   // For a request that may have to read back this much.
   WorkerPool& PoolToProve(std::uint64_t bytes);
   Result<std::shared_ptr<Computation>> ComputationOf(RunId run) const;

@@ -3,12 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include "base/small_file.h"
+#include "cluster/data_folder.h"
 #include "cluster/plan.h"
 
 namespace tine {
 namespace {
 
-constexpr const char* kVaultFolder = "vault";
 constexpr const char* kLogFolder = "input-logs";
 constexpr const char* kTombstoneFolder = "tombstones";
 constexpr const char* kEraFile = "era";
@@ -30,6 +30,11 @@ ClusterView ViewOf(const ClusterConfig& cluster, const etcd::LiveNodes& register
   return view;
 }
 
+// The mark is first, so that a data folder which has vanished is never made again without it.
+std::vector<std::filesystem::path> FoldersBesideVault(const NodeConfig& config) {
+  return {config.data_dir / MarkOf(config), config.data_dir / kLogFolder, config.data_dir / kSpillFolder};
+}
+
 Result<std::unique_ptr<Vault>> OpenVault(const std::filesystem::path& folder) {
   std::string salvaged;
   std::unique_ptr<Vault> vault = TRY(Vault::OpenWatched(folder, salvaged));
@@ -41,7 +46,7 @@ Result<std::unique_ptr<Vault>> OpenVault(const std::filesystem::path& folder) {
 }  // namespace
 
 Result<std::unique_ptr<Roles>> Roles::Start(const NodeConfig& config, const Surroundings& surroundings) {
-  for (const char* folder : {kLogFolder, kSpillFolder}) TRY(MakeSyncedFolder(config.data_dir / folder));
+  for (const std::filesystem::path& folder : FoldersBesideVault(config)) TRY(MakeSyncedFolder(folder));
   std::unique_ptr<Vault> vault = TRY(OpenVault(config.data_dir / kVaultFolder));
   std::unique_ptr<Roles> roles(new Roles(config, surroundings, std::move(vault)));
   surroundings.membership.OnChange(std::bind_front(&Roles::OnMembership, roles.get()));
@@ -73,7 +78,7 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       engine_(surroundings.start_engine({config.id, config.slots, config.memory_bytes, config.data_dir / kSpillFolder},
                                         task_services_, &surroundings.transport)),
       leads_(catalog_, *engine_, config.slots),
-      disk_watcher_(*vault_, {config.data_dir / kLogFolder, config.data_dir / kSpillFolder}, surroundings.membership),
+      disk_watcher_(*vault_, FoldersBesideVault(config), surroundings.membership),
       scrubber_(*vault_, logs_, config.scrub_bytes_per_second),
       gauge_{catalog_, *engine_, leads_, repairer_, disk_watcher_, scrubber_, mender_, config.memory_bytes},
       peer_service_(catalog_, logs_, leads_, collector_, repairer_, gauge_, config_relay_, witness_,
@@ -100,7 +105,7 @@ Result<NodeId> Roles::Recover() {
 
 void Roles::OnConfig(std::string_view value) {
   std::optional<ClusterConfig> cluster = ConfigTable::Parse(value);
-  if (!cluster || cluster->generation <= cluster_.generation) return;
+  if (!cluster || cluster->id != cluster_.id || cluster->generation <= cluster_.generation) return;
   cluster_ = *std::move(cluster);
   proved_.SetNeedsProof(etcd_is_sites_ || HasTooFewSeats(cluster_));
   bin_.SetRetention(cluster_.retention);

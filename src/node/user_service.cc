@@ -398,11 +398,17 @@ Result<std::uint64_t> UserService::Serve(const std::string& /*user*/, const Coun
 }
 
 Result<CountDuties::Reply> UserService::Serve(const std::string& /*user*/, CountDuties request) {
-  // A node that is being drained may keep runs that etcd does not know of yet.
-  TRY(catalog_.census.ReadComplete());
   std::ranges::sort(request.nodes);
   const auto is_named = [&](NodeId node) { return std::ranges::binary_search(request.nodes, node); };
   CountDuties::Reply duties;
+  if (const std::shared_ptr<const ClusterView> view = catalog_.peers.view(); request.names_awaited) {
+    if (view->live.empty()) return NotJoined();
+    duties.awaited = TRY(catalog_.census.ReadUnheard());
+    std::erase_if(duties.awaited, [&](NodeId node) { return !is_named(node) || view->live.contains(node); });
+    if (!duties.awaited.empty()) return duties;
+  }
+  // A node that is being drained may keep runs that etcd does not know of yet.
+  TRY(catalog_.census.ReadComplete());
   for (const auto& [entry, revision, checksum] : TRY(ListDespiteDamage(catalog_))) {
     duties.runs_led += entry.stage < RunStage::kSettled && is_named(entry.lead.node);
     const bool logs_there = entry.log && std::ranges::any_of(entry.log->replicas, is_named, &Member::node);
