@@ -22,6 +22,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Closures and return values](closures.md)
 - [Files that lose their names, and text that is sent to a file](files.md)
 - [The same program files on Intel and AMD](two-processors.md)
+- [Telling code from data](code-and-data.md)
 
 **Memory and joins**
 

@@ -192,3 +192,9 @@ All of those seeds passed with the first two tightenings below, and the first 1,
 | Change | Verdict |
 |---|---|
 | Three tests in `test_denials.py` run `tine node --found` on the emptied n0 | They need it to take itself for the whole cluster, which it no longer does unasked (L10). With the administrator's mistake added they demand the same of clients as before. `test_identity.py` demands that without it n0 does not start |
+### The scan follows the flow of control
+
+| Change | Verdict |
+|---|---|
+| The specimen's `unseen` macro hides its instruction by a computed jump, where it had a direct one | The scan now follows a direct jump, and would trap the hidden reading of the flags. The same instructions run, after `%rcx` has been saved, and the tests demand the same |
+| `instruction_test.cc` calls `PatchCode` through a helper that makes its starts into functions | The interface changed. Every input and expected result is as it was |

@@ -61,6 +61,16 @@ def test_a_wild_store_never_gives_an_answer_that_depends_on_what_is_mapped(how, 
         assert landed.result["status"] == "aborted" and "wild pointer" in landed.stderr, landed
 
 
+def test_forged_debug_information_swells_neither_a_node_nor_its_client(tine, compile_program):
+    program = compile_program(Path(__file__).parent / "hostile/swollen_line_table.cc", "-g0")
+    running = tine.start("run", "--memory", "64M", program)
+    while running.process.poll() is None:
+        assert max(map(peak_memory_bytes, [running.pid, *descendants(running.pid)])) < 512 << 20
+        time.sleep(0.01)
+    outcome = running.wait()
+    assert outcome.code == 1 and "bad access to address 0x0 in main" in outcome.stderr, outcome
+
+
 def test_a_wrecked_monitor_costs_only_its_job(tine, hostile):
     for seed in range(40):
         assert_node_survived(tine.run("--seed", seed, "--timeout", 2, hostile("wreck_the_monitor")))

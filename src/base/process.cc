@@ -3,11 +3,14 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sched.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <sstream>
 
 #include <csignal>
@@ -75,6 +78,36 @@ Result<std::string> FindProgram(std::string_view name, std::string_view package)
     if (std::string program = fmt::format("{}/{}", folder, name); access(program.c_str(), X_OK) == 0) return program;
   }
   return Fail(ErrorKind::kBadInput, "there is no {} on PATH; install it with `apt install {}`", name, package);
+}
+
+std::optional<Bytes> InBoundedProcess(std::uint64_t most_bytes, std::chrono::milliseconds most_time,
+                                      const std::function<Bytes()>& work) {
+  const Fd answer(memfd_create("tine-answer", MFD_CLOEXEC));
+  std::uint64_t data_pages = 0;
+  std::ifstream sizes("/proc/self/statm");
+  for (int field = 0; field < 6; ++field) sizes >> data_pages;
+  const pid_t pid = answer && sizes ? fork() : -1;
+  if (pid < 0) return std::nullopt;
+  if (pid == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    prctl(PR_SET_DUMPABLE, 0);
+    close_range(0, answer.get() - 1, 0);
+    close_range(answer.get() + 1, ~0U, 0);
+    const rlim_t limit_bytes = data_pages * getpagesize() + most_bytes;
+    const rlimit limit = {limit_bytes, limit_bytes};
+    setrlimit(RLIMIT_DATA, &limit);  // It fails if the limit is lower already.
+    // The rest of this process must never run: not by a library's call of `exit`, nor by an exception.
+    if (std::atexit([] { _exit(1); }) != 0) _exit(1);
+    const Bytes made = [&]() noexcept { return work(); }();
+    _exit(write(answer.get(), made.data(), made.size()) == std::ssize(made) ? 0 : 1);
+  }
+  const Fd handle(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+  pollfd end{.fd = handle.get(), .events = POLLIN};
+  if (!handle || TEMP_FAILURE_RETRY(poll(&end, 1, static_cast<int>(most_time.count()))) <= 0) kill(pid, SIGKILL);
+  int status = 0;
+  if (TEMP_FAILURE_RETRY(waitpid(pid, &status, 0)) != pid || status != 0) return std::nullopt;
+  Bytes made(lseek(answer.get(), 0, SEEK_END));
+  return answer.ReadAt(0, made) ? std::optional(std::move(made)) : std::nullopt;
 }
 
 // Not posix_spawn, which cannot tie the process's life to ours; nor fork, which would copy a busy node's page tables.

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <csignal>
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -26,6 +27,12 @@ std::filesystem::path ThisProgram();
 
 // Looks on the PATH. The error says to install that Debian package.
 Result<std::string> FindProgram(std::string_view name, std::string_view package);
+
+// Calls `work` in a copy of this process, which may take that much more memory and time, and returns what it made.
+// Nothing, if it needed more or crashed. It is for libraries that hostile input can lead astray; `work` must need no
+// other thread.
+std::optional<Bytes> InBoundedProcess(std::uint64_t most_bytes, std::chrono::milliseconds most_time,
+                                      const std::function<Bytes()>& work);
 
 // A handle on a process, which never comes to mean another, as a process id can. Destroying it leaves the process be.
 class Process {

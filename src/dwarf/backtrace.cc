@@ -5,6 +5,8 @@
 #include <memory>
 #include <ranges>
 
+#include "base/codec.h"
+#include "base/process.h"
 #include "dwarf/entries.h"
 #include "dwarf/sequence.h"
 
@@ -14,6 +16,8 @@ namespace {
 constexpr std::size_t kRsp = 7, kRip = 16;
 constexpr pid_t kThread = 1;
 constexpr int kMostScopes = 256;
+constexpr std::uint64_t kMostDescribingBytes = 192 << 20;
+constexpr std::chrono::seconds kLongestDescribing{20};
 
 struct Unwinding {
   const StackTop& top;
@@ -111,7 +115,7 @@ void AddFramesAt(abi::Address address, const Program& program, const DwarfFile& 
     dwarf_getsrcfiles(&unit, &paths, nullptr);
     Dwarf_Line* line = dwarf_getsrc_die(&unit, address);
     frame.path = PrintablePath(dwarf_linesrc(line, nullptr, nullptr));
-    dwarf_lineno(line, &frame.line);
+    if (int number = 0; dwarf_lineno(line, &number) == 0) frame.line = number;
     break;
   }
   for (; functions.size() > 1; functions.pop_back()) {
@@ -119,7 +123,7 @@ void AddFramesAt(abi::Address address, const Program& program, const DwarfFile& 
     frames.push_back(frame);
     frame.path =
         PrintablePath(dwarf_filesrc(paths, NumberOf(functions.back(), DW_AT_call_file).value_or(0), nullptr, nullptr));
-    frame.line = static_cast<int>(NumberOf(functions.back(), DW_AT_call_line).value_or(0));
+    frame.line = static_cast<std::uint32_t>(NumberOf(functions.back(), DW_AT_call_line).value_or(0));
   }
   frame.function = program.SymbolAt(address).value_or(Symbol()).name;
   frames.push_back(frame);
@@ -135,9 +139,20 @@ std::vector<StackFrame> Backtrace(const Program& program, StackTop top, const Re
     top.registers[kRsp] += sizeof(abi::Address);
     top.after_instruction = true;
   }
+  const std::vector<abi::Address> instructions = Unwind(program.elf(), {top, memory, most});
+  // A few forged tables can make libdw take any amount of memory, and merely waiting for a failed run leads here.
+  const std::optional<Bytes> described = InBoundedProcess(kMostDescribingBytes, kLongestDescribing, [&] {
+    std::vector<StackFrame> frames;
+    for (const abi::Address address : instructions) {
+      if (frames.size() < most) AddFramesAt(address, program, file, frames);
+    }
+    return Encode(frames);
+  });
+  if (auto frames = Decode<std::vector<StackFrame>>(described.value_or(Bytes()), "a backtrace"))
+    return *std::move(frames);
   std::vector<StackFrame> frames;
-  for (const abi::Address address : Unwind(program.elf(), {top, memory, most})) {
-    if (frames.size() < most) AddFramesAt(address, program, file, frames);
+  for (const abi::Address address : instructions) {
+    frames.push_back({address, program.SymbolAt(address).value_or(Symbol()).name});
   }
   return frames;
 }

@@ -14,7 +14,8 @@ struct StackFrame {
   abi::Address instruction = 0;
   std::string function;  // Empty if it is not known.
   std::string path;      // Empty if there is no debug information.
-  int line = 0;
+  std::uint32_t line = 0;
+  TINE_FIELDS(instruction, function, path, line)
 };
 
 struct StackTop {

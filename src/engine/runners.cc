@@ -83,13 +83,14 @@ void Runners::ForgetPrograms() {
 Result<const RunContext*> Runners::ContextOf(Site& site, const JobSpec& job, BlobSource& source) {
   const std::lock_guard lock(site.context_mutex);
   if (!site.context) {
-    auto program = TRY(LoadProgram(job.program, source));
+    auto program = TRY(LoadProgram(job.program, source, site.ended.get_token()));
     site.context = std::make_unique<const RunContext>(job, std::move(program), *site.cache, window_bytes_);
   }
   return site.context.get();
 }
 
-Result<std::shared_ptr<const Program>> Runners::LoadProgram(const FileRef& file, BlobSource& source) {
+Result<std::shared_ptr<const Program>> Runners::LoadProgram(const FileRef& file, BlobSource& source,
+                                                            const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   const auto loaded = std::ranges::find_if(programs_, [&](const auto& entry) { return entry.first == file; });
   if (loaded != programs_.end()) {
@@ -97,7 +98,8 @@ Result<std::shared_ptr<const Program>> Runners::LoadProgram(const FileRef& file,
     return loaded->second;
   }
   lock.unlock();
-  const auto checked = Program::Load(TRY(FileReader(source, file).ReadAll()));
+  const auto checked = Program::Load(TRY(FileReader(source, file).ReadAll()), stop);
+  TRY(MakeRoom());  // A run that is stopped for its memory is aborted.
   // One that was built for other rules is refused, like any other that this node cannot take.
   if (!checked && checked.error().kind == ErrorKind::kAbort) {
     return Fail(ErrorKind::kBadInput, "{}", checked.error().message);

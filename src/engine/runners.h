@@ -32,7 +32,8 @@ class Runners {
  private:
   void ReleaseAll();
   Result<const RunContext*> ContextOf(Site& site, const JobSpec& job, BlobSource& source);
-  Result<std::shared_ptr<const Program>> LoadProgram(const FileRef& file, BlobSource& source);
+  Result<std::shared_ptr<const Program>> LoadProgram(const FileRef& file, BlobSource& source,
+                                                     const std::stop_token& stop);
 
   MemoryBudget& budget_;
   const std::size_t most_idle_;

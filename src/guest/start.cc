@@ -88,7 +88,7 @@ extern "C" {
   BecomeChild(origin, index);
   DetachStandardFiles();
   for (const Range place : origin.true_bools) std::fill_n(reinterpret_cast<bool*>(place.begin), place.size(), true);
-  _mm_setcsr(origin.mxcsr);
+  if (_mm_getcsr() != origin.mxcsr) _mm_setcsr(origin.mxcsr);  // Setting it traps.
   asm volatile("fldcw %0" : : "m"(origin.x87_control));
   // The parent's exceptions belong to the parent's stack. Testing first leaves this block clean in most children.
   if (ExceptionGlobals* exceptions = CurrentExceptions(); exceptions->caught != nullptr || exceptions->uncaught != 0) {

@@ -6,7 +6,7 @@
 namespace tine {
 namespace {
 
-// Segments may overlap in the file, so without a limit a small file could ask for any amount of work.
+// Each is rounded up to whole blocks, so without a limit a small file could ask for any amount of work.
 constexpr std::size_t kMaxLoads = 16;
 constexpr std::size_t kMaxNameBytes = 4096;
 
@@ -52,6 +52,9 @@ Result<std::vector<ElfFile::Load>> ReadLoads(ByteView file, const Elf64_Ehdr& he
     loads.push_back({load, load.p_filesz == 0 ? ByteView() : TRY(Slice(file, load.p_offset, load.p_filesz))});
   }
   if (loads.size() > kMaxLoads) return FailAsForeign("too many segments");
+  std::uint64_t total_bytes = 0;
+  for (const ElfFile::Load& load : loads) total_bytes += load.bytes.size();
+  if (total_bytes > file.size()) return FailAsCorrupted("its segments overlap");
   return loads;
 }
 

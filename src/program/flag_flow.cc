@@ -12,24 +12,23 @@ using Flow = Instruction::Flow;
 // An x87 comparison is read within a few instructions. This bounds the work on a hostile file.
 constexpr std::size_t kMostInstructionsBeforeStatus = 32;
 
-bool FallsThrough(Flow flow) { return flow == Flow::kOnward || flow == Flow::kConditionalJump || flow == Flow::kCall; }
-
 }  // namespace
 
-FlagFlow::FlagFlow(std::span<const std::size_t> bounds) : sites_(bounds.back()) {
+FlagFlow::FlagFlow(std::span<const std::size_t> bounds) : sites_(bounds.back()), bytes_back_(bounds.back()) {
   for (std::size_t i = 1; i < bounds.size(); ++i) functions_.push_back({.begin = bounds[i - 1], .end = bounds[i]});
 }
 
-void FlagFlow::Add(std::size_t function, std::size_t at, const Instruction& instruction) {
+void FlagFlow::Add(std::size_t function, std::size_t at, const Instruction& instruction, bool is_case) {
   Function& owner = functions_[function];
   sites_[at] = {.live = instruction.flags_read,
                 .replaced = instruction.flags_replaced,
                 .undefined = instruction.flags_undefined,
                 .flow = instruction.flow,
                 .conditions = instruction.conditions,
-                .starts_instruction = true,
+                .length = instruction.length,
                 .starts_function = at == owner.begin,
-                .is_padding = instruction.is_padding};
+                .is_padding = instruction.is_padding,
+                .has_address_taken = is_case};
   if (instruction.flags_read != 0 || instruction.conditions == Conditions::kRead) owner.readers.push_back(at);
   if (instruction.flow == Flow::kReturn) owner.has_return = true;
   if (instruction.flow == Flow::kIndirectJump) owner.indirect_jumps.push_back(at);
@@ -38,15 +37,16 @@ void FlagFlow::Add(std::size_t function, std::size_t at, const Instruction& inst
   if (target < sites_.size()) owner.references.push_back({target, at});
 }
 
-std::vector<std::size_t> FlagFlow::FindTraps() && {
+std::vector<std::size_t> FlagFlow::FindTraps(const std::stop_token& stop) && {
   LinkReferences();
   for (const Function& function : functions_) {
     for (const std::size_t at : function.readers) {
+      if (stop.stop_requested()) return {};
       if (sites_[at].live != 0) FollowBack(at);
       if (sites_[at].conditions == Conditions::kRead && !ConditionsAreDefinedAt(at)) traps_.push_back(at);
     }
   }
-  while (!pending_.empty()) {
+  while (!pending_.empty() && !stop.stop_requested()) {
     const std::size_t at = pending_.back();
     pending_.pop_back();
     FollowBack(at);
@@ -69,9 +69,27 @@ void FlagFlow::LinkReferences() {
       }
     }
   }
+  LinkNeighbours();
   boost::sort::spreadsort::integer_sort(
       jumps_.begin(), jumps_.end(), [](Reference jump, unsigned shift) { return jump.to >> shift; },
       [](Reference a, Reference b) { return a.to < b.to; });
+}
+
+void FlagFlow::LinkNeighbours() {
+  for (std::size_t at = 0; at < sites_.size(); ++at) {
+    const Site site = sites_[at];
+    const std::size_t next = at + site.length;
+    if (site.length == 0 || next == sites_.size() || !Instruction::FallsThrough(site.flow)) continue;
+    const bool is_named = site.starts_function || site.is_jumped_to || site.is_called || site.has_address_taken;
+    const std::size_t past_padding = site.length + bytes_back_[at];
+    const bool is_passed_over = site.is_padding && !is_named && past_padding <= UINT8_MAX;
+    if (bytes_back_[next] == 0) {
+      bytes_back_[next] = is_passed_over ? past_padding : site.length;
+    } else {  // Two end together, as when a jump skips a `lock` prefix.
+      sites_[next].is_jumped_to = true;
+      jumps_.push_back({next, at});
+    }
+  }
 }
 
 FlagFlow::Function& FlagFlow::FunctionAt(std::size_t at) {
@@ -80,13 +98,7 @@ FlagFlow::Function& FlagFlow::FunctionAt(std::size_t at) {
 
 // The instruction before `at`, passing over padding that nothing names, if the processor can go on from it.
 std::optional<std::size_t> FlagFlow::RunsInto(std::size_t at) const {
-  while (at-- != 0) {
-    const Site site = sites_[at];
-    const bool is_named = site.starts_function || site.is_jumped_to || site.is_called || site.has_address_taken;
-    if (!site.starts_instruction || (site.is_padding && !is_named)) continue;
-    return FallsThrough(site.flow) ? std::optional(at) : std::nullopt;
-  }
-  return std::nullopt;
+  return bytes_back_[at] != 0 ? std::optional(at - bytes_back_[at]) : std::nullopt;
 }
 
 // As far as the code shows: its address is taken, or no jump leads there and it begins a block or a function.

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <stop_token>
 #include <vector>
 
 #include "program/instruction.h"
@@ -34,13 +35,15 @@ class FlagFlow {
   explicit FlagFlow(std::span<const std::size_t> bounds);
 
   // For every instruction, each function's in order. Threads may fill different functions at once.
-  void Add(std::size_t function, std::size_t at, const Instruction& instruction);
+  // `is_case` if the table of an indirect jump leads there.
+  void Add(std::size_t function, std::size_t at, const Instruction& instruction, bool is_case);
 
   // Where the instructions are that must trap, if no flag whose value depends on the processor is to be read:
   //  - one that leaves a flag undefined that later code reads;
   //  - a call after which a flag is read, and a way into a function at which one is;
   //  - `fnstsw`, unless the x87's condition bits are defined on every path to it.
-  std::vector<std::size_t> FindTraps() &&;
+  // If it is stopped, some are missing.
+  std::vector<std::size_t> FindTraps(const std::stop_token& stop) &&;
 
  private:
   // One for each byte of code. Only an instruction's first is filled in.
@@ -50,7 +53,7 @@ class FlagFlow {
     std::uint32_t undefined : kFlagCount;
     Instruction::Flow flow : 3;
     Instruction::Conditions conditions : 2;
-    std::uint32_t starts_instruction : 1;
+    std::uint32_t length : 4;
     std::uint32_t starts_function : 1;
     std::uint32_t is_padding : 1;
     std::uint32_t is_jumped_to : 1;
@@ -59,6 +62,7 @@ class FlagFlow {
   };
 
   void LinkReferences();
+  void LinkNeighbours();
   Function& FunctionAt(std::size_t at);
   std::optional<std::size_t> RunsInto(std::size_t at) const;
   bool IsReachedIndirectly(std::size_t at) const;
@@ -71,6 +75,7 @@ class FlagFlow {
   bool ConditionsAreDefinedAt(std::size_t at) const;
 
   std::vector<Site> sites_;
+  std::vector<std::uint8_t> bytes_back_;  // For each byte: to the instruction that runs into it, or 0.
   std::vector<Function> functions_;
   std::vector<Reference> jumps_;  // By target.
   std::vector<std::size_t> pending_;

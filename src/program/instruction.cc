@@ -2,6 +2,8 @@
 
 #include <Zydis/Zydis.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace tine {
@@ -52,6 +54,7 @@ constexpr auto kKindByMnemonic = [] {
   table.Set(Kind::kCpuid, {ZYDIS_MNEMONIC_CPUID});
   table.Set(Kind::kXgetbv, {ZYDIS_MNEMONIC_XGETBV});
   table.Set(Kind::kStoreX87Environment, {ZYDIS_MNEMONIC_FNSTENV});
+  table.Set(Kind::kLoadMxcsr, {ZYDIS_MNEMONIC_LDMXCSR, ZYDIS_MNEMONIC_VLDMXCSR});
   table.Set(Kind::kPartialRemainder, {ZYDIS_MNEMONIC_FPREM});
   table.Set(Kind::kNearestPartialRemainder, {ZYDIS_MNEMONIC_FPREM1});
   table.Set(Kind::kClock, {ZYDIS_MNEMONIC_RDTSC, ZYDIS_MNEMONIC_RDTSCP, ZYDIS_MNEMONIC_RDPMC, ZYDIS_MNEMONIC_RDPRU});
@@ -162,6 +165,34 @@ std::optional<std::int64_t> TargetDistance(const ZydisDecodedInstruction& decode
   return std::nullopt;
 }
 
+void DescribeAddresses(const ZydisDecodedInstruction& decoded, Instruction& instruction) {
+  const ZydisDecodedInstructionRaw& raw = decoded.raw;
+  if (raw.imm[0].size >= 32 && raw.imm[0].is_relative == 0) instruction.constants[0] = raw.imm[0].value.u;
+  const bool has_segment = (decoded.attributes & (ZYDIS_ATTRIB_HAS_SEGMENT_FS | ZYDIS_ATTRIB_HAS_SEGMENT_GS)) != 0;
+  if (raw.disp.size < 32 || has_segment || instruction.is_padding || instruction.target_distance) return;
+  const bool only_names = decoded.mnemonic == ZYDIS_MNEMONIC_LEA || decoded.meta.category == ZYDIS_CATEGORY_PREFETCH;
+  if (raw.modrm.mod == 0 && raw.modrm.rm == 5) {
+    if (!only_names) instruction.operand_distance = raw.disp.value;
+  } else if (raw.modrm.mod == 0 && !only_names) {
+    instruction.operand_address = raw.disp.value;
+  } else {
+    instruction.constants[1] = raw.disp.value;
+  }
+}
+
+bool IsUnlikely(const ZydisDecodedInstruction& decoded, Kind kind) {
+  if (kind == Kind::kIllegal) return true;
+  if (decoded.opcode_map != ZYDIS_OPCODE_MAP_DEFAULT || decoded.encoding != ZYDIS_INSTRUCTION_ENCODING_LEGACY) {
+    return false;
+  }
+  const std::uint8_t opcode = decoded.opcode;
+  const bool is_zeros = opcode == 0 && decoded.raw.modrm.mod == 0;
+  const bool has_whole_address = (opcode & 0xfc) == 0xa0;
+  // `ret $n`, `enter`, `xlat`, `loopne` and `loope`.
+  constexpr std::uint8_t kRare[] = {0xc2, 0xc8, 0xd7, 0xe0, 0xe1};
+  return is_zeros || has_whole_address || MovesSystemRegister(decoded) || std::ranges::count(kRare, opcode) > 0;
+}
+
 // `fwait` counts as touching nothing, since `fstsw` begins with one.
 constexpr auto kConditionsByMnemonic = [] {
   Table<ZYDIS_MNEMONIC_MAX_VALUE, Conditions> table;
@@ -194,7 +225,9 @@ bool RepeatsUntilDone(ByteView code, std::size_t length) {
 Instruction Instruction::Decode(ByteView code) {
   static const ZydisDecoder decoder = MakeDecoder();
   ZydisDecodedInstruction decoded;
-  if (ZYAN_FAILED(ZydisDecoderDecodeInstruction(&decoder, nullptr, code.data(), code.size(), &decoded))) return {};
+  if (ZYAN_FAILED(ZydisDecoderDecodeInstruction(&decoder, nullptr, code.data(), code.size(), &decoded))) {
+    return {.is_unlikely = true};
+  }
   Instruction instruction{Classify(decoded), decoded.length, static_cast<std::uint16_t>(decoded.mnemonic)};
   if (instruction.kind > Kind::kStoreX87Environment) {
     instruction.flags_replaced = (1 << kFlagCount) - 1;  // It fails the task, so none gets past it.
@@ -205,6 +238,10 @@ Instruction Instruction::Decode(ByteView code) {
   instruction.flow = FlowOf(decoded);
   instruction.is_padding = decoded.mnemonic == ZYDIS_MNEMONIC_NOP;
   instruction.target_distance = TargetDistance(decoded, instruction.kind);
+  DescribeAddresses(decoded, instruction);
+  instruction.is_unlikely = IsUnlikely(decoded, instruction.kind);
+  instruction.traps_unpatched = decoded.mnemonic == ZYDIS_MNEMONIC_RDTSC || decoded.mnemonic == ZYDIS_MNEMONIC_RDTSCP ||
+                                decoded.mnemonic == ZYDIS_MNEMONIC_HLT;
   const bool is_remainder = decoded.mnemonic == ZYDIS_MNEMONIC_FPREM || decoded.mnemonic == ZYDIS_MNEMONIC_FPREM1;
   if (is_remainder && RepeatsUntilDone(code, decoded.length)) instruction.kind = Kind::kNative;
   return instruction;

@@ -26,6 +26,7 @@ struct Instruction {
     kStoreX87Status,  // Only the scan can tell: the condition bits may be undefined there.
     kPartialRemainder,
     kNearestPartialRemainder,
+    kLoadMxcsr,  // AMD allows a bit that Intel does not.
     kStoreX87Environment,
 
     // These trap, and fail the task.
@@ -35,6 +36,7 @@ struct Instruction {
     kTranscendental,
     kProcessorState,  // It reads or changes something of the host's, or has a result that is not defined.
     kUndefinedFlags,  // Only the scan can tell: later code reads a flag that is undefined here.
+    kOverlapping,     // Likewise: it shares bytes with one that must trap.
     kBeyondV3,
     kIllegal,
   };
@@ -49,6 +51,10 @@ struct Instruction {
   static Instruction Decode(ByteView code);
 
   bool runs_natively() const { return kind <= Kind::kBranch; }
+  bool falls_through() const { return FallsThrough(flow); }
+  static bool FallsThrough(Flow flow) {
+    return flow == Flow::kOnward || flow == Flow::kConditionalJump || flow == Flow::kCall;
+  }
   std::string_view name() const;
 
   Kind kind = Kind::kIllegal;
@@ -63,6 +69,13 @@ struct Instruction {
   Flow flow = Flow::kStop;
   bool is_padding = false;
   std::optional<std::int64_t> target_distance;  // From its end to where it branches, or to the address that it takes.
+
+  // Evidence of what is data.
+  std::optional<std::int64_t> operand_distance;  // From its end to the memory that it uses.
+  std::optional<abi::Address> operand_address;   // Or where that begins, if it has no base register.
+  std::array<std::uint64_t, 2> constants{};      // Any other immediate or displacement, which may be an address.
+  bool is_unlikely = false;                      // Programs hardly ever have it, and tables often spell it.
+  bool traps_unpatched = false;                  // In a sandbox, with the same fault as if it had been patched.
 };
 
 // Whether the instruction at the start of `code` takes its address through %gs, as only marks do.

@@ -75,6 +75,14 @@ TEST(Instruction, FindsAnOperandInMemory) {
   EXPECT_EQ(OperandAddress(AsBytes("\x64\x67\xd9\x34\x24"), registers), 0x5200);
 }
 
+// Each function reaches to the next.
+void PatchCode(ByteView original, MutableByteView code, std::vector<std::size_t> starts) {
+  CodeClues clues;
+  starts.push_back(0);
+  for (const std::size_t start : starts) clues.functions.push_back({start, code.size()});
+  ASSERT_TRUE(tine::PatchCode(original, code, clues));
+}
+
 TEST(Scan, PatchesWholeInstructionsAndFallsBackIntoStepAtEachStart) {
   // `rdtsc`, a `mov` whose immediate looks like two more, and the stray first byte of another `mov`.
   const Bytes function = {0x0f, 0x31, 0xb8, 0x0f, 0x31, 0x0f, 0x31, 0xb8};
@@ -142,6 +150,24 @@ TEST(Scan, FollowsAFlagThroughAnIndirectJump) {
   EXPECT_EQ(Traps(test + jump_rax + setz), ".......");
   EXPECT_EQ(Traps(imul + jump_rax + test + setz), "..........");
   EXPECT_EQ(Traps(imul + "\xc3" + setz), "....xxx");
+}
+
+TEST(Scan, TakesTimeInProportionToTheCode) {
+  // Much padding, and then many ways to an `fnstsw`, each of which leads back over it.
+  std::string branches = "\xdf\xe0\xc3";
+  for (int depth = 0; depth < 16; ++depth) {
+    const auto distance = std::bit_cast<std::array<char, 4>>(static_cast<std::uint32_t>(branches.size()));
+    branches = "\x0f\x84" + std::string(distance.data(), distance.size()) + branches + branches;
+  }
+  EXPECT_TRUE(Traps(std::string(2 << 20, '\x90') + branches).ends_with("xx."));
+}
+
+TEST(Scan, CanBeStopped) {
+  std::stop_source stop;
+  stop.request_stop();
+  Bytes code = {0x90, 0xc3};
+  EXPECT_EQ(tine::PatchCode(Bytes(code), code, {.functions = {{0, 2}}}, stop.get_token()).error().kind,
+            ErrorKind::kCancelled);
 }
 
 TEST(Scan, TheX87StatusIsReadNativelyOnlyAfterAComparison) {

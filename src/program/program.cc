@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "memory/account.h"
 #include "program/scan.h"
 #include "program/stamp.h"
 
@@ -79,30 +80,47 @@ Result<CheckedFile> CheckFile(ByteView file) {
   return CheckedFile{std::move(elf), descriptor, std::move(segments)};
 }
 
-// Where functions begin, by the unwinder's index, which a stripped file still has.
-std::vector<abi::Address> IndexedFunctions(const ElfFile& elf) {
-  constexpr std::size_t kHeaderBytes = 12, kEntryBytes = 8;
+std::int32_t Int32At(ByteView bytes, std::size_t at) {
+  std::int32_t value = 0;
+  if (at + sizeof value <= bytes.size()) std::memcpy(&value, &bytes[at], sizeof value);
+  return value;
+}
+
+// By the unwinder's tables, which a stripped file still has.
+std::vector<abi::Range> IndexedFunctions(const ElfFile& elf) {
+  constexpr std::size_t kHeaderBytes = 12, kEntryBytes = 8, kSizeOffset = 12, kWideSizeOffset = 16;
   const ElfFile::Section* index = elf.FindSection(".eh_frame_hdr");
-  std::vector<abi::Address> functions;
-  for (std::size_t at = kHeaderBytes; index != nullptr && at + kEntryBytes <= index->bytes.size(); at += kEntryBytes) {
-    std::int32_t distance = 0;
-    std::memcpy(&distance, &index->bytes[at], sizeof distance);
-    functions.push_back(index->header.sh_addr + distance);
+  if (index == nullptr) return {};
+  // lld leaves room for entries that it then drops.
+  const std::size_t count = static_cast<std::uint32_t>(Int32At(index->bytes, kHeaderBytes - 4));
+  const std::size_t end = std::min(index->bytes.size(), kHeaderBytes + count * kEntryBytes);
+  std::vector<abi::Range> functions;
+  for (std::size_t at = kHeaderBytes; at + kEntryBytes <= end; at += kEntryBytes) {
+    const abi::Address begin = index->header.sh_addr + Int32At(index->bytes, at);
+    const ByteView entry = elf.LoadedAt(index->header.sh_addr + Int32At(index->bytes, at + 4));
+    // With -mcmodel=large the fields are twice as wide. The code comes after the tables, so the high half is zero.
+    const bool is_wide = Int32At(entry, kSizeOffset) == 0 && Int32At(entry, kWideSizeOffset + 4) == 0;
+    functions.push_back({begin, begin + std::max(0, Int32At(entry, is_wide ? kWideSizeOffset : kSizeOffset))});
   }
   return functions;
 }
 
-// Where sections and functions begin, counted from `base`.
-std::vector<std::size_t> KnownStarts(const ElfFile& elf, abi::Address base) {
-  std::vector<std::size_t> starts;
-  for (const ElfFile::Section& section : elf.sections) {
-    if ((section.header.sh_flags & SHF_EXECINSTR) != 0) starts.push_back(section.header.sh_addr - base);
+CodeClues CluesIn(const ElfFile& elf, const abi::Descriptor& descriptor) {
+  CodeClues clues{.functions = IndexedFunctions(elf)};
+  for (const auto entry : {descriptor.start_root, descriptor.start_child, descriptor.on_syscall, descriptor.on_fault}) {
+    clues.functions.push_back({entry, entry});
   }
   for (const ElfFile::Symbol& symbol : elf.symbols) {
-    if (symbol.function) starts.push_back(symbol.address - base);
+    const std::uint64_t size = symbol.function ? symbol.size : std::max<std::uint64_t>(symbol.size, 1);
+    (symbol.function ? clues.functions : clues.variables).push_back({symbol.address, symbol.address + size});
   }
-  for (const abi::Address function : IndexedFunctions(elf)) starts.push_back(function - base);
-  return starts;
+  for (const ElfFile::Section& section : elf.sections) {
+    if ((section.header.sh_flags & SHF_ALLOC) == 0 || section.name.starts_with(".eh_frame")) continue;
+    const std::size_t misaligned = -section.header.sh_addr % sizeof(abi::Address);
+    if (misaligned >= section.bytes.size()) continue;
+    clues.data.push_back({section.header.sh_addr + misaligned, section.bytes.subspan(misaligned)});
+  }
+  return clues;
 }
 
 }  // namespace
@@ -112,24 +130,25 @@ Result<> Program::Check(ByteView file) {
   return {};
 }
 
-Result<std::shared_ptr<const Program>> Program::Load(Bytes file) {
+Result<std::shared_ptr<const Program>> Program::Load(Bytes file, const std::stop_token& stop) {
   CheckedFile checked = TRY(CheckFile(file));
   std::shared_ptr<Program> program(new Program(std::move(file), std::move(checked.elf)));
   program->descriptor_ = checked.descriptor;
   program->segments_ = std::move(checked.segments);
-  TRY(program->BuildImage());
+  TRY(program->BuildImage(stop));
   return program;
 }
 
 Program::Program(Bytes file, ElfFile elf)
     : file_(std::move(file)), elf_(std::move(elf)), symbols_(elf_), lines_(elf_) {}
 
-Result<> Program::BuildImage() {
+Result<> Program::BuildImage(const std::stop_token& stop) {
   std::uint64_t size_bytes = 0;
   for (std::size_t i = 0; i < segments_.size(); ++i) {
     segments_[i].image_offset = size_bytes;
     size_bytes += RoundUp(elf_.loads[i].header.p_vaddr % abi::kBlockBytes + elf_.loads[i].bytes.size());
   }
+  TRY(MakeRoom(size_bytes));
   image_charge_.Resize(size_bytes);
   const Fd writable = TRY(Fd::InMemory("tine-program", size_bytes));
   image_ = TRY(writable.ReopenReadOnly());
@@ -142,7 +161,10 @@ Result<> Program::BuildImage() {
     TRY(writable.WriteAt(segment.image_offset + lead_bytes, original));
     const MutableByteView bytes = image_bytes_.bytes().subspan(segment.image_offset, lead_bytes + original.size());
     if (segment.access == Access::kExecute) {
-      PatchCode(original, bytes.subspan(lead_bytes), KnownStarts(elf_, header.p_vaddr));
+      TRY(MakeRoom(kScanBytesPerByte * original.size()));
+      CodeClues clues = CluesIn(elf_, descriptor_);
+      clues.base = header.p_vaddr;
+      TRY(PatchCode(original, bytes.subspan(lead_bytes), clues, stop));
     }
     segment.bytes = bytes;
   }
@@ -155,7 +177,9 @@ Instruction Program::InstructionAt(abi::Address address) const {
   Instruction instruction = Instruction::Decode(OriginalAt(address));
   if (!instruction.runs_natively()) return instruction;
   const auto segment = std::ranges::find_if(segments_, [&](const Segment& s) { return s.range.Contains(address); });
-  if (segment->bytes[address - segment->range.begin] != kTrapByte) return instruction;
+  const std::uint8_t first_byte = segment->bytes[address - segment->range.begin];
+  if (first_byte == kOverlapTrapByte) instruction.kind = Instruction::Kind::kOverlapping;
+  if (first_byte != kTrapByte) return instruction;
   const bool reads_conditions = instruction.conditions == Instruction::Conditions::kRead;
   instruction.kind = reads_conditions ? Instruction::Kind::kStoreX87Status : Instruction::Kind::kUndefinedFlags;
   return instruction;

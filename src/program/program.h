@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <stop_token>
 #include <string>
 
 #include "abi/descriptor.h"
@@ -28,9 +29,9 @@ struct Segment {
 // A program file that has been checked and scanned. Immutable and thread-safe.
 class Program {
  public:
-  // kBadInput if it is not a whole Tine program; kAbort if it was built for other rules.
-  static Result<std::shared_ptr<const Program>> Load(Bytes file);
-  // The same verdict, without the cost of the scan.
+  // kBadInput if it is not a whole Tine program, or cannot be scanned; kAbort if it was built for other rules.
+  static Result<std::shared_ptr<const Program>> Load(Bytes file, const std::stop_token& stop = {});
+  // The same verdict, but for what only the scan finds.
   static Result<> Check(ByteView file);
 
   const ElfFile& elf() const { return elf_; }
@@ -52,7 +53,7 @@ class Program {
 
  private:
   Program(Bytes file, ElfFile elf);
-  Result<> BuildImage();
+  Result<> BuildImage(const std::stop_token& stop);
 
   Bytes file_;
   ElfFile elf_;

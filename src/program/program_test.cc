@@ -104,6 +104,13 @@ TEST(Program, SurvivesForgedSymbolsAndDebugInformation) {
   }
 }
 
+TEST(Program, RefusesSegmentsThatWouldMakeItLargerThanItsFile) {
+  Bytes file = SpecimenFile();
+  LoadOf(file, 2).p_offset = 0;
+  LoadOf(file, 2).p_filesz = LoadOf(file, 2).p_memsz = file.size();
+  EXPECT_THAT(Refusal(file), HasSubstr("segments overlap"));
+}
+
 TEST(Program, NamesVariablesByWhatTheyCover) {
   const auto describe = [](abi::Address address) -> std::string {
     const std::optional<Symbol> symbol = Specimen()->SymbolAt(address);

@@ -9,31 +9,55 @@
 namespace tine {
 namespace {
 
-constexpr std::size_t kBytesPerThread = 128 << 10;
-constexpr std::size_t kMaxThreads = 8;
+// In order.
+std::vector<std::size_t> FindTraps(ByteView code, const CodeMap& map, const std::stop_token& stop) {
+  const std::span<const std::size_t> bounds = map.bounds();
+  FlagFlow flow(bounds);
+  // The functions are independent, so it does not matter which thread takes which.
+  std::vector<std::vector<std::size_t>> forbidden(bounds.size() - 1);
+  ForEachInParallel(forbidden.size(), map.most_threads(), [&](std::size_t i) {
+    for (std::size_t at = bounds[i]; at < bounds[i + 1] && !stop.stop_requested(); ++at) {
+      if (!map.StartsInstruction(at)) continue;
+      const Instruction instruction = Instruction::Decode(code.subspan(at, bounds[i + 1] - at));
+      if (!instruction.runs_natively()) forbidden[i].push_back(at);
+      flow.Add(i, at, instruction, map.IsCase(at));
+    }
+  });
+  std::vector<std::size_t> traps = std::move(flow).FindTraps(stop);
+  for (const std::vector<std::size_t>& some : forbidden) traps.insert(traps.end(), some.begin(), some.end());
+  std::ranges::sort(traps);
+  traps.erase(std::ranges::unique(traps).begin(), traps.end());
+  return traps;
+}
 
 }  // namespace
 
-void PatchCode(ByteView original, MutableByteView code, std::vector<std::size_t> starts) {
-  std::erase_if(starts, [&](std::size_t start) { return start > code.size(); });
-  starts.insert(starts.end(), {0, code.size()});
-  std::ranges::sort(starts);
-  starts.erase(std::ranges::unique(starts).begin(), starts.end());
-
-  FlagFlow flow(starts);
-  // The functions are independent, so it does not matter which thread takes which.
-  ForEachInParallel(starts.size() - 1, std::min(kMaxThreads, code.size() / kBytesPerThread), [&](std::size_t i) {
-    for (std::size_t at = starts[i]; at < starts[i + 1];) {
-      const Instruction instruction = Instruction::Decode(original.subspan(at, starts[i + 1] - at));
-      if (!instruction.runs_natively()) std::ranges::fill(code.subspan(at, instruction.length), kTrapByte);
-      flow.Add(i, at, instruction);
-      at += instruction.length;
+Result<> PatchCode(ByteView original, MutableByteView code, const CodeClues& clues, const std::stop_token& stop) {
+  const CodeMap map = TRY(CodeMap::Of(original, clues, stop));
+  const std::vector<std::size_t> traps = FindTraps(original, map, stop);
+  if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "the scan of the program was stopped");
+  abi::Range bytes;
+  bool may_be_data = false;
+  bool is_filled = false;
+  for (const std::size_t at : traps) {
+    if (!bytes.Contains(at)) {
+      bytes = map.TangleAround(at);
+      may_be_data = map.MayBeData(bytes);
+      is_filled = false;
     }
-  });
-
-  for (const std::size_t at : std::move(flow).FindTraps()) {
-    std::ranges::fill(code.subspan(at, Instruction::Decode(original.subspan(at)).length), kTrapByte);
+    const Instruction instruction = map.InstructionAt(at);
+    const bool overlaps = bytes.size() > instruction.length;
+    if (is_filled || (instruction.traps_unpatched && (overlaps || may_be_data))) continue;
+    if (may_be_data) {
+      return Fail(ErrorKind::kBadInput,
+                  "the bytes at {:#x} may be data, or the instruction {}, which must not run as it is; move data to "
+                  ".rodata, or give each label a `.type` of @object or @function, and do not strip the program",
+                  clues.base + at, instruction.name());
+    }
+    std::ranges::fill(code.subspan(bytes.begin, bytes.size()), overlaps ? kOverlapTrapByte : kTrapByte);
+    is_filled = true;
   }
+  return {};
 }
 
 }  // namespace tine

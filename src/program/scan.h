@@ -1,19 +1,25 @@
 #pragma once
 
-#include <vector>
+#include <stop_token>
 
 #include "base/bytes.h"
+#include "base/error.h"
+#include "program/code_map.h"
 
 namespace tine {
 
 // `hlt`, which faults in user mode on every processor and leaves the instruction pointer on itself.
 inline constexpr std::uint8_t kTrapByte = 0xf4;
+// `cli`, which does the same. It fills instructions that share bytes, if any of them must trap.
+inline constexpr std::uint8_t kOverlapTrapByte = 0xfa;
 
-// Fills each instruction that may not run natively with kTrapByte. Decoding begins afresh at each of `starts` (offsets
-// in `code`, in any order), so padding or data cannot put it out of step beyond the next one.
-// `code` starts as a copy of `original`.
+// About what PatchCode needs while it works.
+inline constexpr std::uint64_t kScanBytesPerByte = 10;
+
+// Fills each instruction that may not run natively with kTrapByte, and leaves data alone. `code` starts as a copy of
+// `original`. kBadInput if bytes would have to be filled that may be either; kCancelled if it is stopped.
 //
 // An instruction also traps if it would let code read a flag that is undefined: see flag_flow.h.
-void PatchCode(ByteView original, MutableByteView code, std::vector<std::size_t> starts);
+Result<> PatchCode(ByteView original, MutableByteView code, const CodeClues& clues, const std::stop_token& stop = {});
 
 }  // namespace tine

@@ -68,10 +68,14 @@ SymbolTable::SymbolTable(const ElfFile& elf) : symbols_(elf.symbols) {
   const auto rank = [](const ElfFile::Symbol& symbol) {
     return std::tuple(~symbol.size, symbol.name.find_first_not_of('_'), symbol.name);
   };
-  std::ranges::sort(symbols_, [&](const ElfFile::Symbol& a, const ElfFile::Symbol& b) {
-    return a.address != b.address ? a.address < b.address : rank(a) < rank(b);
-  });
-  symbols_.erase(std::ranges::unique(symbols_, {}, &ElfFile::Symbol::address).begin(), symbols_.end());
+  std::ranges::sort(symbols_, {}, &ElfFile::Symbol::address);
+  std::size_t kept = 0;  // Names can be long, so each is compared only once.
+  for (const ElfFile::Symbol& symbol : symbols_) {
+    const bool is_new = kept == 0 || symbols_[kept - 1].address != symbol.address;
+    if (is_new) ++kept;
+    if (is_new || rank(symbol) < rank(symbols_[kept - 1])) symbols_[kept - 1] = symbol;
+  }
+  symbols_.resize(kept);
 }
 
 std::optional<Symbol> SymbolTable::Find(abi::Address address) const {

@@ -66,12 +66,13 @@ struct Order {
     kReturn,  // From the gate, with values[0].
     kResume,  // From a fault, with Control::registers.
 
-    // The same, after a repeatable form of an x87 instruction.
+    // The same, after a repeatable form of a floating-point instruction.
     kStoreX87Environment,  // `fnstenv` to `target`.
     kStoreX87Status,       // `fnstsw` to `target`.
     kLoadX87Status,        // `fnstsw %ax`.
     kRemainder,            // `fprem`.
     kNearestRemainder,     // `fprem1`.
+    kLoadMxcsr,            // `ldmxcsr` from `target`.
   };
   Action action;
   std::uint32_t change_count;

@@ -8,15 +8,21 @@
 
 namespace tine::monitor {
 
+// As Linux's own getcpu finds it, in the limit of a segment. A sandbox may not use `rdtscp`.
+inline unsigned ThisCpu() {
+  constexpr unsigned kSegment = 0x7b;
+  unsigned cpu = 0;
+  asm volatile("lsl %1, %0" : "+r"(cpu) : "r"(kSegment) : "cc");
+  return cpu;
+}
+
 // One for each direction, in shared memory. Any value is safe: at worst a wait ends early, or only with the sandbox.
 struct alignas(64) Doorbell {
   enum State : std::uint32_t { kQuiet, kRung, kAsleep };
 
   // True if the listener is asleep, and must be woken by a byte in its pipe.
   [[nodiscard]] bool Ring() {
-    unsigned cpu = 0;
-    __builtin_ia32_rdtscp(&cpu);
-    ringer_cpu.store(cpu, std::memory_order_relaxed);
+    ringer_cpu.store(ThisCpu(), std::memory_order_relaxed);
     return state.exchange(kRung) == kAsleep;
   }
 
@@ -37,7 +43,7 @@ class Listener {
   }
 
  private:
-  static constexpr std::uint64_t kSpinCycles = 200'000;  // About two wake-ups of an idle core.
+  static constexpr std::uint32_t kSpins = 2'000;  // About two wake-ups of an idle core.
   static constexpr std::uint32_t kMaxBackoff = 1023;
 
   bool Spin(const Doorbell& bell) {
@@ -45,10 +51,8 @@ class Listener {
       --waits_to_skip_;
       return false;
     }
-    unsigned cpu = 0;
-    const std::uint64_t start = __builtin_ia32_rdtscp(&cpu);
-    if (cpu == bell.ringer_cpu.load(std::memory_order_relaxed)) return false;  // We would only be in its way.
-    while (__builtin_ia32_rdtsc() - start < kSpinCycles) {
+    if (ThisCpu() == bell.ringer_cpu.load(std::memory_order_relaxed)) return false;  // We would only be in its way.
+    for (std::uint32_t spin = 0; spin < kSpins; ++spin) {
       if (bell.state.load(std::memory_order_acquire) == Doorbell::kRung) {
         backoff_ /= 2;
         return true;

@@ -49,6 +49,10 @@ std::optional<Order> Emulate(const Program& program, abi::Address thread_pointer
       order.action = operand() ? Order::Action::kStoreX87Status : Order::Action::kLoadX87Status;
       order.target = operand().value_or(0);
       break;
+    case Instruction::Kind::kLoadMxcsr:
+      order.action = Order::Action::kLoadMxcsr;
+      order.target = *operand();
+      break;
     case Instruction::Kind::kPartialRemainder:
       order.action = Order::Action::kRemainder;
       break;

@@ -28,6 +28,8 @@ std::string_view Remedy(Kind kind) {
     case Kind::kUndefinedFlags:
       return "code from there on reads a flag that is undefined, as all are across a call; compare or test a value "
              "instead";
+    case Kind::kOverlapping:
+      return "a jump leads into the middle of it, or of its neighbour; give each instruction bytes of its own";
     case Kind::kBeyondV3:
       return "not every processor has it; build with -march=x86-64-v3";
     default:
@@ -90,7 +92,7 @@ Result<Stop> Diagnose(const Program& program, const Fault& fault) {
     return Refuse(*instruction, program.DescribeCode(at));
   }
   switch (fault.signal) {
-    case SIGILL:  // The scan leaves no illegal instruction but `ud2` and its like.
+    case SIGILL:  // The scan leaves no illegal instruction in code but `ud2` and its like.
       return Crash{"trap " + program.DescribeCode(at), SIGILL};
     case SIGTRAP:
       return Crash{"trap " + program.DescribeCode(at - 1), SIGTRAP};

@@ -86,9 +86,11 @@ function Hidden
 
 // Hides seven bytes of code in an immediate, since the scan lets nothing read the flags that a function begins with.
 .macro unseen code
-  jmp 2f
+  lea 1f(%rip), %rcx
+  lea 2(%rcx), %rcx
+  jmp *%rcx
+1:
   .byte 0x48, 0xb8
-2:
   \code
   nop
 .endm

@@ -26,7 +26,7 @@ Gate:
 
   .text
   .globl _start, EnterProgram, RawSyscall, ReturnFromSignal, stand_in, return_flags
-  .globl StoreX87Environment, StoreX87Status, LoadX87Status, Remainder, NearestRemainder
+  .globl StoreX87Environment, StoreX87Status, LoadX87Status, Remainder, NearestRemainder, LoadMxcsr
 _start:
   lea stack_top(%rip), %rsp
   call Start
@@ -95,6 +95,21 @@ LoadX87Status:
 
   whole_remainder Remainder, fprem
   whole_remainder NearestRemainder, fprem1
+
+// A reserved bit faults, as it does on Intel's processors. AMD's allow bit 17, which then lets misaligned loads pass.
+LoadMxcsr:
+  mov %rax, program_rax(%rip)
+  mov %rcx, program_rcx(%rip)
+  mov stand_in(%rip), %rax
+  mov (%rax), %ecx
+  rorx $16, %ecx, %ecx
+  movzwl %cx, %ecx
+  jrcxz 1f
+  hlt
+1:
+  ldmxcsr (%rax)
+  mov program_rcx(%rip), %rcx
+  jmp LeaveStandIn
 
 // An XSAVE area whose header marks every component as initial. Only MXCSR is read from it.
   .section .rodata

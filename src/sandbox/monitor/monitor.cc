@@ -38,6 +38,7 @@ auto StandInFor(Order::Action action) -> void (*)() {
   if (action == kStoreX87Environment) return StoreX87Environment;
   if (action == kStoreX87Status) return StoreX87Status;
   if (action == kLoadX87Status) return LoadX87Status;
+  if (action == kLoadMxcsr) return LoadMxcsr;
   if (action == kRemainder) return Remainder;
   return action == kNearestRemainder ? NearestRemainder : nullptr;
 }
@@ -198,7 +199,7 @@ void OnSignal(int signal, siginfo_t* info, void* context) {
   CopyVectorState(machine.fpregs, &control.vector_state);
   CopyRegisters(registers, control.registers.values);
   if (const auto code = StandInFor(control.order.action)) {
-    machine.fpregs->swd &= ~kX87ConditionBits;
+    if (code != LoadMxcsr) machine.fpregs->swd &= ~kX87ConditionBits;
     stand_in = {control.order.target, static_cast<abi::Address>(registers[REG_RIP])};
     registers[REG_RIP] = reinterpret_cast<greg_t>(code);
   }

@@ -28,6 +28,7 @@ void StoreX87Status();
 void LoadX87Status();
 void Remainder();
 void NearestRemainder();
+void LoadMxcsr();
 extern struct {
   abi::Address destination;
   abi::Address next_instruction;

@@ -89,6 +89,7 @@ void Start() {
   Must(Syscall(SYS_prctl, PR_SET_NAME, "tine-sandbox"));
   Must(Syscall(SYS_mmap, &control, sizeof control, PROT_READ | PROT_WRITE, MAP_FIXED | MAP_SHARED, kControlFile, 0));
   Must(Syscall(SYS_arch_prctl, ARCH_SET_GS, abi::kMarksOffset));
+  Must(Syscall(SYS_prctl, PR_SET_TSC, PR_TSC_SIGSEGV));  // For any `rdtsc` that the scan does not see.
   TakeSignals();
   control.has_timer = MakeTimer();
 

@@ -1,0 +1,13 @@
+# S11: removed jobs kept every node spinning in the scan
+
+**Status:** fixed
+
+**Showed:** a dozen jobs with 4 MiB of padding before a tree of branches left the nodes unable to run anything.
+
+**Cause:** the search back from each `fnstsw` walked over all the padding again, and a scan could not be stopped.
+
+**Fix:** each instruction's predecessor is found once. The scan stops when its run ends, and asks the budget for its memory first. Siblings: sorting symbols compared long names again and again, and segments that overlapped in the file made an image of sixteen times its size; such a file is now refused.
+
+**Test:** `Scan.TakesTimeInProportionToTheCode`, `Scan.CanBeStopped` and `Program.RefusesSegmentsThatWouldMakeItLargerThanItsFile`.
+
+**Cost:** a node needs room for ten times a program's code while it scans it.

@@ -1,0 +1,325 @@
+#include "program/code_map.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "base/worker_pool.h"
+
+namespace tine {
+namespace {
+
+using Flow = Instruction::Flow;
+using Kind = Instruction::Kind;
+
+constexpr std::size_t kBytesPerThread = 128 << 10;
+constexpr std::size_t kMaxThreads = 8;
+
+// Real programs need under one trial for each byte.
+constexpr std::int64_t kTrialsPerByte = 4;
+constexpr std::int64_t kLeastTrials = 1 << 20;
+constexpr std::size_t kBytesSweptPerTrial = 32;
+constexpr std::size_t kCasesPerByte = 16;  // Any beyond that are found as gaps are.
+
+// Random bytes spell a likely instruction two times in three. So this many in a row are code, if they end just where
+// something else begins; and twice as many are, whatever follows.
+constexpr std::size_t kConvincingInstructions = 16;
+
+bool GoesOn(const Instruction& instruction) {
+  return instruction.kind != Kind::kIllegal && instruction.falls_through();
+}
+
+bool IsTelling(Kind kind) { return kind == Kind::kCpuid || kind == Kind::kEntropy || kind == Kind::kApproximation; }
+
+// Calls `visit` once with each offset below `size` that any of the ranges covers.
+void ForEachCovered(std::vector<abi::Range> ranges, abi::Address base, std::size_t size, const auto& visit) {
+  std::ranges::sort(ranges, {}, &abi::Range::begin);
+  abi::Address at = base;
+  for (const abi::Range& range : ranges) {
+    for (at = std::max(at, range.begin); at < std::min(range.end, base + size); ++at) visit(at - base);
+  }
+}
+
+}  // namespace
+
+Result<CodeMap> CodeMap::Of(ByteView code, const CodeClues& clues, const std::stop_token& stop) {
+  CodeMap map(code, clues, stop);
+  map.FollowFunctions(clues);
+  // Code that is found may name more. Guesses come last, so that they claim nothing for which there is better evidence.
+  std::vector<std::size_t> guesses;
+  while (map.IsRunning()) {
+    if (map.JudgeGaps(guesses)) continue;
+    if (guesses.empty()) break;
+    map.Follow({.targets = std::exchange(guesses, {})}, /*is_guess=*/true);
+  }
+  if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "the scan of the program was stopped");
+  if (!map.IsRunning()) {
+    return Fail(ErrorKind::kBadInput,
+                "the program's code is too tangled with data to be scanned; move its tables to .rodata");
+  }
+  return map;
+}
+
+CodeMap::CodeMap(ByteView code, const CodeClues& clues, std::stop_token stop)
+    : code_(code),
+      base_(clues.base),
+      stop_(std::move(stop)),
+      work_left_(kLeastTrials + kTrialsPerByte * std::ssize(code)),
+      bounds_{0, code.size()},
+      data_(clues.data),
+      facts_(code.size() + 1) {
+  for (const abi::Range& function : clues.functions) {
+    if (function.begin - base_ < code.size()) bounds_.push_back(function.begin - base_);
+  }
+  std::ranges::sort(bounds_);
+  bounds_.erase(std::ranges::unique(bounds_).begin(), bounds_.end());
+  stretches_.resize(bounds_.size());
+  std::ranges::sort(data_, {}, &CodeClues::Data::address);
+
+  ForEachCovered(clues.functions, base_, code.size(), [&](std::size_t at) { facts_[at] |= kInFunction; });
+  std::vector<abi::Range> variables = clues.variables;
+  std::erase_if(variables, [&](const abi::Range& variable) {  // One that takes in a function is only a name for code.
+    return variable.begin < base_ || variable.begin - base_ >= code.size() ||
+           variable.end - base_ > bounds_[StretchAt(variable.begin - base_) + 1];
+  });
+  ForEachCovered(std::move(variables), base_, code.size(), [&](std::size_t at) { facts_[at] |= kData; });
+  for (const auto& [address, table] : data_) {
+    abi::Address pointer = 0;
+    for (std::size_t at = 0; at + sizeof pointer <= table.size(); at += sizeof pointer) {
+      std::memcpy(&pointer, &table[at], sizeof pointer);
+      if (pointer - base_ < code.size()) facts_[pointer - base_] |= kPointedAt;
+    }
+  }
+}
+
+std::size_t CodeMap::most_threads() const { return std::min(kMaxThreads, code_.size() / kBytesPerThread); }
+
+std::size_t CodeMap::StretchAt(std::size_t at) const {
+  return std::ranges::upper_bound(bounds_, at) - bounds_.begin() - 1;
+}
+
+Instruction CodeMap::InstructionAt(std::size_t at) const {
+  return Instruction::Decode(code_.subspan(at, bounds_[StretchAt(at) + 1] - at));
+}
+
+abi::Range CodeMap::TangleAround(std::size_t at) const {
+  abi::Range bytes = {at, at + 1};
+  while ((facts_[bytes.begin] & kInside) != 0) --bytes.begin;
+  while ((facts_[bytes.end] & kInside) != 0) ++bytes.end;
+  return bytes;
+}
+
+bool CodeMap::MayBeData(abi::Range bytes) const {
+  return std::ranges::any_of(std::span(facts_).subspan(bytes.begin, bytes.size()),
+                             [](std::uint16_t facts) { return (facts & (kGuessed | kData)) != 0; });
+}
+
+void CodeMap::FollowFunctions(const CodeClues& clues) {
+  const bool begins_with_one = std::ranges::count(clues.functions, base_, &abi::Range::begin) > 0;
+  // Each thread changes the facts of its own stretch alone, so it does not matter which takes which.
+  std::vector<Findings> findings(bounds_.size() - 1);
+  ForEachInParallel(findings.size(), most_threads(), [&](std::size_t i) {
+    if (i > 0 || begins_with_one) FollowWithin(i, bounds_[i], /*is_guess=*/false, findings[i]);
+  });
+  for (Findings& some : findings) Follow(std::move(some), /*is_guess=*/false);
+}
+
+void CodeMap::FollowWithin(std::size_t stretch, std::size_t from, bool is_guess, Findings& findings) {
+  const std::size_t begin = bounds_[stretch], end = bounds_[stretch + 1];
+  for (std::vector<std::size_t> pending = {from}; !pending.empty();) {
+    std::size_t at = pending.back();
+    pending.pop_back();
+    while (at < end && !StartsInstruction(at) && !stop_.stop_requested()) {
+      const Instruction instruction = Instruction::Decode(code_.subspan(at, end - at));
+      const std::size_t next = at + instruction.length;
+      Claim(at, instruction.length, is_guess);
+      NoteAddresses(next, instruction, findings);
+      if (instruction.flow == Flow::kIndirectJump) {
+        stretches_[stretch].jumps_indirectly = true;
+        if (instruction.operand_address) AddCases(stretch, *instruction.operand_address, pending);
+        if (instruction.operand_distance) AddCases(stretch, base_ + next + *instruction.operand_distance, pending);
+      }
+      const std::size_t target = next + instruction.target_distance.value_or(0);
+      const bool branches = instruction.kind == Kind::kBranch && instruction.target_distance && target < code_.size();
+      if (branches) (begin <= target && target < end ? pending : findings.targets).push_back(target);
+      if (!GoesOn(instruction) || next == end) break;
+
+      const bool is_call = instruction.flow == Flow::kCall;
+      if (is_call && branches && target != next && IsPop(target)) {  // It only takes the address of what follows.
+        facts_[next] |= kNamed;
+        break;
+      }
+      const bool stays_in_function = (facts_[next] & (kInFunction | kData)) == kInFunction;
+      if (!stays_in_function && (is_call || (facts_[at] & kInFunction) != 0)) {
+        facts_[next] |= kFollows;
+        break;
+      }
+      at = next;
+    }
+  }
+}
+
+// A table does not say how long it is, but its cases are all in the function that jumps.
+void CodeMap::AddCases(std::size_t stretch, abi::Address table, std::vector<std::size_t>& pending) {
+  const auto after = std::ranges::upper_bound(data_, table, {}, &CodeClues::Data::address);
+  if (after == data_.begin()) return;
+  const auto& [address, bytes] = after[-1];
+  const abi::Range code = {bounds_[stretch], bounds_[stretch + 1]};
+  abi::Address pointer = 0;
+  for (std::size_t at = table - address; at < bytes.size() && at + sizeof pointer <= bytes.size();
+       at += sizeof pointer) {
+    std::memcpy(&pointer, &bytes[at], sizeof pointer);
+    if (!code.Contains(pointer - base_) || ++stretches_[stretch].cases_read > kCasesPerByte * code.size()) return;
+    if (!IsCase(pointer - base_)) pending.push_back(pointer - base_);
+    facts_[pointer - base_] |= kCase;
+  }
+}
+
+void CodeMap::Claim(std::size_t at, std::size_t length, bool is_guess) {
+  for (std::size_t i = at; i < at + length; ++i) {
+    facts_[i] |= (i == at ? kStart : kInside) | (is_guess ? kGuessed : 0);
+  }
+}
+
+void CodeMap::NoteAddresses(std::size_t next, const Instruction& instruction, Findings& findings) const {
+  const auto note = [&](std::size_t at, Fact fact) {
+    if (at < code_.size()) findings.facts.emplace_back(at, fact);
+  };
+  if (instruction.target_distance && instruction.kind != Kind::kBranch) {
+    note(next + *instruction.target_distance, kNamed);
+  }
+  if (instruction.operand_distance) note(next + *instruction.operand_distance, kData);
+  if (instruction.operand_address) note(*instruction.operand_address - base_, kData);
+  for (const std::uint64_t constant : instruction.constants) {
+    if (constant != 0) note(constant - base_, kNamed);
+  }
+}
+
+bool CodeMap::IsPop(std::size_t at) const {
+  constexpr std::uint8_t kHighRegister = 0x41, kPop = 0x58;
+  if (code_[at] == kHighRegister && at + 1 < code_.size()) ++at;
+  return (code_[at] & ~7) == kPop;
+}
+
+void CodeMap::Follow(Findings findings, bool is_guess) {
+  while (!findings.targets.empty()) {
+    const std::size_t at = findings.targets.back();
+    findings.targets.pop_back();
+    if (!StartsInstruction(at)) FollowWithin(StretchAt(at), at, is_guess, findings);
+  }
+  for (const auto& [at, fact] : findings.facts) facts_[at] |= fact;
+}
+
+bool CodeMap::JudgeGaps(std::vector<std::size_t>& guesses) {
+  work_left_ -= 1 + static_cast<std::int64_t>(code_.size() / kBytesSweptPerTrial);
+  bool found = false;
+  bool follows_code = true;
+  bool gap_is_named = false;
+  for (std::size_t at = 0, gap_end = 0; at < code_.size();) {
+    if ((facts_[at] & kCode) != 0) {
+      follows_code = true;
+      ++at;
+      continue;
+    }
+    if (!IsRunning()) break;
+    if (at >= gap_end) {
+      gap_is_named = false;
+      for (gap_end = at; gap_end < code_.size() && (facts_[gap_end] & kCode) == 0; ++gap_end) {
+        gap_is_named |= (facts_[gap_end] & (kNamed | kData)) != 0;
+      }
+    }
+    const bool may_be_reached = (facts_[at] & (kNamed | kPointedAt | kFollows)) != 0;
+    if ((may_be_reached || follows_code) && (facts_[at] & (kData | kJudged)) == 0) {
+      if (may_be_reached) facts_[at] |= kJudged;
+      if ((may_be_reached || PaddingAt(at) == 0) && Judge(at, gap_is_named, guesses)) {
+        found = true;
+        continue;
+      }
+    }
+    const std::size_t padding = follows_code ? PaddingAt(at) : 0;
+    follows_code = padding > 0;
+    at += std::max<std::size_t>(padding, 1);
+  }
+  return found;
+}
+
+bool CodeMap::Judge(std::size_t at, bool gap_is_named, std::vector<std::size_t>& guesses) {
+  const std::uint16_t facts = facts_[at];
+  // A case of a `switch`, a handler of an exception, or what follows a call. No instruction gives a way to read it.
+  const bool in_function = (facts & kInFunction) != 0;
+  const bool may_be_a_case = in_function && stretches_[StretchAt(at)].jumps_indirectly;
+  const bool is_expected = (facts & kFollows) != 0 || ((facts & kPointedAt) != 0 ? may_be_a_case : in_function);
+  if (is_expected && !gap_is_named && BlockFits(at)) {
+    Follow({.targets = {at}}, /*is_guess=*/false);
+    return StartsInstruction(at);
+  }
+
+  const Reading reading = Read(at);
+  const bool is_convincing = reading.instructions >= (reading.is_whole ? 1 : 2) * kConvincingInstructions;
+  if (!is_convincing && !(reading.is_whole && (may_be_a_case || (is_expected && (facts & kNamed) == 0)))) {
+    const bool may_be_reached = is_expected || (facts & (kNamed | kPointedAt)) != 0;
+    if (may_be_reached && (reading.is_whole || reading.is_telling)) guesses.push_back(at);
+    return false;
+  }
+  Findings findings;
+  for (std::size_t next = at; next < reading.end; next += InstructionAt(next).length) {
+    if (next == at || PaddingAt(next) == 0) findings.targets.push_back(next);
+  }
+  Follow(std::move(findings), /*is_guess=*/false);
+  return StartsInstruction(at);
+}
+
+std::size_t CodeMap::PaddingAt(std::size_t at) const {
+  constexpr std::uint8_t kBreakpoint = 0xcc;
+  if (code_[at] == kBreakpoint) return 1;
+  const Instruction instruction = InstructionAt(at);
+  return instruction.is_padding && Fits(at, instruction) ? instruction.length : 0;
+}
+
+// Whether it agrees with what is known of its own bytes, and of where it leads.
+bool CodeMap::Fits(std::size_t at, const Instruction& instruction) const {
+  const auto is_taken = [](std::uint16_t facts) { return (facts & (kCode | kData)) != 0; };
+  if (std::ranges::any_of(std::span(facts_).subspan(at, instruction.length), is_taken)) return false;
+  if (instruction.kind != Kind::kBranch || !instruction.target_distance) return true;
+  const std::size_t target = at + instruction.length + *instruction.target_distance;
+  if (target >= code_.size()) return target + base_ == 0;  // A weak function that is not there.
+  return StartsInstruction(target) || !is_taken(facts_[target]);
+}
+
+bool CodeMap::BlockFits(std::size_t at) {
+  for (; at < code_.size() && !StartsInstruction(at); --work_left_) {
+    const Instruction instruction = InstructionAt(at);
+    if (!IsRunning() || !Fits(at, instruction)) return false;
+    if (!GoesOn(instruction) || instruction.flow == Flow::kCall) break;
+    at += instruction.length;
+  }
+  return true;
+}
+
+CodeMap::Reading CodeMap::Read(std::size_t at) {
+  const std::size_t stretch_end = bounds_[StretchAt(at) + 1];
+  Reading reading{.end = at};
+  std::size_t instructions = 0;
+  bool is_telling = false;
+  bool may_end = false;
+  for (; IsRunning(); --work_left_) {
+    if (at == stretch_end || (may_end && (facts_[at] & (kNamed | kPointedAt | kData | kStart)) != 0)) {
+      reading.is_whole = may_end;
+      break;
+    }
+    if (StartsInstruction(at)) return {at, instructions, /*is_whole=*/true, is_telling};
+    if (const std::size_t padding = may_end ? PaddingAt(at) : 0; padding > 0) {
+      at += padding;
+      continue;
+    }
+    const Instruction instruction = InstructionAt(at);
+    if (instruction.is_unlikely || !Fits(at, instruction)) break;
+    at += instruction.length;
+    ++instructions;
+    is_telling |= IsTelling(instruction.kind);
+    may_end = !GoesOn(instruction) || instruction.flow == Flow::kCall;
+    if (may_end) reading = {at, instructions, /*is_whole=*/false, is_telling};
+  }
+  return reading;
+}
+
+}  // namespace tine

@@ -1,0 +1,113 @@
+// Which bytes of a code segment are instructions. Assembly keeps tables among its code, and so does the sanitizer. A
+// table must not be patched and an instruction must not be missed, so this follows the flow of control from where code
+// is known to begin, and weighs the evidence for what that does not reach. See journal/code-and-data.md.
+#pragma once
+
+#include <span>
+#include <stop_token>
+#include <vector>
+
+#include "abi/layout.h"
+#include "base/bytes.h"
+#include "base/error.h"
+#include "program/instruction.h"
+
+namespace tine {
+
+// What the rest of a program file says about a code segment. All are addresses, in any order, and may be anywhere.
+struct CodeClues {
+  struct Data {
+    abi::Address address;  // A multiple of a pointer's size.
+    ByteView bytes;
+  };
+
+  abi::Address base = 0;              // Of the segment's first byte.
+  std::vector<abi::Range> functions;  // One whose size is not known is empty.
+  std::vector<abi::Range> variables;
+  std::vector<Data> data;  // Each word may be a pointer.
+};
+
+class CodeMap {
+ public:
+  // Takes time in proportion to the code. kBadInput if that is not enough; kCancelled if it is stopped.
+  static Result<CodeMap> Of(ByteView code, const CodeClues& clues, const std::stop_token& stop);
+
+  // These rise from 0 to the size of the code. Each function begins at one, and no instruction crosses one.
+  std::span<const std::size_t> bounds() const { return bounds_; }
+  // For work on the stretches between them.
+  std::size_t most_threads() const;
+  bool StartsInstruction(std::size_t at) const { return (facts_[at] & kStart) != 0; }
+  // Whether the table of an indirect jump leads there.
+  bool IsCase(std::size_t at) const { return (facts_[at] & kCase) != 0; }
+  Instruction InstructionAt(std::size_t at) const;
+  // The bytes of the instruction there, and of all that overlap it, directly or not.
+  abi::Range TangleAround(std::size_t at) const;
+  // Whether any of these bytes of code may be data too.
+  bool MayBeData(abi::Range bytes) const;
+
+ private:
+  enum Fact : std::uint16_t {
+    kStart = 1 << 0,
+    kInside = 1 << 1,  // Of an instruction, after its first byte.
+    kGuessed = 1 << 2,
+    kInFunction = 1 << 3,
+    kData = 1 << 4,       // A variable, or what an instruction reads.
+    kNamed = 1 << 5,      // An instruction has its address, for whatever purpose.
+    kPointedAt = 1 << 6,  // A word of data has.
+    kFollows = 1 << 7,    // An instruction may go on to here: it depends on whether a call returns.
+    kJudged = 1 << 8,
+    kCase = 1 << 9,
+    kCode = kStart | kInside,
+  };
+
+  // What following the code of one stretch shows about the whole segment.
+  struct Findings {
+    std::vector<std::size_t> targets;
+    std::vector<std::pair<std::size_t, Fact>> facts;
+  };
+
+  // From one bound to the next.
+  struct Stretch {
+    bool jumps_indirectly = false;
+    std::size_t cases_read = 0;
+  };
+
+  // How far some bytes make sense as code.
+  struct Reading {
+    std::size_t end = 0;           // Of the last instruction that nothing need follow.
+    std::size_t instructions = 0;  // Up to there, without padding.
+    bool is_whole = false;         // What follows is accounted for.
+    bool is_telling = false;       // It has an instruction that must trap, and that data seldom spells.
+  };
+
+  CodeMap(ByteView code, const CodeClues& clues, std::stop_token stop);
+  std::size_t StretchAt(std::size_t at) const;
+  bool IsRunning() const { return work_left_ > 0 && !stop_.stop_requested(); }
+
+  void FollowFunctions(const CodeClues& clues);
+  void FollowWithin(std::size_t stretch, std::size_t from, bool is_guess, Findings& findings);
+  void AddCases(std::size_t stretch, abi::Address table, std::vector<std::size_t>& pending);
+  void Claim(std::size_t at, std::size_t length, bool is_guess);
+  void NoteAddresses(std::size_t next, const Instruction& instruction, Findings& findings) const;
+  bool IsPop(std::size_t at) const;
+  void Follow(Findings findings, bool is_guess);
+
+  // Each returns whether it found more code.
+  bool JudgeGaps(std::vector<std::size_t>& guesses);
+  bool Judge(std::size_t at, bool gap_is_named, std::vector<std::size_t>& guesses);
+  std::size_t PaddingAt(std::size_t at) const;
+  bool Fits(std::size_t at, const Instruction& instruction) const;
+  bool BlockFits(std::size_t at);
+  Reading Read(std::size_t at);
+
+  ByteView code_;
+  abi::Address base_;
+  std::stop_token stop_;
+  std::int64_t work_left_;  // In instructions that are decoded on trial.
+  std::vector<std::size_t> bounds_;
+  std::vector<Stretch> stretches_;
+  std::vector<CodeClues::Data> data_;  // In order.
+  std::vector<std::uint16_t> facts_;   // For each byte, and for the end.
+};
+
+}  // namespace tine

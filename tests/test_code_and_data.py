@@ -1,0 +1,140 @@
+"""The scan changes no byte that a program reads as data, and misses no instruction that it runs."""
+
+import hashlib
+import random
+
+import pytest
+
+CRYPTO = r"""
+#include <tine/tine.h>
+#include <openssl/aes.h>
+#include <openssl/sha.h>
+#include <cstdio>
+void Show(const unsigned char* bytes, int size) {
+  while (size-- > 0) printf("%02x", *bytes++);
+  puts("");
+}
+void ShowAll() {
+  unsigned char out[64], zeros[16] = {};
+  SHA_CTX one;
+  SHA1_Init(&one), SHA1_Update(&one, "abc", 3), SHA1_Final(out, &one), Show(out, 20);
+  SHA256_CTX two;
+  SHA256_Init(&two), SHA256_Update(&two, "abc", 3), SHA256_Final(out, &two), Show(out, 32);
+  SHA512_CTX five;
+  SHA512_Init(&five), SHA512_Update(&five, "abc", 3), SHA512_Final(out, &five), Show(out, 64);
+  AES_KEY key;
+  AES_set_encrypt_key(zeros, 128, &key), AES_encrypt(zeros, out, &key), Show(out, 16);
+}
+int main() {
+  ShowAll();
+  tine::fork(ShowAll).join();
+}
+"""
+STRIP = pytest.mark.parametrize("flags", [(), ("-s",)], ids=["symbols", "stripped"])
+
+
+@STRIP
+def test_debians_libcrypto_gives_right_answers(flags, tine, compile_program):
+    outcome = tine.run(compile_program(CRYPTO, "-w", "-lcrypto", *flags))
+    digests = [hashlib.new(name, b"abc").hexdigest() for name in ["sha1", "sha256", "sha512"]]
+    assert outcome.stdout.split() == 2 * [*digests, "66e94bd4ef8a2c3b884cfa59ca342b2e"], outcome
+
+
+def test_the_sanitizer_passes_correct_calls_through_pointers(tine, compile_program):
+    source = """
+    int Add(int a, int b) { return a + b; }
+    void Nothing() {}
+    int (*volatile add)(int, int) = Add;
+    void (*volatile nothing)() = Nothing;
+    int main() { return nothing(), add(1, -1); }
+    """
+    outcome = tine.run(compile_program(source, "-fsanitize=undefined", "-fno-sanitize-recover=all"))
+    assert outcome.code == 0, outcome
+
+
+@STRIP
+def test_tables_among_the_code_keep_their_bytes(flags, tine, compile_program):
+    chance = random.Random(1)
+    tables = [chance.randbytes(chance.choice([32, 64, 256, 1024])) for _ in range(300)]
+    shapes = ["lea 1f(%rip), %rax; ret; .cfi_endproc; .balign 16; 1: BYTES",  # After a function.
+              "lea 1f(%rip), %rax; ret; 1: BYTES; .cfi_endproc",  # At its end.
+              "mov $1f, %eax; jmp 2f; 1: BYTES; 2: ret; .cfi_endproc",  # In its middle.
+              "call 2f; BYTES; 2: pop %rax; ret; .cfi_endproc",
+              "lea 1f+16(%rip), %rax; sub $16, %rax; ret; .cfi_endproc; 1: BYTES"]
+    source, calls = "#include <cstdio>\n", ""
+    for i, table in enumerate(tables):
+        body = shapes[i % len(shapes)].replace("BYTES", ".byte " + ",".join(map(str, table)))
+        source += f'asm(".text; .type t{i}, @function; t{i}: .cfi_startproc; {body}"); extern "C" unsigned char* t{i}();\n'
+        calls += f"Show(t{i}(), {len(table)});\n"
+    source += 'void Show(unsigned char* p, int n) { while (n--) printf("%02x", *p++); puts(""); }\nint main() {' + calls + "}"
+    outcome = tine.run(compile_program(source, *flags))
+    assert outcome.stdout.split() == [table.hex() for table in tables], outcome.stderr
+
+
+HIDDEN = {
+    "after_a_tag": r'int main() { asm volatile("jmp 1f; .ascii \"tick\"; 1: BAD" ::: "rax", "rdx"); }',
+    "in_a_case": r"""
+        int main(int count, char**) {
+          asm volatile("jmp *3f(,%q0,8); .byte 0x06, 0xb8; 4: BAD; 2:;"
+                       ".pushsection .rodata; .balign 8; 3: .quad 2b, 4b; .popsection" :: "r"(long{count}) : "rax", "rdx");
+        }""",
+    "after_a_table": r"""
+        asm(".text; .byte 0x48, 0xb8; untyped: BAD; ret");
+        extern "C" void untyped();
+        int main() { untyped(); }""",
+    "through_a_pointer": r"""
+        asm(".text; .byte 0x48, 0xb8; untyped: .rept 20; inc %eax; .endr; BAD; ret; .type next, @function; next: ret");
+        extern "C" void untyped();
+        void (*volatile pointer)() = untyped;
+        int main() { pointer(); }""",
+    "in_an_immediate": r'int main() { asm volatile("xor %%eax, %%eax; jz 1f; .byte 0xb8; 1: BAD; nop; nop" ::: "rax", "rdx"); }',
+}
+
+
+@pytest.mark.parametrize("instruction", ["rdtsc", "rdrand %eax"])
+@pytest.mark.parametrize("where", HIDDEN)
+def test_an_instruction_that_follows_data_still_traps(where, instruction, tine, compile_program):
+    spelt = instruction.replace("%", "%%") if "volatile(" in HIDDEN[where] else instruction
+    outcome = tine.run(compile_program(HIDDEN[where].replace("BAD", spelt)))
+    assert outcome.code == 1 and f"instruction {instruction.split()[0]} " in outcome.result["failure"]["reason"], outcome
+
+
+def test_the_clock_cannot_be_read_even_by_a_computed_jump_into_an_instruction(tine, compile_program):
+    source = 'int main() { asm volatile("lea 1f(%%rip), %%rax; inc %%rax; jmp *%%rax; 1: mov $0x9090310f, %%eax" ::: "rax", "rdx"); }'
+    outcome = tine.run(compile_program(source))
+    assert outcome.code == 1 and "instruction rdtsc " in outcome.result["failure"]["reason"], outcome
+
+
+def test_an_undefined_flag_cannot_pass_through_a_table_to_a_label_that_is_run_into(tine, compile_program):
+    source = """
+    asm(".text; .type f, @function; f: imul %edi, %edi; jmp *2f(%rip); test %eax, %eax; 1: setz %al; ret; .size f, . - f;"
+        ".pushsection .rodata; .balign 8; 2: .quad 1b; .popsection");
+    extern "C" bool f(int);
+    int main() { f(0); }
+    """
+    outcome = tine.run(compile_program(source))
+    assert outcome.code == 1 and "reads a flag that is undefined" in outcome.result["failure"]["reason"], outcome
+
+
+def test_bytes_that_may_be_either_are_refused_until_they_are_declared(tine, compile_program):
+    source = """
+    asm(".text; TYPE; either: .byte 0x0f, 0xc7, 0xf0, 0xc3; .size either, 4; .type next, @function; next: ret");
+    extern "C" const unsigned char either[];
+    const unsigned char* volatile pointer = either;
+    int main() { return pointer[0] != 0x0f; }
+    """
+    refused = tine("run", compile_program(source.replace("TYPE", "")))
+    assert refused.code not in (0, 1) and "may be data, or the instruction rdrand" in refused.stderr, refused
+    assert tine.run(compile_program(source.replace("TYPE", ".type either, @object"))).code == 0
+
+
+def test_a_reserved_bit_of_mxcsr_fails_on_every_processor(tine, compile_program):
+    source = """
+    #include <xmmintrin.h>
+    #include <cstdlib>
+    int main(int, char** argv) { return _mm_setcsr(atoi(argv[1])), _mm_getcsr() != unsigned(atoi(argv[1])); }
+    """
+    program = compile_program(source)
+    assert tine.run(program, "--", 0x7f80).code == 0
+    reasons = {tine.run(program, "--", 0x1f80 | 1 << bit).result["failure"]["reason"] for bit in [16, 17, 31]}
+    assert len(reasons) == 1, reasons
