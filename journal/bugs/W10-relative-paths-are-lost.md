@@ -6,7 +6,8 @@
 
 **Cause:** The working folder was `/`, where no file can be made, and Verilator checks neither open.
 
-**Fix:** The working folder starts as `/out`.
+**Fix:** The working folder starts as `/out`. Making a file by a relative path that leads to a read-only place, such as `../sim.log`, fails the task
+(`tests/programs/files/relative_path_that_leaves_out_fails.cc`).
 
 **Test:** `tests/test_waveforms.py`, which compares with a plain build, and `tests/programs/files/relative_paths_are_outputs.cc`, which fails at
 04c87ab.

@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <cstring>
 
+#include "guest/exit.h"
 #include "guest/linux/descriptors.h"
 #include "guest/linux/system_call.h"
 
@@ -48,6 +49,12 @@ const OpenFile* StandardFileNamed(const File& file) {
   return FileOf(file.stream == abi::Stream::kStdout ? STDOUT_FILENO : STDERR_FILENO);
 }
 
+// A relative path would have worked on the host, and a simulator does not look at the error.
+long RefuseToCreate(const char* path, const PrivateString& absolute) {
+  if (*path == '/') return -EROFS;
+  FailTask(PrivateString("cannot make the file ") + path + ", which is " + absolute + ": write under /out or /tmp");
+}
+
 long OpenAt(int folder, const char* path, int flags) {
   if ((flags & O_TMPFILE) == O_TMPFILE) return OpenUnlinked(folder, path, flags);
   const bool creating = (flags & O_CREAT) != 0;
@@ -57,7 +64,8 @@ long OpenAt(int folder, const char* path, int flags) {
   const bool existed = file.kind != FileKind::kMissing;
   if (!existed) {
     if (!creating) return -ENOENT;
-    if (StoredNameOf(file.path).empty()) return -EROFS;
+    if (file.path.empty()) return -ENOENT;
+    if (StoredNameOf(file.path).empty()) return RefuseToCreate(path, file.path);
     file.kind = FileKind::kStored;
   }
   if (existed && creating && (flags & O_EXCL) != 0) return -EEXIST;
