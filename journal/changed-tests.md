@@ -198,3 +198,9 @@ All of those seeds passed with the first two tightenings below, and the first 1,
 |---|---|
 | The specimen's `unseen` macro hides its instruction by a computed jump, where it had a direct one | The scan now follows a direct jump, and would trap the hidden reading of the flags. The same instructions run, after `%rcx` has been saved, and the tests demand the same |
 | `instruction_test.cc` calls `PatchCode` through a helper that makes its starts into functions | The interface changed. Every input and expected result is as it was |
+### The round of bug fixes, from 04c87ab
+
+| Change | Why it is as strict |
+|---|---|
+| `test_a_damaged_copy_of_the_program_aborts_one_run…` no longer expects an abort | The copy is now mended before the run (L20). It demands the right answer at the first try, and that the earlier run replays |
+| `HalfWorkingCluster` cuts a connection in both directions | More is dropped, and nothing less (B12) |

@@ -243,13 +243,12 @@ def test_a_disk_that_takes_no_more_gives_an_error_and_loses_nothing(tine, progra
     assert tine.wait(saved.result["run"]).answer == saved.answer
 
 
-def test_a_damaged_copy_of_the_program_aborts_one_run_and_is_then_replaced(tine, program):
+def test_a_damaged_copy_of_the_program_is_replaced_by_the_next_run(tine, program):
     first = tine.run(program, "--", "children")
     with open(next((tine.home / "vault/packs").iterdir()), "r+b") as pack:
         pack.write(b"damage")
-    ran = tine.run(program, "--", "children")
-    assert ran.code == 4 and "run it again" in ran.stderr, ran
     assert tine.run(program, "--", "children").answer == first.answer
+    tine.check("replay", first.result["run"])
 
 
 def test_only_a_terminal_gets_a_progress_line(tine, program):
@@ -301,3 +300,9 @@ def test_every_command_has_help(tine):
     for command in ("c++", "run", "submit", "wait", "ls", "logs", "steps", "cancel", "rm"):
         assert command in tine.check("--help")
         assert "usage" in tine.check(command, "--help").lower()
+
+
+def test_bad_flags_for_a_sites_etcd_are_bad_usage(tine, tmp_path):
+    init, gone = ("cluster", "init", "--hosts", "h0", "--cluster", tmp_path / "c", "--etcd"), tine.new_folder()
+    assert tine(*init, "http://").code == 2
+    assert tine(*init, "https://e0", "--etcd-cacert", "ca.pem", cwd=gone, preexec_fn=gone.rmdir).code == 2

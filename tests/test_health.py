@@ -3,6 +3,8 @@
 import concurrent.futures
 import contextlib
 import os
+import subprocess
+import sys
 
 import pytest
 
@@ -227,6 +229,28 @@ def test_jobs_go_on_when_a_holder_of_their_program_drops_large_packets(seven_beh
     first = cluster.run(program, *SMALL)
     cluster.drop_large_packets(cluster.holders_of(program)[0])
     run_many(cluster, 24, first, program, *SMALL)
+
+
+ACROSS_A_CUT = """
+import os, select, socket
+listener = socket.create_server(("127.0.0.1", 0))
+os.setgid(6006)  # As n6.
+dialler = socket.create_connection(listener.getsockname())
+accepted, _ = listener.accept()
+input("connected\\n")
+accepted.send(b"news")
+print("heard" if select.select([dialler], [], [], 2)[0] else "cut")
+"""
+
+
+@needs_firewall
+def test_an_isolated_node_hears_nothing_on_a_connection_that_it_dialled(seven_behind_firewalls):
+    cluster = seven_behind_firewalls
+    command = [*cluster._enter, sys.executable, "-uc", ACROSS_A_CUT]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as ends:
+        assert ends.stdout.readline() == "connected\n"
+        cluster.isolate("n6")
+        assert ends.communicate("\n")[0] == "cut\n"
 
 
 @needs_firewall

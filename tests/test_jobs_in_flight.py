@@ -2,12 +2,13 @@
 
 import os
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from harness import examples
-from harness.build import REPO, compile_program
+from harness.build import REPO, TINE, compile_program
 from harness.command import Tine
 from harness.processes import descendants, wait_until
 
@@ -271,3 +272,28 @@ def test_run_says_so_if_it_has_shown_text_that_a_spoilt_log_could_not_repeat(sta
     assert outcome.code == 4 and "not the run's" in outcome.stderr, outcome
     first, second = cluster.wait(run).stdout.split()
     assert first == second != shown.strip()
+
+
+def test_logs_outlasts_the_lead_whose_text_it_is_reading(cluster, tmp_path):
+    source = r"""
+    #include <cstdio>
+    #include "gate.h"
+    int main() {
+      for (int line = 0; line < 800000; ++line) std::printf("line %d of a long simulation's log\n", line);
+      std::fflush(stdout);
+      tine::fork([] {}).join();
+      WaitAtGate(1);
+      std::puts("the end");
+    }"""
+    (tmp_path / "gate").write_text("0")
+    running = cluster.start_run("--live", f"gate={tmp_path / 'gate'}", compile_program(source, f"-I{REPO}/tests/faults"))
+    run = wait_until(running.run_id, "the run is accepted")
+    wait_until(lambda: "line 700000 " in cluster("logs", run).stdout, "the text is there")
+    with subprocess.Popen([TINE, "logs", run], env=cluster.env, stdout=subprocess.PIPE, text=True) as reader:
+        start = reader.stdout.read(100)
+        cluster.kill(cluster.lead_of(run))
+        with open(tmp_path / "gate", "r+") as gate:
+            gate.write("1")
+        whole = running.wait().stdout
+        is_whole = start + reader.stdout.read() == whole
+    assert reader.returncode == 0 and is_whole and whole.endswith("the end\n")

@@ -3,11 +3,14 @@
 import json
 import random
 import re
+import resource
+import struct
 
 import pytest
 
 from harness import story
-from harness.build import REPO
+from harness.build import BUILD, REPO, TINE
+from harness.command import Tine
 from model.batch import INTERPRETER
 from model.generator import Generator, choose_window
 from model.machine import Conflict, Task, Unspecified
@@ -241,3 +244,67 @@ def test_a_trail_keeps_to_its_budget(tine):
     budgets = [(), ("--trail", 0), ("--trail", "100K")]
     sizes = [story.record(tine, *flags).result["stats"]["trail_bytes"] for flags in budgets]
     assert sizes[:2] == [0, 0] and 0 < sizes[2] <= 100 << 10
+
+
+def test_no_namesake_stands_in_for_a_constant(tine, compile_program):
+    source = r"""
+    #include <tine/tine.h>
+    #include <cstdio>
+    static int latency[3] = {10, 20, 30};  // Never written, so the optimiser makes it read-only.
+    namespace dma { int latency[3]; }
+    extern const int limit = 100;
+    int Count() { static int limit; return ++limit; }
+    int main(int argc, char**) {
+      Count();
+      tine::parallel_for(3, [](std::size_t i) { dma::latency[i] = latency[i] + 1; });
+      std::printf("%d %d %d %p\n", latency[argc], dma::latency[argc], Count(), static_cast<const void*>(&limit));
+    }
+    """
+    run = tine.run(compile_program(source, "-O2", "-g")).result["run"]
+    values = {"latency": "{10, 20, 30}", "::latency": "{10, 20, 30}", "dma::latency": "{11, 21, 31}", "limit": "100"}
+    assert {name: tine.check("peek", run, "--step", 3, name).strip() for name in values} == values
+    assert blame(tine, run, "latency[1]") == []
+
+
+def test_the_readmes_blame_works_on_the_regression(tine):
+    place = re.search(r"^tine blame RUN '(.*)'", (REPO / "README.md").read_text(), re.MULTILINE)[1]
+    run = tine.run(BUILD / "examples/regression", "--", "--tests", 20, "--rounds", 1, "--length", 20).result["run"]
+    assert [task for _, task, _ in blame(tine, run, place)] == ["0.17"]
+
+
+def test_peek_needs_no_sandbox_for_each_task_that_it_reads(tine, compile_program):
+    source = """
+    #include <tine/tine.h>
+    #include <algorithm>
+    unsigned traces[400][2048];
+    int main() {
+      tine::parallel_for(400, [](std::size_t i) {
+        std::ranges::fill(traces[i], i + 1);
+        tine::fork([] {}, {.keep = tine::only()}).join();
+      }, {.keep = tine::only(traces)});
+    }
+    """
+    run = tine.run("--trail", "64M", compile_program(source)).result["run"]
+    few_files = lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (1536, 1536))
+    traces = tine.check("peek", run, "--step", 800, "traces", "--raw", preexec_fn=few_files).encode(errors="surrogateescape")
+    assert traces == b"".join(struct.pack("<I", i + 1) * 2048 for i in range(400))
+
+
+def test_peek_and_blame_make_again_what_a_small_host_has_let_go(tine, compile_program, tmp_path):
+    source = """
+    #include <tine/tine.h>
+    unsigned long coverage[32][1 << 17];
+    int main() {
+      tine::parallel_for(1500, [](std::size_t i) {
+        for (auto& region : coverage) {
+          for (int bin = 0; bin < 100; ++bin) region[bin] += bin == 0 ? 1 : i + 1;
+        }
+      }, {.keep = tine::only(), .reduce = {tine::sum(coverage)}});
+    }
+    """
+    run = tine.run("--memory", "1G", compile_program(source)).result["run"]
+    script = f'mount -t tmpfs small /sys/fs/cgroup && echo {256 << 20} > /sys/fs/cgroup/memory.max && exec "$@"'
+    with Tine(tine.folder, "unshare") as small:
+        command = "-rm", "sh", "-c", script, "sh", TINE
+        assert small.check(*command, "peek", run, "--step", 1490, "coverage[0][0]") == "1490\n"
+        assert len(small.check(*command, "blame", run, "coverage[0][0]").splitlines()) == 1500

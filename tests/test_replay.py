@@ -117,6 +117,49 @@ def test_a_forgery_is_found_at_its_step(tine, run, what, step, task):
     story.assert_replays(tine, run, "--to-step", step - 1, steps=step - 1)
 
 
+SPEAKER = r"""
+#include <tine/tine.h>
+#include <cstdio>
+#include <fstream>
+#include <iostream>
+int main() {
+  tine::fork([] { std::puts("hello"); std::ofstream("/out/log") << "passed"; }).join();
+  std::string word;
+  std::cin >> word;
+  throw std::runtime_error(word);
+}
+"""
+
+
+@pytest.mark.parametrize(
+    "what, flags, message",
+    [
+        (("reason", "another"), (), "the outcome of task 0 differs"),
+        (("text", 1), ("--task", "0.0"), "in the text that was printed"),
+        (("file", "log"), ("--task", "0.0"), "in the file"),
+    ],
+)
+def test_a_replay_compares_what_no_digest_covers(tine, compile_program, what, flags, message):
+    run = tine.run(compile_program(SPEAKER), stdin="parity").result["run"]
+    tine.check("replay", run, *flags)
+    forge(tine, run, *what)
+    assert_fails(tine("replay", run, *flags), 1, message)
+
+
+def test_diff_compares_why_the_roots_failed(tine, compile_program):
+    one, same, other = (tine.run("--seed", 1, compile_program(SPEAKER), stdin=word).result["run"] for word in ("a", "a", "b"))
+    assert [tine("diff", one, run).code for run in (same, other)] == [0, 1]
+
+
+def test_a_replay_that_is_aborted_is_no_mismatch(tine, compile_program):
+    slow = "#include <tine/tine.h>\nint main() { tine::fork([] { for (volatile long i = 0; i < 3e9; i = i + 1); }).join(); }"
+    run = tine.run(compile_program(slow)).result["run"]
+    replay = tine.start("replay", run)
+    reruns = lambda: [each["run"] for each in json.loads(tine.check("ls", "--json")) if each["run"] != run]
+    tine.check("cancel", wait_until(reruns, "the replay has begun")[0])
+    assert_fails(replay.wait(), 4, "the replay ended aborted")
+
+
 def with_fresh_checksums(index):
     """See docs/formats/vault.md. The last 8 bytes of a page matter only in the log."""
     bodies = [index[at : at + 4072] for at in range(0, len(index), 4096)]

@@ -14,6 +14,7 @@
 constexpr std::uint64_t kTicksPerProgram = 6'000;
 
 Coverage coverage;
+std::vector<Verdict> verdicts;  // Of this round. `tine peek` and `tine blame` see globals, and not locals.
 
 // The same test, on a CPU that is booted in the same way and can be traced.
 [[gnu::cold]] Verdict RunTestWithWaveform(const Vcpu& like, std::uint64_t seed, std::uint64_t shortest,
@@ -42,7 +43,7 @@ int main(int argc, char** argv) {
   bool all_passed = true;
   for (std::uint64_t round = 1; round <= rounds; ++round) {
     const std::uint64_t first_seed = seeds();
-    std::vector<Verdict> verdicts(tests);
+    verdicts.assign(tests, {});
 
     // Each test wrecks its own copy of the booted testbench. Only its verdict and its coverage come back.
     const auto test = [&](std::size_t i) {

@@ -25,7 +25,7 @@ add_executable(tine
   open_service.cc
   replay_command.cc
   saved_run_commands.cc
-  stepper.cc
+  stepper.cc user_file.cc
 )
 target_link_libraries(tine PRIVATE
   tine_client

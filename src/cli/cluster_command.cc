@@ -39,7 +39,11 @@ Result<std::optional<etcd::SiteEtcd>> SiteEtcdOf(const Flags& flags) {
   etcd::SiteEtcd site = flags.site;
   TRY(site.SetEndpoints(flags.etcd_urls));
   for (std::string* file : {&site.ca_file, &site.cert_file, &site.key_file}) {
-    if (!file->empty()) *file = std::filesystem::absolute(*file);
+    if (file->empty()) continue;
+    std::error_code error;
+    const std::filesystem::path whole = std::filesystem::absolute(*file, error);
+    if (error) return Fail(ErrorKind::kBadInput, "cannot find {}: {}", *file, error.message());
+    *file = whole;
   }
   // Two clusters that shared keys would take each other's nodes for their own, so no choice of prefixes can cause that.
   std::random_device entropy;

@@ -44,7 +44,7 @@ Result<ExitCode> DebugRun(const Flags& flags, const std::vector<std::string>& gd
     if (!end.result) return Fail(ErrorKind::kCancelled, "the task was stopped before its end, so it has no files");
     std::map<std::string, FileRef> files;
     for (const auto& [name, file] : end.result->files) files.emplace(name, file.contents);
-    TRY(WriteOutputs(flags.out_folder, files, past->blobs()));
+    TRY(WriteOutputs(flags.out_folder, files, past->blobs(), console));
   }
   return end.gdb_succeeded ? ExitCode::kOk : ExitCode::kFailed;
 }

@@ -2,11 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
+#include <climits>
 
 #include "base/quoted.h"
 #include "base/relative_name.h"
 #include "cli/cause_text.h"
+#include "cli/user_file.h"
 #include "report/json.h"
 #include "report/junit.h"
 #include "report/outcome_text.h"
@@ -30,23 +31,40 @@ Result<> WriteUserText(const fs::path& path, const std::string& text) {
   });
 }
 
-Result<> WriteOutput(const fs::path& folder, const std::string& name, const FileRef& contents, BlobSource& blobs) {
-  if (!IsPlainRelativeName(name)) {
-    return Fail(ErrorKind::kBadInput, "the run has a file with the unsafe name {}", Quoted(name));
+// A part that no Linux file system would take keeps both its ends, around a hash of the whole.
+fs::path WithShortParts(const fs::path& name) {
+  constexpr std::size_t kStartBytes = 180;
+  constexpr std::size_t kEndBytes = 40;
+  fs::path shortened;
+  for (const std::string part : name) {
+    shortened /= part.size() <= NAME_MAX
+                     ? part
+                     : fmt::format("{}~{:.16}~{}", part.substr(0, kStartBytes), HashBytes(AsBytes(part)).Hex(),
+                                   part.substr(part.size() - kEndBytes));
   }
-  const fs::path path = folder / name;
-  TRY(MakeFolder(path.parent_path()));
-  return WriteUserFile(path, [&](std::ostream& file) {
-    return FileReader(blobs, contents).ForEachChunk([&](ByteView chunk) -> Result<> {
+  return shortened;
+}
+
+// The outer error is the source's, and the inner one this host's.
+Result<Result<>> WriteOutput(const fs::path& path, const FileRef& contents, BlobSource& blobs) {
+  if (Result<> made = MakeFolder(path.parent_path()); !made) return Result<Result<>>(std::in_place, made);
+  Result<> read;
+  const Result<> written = WriteUnsyncedUserFile(path, [&](std::ostream& file) {
+    const Result<> copied = FileReader(blobs, contents).ForEachChunk([&](ByteView chunk) -> Result<> {
       if (!(file << AsText(chunk))) return FailWithErrno("cannot write " + path.native());
       return {};
     });
+    if (file) read = copied;
+    return copied;
   });
+  TRY(read);
+  return Result<Result<>>(std::in_place, written);
 }
 
-Result<> WriteFiles(const Manifest& manifest, const Destinations& destinations, BlobSource& blobs) {
+Result<> WriteFiles(const Manifest& manifest, const Destinations& destinations, BlobSource& blobs, Console& console) {
   if (!destinations.junit_file.empty()) TRY(WriteUserText(destinations.junit_file, TRY(JunitReport(manifest, blobs))));
-  if (!destinations.out_folder.empty()) TRY(WriteOutputs(destinations.out_folder, manifest.record.files, blobs));
+  if (!destinations.out_folder.empty())
+    TRY(WriteOutputs(destinations.out_folder, manifest.record.files, blobs, console));
   // Last, so that a script which finds a result can rely on the rest, even if the cluster was lost on the way.
   if (!destinations.result_file.empty()) TRY(WriteUserText(destinations.result_file, Dump(ResultJson(manifest), 2)));
   return {};
@@ -66,6 +84,11 @@ ExitCode ExitCodeFor(RunStatus status) {
 }
 
 }  // namespace
+
+Result<> DiscardEarlierReports(const Destinations& destinations) {
+  TRY(DiscardUserFile(destinations.result_file));
+  return DiscardUserFile(destinations.junit_file);
+}
 
 Result<> PrepareDestinations(const Destinations& destinations) {
   TRY(MakeFolder(destinations.out_folder));
@@ -91,7 +114,8 @@ Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const 
   TRY(console.PrintRestOfJobText(record, *blobs));
   const bool went_wrong = IsAnswer(record.status) && record.status != RunStatus::kOk;
   if (went_wrong) console.Say(DescribeCause(record));
-  const Result<> written = WriteFiles(manifest, destinations, *blobs);  // Whoever waits for them need not wait longer.
+  // Before the search for the cause, so that whoever waits for them need not wait longer.
+  const Result<> written = WriteFiles(manifest, destinations, *blobs, console);
   if (went_wrong && !destinations.no_backtrace) console.Say(LocateCause(service, manifest, cluster, memory_bytes));
   console.Say(console.Paint(abi::Stream::kStderr, record.status, DescribeOutcome(manifest)));
   TRY(written);
@@ -99,22 +123,30 @@ Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const 
   return ExitCodeFor(record.status);
 }
 
-Result<> WriteOutputs(const fs::path& folder, const std::map<std::string, FileRef>& outputs, BlobSource& blobs) {
+Result<> WriteOutputs(const fs::path& folder, const std::map<std::string, FileRef>& outputs, BlobSource& blobs,
+                      Console& console) {
   std::vector<FileRef> files;
-  for (const auto& [name, file] : outputs) files.push_back(file);
+  for (const auto& [name, file] : outputs) {
+    if (!IsPlainRelativeName(name)) {
+      return Fail(ErrorKind::kBadInput, "the run has a file with the unsafe name {}", Quoted(name));
+    }
+    files.push_back(file);
+  }
+  std::vector<fs::path> written;
+  Result<> first_failure;
   for (std::size_t next = 0; const auto& [name, file] : outputs) {
     PrefetchFiles(blobs, files, next++);
-    TRY(WriteOutput(folder, name, file, blobs));
+    const fs::path shortened = WithShortParts(name);
+    if (shortened.native() != name) {
+      console.Say(fmt::format("tine: the name {} is too long for Linux, so that file is saved as {}", Quoted(name),
+                              Quoted(shortened.native())));
+    }
+    const Result<> outcome = TRY(WriteOutput(folder / shortened, file, blobs));
+    if (outcome) written.push_back(folder / shortened);
+    if (first_failure) first_failure = outcome;
   }
-  return {};
-}
-
-Result<> WriteUserFile(const fs::path& path, const std::function<Result<>(std::ostream&)>& fill) {
-  std::ofstream file(path, std::ios::binary);
-  if (file) TRY(fill(file));
-  if (file) file.close();
-  if (!file) return FailWithErrno("cannot write " + path.native());
-  return {};
+  TRY(SyncUserFiles(written, folder));
+  return first_failure;
 }
 
 }  // namespace tine

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <filesystem>
-#include <ostream>
 
 #include "cli/console.h"
 #include "cli/exit_code.h"
@@ -18,6 +17,9 @@ struct Destinations {
   bool no_backtrace = false;  // Nor the source lines of a conflict.
 };
 
+// To be called before anything else can fail, so that no earlier run's report is taken for this one's.
+Result<> DiscardEarlierReports(const Destinations& destinations);
+
 // Makes the folders that they need, so that a bad path is found before the run rather than after it.
 Result<> PrepareDestinations(const Destinations& destinations);
 
@@ -30,11 +32,9 @@ Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const 
                          const Destinations& destinations, Console& console,
                          std::optional<std::uint64_t> memory_bytes = {});
 
-// Writes a run's or a task's /out files.
+// Writes a run's or a task's /out files. One that cannot be written here does not keep back the others. A name that is
+// too long for Linux is shortened, and `console` is told.
 Result<> WriteOutputs(const std::filesystem::path& folder, const std::map<std::string, FileRef>& outputs,
-                      BlobSource& blobs);
-
-// Never seeks or renames, so `path` may be a pipe or /dev/stdout.
-Result<> WriteUserFile(const std::filesystem::path& path, const std::function<Result<>(std::ostream&)>& fill);
+                      BlobSource& blobs, Console& console);
 
 }  // namespace tine

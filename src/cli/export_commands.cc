@@ -1,7 +1,8 @@
 // `tine export` and `import`.
 #include "cli/command_line.h"
-#include "cli/delivery.h"
+#include "cli/console.h"
 #include "cli/open_service.h"
+#include "cli/user_file.h"
 #include "replay/export_file.h"
 #include "run/run_id.h"
 

@@ -102,12 +102,6 @@ std::string DescribeSide(const SavedRun& saved, StepNumber number) {
                      step->failure ? ", failed: " + Printable(*step->failure) : "");
 }
 
-// An aborted run has no output hash, only the text that it reached.
-bool HaveSameOutput(const RunRecord& one, const RunRecord& other) {
-  return one.status == other.status && one.output_hash == other.output_hash && one.stdout_text == other.stdout_text &&
-         one.stderr_text == other.stderr_text;
-}
-
 Result<ExitCode> Diff(RunService& service, SavedRun& first, const Flags& flags, Console& console) {
   const std::unique_ptr<SavedRun> second =
       TRY(SavedRun::Open(service, TRY(ResolveRun(service, flags.other_run)), &first));

@@ -47,6 +47,7 @@ Result<Manifest> AttendOnPrivateCluster(Job& job, const Flags& flags, Console& c
 }
 
 Result<ExitCode> Run(const Flags& flags) {
+  TRY(DiscardEarlierReports(flags.destinations));
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
   Job job = TRY(Job::Prepare(flags.job, *service));
   TRY(PrepareDestinations(flags.destinations));
@@ -72,6 +73,7 @@ Result<ExitCode> Submit(const Flags& flags) {
 }
 
 Result<ExitCode> Wait(const Flags& flags) {
+  TRY(DiscardEarlierReports(flags.destinations));
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
   const RunId run = TRY(ResolveRun(*service, flags.run));
   TRY(PrepareDestinations(flags.destinations));

@@ -45,10 +45,7 @@ Result<RerunOutcome> ReplayAll(SavedRun& saved, RunService& keeper, const Flags&
 }
 
 Result<RerunOutcome> ReplayTask(SavedRun& saved, const TaskId& task, StepNumber last, const Flags& flags) {
-  const Result<> verified = TRY(PastRun::Open(saved, {}, flags.resources.memory_bytes))->Verify(task, last);
-  if (!verified && verified.error().kind == ErrorKind::kAbort) return RerunOutcome{verified.error().message};
-  TRY(verified);
-  return RerunOutcome();
+  return RerunOutcome{TRY(TRY(PastRun::Open(saved, {}, flags.resources.memory_bytes))->Verify(task, last))};
 }
 
 Result<ExitCode> Replay(const Flags& flags) {

@@ -26,24 +26,49 @@ Result<bool> WasJoined(const TaskId& task, const RunRecord& record, BlobSource& 
                              [&](const Step& step) { return task.Contains(step.task.Name()); });
 }
 
+// What a run in flight shows goes with its lead. Then `read` is called again, if the next lead has come as far.
+Result<> ReadRecord(RunService& service, const Flags& flags,
+                    const std::function<Result<>(const Manifest&, BlobSource&)>& read) {
+  for (Manifest manifest = TRY(service.Describe(TRY(ResolveRun(service, flags.run))));;) {
+    const Result<> done = read(manifest, *TRY(service.OpenBlobs(manifest)));
+    const RunRecord& record = manifest.record;
+    if (done || done.error().kind != ErrorKind::kUnavailable || IsFinished(record.status)) return done;
+    Manifest later = TRY(service.Describe(manifest.id));
+    const RunRecord& next = later.record;
+    if ((later.epoch == manifest.epoch && !IsFinished(next.status)) || next.step_count < record.step_count ||
+        next.stdout_text.size < record.stdout_text.size || next.stderr_text.size < record.stderr_text.size) {
+      return done;
+    }
+    manifest = std::move(later);
+  }
+}
+
 Result<> Logs(RunService& service, const Flags& flags, Console& console) {
   const TaskId wanted = TRY(ParseTask(flags.task));
-  const Manifest manifest = TRY(service.Describe(TRY(ResolveRun(service, flags.run))));
-  const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
-  if (IsFinished(manifest.record.status) && !TRY(WasJoined(wanted, manifest.record, *blobs))) {
-    return Fail(ErrorKind::kNotFound, "run {0} joined no task {1}; `tine steps {0}` lists those it did",
-                ToString(manifest.id), flags.task);
-  }
-  const auto print = [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) {
-    console.Print(stream, AsText(text));
-    return console.status();
-  };
-  return ReadText(manifest.record, *blobs, print, {}, wanted);
+  TextPosition printed;  // Of the wanted text.
+  return ReadRecord(service, flags, [&](const Manifest& manifest, BlobSource& blobs) -> Result<> {
+    if (IsFinished(manifest.record.status) && !TRY(WasJoined(wanted, manifest.record, blobs))) {
+      return Fail(ErrorKind::kNotFound, "run {0} joined no task {1}; `tine steps {0}` lists those it did",
+                  ToString(manifest.id), flags.task);
+    }
+    TextPosition to_skip = printed;
+    const auto print = [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) {
+      const std::size_t skipped = std::min(to_skip[stream], text.size());
+      to_skip[stream] -= skipped;
+      printed[stream] += text.size() - skipped;
+      if (skipped < text.size()) console.Print(stream, AsText(text.subspan(skipped)));
+      return console.status();
+    };
+    return ReadText(manifest.record, blobs, print, {}, wanted);
+  });
 }
 
 Result<> Steps(RunService& service, const Flags& flags, Console& console) {
-  const Manifest manifest = TRY(service.Describe(TRY(ResolveRun(service, flags.run))));
-  const std::vector<Step> steps = TRY(ReadSteps(manifest.record, *TRY(service.OpenBlobs(manifest))));
+  std::vector<Step> steps;
+  TRY(ReadRecord(service, flags, [&](const Manifest& manifest, BlobSource& blobs) -> Result<> {
+    steps = TRY(ReadSteps(manifest.record, blobs));
+    return {};
+  }));
   std::string text;
   for (std::uint64_t number = 1; const Step& step : steps) {
     text += flags.json ? Dump(StepJson(number, step))

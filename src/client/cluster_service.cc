@@ -25,7 +25,10 @@ constexpr auto kSettlingPatience = 3s;
 // time to come back.
 class RunBlobs : public BlobSource {
  public:
-  RunBlobs(ClusterLink& link, const RunEntry& entry) : link_(link), run_(entry.id) { Locate(entry); }
+  RunBlobs(ClusterLink& link, const RunEntry& entry)
+      : link_(link), run_(entry.id), was_settled_(entry.stage == RunStage::kSettled) {
+    Locate(entry);
+  }
 
   Result<Blob> Get(const Ref& ref) override {
     std::optional<Deadline> give_up;
@@ -34,7 +37,12 @@ class RunBlobs : public BlobSource {
       link_.SetInsisting(insists_);
       Result<Blob> blob = remote_->Get(ref);
       link_.SetInsisting(true);
-      if (!blob && blob.error().kind == ErrorKind::kNotFound && tries >= kReadTries && is_settled_) {
+      if (!blob && blob.error().kind == ErrorKind::kNotFound && tries >= kReadTries) {
+        // Until then, a record names blocks that only one lead has made.
+        if (!was_settled_) {
+          return Fail(ErrorKind::kUnavailable, "run {} lost its lead while it was being read; try again",
+                      ToString(run_));
+        }
         return Fail(ErrorKind::kAbort,
                     "part of run {} is lost on all its holders ({}); put their disks back, or run the job again",
                     ToString(run_), blob.error().message);
@@ -49,8 +57,7 @@ class RunBlobs : public BlobSource {
  private:
   void Locate(const RunEntry& entry) {
     std::vector<NodeId> nodes = entry.Holders();
-    is_settled_ = entry.stage == RunStage::kSettled;
-    if (!is_settled_) nodes.insert(nodes.begin(), entry.lead.node);
+    if (entry.stage != RunStage::kSettled) nodes.insert(nodes.begin(), entry.lead.node);
     // The node that we are talking to is known to be alive.
     if (const auto here = std::ranges::find(nodes, link_.node()); here != nodes.end()) {
       std::rotate(nodes.begin(), here, here + 1);
@@ -60,9 +67,9 @@ class RunBlobs : public BlobSource {
 
   ClusterLink& link_;
   const RunId run_;
+  const bool was_settled_;
   std::optional<RemoteBlobs> remote_;
   bool insists_ = false;
-  bool is_settled_ = false;
 };
 
 // Its text and steps, which a running run shows too, but not its answer.

@@ -34,7 +34,7 @@ Result<> PrivateCluster::Keep(Manifest manifest) {
   const std::vector<FileRef> files = manifest.Files();
   for (std::size_t i = 0; i < files.size(); ++i) {
     PrefetchFiles(*blobs, files, i);
-    TRY(home_->vault().CopyFile(files[i], *blobs));
+    TRY(home_->vault().CopyAndMendFile(files[i], *blobs));
   }
   manifest.acknowledged = false;
   manifest.replicas.clear();

@@ -34,9 +34,8 @@ class StandaloneService : public RunService {
       : home_(std::move(home)), limits_(limits) {}
 
   Result<> Store(const FileRef& file, BlobSource& source) override {
-    if (TRY(vault().HasFile(file))) return {};
-    home_->NoteGarbage();  // If we are killed before a manifest pins it.
-    return vault().CopyFile(file, source);
+    if (!TRY(vault().HasFile(file))) home_->NoteGarbage();  // If we are killed before a manifest pins it.
+    return vault().CopyAndMendFile(file, source);
   }
 
   Result<> Submit(RunId run, const RunSpec& spec) override {

@@ -78,6 +78,15 @@ bool IsLibrarysOwn(const ElfFile::Symbol& symbol, const DwarfFile& dwarf) {
          std::ranges::count(VariablesNamed(dwarf, symbol.name), symbol.address, &Variable::address) == 0;
 }
 
+// The program's variables are in the last segment. Its constants lie among the libraries'.
+bool MayBeProgramsOwn(const ElfFile::Symbol& symbol, std::string_view name, const ElfFile& elf) {
+  if (symbol.address >= elf.loads.back().header.p_vaddr) return true;
+  if (name.starts_with("std::") || name.starts_with("__")) return false;
+  return std::ranges::any_of(elf.loads, [&](const auto& load) {
+    return (load.header.p_flags & PF_W) == 0 && symbol.address - load.header.p_vaddr < load.header.p_memsz;
+  });
+}
+
 Place PlaceOf(const Type& type, abi::Address address) { return {{address, address + type.size_bytes()}, type}; }
 
 Result<Type> TypeOf(const Place& place) {
@@ -170,13 +179,15 @@ Result<Place> Select(Place place, std::string_view text, const ReadMemory& memor
 }  // namespace
 
 Result<Place> Places::FindVariable(std::string_view name) const {
+  const bool is_whole = Take(name, "::");
   // The program's own variables hide the libraries', and a whole name hides one that only ends the same way.
   const auto rank = [&](const ElfFile::Symbol& symbol) {
     const std::string whole = NameOf(symbol);
     const bool exact = whole == name || symbol.name == name;
-    if (!exact && !whole.ends_with(fmt::format("::{}", name))) return 0;
+    if (!exact && (is_whole || !whole.ends_with(fmt::format("::{}", name)))) return 0;
     if (IsLibrarysOwn(symbol, dwarf_)) return 0;
-    return (symbol.address >= elf_.loads.back().header.p_vaddr ? 3 : 1) + (exact ? 1 : 0);
+    if (MayBeProgramsOwn(symbol, whole, elf_)) return exact ? 3 : 2;
+    return exact ? 1 : 0;
   };
   std::vector<ElfFile::Symbol> best;
   int best_rank = 1;

@@ -23,8 +23,9 @@ Result<> SiteEtcd::SetEndpoints(std::span<const std::string> urls) {
       return Fail(ErrorKind::kBadInput, "etcd's endpoints must all start with https://, or all with http://; see '{}'",
                   url);
     }
-    if (url.ends_with('/')) url.remove_suffix(1);
-    HostPort address = TRY(HostPort::Parse(url.substr(scheme.size()), kUsualPort));
+    std::string_view host = url.substr(scheme.size());
+    if (host.ends_with('/')) host.remove_suffix(1);
+    HostPort address = TRY(HostPort::Parse(host, kUsualPort));
     // One member must not confirm its own answers.
     if (std::ranges::count(endpoints, address) > 0) return Fail(ErrorKind::kBadInput, "{} is listed twice", url);
     endpoints.push_back(std::move(address));

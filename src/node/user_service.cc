@@ -92,6 +92,7 @@ Result<bool> ImportAgain(const Catalog& catalog, const SubmitRun& request, RunEn
       if (std::ranges::count(part.holders, node, &Member::node) == 0) part.holders.push_back({node, kUnproven});
     }
   }
+  entry.restore_time = std::max(entry.restore_time, catalog.bin.LatestClock());  // Its retention starts again.
   TRY(catalog.Secure(entry, Catalog::Sources::kHolders, {}));
   return true;
 }

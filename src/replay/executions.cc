@@ -5,6 +5,8 @@
 namespace tine {
 namespace {
 
+constexpr std::size_t kMostParked = 64;
+
 std::shared_ptr<const TaskResult> NeedsHeap(std::uint64_t wanted_bytes) {
   return std::make_shared<const TaskResult>(
       TaskResult{.outcome = Outcome::kNeedsHeap, .wanted_heap_bytes = wanted_bytes});
@@ -93,16 +95,35 @@ Result<const Journal*> Executions::JournalWith(Lock& lock, const TaskId& child, 
 
 Result<> Executions::Remake(const Ref& ref, const Caller& caller) {
   Lock lock(mutex_);
-  return Pursue(
-      lock, ref.origin, [&] { return context_.cache.Contains(ref.hash); }, caller,
-      "does not make the block that it made in the recorded run");
+  Task& task = tasks_[ref.origin];
+  // An execution that is under way, or over, may have made it already, and the cache have let it go since.
+  for (const std::size_t earlier = task.executions;;) {
+    const Result<> made = Pursue(
+        lock, ref.origin, [&] { return context_.cache.Contains(ref.hash); }, caller,
+        "does not make the block that it made in the recorded run");
+    if (made || !task.ended || !*task.ended || task.executions > earlier + 1) return made;
+    task.ended.reset();
+    task.started = false;
+    Start(ref.origin);
+  }
 }
 
-Result<> Executions::Execute(const TaskId& task, const Caller& caller) {
+Result<std::shared_ptr<const TaskResult>> Executions::Execute(const TaskId& task, const Caller& caller) {
   Lock lock(mutex_);
-  const std::optional<Result<>>& ended = tasks_[task].ended;
-  TRY(Pursue(lock, task, [&] { return ended.has_value(); }, caller, {}));
-  return *ended;
+  const Task& state = tasks_[task];
+  TRY(Pursue(lock, task, [&] { return state.ended.has_value(); }, caller, {}));
+  TRY(*state.ended);
+  return state.results.back();
+}
+
+std::optional<std::string> Executions::mismatch() {
+  const Lock lock(mutex_);
+  return mismatch_;
+}
+
+std::unexpected<Error> Executions::NoteMismatch(Error error) {
+  if (!mismatch_) mismatch_ = error.message;
+  return std::unexpected(std::move(error));
 }
 
 bool Executions::Wish(const TaskId& task) {
@@ -154,10 +175,11 @@ void Executions::Grant(const TaskId& child, std::size_t grants, Range grant) {
 }
 
 Result<> Executions::Witness(const TaskId& task, TaskEvent event, const Caller& caller) {
-  TRY(Compare(task, event));
   Lock lock(mutex_);
-  tasks_[task].journal.Add(std::move(event));
-  tasks_[task].changed.notify_all();
+  if (const Result<> same = Compare(task, event); !same) return NoteMismatch(same.error());
+  Task& state = tasks_[task];
+  if (state.witnessed++ == state.journal.size()) state.journal.Add(std::move(event));
+  state.changed.notify_all();
   lock.unlock();
   return Pace(task, caller);
 }
@@ -165,10 +187,20 @@ Result<> Executions::Witness(const TaskId& task, TaskEvent event, const Caller& 
 Result<> Executions::Pace(const TaskId& task, const Caller& caller) {
   Lock lock(mutex_);
   Task& state = tasks_[task];
-  const auto is_wanted = [&] {
-    return state.wished || std::ranges::any_of(state.goals, [](const Goal* goal) { return !(*goal)(); });
-  };
-  return Wait(lock, state, is_wanted, caller);
+  if (IsWanted(state)) return {};
+  if (!task.is_root()) parked_.push_back(&state);
+  if (parked_.size() > kMostParked) {
+    Task& oldest = *parked_.front();
+    parked_.pop_front();
+    if (!IsWanted(oldest)) oldest.dismissal.request_stop();
+  }
+  const Result<> wanted = Wait(lock, state, [&] { return IsWanted(state); }, caller);
+  parked_.remove(&state);
+  return wanted;
+}
+
+bool Executions::IsWanted(const Task& task) {
+  return task.wished || std::ranges::any_of(task.goals, [](const Goal* goal) { return !(*goal)(); });
 }
 
 Result<> Executions::Pursue(Lock& lock, const TaskId& id, const Goal& goal, const Caller& caller,
@@ -210,9 +242,13 @@ std::unexpected<Error> Executions::Overdraw() {
 }
 
 void Executions::Start(const TaskId& id) {
-  if (std::exchange(tasks_[id].started, true)) return;
+  Task& task = tasks_[id];
+  if (std::exchange(task.started, true)) return;
   ++running_;
-  threads_.Post([this, id] { Run(id); });
+  ++task.executions;
+  task.witnessed = 0;
+  task.dismissal = std::stop_source();
+  threads_.Post([this, id, dismissal = task.dismissal] { Run(id, dismissal); });
 }
 
 void Executions::StartWishes() {
@@ -221,18 +257,23 @@ void Executions::StartWishes() {
   }
 }
 
-void Executions::Run(const TaskId& id) {
-  Result<TaskResult> result = RunOnce(id);
+void Executions::Run(const TaskId& id, std::stop_source dismissal) {
+  const std::stop_callback stopping(stop_.get_token(), [&] { dismissal.request_stop(); });
+  Result<TaskResult> result = RunOnce(id, {dismissal.get_token(), /*is_execution=*/true});
   const Lock lock(mutex_);
   Task& task = tasks_[id];
-  task.ended = result ? Conclude(id, *std::move(result)) : std::unexpected(result.error());
+  if (!result && dismissal.stop_requested() && !stop_.stop_requested()) {
+    task.started = false;
+    if (IsWanted(task)) Start(id);
+  } else {
+    task.ended = result ? Conclude(id, *std::move(result)) : std::unexpected(result.error());
+  }
   task.changed.notify_all();
   --running_;
   StartWishes();
 }
 
-Result<TaskResult> Executions::RunOnce(const TaskId& id) {
-  const Caller caller{stop_.get_token(), /*is_execution=*/true};
+Result<TaskResult> Executions::RunOnce(const TaskId& id, const Caller& caller) {
   const TaskSpec spec = TRY(SpecOf(id, caller));
   std::unique_ptr<Runner> runner;
   if (const Lock lock(mutex_); !idle_runners_.empty()) {
@@ -250,8 +291,8 @@ Result<> Executions::Conclude(const TaskId& id, TaskResult result) {
   if (results.empty() || results.back()->outcome == Outcome::kNeedsHeap) {
     results.push_back(std::make_shared<const TaskResult>(std::move(result)));
   } else if (Encode(*results.back()) != Encode(result)) {
-    return Fail(ErrorKind::kAbort, "{} differs from the record: the task gave another result",
-                DescribeStep(saved_.StepOf(id).value_or(0), id));
+    return NoteMismatch({ErrorKind::kAbort, fmt::format("{} differs from the record: the task gave another result",
+                                                        DescribeStep(saved_.StepOf(id).value_or(0), id))});
   }
   return {};
 }

@@ -11,8 +11,10 @@
 
 namespace tine {
 
-// What is known of a past run's tasks, and the executions that find out more. Each task is executed at most once, on a
-// thread of its own, and only for as long as someone is waiting for something that it has yet to do. Thread-safe.
+// What is known of a past run's tasks, and the executions that find out more. A task is executed on a thread of its
+// own, and only for as long as someone is waiting for something that it has yet to do. Then it is parked, or dismissed
+// if many are. It is executed again only if more is wanted of it then, or a blob that the cache has let go.
+// Thread-safe.
 //
 // Every step that is executed is compared with the record. A difference is kAbort.
 class Executions {
@@ -37,7 +39,7 @@ class Executions {
   Result<std::vector<TaskEvent>> JournalThroughJoinOf(const TaskId& child, const Caller& caller);
   Result<> Remake(const Ref& ref, const Caller& caller);
   // Executes all of the task, even if its result is known.
-  Result<> Execute(const TaskId& task, const Caller& caller);
+  Result<std::shared_ptr<const TaskResult>> Execute(const TaskId& task, const Caller& caller);
 
   // Executes the task when a core is idle. False, and nothing, if its fork is not known yet.
   bool Wish(const TaskId& task);
@@ -58,6 +60,9 @@ class Executions {
   // False if the ration was overdrawn, after which any call may fail.
   bool EndRation();
 
+  // The first difference from the record that an execution has shown.
+  std::optional<std::string> mismatch();
+
   std::size_t cores() const { return cores_; }
 
  private:
@@ -72,6 +77,9 @@ class Executions {
     bool started = false;
     bool wished = false;
     std::optional<Result<>> ended;
+    std::stop_source dismissal{std::nostopstate};  // Of its latest execution.
+    std::size_t executions = 0;
+    std::size_t witnessed = 0;  // Events of its latest execution, which may still be behind the journal.
     Journal journal;
     std::list<const Goal*> goals;
     std::condition_variable_any changed;
@@ -81,12 +89,14 @@ class Executions {
   Result<> Pursue(Lock& lock, const TaskId& id, const Goal& goal, const Caller& caller, std::string_view failing);
   Result<const Journal*> JournalWith(Lock& lock, const TaskId& child, const Caller& caller);
   Result<> Wait(Lock& lock, Task& task, const Goal& until, const Caller& caller);
+  static bool IsWanted(const Task& task);
+  std::unexpected<Error> NoteMismatch(Error error);
   bool TakeFromRation(const TaskId& id);
   std::unexpected<Error> Overdraw();
   void Start(const TaskId& id);
   void StartWishes();
-  void Run(const TaskId& id);
-  Result<TaskResult> RunOnce(const TaskId& id);
+  void Run(const TaskId& id, std::stop_source dismissal);
+  Result<TaskResult> RunOnce(const TaskId& id, const Caller& caller);
   Result<> Conclude(const TaskId& id, TaskResult result);
 
   void Believe(const TaskEvent& event);
@@ -103,6 +113,8 @@ class Executions {
   Journal trail_;
   std::unordered_map<TaskId, Task> tasks_;
   std::deque<TaskId> wishes_;
+  std::list<Task*> parked_;  // Oldest first, without the root. Each holds a thread and a sandbox.
+  std::optional<std::string> mismatch_;
   std::optional<std::size_t> ration_;
   TaskId exempt_;
   bool overdrawn_ = false;

@@ -11,6 +11,7 @@ class Journal {
  public:
   void Add(TaskEvent event);
 
+  std::size_t size() const { return events_.size(); }
   bool HasJoinOf(const TaskId& child) const { return joins_.contains(child.number()); }
   // Up to that join, which is the last. If it ended a call that reduced, the totals follow it.
   std::vector<TaskEvent> ThroughJoinOf(const TaskId& child) const;

@@ -3,8 +3,11 @@
 namespace tine {
 
 Result<Blob> PastBlobs::Get(const Ref& ref) {
-  if (!cache_.Contains(ref.hash)) TRY(Fetch(ref));
-  if (std::optional<Blob> blob = cache_.Find(ref.hash)) return *std::move(blob);
+  // The cache may let it go, or find it damaged, between the two.
+  for (int tries = 0; tries < 3; ++tries) {
+    if (!cache_.Contains(ref.hash)) TRY(Fetch(ref));
+    if (std::optional<Blob> blob = cache_.Find(ref.hash)) return *std::move(blob);
+  }
   return Fail(ErrorKind::kUnavailable, "a block that was put aside on this host's disk is damaged; try again");
 }
 

@@ -4,7 +4,9 @@
 
 #include <unordered_set>
 
+#include "base/quoted.h"
 #include "cluster/config.h"
+#include "run/record_builder.h"
 #include "task/task_memory.h"
 #include "workspace/recipe.h"
 
@@ -17,6 +19,42 @@ std::filesystem::path SpillFolder() {
   std::error_code error;
   const std::filesystem::path folder = std::filesystem::temp_directory_path(error);
   return error ? "/tmp" : folder;
+}
+
+class HashingSink : public BlobSink {
+ public:
+  Result<Hash> Put(ByteView bytes) override { return HashBytes(bytes); }
+};
+
+// A step's digest covers neither the text nor the files of the task that it joins.
+Result<std::optional<std::string>> CompareOutput(SavedRun& saved, const TaskId& task, const TaskResult& result,
+                                                 BlobSource& blobs) {
+  const RunRecord& record = saved.manifest().record;
+  const std::string step = DescribeStep(*saved.StepOf(task), task);
+  HashingSink sink;
+  RecordBuilder recorded(blobs, sink);
+  const auto add = [&](const TaskId& writer, abi::Stream stream, ByteView text) {
+    return recorded.Add({.text = {{writer, stream, Payload{ToBytes(text)}}}});
+  };
+  TRY(ReadText(record, saved, add, {}, task));
+  RecordBuilder replayed(blobs, sink);
+  TRY(replayed.Add({.text = result.transcript.text}));
+  if (!HaveSameOutput(TRY(recorded.SoFar(RunStatus::kOk)), TRY(replayed.SoFar(RunStatus::kOk)))) {
+    return fmt::format("{} differs from the record in the text that was printed", step);
+  }
+  // After a conflict, the record may have another task's file of the same name.
+  if (record.status == RunStatus::kConflict) return std::nullopt;
+  for (const auto& [name, file] : result.files) {
+    if (!record.files.contains(name)) continue;
+    FileWriter writer(sink);
+    TRY(FileReader(blobs, file.contents, file.maker).ForEachChunk([&](ByteView chunk) {
+      return writer.Append(chunk);
+    }));
+    if (TRY(std::move(writer).Finish()) != record.files.at(name)) {
+      return fmt::format("{} differs from the record in the file {}", step, Quoted(name));
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -117,13 +155,19 @@ Result<> PastRun::ChargeForSnapshot(const TaskId& task) {
   return state_->executions->Charge(std::vector(makers.begin(), makers.end()));
 }
 
-Result<> PastRun::Verify(const TaskId& task, StepNumber last) {
+Result<std::optional<std::string>> PastRun::Verify(const TaskId& task, StepNumber last) {
   Executions& executions = *state_->executions;
-  for (const Step& step : std::span(saved().steps()).first(last)) {
-    if (step.task == task) TRY(executions.Execute(task, state_->caller));
-    if (task.Contains(step.task)) TRY(executions.AwaitJoinOf(step.task, state_->caller));
-  }
-  return {};
+  const auto execute = [&]() -> Result<std::optional<std::string>> {
+    for (const Step& step : std::span(saved().steps()).first(last)) {
+      std::shared_ptr<const TaskResult> result;
+      if (step.task == task) result = TRY(executions.Execute(task, state_->caller));
+      if (task.Contains(step.task)) TRY(executions.AwaitJoinOf(step.task, state_->caller));
+      if (result) return CompareOutput(saved(), task, *result, blobs());
+    }
+    return std::nullopt;
+  };
+  const Result<std::optional<std::string>> difference = execute();
+  return !difference && executions.mismatch() ? executions.mismatch() : difference;
 }
 
 }  // namespace tine

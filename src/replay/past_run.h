@@ -44,8 +44,9 @@ class PastRun {
   Result<> AwaitJoinOf(const TaskId& child);
   // A hint that all of a reached task's events will be wanted.
   void ExecuteSoon(const TaskId& task);
-  // Executes a task and all that it joined, up to a step, and compares each of those steps with the record.
-  Result<> Verify(const TaskId& task, StepNumber last);
+  // Executes a task and all that it joined, up to a step, and compares each of those steps with the record; and, if
+  // its own join is among them, its text and files. Returns the first difference.
+  Result<std::optional<std::string>> Verify(const TaskId& task, StepNumber last);
 
   // See Executions::Ration and Executions::EndRation.
   void Ration(std::size_t count, TaskId exempt);

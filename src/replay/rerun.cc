@@ -38,7 +38,7 @@ Result<RunId> Submit(SavedRun& saved, RunService& service, std::uint64_t trail_b
                      .trail_bytes = trail_bytes,
                      .excerpt = excerpt};
   for (const FileRef& file : spec.Files()) TRY(saved.Explained(file, service.Store(file, saved)));
-  const RunId run = NewRunId();
+  const RunId run = service.NewId();
   TRY(service.Submit(run, spec));
   return run;
 }
@@ -70,7 +70,7 @@ class Follower {
   }
 
   const std::optional<std::string>& mismatch() const { return mismatch_; }
-  bool was_aborted() const { return was_aborted_; }
+  const std::optional<Error>& abort() const { return abort_; }
 
  private:
   Result<> Judge(const Manifest& rerun) {
@@ -82,12 +82,14 @@ class Follower {
     if (!ended && (number ? *number > steps.size() : to_the_end_)) return {};
 
     decided_ = true;
-    was_aborted_ = ended && !IsAnswer(record.status);
     const std::string ending = fmt::format("the replay ended {}{}{}", ToString(record.status),
                                            record.reason.empty() ? "" : ": ", record.reason);
-    if (number) {
+    // What an aborted replay did not reach says nothing about the record.
+    if (ended && !IsAnswer(record.status) && (number ? *number > steps.size() : to_the_end_)) {
+      abort_ = {ErrorKind::kAbort, fmt::format("{}; nothing had differed from the record until then", ending)};
+    } else if (number) {
       mismatch_ = Describe(*number, steps, ending);
-    } else if (to_the_end_ && (record.output_hash != record_.output_hash || record.steps_hash != record_.steps_hash)) {
+    } else if (to_the_end_ && (!HaveSameOutput(record, record_) || record.steps_hash != record_.steps_hash)) {
       mismatch_ = fmt::format("every step matches, but the outcome of task 0 differs from the record: {}", ending);
     }
     return {};
@@ -118,7 +120,7 @@ class Follower {
   Clock::time_point next_look_ = start_;
 
   bool decided_ = false;
-  bool was_aborted_ = false;
+  std::optional<Error> abort_;
   std::optional<std::string> mismatch_;
 };
 
@@ -129,14 +131,17 @@ Result<RerunOutcome> Rerun(SavedRun& saved, RunService& service, const RerunOpti
   const RunId run = TRY(Submit(saved, service, options.trail_bytes));
   Follower follower(saved, service, run, options.last_step);
   const Result<> followed = follower.Follow(watcher);
-  if (followed && !follower.mismatch() && options.trail_bytes > 0) {
+  if (followed && !follower.mismatch() && !follower.abort() && options.trail_bytes > 0) {
     TRY(service.Cancel(run));  // That of an aborted run is still going.
     return RerunOutcome{.kept = run};
   }
   const Result<> removed = service.Remove(run);
   TRY(followed);
   TRY(removed);
-  if (follower.mismatch() && follower.was_aborted()) TRY(CheckFiles(saved, /*large=*/true));
+  if (follower.abort()) {
+    TRY(CheckFiles(saved, /*large=*/true));
+    return std::unexpected(*follower.abort());
+  }
   return RerunOutcome{follower.mismatch()};
 }
 

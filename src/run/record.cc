@@ -75,6 +75,12 @@ Gist RunRecord::gist() const {
   return {std::move(first), stats.tasks, failed_step_count, stats.wall_time};
 }
 
+bool HaveSameOutput(const RunRecord& one, const RunRecord& other) {
+  return one.status == other.status && one.output_hash == other.output_hash && one.stdout_text == other.stdout_text &&
+         one.stderr_text == other.stderr_text &&
+         (!IsAnswer(one.status) || (one.reason == other.reason && one.text_spans == other.text_spans));
+}
+
 Result<std::vector<Step>> ReadSteps(const RunRecord& record, BlobSource& source) {
   std::vector<Step> steps;
   TRY(VisitSteps(record, source, [&](Step step) { steps.push_back(std::move(step)); }));

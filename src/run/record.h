@@ -107,6 +107,10 @@ struct RunRecord {
   Gist gist() const;
 };
 
+// Whether two runs ended alike, and show the same text and files. The output hash leaves out why the root failed, and
+// an aborted run has none.
+bool HaveSameOutput(const RunRecord& one, const RunRecord& other);
+
 Result<std::vector<Step>> ReadSteps(const RunRecord& record, BlobSource& source);
 // The same, one at a time, which takes less memory.
 Result<> VisitSteps(const RunRecord& record, BlobSource& source, const std::function<void(Step)>& visit);

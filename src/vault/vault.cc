@@ -13,6 +13,7 @@ namespace {
 
 using enum Durability;
 
+constexpr int kMostMendings = 4;
 constexpr std::size_t kCopyAheadBlobs = 64;
 // A file is read back in pieces of this many blobs, a few at once: one thread cannot keep a fast disk busy.
 constexpr std::size_t kBlobsPerPiece = 2048;
@@ -139,6 +140,9 @@ std::uint64_t Vault::FreeBytes() const {
 Result<Hash> Vault::Put(ByteView bytes) {
   const std::shared_ptr<VaultFiles> open = files();
   TRY(open->alarm->Check());
+  // A node reads its copies back before it vouches for them. Elsewhere this is the last sight of these bytes, so the
+  // index is not believed: reading forgets a copy that is damaged.
+  if (!open->alarm->is_watched()) std::ignore = open->blobs->Get(HashBytes(bytes));
   return open->Doubted(open->blobs->Put(bytes));
 }
 
@@ -255,6 +259,17 @@ Result<> Vault::CopyFile(const FileRef& file, BlobSource& source) {
   if (TRY(HasFile(file))) return {};
   // Another caller's failed write, or a collection, has dropped what was put.
   return Fail(ErrorKind::kUnavailable, "{}", NotAllHere(file).error().message);
+}
+
+Result<> Vault::CopyAndMendFile(const FileRef& file, BlobSource& source) {
+  TRY(CopyFile(file, source));
+  // A damaged index of the file hides what is below it until it has been mended.
+  for (int mendings = 0; !TRY(ReadBack(file)); ++mendings) {
+    if (mendings == kMostMendings)
+      return Fail(ErrorKind::kUnavailable, "the disk of {} does not keep what is written to it", folder_.native());
+    TRY(CopyFile(file, source));
+  }
+  return {};
 }
 
 Result<> Vault::SaveManifests(std::span<const Manifest> manifests, std::span<const FileRef> may_be_damaged,

@@ -85,6 +85,8 @@ class Vault : public BlobSource, public BlobSink {
   Result<std::vector<FileRef>> Lacking(std::span<const FileRef> files);
   // Gets from `source` whichever of the file's blobs are not here. kNotFound is always the source's.
   Result<> CopyFile(const FileRef& file, BlobSource& source);
+  // The same, but what was here already is read back, and replaced if it is damaged.
+  Result<> CopyAndMendFile(const FileRef& file, BlobSource& source);
 
   // Adds the manifest or replaces the run's last, and pins its Files(). When this returns they are all synced.
   // kNotFound, and no change, if one of their blobs is not here: put it, and save again.

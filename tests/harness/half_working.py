@@ -9,6 +9,7 @@ import re
 import shutil
 import ssl
 import subprocess
+import tomllib
 from pathlib import Path
 
 from harness.build import TINE, compile_tool
@@ -20,7 +21,16 @@ FOR_EVER_MS = 10**9
 _HERE = Path(__file__).parent
 _ENV = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin"}
 _FIRST_GROUP = 6000  # Each node runs in a group of its own, by which the firewall knows who is dialling.
-_RULES = "table ip faults { chain out { type filter hook output priority 0; }; }"
+# A packet has a group only while its socket is open, and only at that end. So each connection is marked with its dialler.
+_RULES = """table ip faults {
+  map diallers { typeof meta skgid : ct mark; }
+  chain marking { type filter hook output priority -10; tcp flags syn / syn,ack ct mark set meta skgid map @diallers; }
+  chain out { type filter hook output priority 0; }
+}"""
+
+
+def _group(node_id):
+    return _FIRST_GROUP + int(node_id[1:])
 
 
 @functools.cache
@@ -62,7 +72,9 @@ class HalfWorkingCluster(Cluster):
         self.down()
 
         def start(node_id):
-            options = {"group": _FIRST_GROUP + int(node_id[1:])} if self._network else {}
+            if self._network:
+                self._nft(f"add element ip faults diallers {{ {_group(node_id)} : {_group(node_id)} }}")
+            options = {"group": _group(node_id)} if self._network else {}
             env = self._watch_disk(node_id) if node_id in bad_disks else {}
             self.check("cluster", "restart", "--cluster", self.dir, "--node", node_id, env=env, **options)
 
@@ -87,23 +99,24 @@ class HalfWorkingCluster(Cluster):
 
     def close_port(self, node_id):
         """Nobody can dial the node, clients included, and what was dialled is cut. It can still dial out."""
-        self._nft(f"add rule ip faults out tcp dport {self._ports[node_id]} drop")
+        self._drop("", [self._ports[node_id]])
 
     def cut(self, diallers, listeners):
         """None of the first can dial any of the second, and what they had dialled is cut. All still reach etcd."""
-        groups = ", ".join(str(_FIRST_GROUP + int(node_id[1:])) for node_id in diallers)
-        ports = ", ".join(self._ports[node_id] for node_id in listeners)
-        self._nft(f"add rule ip faults out meta skgid {{ {groups} }} tcp dport {{ {ports} }} drop")
+        groups = ", ".join(str(_group(node_id)) for node_id in diallers)
+        self._drop(f"ct mark {{ {groups} }}", [self._ports[node_id] for node_id in listeners])
 
     def isolate(self, node_id):
         """It and its member of etcd are cut off from the other nodes. Clients still reach it."""
-        group, port = _FIRST_GROUP + int(node_id[1:]), self._ports[node_id]
-        self._nft(f"add rule ip faults out meta skgid {group} tcp sport != {port} drop")
+        self._nft(f"add rule ip faults out ct mark {_group(node_id)} drop")
+        for seat in tomllib.loads((self.dir / "cluster.toml").read_text()).get("etcd", []):
+            if seat["node"] == node_id:
+                self._drop("", [seat[address].rpartition(":")[2] for address in ("client", "peer")])
         self.cut(self._ports, [node_id])
 
     def drop_large_packets(self, node_id):
         """As at a switch with a smaller MTU than its hosts."""
-        for match in f"meta skgid {_FIRST_GROUP + int(node_id[1:])}", f"tcp dport {self._ports[node_id]}":
+        for match in f"meta skgid {_group(node_id)}", f"tcp dport {self._ports[node_id]}":
             self._nft(f"add rule ip faults out {match} meta length > 1500 drop")
 
     @contextlib.contextmanager
@@ -148,6 +161,10 @@ class HalfWorkingCluster(Cluster):
             if status and status.get("leader") == status["header"]["member_id"]:
                 return node["id"]
         return None
+
+    def _drop(self, diallers, ports):
+        """Both directions of the connections to those ports."""
+        self._nft(f"add rule ip faults out {diallers} meta l4proto tcp ct original proto-dst {{ {', '.join(ports)} }} drop")
 
     def _nft(self, command):
         subprocess.run([*self._enter, "nft", command], env=_ENV, check=True)

@@ -4,6 +4,9 @@
 //   forge VAULT RUN log TASK        another time in that task's first logged call
 //   forge VAULT RUN input OFFSET    another byte there in its first input
 //   forge VAULT RUN output NAME     that name for its first output
+//   forge VAULT RUN text OFFSET     another byte there in its stdout
+//   forge VAULT RUN file NAME       another first byte in that output
+//   forge VAULT RUN reason TEXT     that reason for the root's failure
 #include <iostream>
 
 #include "run/input_log.h"
@@ -31,7 +34,7 @@ Result<> ForgeLog(Vault& vault, FileRef& file, const TaskId& task) {
   return {};
 }
 
-Result<> ForgeInput(Vault& vault, FileRef& file, std::size_t offset) {
+Result<> ForgeByte(Vault& vault, FileRef& file, std::size_t offset) {
   Bytes bytes = TRY(FileReader(vault, file).ReadAll());
   bytes.at(offset) ^= 1;
   file = TRY(WriteFile(vault, bytes));
@@ -43,8 +46,11 @@ Result<> Forge(const std::string& folder, RunId run, std::string_view what, cons
   Manifest manifest = TRY(vault->LoadManifest(run));
   if (what == "step") TRY(ForgeStep(*vault, manifest.record, std::stoul(which)));
   if (what == "log") TRY(ForgeLog(*vault, manifest.input_log, TaskId::Parse(which).value()));
-  if (what == "input") TRY(ForgeInput(*vault, manifest.spec.job.inputs.begin()->second, std::stoul(which)));
+  if (what == "input") TRY(ForgeByte(*vault, manifest.spec.job.inputs.begin()->second, std::stoul(which)));
   if (what == "output") manifest.record.files = {{which, manifest.record.files.begin()->second}};
+  if (what == "text") TRY(ForgeByte(*vault, manifest.record.stdout_text, std::stoul(which)));
+  if (what == "file") TRY(ForgeByte(*vault, manifest.record.files.at(which), 0));
+  if (what == "reason") manifest.record.reason = which;
   return vault->SaveManifest(manifest);
 }
 

@@ -1,0 +1,27 @@
+// Files that the user has named: an export, a run's outputs and its reports.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <ostream>
+#include <span>
+
+#include "base/error.h"
+
+namespace tine {
+
+using FillFile = std::function<Result<>(std::ostream&)>;
+
+// An ordinary file is replaced in one step, once all of it is on the disk, so a failure leaves the old one as it was.
+// What cannot be replaced, such as a pipe, /dev/stdout or a mounted file, is written in place.
+Result<> WriteUserFile(const std::filesystem::path& path, const FillFile& fill);
+
+// The same for one of many, which are on the disk only after SyncUserFiles.
+Result<> WriteUnsyncedUserFile(const std::filesystem::path& path, const FillFile& fill);
+// With the folders that they are in, up to `top`.
+Result<> SyncUserFiles(std::span<const std::filesystem::path> paths, const std::filesystem::path& top);
+
+// Removes an ordinary file, or empties it if that is all that can be done. Anything else is left alone.
+Result<> DiscardUserFile(const std::filesystem::path& path);
+
+}  // namespace tine
