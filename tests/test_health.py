@@ -231,6 +231,22 @@ def test_jobs_go_on_when_a_holder_of_their_program_drops_large_packets(seven_beh
     run_many(cluster, 24, first, program, *SMALL)
 
 
+@needs_firewall
+def test_a_lead_whose_writes_do_not_reach_etcd_passes_its_runs_on(seven_behind_firewalls, program):
+    cluster, job = seven_behind_firewalls, (program, *SMALL, "x" * 3000)
+    first = cluster.run(*job)
+    cluster.drop_large_packets_to_etcd("n6")
+    run_many(cluster, 40, first, *job)
+
+
+@needs_firewall
+def test_a_link_that_passes_jumbo_frames_and_drops_larger_ones_is_found_out(seven_behind_firewalls, program):
+    cluster, job = seven_behind_firewalls, (program, "--", 4, 8, 512)
+    first = cluster.run(*job)
+    cluster.drop_large_packets("n6", over_bytes=12000)
+    run_many(cluster, 16, first, *job)
+
+
 ACROSS_A_CUT = """
 import os, select, socket
 listener = socket.create_server(("127.0.0.1", 0))

@@ -189,7 +189,8 @@ struct DoubtLead {
   RunId run{};
   Epoch epoch{};
   NodeId lead{};
-  TINE_FIELDS(run, epoch, lead)
+  bool cannot_write = false;  // The lead says so itself: it answers, but its writes do not reach etcd.
+  TINE_FIELDS(run, epoch, lead, cannot_write)
 };
 
 // ---- To a run's lead. Any other node answers kNotFound. Where a Reply is optional, nothing means "ask again".

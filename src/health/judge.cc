@@ -59,7 +59,7 @@ void Judge::SetCluster(const etcd::LiveNodes& live, Reports reports, Verdicts ve
   for (auto& [node, peer] : peers_) {
     if (!reborn && LifeOf(live, node) == LifeOf(live_, node)) continue;
     peer.link = peer.disk = {};
-    peer.disk_stalled = false;
+    peer.disk_stalled = peer.lost_traffic = false;
     peer.accused_since.reset();
     if (peer.probing_since) peer.probing_since = now;
   }
@@ -95,6 +95,12 @@ void Judge::Suspect(NodeId node, Time now) {
   peer.probe_due |= !peer.probing_since && peer.last_probed <= now - kCloseProbePeriod;
 }
 
+void Judge::OnLoss(NodeId node) {
+  if (!live_.contains(node)) return;
+  Peer& peer = peers_[node];
+  peer.probe_due |= !std::exchange(peer.lost_traffic, true);
+}
+
 void Judge::OnProbeEnded(NodeId node, const std::optional<Answer>& answer, Time now) {
   Peer& peer = peers_.at(node);
   CHECK(peer.probing_since.has_value());
@@ -105,6 +111,7 @@ void Judge::OnProbeEnded(NodeId node, const std::optional<Answer>& answer, Time 
   }
 
   if (peer.probe_is_large) peer.large_passed = now;
+  if (peer.probe_is_huge) peer.lost_traffic = false;
   peer.disk_stalled = answer->disk_wait >= kDiskStall;
   peer.round_trip = took;
   // The probe may have waited out a pause, and must not make the next pause take three times as long to notice.
@@ -179,7 +186,8 @@ void Judge::StartProbes(Time now, Due& due) {
       peer.probe_due = false;
       peer.probing_since = peer.last_probed = now;
       peer.probe_is_large = !peer.large_passed || *peer.large_passed <= now - kLargeProbePeriod;
-      due.probes.push_back({node, !wanted, peer.probe_is_large});
+      peer.probe_is_huge = peer.lost_traffic || (peer.probe_is_large && witnessed_.contains(node));
+      due.probes.push_back({node, !wanted, peer.probe_is_large, peer.probe_is_huge});
     }
     if (period || (peer.probing_since && *peer.probing_since < now)) due.sleep = kTick;
     if (peer.probing_since) due.sleep = std::min(due.sleep, kLeastPatience);

@@ -31,6 +31,7 @@ class Judge {
     NodeId node{};
     bool routine = false;  // Nothing is suspected, so an old measure of its disk will do.
     bool large = false;    // It is to fill a jumbo frame each way, as real traffic does: a link may drop only those.
+    bool huge = false;  // Larger still, than any link's packets. Only after real traffic was lost, since it costs more.
     bool operator==(const Probe&) const = default;
   };
   struct Answer {
@@ -60,6 +61,8 @@ class Judge {
   void OnReplied(Request request) { pending_.erase(request); }
   // Some other part of this node has waited for `node` in vain.
   void Suspect(NodeId node, Time now);
+  // A connection to `node` has broken or fallen silent.
+  void OnLoss(NodeId node);
   // With no answer if it could not be dialled, or did not reply.
   void OnProbeEnded(NodeId node, const std::optional<Answer>& answer, Time now);
   Due Tick(Time now);
@@ -85,6 +88,8 @@ class Judge {
     Time last_wanted = Time::min();  // By a late request, or by Suspect.
     bool probe_due = false;
     bool probe_is_large = false;
+    bool probe_is_huge = false;
+    bool lost_traffic = false;         // Since a huge probe was last answered.
     std::optional<Time> large_passed;  // When a large probe was last answered, if every probe has been since.
     Duration round_trip{};             // The last. A node that is always this slow is given longer.
     bool silent = false;

@@ -19,6 +19,8 @@ constexpr Duration kHungDisk = 20s;
 constexpr Duration kPublicationPause = 300ms;
 // More than a jumbo frame of 9,000 bytes, and less than TCP's first window, so that it takes no more round trips.
 constexpr std::size_t kLargeProbeBytes = 10'000;
+// More than the largest packet that IP allows.
+constexpr std::size_t kHugeProbeBytes = 70'000;
 
 using ProbeRequest = std::pair<bool, Bytes>;         // Whether it is routine; and padding.
 using ProbeReply = std::pair<std::uint32_t, Bytes>;  // The disk's wait in microseconds; and the same padding.
@@ -45,7 +47,13 @@ Monitor::Monitor(Options options, Transport& transport, etcd::KeyValueStore& sto
       disk_(options.data_dir, std::move(options.disk_usage)),
       judge_(transport.self(), options.lease),
       rpc_(transport, Channel::kHealth,
-           [this](NodeId /*from*/, const Bytes& request, const Rpc::Reply& reply) { Answer(request, reply); }) {}
+           [this](NodeId /*from*/, const Bytes& request, const Rpc::Reply& reply) { Answer(request, reply); }) {
+  transport.OnLoss([this](NodeId node) {
+    const MutexLock lock(mutex_);
+    judge_.OnLoss(node);
+    WakeIfDozing();
+  });
+}
 
 void Monitor::Start(SilenceHandler handler) {
   thread_ = std::jthread(std::bind_front(&Monitor::Run, this, std::move(handler)));
@@ -157,8 +165,11 @@ void Monitor::Send(const Judge::Probe& probe) {
   const Deadline deadline = After(kLongestProbe);
   transport_.TestDial(probe.node, deadline, [=, this](const Result<>& dialled) {
     if (!dialled) return end(std::unexpected(dialled.error()));
-    rpc_.Call(probe.node, Encode(ProbeRequest(probe.routine, Bytes(probe.large ? kLargeProbeBytes : 0))), deadline,
-              end);
+    rpc_.Call(probe.node,
+              Encode(ProbeRequest(probe.routine, Bytes(probe.huge    ? kHugeProbeBytes
+                                                       : probe.large ? kLargeProbeBytes
+                                                                     : 0))),
+              deadline, end);
   });
 }
 

@@ -62,5 +62,21 @@ TEST_F(RpcTest, CancellingFailsCallsNowAndLater) {
   EXPECT_EQ(Begin({2}).get().error().kind, ErrorKind::kCancelled);
 }
 
+TEST(Rpc, ACallOutlastsInquiriesOnlyWhileItsPeerIsServingIt) {
+  MemoryNetwork network(2);
+  std::promise<Rpc::Reply> slow;
+  Rpc caller(network.transport(kCaller), Channel::kCatalog, Echo, std::chrono::milliseconds(5));
+  Rpc server(network.transport(kServer), Channel::kCatalog, [&](NodeId, const Bytes& request, Rpc::Reply reply) {
+    if (request.empty()) slow.set_value(std::move(reply));
+  });
+  for (const NodeId node : {kCaller, kServer}) network.Set(node, State::kUp);
+  std::promise<Result<Bytes>> served;
+  caller.Call(kServer, {}, After(kTestPatience), [&](Result<Bytes> reply) { served.set_value(std::move(reply)); });
+  EXPECT_EQ(caller.Call(kServer, {1}, After(kTestPatience)).error().message, "a message to or from n1 was lost");
+  slow.get_future().get()({7});
+  EXPECT_EQ(Must(served.get_future().get()), Bytes{7});
+  for (const NodeId node : {kCaller, kServer}) network.Set(node, State::kDead);
+}
+
 }  // namespace
 }  // namespace tine

@@ -18,6 +18,9 @@ constexpr unsigned kTriesWithoutAnswer = 3;
 // A file is taken to be lost once all its holders have said so this often in a row, which takes some seconds.
 constexpr unsigned kTriesAtLostFile = 10;
 
+// In a row, though it could read between them.
+constexpr unsigned kLostWritesBeforeRelief = 3;
+
 // Calls `attempt` until it gives anything but kUnavailable, at most `tries` times.
 Result<> Persist(RunId run, const std::stop_token& stop, unsigned tries, const std::function<Result<>()>& attempt) {
   for (std::chrono::milliseconds pause = 50ms;; pause = std::min<std::chrono::milliseconds>(2 * pause, 1s)) {
@@ -267,6 +270,7 @@ Result<> Lead::Settle() {
 Result<> Lead::Write(RunStage stage, const std::function<Result<>(RunEntry&)>& change) {
   // A lead that cannot hear that it has been replaced must not go on giving the holders copies.
   if (write_failed_) Learn(TRY(catalog_.table.Read(run_)));
+  bool was_sent = false;
   const Result<StoredEntry> written = catalog_.table.Update(known(), [&](RunEntry& entry) -> Result<bool> {
     if (entry.stage != stage) return false;
     if (catalog_.census.IsInDoubt(entry)) return Fail(ErrorKind::kCancelled, "etcd has gone back");
@@ -280,11 +284,25 @@ Result<> Lead::Write(RunStage stage, const std::function<Result<>(RunEntry&)>& c
     TRY(change(entry));
     const std::lock_guard lock(mutex_);
     epoch_ = entry.epoch;
-    return true;
+    return was_sent = true;
   });
   write_failed_ = !written;
+  lost_writes_ = was_sent && !written && written.error().kind == ErrorKind::kUnavailable ? lost_writes_ + 1 : 0;
+  if (lost_writes_ > 0) AskForReliefIfDue();
   Learn(TRY(written));
   return {};
+}
+
+// Its lease and its reads may pass where a larger write does not, and then nobody else would move the run. Before the
+// claim there is no work to lose.
+void Lead::AskForReliefIfDue() {
+  std::unique_lock lock(mutex_);
+  if (start_ != Deadline::max() && lost_writes_ < kLostWritesBeforeRelief) return;
+  const DoubtLead doubt{run_, known_.entry.epoch, catalog_.peers.self(), /*cannot_write=*/true};
+  lock.unlock();
+  const auto any = PlacementKey(After(0s).time_since_epoch().count());
+  const std::optional<Member> other = PickOne(*catalog_.peers.view(), any, doubt.lead);
+  if (other && other->node != doubt.lead) catalog_.peers.Tell({&other->node, 1}, doubt);
 }
 
 void Lead::Learn(const StoredEntry& news) {

@@ -44,6 +44,7 @@ class Lead {
 
   // Changes the entry if it is still this lead's (or else kCancelled), and still at `stage`.
   Result<> Write(RunStage stage, const std::function<Result<>(RunEntry&)>& change);
+  void AskForReliefIfDue();
   // Stops the computing. The first reason counts.
   void Abort(Error why);
   StoredEntry known() const;
@@ -57,6 +58,7 @@ class Lead {
   std::stop_source work_;  // Stopped then too, or to abort the run.
   std::atomic<bool> superseded_ = false;
   std::atomic<bool> write_failed_ = false;
+  std::atomic<unsigned> lost_writes_ = 0;
 
   mutable std::mutex mutex_;
   StoredEntry known_;

@@ -14,8 +14,7 @@ bool IsOneOf(const PeerRequest& request) {
 }
 
 // The judge gives up on a node sooner than the long limits here, which are for one that nobody can stand in for. The
-// short ones are for requests that another node could answer as well, or that will be made again: a reply that is lost
-// in a partition leaves no trace at this end.
+// short ones are for requests that another node could answer as well, or that will be made again.
 std::chrono::seconds Patience(const PeerRequest& request) {
   constexpr std::uint64_t kSlowestProofBytesPerSecond = 10 << 20;
   if (IsOneOf<ShowConfig, Vouch, ReadClock, RecallRun, WatchRun, TellLead, ReviewRun, CountLeads, DoubtLead, ShowLoad>(

@@ -42,7 +42,8 @@ void Succession::Consider(const DoubtLead& doubt) {
   const std::lock_guard lock(mutex_);
   if (considering_.contains(doubt.run)) return;
   const bool posted = workers_.Post([this, doubt] {
-    std::ignore = TakeOverIfSilent(doubt);  // If it fails, the doubt is raised again.
+    // If it fails, the doubt is raised again.
+    std::ignore = doubt.cannot_write ? TakeOver(doubt) : TakeOverIfSilent(doubt);
     const std::lock_guard done(mutex_);
     considering_.erase(doubt.run);
   });
@@ -65,6 +66,11 @@ Result<> Succession::TakeOverIfSilent(const DoubtLead& doubt) {
   if (errand.Ask(doubt.lead, Ping()) || stop_.stop_requested()) return {};
   const bool refused = !Passed(refused_by) && !catalog_.peers.view()->silent.contains(doubt.lead);
   if (!refused && IsOnCrowdedHost(*view, doubt.lead)) return {};
+  return TakeOver(doubt);
+}
+
+Result<> Succession::TakeOver(const DoubtLead& doubt) {
+  const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
   const auto self = view->live.find(catalog_.peers.self());
   const StoredEntry before = TRY(catalog_.table.Read(doubt.run));
   if (self == view->live.end() || before.revision == 0) return {};
@@ -74,8 +80,8 @@ Result<> Succession::TakeOverIfSilent(const DoubtLead& doubt) {
     return true;
   }));
   if (after.revision == before.revision || after.entry.lead.node != self->first) return {};
-  spdlog::info("run {}: {} leads it after {}, which does not answer", ToString(doubt.run), ToString(self->first),
-               ToString(doubt.lead));
+  spdlog::info("run {}: {} leads it after {}, which {}", ToString(doubt.run), ToString(self->first),
+               ToString(doubt.lead), doubt.cannot_write ? "cannot write to etcd" : "does not answer");
   leads_.Learn(after);
   catalog_.peers.Tell({&doubt.lead, 1}, TellLead{after});
   return {};

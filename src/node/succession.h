@@ -23,6 +23,7 @@ class Succession {
 
  private:
   Result<> TakeOverIfSilent(const DoubtLead& doubt);
+  Result<> TakeOver(const DoubtLead& doubt);
   Result<> BringUpToDate(const DoubtLead& doubt);
 
   const Catalog& catalog_;

@@ -114,10 +114,15 @@ class HalfWorkingCluster(Cluster):
                 self._drop("", [seat[address].rpartition(":")[2] for address in ("client", "peer")])
         self.cut(self._ports, [node_id])
 
-    def drop_large_packets(self, node_id):
+    def drop_large_packets(self, node_id, over_bytes=1500):
         """As at a switch with a smaller MTU than its hosts."""
         for match in f"meta skgid {_group(node_id)}", f"tcp dport {self._ports[node_id]}":
-            self._nft(f"add rule ip faults out {match} meta length > 1500 drop")
+            self._nft(f"add rule ip faults out {match} meta length > {over_bytes} drop")
+
+    def drop_large_packets_to_etcd(self, node_id):
+        seats = tomllib.loads((self.dir / "cluster.toml").read_text())["etcd"]
+        ports = ", ".join(seat["client"].rpartition(":")[2] for seat in seats)
+        self._nft(f"add rule ip faults out meta skgid {_group(node_id)} tcp dport {{ {ports} }} meta length > 1500 drop")
 
     @contextlib.contextmanager
     def clients_reaching_only(self, node_id):
