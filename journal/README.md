@@ -63,6 +63,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [What 350,000 seeds of unclean faults found](sweeps.md)
 - [Putting runs back](putting-back.md)
 - [Nodes that do not know what they have missed](stale-nodes.md)
+- [Four rules against stale state](stale-state.md)
 - [When the cluster may say that there is no such run](denials.md)
 - [A disk that lacks a run proves nothing](absence.md)
 - [When etcd restarts, and nobody asks what it forgot](hidden-restarts.md)

@@ -62,8 +62,7 @@ and slow or hung disks; its five stalls, and their fixes, are in [health.md](hea
 
 ## Still open
 
-- **Grade A: in a cluster of three nodes, two old disks can give a run a second answer.** And in a cluster of more than five, one old disk just after `recover` can have an acknowledged run denied.
-  The simulator found both. A mend is written, and not in ([sweeps.md](sweeps.md#open)). In all, 14 of its 26 failures in a million seeds are open.
+- The simulator's open seeds are in [sweeps.md](sweeps.md#open). Of its 26 failures in a million seeds, 11 are open.
 - `test_jobs_go_on_when_a_holder_of_their_program_drops_large_packets` failed once, with a real stall. One node took the run and gave it up ("etcd is unavailable") every 4 or 5 s, for over a minute.
   Our reading: its small requests to etcd pass and its large ones do not, and nothing moves the run to another lead.
 - Two other tests each failed once under load, and we do not know why. In `test_one_node_keeps_to_its_budget…`, at 6ccf79d, a node's own count peaked 0.2 MiB over its 128. In 18 more runs it was 119 or 120, as at 485a2a8.

@@ -204,3 +204,9 @@ All of those seeds passed with the first two tightenings below, and the first 1,
 |---|---|
 | `test_a_damaged_copy_of_the_program_aborts_one_run…` no longer expects an abort | The copy is now mended before the run (L20). It demands the right answer at the first try, and that the earlier run replays |
 | `HalfWorkingCluster` cuts a connection in both directions | More is dropped, and nothing less (B12) |
+## No count of lost disks gives up a result
+
+Two cases of `census_test.cc` demanded that a recorded result be given up once three disks were counted as lost. That is what threw an acknowledged result away after two losses
+([L6](bugs/L6-result-given-up-after-two-losses.md)). They now demand that it be kept, with the same inputs. The simulator still takes any second answer for a breach.
+
+The simulator's administrator now also gives `recover` to a cluster of its own members when the nodes have told it to for 15 s, as it did to a site's. And it goes by the census that etcd has, not one that etcd has forgotten.

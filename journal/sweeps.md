@@ -117,15 +117,8 @@ Its scenario restarts the lead, so it passed even when the holder's write still 
 
 All are of d0088e6. We read only their outlines, unless it says otherwise.
 
-- **Two old disks of three can give a second answer** (20201259; traced). They are most of etcd, so the restart rule does not hold. One was emptied and one went back. The third member had been down since before that
-  copy, so it lagged and knew no later stamp, and its node had the result only as proposed. etcd went on without the write, and `ls` called an acknowledged run running. A scenario of this failed in 6 of 6 seeds, and
-  in one of them a client was told a second answer. The mend is for three nodes to prove etcd as they would a site's, whenever most members have restarted. With that the six passed.
-- **One old disk can undo `recover`** (20868422; traced). etcd was started over on one member while the other four were down, and three nodes with no seat acknowledged a run. Then that member's disk went back, and the
-  holders went down. No member knew of the new history, so all five proved the old one, and `ls` left the run out. In a scenario a client was told that there is no such run. The mend is to take no job, after etcd has
-  gone back, until the census has heard three members. With that the scenario passed. Having every node prove every full restart would let one dead node of 400 stop the cluster.
-- Neither mend is in yet. Both, with their scenarios, are in [two-old-disks.patch](two-old-disks.patch); `KeepThePromisesUnderRandomFaults` has not been seen to end with it. With them, seed 1 of `ALeadThatHasNotHeardOfANewEra...` fails: the lead's word misses the scenario's delay, and comes before any holder has heard of the new era. The run is rightly put back, so
-  the scenario is wrong. Pausing the lead instead let a broken system pass, and we have no replacement that is as strict.
-- 20838926 never finished, after the same as 20868422. We believe that the simulator is at fault. Its administrator goes by the last census that was *written*, in the forgotten history, and so never removes the lost node.
+- Two old disks of three could give a second answer (20201259), and one old disk could undo `recover` (20868422). Both are [mended](stale-state.md).
+- 20838926 never finished, after the same as 20868422. The simulator's administrator went by the last census that was *written*, in the forgotten history. It now goes by the one that is left.
 - A proposal that a holder had written for its lead was given up, since its files could not be had (20024243). We saw no sign that a client had been told. The check takes it for a result that etcd
   chose. We left the check as it is.
 - A job never finished, after four of five disks had hung (20057607).

@@ -39,7 +39,9 @@ def add_short_record(member, log):
     raise AssertionError("every record is padded")
 
 
-@pytest.mark.parametrize("fault, end", [("wrong byte", "pause"), ("wrong byte", "crash"), ("old copy", "pause")])
+@pytest.mark.parametrize(
+    "fault, end", [("wrong byte", "pause"), ("wrong byte", "crash"), ("old copy", "pause"), ("in place", "pause"), ("in place", "crash")]
+)
 def test_a_member_whose_log_went_back_under_it_does_not_elect_with_two_that_lag(start_cluster, stamped, tmp_path, fault, end):
     cluster = start_cluster(5, "--slots", 1)
     pids = {node["id"]: node["pid"] for node in cluster.nodes()}
@@ -58,6 +60,8 @@ def test_a_member_whose_log_went_back_under_it_does_not_elect_with_two_that_lag(
     if fault == "wrong byte":
         with open(log, "r+b", buffering=0) as file:
             os.pwrite(file.fileno(), b"\0", offset)
+    elif fault == "in place":
+        subprocess.run(["dd", f"if={tmp_path / 'copy'}", f"of={log}", "bs=1M", "conv=notrunc", "status=none"], check=True)
     else:
         log.unlink()
         shutil.move(tmp_path / "copy", log)

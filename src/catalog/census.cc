@@ -8,7 +8,7 @@ namespace tine {
 namespace {
 
 constexpr const char* kKey = "/tine/census";
-constexpr std::uint8_t kVersion = 2;
+constexpr std::uint8_t kVersion = 3;
 constexpr std::size_t kMostNodesNamed = 10;
 constexpr const char* kCannotTell =
     "etcd went back to an earlier state, and the cluster cannot tell how this run ended, if it did: no node that is "
@@ -84,14 +84,16 @@ Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::func
     const bool is_new = before.era != era();
     // The disks that it counted will not be counted again.
     const bool carries_over = before.may_have_lost_runs() || !before.unheard.empty();
-    if (is_new) census = {.era = era(), .has_removed_unheard = before.has_removed_unheard};
+    if (is_new) census = {.era = era(), .has_removed_unheard = before.has_removed_unheard, .home = before.home};
     if (is_new && carries_over) census.lost = before.lost;
     if (is_new || !census.unheard.empty()) census.Follow(cluster);
     change(census);
     // A node that remembered an earlier era would have ended this one. So the disks were blank because they are new.
     if (store_.is_first_era() && census.era == era() && census.unheard.empty()) {
-      census = {.era = census.era, .listed = census.listed};
+      census = {.era = census.era, .listed = census.listed, .home = census.home};
     }
+    const bool is_completed = census.unheard.empty() && (is_new || !before.unheard.empty());
+    if (is_completed || (is_new && store_.is_first_era())) census.home = Home();
     if (census == before) return census;
     const etcd::Put put{kKey, std::string(AsText(Encode(kVersion, census)))};
     if (TRY(store_.Commit({{{kKey, revision}}, {put}})).succeeded) return census;
@@ -112,6 +114,29 @@ Result<Census> CensusTable::ReadComplete() {
               store_.is_first_era() ? " whether it is new, or its etcd has been emptied"
                                     : ": etcd has gone back to an earlier state",
               census.era == era() ? NameNodes(census.unheard) : "the nodes");
+}
+
+Hash CensusTable::Home() const {
+  return HashValues("etcd's home", store_.cluster(), site_ ? site_->Urls() : std::vector<std::string>());
+}
+
+Result<> CensusTable::CheckAdmits(const ClusterConfig& cluster, const Census& census) const {
+  std::vector<NodeId> awaited = census.unheard;
+  if (site_) {
+    // What went back in place has left nothing behind. Any other etcd may have its predecessor running beside it.
+    if (census.home == Home()) awaited.clear();
+  } else {
+    // Three members are one more than may have old disks, and leave the others no quorum. A node that is leaving may
+    // have had a seat in the old history.
+    std::erase_if(awaited,
+                  [&](NodeId node) { return !cluster.EtcdPosition(node) && !cluster.inactive.contains(node); });
+    if (awaited.size() + kCopies <= cluster.etcd.size()) awaited.clear();
+  }
+  if (awaited.empty() || is_first_era()) return {};
+  return Fail(ErrorKind::kUnavailable,
+              "etcd has {}, and no job is taken while {} could go on with the old one; start them{}, or if they are "
+              "lost for good, use `tine cluster remove --force`",
+              site_ ? "been replaced" : "started over", NameNodes(awaited), site_ ? " on this same etcd" : "");
 }
 
 std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& current, etcd::Era now) {
@@ -178,8 +203,7 @@ RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now) 
 void ResolveDoubt(RunEntry& entry, const Census& census) {
   // A lead that had not yet noticed may have recorded it afresh. But then the first answer would have been put back.
   // A mere proposal is adopted even if no disk was found lost, since those that had it as settled may be old.
-  // A node that was removed unheard is one loss: it may be the only holder that had told a client.
-  if (entry.stage == RunStage::kRecorded && !census.has_lost_three()) {
+  if (entry.stage == RunStage::kRecorded) {
     if (IsOnlyProposed(entry)) entry.reason.clear();
     entry = Restored(entry, entry, census.era);
     return;

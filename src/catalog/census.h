@@ -18,7 +18,8 @@ struct Census {
   std::uint32_t listed = 0;  // Nodes from this id on were not known to anyone who has looked at it.
   std::vector<NodeId> lost;  // Found to have lost runs, or removed unheard. Each once, and kCopies at most.
   bool has_removed_unheard = false;
-  TINE_FIELDS(era, unheard, listed, lost, has_removed_unheard)
+  Hash home;  // Names the etcd that every node was last found to use, as of the latest census that was complete.
+  TINE_FIELDS(era, unheard, listed, lost, has_removed_unheard, home)
   bool operator==(const Census&) const = default;
 
   // Lists the nodes that it did not know of, and gives up on those that have been removed.
@@ -37,7 +38,8 @@ std::string NameNodes(std::span<const NodeId> nodes);
 // The census in etcd. Thread-safe; calls block.
 class CensusTable {
  public:
-  explicit CensusTable(etcd::EraStore& store) : store_(store) {}
+  explicit CensusTable(etcd::EraStore& store, std::optional<etcd::SiteEtcd> site = {})
+      : store_(store), site_(std::move(site)) {}
 
   // As of this node's last call to etcd.
   etcd::Era era() const { return store_.era(); }
@@ -52,6 +54,9 @@ class CensusTable {
   Result<Census> ReadComplete();
   // Those that the present era's is known to wait for.
   Result<std::vector<NodeId>> ReadUnheard();
+  // Whether a run may be accepted. Not while those who are unheard could go on with the history that this era has
+  // replaced, since there they would deny it. The error says for whom it waits.
+  Result<> CheckAdmits(const ClusterConfig& cluster, const Census& census) const;
 
  private:
   struct Stored {
@@ -59,8 +64,10 @@ class CensusTable {
     etcd::Revision revision = 0;
   };
   Result<Stored> Read();
+  Hash Home() const;
 
   etcd::EraStore& store_;
+  const std::optional<etcd::SiteEtcd> site_;
 };
 
 // What a node that keeps `held` should write in place of `current`, when it first hears of era `now`.
@@ -71,7 +78,7 @@ bool IsProposalKeptBy(NodeId self, const RunEntry& held);
 // Comes before Reconcile. A client may have been told a result that this holder knows only as proposed, since the
 // others can hear first that it is settled. So the latest proposal goes back as recorded, still in doubt. No other
 // result is proposed after one has been chosen; so unless a run's three disks are all lost, this is the chosen one,
-// if any is.
+// if any is. And a lead that lost to it had the same input log, and so the same answer.
 std::optional<RunEntry> PutBackProposal(NodeId self, const RunEntry& held, const StoredEntry& current, etcd::Era now);
 // Whether it came from that.
 bool IsOnlyProposed(const RunEntry& entry);
@@ -80,7 +87,7 @@ bool IsOnlyProposed(const RunEntry& entry);
 // both. None of their copies counts until repair has proved it.
 RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now);
 
-// Decides a run that is still in doubt when the census is complete.
+// Decides a run that is still in doubt when the census is complete. No result is given up, however many disks are lost.
 void ResolveDoubt(RunEntry& entry, const Census& census);
 // Whether that adopted its result, and no copy has been found since. A mere proposal may never have been whole.
 bool IsUnconfirmed(const RunEntry& entry);

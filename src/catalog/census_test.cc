@@ -86,10 +86,7 @@ TEST(Census, TheLatestProposalIsAdoptedUnlessThreeDisksAreLost) {
     etcd::MemoryStore store;
     etcd::EraStore unaware(store, "");
     EXPECT_TRUE(CensusTable(unaware).IsInDoubt(proposal));
-    RunEntry given_up = proposal;
-    ResolveDoubt(given_up, WithLostDisks(3));
-    EXPECT_TRUE(WasGivenUp(given_up));
-    for (const std::uint32_t lost_disks : {0, 1, 2}) {
+    for (const std::uint32_t lost_disks : {0, 1, 2, 3}) {
       RunEntry adopted = proposal;
       ResolveDoubt(adopted, WithLostDisks(lost_disks));
       EXPECT_TRUE(adopted.HasResultsOf(held) && adopted.stage == kRecorded && adopted.era() == kNow);
@@ -140,12 +137,12 @@ TEST(Census, ARunThatWasNotSettledIsNeverLeftToBeComputedAgain) {
   EXPECT_TRUE(back.stage == kSettled && back.status == RunStatus::kAborted);
 }
 
-TEST(Census, ARecordedResultStandsUnlessAnEarlierOneMayHaveBeenLost) {
+TEST(Census, ARecordedResultStandsHoweverManyDisksAreLost) {
   for (const std::uint32_t lost_disks : {2, 3}) {
     RunEntry entry = Entry(kRecorded, kBefore, 3);
     ResolveDoubt(entry, WithLostDisks(lost_disks));
-    EXPECT_EQ(entry.results() != nullptr, lost_disks == 2);
-    EXPECT_EQ(entry.status, lost_disks == 2 ? RunStatus::kOk : RunStatus::kAborted);
+    EXPECT_NE(entry.results(), nullptr);
+    EXPECT_EQ(entry.status, RunStatus::kOk);
   }
 }
 

@@ -48,7 +48,7 @@ struct ShowConfig {
   TINE_FIELDS(generation)
 };
 
-// What it can say, as of now, to whether a site's etcd has forgotten a run. See node/witness.h.
+// What it can say, as of now, to whether etcd has forgotten a run. See node/witness.h.
 struct Vouch {
   enum class Standing : std::uint8_t {
     kUnsure,
@@ -62,7 +62,9 @@ struct Vouch {
     std::vector<NodeId> unheard;   // For whom it waits itself.
     TINE_FIELDS(standing, generation, unheard)
   };
-  TINE_FIELDS()
+  NodeId asker{};
+  std::string nonce;  // The asker has put it into etcd. A node that does not find it there speaks of another etcd.
+  TINE_FIELDS(asker, nonce)
 };
 
 // ---- To a node's vault. An error of kind kAbort means that its disk refused.

@@ -94,7 +94,7 @@ Result<std::optional<NodeId>> RecoverCluster(const ClusterFolder& folder) {
   // This also gives members that have only just started the time to prove themselves.
   const Result<ClusterConfig> read = ClusterLink(client).Call(ReadConfig());
   if (!read && read.error().kind != ErrorKind::kUnavailable) return std::unexpected(read.error());
-  if (read && HasTooFewSeats(*read) && !ClusterLink(client).Call(WeighUsers())) return OverruleWitnesses(client);
+  if (read && !WitnessesOf(*read).empty() && !ClusterLink(client).Call(WeighUsers())) return OverruleWitnesses(client);
 
   std::vector<NodeId> members;
   for (const etcd::MemberAddress& member : client.cluster.etcd) members.push_back(member.node);

@@ -174,6 +174,16 @@ std::shared_ptr<etcd::Member> NodeNetwork::member() const {
 
 std::uint64_t NodeNetwork::CountEtcdBreaks() { return client_->CountBreaks(); }
 
+std::uint64_t NodeNetwork::CountLostQuorums() const {
+  const std::shared_ptr<etcd::Member> own = member();
+  return own ? own->lost_quorums() : 0;
+}
+
+bool NodeNetwork::HasQuorumIfSeated() const {
+  const std::shared_ptr<etcd::Member> own = member();
+  return !own || own->voting();
+}
+
 Result<NodeId> NodeNetwork::RecoverEtcd() {
   if (const std::shared_ptr<etcd::Member> own = member()) return own->Recover();
   return Fail(ErrorKind::kUnavailable, "{} runs no member of etcd", ToString(transport_->self()));

@@ -45,6 +45,9 @@ class NodeNetwork {
 
   // See etcd::Continuity.
   std::uint64_t CountEtcdBreaks();
+  // See etcd::Member::lost_quorums.
+  std::uint64_t CountLostQuorums() const;
+  bool HasQuorumIfSeated() const;
   // See etcd::Member::Recover.
   Result<NodeId> RecoverEtcd();
   Result<etcd::Candidate> DescribeMember() const;

@@ -10,13 +10,14 @@ constexpr std::size_t kLargeCluster = 200;
 constexpr std::chrono::seconds kLeaseInLargeCluster{10};
 constexpr std::size_t kNodesPerLeaseSecond = 50;  // Beyond that, so that etcd's load stays as it is.
 constexpr std::size_t kFewestToAcknowledge = 3;
+constexpr std::size_t kMostSeats = 5;
 
 std::size_t SeatsFor(const ClusterConfig& cluster) {
   if (cluster.site_etcd) return 0;
   const std::size_t active = cluster.NodesIn(NodeState::kActive).size();
   // Not three of four: two old disks would be a majority, and could forget a run whose third copy is on the fourth
   // node.
-  return active >= 3 ? std::min<std::size_t>(active, 5) : 1;
+  return active >= 3 ? std::min(active, kMostSeats) : 1;
 }
 
 Result<HostPort> TakeFreePort(HostPort address, std::set<HostPort>& taken) {
@@ -91,7 +92,13 @@ Result<> DrainNodes(ClusterConfig& cluster, std::span<const NodeId> nodes) {
               kFewestToAcknowledge);
 }
 
-bool HasTooFewSeats(const ClusterConfig& cluster) { return cluster.etcd.size() < SeatsFor(cluster); }
+std::vector<NodeId> WitnessesOf(const ClusterConfig& cluster) {
+  if (cluster.etcd.size() >= kMostSeats) return {};
+  std::vector<NodeId> nodes = cluster.AllNodes();
+  if (nodes.size() < kFewestToAcknowledge)
+    std::erase_if(nodes, [&](NodeId node) { return !cluster.EtcdPosition(node); });
+  return nodes;
+}
 
 bool IsWellSeated(const ClusterConfig& cluster) {
   const auto is_leaving = [&](const etcd::MemberAddress& member) { return cluster.inactive.contains(member.node); };

@@ -23,8 +23,10 @@ Result<> DrainNodes(ClusterConfig& cluster, std::span<const NodeId> nodes);
 
 // Whether etcd has as many members as it should, all on active nodes.
 bool IsWellSeated(const ClusterConfig& cluster);
-// As while the cluster grows, or after that was interrupted. Two old disks could then make etcd forget a run unnoticed.
-bool HasTooFewSeats(const ClusterConfig& cluster);
+// The nodes that must find their runs in the cluster's own etcd, once its members have lost their quorum by restarting.
+// With five seats none need: two old disks are too few to mislead the members (etcd/restart_rule.h). Where no run can
+// be acknowledged, only the member's node is asked, in case it knows that the cluster has grown.
+std::vector<NodeId> WitnessesOf(const ClusterConfig& cluster);
 // Nodes that may be ready, but would make poor members.
 struct UnfitToSeat {
   std::set<NodeId> slow;    // Seated only for want of others.

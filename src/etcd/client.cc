@@ -37,7 +37,11 @@ void Client::SetMembers(const std::vector<MemberAddress>& members) {
 
 Client::~Client() = default;
 
-Result<Outcome> Client::Commit(const Transaction& transaction) { return TRY(check_->Commit(transaction)).outcome; }
+Result<Outcome> Client::Commit(const Transaction& transaction) {
+  Outcome outcome = TRY(check_->Commit(transaction)).outcome;
+  if (gateway_->is_sites()) TRY(gateway_->CheckProgress());
+  return outcome;
+}
 
 Result<LeaseId> Client::GrantLease(std::chrono::seconds time_to_live) {
   const Json response = TRY(gateway_->Call("lease/grant", {{"TTL", time_to_live.count()}}, Gateway::Repeat::kAlways));

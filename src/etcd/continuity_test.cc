@@ -53,5 +53,26 @@ TEST_F(ContinuityTest, AnAnswerThatLayUnreadShowsNothing) {
   EXPECT_TRUE(Broke());
 }
 
+TEST_F(ContinuityTest, ANewTermIsAnElectionOnlyAmongSeveralMembersAndWithNoLongSilence) {
+  continuity_.OnTerm(2, /*has_several_members=*/true, At(1));
+  continuity_.OnTerm(3, /*has_several_members=*/true, At(2));
+  EXPECT_FALSE(Broke());
+  continuity_.OnTerm(4, /*has_several_members=*/false, At(3));
+  EXPECT_TRUE(Broke());
+  continuity_.OnTerm(5, /*has_several_members=*/true, At(20));
+  EXPECT_TRUE(Broke());
+}
+
+TEST_F(ContinuityTest, ALogThatHasStartedAgainIsABreakHoweverMuchIsWrittenToIt) {
+  const auto report = [&](std::int64_t revision, std::int64_t index, int time) {
+    continuity_.OnProgress({.revision = revision, .applied = index, .committed = index}, At(time), At(time));
+  };
+  report(30, 40, 1);
+  report(31, 41, 2);
+  EXPECT_FALSE(Broke());
+  report(30 + 1000, 4 + 1000, 3);
+  EXPECT_TRUE(Broke());
+}
+
 }  // namespace
 }  // namespace tine::etcd

@@ -176,6 +176,7 @@ EraStore::Known EraStore::known() const {
 
 Era EraStore::era() const { return known().memory.era; }
 bool EraStore::is_first_era() const { return known().record.first; }
+std::uint64_t EraStore::cluster() const { return known().record.cluster; }
 
 void EraStore::End(Era era) {
   const MutexLock lock(mutex_);

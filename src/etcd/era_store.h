@@ -36,6 +36,8 @@ class EraStore final : public KeyValueStore {
   Era era() const;
   // Whether no node has been found to remember an earlier one.
   bool is_first_era() const;
+  // etcd's own id.
+  std::uint64_t cluster() const;
 
   // For a caller with evidence of its own that etcd has gone back during `era`. The next transaction opens another.
   void End(Era era);

@@ -21,6 +21,14 @@ constexpr int kMostJitters = 4;
 constexpr milliseconds kMemory{10'000};         // Of a slow call.
 constexpr std::size_t kMaxIdleConnections = 4;  // To each member.
 
+// Far less than it takes to acknowledge a run, stop etcd, restore it and start it.
+constexpr milliseconds kQuickestRestoration{50};
+
+// A stream's messages have their headers further in.
+std::uint64_t TermOf(const Json& response) {
+  return NumberField(Field(response.contains("result") ? Field(response, "result") : response, "header"), "raft_term");
+}
+
 std::vector<MemberAddress> Shuffled(std::vector<MemberAddress> members, std::size_t first) {
   std::swap(members.front(), members[first % members.size()]);
   std::shuffle(members.begin() + 1, members.end(), std::random_device());
@@ -77,7 +85,7 @@ Result<Gateway::Answer> Gateway::Ask(std::string_view method, const Json& reques
       const std::optional<Refusal> refused = response ? ToRefusal(*response) : Refusal{response.error()};
       if (!refused || refused->error.kind != ErrorKind::kUnavailable) {
         const NodeId member = line->member;
-        Keep(*std::move(line), began);
+        Keep(*std::move(line), began, TermOf(*response));
         if (refused) return std::unexpected(refused->error);
         return Answer{member, *std::move(response)};
       }
@@ -168,13 +176,32 @@ void Gateway::NoteClosed() {
 
 std::uint64_t Gateway::CountBreaks() {
   const std::lock_guard lock(mutex_);
-  return continuity_.CountBreaks();
+  const std::uint64_t breaks = continuity_.CountBreaks();
+  // A watch that a proxy has kept open may be following revisions that are gone.
+  if (std::exchange(breaks_, breaks) != breaks && is_sites()) std::exchange(abandon_first_, {}).request_stop();
+  return breaks;
 }
 
-void Gateway::Keep(Line line, Deadline began) {
+Result<> Gateway::CheckProgress() {
+  const Deadline began = std::chrono::steady_clock::now();
+  if (const std::lock_guard lock(mutex_); began < next_progress_check_) return {};
+  const Result<Json> status = Call("maintenance/status", Json::object(), Repeat::kAlways);
+  // A site may not let its users ask that.
+  if (!status && status.error().kind != ErrorKind::kUnavailable) return {};
+  const auto number = [&](const char* name) { return static_cast<std::int64_t>(NumberField(*status, name)); };
+  const std::uint64_t member = NumberField(Field(TRY(status), "header"), "member_id");
+  const std::lock_guard lock(mutex_);
+  continuity_.OnProgress({member, RevisionOf(*status), number("raftAppliedIndex"), number("raftIndex")}, began,
+                         std::chrono::steady_clock::now());
+  next_progress_check_ = std::max(next_progress_check_, began + kQuickestRestoration);
+  return {};
+}
+
+void Gateway::Keep(Line line, Deadline began, std::uint64_t term) {
   const std::lock_guard lock(mutex_);
   const Deadline now = std::chrono::steady_clock::now();
   const Deadline::duration took = now - began;
+  continuity_.OnTerm(term, members_.size() > 1, now);
   continuity_.OnAnswer(line.connection->opened(), began, now);
   failures_ = 0;
   if (took > slowest_ || Passed(slowest_until_)) slowest_ = took, slowest_until_ = After(kMemory);

@@ -66,6 +66,8 @@ class Gateway {
 
   // See Continuity.
   std::uint64_t CountBreaks();
+  // For a site's etcd, after an answer that is to be relied on. See Continuity::OnProgress.
+  Result<> CheckProgress();
 
   // Moves the members on these nodes to the back of the line.
   void TryLast(const std::set<NodeId>& nodes);
@@ -78,7 +80,7 @@ class Gateway {
   bool cancelled() const { return cancel_.stop_requested(); }
 
  private:
-  void Keep(Line line, Deadline began);
+  void Keep(Line line, Deadline began, std::uint64_t term);
   // A connection failed, of which the attempt that `began` then was `allowed` so long.
   void NoteFailure(Deadline began, std::chrono::milliseconds allowed);
   std::chrono::milliseconds FirstPatience();
@@ -96,6 +98,8 @@ class Gateway {
   Deadline::duration slowest_{};  // Of the calls that were answered lately.
   Deadline slowest_until_;
   Continuity continuity_;
+  std::uint64_t breaks_ = 0;  // As last counted.
+  Deadline next_progress_check_;
 };
 
 // Is stopped when either of two tokens is.

@@ -84,15 +84,20 @@ class LogReader {
   // Up to the mark of its end. False if the file has a bad record.
   bool Read(std::ifstream& file) {
     std::string frame;
+    end_ = 0;
     // Each record follows a word with its length, and in the top byte how much padding comes after it.
     for (std::uint64_t word = 0; file.read(reinterpret_cast<char*>(&word), sizeof word) && word != 0;) {
       const std::uint64_t size = word << 8 >> 8;
       if (size > kLargestRecordBytes) return false;
       frame.resize(size + (word >> 56 & 7));
       if (!file.read(frame.data(), std::ssize(frame)) || !Take(std::string_view(frame).substr(0, size))) return false;
+      end_ += std::ssize(frame) + std::int64_t{sizeof word};
     }
     return true;
   }
+
+  // Of the records that were read from the last file.
+  std::int64_t end() const { return end_; }
 
   // etcd ignores a snapshot that it has not also recorded as committed.
   LogPosition position() const { return snapshot_.index <= committed_ ? std::max(snapshot_, entry_) : entry_; }
@@ -112,6 +117,7 @@ class LogReader {
     return true;
   }
 
+  std::int64_t end_ = 0;
   std::uint32_t checksum_ = 0;
   LogPosition entry_;
   LogPosition snapshot_;
@@ -138,12 +144,12 @@ LogPosition ReadLogPosition(const fs::path& folder) {
   return reader.position();
 }
 
-bool IsLogWhole(const fs::path& folder) {
+std::optional<std::int64_t> FindEndOfWholeLog(const fs::path& folder) {
   LogReader reader;
   for (const fs::path& path : ListLogFiles(folder)) {
-    if (std::ifstream file(path, std::ios::binary); !reader.Read(file) || !HasOnlyZerosLeft(file)) return false;
+    if (std::ifstream file(path, std::ios::binary); !reader.Read(file) || !HasOnlyZerosLeft(file)) return std::nullopt;
   }
-  return true;
+  return reader.end();
 }
 
 }  // namespace tine::etcd

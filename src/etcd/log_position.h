@@ -3,6 +3,7 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <vector>
 
 #include "base/fields.h"
@@ -21,9 +22,9 @@ struct LogPosition {
 // Reading stops at the first record that is cut or damaged, so the answer may be too low, and is never too high.
 LogPosition ReadLogPosition(const std::filesystem::path& folder);
 
-// Whether every record there is sound, and only zeros follow the last. etcd itself takes some damage for the log's end,
-// and silently drops the rest. It must not be running.
-bool IsLogWhole(const std::filesystem::path& folder);
+// Where the records of its newest file end; but nothing unless all are sound, and only zeros follow the last. etcd
+// itself takes some damage for the log's end, and silently drops the rest. It must not be running.
+std::optional<std::int64_t> FindEndOfWholeLog(const std::filesystem::path& folder);
 
 // Oldest first.
 std::vector<std::filesystem::path> ListLogFiles(const std::filesystem::path& folder);

@@ -271,7 +271,8 @@ void Member::Report() {
   if (!IsReportDueLocked()) return;
   // A founder needs no clearance, so the others must reckon with its vote.
   LogReport report{.lives = LivesLocked(),
-                   .cleared = report_.cleared || CouncilLocked().NextStep() == Council::Step::kFound};
+                   .cleared = report_.cleared || CouncilLocked().NextStep() == Council::Step::kFound,
+                   .has_voted = report_.has_voted};
   lock.unlock();
   if (charter_.phase != Phase::kEmpty && server_.HasLog() && failures_with_log_ < kFailuresBeforeRejoining) {
     report.log = server_.ReadPosition();
@@ -283,6 +284,7 @@ void Member::Report() {
   report.dependable = !MayBeLearner(charter_, options_.self) && failures_ < kFailuresBeforeRejoining &&
                       std::ranges::none_of(heard_, is_ahead_and_cut_off);
   report_ = std::move(report);
+  if (MayReportsRevivePastLocked()) ++lost_quorums_;
   lock.unlock();
   Announce(/*ask=*/false);
 }
@@ -404,7 +406,8 @@ Result<> Member::KeepRunning() {
   if (server_.Reap()) NoteFailure();
   // What it had accepted was in its memory, and is now only on its disk.
   if (was_started && !server_.started() && !server_.HasLeftWholeLog()) {
-    spdlog::error("etcd's log was damaged or replaced under it, so it may not vote until that is proved harmless");
+    spdlog::error(
+        "etcd's log may have been damaged or replaced under it, so it may not vote until that is proved harmless");
     voting_ = false;
     SetCleared(false);
   }
@@ -473,6 +476,7 @@ Result<> Member::Attend() {
     failures_ = failures_with_log_ = rejoinings_ = turns_ = 0;
     promotion_due_.reset();
     SetTrouble("");
+    if (const std::lock_guard lock(mutex_); report_.cleared) report_.has_voted = true;
     // It may have stopped before the member of a seat that was dropped had been evicted.
     if (changed && options_.generation > 0 && seat_->CountVoters().value_or(0) > options_.members.size())
       evicting_ = true;
@@ -661,6 +665,21 @@ bool Member::IsReportDueLocked() const {
   const std::vector<Life> lives = LivesLocked();
   if (lives == report_.lives || std::ranges::count(lives, Life::kUnknown) > 0) return false;
   return !report_.cleared || std::ranges::any_of(heard_, [](const auto& one) { return one && !one->report.cleared; });
+}
+
+// Whether some log may be cleared by reports alone, though the members whose disks may be old are a quorum.
+bool Member::MayReportsRevivePastLocked() const {
+  std::size_t voted = report_.has_voted;
+  bool any_waits = charter_.has_log() && !report_.cleared;
+  for (const std::optional<Heard>& heard : heard_) {
+    if (!heard) continue;
+    const bool is_ours = heard->charter.lineage == charter_.lineage;
+    // It has been left behind by `recover`. Nobody is cleared until it is back, and then all report again.
+    if (!is_ours && heard->charter.has_log() && Passed(heard->at + kMissedAfter)) return false;
+    voted += is_ours && heard->report.has_voted;
+    any_waits |= is_ours && heard->charter.has_log() && !heard->report.cleared;
+  }
+  return any_waits && heard_.size() - voted >= QuorumOf(heard_.size());
 }
 
 std::vector<LogReport> Member::ReportsLocked() const {

@@ -56,6 +56,10 @@ class Member {
   // nodes are leaving, and have been evicted early or still vote.
   std::size_t vacant_seats() const { return vacant_seats_; }
 
+  // Rises before this member's report can help to clear another, if those that have not voted since they restarted are
+  // a quorum.
+  std::uint64_t lost_quorums() const { return lost_quorums_; }
+
   // For the administrator, who goes on without proof that nothing is forgotten. See survivor.h.
   Result<Candidate> Describe() const;
   // Starts etcd over from this member's log, or empty if it has none, and the others then rejoin. Returns this node.
@@ -103,6 +107,7 @@ class Member {
   Bytes AnnouncementLocked(const Charter& charter, bool ask) const;
   std::vector<Life> LivesLocked() const;
   bool IsReportDueLocked() const;
+  bool MayReportsRevivePastLocked() const;
   // All are empty if ours is out of date.
   std::vector<LogReport> ReportsLocked() const;
   std::size_t OtherVotersLocked() const;
@@ -117,6 +122,7 @@ class Member {
   std::atomic<Deadline> stalled_at_ = Deadline::max();
   std::atomic<bool> doubted_ = false;
   std::atomic<std::size_t> vacant_seats_ = 0;
+  std::atomic<std::uint64_t> lost_quorums_ = 0;
 
   // The thread's own.
   ServerProcess server_;

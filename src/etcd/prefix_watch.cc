@@ -40,18 +40,17 @@ Result<> PrefixWatch::List(const std::stop_token& stop) {
   return {};
 }
 
-// Ends without an error when the keys must be listed again.
 Result<> PrefixWatch::Follow(const std::stop_token& stop) {
-  if (!position_) TRY(List(stop));
+  TRY(List(stop));
   const Gateway::Line line = TRY(gateway_.Open(stop));
   const EitherStop stopped(stop, line.abandoned);
   Json request = KeyRange(prefix_, true);
-  request["start_revision"] = position_->revision + 1;
+  request["start_revision"] = position_.revision + 1;
   request["progress_notify"] = true;
   TRY(line.connection->Begin("watch", {{"create_request", request}},
                              gateway_.is_sites() ? kSitePatience : 3 * kWatchProgressInterval));
 
-  while (true) {
+  for (bool is_first = true;; is_first = false) {
     const Result<Json> message = line.connection->Next(stopped.token());
     const std::optional<Refusal> refusal = message ? ToRefusal(*message) : Refusal{message.error()};
     if (!message && !stopped.token().stop_requested()) gateway_.NoteClosed();
@@ -59,15 +58,15 @@ Result<> PrefixWatch::Follow(const std::stop_token& stop) {
     if (refusal) return std::unexpected(refusal->error);
 
     const Json& news = Field(*message, "result");
-    const bool went_back = Field(news, "created") == true && RevisionOf(news) < position_->revision;
-    if (went_back || Field(news, "canceled") == true || ClusterOf(news) != position_->cluster) break;
+    // Only a proxy that has resumed the watch says twice that it is created.
+    const bool went_back = Field(news, "created") == true && (!is_first || RevisionOf(news) < position_.revision);
+    if (went_back || Field(news, "canceled") == true || ClusterOf(news) != position_.cluster) break;
     if (const Json& events = Field(news, "events"); !events.empty()) {
       const Changes changes = ToChanges(events);
-      position_->revision = changes.revision;
+      position_.revision = changes.revision;
       handler_(changes);
     }
   }
-  position_.reset();
   return {};
 }
 

@@ -2,7 +2,6 @@
 
 #include <chrono>
 #include <functional>
-#include <optional>
 #include <thread>
 
 #include "etcd/key_value_store.h"
@@ -15,8 +14,8 @@ class Gateway;
 // Members are told to say this often that a quiet watch is still alive.
 inline constexpr std::chrono::seconds kWatchProgressInterval{4};
 
-// Lists the keys under a prefix, then follows them. When its member fails it resumes with another; and it lists again
-// if the history that it needs is gone.
+// Lists the keys under a prefix, then follows them. It lists them again after any failure, and after any break: the
+// revision from which it would resume may have been lost, and given to other writes since.
 class PrefixWatch final : public Watch {
  public:
   PrefixWatch(Gateway& gateway, CrossCheck& check, std::string prefix, std::function<void(const Changes&)> handler);
@@ -36,7 +35,7 @@ class PrefixWatch final : public Watch {
   CrossCheck& check_;
   const std::string prefix_;
   const std::function<void(const Changes&)> handler_;
-  std::optional<Position> position_;
+  Position position_;
   std::jthread thread_;
 };
 

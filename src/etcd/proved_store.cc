@@ -3,7 +3,6 @@
 namespace tine::etcd {
 
 Result<Outcome> ProvedStore::Commit(const Transaction& transaction) {
-  if (!needs_proof()) return store_.Commit(transaction);
   const Stretch before = TRY(Check());
   Outcome outcome = TRY(store_.Commit(transaction));
   if (TRY(Check()) == before) return outcome;
@@ -13,15 +12,10 @@ Result<Outcome> ProvedStore::Commit(const Transaction& transaction) {
 Result<ProvedStore::Stretch> ProvedStore::Check() const {
   const Stretch now = stretch();
   const MutexLock lock(mutex_);
-  if (!needs_proof() || proved_ == now) return now;
+  if (proved_ == now) return now;
   refusals_.Ring();
   return Fail(ErrorKind::kUnavailable, "the cluster cannot tell yet whether etcd has forgotten any run{}{}",
               obstacle_.empty() ? "" : ": ", obstacle_);
-}
-
-void ProvedStore::SetNeedsProof(bool needs_proof) {
-  if (needs_proof && !needs_proof_) OnProved(stretch());
-  needs_proof_ = needs_proof && may_need_proof();
 }
 
 void ProvedStore::OnProved(Stretch stretch) {

@@ -1,11 +1,7 @@
-// A site's etcd can be restored from a backup under its old id, and then only the nodes that saw the lost writes can
-// tell. So after each break in this node's contact with it (etcd/continuity.h), it is not used until it has been
-// *proved* to have forgotten no acknowledged run. node/witness.h finds the proof.
-//
-// The cluster's own members have a proof of their own (etcd/restart_rule.h), but only while there are enough of them.
+// etcd can go back without a sign: a site restores a backup under the old id, or most members come back with old disks.
+// Then only the nodes that keep the lost runs can tell. So no process uses etcd until it has been *proved* to have
+// forgotten no acknowledged run: at first, and after each break (node/etcd_breaks.h). node/witness.h finds the proof.
 #pragma once
-
-#include <atomic>
 
 #include "base/mutex.h"
 #include "base/wakeup.h"
@@ -20,9 +16,7 @@ class ProvedStore final : public KeyValueStore {
   // The time between two breaks, by how many came before it.
   using Stretch = std::uint64_t;
 
-  // Without `stretch`, it never needs proof.
-  ProvedStore(KeyValueStore& store, std::function<Stretch()> stretch, bool needs_proof)
-      : store_(store), stretch_(std::move(stretch)), needs_proof_(needs_proof && stretch_) {}
+  ProvedStore(KeyValueStore& store, std::function<Stretch()> stretch) : store_(store), stretch_(std::move(stretch)) {}
 
   Result<Outcome> Commit(const Transaction& transaction) override;
   Result<LeaseId> GrantLease(std::chrono::seconds time_to_live) override { return store_.GrantLease(time_to_live); }
@@ -31,11 +25,7 @@ class ProvedStore final : public KeyValueStore {
     return store_.WatchPrefix(std::move(prefix), std::move(handler));
   }
 
-  bool may_need_proof() const { return stretch_ != nullptr; }
-  bool needs_proof() const { return needs_proof_; }
-  // A stretch in which it begins to need proof counts as proved. From one thread.
-  void SetNeedsProof(bool needs_proof);
-  Stretch stretch() const { return stretch_ ? stretch_() : 0; }
+  Stretch stretch() const { return stretch_(); }
   // The present stretch, if it has been proved. Otherwise the error says what is missing.
   Result<Stretch> Check() const;
 
@@ -48,7 +38,6 @@ class ProvedStore final : public KeyValueStore {
  private:
   KeyValueStore& store_;
   const std::function<Stretch()> stretch_;
-  std::atomic<bool> needs_proof_;
   mutable Wakeup refusals_;
   mutable Mutex mutex_;
   std::optional<Stretch> proved_ GUARDED_BY(mutex_);

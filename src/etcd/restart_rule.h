@@ -5,7 +5,8 @@
 //  1. The others commit a write without it. Then a quorum has every earlier commit, and no leader can lack one.
 //  2. Every member has reported its log. This file decides that case, and has no I/O.
 //
-// Both hold while a minority of the disks at most are old or empty. journal/forgetting.md has the argument.
+// Both hold while a minority of the disks at most are old or empty. journal/forgetting.md has the argument. Where two
+// disks may be more than that, the nodes prove etcd as well: see proved_store.h.
 #pragma once
 
 #include <optional>
@@ -29,7 +30,8 @@ struct LogReport {
   // False if it may be a learner, or its etcd keeps failing, or it is cut off from a member that is ahead of it. This
   // affects only progress.
   bool dependable = true;
-  TINE_FIELDS(lives, log, cleared, dependable)
+  bool has_voted = false;  // Since it was cleared. So it has had every commit, whatever its disk was like before.
+  TINE_FIELDS(lives, log, cleared, dependable, has_voted)
 };
 
 constexpr std::size_t QuorumOf(std::size_t members) { return members / 2 + 1; }

@@ -4,8 +4,10 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
+#include <charconv>
 #include <fstream>
 #include <sstream>
 #include <thread>
@@ -27,7 +29,8 @@ using std::chrono::milliseconds;
 constexpr milliseconds kLongPause{2500};  // Less than is ever left of a lease that is being renewed.
 constexpr milliseconds kPauseCheckInterval{500};
 constexpr const char* kLogFolder = "member/wal";
-constexpr std::uintmax_t kReservedBytes = 128'000'000;  // For two files of its log.
+constexpr off_t kLogFileBytes = 64'000'000;
+constexpr std::uintmax_t kReservedBytes = 2 * kLogFileBytes;
 constexpr std::uintmax_t kMaxOutputBytes = 4 << 20;
 // The etcd of a node that was just killed may hold the ports a moment longer.
 constexpr milliseconds kWaitForPorts{1000};
@@ -38,6 +41,22 @@ bool AwaitLongPause(const std::stop_token& stop) {
     if (Passed(due + kLongPause)) return true;
   }
   return false;
+}
+
+// A copy of the descriptor through which `process` writes to `file`. None if it has yet to open that, or the host
+// forbids this.
+Fd BorrowWriter(const Process& process, const fs::path& file) {
+  std::error_code error;
+  for (fs::directory_iterator entry(fmt::format("/proc/{}/fd", process.pid()), error); entry != end(entry);
+       entry.increment(error)) {
+    if (std::error_code gone; !fs::equivalent(entry->path(), file, gone)) continue;
+    const std::string name = entry->path().filename();
+    int number = -1;
+    std::from_chars(name.data(), name.data() + name.size(), number);
+    Fd copy(static_cast<int>(syscall(SYS_pidfd_getfd, process.handle().get(), number, 0)));
+    if (copy && (fcntl(copy.get(), F_GETFL) & O_ACCMODE) != O_RDONLY) return copy;
+  }
+  return {};
 }
 
 std::string InitialCluster(const Bootstrap& bootstrap) {
@@ -83,6 +102,7 @@ Result<ServerProcess> ServerProcess::Prepare(const MemberOptions& options) {
 }
 
 Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
+  ForgetLogFile();
   TRY(CheckPorts());
   std::error_code absent;
   const std::uintmax_t output_bytes = fs::file_size(output_file(), absent);
@@ -91,8 +111,6 @@ Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
                                                            .environment = std::vector<std::string>{"GOMAXPROCS=4"},
                                                            .log = output_file(),
                                                            .die_with_thread = true})));
-  log_path_.clear();
-  FollowLog();
   running_->alone = options_.members.size() == 1;
   running_->pause_watch = StartThread([&running = *running_](const std::stop_token& stop) {
     if (!AwaitLongPause(stop)) return;
@@ -106,10 +124,10 @@ Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
 void ServerProcess::FollowLog() {
   const std::vector<fs::path> files = ListLogFiles(data_folder() / kLogFolder);
   if (files.empty() || files.back() == log_path_ || !IsLogFileInPlace()) return;
-  Result<Fd> newest = Fd::Open(files.back(), O_RDONLY);
+  Fd newest = BorrowWriter(running_->process, files.back());
   if (!newest) return;
   log_path_ = files.back();
-  log_file_ = *std::move(newest);
+  log_file_ = std::move(newest);
 }
 
 bool ServerProcess::IsLogFileInPlace() const {
@@ -119,7 +137,13 @@ bool ServerProcess::IsLogFileInPlace() const {
                                held.st_dev == named.st_dev && held.st_ino == named.st_ino);
 }
 
-bool ServerProcess::HasLeftWholeLog() const { return IsLogFileInPlace() && IsLogWhole(data_folder() / kLogFolder); }
+bool ServerProcess::HasLeftWholeLog() const {
+  if (log_path_.empty()) return !HasLog();
+  if (!IsLogFileInPlace()) return false;
+  // After a full file there may have been another, which this process never saw.
+  const off_t written = lseek(log_file_.get(), 0, SEEK_CUR);
+  return written >= 0 && written < kLogFileBytes && FindEndOfWholeLog(data_folder() / kLogFolder) == written;
+}
 
 bool ServerProcess::Reap() {
   if (running_) FollowLog();
@@ -132,6 +156,12 @@ void ServerProcess::Kill() {
   running_->process.Kill();
   running_->process.AwaitSuccess();
   running_.reset();
+  ForgetLogFile();
+}
+
+void ServerProcess::ForgetLogFile() {
+  log_path_.clear();
+  log_file_ = Fd();
 }
 
 bool ServerProcess::HasLog() const { return access((data_folder() / kLogFolder).c_str(), F_OK) == 0; }

@@ -63,7 +63,8 @@ class ServerProcess {
   void Kill();
 
   bool HasLog() const;
-  // Whether the log that etcd has just left has all that it wrote there: it is neither damaged nor another copy.
+  // Whether the log that etcd has just left is known to have all that it wrote there: it is the same file, and is sound
+  // up to the very byte at which etcd would have gone on.
   bool HasLeftWholeLog() const;
   LogPosition ReadPosition() const;
   // Moves the log and the database aside, in place of those that were moved last time.
@@ -97,13 +98,15 @@ class ServerProcess {
   std::filesystem::path discarded_folder() const { return options_.folder / "discarded"; }
   Result<> CheckPorts() const;
   void FollowLog();
+  void ForgetLogFile();
   bool IsLogFileInPlace() const;
   std::vector<std::string> Arguments(const Bootstrap& bootstrap) const;
 
   MemberOptions options_;
   std::string program_;
   std::unique_ptr<Running> running_;
-  // The newest file of the log when etcd was last seen running. It is kept open, so that no other can have its inode.
+  // The newest file of the log when etcd was last seen running, and etcd's own descriptor of it, whose offset is shared
+  // and outlasts etcd. So does its lock, so it is closed before etcd starts again.
   std::filesystem::path log_path_;
   Fd log_file_;
   std::uintmax_t earlier_output_bytes_ = 0;

@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 // All nodes together ask etcd 40 times a second at most.
 constexpr std::chrono::milliseconds kIntervalPerNode = 25ms;
 constexpr std::chrono::milliseconds kLeastInterval = 2s;
+constexpr std::chrono::milliseconds kAdmissionPollInterval = 200ms;
 
 }  // namespace
 
@@ -103,6 +104,18 @@ Result<> CensusTaker::PutBackTombstones() {
     }));
   }
   return {};
+}
+
+Result<> CensusTaker::AwaitAdmission(etcd::Era era) {
+  if (eras_.is_first_era() || admits_in_ == era) return {};
+  for (const Deadline give_up = After(kLeastInterval);; Sleep(kAdmissionPollInterval, {})) {
+    const ClusterConfig cluster = configs_.config();
+    const Census census = TRY(catalog_.census.Update(cluster, [](Census& /*census*/) {}));
+    if (census.era != era) return Fail(ErrorKind::kUnavailable, "etcd has just gone back; try again");
+    const Result<> admits = catalog_.census.CheckAdmits(cluster, census);
+    if (admits) admits_in_ = era;
+    if (admits || Passed(give_up)) return admits;
+  }
 }
 
 Result<> CensusTaker::CheckEraOf(const RunEntry& held) {

@@ -19,6 +19,8 @@ class CensusTaker {
   bool has_reported() const { return reported_in_ == eras_.era() && reported_in_ != etcd::Era::kUnknown; }
   // False while a node that started with a blank disk has yet to report. If it stopped now, a new cluster would wait.
   bool is_introduced() const { return !started_blank_ || reported_in_ != etcd::Era::kUnknown; }
+  // See CensusTable::CheckAdmits. Nodes that are up get a moment to be heard.
+  Result<> AwaitAdmission(etcd::Era era);
   // Eras are numbered by clocks, so one that etcd has forgotten can have a higher number than the present one. Its
   // versions would then outrank all others for ever. Fails if `held` may be such, and sees to it that an era follows.
   Result<> CheckEraOf(const RunEntry& held);
@@ -37,6 +39,7 @@ class CensusTaker {
   ConfigRelay& configs_;
   const bool started_blank_ = eras_.era() == etcd::Era::kUnknown;
   std::atomic<etcd::Era> reported_in_ = etcd::Era::kUnknown;
+  std::atomic<etcd::Era> admits_in_ = etcd::Era::kUnknown;
   bool is_enrolled_ = false;  // It belongs to `thread_`.
   Wakeup wakeup_;
   std::jthread thread_;

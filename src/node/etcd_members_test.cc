@@ -181,5 +181,79 @@ TEST(EtcdMembers, ADrainingMemberIsNotEvictedJustAsItGetsItsVote) {
   });
 }
 
+TEST(EtcdMembers, NoRunIsAcknowledgedInAHistoryThatOneOldDiskCanUndo) {
+  CheckScenario(3, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    constexpr NodeId kSurvivor{0};
+    cluster.disk(kSurvivor).TakeCopy();
+    for (std::uint32_t id = 1; id < 5; ++id) cluster.Crash(NodeId{id}, 40s);
+    const Time members_return = cluster.now() + 40s;
+    scenario.Recover();
+    ModelClient& client = scenario.NewClient();
+    cluster.threads().Start(cluster.client_host(), [&] { client.Submit(), client.KeepAsking(200ms); });
+    cluster.RunFor(members_return - 1s - cluster.now());
+    for (std::uint32_t id = 5; id < 9; ++id) cluster.Crash(NodeId{id}, 30s);
+    cluster.Crash(kSurvivor, 500ms);
+    cluster.disk(kSurvivor).RollBack();
+    cluster.RunFor(40s);
+    scenario.SaveRun();
+  });
+}
+
+// The third member lags, and its node knows the result only as proposed.
+TEST(EtcdMembers, TwoOldDisksOfThreeDoNotHaveAnAcknowledgedRunListedAsRunning) {
+  CheckScenario(6, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    using namespace schedule::testing;
+    ModelClient client(cluster, WithLoggedCalls(ByDepth({{{Op::kCompute, 30}}})));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    const auto sound = NodeId((std::to_underlying(scenario.EntryOf(client).lead.node) + 1) % 3);
+    for (const NodeId node : cluster.config().AllNodes()) cluster.disk(node).TakeCopy();
+    const auto lagging_log = cluster.disk(sound).model_state();
+    scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
+    cluster.Crash(sound, 30s);
+    cluster.disk(sound).model_state() = lagging_log;
+    cluster.disk(sound).Erase("era");  // It is saved only now and then.
+    scenario.Finish("a client is told", [&] { client.Wait(); });
+    for (const NodeId node : cluster.config().AllNodes()) {
+      if (node == sound) continue;
+      cluster.Crash(node, 500ms);
+      cluster.disk(node).RollBack();
+    }
+    cluster.threads().Start(cluster.client_host(), [&] { client.KeepAsking(20ms); });
+    cluster.RunFor(40s);
+    // If a member's stamp rose after the copies, the third has seen that they are old.
+    if (cluster.process(sound)->needs_recover()) scenario.Recover();
+    scenario.Finish("it is served again", [&] {
+      while (!client.Verify()) cluster.threads().Sleep(1s);
+    });
+  });
+}
+
+// The survivor's own disk was replaced long before, so the census finds three that are not their nodes' first.
+TEST(EtcdMembers, AResultIsKeptHoweverManyDisksACensusCountsAsLost) {
+  CheckScenario(4, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    for (const NodeId node : cluster.config().AllNodes()) scenario.Empty(node), cluster.RunFor(30s);
+    ModelClient& client = scenario.NewClient();
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
+    const auto last = NodeId((std::to_underlying(scenario.EntryOf(client).lead.node) + 1) % 3);
+    cluster.Crash(last, 30s);
+    scenario.Finish("a client is told", [&] { client.Wait(); });
+    for (const NodeId node : cluster.config().AllNodes()) {
+      if (node != last) scenario.Empty(node);
+    }
+    scenario.Await("it is back", [&] { return cluster.process(last) != nullptr; });
+    scenario.Recover();
+    scenario.Finish("it is served again", [&] {
+      while (!client.Verify()) cluster.threads().Sleep(1s);
+    });
+  });
+}
+
 }  // namespace
 }  // namespace tine::simulation

@@ -25,19 +25,20 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, Web web) {
   // The port comes first: it keeps a second process of the same node away from the folder.
   std::unique_ptr<NodeNetwork> network = TRY(NodeNetwork::Open(config));
   const auto count_breaks = std::bind_front(&NodeNetwork::CountEtcdBreaks, network.get());
-  std::unique_ptr<Roles> roles =
-      TRY(Roles::Start(config, {network->transport(), network->store(), network->membership(), Engine::Start,
-                                health::DiskProbe::ProcessUsage(), std::bind_front(&NodeNetwork::Avoid, network.get()),
-                                std::bind_front(&NodeNetwork::RecoverEtcd, network.get()),
-                                std::bind_front(&NodeNetwork::DescribeMember, network.get()), count_breaks,
-                                config.cluster.site_etcd.has_value()}));
+  std::unique_ptr<Roles> roles = TRY(Roles::Start(
+      config,
+      {network->transport(), network->store(), network->membership(), Engine::Start, health::DiskProbe::ProcessUsage(),
+       std::bind_front(&NodeNetwork::Avoid, network.get()), std::bind_front(&NodeNetwork::RecoverEtcd, network.get()),
+       std::bind_front(&NodeNetwork::DescribeMember, network.get()), count_breaks, config.cluster.site_etcd.has_value(),
+       std::bind_front(&NodeNetwork::CountLostQuorums, network.get())}));
   network->transport().ServeClients(std::bind_front(&Roles::Serve, roles.get()));
   network->transport().ServeProbes([&network = *network, &roles = *roles] {
     NodeStatus status = network.Status();
     status.ready &= roles.is_introduced();
     if (const auto proved = roles.proved_store().Check(); !proved) {
       status.ready = false;
-      status.waiting = proved.error().message;
+      // A quorum comes first, and its member has said all that there is to say of that.
+      if (status.waiting.empty() && network.HasQuorumIfSeated()) status.waiting = proved.error().message;
     }
     health::Verdict verdict = roles.health().own_verdict();
     if (const Result<> sound = roles.vault().state(); !sound) {

@@ -26,7 +26,7 @@ class PeerService {
   void Serve(ShowConfig request, const Respond<ShowConfig>& respond) {
     respond(configs_.LaterThan(request.generation));
   }
-  void Serve(Vouch /*request*/, Respond<Vouch> respond) { witness_.Serve(std::move(respond)); }
+  void Serve(Vouch request, Respond<Vouch> respond) { witness_.Serve(std::move(request), std::move(respond)); }
   void Serve(ShowLoad request, Respond<ShowLoad> respond);
   void Serve(OfferFiles request, Respond<OfferFiles> respond);
   void Serve(OfferBlobs request, Respond<OfferBlobs> respond);

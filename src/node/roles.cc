@@ -65,8 +65,12 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       holdings_(config.id, *vault_),
       tombstones_(config.data_dir / kTombstoneFolder),
       logs_(config.data_dir / kLogFolder),
+      breaks_(surroundings.count_etcd_breaks, surroundings.count_lost_quorums, etcd_is_sites_, config.id,
+              config.cluster),
       eras_(surroundings.store, config.data_dir / kEraFile, [this] { proved_.OnProved(proved_.stretch()); }),
-      proved_(eras_, surroundings.count_etcd_breaks, etcd_is_sites_ || HasTooFewSeats(config.cluster)),
+      proved_(eras_, std::bind_front(&EtcdBreaks::Count, &breaks_)),
+      census_(eras_,
+              etcd_is_sites_ ? std::optional(config.cluster.site_etcd.value_or(etcd::SiteEtcd())) : std::nullopt),
       table_(proved_),
       weights_(proved_),
       configs_(surroundings.store, config.cluster),
@@ -78,14 +82,14 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       engine_(surroundings.start_engine({config.id, config.slots, config.memory_bytes, config.data_dir / kSpillFolder},
                                         task_services_, &surroundings.transport)),
       leads_(catalog_, *engine_, config.slots),
+      witness_(catalog_, surroundings.store, eras_, proved_, config_relay_, etcd_is_sites_),
       disk_watcher_(*vault_, FoldersBesideVault(config), surroundings.membership),
       scrubber_(*vault_, logs_, config.scrub_bytes_per_second),
       gauge_{catalog_, *engine_, leads_, repairer_, disk_watcher_, scrubber_, mender_, config.memory_bytes},
       peer_service_(catalog_, logs_, leads_, collector_, repairer_, gauge_, config_relay_, witness_,
                     surroundings.membership),
-      user_service_(catalog_, weights_, configs_,
-                    proved_.may_need_proof() ? std::bind_front(&Roles::Recover, this) : surroundings.recover,
-                    surroundings.describe_member) {}
+      user_service_(catalog_, weights_, configs_, std::bind_front(&Roles::Recover, this), surroundings.describe_member,
+                    std::bind_front(&CensusTaker::AwaitAdmission, &census_taker_)) {}
 
 Roles::~Roles() {
   health_.Stop();
@@ -97,7 +101,8 @@ Roles::~Roles() {
 Result<NodeId> Roles::Recover() {
   if (recover_member_) {
     const Result<NodeId> started_over = recover_member_();
-    if (started_over || !proved_.needs_proof()) return started_over;
+    if (started_over || (!etcd_is_sites_ && (proved_.Check() || WitnessesOf(config_relay_.config()).empty())))
+      return started_over;
   }
   TRY(witness_.Overrule());
   return peers_.self();
@@ -107,7 +112,7 @@ void Roles::OnConfig(std::string_view value) {
   std::optional<ClusterConfig> cluster = ConfigTable::Parse(value);
   if (!cluster || cluster->id != cluster_.id || cluster->generation <= cluster_.generation) return;
   cluster_ = *std::move(cluster);
-  proved_.SetNeedsProof(etcd_is_sites_ || HasTooFewSeats(cluster_));
+  breaks_.SetConfig(cluster_);
   bin_.SetRetention(cluster_.retention);
   config_relay_.SetConfig(cluster_);
   OnMembership(registered_);

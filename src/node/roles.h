@@ -3,6 +3,7 @@
 #include "cluster/config_table.h"
 #include "etcd/unfit_members.h"
 #include "node/census_taker.h"
+#include "node/etcd_breaks.h"
 #include "node/peer_service.h"
 #include "node/repairer.h"
 #include "node/steward.h"
@@ -24,9 +25,9 @@ class Roles {
     std::function<void(etcd::Unfit)> on_unfit;  // May be null. It is told which nodes are slow, failed or leaving.
     UserService::Recover recover;               // May be empty.
     UserService::Describe describe_member;      // Likewise.
-    // May be empty, if etcd needs no witness. See etcd::Continuity.
-    std::function<std::uint64_t()> count_etcd_breaks;
+    EtcdBreaks::Counter count_etcd_breaks;      // Likewise. See etcd::Continuity.
     bool etcd_is_sites = false;
+    EtcdBreaks::Counter count_lost_quorums;  // May be empty. See etcd::Member::lost_quorums.
   };
 
   static Result<std::unique_ptr<Roles>> Start(const NodeConfig& config, const Surroundings& surroundings);
@@ -69,9 +70,10 @@ class Roles {
   Holdings holdings_;
   Tombstones tombstones_;
   SharedLogReplica logs_;
+  EtcdBreaks breaks_;
   etcd::EraStore eras_;
   etcd::ProvedStore proved_;
-  CensusTable census_{eras_};
+  CensusTable census_;
   RunTable table_;
   WeightTable weights_;
   ConfigTable configs_;
@@ -86,7 +88,7 @@ class Roles {
   Steward steward_{catalog_};
   Repairer repairer_{catalog_};
   CensusTaker census_taker_{catalog_, eras_, config_relay_};
-  Witness witness_{catalog_, eras_, proved_, config_relay_};
+  Witness witness_;
   Collector collector_{catalog_, logs_, leads_, census_taker_};
   DiskWatcher disk_watcher_;
   Scrubber scrubber_;

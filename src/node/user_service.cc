@@ -115,12 +115,13 @@ Result<> SecureRestored(const Catalog& catalog, const SeenRun& seen) {
 }  // namespace
 
 UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover,
-                         Describe describe)
+                         Describe describe, Admit admit)
     : catalog_(catalog),
       weights_(weights),
       configs_(configs),
       recover_(std::move(recover)),
       describe_(std::move(describe)),
+      admit_(std::move(admit)),
       workers_(kThreads, kMaxQueued) {}
 
 void UserService::Handle(const ClientRequest& client) {
@@ -201,6 +202,7 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
     const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
     if (view->live.empty()) return NotJoined();
     const etcd::Era era = catalog_.census.era();  // As of reading the weight.
+    TRY(admit_(era));
     entry.version = RunEntry::FirstVersionOf(era);
     entry.spec = request.spec;
     entry.parts = PartsOf(request, *view);

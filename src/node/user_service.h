@@ -16,8 +16,10 @@ class UserService {
  public:
   using Recover = std::function<Result<NodeId>()>;            // See RecoverEtcd.
   using Describe = std::function<Result<etcd::Candidate>()>;  // See ShowCandidate.
+  using Admit = std::function<Result<>(etcd::Era)>;           // Fails while no run may be accepted in that era.
 
-  UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover, Describe describe);
+  UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover, Describe describe,
+              Admit admit);
 
   // For TlsTransport::ServeClients.
   void Handle(const ClientRequest& client);
@@ -53,6 +55,7 @@ class UserService {
   ConfigTable& configs_;
   const Recover recover_;
   const Describe describe_;
+  const Admit admit_;
   ShortRunCounter short_runs_{catalog_.table};
   Mutex mutex_;
   std::map<etcd::Era, Deadline> first_era_waits_ GUARDED_BY(mutex_);

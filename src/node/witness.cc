@@ -2,6 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <random>
+
+#include "cluster/config_table.h"
+#include "cluster/plan.h"
 #include "node/dispatch.h"
 #include "run/run_id.h"
 
@@ -12,7 +16,7 @@ using namespace std::chrono_literals;
 using enum Vouch::Standing;
 
 constexpr auto kIdleInterval = 1s;
-constexpr std::chrono::milliseconds kFirstPause = 50ms;
+constexpr std::chrono::milliseconds kFirstPause = 25ms;
 constexpr std::chrono::milliseconds kLongestPause = 2s;
 constexpr std::size_t kNodesAskedAtOnce = 8;
 // After etcd has restarted, every node needs a proof. Only the first few ask all the others, and the rest ask them.
@@ -20,10 +24,15 @@ constexpr std::size_t kCanvassers = 3;
 constexpr std::size_t kAnswerThreads = 4;
 constexpr std::size_t kMaxQueued = 1024;
 
-// Whether `held` is an answer that the present lead has proposed on top of `current`, and `self` has its files.
+std::string NonceKey(NodeId asker) { return "/tine/asking/" + ToString(asker); }
+
+// Whether `held` is an import that etcd lacks, or an answer that the present lead has proposed on top of `current`; and
+// `self` has its files.
 bool IsNextWrite(NodeId self, const RunEntry& held, const StoredEntry& current) {
-  return IsProposalKeptBy(self, held) && current.revision != 0 && current.entry.stage == RunStage::kOpen &&
-         held.version == current.entry.version + 1 && held.lead == current.entry.lead;
+  if (!IsProposalKeptBy(self, held)) return false;
+  if (current.revision == 0) return held.version == RunEntry::FirstVersionOf(held.era());
+  return current.entry.stage == RunStage::kOpen && held.version == current.entry.version + 1 &&
+         held.lead == current.entry.lead;
 }
 
 // Whether a proposal builds on a write that etcd lacks. An import builds on nothing.
@@ -35,16 +44,26 @@ bool IsAheadOf(const RunEntry& held, const RunEntry& entry) {
 
 }  // namespace
 
-Witness::Witness(const Catalog& catalog, etcd::EraStore& eras, etcd::ProvedStore& store, const ConfigRelay& configs)
-    : catalog_(catalog), eras_(eras), store_(store), configs_(configs), answers_(kAnswerThreads, kMaxQueued) {
-  if (store_.may_need_proof()) thread_ = std::jthread(std::bind_front(&Witness::Run, this));
-}
+Witness::Witness(const Catalog& catalog, etcd::KeyValueStore& bare, etcd::EraStore& eras, etcd::ProvedStore& store,
+                 const ConfigRelay& configs, bool etcd_is_sites)
+    : catalog_(catalog),
+      bare_(bare),
+      eras_(eras),
+      store_(store),
+      configs_(configs),
+      etcd_is_sites_(etcd_is_sites),
+      answers_(kAnswerThreads, kMaxQueued),
+      thread_(std::bind_front(&Witness::Run, this)) {}
 
 void Witness::Run(const std::stop_token& stop) {
   while (store_.refusals().Sleep(kIdleInterval, stop)) {
     std::string reported;
-    for (auto pause = kFirstPause; !store_.Check(); pause = std::min(2 * pause, kLongestPause)) {
-      const Result<> proved = SeekProof(/*is_late=*/pause == kLongestPause, stop);
+    for (auto pause = kFirstPause; !store_.Check();) {
+      // The time without a quorum is not the witnesses' delay, and must not make this node slow to ask them.
+      const Result<Stretch> stretch = Touch();
+      const Result<> proved =
+          stretch ? SeekProof(*stretch, /*is_late=*/pause == kLongestPause, stop) : std::unexpected(stretch.error());
+      pause = stretch ? std::min(2 * pause, kLongestPause) : kFirstPause;
       if (proved) continue;
       store_.OnNotProved(proved.error().message);
       if (pause == kLongestPause && std::exchange(reported, proved.error().message) != proved.error().message) {
@@ -55,9 +74,18 @@ void Witness::Run(const std::stop_token& stop) {
   }
 }
 
-Result<> Witness::SeekProof(bool is_late, const std::stop_token& stop) {
-  const Stretch stretch = TRY(Touch());
-  const std::optional<std::vector<NodeId>> unheard = Canvass(is_late, stop);
+Result<> Witness::SeekProof(Stretch stretch, bool is_late, const std::stop_token& stop) {
+  const ClusterConfig cluster = configs_.config();
+  const auto latest = ConfigTable::Parse(TRY(bare_.Read(etcd::kConfigKey)).value_or(etcd::Entry()).value);
+  if (latest && latest->id == cluster.id && latest->generation > cluster.generation) {
+    return Fail(ErrorKind::kUnavailable, "this node has yet to take up a change of the cluster");
+  }
+  const std::vector<NodeId> witnesses = etcd_is_sites_ ? cluster.AllNodes() : WitnessesOf(cluster);
+  std::optional<std::vector<NodeId>> unheard;
+  if (!witnesses.empty()) {
+    TRY(Introduce(stretch));
+    unheard = Canvass(cluster, witnesses, is_late, stop);
+  }
   bool has_compared = false;
   {
     const MutexLock lock(mutex_);
@@ -71,8 +99,8 @@ Result<> Witness::SeekProof(bool is_late, const std::stop_token& stop) {
   if (has_compared) {
     return Fail(ErrorKind::kUnavailable,
                 "no node has been in touch with it all along, so it waits for {} to say which runs they keep; start "
-                "them, or go on without proof by `tine cluster recover`",
-                NameNodes(*unheard));
+                "them{}, or go on without proof by `tine cluster recover`",
+                NameNodes(*unheard), etcd_is_sites_ ? " on this same etcd" : "");
   }
   TRY(CompareVaultWithEtcd());
   const MutexLock lock(mutex_);
@@ -80,16 +108,28 @@ Result<> Witness::SeekProof(bool is_late, const std::stop_token& stop) {
   return {};
 }
 
-std::optional<std::vector<NodeId>> Witness::Canvass(bool is_late, const std::stop_token& stop) {
-  const ClusterConfig cluster = configs_.config();
-  const std::vector<NodeId> nodes = catalog_.peers.view()->LiveFirst(cluster.AllNodes());
+// Not through the EraStore, to which any write would hide that later ones have been lost.
+Result<> Witness::Introduce(Stretch stretch) {
+  if (std::exchange(introduced_in_, stretch) != stretch) {
+    std::random_device entropy;
+    request_ = {catalog_.peers.self(), std::to_string(std::uniform_int_distribution<std::uint64_t>()(entropy))};
+  }
+  const std::string key = NonceKey(request_.asker);
+  const etcd::Entry found = TRY(bare_.Read(key)).value_or(etcd::Entry());
+  if (found.value != request_.nonce) TRY(bare_.Commit({{{key, found.modified}}, {etcd::Put{key, request_.nonce}}}));
+  return {};
+}
+
+std::optional<std::vector<NodeId>> Witness::Canvass(const ClusterConfig& cluster, std::vector<NodeId> nodes,
+                                                    bool is_late, const std::stop_token& stop) {
+  nodes = catalog_.peers.view()->LiveFirst(std::move(nodes));
   std::set<NodeId> unheard(nodes.begin(), nodes.end());
   std::vector<Vouch::Reply> seniors;
   bool takes_over = false;
   for (std::span<const NodeId> rest = nodes; !rest.empty();) {
     const std::span<const NodeId> some = rest.first(std::min(rest.size(), kNodesAskedAtOnce));
     rest = rest.subspan(some.size());
-    const auto replies = Errand(catalog_.peers, stop).AskAll(some, Vouch());
+    const auto replies = Errand(catalog_.peers, stop).AskAll(some, request_);
     for (std::size_t i = 0; i < some.size(); ++i) {
       if (!replies[i]) continue;
       if (replies[i]->standing == kProved) return std::nullopt;
@@ -109,7 +149,7 @@ std::optional<std::vector<NodeId>> Witness::Canvass(bool is_late, const std::sto
 
 bool Witness::Reaches(std::span<const NodeId> nodes, const std::stop_token& stop) {
   const auto replies =
-      Errand(catalog_.peers, stop).AskAll(nodes.first(std::min(nodes.size(), kNodesAskedAtOnce)), Vouch());
+      Errand(catalog_.peers, stop).AskAll(nodes.first(std::min(nodes.size(), kNodesAskedAtOnce)), request_);
   return std::ranges::all_of(replies, [](const Result<Vouch::Reply>& reply) { return reply.has_value(); });
 }
 
@@ -124,6 +164,8 @@ Result<> Witness::CompareVaultWithEtcd() {
     return Judge(catalog_.peers.self(), held, current) == Verdict::kRestore || Contradicts(current.entry, held);
   };
   for (const StoredEntry& read : TRY(unproved_table_.Read(TRY(catalog_.holdings.List())))) {
+    // Another thread has opened an era meanwhile, so the leads are at work again, and make their own writes.
+    if (store_.Check()) break;
     const Result<Holdings::Held> held = catalog_.holdings.Find(read.entry.id);
     if (!held && held.error().kind == ErrorKind::kUnavailable) return std::unexpected(held.error());
     if (!held) continue;
@@ -149,12 +191,15 @@ Result<Witness::Stretch> Witness::Touch() {
   return store_.stretch();
 }
 
-void Witness::Serve(Respond<Vouch> respond) {
-  RespondFrom(answers_, std::move(respond), [this] { return Testify(); });
+void Witness::Serve(Vouch request, Respond<Vouch> respond) {
+  RespondFrom(answers_, std::move(respond), [this, request = std::move(request)] { return Testify(request); });
 }
 
-Result<Vouch::Reply> Witness::Testify() {
-  const Stretch stretch = TRY(Touch());
+Result<Vouch::Reply> Witness::Testify(const Vouch& request) {
+  if (TRY(eras_.Read(NonceKey(request.asker))).value_or(etcd::Entry()).value != request.nonce) {
+    return Fail(ErrorKind::kUnavailable, "{} uses another etcd", ToString(catalog_.peers.self()));
+  }
+  const Stretch stretch = store_.stretch();
   Vouch::Reply reply{.standing = kProved, .generation = configs_.config().generation};
   if (store_.Check()) return reply;
   const MutexLock lock(mutex_);
@@ -166,6 +211,7 @@ Result<Vouch::Reply> Witness::Testify() {
 Result<> Witness::Overrule() {
   TRY(Touch());
   if (store_.Check()) return {};
+  if (!etcd_is_sites_ && WitnessesOf(configs_.config()).empty()) return {};  // Its proof is a moment away.
   spdlog::warn("going on without proof that etcd has forgotten nothing, as the administrator says");
   eras_.End(eras_.era());
   TRY(Touch());

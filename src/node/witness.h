@@ -12,15 +12,19 @@ namespace tine {
 // Finds the proof that etcd/proved_store.h asks for, and helps other nodes to theirs. Either of these will do:
 //
 // - Another node has a proof, and no break since. That is so when only this one was away.
-// - Every node has found in etcd every result that it keeps. An acknowledged run is on three, but two of those disks
-//   may be old without knowing it, and the third may know the result only as proposed.
+// - Every witness has found in etcd every result that it keeps. An acknowledged run is on three, but two of those disks
+//   may be old without knowing it, and the third may know the result only as proposed. Every node is a witness of a
+//   site's etcd; for the cluster's own, see WitnessesOf.
 //
+// A node's word counts only if it uses the same etcd as the one that asks, and knows of no later configuration.
 // A node that misses a run opens a new era, which needs no proof, since the census hears every node.
 class Witness {
  public:
-  Witness(const Catalog& catalog, etcd::EraStore& eras, etcd::ProvedStore& store, const ConfigRelay& configs);
+  // `store` is a view of `eras`, and that of `bare`.
+  Witness(const Catalog& catalog, etcd::KeyValueStore& bare, etcd::EraStore& eras, etcd::ProvedStore& store,
+          const ConfigRelay& configs, bool etcd_is_sites);
 
-  void Serve(Respond<Vouch> respond);
+  void Serve(Vouch request, Respond<Vouch> respond);
   // Goes on without proof, as if etcd had gone back. Does nothing if there is one.
   Result<> Overrule();
 
@@ -28,21 +32,28 @@ class Witness {
   using Stretch = etcd::ProvedStore::Stretch;
 
   void Run(const std::stop_token& stop);
-  Result<> SeekProof(bool is_late, const std::stop_token& stop);
-  // Those who have yet to speak, or nothing if there is a proof.
-  std::optional<std::vector<NodeId>> Canvass(bool is_late, const std::stop_token& stop);
+  Result<> SeekProof(Stretch stretch, bool is_late, const std::stop_token& stop);
+  // Leaves `request_`'s nonce in etcd.
+  Result<> Introduce(Stretch stretch);
+  // Those of `nodes` who have yet to speak, or nothing if there is a proof.
+  std::optional<std::vector<NodeId>> Canvass(const ClusterConfig& cluster, std::vector<NodeId> nodes, bool is_late,
+                                             const std::stop_token& stop);
   // Whether the first few of them answer.
   bool Reaches(std::span<const NodeId> nodes, const std::stop_token& stop);
   Result<> CompareVaultWithEtcd();
   // Reads etcd, so that any break until now is noticed.
   Result<Stretch> Touch();
-  Result<Vouch::Reply> Testify();
+  Result<Vouch::Reply> Testify(const Vouch& request);
 
   const Catalog& catalog_;
+  etcd::KeyValueStore& bare_;
   etcd::EraStore& eras_;
   etcd::ProvedStore& store_;
   const ConfigRelay& configs_;
+  const bool etcd_is_sites_;
   RunTable unproved_table_{eras_};
+  Vouch request_;  // These belong to `thread_`.
+  std::optional<Stretch> introduced_in_;
 
   Mutex mutex_;
   std::optional<Stretch> compared_in_ GUARDED_BY(mutex_);

@@ -128,6 +128,9 @@ class SiteEtcd:
         assert self._control("compact", str(revision), "--physical").returncode == 0
         assert self._control("defrag").returncode == 0
 
+    def put(self, key, value):
+        assert self._control("put", key, value).returncode == 0
+
     def keys(self):
         return self._control("get", "", "--prefix", "--keys-only").stdout.split()
 

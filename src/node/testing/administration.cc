@@ -16,7 +16,7 @@ constexpr auto kHasteWithEtcd = 5s;
 void Administration::StandBy(bool is_hasty) {
   Threads& threads = cluster_.threads();
   if (!cluster_.has_site_etcd()) threads.Start(cluster_.client_host(), [=, this] { RecoverWhenStuck(is_hasty); });
-  if (cluster_.has_site_etcd()) threads.Start(cluster_.client_host(), [this] { OverruleWhenStuck(); });
+  threads.Start(cluster_.client_host(), [this] { OverruleWhenStuck(); });
   threads.Start(cluster_.client_host(), [this] { RemoveTheLost(); });
 }
 
@@ -43,7 +43,8 @@ void Administration::RecoverWhenStuck(bool is_hasty) {
   }
 }
 
-// A site's etcd is proved by every node. The administrator waits for those that will come back, and for no others.
+// A site's etcd is proved by every node, and so is one of few members. The administrator waits for those that will come
+// back, and for no others.
 void Administration::OverruleWhenStuck() {
   ModelAdministrator administrator(cluster_, budget_.broken());
   for (Time fine_at = cluster_.now();; cluster_.threads().Sleep(1s)) {

@@ -27,6 +27,10 @@ ByteView Unsealed(const std::string& value) {
   return AsBytes(value).first(value.size() - kSealBytes);
 }
 
+tine::Census CensusIn(const std::string& value) {
+  return Decode<std::pair<std::uint8_t, tine::Census>>(Unsealed(value), "census").value().second;
+}
+
 std::optional<RunEntry> EntryIn(const std::string& key, const std::string& value) {
   if (!key.starts_with("/tine/runs/")) return std::nullopt;
   return DecodeEntry(Unsealed(value)).value();
@@ -188,7 +192,7 @@ void SimulatedCluster::ReadClock(NodeId node, const RunTicket& ticket, const sch
 
 void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
   if (put.key == "/tine/census") {
-    census_ = Decode<std::pair<std::uint8_t, tine::Census>>(Unsealed(put.value), "census").value().second;
+    census_ = CensusIn(put.value);
   }
   const std::optional<RunEntry> written = EntryIn(put.key, put.value);
   if (!written) return;
@@ -223,7 +227,9 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
 
 void SimulatedCluster::OnForgotten(const std::vector<etcd::Entry>& left) {
   std::map<RunId, RunEntry> entries;
+  census_.reset();
   for (const etcd::Entry& stored : left) {
+    if (stored.key == "/tine/census") census_ = CensusIn(stored.value);
     if (const std::optional<RunEntry> entry = EntryIn(stored.key, stored.value)) entries[entry->id] = *entry;
   }
   for (const auto& [run, entry] : entries_) {

@@ -42,9 +42,18 @@ Result<> SimulatedProcess::Open(schedule::testing::SimulatedNode& scheduler) {
   const auto avoid = [this](etcd::Unfit unfit) { unfit_ = std::move(unfit); };
   std::function<std::uint64_t()> count_breaks;
   if (site_etcd_) count_breaks = [this] { return etcd_.starts(); };
-  roles_ = TRY(Roles::Start(
-      config_,
-      {wire_, store_, membership_, start_engine, {}, avoid, recover, describe, count_breaks, site_etcd_.has_value()}));
+  const auto count_lost_quorums = [this] { return member_ ? member_->lost_quorums() : 0; };
+  roles_ = TRY(Roles::Start(config_, {wire_,
+                                      store_,
+                                      membership_,
+                                      start_engine,
+                                      {},
+                                      avoid,
+                                      recover,
+                                      describe,
+                                      count_breaks,
+                                      site_etcd_.has_value(),
+                                      count_lost_quorums}));
   return {};
 }
 
