@@ -44,6 +44,8 @@ enum class Call : std::uint64_t {
   kReadStdin,  // A uint64_t, the most bytes wanted. The answer: the bytes; none at the end, and none in a child.
 
   kStoreZeros,  // A Range of whole blocks of the heap, at most kMostStoredZeros. As if marked code had zeroed them.
+  kHasStored,   // An Array<Range> that its fork keeps. Returns 1 if it has stored there with marks, or merged such a
+                // store.
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;

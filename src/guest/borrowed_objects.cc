@@ -15,10 +15,15 @@ namespace tine::guest {
 namespace {
 
 constinit const char* random_state = nullptr;  // The last array that initstate or setstate accepted.
+constinit Address random_state_end = 0;
+
+constexpr ClaimKind kRandomArray = {.is_sound = [](Address) { return true; }, .forget = [](Address) {}};
 
 // Only the generator of rand and random is private. The program may have others.
 int NoteRandomState(int status, const char* state, const random_data* generator) {
-  if (status == 0 && LibraryData().Contains(AddressOf(generator))) random_state = state;
+  if (status != 0 || !LibraryData().Contains(AddressOf(generator))) return status;
+  random_state = state;
+  random_state_end = AddressOf(generator->state + std::max(generator->rand_deg, 1));
   return status;
 }
 
@@ -64,6 +69,11 @@ void BorrowedObjects::FailIfInUse(const Borrowed& borrowed) {
   if (borrowed.filebuf != 0 && !IsForkedFileStream(borrowed.filebuf)) return;  // The child destroyed both.
   FailTask(PrivateString("a child destroyed ") + borrowed.description +
            ", which its parent still uses: take it back in the parent before the join, or destroy it there");
+}
+
+Address RemoveRandomArray(RangeSet& kept, Claims& claims) {
+  const Range array = {AddressOf(random_state), random_state_end};
+  return !array.empty() && claims.Add(kRandomArray, array.begin, {&array, 1}, {}, kept) ? array.begin : 0;
 }
 
 // What initstate and setstate call: a program may use those two names for something else. The references are weak so

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "abi/layout.h"
+#include "guest/claims.h"
 #include "guest/private_memory.h"
 
 namespace tine::guest {
@@ -32,5 +33,8 @@ class BorrowedObjects {
 
   PrivateVector<Borrowed> objects_;
 };
+
+// At a fork. The array that rand draws from is as private as its position there. Returns that array, or 0.
+Address RemoveRandomArray(RangeSet& kept, Claims& claims);
 
 }  // namespace tine::guest

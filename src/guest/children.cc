@@ -72,13 +72,13 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
                   .tick_cap = CapOr(options.max_ticks, task.tick_cap, kNoTickCap),
                   .mxcsr = Mxcsr(),
                   .x87_control = X87Control()};
-  ChooseWhatIsKept(options.keep, planned);  // It may allocate, so before any addresses are lent.
+  const Ranges watched = ChooseWhatIsKept(options, planned);  // It may allocate, so before any addresses are lent.
   planned.loan = task.heap.space().BeginFork(options.keep.all ? count : 0);
   for (const abi::Reducer& reducer : reducers) planned.reduced_places.push_back(reducer.place.begin);
   RememberClosure(planned);
   WatchReducedPlaces(planned);
   const Fork& fork = task.forks->emplace(first_child, std::move(planned)).first->second;
-  CallNode(Call::kFork, abi::Fork{first_child, count, AddressOf(&fork), ArrayOf(fork.keep), ArrayOf(reducers)});
+  CallNode(Call::kFork, abi::Fork{first_child, count, AddressOf(&fork), ArrayOf(watched), ArrayOf(reducers)});
 }
 
 void Retire(Fork& fork) {

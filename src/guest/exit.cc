@@ -38,6 +38,13 @@ void AllowTicksToFail() {
   Exit({.failed = 1, .exit_code = exit_code, .reason = ArrayOf(reason)});
 }
 
+Ranges Union(std::span<const Range> some, std::span<const Range> others) {
+  RangeSet all(PrivateMemory());
+  for (const Range range : some) all.Add(range);
+  for (const Range range : others) all.Add(range);
+  return all.ToVector();
+}
+
 PrivateString DescribeCurrentException(const std::type_info& type) {
   const UncappedHeap uncapped;
   const char* name = __cxxabiv1::__cxa_demangle(type.name(), nullptr, nullptr, nullptr);
@@ -78,10 +85,14 @@ void FinishChild(std::span<const char> value) {
   FlushStreams();
   if (task.origin->keeps_heap) UnbufferOwnFiles();
   FreeRegexCopies();
+  const Ranges librarys = task.origin->claims.Settle();
   const Range slice = task.heap.slice();
   const std::optional<WrittenWill> will = WriteWill(value);
-  if (!will) Exit({.drop = {AddressOf(&slice), slice.empty() ? 0U : 1U}});
-  Exit({.message = ArrayOf(will->message), .drop = ArrayOf(will->unused), .picks = ArrayOf(will->picks)});
+  std::span<const Range> dropped = will ? std::span(will->unused) : std::span(&slice, slice.empty() ? 0 : 1);
+  Ranges both(PrivateMemory());
+  if (!librarys.empty()) dropped = both = Union(librarys, dropped);
+  if (!will) Exit({.drop = ArrayOf(dropped)});
+  Exit({.message = ArrayOf(will->message), .drop = ArrayOf(dropped), .picks = ArrayOf(will->picks)});
 }
 
 extern "C" {

@@ -7,10 +7,11 @@
 #include "guest/gate.h"
 #include "guest/heap/range_set.h"
 #include "guest/private_memory.h"
+#include "guest/task.h"
 
 extern "C" const Elf64_Ehdr __ehdr_start;
 extern "C" char __tine_constants_end[], __tine_library_delete_begin[], __tine_library_delete_end[];
-extern "C" char __tine_private_begin[], __tine_private_end[];
+extern "C" char __tine_private_begin[], __tine_private_end[], _end[];
 extern "C" char __tine_thread_locals_begin[], __tine_thread_locals_end[];
 
 namespace tine::guest {
@@ -27,6 +28,12 @@ std::span<const Elf64_Phdr> ProgramHeaders() {
 Range Constants() { return {AddressOf(&__ehdr_start), AddressOf(__tine_constants_end)}; }
 
 Range LibraryData() { return {AddressOf(__tine_private_begin), AddressOf(__tine_private_end)}; }
+
+bool IsVariable(Address address) {
+  const std::uint64_t depth = (address - abi::StackAt(0).begin) / abi::kStackSpacing;
+  return Range{AddressOf(__tine_private_begin), AddressOf(_end)}.Contains(address) || abi::kHeap.Contains(address) ||
+         (depth <= task.depth && abi::StackAt(depth).Contains(address));
+}
 
 Range ProgramThreadLocals() {
   const Elf64_Phdr& segment = *std::ranges::find(ProgramHeaders(), Elf64_Word{PT_TLS}, &Elf64_Phdr::p_type);

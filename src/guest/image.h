@@ -17,6 +17,9 @@ abi::Range Constants();
 // The static data of this runtime, and that of the libraries which compiler/library_state.txt calls private.
 abi::Range LibraryData();
 
+// Whether a pointer there could be to a variable or an object on the heap.
+bool IsVariable(abi::Address address);
+
 // The program's own thread_local variables, without errno and the libraries' others.
 abi::Range ProgramThreadLocals();
 

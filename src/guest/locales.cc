@@ -42,12 +42,19 @@ Range RangeOf(const T* first, std::size_t count = 1) {
 }
 
 // The tables that a ctype<char> fills when it first widens or narrows a character.
-void RemoveCharacterCaches(const Locale& locale, RangeSet& kept) {
-  const Facet* facet = locale._M_facets[std::ctype<char>::id._M_id()];
-  if (!lasting_facets->contains(facet)) return;
+Range CharacterCachesOf(const Facet* facet) {
   const auto* characters = static_cast<const std::ctype<char>*>(facet);
-  kept.Remove({AddressOf(&characters->_M_widen_ok), AddressOf(&characters->_M_narrow_ok + 1)});
+  return {AddressOf(&characters->_M_widen_ok), AddressOf(&characters->_M_narrow_ok + 1)};
 }
+
+bool StillLasts(Address address) {
+  const auto* facet = reinterpret_cast<const Facet*>(address);
+  const auto entry = lasting_facets->find(facet);
+  return entry != lasting_facets->end() && VtableOf(facet) == entry->second && Lasts(facet->_M_refcount);
+}
+
+constexpr ClaimKind kFacet = {StillLasts,
+                              [](Address facet) { lasting_facets->erase(reinterpret_cast<const Facet*>(facet)); }};
 
 void NoteInstalled(const std::locale& locale) {
   if (locale._M_impl == std::locale::_S_classic) return;
@@ -62,18 +69,21 @@ void MakeClassicLocale() { std::locale::classic(); }
 
 }  // namespace
 
-void RemoveLocales(RangeSet& kept) {
+void RemoveLocales(RangeSet& kept, Claims& claims) {
   if (!locales.made()) return;
   for (Locale* locale : *locales) {
     if (!Lasts(locale->_M_refcount)) MakeLast(*locale);
     kept.Remove(RangeOf(locale));
     kept.Remove(RangeOf(locale->_M_caches, locale->_M_facets_size));
   }
-  std::erase_if(*lasting_facets, [](const auto& entry) {
-    return VtableOf(entry.first) != entry.second || !Lasts(entry.first->_M_refcount);
-  });
-  for (const auto& [facet, vtable] : *lasting_facets) kept.Remove(RangeOf(&facet->_M_refcount));
-  for (const Locale* locale : *locales) RemoveCharacterCaches(*locale, kept);
+  std::erase_if(*lasting_facets, [](const auto& entry) { return !StillLasts(AddressOf(entry.first)); });
+  PrivateSet<const Facet*> character_facets;
+  for (const Locale* locale : *locales) character_facets.insert(locale->_M_facets[std::ctype<char>::id._M_id()]);
+  for (const auto& [facet, vtable] : *lasting_facets) {
+    const std::array parts = {RangeOf(&facet->_M_refcount),
+                              character_facets.contains(facet) ? CharacterCachesOf(facet) : Range{}};
+    claims.Add(kFacet, AddressOf(facet), parts, std::array{AddressOf(facet)}, kept);
+  }
 }
 
 PrivateVector<Address> OwnLocales() {

@@ -1,6 +1,7 @@
 // Keeps the C++ library's locales out of conflicts. See journal/library-bookkeeping.md.
 #pragma once
 
+#include "guest/claims.h"
 #include "guest/heap/range_set.h"
 #include "guest/private_memory.h"
 
@@ -8,7 +9,7 @@ namespace tine::guest {
 
 // Removes the reference counts and caches of every locale and facet. As the counts then miss what children keep, those
 // locales are made to last for ever.
-void RemoveLocales(RangeSet& kept);
+void RemoveLocales(RangeSet& kept, Claims& claims);
 
 // The locales that a child made and that still exist, so that its parent's later forks know of them.
 PrivateVector<Address> OwnLocales();

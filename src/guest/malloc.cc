@@ -40,7 +40,9 @@ void StoreFirstByte(Address object) {
 
 // An object that the parent cannot see being changed, such as an open FILE, is still in use there.
 void PassFreeUp(Address object) {
-  if (task.origin->keeps_heap && task.Keeps(object)) task.freed_inherited->push_back(object);
+  const Fork& origin = *task.origin;
+  if (origin.keeps_heap && (task.Keeps(object) || object == origin.random_array))
+    task.freed_inherited->push_back(object);
 }
 
 [[gnu::noinline]] void FreeShared(Address object) {

@@ -4,6 +4,7 @@
 #include <bit>
 #include <utility>
 
+#include "guest/borrowed_objects.h"
 #include "guest/gate.h"
 #include "guest/image.h"
 #include "guest/library_objects.h"
@@ -30,7 +31,10 @@ abi::ReduceOp OpOf(const Reducer& reducer) {
 
 }  // namespace
 
-void ChooseWhatIsKept(const Keep& keep, Fork& fork) {
+Ranges ChooseWhatIsKept(const ForkOptions& options, Fork& fork) {
+  const Keep& keep = options.keep;
+  for (const detail::Bytes place : keep.places) fork.claims.Exempt(RangeOf(place));
+  for (const Reducer& reducer : options.reduce) fork.claims.Exempt(RangeOf(reducer.place.bytes));
   RangeSet kept(PrivateMemory());
   if (keep.all) {
     kept.Add(abi::kImage);
@@ -43,12 +47,14 @@ void ChooseWhatIsKept(const Keep& keep, Fork& fork) {
   for (const detail::Bytes place : keep.places) kept.Add(RangeOf(place));
   kept.Remove(LibraryData());
   kept.Remove(RangeOf(fork.body.unmerged));
-  fork.files = RemoveStreams(kept);
-  if (keep.all) fork.formats = RemoveFormats(kept);
-  RemoveLocales(kept);
+  fork.files = RemoveStreams(kept, fork.claims);
+  if (keep.all) fork.formats = RemoveFormats(kept, fork.claims);
+  RemoveLocales(kept, fork.claims);
+  fork.random_array = RemoveRandomArray(kept, fork.claims);
   library_objects.RemoveFrom(kept);
   fork.keep = kept.ToVector();
   fork.moment = NextMoment();
+  return fork.claims.Close(kept);
 }
 
 Ranges BoolsThatStartTrue(const std::vector<Reducer>& reducers) {

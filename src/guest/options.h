@@ -10,7 +10,8 @@
 namespace tine::guest {
 
 // Fills in what the joins of `fork` merge, and notes the state that they leave out.
-void ChooseWhatIsKept(const Keep& keep, Fork& fork);
+// Returns what the node is to keep, which includes the claims.
+Ranges ChooseWhatIsKept(const ForkOptions& options, Fork& fork);
 
 // Sorted. Throws std::invalid_argument if they overlap or are misaligned.
 PrivateVector<abi::Reducer> CheckedReducers(const std::vector<Reducer>& reducers);

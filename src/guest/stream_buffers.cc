@@ -47,8 +47,8 @@ void GiveOwnBuffer(std::FILE& file) {
 
 void GiveOwnBuffer(std::filebuf& buffer) {
   if (buffer._M_buf == nullptr || buffer._M_buf_allocated) return;
-  char* const lent = std::exchange(buffer._M_buf, nullptr);
-  if (buffer._M_file._M_cfile == nullptr) return;  // It allocates one when it is opened.
+  if (buffer._M_file._M_cfile == nullptr) return;  // It lets go when it is opened, which proves that it is a stream.
+  char* const lent = buffer._M_buf;
   const UncappedHeap uncapped;
   const std::size_t size_bytes = buffer._M_buf_size * sizeof(wchar_t);  // It may be a wide one.
   buffer._M_buf = new char[size_bytes];

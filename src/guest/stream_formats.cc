@@ -3,10 +3,11 @@
 
 #include <algorithm>
 #include <cstddef>
-#include <ios>
+#include <istream>
 
 #include "guest/gate.h"
 #include "guest/image.h"
+#include "guest/stream_parts.h"
 #include "guest/task.h"
 
 // Weak, so that they draw nothing into a program.
@@ -30,9 +31,19 @@ constinit Lazy<PrivateMap<Address, Moment>> streams;
 
 std::uint64_t& WordAt(Address address) { return *reinterpret_cast<std::uint64_t*>(address); }
 
-StreamFormat FormatOf(Address stream) {
-  StreamFormat format = {.stream = stream};
-  std::ranges::transform(kWordOffsets, format.words.begin(), [&](std::size_t at) { return WordAt(stream + at); });
+// Where each word is. One that the stream lacks has an empty range.
+std::array<Range, 6> PlacesOf(const StreamFormat& format) {
+  const auto word = [](Address begin) { return Range{begin, begin + kWordBytes}; };
+  std::array<Range, 6> places;
+  std::ranges::transform(kWordOffsets, places.begin(), [&](std::size_t at) { return word(format.stream + at); });
+  if (format.input != 0) places.back() = word(format.input + sizeof(void*));
+  return places;
+}
+
+StreamFormat FormatOf(Address stream, Address input) {
+  StreamFormat format = {.stream = stream, .input = input};
+  std::ranges::transform(PlacesOf(format), format.words.begin(),
+                         [](Range place) { return place.empty() ? 0 : WordAt(place.begin); });
   return format;
 }
 
@@ -51,15 +62,30 @@ bool ExistsSince(Address stream, Moment forked) {
   return entry != streams->end() && entry->second < forked;
 }
 
+bool WasDestroyed(Address stream) { return task.destroyed_streams.made() && task.destroyed_streams->contains(stream); }
+
+void OnDestroyed(Address stream) {
+  NoteLibraryUse(stream);
+  const auto entry = streams->extract(stream);
+  if (entry && !task.is_root() && task.origin->keeps_heap && entry.mapped() < task.origin->moment) {
+    task.destroyed_streams->insert(stream);
+  }
+}
+
+constexpr ClaimKind kFormat = {
+    .is_sound = [](Address stream) { return WasDestroyed(stream) || Constants().Contains(WordAt(stream)); },
+    .forget = [](Address stream) { streams->erase(stream); }};
+
 }  // namespace
 
-PrivateVector<StreamFormat> RemoveFormats(RangeSet& kept) {
+PrivateVector<StreamFormat> RemoveFormats(RangeSet& kept, Claims& claims) {
   PrivateVector<StreamFormat> formats;
   if (!streams.made()) return formats;
   for (const auto& [stream, made] : *streams) {
     if (!kept.Overlaps({stream + kFirst, stream + kFirst + 1}) || !NeedsWatching(stream)) continue;
-    formats.push_back(FormatOf(stream));
-    for (const std::size_t at : kWordOffsets) kept.Remove({stream + at, stream + at + kWordBytes});
+    const StreamFormat format = FormatOf(stream, IstreamOf(reinterpret_cast<const std::ios_base*>(stream)));
+    if (claims.Add(kFormat, stream, PlacesOf(format), std::array{stream, format.input}, kept))
+      formats.push_back(format);
   }
   return formats;
 }
@@ -68,12 +94,20 @@ PrivateVector<FormatChange> ChangedFormats(std::span<const StreamFormat> at_fork
   PrivateVector<FormatChange> changes;
   if (!streams.made()) return changes;
   for (const StreamFormat& before : at_fork) {
+    if (!streams->contains(before.stream) && !WasDestroyed(before.stream)) continue;  // Its claim was refuted.
     const bool exists = ExistsSince(before.stream, forked);
-    FormatChange change = {FormatOf(before.stream), exists ? FormatChange::kChanged : FormatChange::kDestroyed, 0};
-    for (std::size_t i = 0; i < kWordOffsets.size(); ++i) {
+    FormatChange change = {FormatOf(before.stream, before.input),
+                           exists ? FormatChange::kChanged : FormatChange::kDestroyed, 0};
+    for (std::size_t i = 0; i < before.words.size(); ++i) {
       if (!exists || change.format.words[i] != before.words[i]) change.changed_words |= 1U << i;
     }
     if (change.changed_words != 0) changes.push_back(change);
+  }
+  if (task.destroyed_streams.made()) {
+    for (const Address stream : *task.destroyed_streams) {
+      if (std::ranges::binary_search(at_fork, stream, {}, &StreamFormat::stream)) continue;
+      changes.push_back({{.stream = stream}, FormatChange::kDestroyed, 0});
+    }
   }
   for (const auto& [stream, made] : *streams) {
     if (made > forked && task.Keeps(stream) && NeedsWatching(stream)) {
@@ -90,10 +124,11 @@ void AdoptFormat(const FormatChange& change, Moment forked) {
     return;
   }
   if (!ExistsSince(stream, forked)) return;
-  for (std::size_t i = 0; i < kWordOffsets.size(); ++i) {
-    if ((change.changed_words >> i & 1) != 0) WordAt(stream + kWordOffsets[i]) = change.format.words[i];
+  const auto places = PlacesOf(change.format);
+  for (std::size_t i = 0; i < places.size(); ++i) {
+    if ((change.changed_words >> i & 1) != 0 && !places[i].empty()) WordAt(places[i].begin) = change.format.words[i];
   }
-  if (change.kind == FormatChange::kDestroyed) streams->erase(stream);
+  if (change.kind == FormatChange::kDestroyed) OnDestroyed(stream);
 }
 
 extern "C" {
@@ -102,12 +137,13 @@ extern "C" {
 void __real__ZNSt8ios_baseC2Ev(std::ios_base* stream);
 void __wrap__ZNSt8ios_baseC2Ev(std::ios_base* stream) {
   __real__ZNSt8ios_baseC2Ev(stream);
+  NoteLibraryUse(AddressOf(stream));
   if (!LibraryData().Contains(AddressOf(stream))) (*streams)[AddressOf(stream)] = NextMoment();
 }
 
 void __real__ZNSt8ios_baseD2Ev(std::ios_base* stream);
 void __wrap__ZNSt8ios_baseD2Ev(std::ios_base* stream) {
-  streams->erase(AddressOf(stream));
+  OnDestroyed(AddressOf(stream));
   __real__ZNSt8ios_baseD2Ev(stream);
 }
 

@@ -1,12 +1,13 @@
-// The width, precision, flags, fill and error state of the program's own streams, such as one on cout's buffer or on
-// none. Almost any output stores to them, so they must not conflict; yet the parent can see them, so they must not be
-// dropped. They travel in the child's will, and the last join wins. String streams are ordinary memory.
+// The width, precision, flags, fill, gcount and error state of the program's own streams, such as one on cout's buffer
+// or on none. Almost any output stores to them, so they must not conflict; yet the parent can see them, so they must
+// not be dropped. They travel in the child's will, and the last join wins. String streams are ordinary memory.
 #pragma once
 
 #include <array>
 #include <cstdint>
 #include <span>
 
+#include "guest/claims.h"
 #include "guest/heap/range_set.h"
 #include "guest/moment.h"
 #include "guest/private_memory.h"
@@ -15,7 +16,8 @@ namespace tine::guest {
 
 struct StreamFormat {
   Address stream;  // Its ios_base.
-  std::array<std::uint64_t, 5> words;
+  Address input;   // Its basic_istream, whose gcount is the last word. Or 0.
+  std::array<std::uint64_t, 6> words;
 };
 
 struct FormatChange {
@@ -27,7 +29,7 @@ struct FormatChange {
 };
 
 // At a fork. Returns what it took out of `kept`, in order of address.
-PrivateVector<StreamFormat> RemoveFormats(RangeSet& kept);
+PrivateVector<StreamFormat> RemoveFormats(RangeSet& kept, Claims& claims);
 
 // In a child that is ending, and then in its parent.
 PrivateVector<FormatChange> ChangedFormats(std::span<const StreamFormat> at_fork, Moment forked);

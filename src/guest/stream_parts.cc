@@ -37,7 +37,8 @@ const std::ios* IosOf(Address stream, const std::filebuf* buffer) {
     return nullptr;
   }
   const auto* ios = reinterpret_cast<const std::ios*>(stream + offset);
-  return ios->_M_streambuf == buffer ? ios : nullptr;
+  const bool is_sound = ios->_M_tie == nullptr || IsVariable(AddressOf(ios->_M_tie));
+  return is_sound && ios->_M_streambuf == buffer ? ios : nullptr;
 }
 
 }  // namespace
@@ -58,12 +59,18 @@ StreamParts PartsOfStream(const std::filebuf* buffer) {
   if (ios == nullptr) return parts;
   parts[kIosPart] = {AddressOf(ios), AddressOf(ios) + sizeof(std::ios)};
 
-  if (VtableHeaderOf(AddressOf(ios))->type == nullptr) return parts;
-  const std::ios_base* base = ios;
-  const void* input = dynamic_cast<const std::istream*>(base);
-  if (input == nullptr) input = dynamic_cast<const std::wistream*>(base);
-  if (input != nullptr) parts[2] = {AddressOf(input), AddressOf(input) + kIstreamBytes};
+  if (const Address input = IstreamOf(ios)) parts[2] = {input, input + kIstreamBytes};
   return parts;
+}
+
+Address IstreamOf(const std::ios_base* stream) {
+  const VtableHeader* header = VtableHeaderOf(AddressOf(stream));
+  if (header == nullptr || header->type == nullptr || header->offset_to_top > 0) return 0;
+  const Address top = AddressOf(stream) + header->offset_to_top;
+  const VtableHeader* whole = IsVariable(top) ? VtableHeaderOf(top) : nullptr;
+  if (whole == nullptr || whole->type != header->type) return 0;
+  if (const void* input = dynamic_cast<const std::istream*>(stream)) return AddressOf(input);
+  return AddressOf(dynamic_cast<const std::wistream*>(stream));
 }
 
 }  // namespace tine::guest

@@ -16,4 +16,7 @@ inline constexpr std::size_t kIosPart = 1;
 // A part that cannot be proved to be the library's is left empty. It is then merged, so the worst is a conflict.
 StreamParts PartsOfStream(const std::filebuf* buffer);
 
+// The basic_istream of which that is the base, or 0 if none can be proved.
+Address IstreamOf(const std::ios_base* stream);
+
 }  // namespace tine::guest

@@ -71,11 +71,47 @@ bool IsOpen(const std::FILE* wanted) {
   return false;
 }
 
-// One that a child destroyed is still listed in its parent, which may have reused the memory.
-bool StillExists(const std::filebuf* buffer) {
-  const std::FILE* file = buffer->_M_file._M_cfile;
-  return VtableOf(buffer) == plain_filebuf_vtable || file == &kChildsFile || IsOpen(file);
+bool HasVtable(Address object) {
+  return IsVariable(object) && Constants().Contains(*reinterpret_cast<const Address*>(object));
 }
+
+// What holds of any plain filebuf between calls, narrow or wide.
+bool IsConsistent(const std::filebuf& buffer) {
+  const Address file = AddressOf(buffer._M_file._M_cfile), begin = AddressOf(buffer._M_buf);
+  if (file != 0 && file != AddressOf(&kChildsFile) && AllocatedBytesAt(file) == 0) return false;
+  if (buffer._M_buf_allocated && AllocatedBytesAt(begin) < buffer._M_buf_size) return false;
+  if (buffer._M_ext_buf != nullptr && buffer._M_ext_buf_size <= 0) return false;
+  if (buffer.pptr() != nullptr && (file == 0 || buffer.pbase() == nullptr)) return false;
+  const auto byte = [](const bool& flag) { return *reinterpret_cast<const unsigned char*>(&flag); };
+  if (byte(buffer._M_reading) + byte(buffer._M_writing) > 1 || byte(buffer._M_buf_allocated) > 1) return false;
+  if (const void* facet = buffer._M_codecvt; facet != nullptr && !HasVtable(AddressOf(facet))) return false;
+  const auto is_position = [&](const char* position) {
+    const Address at = AddressOf(position);  // It may be in the object itself, after a character was put back.
+    return at == 0 || (begin != 0 && at - begin <= buffer._M_buf_size * sizeof(wchar_t)) ||
+           at - AddressOf(&buffer) < sizeof(buffer);
+  };
+  return std::ranges::all_of(
+      std::array{buffer.eback(), buffer.gptr(), buffer.egptr(), buffer.pbase(), buffer.pptr(), buffer.epptr()},
+      is_position);
+}
+
+// The memory of one that is listed may have been reused, with no destructor or after a child destroyed it.
+bool StillExists(const std::filebuf* buffer) {
+  if (VtableOf(buffer) == plain_filebuf_vtable) return IsConsistent(*buffer);
+  const std::FILE* file = buffer->_M_file._M_cfile;
+  return HasVtable(AddressOf(buffer)) && (file == &kChildsFile || IsOpen(file));
+}
+
+std::filebuf* FilebufAt(Address address) { return reinterpret_cast<std::filebuf*>(address); }
+
+// One of another class is hard to know once it is closed, and closing it is no reason to merge it.
+bool IsSoundOrDestroyed(Address filebuf) {
+  const std::filebuf* buffer = FilebufAt(filebuf);
+  if (!filebufs->contains(FilebufAt(filebuf))) return true;
+  return VtableOf(buffer) == plain_filebuf_vtable ? IsConsistent(*buffer) : HasVtable(filebuf);
+}
+
+constexpr ClaimKind kFileStream = {IsSoundOrDestroyed, [](Address filebuf) { filebufs->erase(FilebufAt(filebuf)); }};
 
 StreamFile Describe(const std::filebuf* buffer, Address ios) {
   const std::uint32_t state = ios == 0 ? 0 : reinterpret_cast<const std::ios_base*>(ios)->_M_streambuf_state;
@@ -138,12 +174,25 @@ struct WideData {
 // What iword, pword and register_callback have allocated.
 void RemoveExtensions(const std::ios_base& stream, RangeSet& kept) {
   if (stream._M_word != stream._M_local_word) kept.Remove(Allocation(stream._M_word));
-  for (const auto* callback = stream._M_callbacks; callback != nullptr; callback = callback->_M_next) {
+  for (const auto* callback = stream._M_callbacks; !Allocation(callback).empty(); callback = callback->_M_next) {
     kept.Remove(Allocation(callback));
   }
 }
 
+bool Claim(const std::filebuf* buffer, StreamParts& parts, RangeSet& kept, Claims& claims) {
+  if (!StillExists(buffer)) return false;
+  parts = PartsOfStream(buffer);
+  const std::array handles = {AddressOf(buffer),
+                              parts[0].begin,
+                              parts[1].begin,
+                              parts[2].begin,
+                              AddressOf(&buffer->_M_state_cur),
+                              AddressOf(&buffer->_M_state_last)};
+  return claims.Add(kFileStream, AddressOf(buffer), parts, handles, kept);
+}
+
 void OnMade(std::filebuf* buffer) {
+  NoteLibraryUse(AddressOf(buffer));
   Listing listing = {.depth = task.depth};
   // One that is made in the place of an inherited stream is as private as that was.
   if (task.former_streams.made()) {
@@ -157,6 +206,7 @@ void OnMade(std::filebuf* buffer) {
 }
 
 void OnDestroyed(std::filebuf* buffer) {
+  NoteLibraryUse(AddressOf(buffer));
   const auto entry = filebufs->extract(buffer);
   if (entry && entry.mapped().depth < task.depth && task.origin->keeps_heap) {
     task.former_streams->push_back({AddressOf(buffer), entry.mapped().left_out});
@@ -229,7 +279,7 @@ PrivateVector<std::pair<Address, const std::ios*>> ForkedFileStreams() {
 
 bool IsForkedFileStream(Address filebuf) { return filebufs->contains(reinterpret_cast<std::filebuf*>(filebuf)); }
 
-PrivateVector<StreamFile> RemoveStreams(RangeSet& kept) {
+PrivateVector<StreamFile> RemoveStreams(RangeSet& kept, Claims& claims) {
   for (std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
     GiveOwnBuffer(*file);
     _IO_doallocbuf(file);  // Or each child that used the file would leak a buffer.
@@ -249,16 +299,17 @@ PrivateVector<StreamFile> RemoveStreams(RangeSet& kept) {
   }
   PrivateVector<StreamFile> streams;
   if (!filebufs.made()) return streams;
-  std::erase_if(*filebufs, [](const auto& entry) { return !StillExists(entry.first); });
-  for (auto& [buffer, listing] : *filebufs) {
-    listing.left_out = PartsOfStream(buffer);
-    for (const Range part : listing.left_out) kept.Remove(part);
+  for (auto entry = filebufs->begin(); entry != filebufs->end();) {
+    auto& [buffer, listing] = *entry;
+    entry = Claim(buffer, listing.left_out, kept, claims) ? std::next(entry) : filebufs->erase(entry);
+  }
+  for (const auto& [buffer, listing] : *filebufs) {
     if (const Range ios = listing.left_out[kIosPart]; !ios.empty()) {
       RemoveExtensions(*reinterpret_cast<const std::ios_base*>(ios.begin), kept);
     }
     kept.Remove(Allocation(buffer->_M_ext_buf));
     GiveOwnBuffer(*buffer);
-    kept.Remove(Allocation(buffer->_M_buf));
+    if (buffer->_M_buf_allocated) kept.Remove(Allocation(buffer->_M_buf));
     streams.push_back(Describe(buffer, listing.left_out[kIosPart].begin));
   }
   return streams;
@@ -347,6 +398,8 @@ void* __wrap__ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei(std::__basic_file
   std::filebuf* buffer = FilebufHolding(file);
   OnMade(buffer);
   if (buffer->_M_buf_size == 0) buffer->_M_buf_size = BUFSIZ;
+  const bool has_been_forked = !filebufs->at(buffer).left_out[0].empty();
+  if (has_been_forked && !buffer->_M_buf_allocated) buffer->_M_buf = nullptr;  // See stream_buffers.h.
   void* opened = __real__ZNSt12__basic_fileIcE4openEPKcSt13_Ios_Openmodei(file, path, mode, permissions);
   if (opened == nullptr) filebufs->at(buffer).emptied = NextMoment();
   return opened;

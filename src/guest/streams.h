@@ -6,6 +6,7 @@
 #include <cstdio>
 #include <span>
 
+#include "guest/claims.h"
 #include "guest/heap/range_set.h"
 #include "guest/moment.h"
 #include "guest/private_memory.h"
@@ -48,7 +49,7 @@ struct StreamFile {
 
 // Removes every FILE, every file stream and their buffers, so that each child has its own. Returns the file streams, in
 // order of address.
-PrivateVector<StreamFile> RemoveStreams(RangeSet& kept);
+PrivateVector<StreamFile> RemoveStreams(RangeSet& kept, Claims& claims);
 
 // In a child that is ending: the file streams that it made, opened, moved or swapped, by whatever means.
 PrivateVector<StreamFile> ChangedStreams(std::span<const StreamFile> at_fork, Moment forked);

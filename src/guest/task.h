@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <span>
 
+#include "guest/claims.h"
 #include "guest/exit_handlers.h"
 #include "guest/heap/heap.h"
 #include "guest/private_memory.h"
@@ -42,6 +43,8 @@ struct Fork {
   // What `keep` leaves out although the parent can see it. A child compares these as it ends, and its will says what
   // differs.
   Moment moment;
+  Claims claims;
+  Address random_array = 0;  // If initstate's is among them.
   PrivateVector<StreamFile> files;
   PrivateVector<StreamFormat> formats;
 };
@@ -61,6 +64,8 @@ struct ThisTask {
   std::uint64_t children_forked = 0;
   Lazy<PrivateMap<std::uint64_t, Fork>> forks;   // By Fork::first_child.
   Lazy<PrivateVector<Address>> freed_inherited;  // For the parent to free.
+  Lazy<PrivateSet<Address>> used_handles;        // See claims.h.
+  Lazy<PrivateSet<Address>> destroyed_streams;   // Each ios_base that it inherited and destroyed.
   Lazy<PrivateVector<FormerStream>> former_streams;
   Lazy<PrivateRangeSet> childrens_descriptors;                         // Those that its own joins have brought.
   Lazy<PrivateVector<Range>> unmapped_inherited;                       // For the parent to forget.

@@ -133,6 +133,8 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kStoreZeros:
       TRY(StoreZeros(TRY(guest_.Read<abi::Range>(arguments))));
       return 0;
+    case kHasStored:
+      return TRY(memory_.HasStored(TRY(guest_.Read(TRY(guest_.Read<abi::Array<abi::Range>>(arguments)))))) ? 1 : 0;
     case kWriteText:
       TRY(WriteText(TRY(guest_.Read<abi::WriteText>(arguments))));
       return 0;

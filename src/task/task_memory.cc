@@ -118,6 +118,12 @@ Result<> TaskMemory::Discard(Range range) {
   return host_.Witness(event::Discarded{range});
 }
 
+Result<bool> TaskMemory::HasStored(std::span<const abi::Range> ranges) {
+  if (!writes_) return false;
+  TRY(Absorb(TRY(pager_.Seal())));
+  return std::ranges::any_of(ranges, [&](abi::Range range) { return writes_->HasStored(range); });
+}
+
 Result<Delta> TaskMemory::Finish(const RangeSet& dropped) {
   const PhaseScope phase(Phase::kMerging);
   writes_->Drop(dropped);

@@ -35,6 +35,8 @@ class TaskMemory {
   // `child` is the last whose contribution is in `totals`.
   Result<> MergeReduction(const TaskId& child, const RangeSet& places, std::vector<Edit> totals);
   Result<> Discard(Range range);
+  // Whether the parent would get a marked store in one of these ranges.
+  Result<bool> HasStored(std::span<const abi::Range> ranges);
   // The end of a task that is not the root. Writes in `dropped` are left out.
   Result<Delta> Finish(const RangeSet& dropped);
 

@@ -74,6 +74,18 @@ void WriteSet::Reduced(const RangeSet& places) {
   places.ForEachBlock([&](BlockIndex block, const Mask& mask) { Add(block, mask, {}, nullptr); });
 }
 
+bool WriteSet::HasStored(Range range) const {
+  if (range.empty() || range.end > abi::kMemoryLimit) return false;
+  range.end = std::min(range.end, RangeOf(BlockOf(range.begin)).end + kBlockBytes);
+  bool found = false;
+  RangeSet{{range}}.ForEachBlock([&](BlockIndex block, const Mask& wanted) {
+    Bitmap stored = held_.Touches(block) ? held_.In(block) : Bitmap();
+    if (const auto written = written_.find(block); written != written_.end()) AddAll(written->second.stored, stored);
+    found |= wanted.Overlaps(stored);
+  });
+  return found;
+}
+
 void WriteSet::Drop(const RangeSet& ranges) {
   keep_ = keep_.Without(ranges);
   held_.LetGoUnlessWithin(keep_);

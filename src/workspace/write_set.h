@@ -40,6 +40,9 @@ class WriteSet {
   void Reduced(const RangeSet& places);
   Result<> Zeroed(BlockIndex block);
 
+  // Whether it holds a marked store there. Only the range's first two blocks are looked at.
+  bool HasStored(Range range) const;
+
   // The end of the task, in three steps. First the ranges that turned out not to be kept; then each block with changes
   // that the workspace has not seen; then the rest. A block gives the same edits by either way.
   void Drop(const RangeSet& ranges);

@@ -7,7 +7,10 @@
 #include <iterator>
 #include <memory>
 #include <span>
+#include <stdexcept>
+#include <tuple>
 #include <type_traits>
+#include <utility>
 
 namespace tine::detail {
 
@@ -33,9 +36,25 @@ auto ElementsOf(P& place) {
 template <class P>
 using ElementOf = typename decltype(ElementsOf(std::declval<P&>()))::value_type;
 
-// A temporary is not a place, unless it is a view of one.
+template <class T>
+inline constexpr bool kIsTupleOfValues = false;
+template <class... Members>
+inline constexpr bool kIsTupleOfValues<std::tuple<Members...>> = (!std::is_reference_v<Members> && ...);
+template <class First, class Second>
+inline constexpr bool kIsTupleOfValues<std::pair<First, Second>> = kIsTupleOfValues<std::tuple<First, Second>>;
+
+// Not a handle, such as a view, a matrix's column or the result of std::tie. What is written through one lies
+// elsewhere. A class with an assignment of its own is taken for one, unless it can exist without being given anything.
+template <class T>
+concept HoldsItsValue = !std::ranges::enable_view<T> && (std::is_trivially_copyable_v<T> || std::is_aggregate_v<T> ||
+                                                         std::is_default_constructible_v<T> || kIsTupleOfValues<T>);
+
+// A temporary is not a place, unless it is a contiguous view of one.
 template <class P>
-concept Place = (std::is_lvalue_reference_v<P> || std::ranges::borrowed_range<P>) && PlainData<ElementOf<P>>;
+concept Place =
+    PlainData<ElementOf<P>> &&
+    ((std::ranges::contiguous_range<P&> && (std::is_lvalue_reference_v<P> || std::ranges::borrowed_range<P>)) ||
+     (std::is_lvalue_reference_v<P> && HoldsItsValue<std::remove_cvref_t<P>>));
 
 template <class P>
 Bytes BytesOf(P& place) {
@@ -49,6 +68,16 @@ template <class P>
 Bytes KeptBytesOf(P& place) {
   const Bytes elements = BytesOf(place);
   const Bytes object = {reinterpret_cast<std::uintptr_t>(std::addressof(place)), sizeof(P)};
+  if constexpr (std::ranges::forward_range<P&> && !std::ranges::contiguous_range<P&>) {
+    if constexpr (std::is_lvalue_reference_v<std::ranges::range_reference_t<P&>>) {
+      for (auto& element : place) {
+        if (reinterpret_cast<std::uintptr_t>(std::addressof(element)) - object.address < object.size) continue;
+        throw std::invalid_argument(
+            "tine: only(...) was given a range whose elements are neither contiguous nor within it; name what holds "
+            "them");
+      }
+    }
+  }
   return PlainData<P> && elements.address - object.address < object.size ? object : elements;
 }
 

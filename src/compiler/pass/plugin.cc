@@ -6,6 +6,7 @@
 #include <llvm/Support/CommandLine.h>
 
 #include "compiler/pass/library_calls.h"
+#include "compiler/pass/library_reports.h"
 #include "compiler/pass/marks.h"
 #include "compiler/pass/shared_definitions.h"
 #include "compiler/pass/stream_buffers.h"
@@ -26,6 +27,7 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
     for (llvm::Function& function : module) {
       ExemptReferenceCounts(function);
       ReportStreamBufferUse(function);
+      if (with_marks) ReportLibraryUse(function);
     }
     return llvm::PreservedAnalyses::none();
   }

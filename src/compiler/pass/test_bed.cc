@@ -36,6 +36,7 @@ extern "C" {
 
 std::uint64_t __tine_work_left = INT64_MAX;
 [[noreturn]] void __tine_out_of_ticks() { std::longjmp(out_of_ticks, 1); }
+void __tine_library_used(const void* /*object*/) {}
 
 int __real___libc_start_main(Main, int, char**, void (*)(), void (*)(), void (*)(), void*);
 
