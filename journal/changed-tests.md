@@ -16,6 +16,9 @@ All figures were taken at a load of 60 to 110 on 32 cores.
 | The unjoined `joins` hog | The system's threshold was lowered (`Attempt::IsRunShort`). The test's 64 MiB and 3 s are the same in every draft that we found |
 | `flip_in_vault` reseals the index | As strict: its assertions are the same, and the single flip has a test of its own |
 | `silence_test.cc` became `judge_test.cc` | It had lost "a probe every second", and 500 ms had become 600. **Both restored** |
+| `test_a_private_cluster_takes_its_log_from_home...` | Wrong: it demanded `acknowledged` of a run whose replicas were deleted, which the contract forbids (L23). It now demands the opposite, in the result and the last line |
+| `test_run_says_so_if_it_has_shown_text...` became `test_a_run_is_aborted_if_its_spoilt_log...` | Wrong: it demanded a result that contradicts shown text (L24). The fault and exit code 4 are the same, and now no such result may exist |
+| `StoredFormatsChangeOnlyWithTheirVersions` has another size for an entry | As it asks, the version rose with it |
 | `repair_queue_test.cc` | The same orders and sizes, through the new interface |
 | `ResumesFromItsDiskAfterAllHaveStopped` starts all three | Overtaken: two of three cannot prove that they have forgotten nothing. A new test demands that they wait |
 | `StartsOverFromTheSurvivor...`, and repair on three nodes, use `recover` | Overtaken: going on without proof is the administrator's command |

@@ -49,4 +49,4 @@ that etcd has forgotten; and it does not deny a run that has yet to be put back.
 **Checked**, on a loaded host. Five of the six new scenarios in `recovery_test.cc` fail at 0e5e4f8; the sixth guards the new rule. The checker with `--only go_on_without_proof` held with
 seed 315 (2 faults) and seed 202 (4 faults, 569 jobs), and every copy was seen whole within 2.1 s. Seed 315 also held once before the change, so only its scenario shows that cure.
 
-**Still weak.** While all three holders of one part of a recorded run are down, its other parts are not repaired. A run that is settled with a file lost is still listed as acknowledged.
+**Still weak.** While all three holders of one part of a recorded run are down, its other parts are not repaired.

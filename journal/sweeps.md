@@ -17,7 +17,7 @@ the next lead's result, and purged. Then etcd forgot the purge. The proposal was
 | Every holder keeps every tombstone | A file for each run, for ever |
 | **Holders keep the tombstone of a run that had several leads** | Chosen. Only such a run can have a loser. It survives two losses, like the run |
 
-It is put back as it was, so a holder that knows that the run has come back since still outranks it. Nothing deletes these files. A full disk lets the copy go without one.
+It is put back as it was, so a holder that knows that the run has come back since still outranks it. Nothing deletes these files. On a full disk the copy stays until one can be written.
 
 ## Other answers and copies at risk
 

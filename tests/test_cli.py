@@ -218,7 +218,8 @@ def test_a_run_whose_process_died_is_aborted_with_what_it_had_reached(tine, prog
 def test_a_private_cluster_takes_its_log_from_home_and_leaves_its_run_there(tine, program):
     alone = tine.run(program, "--", "logged", stdin="once")
     spread = tine.run("--nodes", 3, "--input-log", alone.result["run"], program, "--", "logged")
-    assert spread.answer == alone.answer and spread.result["acknowledged"], spread
+    assert spread.answer == alone.answer, spread
+    assert not spread.result["acknowledged"] and not spread.result["replicas"] and "acknowledged on" not in spread.stderr, spread
     assert tine.wait(spread.result["run"]).answer == alone.answer
 
 

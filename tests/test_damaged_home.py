@@ -5,6 +5,7 @@ import signal
 import pytest
 
 from harness.build import REPO, compile_tool
+from harness.processes import wait_until
 
 OUTPUT = """
 #include <tine/tine.h>
@@ -67,3 +68,14 @@ def test_a_ruined_first_page_of_the_index_loses_nothing(tine, run):
         index.write(b"\x55" * 4096)
     assert "was damaged" in tine("ls").stderr
     assert_kept(tine, run, [saved])
+
+
+def test_a_live_run_whose_host_file_cannot_be_opened_is_not_called_aborted(tine, compile_program):
+    running = tine.start_run(compile_program("int main() { for (volatile bool spins = true; spins;) continue; }"))
+    run = wait_until(running.run_id, "it is submitted")
+    host_file = tine.home / f"scratch/{run}.host"
+    host_file.unlink()
+    host_file.symlink_to(host_file)  # Modes would not bind root.
+    outcome = tine.wait(run)
+    assert outcome.code != 0 and outcome.result is None and ".host" in outcome.stderr, outcome
+    assert "aborted" not in tine("ls").stdout

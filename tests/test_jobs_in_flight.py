@@ -13,6 +13,15 @@ from harness.command import Tine
 from harness.processes import descendants, wait_until
 
 NODES = 5
+PRINTS_THE_TIME_AND_SPINS = r"""
+#include <tine/tine.h>
+#include <cstdio>
+int main() {
+  std::printf("%ld\n", tine::io::now().time_since_epoch().count());
+  tine::fork([] {}).join();
+  for (volatile bool spins = true; spins;) continue;
+}
+"""
 LOGS_AND_WAITS = r"""
 #include <cstdio>
 #include "gate.h"
@@ -257,7 +266,7 @@ def test_a_job_that_began_on_one_node_outlasts_that_node_once_the_cluster_has_gr
     assert first == second
 
 
-def test_run_says_so_if_it_has_shown_text_that_a_spoilt_log_could_not_repeat(start_cluster, compile_program):
+def test_a_run_is_aborted_if_its_spoilt_log_could_not_repeat_the_text_that_was_shown(start_cluster, compile_program):
     cluster = start_cluster(3, "--slots", 1)
     (gate := cluster.new_folder() / "gate").write_text("0")
     running = cluster.start_run("--live", f"gate={gate}", compile_program(LOGS_AND_WAITS, "-I", REPO / "tests/faults"))
@@ -269,9 +278,21 @@ def test_run_says_so_if_it_has_shown_text_that_a_spoilt_log_could_not_repeat(sta
     gate.write_text("1")
     cluster.up(3)
     outcome = running.wait()
-    assert outcome.code == 4 and "not the run's" in outcome.stderr, outcome
-    first, second = cluster.wait(run).stdout.split()
-    assert first == second != shown.strip()
+    assert outcome.code == 4 and "cut short" in outcome.stderr and outcome.stdout == shown, outcome
+    later = cluster.wait(run)
+    assert (later.code, later.result["status"], later.stdout) == (4, "aborted", ""), later
+
+
+def test_logs_never_shows_text_that_the_result_contradicts(start_cluster, compile_program):
+    cluster = start_cluster(3, "--slots", 1)
+    run = cluster.submit(compile_program(PRINTS_THE_TIME_AND_SPINS))
+    wait_until(lambda: cluster("logs", run).stdout, "the time is shown")
+    cluster.down()
+    for copy in cluster.dir.glob(f"nodes/*/data/input-logs/{run}-*"):
+        copy.write_bytes(b"")
+    cluster.up(3)
+    outcome = cluster.wait(run, timeout_s=60)
+    assert outcome.code == 4 and "cut short" in outcome.result["reason"], outcome
 
 
 def test_logs_outlasts_the_lead_whose_text_it_is_reading(cluster, tmp_path):

@@ -1,8 +1,12 @@
 """One node whose time of day is wrong costs no run and no job."""
 
+import os
+import signal
+
 import pytest
 
 from harness.build import REPO, compile_tool
+from harness.forgetting import all_ready
 from harness.processes import wait_until
 
 DAY_S = 86400
@@ -62,3 +66,42 @@ def test_a_new_lead_whose_clock_is_ahead_does_not_use_up_the_timeout(start_clust
     cluster.check("cluster", "restart", "--node", cluster.lead_of(run), env=clock.env)
     outcome = cluster.wait(run)
     assert outcome.code == 0, outcome
+
+
+def await_sweeps(cluster, compile_program):
+    """Runs that fail are to expire at once. Each shard of the table has its own sweep, so one is needed in each."""
+    fails, shards = compile_program("int main() { return 1; }"), {}
+    while len(shards) < 8:
+        run = cluster.submit(fails)
+        shards[int(run, 16) % 8] = run
+    wait_until(lambda: all(f"run {run}: expired" in cluster.node_logs() for run in shards.values()), "all are swept")
+
+
+def test_a_run_does_not_expire_early_by_a_clock_that_its_client_and_its_lead_share(start_cluster, job, compile_program, tmp_path):
+    cluster, clock = start_cluster(3, "--slots", 1), Clock(tmp_path / "clock", -30 * DAY_S)
+    cluster.check("cluster", "restart", "--node", "n0", env=clock.env)
+    run = wait_until(lambda: cluster.lead_of(new := cluster.run(*job, env=clock.env).result["run"]) == "n0" and new, "n0 leads one")
+    clock.set(0)
+    cluster.check("cluster", "retain", "--days", 7, "--not-ok-days", 1 / DAY_S)
+    await_sweeps(cluster, compile_program)
+    assert cluster.wait(run).code == 0
+
+
+def test_a_run_that_is_removed_by_a_slow_clock_alone_waits_in_the_bin(start_cluster, job, compile_program, tmp_path):
+    cluster, clock = start_cluster(3, "--slots", 1), Clock(tmp_path / "clock", 0)
+    cluster.check("cluster", "restart", "--node", "n0", env=clock.env)
+    before = cluster.run(*job)
+    silent = [cluster.node(node)["pid"] for node in ("n1", "n2")]
+    clock.set(-8 * DAY_S)
+    for pid in silent:
+        os.kill(pid, signal.SIGSTOP)  # Their members of etcd go on.
+    removed = cluster("rm", before.result["run"])
+    for pid in silent:
+        os.kill(pid, signal.SIGCONT)
+    clock.set(0)
+    assert removed.code == 0, removed
+    wait_until(lambda: all_ready(cluster), "the nodes are back")
+    cluster.check("cluster", "retain", "--days", 7, "--not-ok-days", 1 / DAY_S)
+    await_sweeps(cluster, compile_program)
+    cluster.check("bin", "restore", before.result["run"])
+    assert cluster.wait(before.result["run"]).answer == before.answer

@@ -26,6 +26,27 @@ Result<> Sync(const std::filesystem::path& path) {
   return {};
 }
 
+// Of a folder that all may write. It may be no more than the top of a new tmpfs, or one that root must not close.
+bool IsInCommonUse(const std::filesystem::path& folder, uid_t owner) {
+  std::error_code error;
+  for (const char* common : {"/tmp", "/var/tmp", "/dev/shm"}) {
+    if (std::filesystem::equivalent(folder, common, error)) return true;
+  }
+  for (std::filesystem::directory_iterator entry(folder, error); entry != end(entry); entry.increment(error)) {
+    struct stat status{};
+    if (lstat(entry->path().c_str(), &status) == 0 && status.st_uid != owner) return true;
+  }
+  return false;
+}
+
+Result<> MakeFolder(const std::filesystem::path& folder, mode_t mode) {
+  if (access(folder.c_str(), F_OK) == 0) return {};
+  const std::filesystem::path parent = folder.has_parent_path() ? folder.parent_path() : ".";
+  if (parent != folder) TRY(MakeFolder(parent, 0777));
+  if (mkdir(folder.c_str(), mode) != 0 && errno != EEXIST) return FailWithErrno("cannot make " + folder.native());
+  return SyncFolder(parent);
+}
+
 }  // namespace
 
 Result<std::string> ReadSmallFile(const std::filesystem::path& path) {
@@ -65,12 +86,18 @@ Result<> SyncTree(const std::filesystem::path& folder) {
   return Sync(folder / "..");
 }
 
-Result<> MakeSyncedFolder(const std::filesystem::path& folder) {
-  if (access(folder.c_str(), F_OK) == 0) return {};
-  const std::filesystem::path parent = folder.has_parent_path() ? folder.parent_path() : ".";
-  if (parent != folder) TRY(MakeSyncedFolder(parent));
-  if (mkdir(folder.c_str(), 0777) != 0 && errno != EEXIST) return FailWithErrno("cannot make " + folder.native());
-  return SyncFolder(parent);
+Result<> MakeSyncedFolder(const std::filesystem::path& folder) { return MakeFolder(folder, 0777); }
+
+Result<> MakePrivateFolder(const std::filesystem::path& folder) {
+  TRY(MakeFolder(folder, 0700));
+  struct stat status{};
+  if (stat(folder.c_str(), &status) != 0) return FailWithErrno(folder.native());
+  if (!S_ISDIR(status.st_mode) || (status.st_mode & (S_IRWXG | S_IRWXO)) == 0) return {};
+  if ((status.st_mode & S_ISVTX) != 0 && IsInCommonUse(folder, status.st_uid)) {
+    return Fail(ErrorKind::kBadInput, "{} is for all accounts; name a folder inside it", folder.native());
+  }
+  if (chmod(folder.c_str(), status.st_mode & (S_IRWXU | S_ISGID)) == 0) return {};
+  return FailWithErrno(fmt::format("cannot close {} to other accounts", folder.native()));
 }
 
 }  // namespace tine

@@ -20,5 +20,7 @@ Result<> SyncFolder(const std::filesystem::path& folder);
 Result<> SyncTree(const std::filesystem::path& folder);
 // Makes it and its parents, so that they outlast a power cut.
 Result<> MakeSyncedFolder(const std::filesystem::path& folder);
+// Likewise, and closes it to other accounts, even if it was there. Its parents are left open.
+Result<> MakePrivateFolder(const std::filesystem::path& folder);
 
 }  // namespace tine

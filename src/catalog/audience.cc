@@ -48,12 +48,24 @@ void Audience::Sample(LogRequest request, Respond<SampleWorld> respond, Time now
   });
 }
 
-void Audience::AddText(abi::Stream stream, ByteView text) {
+void Audience::AddText(abi::Stream stream, ByteView text, bool is_held_back) {
   Tail& tail = stream == abi::Stream::kStdout ? stdout_ : stderr_;
   Append(tail.bytes, text);
+  if (!is_held_back) Release({stdout_.end(), stderr_.end()});
   if (tail.bytes.size() <= 2 * kTailBytes) return;
   tail.offset += tail.bytes.size() - kTailBytes;
   tail.bytes.erase(tail.bytes.begin(), tail.bytes.end() - kTailBytes);
+}
+
+std::optional<Audience::TextEnds> Audience::TextToRelease() const {
+  if (watchers_.empty() || (stdout_.released == stdout_.end() && stderr_.released == stderr_.end()))
+    return std::nullopt;
+  return TextEnds{stdout_.end(), stderr_.end()};
+}
+
+void Audience::Release(const TextEnds& ends) {
+  stdout_.released = std::max(stdout_.released, ends.stdout_bytes);
+  stderr_.released = std::max(stderr_.released, ends.stderr_bytes);
 }
 
 Result<> Audience::Tick(const Progress& progress, Time now) {
@@ -80,12 +92,13 @@ Result<> Audience::Tick(const Progress& progress, Time now) {
 
 void Audience::Close(Result<RunEntry> outcome) {
   outcome_ = std::move(outcome);
+  if (*outcome_) Release({stdout_.end(), stderr_.end()});
   for (const Question& question : std::exchange(questions_, {})) Sample(question.request, question.respond, {});
   for (const Watcher& watcher : std::exchange(watchers_, {})) Answer(watcher);
 }
 
 Bytes Audience::Tail::From(std::uint64_t wanted) const {
-  return Has(wanted) ? ToBytes(ByteView(bytes).subspan(wanted - offset)) : Bytes();
+  return Has(wanted) ? ToBytes(ByteView(bytes).subspan(wanted - offset, released - wanted)) : Bytes();
 }
 
 bool Audience::HasTextFor(const WatchRun& request) const {

@@ -18,7 +18,15 @@ class Audience {
 
   void Watch(WatchRun request, Respond<WatchRun> respond, Time now);
   void Sample(LogRequest request, Respond<SampleWorld> respond, Time now);
-  void AddText(abi::Stream stream, ByteView text);
+  // Text that is held back waits for Release, for later text that is not, or until the run is settled.
+  void AddText(abi::Stream stream, ByteView text, bool is_held_back = false);
+  struct TextEnds {
+    std::uint64_t stdout_bytes = 0;
+    std::uint64_t stderr_bytes = 0;
+  };
+  // Nothing unless somebody is waiting for text that is held back.
+  std::optional<TextEnds> TextToRelease() const;
+  void Release(const TextEnds& ends);
 
   // Call it a few times a second. kAbort if a task has long been waiting for a client that is gone.
   Result<> Tick(const Progress& progress, Time now);
@@ -30,7 +38,9 @@ class Audience {
   struct Tail {
     std::uint64_t offset = 0;
     Bytes bytes;
-    bool Has(std::uint64_t wanted) const { return wanted >= offset && wanted - offset < bytes.size(); }
+    std::uint64_t released = 0;  // Up to this offset.
+    std::uint64_t end() const { return offset + bytes.size(); }
+    bool Has(std::uint64_t wanted) const { return wanted >= offset && wanted < released; }
     Bytes From(std::uint64_t wanted) const;
   };
   struct Watcher {

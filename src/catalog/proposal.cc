@@ -146,9 +146,16 @@ std::vector<Member> Proposal::HoldersInRepair(std::size_t part, const ClusterVie
   // Not view.copies(), which is too few if this node's configuration is from before the cluster grew. And of a run
   // that was put back, any of the many places to look may be the one that has it.
   const std::size_t wanted = holders.size() < view.copies() ? std::max(kCopies, before.size()) : kCopies;
-  for (const Member& stayer : before) {
-    const bool listed = std::ranges::count(holders, stayer.node, &Member::node) > 0;
-    if (!listed && holders.size() < wanted) holders.push_back(stayer);
+  // One that could not save the entry, its disk being full, still has its copy. Whoever is left out lets go of theirs.
+  std::vector<Member> stayers;
+  for (const NodeId node : view.LiveFirst(NodesOf(before)))
+    stayers.push_back(*std::ranges::find(before, node, &Member::node));
+  std::ranges::stable_partition(stayers, [&](const Member& one) { return view.IsLive(one); });
+  // With room for all, their order stays, so that a repair that can do nothing writes nothing.
+  const auto is_unplaced = [&](const Member& one) { return std::ranges::count(holders, one.node, &Member::node) == 0; };
+  if (holders.size() + std::ranges::count_if(before, is_unplaced) <= wanted) stayers = before;
+  for (const Member& stayer : stayers) {
+    if (is_unplaced(stayer) && holders.size() < wanted) holders.push_back(stayer);
   }
   return holders;
 }

@@ -95,6 +95,22 @@ TEST(Proposal, ARepairNeverTakesACopyAway) {
   EXPECT_TRUE(repair.entry().acknowledged());
 }
 
+TEST(Proposal, ARepairNeverGivesUpAHolderWhoseDiskIsFullForOneThatIsDead) {
+  for (const auto& [dead, full] : {std::pair(0, 1), {1, 0}, {1, 2}}) {
+    ClusterView view = ViewOf(4);
+    RunEntry entry = *CarryOut(AnsweredRun(RunStage::kSettled), view);
+    entry.parts.resize(1);
+    const std::vector<NodeId> before = NodesOf(entry.parts[0].holders);
+    view.live.erase(before[dead]);
+    Proposal repair = Proposal::ForRepair(entry);
+    while (!std::holds_alternative<Proposal::Secured>(*repair.Next(view))) {
+      for (const NodeId node : Asked(repair, view))
+        node == before[full] ? repair.OnFailure(node, kDiskFull) : repair.OnAnswer(node, {});
+    }
+    EXPECT_THAT(repair.entry().Holders(), UnorderedElementsAreArray(view.LiveNodes()));
+  }
+}
+
 // The first holder of the results comes back, and declines whenever it may. Returns whether it still holds a part.
 bool StaysThoughItDeclines(ClusterView view, const Failures& failing = {}) {
   Proposal repair = Proposal::ForRepair(*CarryOut(AnsweredRun(RunStage::kSettled), view));

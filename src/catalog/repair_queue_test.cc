@@ -162,6 +162,20 @@ TEST_F(RepairQueueTest, WhatAHolderKeptForAnEarlierChoiceDoesNotCount) {
   EXPECT_THAT(sent_, SizeIs(3));
 }
 
+// Without etcd, a client is shown the first three holders in some node's copy of the entry.
+TEST_F(RepairQueueTest, NoHolderCountsANewcomerThatHasYetToGetItsCopy) {
+  Add(1, {0, 1, 3});
+  Plan();
+  Send(0);
+  ASSERT_THAT(sent_, SizeIs(3));
+  for (const RepairQueue::Message& message : sent_) {
+    std::vector<NodeId> named = message.request.runs.at(0).entry.Holders();
+    for (const RepairQueue::Message& other : sent_) EXPECT_THAT(named, testing::Contains(other.holder));
+    named.resize(kCopies);
+    EXPECT_THAT(named, Each(testing::AnyOf(NodeId{0}, NodeId{1}, NodeId{3}, message.holder)));
+  }
+}
+
 TEST_F(RepairQueueTest, AReplyAboutAnEntryThatHasSinceChangedDoesNotCount) {
   Add(1, {2, 3, 4});
   Plan();

@@ -5,7 +5,7 @@
 namespace tine {
 namespace {
 
-constexpr std::uint8_t kFormatVersion = 5;
+constexpr std::uint8_t kFormatVersion = 6;
 
 template <class T>
 Result<T> DecodeVersioned(ByteView bytes, std::string_view what) {
@@ -40,7 +40,7 @@ bool RunEntry::HasResultsOf(const RunEntry& other) const {
 }
 
 bool RunEntry::acknowledged() const {
-  return stage == RunStage::kSettled && IsAnswer(status) &&
+  return stage == RunStage::kSettled && IsAnswer(status) && !has_lost_part &&
          std::ranges::all_of(parts, [](const Part& part) { return part.holders.size() >= kCopies; });
 }
 

@@ -72,7 +72,8 @@ struct TrailPlace {
 struct Binning {
   std::chrono::milliseconds time{};  // Since 1970.
   bool expired = false;              // Or else somebody removed it.
-  TINE_FIELDS(time, expired)
+  bool is_timed = true;              // Or else too few clocks agreed on `time` for a purge to rest on it.
+  TINE_FIELDS(time, expired, is_timed)
 };
 
 struct RunEntry {
@@ -89,6 +90,7 @@ struct RunEntry {
   std::chrono::milliseconds start_time{};  // Since 1970, of the first claim, or of its import.
   std::chrono::milliseconds end_time{};    // Likewise, of its settling by a lead.
   std::optional<LogPlace> log;             // While it is open, once it has made a logged call.
+  std::uint64_t shown_appends = 0;         // Text that a client has seen may rest on this many appends to that log.
 
   RunStatus status = RunStatus::kQueued;
   std::string reason;  // For a run that ended without results.
@@ -97,8 +99,9 @@ struct RunEntry {
   std::optional<RunId> excerpt;  // The latest that was submitted. It may since have been removed.
   std::optional<Binning> binned;
   std::chrono::milliseconds restore_time{};  // When it last came out of the bin. Each such time is later than the last.
+  bool has_lost_part = false;  // Repair has heard from all who might have some part of its answer that they lack it.
   TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, end_time, log, status,
-              reason, gist, trail, excerpt, binned, restore_time)
+              reason, gist, trail, excerpt, binned, restore_time, shown_appends, has_lost_part)
 
   // In which it was submitted, or last put back. A version of an earlier era may repeat one that etcd has forgotten, so
   // a holder puts the run back before it lets go of anything.

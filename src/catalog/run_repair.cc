@@ -14,6 +14,29 @@ RunEntry NextVersion(RunEntry entry) {
   return entry;
 }
 
+// What `node` is to keep until etcd has the entry. It may show that to a client, and the other newcomers may never get
+// their copies. So they come last, as places to look, after those that they would relieve.
+std::vector<Member> HoldersSoFar(const Part& before, const Part& proposed, NodeId node) {
+  const auto lists = [](const Part& part, NodeId one) {
+    return std::ranges::count(part.holders, one, &Member::node) > 0;
+  };
+  std::vector<Member> holders;
+  std::vector<Member> newcomers;
+  for (const Member& holder : proposed.holders) {
+    if (holder.node == node || lists(before, holder.node)) {
+      holders.push_back(holder);
+    } else {
+      newcomers.push_back({holder.node, kUnproven});
+    }
+  }
+  for (const Member& leaver : before.holders) {
+    const bool stands_in = holders.size() < proposed.holders.size() && leaver.node != node;
+    if (stands_in && !lists(proposed, leaver.node)) holders.push_back(leaver);
+  }
+  holders.insert(holders.end(), newcomers.begin(), newcomers.end());
+  return holders;
+}
+
 }  // namespace
 
 RunRepair::RunRepair(StoredEntry before)
@@ -25,6 +48,8 @@ void RunRepair::Step(const ClusterView& view) {
   CHECK(step && !std::holds_alternative<Proposal::Copy>(*step));
   choices_ += proposal_.entry().parts != earlier;
   secured_ = std::holds_alternative<Proposal::Secured>(*step);
+  has_every_part_ =
+      std::ranges::all_of(proposal_.entry().parts, [&](const Part& part) { return CopiesOf(part, view).proven > 0; });
   wanted_.clear();
   if (!secured_ && choices_ <= kMostChoices) {
     const auto& ask = std::get<Proposal::AskToKeep>(*step);
@@ -36,7 +61,11 @@ void RunRepair::Step(const ClusterView& view) {
 MendRuns::Run RunRepair::Ask(NodeId node) {
   CHECK(Wants(node));
   asked_[node] = choices_;
-  return {proposal_.entry(), before_.entry.Holders(), proposal_.MayDecline(node), proposal_.left_parts(), credited_};
+  RunEntry entry = proposal_.entry();
+  for (std::size_t i = 0; i < entry.parts.size(); ++i) {
+    entry.parts[i].holders = HoldersSoFar(before_.entry.parts[i], entry.parts[i], node);
+  }
+  return {std::move(entry), before_.entry.Holders(), proposal_.MayDecline(node), proposal_.left_parts(), credited_};
 }
 
 void RunRepair::OnReply(NodeId node, const MendRuns::Outcome& outcome) {
@@ -60,7 +89,11 @@ void RunRepair::OnReply(NodeId node, const MendRuns::Outcome& outcome) {
 
 std::optional<RunEntry> RunRepair::Outcome() const {
   RunEntry entry = proposal_.entry();
-  if (secured_ && entry.parts != before_.entry.parts) return entry;
+  if (entry.stage == RunStage::kSettled && IsAnswer(entry.status)) {
+    entry.has_lost_part = !has_every_part_ && (file_lost_ || entry.has_lost_part);
+  }
+  if (secured_ && (entry.parts != before_.entry.parts || entry.has_lost_part != before_.entry.has_lost_part))
+    return entry;
   entry.parts = before_.entry.parts;
   if (file_lost_ && GiveUpParts(entry)) return entry;
   return std::nullopt;

@@ -22,7 +22,7 @@ RunTable::Change MoveTo(RunStage stage) {
 // These are stored field by field, so one more field is another format.
 TEST(RunTable, StoredFormatsChangeOnlyWithTheirVersions) {
   EXPECT_EQ(Encode(Part()).size(), 36) << "raise kFormatVersion in run_entry.cc";
-  EXPECT_EQ(Encode(RunEntry()).size(), 69) << "raise kFormatVersion in run_entry.cc";
+  EXPECT_EQ(Encode(RunEntry()).size(), 71) << "raise kFormatVersion in run_entry.cc";
   EXPECT_EQ(Encode(Manifest()).size(), 381) << "raise the versions in run_entry.cc, index.cc and export_file.cc";
   Bytes older = EncodeEntry(RunEntry());
   --older[0];

@@ -120,7 +120,7 @@ bool HasExpired(const RunEntry& entry, const Retention& retention, std::chrono::
 }
 
 std::optional<std::chrono::milliseconds> PurgeTime(const RunEntry& entry, const Retention& retention) {
-  if (!entry.binned || retention.bin.count() == 0) return std::nullopt;
+  if (!entry.binned || !entry.binned->is_timed || retention.bin.count() == 0) return std::nullopt;
   return entry.binned->time + retention.bin;
 }
 

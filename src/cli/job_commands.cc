@@ -41,9 +41,7 @@ Result<Manifest> Attend(Job& job, RunService& service, Console& console) {
 Result<Manifest> AttendOnPrivateCluster(Job& job, const Flags& flags, Console& console) {
   const std::unique_ptr<PrivateCluster> cluster =
       TRY(PrivateCluster::Start(TRY(Home::DefaultFolder()), {flags.nodes, flags.resources}));
-  Manifest manifest = TRY(Attend(job, cluster->service(), console));
-  TRY(cluster->Keep(manifest));
-  return manifest;
+  return cluster->Keep(TRY(Attend(job, cluster->service(), console)));
 }
 
 Result<ExitCode> Run(const Flags& flags) {

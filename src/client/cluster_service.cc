@@ -317,6 +317,7 @@ class ClusterService : public RunService {
       manifest.input_log = saved.input_log;
       if (entry.trail) manifest.trail = entry.trail->files;
       manifest.replicas = NodesOf(results->holders);
+      manifest.replicas.resize(std::min(manifest.replicas.size(), kCopies));  // The rest are only places to look.
       std::ranges::sort(manifest.replicas);
     } else if (results != nullptr) {
       RunBlobs blobs(link_, entry);

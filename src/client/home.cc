@@ -56,10 +56,11 @@ Result<std::filesystem::path> Home::DefaultFolder() {
 }
 
 Result<std::unique_ptr<Home>> Home::Open(const std::filesystem::path& folder) {
-  if (const Result<> made = MakeSyncedFolder(folder / "scratch"); !made) {
+  if (const Result<> made = MakePrivateFolder(folder / "scratch"); !made) {
     return Fail(ErrorKind::kBadInput, "{}; set TINE_HOME to a folder that you can write", made.error().message);
   }
-  Fd in_use = TRY(Fd::Open(folder, O_RDONLY | O_DIRECTORY));
+  // The folder itself may be the user's for other things too, so it is left open, and any account could lock it.
+  Fd in_use = TRY(Fd::Open(folder / "scratch", O_RDONLY | O_DIRECTORY));
   std::unique_ptr<Vault> vault = TRY(OpenVault(folder / "vault", in_use));
   if (vault->has_unread()) {
     fmt::print(stderr,

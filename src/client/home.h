@@ -31,7 +31,7 @@ class Home {
       : folder_(std::move(folder)), in_use_(std::move(in_use)), vault_(std::move(vault)) {}
 
   std::filesystem::path folder_;
-  Fd in_use_;  // Holds a shared lock on the folder.
+  Fd in_use_;  // Holds a shared lock on the scratch folder.
   std::unique_ptr<Vault> vault_;
 };
 

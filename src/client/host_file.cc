@@ -27,9 +27,10 @@ Result<HostFile> HostFile::Create(const Home& home, RunId run) {
   return host_file;
 }
 
-std::optional<HostFile> HostFile::Find(const Home& home, RunId run) {
+Result<std::optional<HostFile>> HostFile::Find(const Home& home, RunId run) {
   const std::filesystem::path path = PathOf(home, run);
   Result<Fd> file = Fd::Open(path, O_RDWR);
+  if (!file && file.error().kind != ErrorKind::kNotFound) return std::unexpected(file.error());
   if (!file) return std::nullopt;
   HostFile host_file(path, *std::move(file));
   if (!host_file.host_is_alive()) return std::nullopt;

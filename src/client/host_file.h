@@ -14,7 +14,7 @@ class HostFile {
   // For the host. A process that it forks shares the lock.
   static Result<HostFile> Create(const Home& home, RunId run);
   // For the others. Nothing, if the run has no host.
-  static std::optional<HostFile> Find(const Home& home, RunId run);
+  static Result<std::optional<HostFile>> Find(const Home& home, RunId run);
 
   int descriptor() const { return file_.get(); }
 

@@ -25,7 +25,7 @@ PrivateCluster::~PrivateCluster() {
   std::filesystem::remove_all(folder_, ignored);
 }
 
-Result<> PrivateCluster::Keep(Manifest manifest) {
+Result<Manifest> PrivateCluster::Keep(Manifest manifest) {
   const std::shared_ptr<BlobSource> blobs = TRY(service_->OpenBlobs(manifest));
   const std::shared_ptr<BlobSource> trail = TRY(service_->OpenTrail(manifest));
   for (const FileRef& file : manifest.trail.Files()) {
@@ -38,7 +38,8 @@ Result<> PrivateCluster::Keep(Manifest manifest) {
   }
   manifest.acknowledged = false;
   manifest.replicas.clear();
-  return home_->vault().SaveManifest(manifest);
+  TRY(home_->vault().SaveManifest(manifest));
+  return manifest;
 }
 
 }  // namespace tine

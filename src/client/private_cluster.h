@@ -17,8 +17,9 @@ class PrivateCluster {
   ~PrivateCluster();
 
   RunService& service() { return *service_; }
-  // Copies a finished run into TINE_HOME. The copy is not acknowledged, since the replicas go with the cluster.
-  Result<> Keep(Manifest manifest);
+  // Copies a finished run into TINE_HOME, and returns the copy. It is not acknowledged, since the replicas go with the
+  // cluster.
+  Result<Manifest> Keep(Manifest manifest);
 
  private:
   explicit PrivateCluster(std::unique_ptr<Home> home);

@@ -62,7 +62,7 @@ class StandaloneService : public RunService {
       hosting = std::async(std::launch::async, &StandaloneService::Host, this, run, std::move(ours.mapped()),
                            std::ref(*watcher.world), watcher.stop);
     }
-    const std::optional<HostFile> host_file = HostFile::Find(*home_, run);
+    const std::optional<HostFile> host_file = TRY(HostFile::Find(*home_, run));
     TextPosition shown;
     while (host_file && host_file->host_is_alive()) {
       if (hosting.valid()) {
@@ -82,7 +82,7 @@ class StandaloneService : public RunService {
 
   Result<Manifest> Describe(RunId run) override {
     // In this order: a host saves the run's end before it lets go.
-    const bool has_host = HostFile::Find(*home_, run).has_value();
+    const bool has_host = TRY(HostFile::Find(*home_, run)).has_value();
     Manifest manifest = TRY(vault().LoadManifest(run));
     if (!has_host && !IsFinished(manifest.record.status)) {
       manifest.record.status = RunStatus::kAborted;
@@ -107,14 +107,14 @@ class StandaloneService : public RunService {
   }
 
   Result<Activity> Observe(RunId run) override {
-    const std::optional<HostFile> host_file = HostFile::Find(*home_, run);
+    const std::optional<HostFile> host_file = TRY(HostFile::Find(*home_, run));
     const RunProgress now = host_file ? host_file->progress() : RunProgress();
     return Activity{.progress = {now.tasks_forked, now.tasks_done, now.tasks_running, now.tasks_retried}};
   }
 
   Result<> Cancel(RunId run) override {
     to_host_.erase(run);
-    const std::optional<HostFile> host_file = HostFile::Find(*home_, run);
+    const std::optional<HostFile> host_file = TRY(HostFile::Find(*home_, run));
     if (!host_file) {
       // A run whose manifest is damaged can still be cancelled, and so removed.
       const Result<Manifest> saved = vault().LoadManifest(run);

@@ -94,6 +94,7 @@ Result<> ClusterFolder::AddNode(const ClusterConfig& cluster, NodeId node, const
 // Not on the folder itself, whose lock is held for as long as local nodes take to start.
 Result<Fd> ClusterFolder::TryLockConfig() const {
   Fd lock = TRY(Fd::Open(path_ / kCredentialsFolder, O_RDONLY | O_DIRECTORY));
+  TRY(MakePrivateFolder(path_ / kCredentialsFolder));  // Or any account could hold the lock.
   // A file system that has no locks is taken on trust.
   if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return lock;
   return Fail(ErrorKind::kUnavailable, "another command is changing the files in {}", path_.string());

@@ -19,7 +19,7 @@ constexpr std::size_t kFewestThatNeedNoFounding = 3;
 
 // One wrong byte in `data_dir` can name a neighbour's folder, and two nodes in one folder ruin its vault in turn.
 Result<Fd> Lock(const fs::path& folder) {
-  TRY(MakeSyncedFolder(folder));
+  TRY(MakePrivateFolder(folder));
   Fd lock = TRY(Fd::Open(folder, O_RDONLY | O_DIRECTORY));
   // The children of this node's last process may still be ending. A file system that has no locks is taken on trust.
   for (const Deadline give_up = After(5s); flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;) {

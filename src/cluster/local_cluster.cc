@@ -33,7 +33,8 @@ constexpr std::chrono::milliseconds kPollInterval{20};
 
 // Held while a command starts or stops nodes.
 Result<Fd> Lock(const ClusterFolder& folder) {
-  Fd lock = TRY(Fd::Open(folder.path(), O_RDONLY | O_DIRECTORY));
+  TRY(MakePrivateFolder(folder.path() / "nodes"));  // Any account could lock one that it can read.
+  Fd lock = TRY(Fd::Open(folder.path() / "nodes", O_RDONLY | O_DIRECTORY));
   if (flock(lock.get(), LOCK_EX) != 0) return FailWithErrno("cannot lock " + folder.path().string());
   return lock;
 }

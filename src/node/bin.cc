@@ -14,6 +14,8 @@ std::uint64_t BytesOf(const RunEntry& entry) {
   return bytes;
 }
 
+bool IsUntimed(const RunEntry& entry) { return entry.binned && !entry.binned->is_timed; }
+
 void MakeTombstone(RunEntry& entry) { entry = entry.Tombstone(); }
 
 }  // namespace
@@ -37,12 +39,19 @@ std::vector<NodeId> Bin::Witnesses() const {
   return NodesOf(Place(*peers_.view(), KeyFor(PlacementKey(), peers_.self())));
 }
 
-std::chrono::milliseconds Bin::LatestClock() {
-  std::chrono::milliseconds latest = WallClock();
+Bin::Clocks Bin::ReadClocks() {
+  Clocks clocks{WallClock()};
   for (const auto& reply : Errand(peers_).AskAll(Witnesses(), ReadClock())) {
-    if (reply) latest = std::max(latest, reply->now);
+    if (reply) clocks = {std::max(clocks.latest, reply->now), clocks.heard + 1};
   }
-  return latest;
+  return clocks;
+}
+
+std::chrono::milliseconds Bin::LatestClock() { return ReadClocks().latest; }
+
+Binning Bin::Removal() {
+  const Clocks clocks = ReadClocks();
+  return {.time = clocks.latest, .is_timed = clocks.heard >= peers_.view()->copies()};
 }
 
 Result<ListBin::Reply> Bin::List() {
@@ -132,7 +141,8 @@ Result<> Bin::Sweep(std::span<const unsigned> shards, CensusTable& census, const
   std::chrono::milliseconds earliest = WallClock(), latest = earliest;
   const auto is_not_due = [&](const StoredEntry& stored) {
     const std::optional<std::chrono::milliseconds> purge_time = PurgeTime(stored.entry, agreed);
-    return !HasExpired(stored.entry, agreed, earliest) && !(purge_time && *purge_time <= earliest);
+    return !IsUntimed(stored.entry) && !HasExpired(stored.entry, agreed, earliest) &&
+           !(purge_time && *purge_time <= earliest);
   };
   std::erase_if(runs, is_not_due);
   if (runs.empty()) return {};
@@ -152,12 +162,13 @@ Result<> Bin::Sweep(std::span<const unsigned> shards, CensusTable& census, const
     spdlog::info("{} runs are due to go by this node, but not by the clock or the configuration of another", spared);
   }
   const std::set<RunId> moved = TRY(Rewrite(runs, [&](RunEntry& entry) {
+    if (IsUntimed(entry)) return void(entry.binned = {std::max(latest, entry.binned->time), entry.binned->expired});
     // An excerpt is only a cache.
     if (entry.binned || entry.spec.excerpt) return MakeTombstone(entry);
     entry.binned = {latest, /*expired=*/true};
   }));
   for (const auto& [entry, revision, checksum] : runs) {
-    if (!moved.contains(entry.id)) continue;
+    if (!moved.contains(entry.id) || IsUntimed(entry)) continue;
     spdlog::info("run {}: {}", ToString(entry.id), entry.binned ? "purged after its time in the bin" : "expired");
   }
   return {};

@@ -29,6 +29,8 @@ class Bin {
   // The time at which a run goes in or comes out. It is the latest of a few clocks: one that is behind would shorten
   // the wait that follows.
   std::chrono::milliseconds LatestClock();
+  // For a run that goes in now. If too few clocks can be read, its wait begins at the next Sweep.
+  Binning Removal();
 
   Result<ListBin::Reply> List();
   // It succeeds once etcd and three of the run's holders have saved that, or all if it has fewer.
@@ -43,7 +45,13 @@ class Bin {
   Size size() const;
 
  private:
+  struct Clocks {
+    std::chrono::milliseconds latest;
+    std::size_t heard = 0;
+  };
+
   std::vector<NodeId> Witnesses() const;
+  Clocks ReadClocks();
   // Each of `runs` is replaced by what `change` makes of it, unless etcd's has changed meanwhile. Returns those that
   // were.
   Result<std::set<RunId>> Rewrite(std::span<const StoredEntry> runs, const std::function<void(RunEntry&)>& change);

@@ -54,11 +54,19 @@ Result<> Catalog::Secure(RunEntry& entry, Sources from, const std::stop_token& s
   Proposal proposal(entry);
   for (const auto& [node, error] : failures) proposal.OnFailure(node, error);
   entry = TRY(CarryOut(*this, std::move(proposal), from, stop));
+  entry.has_lost_part = false;
   return {};
 }
 
 Result<> Catalog::SecureAsSettled(RunEntry& entry, Sources from, const std::stop_token& stop) const {
   entry = TRY(CarryOut(*this, Proposal::ForSettling(entry, WallClock()), from, stop));
+  // Its retention runs from now, and the client and the lead may share a clock that is behind. These have just
+  // answered.
+  const Part* results = entry.results();
+  for (const auto& clock :
+       Errand(peers, stop).AskAll(results ? NodesOf(results->holders) : entry.Holders(), ReadClock())) {
+    if (clock) entry.end_time = std::max(entry.end_time, clock->now);
+  }
   return {};
 }
 

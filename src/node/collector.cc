@@ -63,13 +63,14 @@ Result<> CheckHoldersHaveMisplacedCopy(const Catalog& catalog, const RunEntry& e
               NameNodes(held.Keepers()));
 }
 
-// Before the copy goes. A full disk must not keep it from going, so a failure is only reported.
-void KeepTombstoneIfNeeded(const Catalog& catalog, const RunEntry& held, const StoredEntry& current) {
-  if (current.entry.stage != RunStage::kRemoved || !Tombstones::IsNeededFor(held)) return;
-  if (Judge(catalog.peers.self(), held, current) != Verdict::kRelease) return;
-  if (const Result<> saved = catalog.tombstones.Save(current.entry); !saved) {
-    spdlog::warn("run {}: cannot keep its tombstone: {}", ToString(current.entry.id), saved.error().message);
-  }
+// Before the copy goes. On a full disk the copy has to stay, since it too outranks a replaced lead's proposal.
+Result<> KeepTombstoneIfNeeded(const Catalog& catalog, const RunEntry& held, const StoredEntry& current) {
+  if (current.entry.stage != RunStage::kRemoved || !Tombstones::IsNeededFor(held)) return {};
+  if (Judge(catalog.peers.self(), held, current) != Verdict::kRelease) return {};
+  const Result<> saved = catalog.tombstones.Save(current.entry);
+  if (saved) return {};
+  return Fail(ErrorKind::kUnavailable, "its copy stays until there is room for its tombstone: {}",
+              saved.error().message);
 }
 
 }  // namespace
@@ -182,7 +183,7 @@ Result<> Collector::Review(const StoredEntry& current, std::span<const LogName> 
   TRY(CheckHoldersHaveMisplacedCopy(catalog_, current.entry));
   const RunEntry held = TRY(catalog_.holdings.Find(run)).entry;
   TRY(census_taker_.CheckEraOf(held));
-  KeepTombstoneIfNeeded(catalog_, held, current);
+  TRY(KeepTombstoneIfNeeded(catalog_, held, current));
   const Verdict verdict = TRY(catalog_.holdings.Review(current));
   if (verdict == Verdict::kTrim || verdict == Verdict::kRelease) last_unpinned_ = After(0s);
   if (verdict == Verdict::kLeave) return EndForsakenProposal(current);
@@ -240,7 +241,8 @@ Result<> Collector::Restore(const StoredEntry& current) {
     if (entry.version != current.entry.version + 1) return false;
     entry = Restored(held, current.entry, catalog_.census.era());
     // Our copy may be from before it came out of the bin, so its time there starts again.
-    if (entry.binned) entry.binned->time = std::max(entry.binned->time, WallClock());
+    if (entry.binned)
+      entry.binned = {std::max(entry.binned->time, WallClock()), entry.binned->expired, /*is_timed=*/false};
     return true;
   }));
   catalog_.TellLeadOf(restored);

@@ -40,6 +40,18 @@ Result<RunRecord> Computation::SoFar(RunStatus status, std::string reason) {
   return published_.SoFar(status, std::move(reason));
 }
 
+Result<RunRecord> Computation::Show() {
+  constexpr std::chrono::seconds kPatience{2};
+  constexpr std::chrono::milliseconds kPollInterval{10};
+  const Deadline give_up = After(kPatience);
+  RunRecord record = TRY(SoFar(RunStatus::kRunning));
+  for (const LogWriter::Position rests_on = log_->safe(); !log_->MayShow(rests_on); Sleep(kPollInterval, {})) {
+    if (Passed(give_up))
+      return Fail(ErrorKind::kUnavailable, "etcd has yet to hear how long the run's input log is; try again");
+  }
+  return record;
+}
+
 Result<FileRef> Computation::SaveResults(RunRecord& record, std::chrono::nanoseconds wall_time) {
   const Activity activity = run_->Observe();
   record.SetStats(wall_time, activity.progress.task_cpu, activity.progress.attempts,

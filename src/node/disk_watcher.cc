@@ -63,7 +63,7 @@ Result<> DiskWatcher::Check() {
 
 Result<std::string> DiskWatcher::Recover(const std::stop_token& stop) {
   for (const std::filesystem::path& folder : other_folders_) {
-    TRY(MakeSyncedFolder(folder));
+    TRY(MakePrivateFolder(folder));
     if (access(folder.c_str(), W_OK) != 0) return FailWithErrno(folder.native());
   }
   return vault_.Recover(stop);

@@ -160,14 +160,18 @@ Result<> Lead::ComputeAnswer(const RunEntry& claimed) {
   const std::stop_token stop = work_.get_token();
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
   LeadLog::Hooks hooks{.abort = std::bind_front(&Lead::Abort, this)};
-  hooks.name = [this](const LogPlace& place) -> Result<> {
+  const auto write_open = [this](const std::function<void(RunEntry&)>& change) -> Result<> {
     TRY(Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
-      entry.log = place;
+      change(entry);
       return {};
     }));
     // Write does nothing, and succeeds, if another lead has already ended the run.
     if (known().entry.stage != RunStage::kOpen) return Fail(ErrorKind::kCancelled, "the run has ended");
     return {};
+  };
+  hooks.name = [=](const LogPlace& place) { return write_open([&](RunEntry& entry) { entry.log = place; }); };
+  hooks.note_shown = [=](std::uint64_t appends) {
+    return write_open([&](RunEntry& entry) { entry.shown_appends = std::max(entry.shown_appends, appends); });
   };
   const auto computation = TRY(Computation::Start(catalog_, engine_, claimed, head_start_, std::move(hooks), stop));
   {
@@ -180,8 +184,9 @@ Result<> Lead::ComputeAnswer(const RunEntry& claimed) {
       Abort(room.error());
       return room;
     }
+    const LogWriter::Position rests_on = computation->log().safe();
     const std::lock_guard lock(mutex_);
-    audience_.AddText(stream, text);
+    audience_.AddText(stream, text, /*is_held_back=*/rests_on > known_.entry.shown_appends);
     return {};
   };
   return Record(TRY(computation->Compute(stop, show)), stop);
@@ -336,6 +341,7 @@ void Lead::Tick(Deadline now) {
   Progress progress;
   if (const auto running = computation()) {
     (*running)->log().Tick(now);
+    ReleaseText((*running)->log());
     progress = (*running)->run().progress();
   }
   std::unique_lock lock(mutex_);
@@ -350,6 +356,19 @@ void Lead::Tick(Deadline now) {
   }
   lock.unlock();
   if (!going) Abort(going.error());
+}
+
+void Lead::ReleaseText(LeadLog& log) {
+  std::unique_lock lock(mutex_);
+  std::optional<HeldText> held = std::exchange(held_text_, std::nullopt);
+  const std::optional<Audience::TextEnds> ends = audience_.TextToRelease();
+  lock.unlock();
+  if (!held && ends) held = {*ends, log.safe()};
+  if (!held) return;
+  const bool may_show = log.MayShow(held->rests_on);
+  lock.lock();
+  if (may_show) return audience_.Release(held->ends);
+  held_text_ = held;
 }
 
 void Lead::Watch(WatchRun request, Respond<WatchRun> respond) {

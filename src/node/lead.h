@@ -34,6 +34,13 @@ class Lead {
   Result<std::shared_ptr<Computation>> computation() const;
 
  private:
+  struct HeldText {
+    Audience::TextEnds ends;
+    LogWriter::Position rests_on = 0;
+  };
+
+  // See LeadLog::MayShow.
+  void ReleaseText(LeadLog& log);
   Result<> Conduct();
   Result<RunEntry> Claim();
   Result<> ComputeAnswer(const RunEntry& claimed);
@@ -66,6 +73,7 @@ class Lead {
   Deadline start_ = Deadline::max();  // When the first lead claimed the run, by this node's clock.
   std::optional<Error> abort_reason_;
   Audience audience_;
+  std::optional<HeldText> held_text_;
   std::shared_ptr<Computation> computation_;
 };
 

@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 constexpr std::size_t kPageBytes = 4 << 20;
 constexpr auto kHold = 2s;
 constexpr auto kRetryPause = 500ms;
+constexpr auto kPauseBetweenNotes = 1s;
 constexpr auto kPatienceWithReplicas = 5s;
 // A replica whose disk hangs still has its copy, unlike one that has died. So it is worth a longer wait.
 constexpr auto kPatienceWithHungDisks = 4min;
@@ -104,12 +105,21 @@ ChainPage PageOf(std::span<const LogEntry> chain, std::uint64_t first) {
 }  // namespace
 
 LeadLog::LeadLog(Peers& peers, const RunEntry& entry, const std::vector<LogAppend>& adopted, Hooks hooks)
-    : peers_(peers), run_(entry.id), hooks_(std::move(hooks)), writer_(entry.id, entry.epoch, adopted) {}
+    : peers_(peers),
+      run_(entry.id),
+      hooks_(std::move(hooks)),
+      writer_(entry.id, entry.epoch, adopted),
+      noted_(entry.shown_appends) {}
 
 Result<std::unique_ptr<LeadLog>> LeadLog::Open(const Catalog& catalog, const RunEntry& entry, Hooks hooks,
                                                const std::stop_token& stop) {
   std::vector<LogAppend> adopted;
   if (entry.log) adopted = TRY(Recover(catalog.peers, entry.id, *entry.log, stop));
+  if (adopted.size() < entry.shown_appends) {
+    return Fail(ErrorKind::kAbort,
+                "every copy of the run's input log is cut short, so it could not repeat the text that it has shown; "
+                "run the job again");
+  }
   std::unique_ptr<LeadLog> log(new LeadLog(catalog.peers, entry, adopted, std::move(hooks)));
   if (entry.spec.given_log) {
     Errand errand(catalog.peers, stop);
@@ -154,12 +164,42 @@ void LeadLog::Tick(Deadline now) {
   });
 }
 
+LogWriter::Position LeadLog::safe() {
+  const std::lock_guard lock(mutex_);
+  return writer_.safe();
+}
+
+bool LeadLog::MayShow(LogWriter::Position position) {
+  const std::lock_guard lock(mutex_);
+  if (position <= noted_) return true;
+  if (closed_) return false;
+  if (!noter_.joinable()) noter_ = StartThread(std::bind_front(&LeadLog::NoteShown, this));
+  note_wanted_.Ring();
+  return false;
+}
+
+void LeadLog::NoteShown(const std::stop_token& stop) {
+  while (note_wanted_.Sleep(1h, stop)) {
+    std::unique_lock lock(mutex_);
+    const LogWriter::Position position = writer_.safe();
+    if (position <= noted_) continue;
+    lock.unlock();
+    if (hooks_.note_shown(position)) {
+      lock.lock();
+      noted_ = position;
+      lock.unlock();
+    }
+    Sleep(kPauseBetweenNotes, stop);
+  }
+}
+
 void LeadLog::Close() {
   {
     const std::lock_guard lock(mutex_);
     closed_ = true;
   }
   replicator_ = {};
+  noter_ = {};
 }
 
 Result<FileRef> LeadLog::Save(BlobSink& sink) {

@@ -16,7 +16,8 @@ namespace tine {
 class LeadLog {
  public:
   struct Hooks {
-    std::function<Result<>(const LogPlace&)> name;  // See LogWriter::Name.
+    std::function<Result<>(const LogPlace&)> name;            // See LogWriter::Name.
+    std::function<Result<>(LogWriter::Position)> note_shown;  // Raises RunEntry::shown_appends in etcd.
     std::function<void(const Error&)> abort;
   };
 
@@ -28,6 +29,12 @@ class LeadLog {
   void Append(const AppendChain& request, Respond<AppendChain> respond);
   // Tells those who have waited long to ask again.
   void Tick(Deadline now);
+
+  // All that the run has printed so far rests on no more than this.
+  LogWriter::Position safe();
+  // Whether etcd knows that the log is that long. Until it does, a successor could go on from copies that were all cut
+  // short, and contradict the text. If not, it is told soon.
+  bool MayShow(LogWriter::Position position);
 
   // Takes no more appends, and calls no more hooks.
   void Close();
@@ -45,6 +52,7 @@ class LeadLog {
   void AwaitLocked(LogWriter::Position position, std::function<void(bool safe)> wake);
   void KickLocked();
   void Replicate(const std::stop_token& stop);
+  void NoteShown(const std::stop_token& stop);
   Result<> Perform(const LogWriter::Step& step, const std::stop_token& stop);
 
   Peers& peers_;
@@ -58,6 +66,10 @@ class LeadLog {
   bool closed_ = false;
   Wakeup wakeup_;
   std::jthread replicator_;
+
+  LogWriter::Position noted_ = 0;
+  Wakeup note_wanted_;
+  std::jthread noter_;  // Not the replicator, since logged calls must go on while etcd is away.
 };
 
 }  // namespace tine

@@ -196,9 +196,8 @@ void PeerService::Serve(SampleWorld request, Respond<SampleWorld> respond) {
 }
 
 void PeerService::Serve(ShowRun request, Respond<ShowRun> respond) {
-  RespondFrom(writes_, std::move(respond), [this, run = request.run]() -> Result<RunRecord> {
-    return TRY(ComputationOf(run))->SoFar(RunStatus::kRunning);
-  });
+  RespondFrom(writes_, std::move(respond),
+              [this, run = request.run]() -> Result<RunRecord> { return TRY(ComputationOf(run))->Show(); });
 }
 
 void PeerService::Serve(ObserveRun request, Respond<ObserveRun> respond) {

@@ -396,6 +396,71 @@ TEST(Recovery, AReplacedLeadsResultDoesNotOutliveAPurgeThatEtcdForgets) {
   });
 }
 
+TEST(Recovery, ACopyOfAPurgedRunGoesOnlyOnceItsTombstoneIsSaved) {
+  CheckScenario(2, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(4, 2000));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is led", [&] { return scenario.EntryOf(client).epoch > Epoch{}; });
+    cluster.Isolate(scenario.EntryOf(client).lead.node, 30s);
+    scenario.Finish("it is acknowledged", [&] { client.Wait(); });
+    const NodeId holder = scenario.EntryOf(client).Holders().front();
+    const auto is_kept = [&] {
+      std::optional<bool> found;
+      cluster.threads().Start(holder,
+                              [&] { found = cluster.roles(holder)->holdings().Find(client.run()).has_value(); });
+      scenario.Await("its vault is read", [&] { return found.has_value(); });
+      return found == true;
+    };
+    const std::filesystem::path in_the_way = cluster.disk(holder).folder() / "tombstones";
+    Disk::WriteOut({{in_the_way.filename(), ""}}, in_the_way.parent_path());
+    scenario.Finish("it is purged", [&] { client.Stop(/*remove=*/true), client.Purge(); });
+    cluster.RunFor(30s);
+    if (!is_kept()) cluster.Breach("the copy went without a tombstone");
+    std::filesystem::remove(in_the_way);
+    cluster.RunFor(30s);
+    if (is_kept()) cluster.Breach("the copy has stayed");
+  });
+}
+
+TEST(Recovery, ARunIsNotCalledAcknowledgedWhileItsResultsAreLost) {
+  CheckScenario(3, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
+    const ModelClient& client = scenario.SaveRun();
+    const std::vector<NodeId> holders = NodesOf(scenario.EntryOf(client).results()->holders);
+    cluster.disk(holders[0]).TakeCopy();
+    for (const NodeId node : holders) scenario.Empty(node);
+    scenario.Await("the loss is known", [&] { return !scenario.EntryOf(client).acknowledged(); });
+    cluster.Crash(holders[0], 500ms);
+    cluster.disk(holders[0]).RollBack();
+    scenario.Await("the disk that was put back counts", [&] { return scenario.EntryOf(client).acknowledged(); });
+  });
+}
+
+// As by a node that was paused for ten minutes between its holders' last answer and its write.
+TEST(Recovery, AJobThatIsWrittenAfterItsHoldersHaveLetGoIsAbortedOrAnsweredOnThreeDisks) {
+  CheckScenario(3, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    const RunEntry submitted = scenario.EntryOf(client);
+    for (const NodeId node : submitted.Holders()) {
+      cluster.threads().Start(node, [&, node] {
+        Holdings& holdings = cluster.roles(node)->holdings();
+        if (!holdings.Abandon(submitted.id) || !cluster.roles(node)->vault().Collect(0s)) cluster.Breach("it is kept");
+      });
+    }
+    scenario.Await("it ends", [&] { return scenario.EntryOf(client).stage == RunStage::kSettled; });
+    const RunEntry ended = scenario.EntryOf(client);
+    if (!IsAnswer(ended.status)) return;
+    scenario.Finish("the copies are counted", [&] {
+      Census census(cluster, cluster.config().AllNodes());
+      for (const Part& part : ended.parts) {
+        for (const NodeId holder : NodesOf(part.holders)) {
+          if (!census.CheckCopy(holder, ended.id, part)) cluster.Breach(ToString(holder) + " has no copy");
+        }
+      }
+    });
+  });
+}
+
 TEST(Recovery, AFileThatIsLostEverywhereDoesNotHoldUpADrain) {
   CheckScenario(4, 6, [](SimulatedCluster& /*cluster*/, Scenario& scenario) {
     const RunEntry entry = scenario.EntryOf(scenario.SaveRun());

@@ -22,14 +22,16 @@ constexpr auto kVigilance = kAbsenceGrace + 10s;
 constexpr auto kSlownessGrace = 20s;
 constexpr std::size_t kMostSlowNodesRelieved = 2;
 
+void ReportLoss(RunId run) {
+  spdlog::error("run {}: one of its files is lost on all its holders; run the job again", ToString(run));
+}
+
 // If the entry has changed meanwhile, its copies may only have moved, and the nodes that were asked have let go.
 void Complain(RunTable& table, const RunRepair& repair) {
   const RunId run = repair.before().entry.id;
   if (!repair.file_lost()) return spdlog::debug("run {}: cannot repair it yet: {}", ToString(run), repair.trouble());
   const Result<StoredEntry> current = table.Read(run);
-  if (current && current->revision == repair.before().revision) {
-    spdlog::error("run {}: one of its files is lost on all its holders; run the job again", ToString(run));
-  }
+  if (current && current->revision == repair.before().revision) ReportLoss(run);
 }
 
 // Not those of a shard for which it only stands in, so that the nodes' counts add up to the cluster's.
@@ -146,7 +148,14 @@ void Repairer::Commit(const std::vector<RunRepair>& finished) {
   for (const RunRepair& repair : finished) {
     const RunEntry& before = repair.before().entry;
     if (written && written->contains(before.id)) {
-      catalog_.peers.Tell(Relieved(before, *repair.Outcome()), ReviewRun{before.id});
+      // Those who are relieved may let go, and the others learn that the newcomers have their copies.
+      const RunEntry after = *repair.Outcome();
+      std::vector<NodeId> nodes = Relieved(before, after);
+      if (!nodes.empty() || after.has_lost_part != before.has_lost_part) {
+        nodes = catalog_.peers.view()->LiveFirst(std::move(nodes), after.Holders());
+      }
+      catalog_.peers.Tell(nodes, ReviewRun{before.id});
+      if (after.has_lost_part) ReportLoss(before.id);
       continue;
     }
     queue_.PutOff(before.id, After(0s));

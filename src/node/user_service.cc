@@ -332,7 +332,7 @@ Result<Done> UserService::Serve(const std::string& user, StopRun request) {
     }
     if (request.remove) {
       TRY(RemoveExcerptOf(entry));
-      entry.binned = {catalog_.bin.LatestClock()};
+      entry.binned = catalog_.bin.Removal();
     }
     if (entry.stage != RunStage::kOpen) return request.remove;
     entry.cancelled = true;

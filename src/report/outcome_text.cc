@@ -19,7 +19,7 @@ std::string Remedy(const Conflict& conflict) {
 }
 
 std::string DescribeSafety(const Manifest& manifest) {
-  if (!manifest.acknowledged) return "not acknowledged, which takes a cluster of three nodes";
+  if (!manifest.acknowledged) return "not acknowledged, which takes copies on three nodes of a lasting cluster";
   std::string text = "acknowledged on";
   for (const NodeId node : manifest.replicas) text += " " + ToString(node);
   return text;

@@ -268,7 +268,7 @@ Result<> MoveOldIndex(const fs::path& folder) {
   const std::string index = VaultIndex::kFileName;
   for (const std::string& name : {index + "-wal", index}) {
     if (!TRY(Exists(folder / name))) continue;
-    TRY(MakeSyncedFolder(old));
+    TRY(MakePrivateFolder(old));
     if (rename((folder / name).c_str(), (old / name).c_str()) != 0) return FailWithErrno(old.native());
   }
   if (!TRY(Exists(old))) return {};

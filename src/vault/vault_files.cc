@@ -1,9 +1,12 @@
 #include "vault/vault_files.h"
 
+#include "base/small_file.h"
+
 namespace tine {
 
 Result<std::shared_ptr<VaultFiles>> VaultFiles::Open(const std::filesystem::path& folder, const char* index_name,
                                                      bool is_watched, std::atomic<std::uint64_t>& damaged_blobs) {
+  TRY(MakePrivateFolder(folder));
   auto files = std::make_shared<VaultFiles>();
   files->alarm = std::make_shared<DiskAlarm>(is_watched);
   files->packs = TRY(PackFolder::Open(folder / "packs", files->alarm));
