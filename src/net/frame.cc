@@ -8,7 +8,7 @@
 namespace tine {
 namespace {
 
-constexpr std::string_view kProtocol = "tine 6";
+constexpr std::string_view kProtocol = "tine 5";
 constexpr std::size_t kGrowthBytes = 128 << 10;
 constexpr std::size_t kChecksumOffset = 6;
 

@@ -57,7 +57,7 @@ def dial(address, identity=None, tls=True):
 def ask(connection, *frames):
     """Says hello and sends the frames. Returns the body of the first reply, or None if it is hung up on first."""
     try:
-        connection.sendall(frame(HELLO, b"tine 6") + b"".join(frames))
+        connection.sendall(frame(HELLO, b"tine 5") + b"".join(frames))
         with connection.makefile("rb") as stream:
             while len(header := stream.read(10)) == 10:
                 kind, _, size, _ = struct.unpack("<BBII", header)
