@@ -67,10 +67,6 @@ and slow or hung disks; its five stalls, and their fixes, are in [health.md](hea
   Our reading: its small requests to etcd pass and its large ones do not, and nothing moves the run to another lead.
 - Two other tests each failed once under load, and we do not know why. In `test_one_node_keeps_to_its_budget…`, at 6ccf79d, a node's own count peaked 0.2 MiB over its 128. In 18 more runs it was 119 or 120, as at 485a2a8.
   `test_nor_can_it_from_another_node_or_by_filling_a_disk[text]` was aborted, and did not repeat in 12.
-- Grade B, from the fifth pass on storage, with causes from reading only:
-  - One cut spill file made a job of 10 s take 134. `Transfers::ShipBlobs` says nothing of a blob that it finds damaged, so each costs its own timeout.
-  - On nodes of 96 MiB, after a kill, a remake spent its 11 attempts in 9 ms and the job was aborted. Remakes skip the pause between retries, and `Link::abort_` may outlive its epoch.
-  - On those nodes, after its lead was killed, `shuffles cyclic` was aborted as too large. With no fault it fits.
 - The checker's four long runs [held at 0ecc1c0](../docs/promises.md#runs), but the joins, placement and fetching since then have had none. A job that crashes its lead goes on to crash each node in turn.
 - An emptied member of etcd could not rejoin while another had a slow disk ([the checker's seed 15562](../docs/promises.md#runs)). The simulator does not model how a new member learns the list.
 - Tasks that are paused for memory count as fetching, so with more of them than slots the run is throttled, and a join's children run one at a time. At `--slots 1 --memory 64M` that looked like a deadlock:

@@ -26,8 +26,9 @@ A silent node was at first suspected for 3 s and then trusted again, and each no
 second several times over. Now a suspect stays one until it answers a probe, and an owner's suspects travel with its leases.
 
 A node a hundred times slower had finished nothing by the time the rest were done, and so was never judged. It now is, if it
-alone has several children that have each taken ten times as long as any that ended. With one slot it still is not, since that
-looks just like one long task. Nor is there a backup for a task that hangs on a node that is otherwise well, or one on a slow owner.
+alone has several children that have each taken ten times as long as any that ended. With one slot that
+looks just like one long task, so a node also [says so itself](bugs/H26-crawling-worker.md) if its sandboxes get little processor time, and [ends one that gets none](bugs/H6-stopped-sandbox.md).
+There is no backup for a task on a slow owner.
 
 ## Lost parents and leads
 

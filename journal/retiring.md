@@ -66,4 +66,4 @@ Once [child i of every round ran on one node](placement.md), losing that node me
 | Retire what a remake has overwritten | A block that is partly overwritten is still needed, and reads by the merger are not reported. |
 
 **Weak.** A long recovery keeps the spill file at its limit, three quarters of the room it has. A remade blob that is live but has not been read yet can be dropped, and is then
-remade again. Remakes that have forked are not limited, so a chain of those can still run out of memory.
+remade again. Remakes that have forked were at first not limited, and [a chain of those ran out of memory](bugs/H9-job-that-fits-is-aborted.md).

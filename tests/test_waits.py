@@ -4,13 +4,15 @@ import contextlib
 import json
 import os
 import re
+import signal
 import time
 from pathlib import Path
 
 import pytest
 
+from harness.command import TIMEOUT_S
 from harness.half_working import HalfWorkingCluster
-from harness.processes import descendants, wait_until
+from harness.processes import descendants, send_signal, wait_until
 
 FAULTS = Path(__file__).parent / "faults"
 
@@ -131,3 +133,86 @@ def test_reading_a_block_does_not_wait_for_what_lay_under_its_neighbours(start_c
     profile = json.loads(cluster.check("profile", outcome.result["run"], "--json"))
     stats = outcome.result["stats"]
     assert stats["attempts"] == stats["tasks"] or profile["critical_path"]["split"]["waiting_for_data"] < 10
+
+
+LONG_CHILDREN = """
+#include <tine/tine.h>
+#include <cstdio>
+int main() {
+  tine::parallel_for(2, [](size_t) { for (volatile long i = 0; i < 4'000'000'000; i = i + 1) continue; });
+  puts("done");
+}"""
+
+
+def busy_sandbox(pid):
+    """One that has computed for a while."""
+    for process in descendants(pid):
+        with contextlib.suppress(OSError):
+            name, _, rest = Path(f"/proc/{process}/stat").read_text().rpartition(")")
+            if name.endswith("tine-sandbox") and rest.split()[0] == "R" and int(rest.split()[11]) > 20:
+                return process
+    return None
+
+
+def test_a_task_whose_sandbox_is_stopped_runs_again(tine, compile_program):
+    running = tine.start_run("--slots", 2, compile_program(LONG_CHILDREN))
+    send_signal(wait_until(lambda: busy_sandbox(running.pid), "a child is running"), signal.SIGSTOP)
+    outcome = running.wait()
+    assert outcome.stdout == "done\n", outcome
+
+
+def hold_back(sandbox, running, seconds):
+    """It is never stopped for long, and yet its task would take many minutes."""
+    deadline = time.monotonic() + seconds
+    while running.process.poll() is None and time.monotonic() < deadline:
+        send_signal(sandbox, signal.SIGCONT)
+        time.sleep(0.002)
+        send_signal(sandbox, signal.SIGSTOP)
+        time.sleep(0.7)
+
+
+def test_a_long_task_on_a_node_that_hardly_runs_is_backed_up(start_cluster, compile_program):
+    cluster = start_cluster(3, "--slots", 1, "--memory", "256M")
+    running = cluster.start_run(compile_program(LONG_CHILDREN))
+    lead = cluster.lead_of(wait_until(running.run_id, "the run is accepted"))
+    workers = [node["pid"] for node in cluster.nodes() if node["id"] != lead]
+    sandbox = wait_until(lambda: next(filter(None, map(busy_sandbox, workers)), None), "a worker has a child")
+    hold_back(sandbox, running, TIMEOUT_S)
+    outcome = running.wait(1)
+    assert outcome.stdout == "done\n", outcome
+    assert outcome.result["stats"]["attempts"] > outcome.result["stats"]["tasks"]
+
+
+@pytest.mark.xfail(reason="NG7: an owner does not back up what it has lent to itself", strict=False)
+def test_a_long_task_on_a_lead_that_hardly_runs_is_backed_up(start_cluster, compile_program):
+    cluster = start_cluster(3, "--slots", 1, "--memory", "256M")
+    running = cluster.start_run(compile_program(LONG_CHILDREN))
+    lead = cluster.node(cluster.lead_of(wait_until(running.run_id, "the run is accepted")))
+    hold_back(wait_until(lambda: busy_sandbox(lead["pid"]), "the lead has a child"), running, 30)
+    assert running.wait(1).stdout == "done\n"
+
+
+READS_STDIN = """
+#include <tine/tine.h>
+#include <unistd.h>
+#include <cstdio>
+int main() {
+  static char piece[256 << 10];
+  size_t total = 0;
+  for (ssize_t size; (size = read(0, piece, sizeof piece)) > 0;) total += size;
+  printf("%zu\\n", total), fflush(stdout);
+  while (tine::io::read("gate", 0, 1).at(0) == std::byte{'0'}) {
+    for (volatile int spin = 0; spin < 5'000'000; spin = spin + 1) continue;
+  }
+}"""
+
+
+def test_a_new_lead_needs_no_more_memory_for_the_input_log_than_the_last(start_cluster, compile_program, gate):
+    cluster = start_cluster(4, "--slots", 1, "--memory", "256M")
+    size = 80 << 20
+    running = cluster.start_run("--live", f"gate={gate}", compile_program(READS_STDIN), stdin=b"x" * size)
+    wait_until(lambda: running.text_so_far() or running.process.poll(), "it has read all")
+    cluster.kill(cluster.lead_of(running.run_id()))
+    open_gate(gate)
+    outcome = running.wait()
+    assert (outcome.code, outcome.stdout) == (0, f"{size}\n"), outcome

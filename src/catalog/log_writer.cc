@@ -13,9 +13,10 @@ std::size_t CountUnwanted(std::span<const Member> replicas, const ClusterView& v
 
 }  // namespace
 
-LogWriter::LogWriter(RunId run, Epoch epoch, const std::vector<LogAppend>& adopted) : run_(run), epoch_(epoch) {
-  for (const LogAppend& append : adopted) {
-    if (!Append(append)) break;
+LogWriter::LogWriter(RunId run, Epoch epoch, std::vector<LogAppend> adopted) : run_(run), epoch_(epoch) {
+  // Each is freed as it is copied, so that a new lead needs no more memory than the last did.
+  for (LogAppend& append : adopted) {
+    if (!Append(std::exchange(append, {}))) break;
   }
   adopted_ = appends_.size();
 }

@@ -34,7 +34,7 @@ class LogWriter {
   using Step = std::variant<Idle, Write, Name>;
 
   // `adopted` is what earlier leads left. None of it is safe until it has been copied.
-  LogWriter(RunId run, Epoch epoch, const std::vector<LogAppend>& adopted);
+  LogWriter(RunId run, Epoch epoch, std::vector<LogAppend> adopted);
 
   // InputLog::Append.
   [[nodiscard]] bool Append(const LogAppend& append);

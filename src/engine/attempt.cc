@@ -34,6 +34,7 @@ Attempt::Attempt(Driver& driver, std::shared_ptr<Site> site, schedule::StartAtte
 
 Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
   const Account::Scope scope(&site_->cache->account());
+  const TurnWatch::Scope watched(turn_watch_);
   Outcome outcome;
   stopwatch_.emplace();
   Result<schedule::Answer> answer = RunAndPack(pooled, outcome.cost);
@@ -131,6 +132,11 @@ Result<> Attempt::Reader::OnSlow(schedule::Duration /*waited*/) {
 void Attempt::SetFetching(bool fetching) {
   fetching ? CoreSeat::Leave() : CoreSeat::Take();
   driver_.Tell([&](Scheduler& scheduler) { scheduler.SetFetching(id(), fetching); });
+}
+
+void Attempt::BeginAwaitingClient() {
+  CoreSeat::Leave();
+  driver_.Tell([&](Scheduler& scheduler) { scheduler.BeginAwaitingClient(id()); });
 }
 
 std::vector<Edit> Attempt::Fold(std::span<const Reducer> reducers, std::vector<Ref>& bundles) {
@@ -353,7 +359,7 @@ Result<std::chrono::nanoseconds> Attempt::Now() {
 Result<std::optional<Bytes>> Attempt::ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) {
   const PhaseScope phase(Phase::kData);
   TaskLog* log = TRY(OpenLog());
-  SetFetching(true);
+  BeginAwaitingClient();
   auto bytes = log->ReadLive(name, offset, size);
   SetFetching(false);
   if (bytes) CountLogged(name.size() + (*bytes ? (*bytes)->size() : 0));
@@ -363,7 +369,7 @@ Result<std::optional<Bytes>> Attempt::ReadLive(const std::string& name, std::uin
 Result<Bytes> Attempt::ReadStdin(std::uint64_t size) {
   const PhaseScope phase(Phase::kData);
   TaskLog* log = TRY(OpenLog());
-  SetFetching(true);
+  BeginAwaitingClient();
   auto bytes = log->ReadStdin(size);
   SetFetching(false);
   return bytes;

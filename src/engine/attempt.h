@@ -10,6 +10,7 @@
 #include "profile/critical_path.h"
 #include "profile/stopwatch.h"
 #include "run/input_log.h"
+#include "sandbox/turn_watch.h"
 #include "schedule/effects.h"
 
 namespace tine::engine {
@@ -33,6 +34,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   // From any thread.
   void Stop() { stop_.request_stop(); }
   void Wake() { sleeper_.Wake(); }
+  TurnWatch& turn_watch() { return turn_watch_; }
 
  private:
   // Gives up the attempt's slot while a fetch is slow.
@@ -54,6 +56,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   void StopTiming(Outcome& outcome);
   void FollowPath(const TaskId& child, const schedule::Answer& answer);
   void SetFetching(bool fetching);
+  void BeginAwaitingClient();  // SetFetching(false) ends it.
   // Runs it on this thread, which has nothing else to do, if it is just that child; otherwise on another.
   void RunIfAwaited(std::shared_ptr<Lane> lane, const std::optional<TaskId>& child);
   // Nothing, if there is nothing to show yet.
@@ -106,6 +109,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   std::stop_source stop_;
   Reader reader_{*this};
   Sleeper sleeper_;
+  TurnWatch turn_watch_;
   // From the scheduler, for the join that is under way, and for a second try inside it: by fork. The next is last.
   std::map<std::uint32_t, std::vector<schedule::Ending>> taken_;
   bool is_behind_ = false;  // The last look ahead was long, so there may be more to see at once.

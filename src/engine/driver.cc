@@ -5,6 +5,7 @@
 #include "engine/attempt.h"
 #include "engine/led_run.h"
 #include "engine/wire.h"
+#include "run/run_id.h"
 
 namespace tine {
 
@@ -18,6 +19,8 @@ namespace {
 using schedule::Scheduler;
 
 constexpr std::chrono::seconds kIdleUntilProgramsGo{10};
+constexpr std::uint64_t kMemoryPerWaitingRemake = 48 << 20;
+constexpr std::chrono::milliseconds kBetweenLooksAtSandboxes{250};
 
 std::uint64_t WindowBytes(const Engine::Options& options) {
   return std::min<std::uint64_t>(options.memory_bytes / (4 * options.slots), 256 << 20);
@@ -29,6 +32,7 @@ schedule::Options SchedulerOptions(const Engine::Options& options, std::function
   return {.self = options.node,
           .slots = options.slots,
           .result_bytes = options.memory_bytes / 16,
+          .most_waiting_remakes = std::max<std::size_t>(options.memory_bytes / kMemoryPerWaitingRemake, 1),
           .has_blob = std::move(has_blob),
           .spill_faults = std::move(spill_faults),
           .traffic = std::move(traffic)};
@@ -257,6 +261,11 @@ void Driver::Apply(const schedule::DoubtLead& doubt) {
   deferred_.emplace_back([this, doubt] { services_.DoubtLead(*doubt.ticket); });
 }
 
+void Driver::Apply(const schedule::Stalled& stalled) {
+  deferred_.emplace_back(
+      [stalled] { spdlog::warn("run {}: {}; it starts again", ToString(stalled.run), stalled.how); });
+}
+
 void Driver::Apply(const schedule::ForgetRun& forget) {
   auto entry = sites_.extract(forget.run);
   if (!entry) return;
@@ -298,6 +307,27 @@ void Driver::BreakUpSlowLanes() {
 void Driver::AbortRunsOverBudget() {
   for (const auto& [run, site] : sites_) {
     if (const Result<> going = site->cache->account().Check(); !going) scheduler_.Abort(run, going.error().message);
+  }
+}
+
+void Driver::LookAtSandboxes() {
+  const auto now = std::chrono::steady_clock::now();
+  if (now - looked_at_sandboxes_ < kBetweenLooksAtSandboxes) return;
+  const schedule::Duration gap = now - std::exchange(looked_at_sandboxes_, now);
+  for (const auto& [serial, attempt] : attempts_) {
+    const schedule::AttemptId& id = attempt->id();
+    const TurnWatch::Verdict verdict = attempt->turn_watch().Look(gap);
+    if (verdict == TurnWatch::Verdict::kCrawling) scheduler_.OnCrawling(id);
+    if (verdict != TurnWatch::Verdict::kStopped) continue;
+    // Its thread is not waited for: a process that is stuck in the kernel cannot even die.
+    const Error error{ErrorKind::kUnavailable,
+                      fmt::format("a task's sandbox process got no processor time for {} s; it may have been stopped",
+                                  TurnWatch::kLongestStop / std::chrono::seconds(1))};
+    scheduler_.FailAttempt(id, error);
+    if (alone()) continue;  // It shares its output with the job.
+    deferred_.emplace_back([id, error] {
+      spdlog::info("run {}: an attempt at task {} ended: {}", ToString(id.run), id.task.ToString(), error.message);
+    });
   }
 }
 
@@ -347,6 +377,7 @@ void Driver::KeepTime(const std::stop_token& stop) {
     Tell([&](Scheduler& scheduler) {
       BreakUpSlowLanes();
       AbortRunsOverBudget();
+      LookAtSandboxes();
       scheduler.Tick();
       tick_period_ = scheduler.TickPeriod();
     });

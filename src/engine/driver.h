@@ -82,6 +82,7 @@ class Driver final : public Engine {
   void Apply(const schedule::FetchEnded& ended);
   void Apply(const schedule::RootEnded& ended);
   void Apply(const schedule::DoubtLead& doubt);
+  void Apply(const schedule::Stalled& stalled);
   void Apply(const schedule::ForgetRun& forget);
   void BeginLane(std::shared_ptr<Lane>* next);
   Result<std::shared_ptr<Site>> OpenSite(RunId run);
@@ -89,6 +90,7 @@ class Driver final : public Engine {
   void Report(Lane::Contents& contents);
   void BreakUpSlowLanes();
   void AbortRunsOverBudget();
+  void LookAtSandboxes();
 
   // Returns a lane for the caller to run next, if there is one.
   std::shared_ptr<Lane> ReportEndedLanes();
@@ -119,6 +121,7 @@ class Driver final : public Engine {
   std::vector<std::weak_ptr<Lane>> older_lanes_;
   std::optional<schedule::Duration> tick_period_;
   std::condition_variable_any tick_period_shortened_;
+  std::chrono::steady_clock::time_point looked_at_sandboxes_;
   bool closing_ = false;
 
   TaskThreads task_threads_;

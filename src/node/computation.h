@@ -40,7 +40,7 @@ class Computation {
   const std::unique_ptr<LeadLog> log_;
   const std::unique_ptr<LedRun> run_;
 
-  std::timed_mutex mutex_;  // Publishing holds it while it fetches text, which may have to be made again.
+  std::timed_mutex mutex_;  // Publishing holds it while it writes to the vault.
   RecordBuilder published_;
   bool published_whole_ = true;
   Trail trail_;

@@ -51,6 +51,16 @@ Result<SealedCopy> ReadThroughOthers(Peers& peers, Courier& courier, const SealL
   return Fail(ErrorKind::kUnavailable, "no node reaches {}", ToString(*request.replica));
 }
 
+// Copies are mostly alike, and the node may have room for only two. So one stands for all that have its bytes.
+void AddCopy(std::vector<SealedCopy>& copies, SealedCopy copy) {
+  const auto same = std::ranges::find(copies, copy.stream, &SealedCopy::stream);
+  if (copy.stream && same != copies.end()) {
+    same->unbroken |= copy.unbroken;
+    copy = {};
+  }
+  copies.push_back(std::move(copy));
+}
+
 bool AnyAnswers(Courier& courier, std::span<const NodeId> nodes) {
   return std::ranges::any_of(courier.AskAll(nodes, ReadClock()), [](const auto& reply) { return reply.has_value(); });
 }
@@ -73,7 +83,7 @@ Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& 
                                          : ReadThroughOthers(peers, errand, {name, 0, replicas[i]}, ++rounds);
       if (!copy) unread.push_back(replicas[i]);
       if (!copy) continue;
-      copies.push_back(*std::move(copy));
+      AddCopy(copies, *std::move(copy));
       // One may be enough, and the disk of the next may hang.
       if (auto adopted = AdoptLog(name, place.replicas.size(), copies, 0s)) return adopted;
     }
@@ -104,11 +114,11 @@ ChainPage PageOf(std::span<const LogEntry> chain, std::uint64_t first) {
 
 }  // namespace
 
-LeadLog::LeadLog(Peers& peers, const RunEntry& entry, const std::vector<LogAppend>& adopted, Hooks hooks)
+LeadLog::LeadLog(Peers& peers, const RunEntry& entry, std::vector<LogAppend> adopted, Hooks hooks)
     : peers_(peers),
       run_(entry.id),
       hooks_(std::move(hooks)),
-      writer_(entry.id, entry.epoch, adopted),
+      writer_(entry.id, entry.epoch, std::move(adopted)),
       noted_(entry.shown_appends) {}
 
 Result<std::unique_ptr<LeadLog>> LeadLog::Open(const Catalog& catalog, const RunEntry& entry, Hooks hooks,
@@ -120,13 +130,14 @@ Result<std::unique_ptr<LeadLog>> LeadLog::Open(const Catalog& catalog, const Run
                 "every copy of the run's input log is cut short, so it could not repeat the text that it has shown; "
                 "run the job again");
   }
-  std::unique_ptr<LeadLog> log(new LeadLog(catalog.peers, entry, adopted, std::move(hooks)));
+  const bool has_adopted = !adopted.empty();
+  std::unique_ptr<LeadLog> log(new LeadLog(catalog.peers, entry, std::move(adopted), std::move(hooks)));
   if (entry.spec.given_log) {
     Errand errand(catalog.peers, stop);
     RemoteBlobs source(errand, catalog.peers.view()->LiveFirst(entry.Holders()), &catalog.vault);
     log->given_ = TRY(InputLog::Load(source, *entry.spec.given_log));
   }
-  if (!adopted.empty()) {
+  if (has_adopted) {
     const std::lock_guard lock(log->mutex_);
     log->KickLocked();
   }

@@ -47,7 +47,7 @@ class LeadLog {
     std::function<void(bool safe)> wake;
   };
 
-  LeadLog(Peers& peers, const RunEntry& entry, const std::vector<LogAppend>& adopted, Hooks hooks);
+  LeadLog(Peers& peers, const RunEntry& entry, std::vector<LogAppend> adopted, Hooks hooks);
 
   void AwaitLocked(LogWriter::Position position, std::function<void(bool safe)> wake);
   void KickLocked();

@@ -45,10 +45,15 @@ class AttemptLog : public TaskLog, private LogStore, private World {
   Result<std::vector<LogEntry>> Read(const TaskId& task) override {
     std::vector<LogEntry> chain;
     while (true) {
-      ChainPage page = TRY(AskLead(ReadChain{run_, task, chain.size()}));
+      Page page = TRY(ReadPage(task, chain.size()));
       std::ranges::move(page.entries, std::back_inserter(chain));
       if (page.last) return chain;
     }
+  }
+
+  Result<Page> ReadPage(const TaskId& task, std::size_t first) override {
+    ChainPage page = TRY(AskLead(ReadChain{run_, task, first}));
+    return Page{std::move(page.entries), page.last};
   }
 
   Result<> Append(const TaskId& task, const Hash& head, std::span<const LogEntry> entries) override {

@@ -70,12 +70,14 @@ class Recording : public ChainLog {
   static constexpr std::size_t kMaxTotalBytes = 1 << 30;
 
   Result<std::optional<LogEntry>> NextInChain() override {
-    if (!earlier_) {
-      earlier_ = TRY(store_.Read(task_));
-      head_ = ExtendChain({}, *earlier_);
+    while (position_ == page_.entries.size()) {
+      if (page_.last) return std::nullopt;
+      page_ = TRY(store_.ReadPage(task_, entries_read_));
+      position_ = 0;
+      entries_read_ += page_.entries.size();
+      head_ = ExtendChain(head_, page_.entries);
     }
-    if (position_ == earlier_->size()) return std::nullopt;
-    return std::move((*earlier_)[position_++]);
+    return std::move(page_.entries[position_++]);
   }
 
   Result<LogValue> Beyond(const LogRequest& request) override {
@@ -96,7 +98,8 @@ class Recording : public ChainLog {
 
   LogStore& store_;
   World& world_;
-  std::optional<std::vector<LogEntry>> earlier_;
+  LogStore::Page page_{.last = false};  // Of what earlier attempts logged.
+  std::size_t entries_read_ = 0;
   std::size_t position_ = 0;
   Hash head_;  // Of all that has been committed.
   std::vector<LogEntry> fresh_;
@@ -120,6 +123,12 @@ class Replaying : public ChainLog {
 };
 
 }  // namespace
+
+Result<LogStore::Page> LogStore::ReadPage(const TaskId& task, std::size_t first) {
+  std::vector<LogEntry> chain = TRY(Read(task));
+  chain.erase(chain.begin(), chain.begin() + static_cast<std::ptrdiff_t>(std::min(first, chain.size())));
+  return Page{std::move(chain)};
+}
 
 std::unique_ptr<TaskLog> RecordingLog(TaskId task, LogStore& store, World& world) {
   return std::make_unique<Recording>(std::move(task), store, world);

@@ -25,6 +25,12 @@ class LogStore {
   virtual ~LogStore() = default;
   // Only entries that are safe.
   virtual Result<std::vector<LogEntry>> Read(const TaskId& task) = 0;
+  // Some of them, from `first` on. A chain may be as large as the node has room for, once.
+  struct Page {
+    std::vector<LogEntry> entries;
+    bool last = true;
+  };
+  virtual Result<Page> ReadPage(const TaskId& task, std::size_t first);
   // InputLog::Append. Returns once the entries are safe; kUnavailable if `head` is not current.
   virtual Result<> Append(const TaskId& task, const Hash& head, std::span<const LogEntry> entries) = 0;
 };

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/affinity.h"
+#include "sandbox/turn_watch.h"
 
 extern "C" const std::uint8_t tine_monitor_begin[], tine_monitor_end[];
 
@@ -151,6 +152,7 @@ void MonitorProcess::Ring() {
 }
 
 Result<> MonitorProcess::Wait() {
+  const TurnWatch::Turn turn(*this);
   monitor::Doorbell& bell = control_.report_bell;
   char byte = 0;
   const auto sleep = [&] { return TEMP_FAILURE_RETRY(read(reports_.get(), &byte, 1)) == 1; };

@@ -70,7 +70,8 @@ void Claims::Remove(const TaskId& task) {
 }
 
 std::vector<TaskId> Claims::LimitWaitingRemakes() {
-  const std::size_t most = kWaitingRemakesPerSlot * link_.options().slots + kSpareWaitingRemakes;
+  const std::size_t most = std::min(kWaitingRemakesPerSlot * link_.options().slots + kSpareWaitingRemakes,
+                                    link_.options().most_waiting_remakes);
   std::size_t count = 0;
   std::vector<TaskId> parents;
   for (auto it = remakes_.begin(); it != remakes_.end();) {
@@ -147,6 +148,7 @@ void Claims::Count(const Claim& claim, int change) {
   if (claim.phase == Claim::Phase::kDeferred) deferred_ += change;
   if (claim.phase != Claim::Phase::kRunning) return;
   link_.Stir();
+  link_.NoteMovement();
   link_.progress().running += change;
   (claim.extra ? extra_running_ : link_.node().busy_slots) += change;
 }

@@ -24,12 +24,13 @@ struct Claim {
   bool remake = false;
 
   Phase phase = Phase::kQueued;
-  Time since{};              // When it was queued.
-  std::uint64_t serial = 0;  // Of its attempt.
-  bool extra = false;        // It runs beside the node's slots rather than in one.
-  bool awaited = false;      // Its owner, on another node, has said that it is.
-  Join join;                 // Its latest.
-  std::uint32_t forked = 0;  // How many children it has had, second tries apart.
+  Time since{};                // When it was queued.
+  std::uint64_t serial = 0;    // Of its attempt.
+  bool extra = false;          // It runs beside the node's slots rather than in one.
+  bool awaited = false;        // Its owner, on another node, has said that it is.
+  bool awaits_client = false;  // While it is kFetching.
+  Join join;                   // Its latest.
+  std::uint32_t forked = 0;    // How many children it has had, second tries apart.
   // Claims::LastAwaiting's note of the child that it last found this one waiting for. Null once that has ended.
   mutable const std::pair<const TaskId, Claim>* awaited_child = nullptr;
 };

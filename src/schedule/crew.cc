@@ -18,6 +18,8 @@ void Crew::OnNewEpoch() {
   members_ = {link_.lead()};
   progress_.clear();
   closing_.reset();
+  stalls_.reset();
+  link_.NoteMovement();
   link_.unanswered_since().reset();
   heard_ = link_.now();
   if (enlisted_) SendPulse();
@@ -32,10 +34,11 @@ void Crew::Enlist() {
 void Crew::OnPulse(NodeId from, const Pulse& pulse) {
   if (pulse.abort) link_.Abort(pulse.abort->message);
   OnProgress(from, pulse.progress);
+  link_.NoteMovement(pulse.still);
   link_.timeline().Merge(pulse.timeline, link_.now());
   heard_ = link_.now();
   const auto first = static_cast<std::uint32_t>(std::min<std::size_t>(pulse.crew_known, members_.size()));
-  link_.Tell(from, Roster{first, {members_.begin() + first, members_.end()}});
+  link_.Tell(from, Roster{first, {members_.begin() + first, members_.end()}, stalls_.value_or(0)});
   if (closing_) closing_->unheard.erase(from);
   EndIfAllHeard();
 }
@@ -71,10 +74,13 @@ void Crew::OnRootEnded(Ending ending) {
   EndIfAllHeard();
 }
 
-void Crew::OnRoster(const Roster& roster) {
+bool Crew::OnRoster(const Roster& roster) {
   heard_ = link_.now();
   link_.unanswered_since().reset();
   if (roster.first == members_.size()) members_.insert(members_.end(), roster.crew.begin(), roster.crew.end());
+  const std::uint32_t known = stalls_.value_or(roster.stalls);
+  stalls_ = std::max(known, roster.stalls);
+  return roster.stalls > known;
 }
 
 void Crew::Tick(bool working) {
@@ -113,7 +119,7 @@ void Crew::SendPulse() {
   if (link_.lead() == link_.self()) return;
   if (!link_.unanswered_since()) link_.unanswered_since() = link_.now();
   link_.Tell(link_.lead(), Pulse{link_.progress(), static_cast<std::uint32_t>(members_.size()), link_.abort(),
-                                 link_.timeline().Take(link_.now())});
+                                 link_.timeline().Take(link_.now()), link_.still()});
 }
 
 }  // namespace tine::schedule

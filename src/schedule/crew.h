@@ -28,8 +28,11 @@ class Crew {
   // it first gives the crew a moment to answer a roll call.
   void OnRootEnded(Ending ending);
 
-  // On the others.
-  void OnRoster(const Roster& roster);
+  // The crew will hear of it. Returns how many there have been in this epoch.
+  std::uint32_t CountStall() { return *(stalls_ = stalls_.value_or(0) + 1); }
+
+  // On the others. Returns whether the lead has counted a stall since the last.
+  [[nodiscard]] bool OnRoster(const Roster& roster);
   void SendPulse();
   // No lead has answered for so long that the run must be over.
   bool Leaderless() const;
@@ -51,6 +54,7 @@ class Crew {
   std::vector<NodeId> members_;
   std::map<NodeId, Progress> progress_;
   std::optional<Closing> closing_;
+  std::optional<std::uint32_t> stalls_;
   Time pulsed_{};
   Time heard_{};
   Time next_doubt_{};

@@ -28,6 +28,7 @@ void Directory::OnWant(NodeId from, const Want& want) {
 }
 
 void Directory::OnStored(const Hash& hash) {
+  link_.NoteMovement();
   fetches_.OnStored(hash);
   spread_.OnFetchEnded(hash, /*stored=*/true);
 }

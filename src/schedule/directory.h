@@ -25,6 +25,7 @@ class Directory {
 
   // Whether the root's attempt may have blobs retired. Not if the run has once had to start again for one of them.
   bool BeginRetiring();
+  void EndRetiring() { retiring_ = Retiring::kNeverAgain; }
 
  private:
   // A task that nobody waits for may ask for a retired blob, but not for long. One that an earlier root forked may

@@ -98,12 +98,18 @@ struct DoubtLead {
   std::shared_ptr<const RunTicket> ticket;
 };
 
+// On the lead, for its log: the run has stood still, and all its attempts are started again. See Run::Tick.
+struct Stalled {
+  RunId run{};
+  std::string how;
+};
+
 // Free all that the run has on this node.
 struct ForgetRun {
   RunId run{};
 };
 
 using Effect = std::variant<Send, StartAttempt, StopAttempt, WakeAttempt, SendBlob, SendSpares, StoreSpares, LoadSaved,
-                            FetchEnded, RootEnded, DoubtLead, ForgetRun>;
+                            FetchEnded, RootEnded, DoubtLead, Stalled, ForgetRun>;
 
 }  // namespace tine::schedule

@@ -113,6 +113,16 @@ void Fetches::Tick() {
   BeginGuesses();
 }
 
+bool Fetches::HasDemand() const {
+  return std::ranges::any_of(active_, [](const auto& entry) { return entry.second.relay.has_value(); });
+}
+
+bool Fetches::IsLoading() const {
+  return std::ranges::any_of(active_, [](const auto& entry) {
+    return entry.second.stage == Fetch::Stage::kOwnDisk || entry.second.stage == Fetch::Stage::kSavedElsewhere;
+  });
+}
+
 void Fetches::Begin(const Ref& ref, std::optional<std::uint8_t> relay) {
   Fetch& fetch = active_[{ref.hash, ref.origin}];
   fetch.want = {ref};

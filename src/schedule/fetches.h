@@ -42,6 +42,10 @@ class Fetches {
   void RetryWaiting(const TaskId& remade);
 
   void Tick();
+  // Whether some blob is waited for; and whether one is being read from a vault, which has its own limits.
+  bool HasDemand() const;
+  bool IsLoading() const;
+  void ForgetLocations() { known_.clear(); }
   bool empty() const { return active_.empty() && queued_guesses_ == 0; }
 
  private:

@@ -339,6 +339,8 @@ bool Forks::OnFinished(const Finished& finished, NodeId from) {
   return true;
 }
 
+void Forks::OnCrawling(NodeId node) { slow_until_[node] = link_.now() + kSlownessRemembered; }
+
 void Forks::Tick(const std::function<bool(const TaskId&)>& claimed) {
   for (; !retries_.empty() && retries_.begin()->first <= link_.now(); retries_.erase(retries_.begin())) {
     Requeue(retries_.begin()->second);

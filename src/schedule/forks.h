@@ -85,6 +85,8 @@ class Forks {
   void OnReturned(const TaskId& task, NodeId from);
   // Returns whether the child became ready.
   bool OnFinished(const Finished& finished, NodeId from);
+  // The node says so itself. Its tasks are backed up like those of one that has shown itself slow.
+  void OnCrawling(NodeId node);
   // An earlier attempt at the child has left results of its descendants about.
   void MarkAgain(const TaskId& task) { again_.insert(task); }
 

@@ -22,6 +22,8 @@ struct Options {
   // For each run. It bounds results that wait for their join, and, separately, results kept for a parent's next
   // attempt.
   std::uint64_t result_bytes = 64 << 20;
+  // For each run, as far as memory goes: each holds a sandbox, and what it has written so far.
+  std::size_t most_waiting_remakes = SIZE_MAX;
   // Whether a blob is in a run's cache.
   std::function<bool(RunId, const Hash&)> has_blob;
   // RunCache::spill_faults.
@@ -84,6 +86,14 @@ class Link {
     node_.awake.erase(run());
   }
 
+  // For how long the run has stood still, on this node and on those that report to it: no task has executed or had
+  // only a slot or its client to wait for, and no blob has arrived.
+  Duration still() const { return now() - moved_; }
+  void NoteMovement(Duration ago = {}) { moved_ = std::max(moved_, now() - std::clamp(ago, Duration(), still())); }
+  // Whether its tasks here have lately got only a small share of a processor.
+  bool crawling() const { return now() < crawling_until_; }
+  void NoteCrawling() { crawling_until_ = now() + std::chrono::seconds(2); }
+
   // The job cannot go on, whichever tasks it joins. The first reason is kept, and finds its way to the lead.
   void Abort(std::string reason) {
     Stir();
@@ -103,6 +113,8 @@ class Link {
   Node& node_;
   std::shared_ptr<const RunTicket> ticket_;
   std::optional<Time> stirred_;  // While it is awake.
+  Time moved_ = node_.now;
+  Time crawling_until_ = Time::min();
   std::optional<Error> abort_;
   std::optional<Time> unanswered_since_;
   Progress progress_;

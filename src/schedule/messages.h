@@ -119,7 +119,9 @@ struct Report {
   std::uint64_t through = 0;    // To be echoed. Zero if there are no items.
   std::vector<TaskId> holding;  // All else that the worker owes this owner.
   Progress progress;            // So that a lead's counts are whole when the last result arrives.
-  TINE_FIELDS(items, through, holding, progress)
+  bool crawling = false;        // Its tasks get only a small share of a processor.
+  Duration still{};             // See Link::still.
+  TINE_FIELDS(items, through, holding, progress, crawling, still)
   bool Valid() const { return std::ranges::none_of(holding, &TaskId::empty); }
 };
 
@@ -177,13 +179,15 @@ struct Pulse {
   std::uint32_t crew_known = 0;
   std::optional<Error> abort;
   Timeline timeline;  // Of the children of this node's forks, since its last pulse.
-  TINE_FIELDS(progress, crew_known, abort, timeline)
+  Duration still{};   // See Link::still.
+  TINE_FIELDS(progress, crew_known, abort, timeline, still)
 };
 
 struct Roster {
   std::uint32_t first = 0;
   std::vector<NodeId> crew;  // From position `first` on.
-  TINE_FIELDS(first, crew)
+  std::uint32_t stalls = 0;  // In this epoch. When it rises, every attempt is stopped.
+  TINE_FIELDS(first, crew, stalls)
 };
 
 // Asks for a Pulse at once.

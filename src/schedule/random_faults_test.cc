@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 void CheckOutcome(Simulation& cluster, const std::vector<const Job*>& jobs) {
   ASSERT_TRUE(cluster.RunUntil([&] { return cluster.AllEnded(); }, 300s)) << "no progress after the faults stopped";
   for (const Job* job : jobs) {
+    EXPECT_EQ(job->stalls, 0) << "only the last guard got it going";
     const Answer* answer = std::get_if<Answer>(&*job->ending);
     ASSERT_NE(answer, nullptr) << std::get<Error>(*job->ending).message;
     EXPECT_EQ(*answer->bytes, *RunSerially(job->program).bytes);

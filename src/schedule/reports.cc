@@ -76,7 +76,8 @@ Reports::Outbox& Reports::OutboxFor(NodeId owner) {
 }
 
 void Reports::SendReport(NodeId owner, Outbox& outbox, bool with_items) {
-  Report report{.holding = ClaimsOf(owner), .progress = link_.progress()};
+  Report report{
+      .holding = ClaimsOf(owner), .progress = link_.progress(), .crawling = link_.crawling(), .still = link_.still()};
   if (with_items) {
     // A batch that is sent again keeps its name and its contents, so that a late receipt still counts.
     if (outbox.in_flight == 0) {

@@ -6,6 +6,10 @@ namespace tine::schedule {
 namespace {
 
 constexpr Duration kReplacedLeadReminder = std::chrono::seconds(2);
+constexpr Duration kBetweenLooksForStall = std::chrono::seconds(1);
+// Longer than any timeout or pause by which the run would recover by itself.
+constexpr std::chrono::seconds kLongestStall{90};
+constexpr std::uint32_t kMostStalls = 3;
 
 }  // namespace
 
@@ -69,6 +73,7 @@ void Run::Tick() {
     tasks_.StopRoot();
   }
   TellReplacedLeads();
+  WatchForStall();
   tasks_.Tick();
   fetches_.Tick();
   crew_.Tick(tasks_.working());
@@ -80,6 +85,29 @@ void Run::TellReplacedLeads() {
   replaced_leads_told_ = link_.now();
   std::erase_if(replaced_leads_, [&](const auto& entry) { return !tasks_.HasAttemptBefore(entry.second); });
   for (const auto& [node, serial] : replaced_leads_) link_.Tell(node, NewEpoch{ticket()});
+}
+
+void Run::WatchForStall() {
+  if (link_.now() - looked_for_stall_ < kBetweenLooksForStall) return;
+  looked_for_stall_ = link_.now();
+  const bool awaits_nothing = leading_ && !tasks_.forks().IsOpen(TaskId::Root()) && !fetches_.HasDemand();
+  if (awaits_nothing || tasks_.CanMove() || fetches_.IsLoading()) link_.NoteMovement();
+  if (!leading_ || link_.abort() || link_.still() < kLongestStall) return;
+  const std::string how =
+      fmt::format("it has stood still for {} s, waiting for {}", kLongestStall.count(), DescribeWait());
+  if (crew_.CountStall() > kMostStalls) {
+    return link_.Abort(fmt::format("{}; starting it again {} times has not helped", how, kMostStalls));
+  }
+  link_.Emit(Stalled{link_.run(), how});
+  directory_.EndRetiring();
+  StartAgain();
+}
+
+// Each owner lends again what is no longer being worked on.
+void Run::StartAgain() {
+  link_.NoteMovement();
+  tasks_.StopAll();
+  fetches_.ForgetLocations();
 }
 
 bool Run::expired() const { return !leading_ && (crew_.enlisted() ? crew_.Leaderless() : !busy()); }
@@ -109,6 +137,10 @@ std::string Run::DescribeWait() const {
 void Run::On(NodeId from, const Report& report) {
   if (leading_ && report.progress.attempts > 0) crew_.OnProgress(from, report.progress);
   tasks_.On(from, report);
+}
+
+void Run::On(NodeId /*from*/, const Roster& roster) {
+  if (crew_.OnRoster(roster)) StartAgain();
 }
 
 void Run::On(NodeId from, const Pulse& pulse) {

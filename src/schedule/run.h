@@ -42,10 +42,14 @@ class Run {
  private:
   std::string DescribeWait() const;
   void TellReplacedLeads();
+  // The last guard against a wait that has no end. A run that stands still for long is started again, on every node,
+  // from what they remember; and if that keeps happening it is aborted.
+  void WatchForStall();
+  void StartAgain();
 
   void On(NodeId from, const Report& report);
   void On(NodeId from, const Pulse& pulse);
-  void On(NodeId, const Roster& roster) { crew_.OnRoster(roster); }
+  void On(NodeId, const Roster& roster);
   void On(NodeId, const RollCall&) { crew_.SendPulse(); }
   void On(NodeId from, const Want& want) { directory_.OnWant(from, want); }
   void On(NodeId, const Hint& hint) { fetches_.OnHint(hint); }
@@ -58,6 +62,7 @@ class Run {
   bool leading_ = false;
   std::map<NodeId, std::uint64_t> replaced_leads_;  // With the serial of the first attempt that knew better.
   Time replaced_leads_told_{};
+  Time looked_for_stall_{};
 };
 
 }  // namespace tine::schedule

@@ -197,6 +197,18 @@ void Scheduler::SetFetching(const AttemptId& id, bool fetching) {
   if (Run* run = Find(id.run)) run->tasks().SetFetching(id, fetching);
 }
 
+void Scheduler::BeginAwaitingClient(const AttemptId& id) {
+  if (Run* run = Find(id.run)) run->tasks().SetFetching(id, /*fetching=*/true, /*from_client=*/true);
+}
+
+void Scheduler::OnCrawling(const AttemptId& id) {
+  if (IsUnderWay(id)) Find(id.run)->link().NoteCrawling();
+}
+
+void Scheduler::FailAttempt(const AttemptId& id, Error error) {
+  if (IsUnderWay(id)) Find(id.run)->tasks().FailAttempt(id.task, std::move(error));
+}
+
 void Scheduler::Finish(const AttemptId& id, Ending ending, const Cost& cost) {
   ++attempts_;
   task_cpu_ += cost.cpu;

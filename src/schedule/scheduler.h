@@ -62,6 +62,12 @@ class Scheduler {
   bool IsAwaited(const AttemptId& id) const;  // See Tasks::IsAwaited.
   // An attempt holds no slot while it waits for a slow fetch.
   void SetFetching(const AttemptId& id, bool fetching);
+  // The same, for a wait that may rightly last for ever. SetFetching ends it.
+  void BeginAwaitingClient(const AttemptId& id);
+  // Its sandbox gets only a small share of a processor. To be repeated every second while that lasts.
+  void OnCrawling(const AttemptId& id);
+  // Stops it, as if it had ended with that error.
+  void FailAttempt(const AttemptId& id, Error error);
   void Finish(const AttemptId& id, Ending ending, const Cost& cost);
   // For attempts that were lined up: one has begun, and needs a slot of its own; one has not, and will not.
   void Promote(const AttemptId& id);

@@ -300,6 +300,28 @@ TEST_F(Lead, DoesNotDeferTheRemakeOfASecondTryBehindThoseThatNeedIt) {
   for (const StopAttempt& stop : Take<StopAttempt>()) EXPECT_NE(stop.serial, needed);
 }
 
+TEST(SmallNode, KeepsOnlyAsManyWaitingRemakesAsItHasMemoryFor) {
+  Scheduler scheduler({.most_waiting_remakes = 2, .has_blob = [](RunId, const Hash&) { return false; }});
+  const auto chain = std::make_shared<const ForkSpec>(TaskId::Root(), 0, 20);
+  scheduler.OnMessage(kWorker, {kRun, kEpoch, Invite{{kRun, kEpoch, kWorker}}});
+  std::set<std::uint64_t> waiting;
+  for (std::uint32_t index = chain->count; index-- > 0;) {
+    scheduler.OnMessage(kWorker, {kRun, kEpoch, Lease{chain, {{index}}, /*remake=*/true}});
+    for (int turn = 0; turn < 2; ++turn) {
+      std::vector<Effect> effects;
+      scheduler.TakeEffects(effects);
+      for (const Effect& effect : effects) {
+        if (const auto* stop = std::get_if<StopAttempt>(&effect)) waiting.erase(stop->serial);
+        if (const auto* start = std::get_if<StartAttempt>(&effect)) {
+          waiting.insert(start->id.serial);
+          scheduler.SetFetching(start->id, true);
+        }
+      }
+    }
+  }
+  EXPECT_EQ(waiting.size(), 2);
+}
+
 // The root's only child has ended on a worker, and another asks for a blob that it has not found there.
 class LostBlob : public Lead {
  protected:
@@ -420,6 +442,83 @@ TEST_F(Lead, NeverGivesUpOnATaskForWantOfItsLead) {
     Pass(20s);
   }
   EXPECT_THAT(Take<RootEnded>(), IsEmpty());
+}
+
+TEST_F(Lead, BacksUpALongChildOfANodeThatSaysThatItCrawls) {
+  Fork(1);
+  PullFor(kWorker);
+  scheduler_.OnMessage(kWorker, {kRun, kEpoch, Report{.holding = {fork_->ChildId(0)}, .crawling = true}});
+  Pass(200ms);
+  EXPECT_THAT(PullFor(kWorker), IsEmpty());
+  EXPECT_THAT(PullFor(kOtherWorker), ElementsAre(0));
+}
+
+TEST_F(Lead, StartsARunThatStandsStillAgainAndInTheEndSaysWhatItWaitedFor) {
+  for (std::uint32_t stalls = 1; stalls <= 3; ++stalls) {
+    scheduler_.SetFetching(root_, true);
+    Pass(80s);
+    ASSERT_THAT(Take<StopAttempt>(), IsEmpty());
+    Pass(20s);
+    root_ = Take<StartAttempt>().at(0).id;
+    ASSERT_EQ(Take<StopAttempt>().size(), 1);
+    scheduler_.OnMessage(kWorker, {kRun, kEpoch, Pulse{}});
+    EXPECT_EQ(std::get<Roster>(Take<Send>().back().message.body).stalls, stalls);
+  }
+  scheduler_.SetFetching(root_, true);
+  Pass(100s);
+  const Error error = RootError();
+  EXPECT_EQ(error.kind, ErrorKind::kAbort);
+  EXPECT_THAT(error.message, HasSubstr("it has stood still for 90 s, waiting for task 0, which n0 has had for"));
+}
+
+TEST_F(Lead, WaitsWithoutEndForALongTaskAnywhereAndForItsClient) {
+  Pass(200s);
+  scheduler_.BeginAwaitingClient(root_);
+  Pass(200s);
+  scheduler_.SetFetching(root_, false);
+  Fork(1);
+  PullFor(kWorker);
+  Await(0, 1);
+  const auto report_for = [&](Duration time, bool is_moving) {
+    for (Duration passed{}; passed < time; passed += 500ms) {
+      Pass(500ms);
+      const Report report{.holding = {fork_->ChildId(0)}, .still = is_moving ? 0s : passed};
+      scheduler_.OnMessage(kWorker, {kRun, kEpoch, report});
+    }
+  };
+  report_for(200s, /*is_moving=*/true);
+  EXPECT_THAT(Take<Stalled>(), IsEmpty());
+  report_for(100s, /*is_moving=*/false);
+  EXPECT_EQ(Take<Stalled>().size(), 1);
+}
+
+TEST_F(Lead, StopsItsAttemptsForAnotherLeadWhoseRunHasStoodStill) {
+  constexpr RunId kOther{8};
+  scheduler_.SetFetching(root_, true);
+  scheduler_.OnMessage(kWorker, {kOther, kEpoch, Invite{{kOther, kEpoch, kWorker}}});
+  scheduler_.OnMessage(kWorker, {kOther, kEpoch, Lease{std::make_shared<const ForkSpec>(TaskId::Root(), 0, 1), {{0}}}});
+  ASSERT_EQ(Take<StartAttempt>().size(), 1);
+  scheduler_.OnMessage(kWorker, {kOther, kEpoch, Roster{.stalls = 1}});
+  EXPECT_THAT(Take<StopAttempt>(), IsEmpty());
+  scheduler_.OnMessage(kWorker, {kOther, kEpoch, Roster{.stalls = 2}});
+  EXPECT_EQ(Take<StopAttempt>().size(), 1);
+}
+
+TEST_F(Lead, DoesNotKeepChildrenForAHomeThatHasDied) {
+  scheduler_.SetPeers({kWorker, kOtherWorker});
+  Fork(2);
+  for (std::uint32_t index = 0; index < 2; ++index) {
+    Finished finished{fork_->ChildId(index), 0, FingerprintOf(Encode(fork_)), {}, AnswerOf("done"), /*took=*/50ms};
+    finished.data.bytes = 100 << 20;
+    scheduler_.OnMessage(kWorker, {kRun, kEpoch, Report{{finished}, 1}});
+  }
+  ASSERT_EQ(Await(0, 2).size(), 2);
+  scheduler_.Fork(root_, std::make_shared<const ForkSpec>(TaskId::Root(), 2, 2));
+  scheduler_.Await(root_, {2, 0, 2});
+  ASSERT_THAT(Take<StartAttempt>(), IsEmpty());
+  scheduler_.OnLoss(kWorker);
+  Pass(110ms);
+  EXPECT_EQ(Take<StartAttempt>().size(), 1);
 }
 
 TEST_F(Lead, EndsARunThatItsNodeAborts) {

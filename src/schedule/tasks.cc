@@ -91,9 +91,10 @@ bool Tasks::IsAwaited(TaskId task) const {
   return true;
 }
 
-void Tasks::SetFetching(const AttemptId& id, bool fetching) {
+void Tasks::SetFetching(const AttemptId& id, bool fetching, bool from_client) {
   Claim* claim = claims_.Find(id);
   if (claim == nullptr) return;
+  claim->awaits_client = from_client;
   claims_.SetPhase(*claim, fetching ? Phase::kFetching : Phase::kRunning);
   if (claim->remake && fetching) LimitWaitingRemakes();
 }
@@ -181,6 +182,8 @@ void Tasks::On(NodeId from, const Pull& pull) {
 }
 
 void Tasks::On(NodeId from, const Report& report) {
+  link_.NoteMovement(report.still);
+  if (report.crawling) forks_.OnCrawling(from);
   Receipt receipt{report.through};
   for (const TaskId& task : report.holding) {
     const Claim* parent = claims_.Find(task.Parent());
@@ -277,6 +280,13 @@ void Tasks::Tick() {
   const bool can_lend = forks_.ready_bytes() <= link_.options().result_bytes;
   if (can_lend) recruiter_.Summon(forks_.Hosts());
   recruiter_.Tick(can_lend ? forks_.Backlog() : 0, forks_.BacklogTime());
+}
+
+bool Tasks::CanMove() const {
+  const auto awaits_client = [](const auto& entry) {
+    return entry.second.phase == Phase::kFetching && entry.second.awaits_client;
+  };
+  return link_.progress().running > 0 || std::ranges::any_of(claims_.all(), awaits_client) || CriticalUnstarted();
 }
 
 const Claim* Tasks::FindClaim(const TaskId& task) const {

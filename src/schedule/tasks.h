@@ -34,7 +34,7 @@ class Tasks {
   // Whether the task is the root, a remake, or part of a join that an awaited task has begun. Any other may never be
   // joined. A task that is on loan learns it with its lease, or else within a heartbeat.
   bool IsAwaited(TaskId task) const;
-  void SetFetching(const AttemptId& id, bool fetching);
+  void SetFetching(const AttemptId& id, bool fetching, bool from_client = false);
   void Finish(const AttemptId& id, Ending ending, const Cost& cost);
   void Promote(const AttemptId& id);
   void PutBack(const AttemptId& id);
@@ -70,6 +70,8 @@ class Tasks {
 
   void Tick();
   bool working() const { return !claims_.all().empty() || !forks_.empty() || !reports_.empty(); }
+  // Whether one is executing, or waits for what no other task of the run can give: a slot, or its client.
+  bool CanMove() const;
   bool lined_up() const { return claims_.lined_up(); }
   // Children of this node's tasks are waiting, and no other node is taking any.
   bool unhelped() const { return forks_.DeepestPending() && recruiter_.accepted() == 0; }

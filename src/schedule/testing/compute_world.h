@@ -13,6 +13,7 @@ struct Job {
   // Set once a lead has the root's ending, and has read every blob that it names.
   std::optional<Ending> ending;
   Time ended_at{};
+  int stalls = 0;
   std::map<TaskId, int> starts;
   std::map<TaskId, NodeId> finished_on;
   // Bulk data: where each task last made some, and how often it has; and how much has moved for each task.

@@ -134,6 +134,8 @@ void SimulatedNode::Apply(const RootEnded& ended) {
 
 void SimulatedNode::Apply(const DoubtLead& doubt) { world_.OnLeadDoubted(id_, *doubt.ticket); }
 
+void SimulatedNode::Apply(const Stalled& stalled) { ++world_.job(stalled.run).stalls; }
+
 void SimulatedNode::Serve(Attempt& attempt, const ModelTask::Compute& compute) {
   if (compute.time) ContinueAfter(*compute.time * world_.slowness(id_), attempt.id.serial);
 }

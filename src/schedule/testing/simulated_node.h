@@ -54,6 +54,7 @@ class SimulatedNode {
   void Apply(const FetchEnded& ended);
   void Apply(const RootEnded& ended);
   void Apply(const DoubtLead& doubt);
+  void Apply(const Stalled& stalled);
   void Apply(const ForgetRun& forget) { blobs_.erase(forget.run); }
 
   void Serve(Attempt& attempt, const ModelTask::Compute& compute);

@@ -1,0 +1,13 @@
+# H9: a job that fits was aborted after one loss
+
+**Status:** fixed
+
+**Showed:** In four ways: 1,200 nested rounds, bulky children on nodes of 96 MiB, a large input log, and sandboxes that were killed for 5 s.
+
+**Cause:** Remakes that had forked were not limited, and the limit on the rest took no account of memory. A new lead held three copies of the log, and its root a fourth. Remakes skipped the pause between attempts, and the verdict outlived its epoch.
+
+**Fix:** All remakes are limited, to one for each 48 MiB of the node at most; an ancestor is not counted beside its descendant. The adopted log is freed as it is copied, and a task reads its chain a page at a time. A remake pauses like any attempt, and a new epoch starts the count afresh.
+
+**Test:** `AChainOfRemakesThatForkHoldsFewAttemptsAtATime`, `ARemakeThatFailsPausesLikeAnyOtherAttempt`, `ANewEpochForgetsThatTheLastRanOutOfAttempts` and `tests/test_waits.py::test_a_new_lead_needs_no_more_memory_for_the_input_log_than_the_last`, which all fail at 04c87ab; and `KeepsOnlyAsManyWaitingRemakesAsItHasMemoryFor`.
+
+**Cost:** A remake that is stopped after it has forked does its work again. Small nodes make fewer tasks again at a time.

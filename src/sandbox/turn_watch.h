@@ -1,0 +1,53 @@
+#pragma once
+
+#include <chrono>
+#include <mutex>
+
+namespace tine {
+
+class MonitorProcess;
+
+// Whether the sandboxes that one thread waits for get any processor time. A process that has been stopped or frozen, or
+// that its host starves, cannot say so itself; and how long a task has run says nothing, since it may just be long.
+class TurnWatch {
+ public:
+  using Duration = std::chrono::nanoseconds;
+  enum class Verdict : std::uint8_t { kMoving, kCrawling, kStopped };
+
+  static constexpr Duration kLongestStop = std::chrono::seconds(10);
+
+  // While it lives, this thread's waits are watched.
+  class Scope {
+   public:
+    explicit Scope(TurnWatch& watch);
+    Scope(const Scope&) = delete;
+    ~Scope();
+
+   private:
+    TurnWatch* outer_;
+  };
+
+  // While it lives, the process has the turn.
+  class Turn {
+   public:
+    explicit Turn(const MonitorProcess& process);
+    Turn(const Turn&) = delete;
+    ~Turn();
+  };
+
+  // From any thread, a few times a second. A process that it finds stopped is killed.
+  Verdict Look(Duration since_last_look);
+
+ private:
+  void SetProcess(const MonitorProcess* process);
+
+  std::mutex mutex_;
+  const MonitorProcess* process_ = nullptr;  // Null between turns.
+  Duration cpu_seen_{};
+  Duration stopped_for_{};
+  Duration offered_{};  // In this stretch, and how much of that it used.
+  Duration used_{};
+  bool is_crawling_ = false;  // In the last stretch.
+};
+
+}  // namespace tine
