@@ -86,8 +86,7 @@ A free `shared_mutex` is put back as it was made, so that it has no net change.
   `iconv_t`, say, or a pattern of GNU's `re_compile_pattern`. So are the counters of `--coverage`.
 - A child's changes to the format of a file stream or a standard stream are its own.
 - The borrowed pointers are a list too.
-- `initstate`'s array is the program's, but the position in it is each task's own. Two children that draw from it conflict, and one
-  changes what its parent draws next.
+- Only a marked store shows that a stream's memory has been reused with no destructor ([W4](bugs/W4-stores-lost-where-a-stream-was.md)).
 - A facet that exists at a fork is never destroyed.
 - A file that a child opened cannot be used by its parent: descriptors are private. Trying to fails the task.
 

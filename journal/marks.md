@@ -10,12 +10,11 @@ with one. So that one function is exempted by name, before inlining. Locals whos
 
 **The C library.** Calls and addresses of the functions in `abi/marked_functions.h` are renamed to wrappers. `--wrap`
 would have caught the libraries' own calls too, and those must be judged by net change. A long `memset` or `memcpy` is
-filled and marked 256 KiB at a time, so that a range larger than the sandbox's window is not brought in twice. Known gaps,
-where only net change is seen: bytes after a NUL that `fgets` read, `printf`'s `%n`, and stores in inline assembly.
+filled and marked 256 KiB at a time, so that a range larger than the sandbox's window is not brought in twice. [W7](bugs/W7-stores-blend.md) added
+`%n`, the C++ streams and the outputs of inline assembly.
 
 A testbench's own `unsigned read(unsigned address)`, defined in another file, went through the wrapper too, which marked memory at
-a wild address. The pass cannot see other files, so for the names that ISO C leaves free it now compares the prototype.
-LLVM's own table of prototypes lacks several of them, such as `getline`.
+a wild address. The pass cannot see other files, so each wrapper starts by asking whose function has that name (`guest/namesakes.h`).
 
 **One address for a function.** Inline functions and templates are renamed, so that a marked file never gets an unmarked copy. That
 gave one function two addresses: callbacks compared unequal, and `any_cast` failed under `-fno-rtti`. One whose address is taken now

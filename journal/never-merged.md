@@ -46,8 +46,8 @@ is merged.
   range now ends inside its last section.
 - A log that a child opened on first use arrived with the join, and the parent's lines vanished with `EBADF`, or stayed in a buffer
   that nobody flushed. Now that fails the task.
-- Not changed: one child grows a vector while its siblings store to its elements, other than the first. Their stores go to the
-  freed buffer and nothing conflicts, because rule 4 says that a free writes only the first byte.
+- One child grew a vector while its siblings stored to its elements. Their stores went to the freed buffer and nothing
+  conflicted. A buffer that moves is now written whole ([W19](bugs/W19-writes-lost-in-silence.md)).
 
 ## A place that is freed
 

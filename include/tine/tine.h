@@ -39,6 +39,7 @@ static_assert(alignof(tine::detail::Body) == 8 && alignof(tine::detail::Bytes) =
 namespace tine {
 
 // A "place" is a trivially copyable object, or the elements of a contiguous range (vector, array, span) of them.
+// Any other view of elements that lie elsewhere does not compile, or throws std::invalid_argument.
 
 // Which of a child's writes are merged.
 struct Keep {

@@ -1,13 +1,13 @@
 set(LLVM_DIR /usr/lib/llvm-19 CACHE PATH "Where clang, lld and LLVM's headers are")
 set(SUPPORT_DIR ${PROJECT_BINARY_DIR}/lib/tine)
 
-tine_library(compiler SOURCES clang_command.cc link_command.cc response_files.cc toolchain.cc
+tine_library(compiler SOURCES clang_command.cc link_command.cc old_constructors.cc response_files.cc toolchain.cc
              LINKS tine_base ${LLVM_DIR}/lib/libLLVMSupport.a ${LLVM_DIR}/lib/libLLVMDemangle.a)
 target_include_directories(tine_compiler SYSTEM PUBLIC ${LLVM_DIR}/include)
 target_compile_definitions(tine_compiler PRIVATE TINE_LLVM_DIR="${LLVM_DIR}")
 
 # Loaded into clang, so it is never sanitized.
-add_library(tine_pass MODULE pass/library_calls.cc pass/library_reports.cc pass/loop_length.cc pass/marks.cc pass/plugin.cc
+add_library(tine_pass MODULE pass/assembly.cc pass/library_calls.cc pass/library_reports.cc pass/loop_length.cc pass/marks.cc pass/plugin.cc
             pass/shared_definitions.cc pass/stream_buffers.cc pass/ticks.cc pass/visible_stores.cc pass/whole_variables.cc)
 target_include_directories(tine_pass PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_include_directories(tine_pass SYSTEM PRIVATE ${LLVM_DIR}/include)
@@ -35,7 +35,8 @@ tine_test(compiler SOURCES clang_command_test.cc link_command_test.cc)
 add_library(tine_test_bed STATIC pass/test_bed.cc)
 target_include_directories(tine_test_bed PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(tine_test_bed PUBLIC tine_support GTest::gmock GTest::gtest_main)
-target_link_options(tine_test_bed INTERFACE -fuse-ld=lld -no-pie LINKER:--wrap=__libc_start_main)
+target_link_options(tine_test_bed INTERFACE -fuse-ld=lld -no-pie LINKER:--wrap=__libc_start_main
+                    LINKER:--defsym=__tine_library_code_end=0x7fffffff)
 
 # tine_instrumented_test(NAME FLAGS ... SOURCES ... [UNMARKED ...]) makes NAME_test, of sources that tine-c++ compiles.
 # It runs outside any sandbox: see pass/test_bed.h. The UNMARKED sources are linked first.

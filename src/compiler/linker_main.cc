@@ -2,9 +2,13 @@
 
 #include <llvm/Support/Program.h>
 
+#include <algorithm>
 #include <cstdio>
 
+#include "base/scratch_folder.h"
+#include "base/small_file.h"
 #include "compiler/link_command.h"
+#include "compiler/old_constructors.h"
 #include "compiler/response_files.h"
 #include "program/stamp.h"
 
@@ -12,14 +16,33 @@ namespace tine {
 namespace {
 
 // lld's exit code.
-Result<int> Link(std::span<const char* const> arguments) {
-  const LinkCommand command = MakeLinkCommand(Toolchain::AroundThisExecutable(2), TRY(ExpandResponseFiles(arguments)));
-  const std::vector<llvm::StringRef> argv(command.arguments.begin(), command.arguments.end());
+Result<int> RunLld(const Arguments& arguments) {
+  const std::vector<llvm::StringRef> argv(arguments.begin(), arguments.end());
   std::string error;
   const int exit_code = llvm::sys::ExecuteAndWait(argv[0], argv, std::nullopt, {}, 0, 0, &error);
   if (exit_code < 0) return Fail(ErrorKind::kUnavailable, "{}: {} (is lld-19 installed?)", Toolchain::Lld(), error);
-  if (exit_code == 0 && command.program) TRY(StampProgram(*command.program));
   return exit_code;
+}
+
+bool AsksForMap(std::string_view argument) {
+  if (argument.starts_with("--")) argument.remove_prefix(1);
+  return argument.starts_with("-Map") || argument == "-M" || argument == "-print-map" || argument == "-cref";
+}
+
+Result<int> Link(std::span<const char* const> arguments) {
+  LinkCommand command = MakeLinkCommand(Toolchain::AroundThisExecutable(2), TRY(ExpandResponseFiles(arguments)));
+  if (!command.program) return RunLld(command.arguments);
+  // lld writes only the last map that it is asked for.
+  if (std::ranges::any_of(command.arguments, AsksForMap)) {
+    if (const int exit_code = TRY(RunLld(command.arguments))) return exit_code;
+  }
+  const ScratchFolder scratch = TRY(ScratchFolder::In(std::filesystem::absolute(*command.program).parent_path()));
+  const std::filesystem::path map = scratch.path() / "map";
+  command.arguments.push_back("-Map=" + map.string());
+  if (const int exit_code = TRY(RunLld(command.arguments))) return exit_code;
+  TRY(ReverseOldConstructors(*command.program, TRY(ReadSmallFile(map))));
+  TRY(StampProgram(*command.program));
+  return 0;
 }
 
 }  // namespace

@@ -27,8 +27,15 @@ SECTIONS {
   /* Nothing is relocated at run time, so these are constant. Only libc writes to its own, while it starts. */
   .data.rel.ro : { *(EXCLUDE_FILE(@libc@:*) .data.rel.ro .data.rel.ro.*) }
   .preinit_array : { KEEP(*(.preinit_array)) *(.tine.preinit_if_used) }
-  .init_array : { KEEP(*(SORT_BY_INIT_PRIORITY(.init_array.*))) KEEP(*(.init_array)) }
-  .fini_array : { KEEP(*(SORT_BY_INIT_PRIORITY(.fini_array.*))) KEEP(*(.fini_array)) }
+  /* Old compilers make .ctors and .dtors. See old_constructors.h. */
+  .init_array : {
+    KEEP(*(SORT_BY_INIT_PRIORITY(.init_array.* .ctors.*)))
+    KEEP(*(.init_array .ctors))
+  }
+  .fini_array : {
+    KEEP(*(SORT_BY_INIT_PRIORITY(.fini_array.* .dtors.*)))
+    KEEP(*(.fini_array .dtors))
+  }
   __libc_IO_vtables : { KEEP(*(__libc_IO_vtables)) }
   __libc_atexit : { KEEP(*(__libc_atexit)) }
   __libc_subfreeres : { KEEP(*(__libc_subfreeres)) }
@@ -38,16 +45,19 @@ SECTIONS {
   __tine_constants_end = .;
 
   . = ALIGN(64K);
+  .iplt : { *(.iplt) } :code
   .text : {
+    @libc@:*(.text .text.* __libc_freeres_fn)
+    */lib/tine/libtine_guest.a:*(.text .text.*)
+    __tine_library_code_end = .;  /* See guest/namesakes.h. */
     __tine_library_delete_begin = .;
     @libstdcxx@:del_op.o(.text .text.*)
     @libstdcxx@:del_ops.o(.text .text.*)
     __tine_library_delete_end = .;
-    *(.text .text.* __libc_freeres_fn)
+    *(.text .text.*)
   } :code
   .init : { KEEP(*(SORT_NONE(.init))) }
   .fini : { KEEP(*(SORT_NONE(.fini))) }
-  .iplt : { *(.iplt) }
 
   . = ALIGN(64K);
   __tine_private_begin = .;

@@ -51,9 +51,47 @@ bool MovedWithinOneObject(Address was, Address is) {
   return object.empty() || high <= object.end;  // No owner points so deep into a large object.
 }
 
+bool Holds(const Fork& fork, Range object) {
+  const std::uint64_t offset = object.begin - fork.body.unmerged.address;
+  return offset < fork.closure_at_fork.size() && object.size() <= fork.closure_at_fork.size() - offset;
+}
+
+// Those of this task's own closure that it has not put back.
+PrivateVector<Release> TakenCaptures() {
+  const Fork& fork = *task.origin;
+  PrivateVector<Release> taken;
+  if (!task.moved_captures.made()) return taken;
+  for (const auto [begin, end] : *task.moved_captures) {
+    if (!Holds(fork, {begin, end})) continue;
+    const std::uint64_t offset = begin - fork.body.unmerged.address;
+    if (std::memcmp(&fork.closure_at_fork[offset], &ClosureOf(fork)[offset], end - begin) != 0)
+      taken.push_back({offset, 0, end - begin});
+  }
+  return taken;
+}
+
 }  // namespace
 
+void NoteMovedFrom(Range object) {
+  for (const Fork* fork = task.origin; fork != nullptr; fork = fork->above) {
+    if (Holds(*fork, object)) task.moved_captures->emplace(object.begin, object.end);
+  }
+}
+
+PrivateVector<Range> MovedCaptures() {
+  PrivateVector<Range> captures;
+  if (!task.origin->keeps_heap || !task.moved_captures.made()) return captures;
+  for (const auto [begin, end] : *task.moved_captures) captures.push_back({begin, end});
+  return captures;
+}
+
+// Called by the code that compiler/pass/library_reports.h adds.
+extern "C" void __tine_moved_from(Address object, std::uint64_t size_bytes) {
+  NoteMovedFrom({object, object + size_bytes});
+}
+
 void RememberClosure(Fork& fork) {
+  fork.above = task.origin;
   if (!fork.keeps_heap || fork.body.destroy == nullptr) return;
   const std::span<const char> closure = ClosureOf(fork);
   fork.closure_at_fork.assign(closure.begin(), closure.end());
@@ -64,7 +102,8 @@ std::span<const char> ChangedClosure() {
   const std::span<const char> after = ClosureOf(*task.origin);
   if (before.empty() || std::ranges::equal(before, after)) return {};
   // A counter or a random engine may change in every child, and the closure still owns what it did.
-  const bool may_own_other = task.freed_inherited.made() || ChangesAPointerToTheHeap(before, after);
+  const bool may_own_other =
+      task.freed_inherited.made() || ChangesAPointerToTheHeap(before, after) || !TakenCaptures().empty();
   return may_own_other ? after : std::span<const char>();
 }
 
@@ -75,11 +114,14 @@ PrivateVector<Release> ReleasesOfClosure() {
     const Address was = WordAt(fork.closure_at_fork, at), is = WordAt(ClosureOf(fork), at);
     if (was != is && PointsOutOfClosure(fork, was) && !MovedWithinOneObject(was, is)) releases.push_back({at, is});
   }
+  for (const Release& taken : TakenCaptures()) {
+    if (std::ranges::find(releases, taken.offset, &Release::offset) == releases.end()) releases.push_back(taken);
+  }
   return releases;
 }
 
 void CheckReleases(Fork& fork, std::span<const Release> releases) {
-  for (const auto [offset, replacement] : releases) {
+  for (const auto [offset, replacement, moved_bytes] : releases) {
     const auto [earlier, is_first] = fork.closure_releases.emplace(offset, replacement);
     // Two owners could have got the same object only from one place, and would have conflicted there.
     if (is_first || (earlier->second == replacement && PointsOutOfClosure(fork, replacement))) continue;
@@ -89,7 +131,7 @@ void CheckReleases(Fork& fork, std::span<const Release> releases) {
   }
 }
 
-void AdoptClosure(Fork& fork, std::span<const char> bytes, bool child_freed_memory) {
+void AdoptClosure(Fork& fork, std::span<const char> bytes, bool child_freed_memory, std::span<const Release> releases) {
   const std::span<const char> before = fork.closure_at_fork;
   const std::span<char> held = ClosureOf(fork);
   bool overlap = false;
@@ -110,6 +152,9 @@ void AdoptClosure(Fork& fork, std::span<const char> bytes, bool child_freed_memo
       const std::size_t size = std::min(sizeof(Address), before.size() - at);
       if (std::memcmp(&held[at], &before[at], size) == 0) std::memcpy(&held[at], &bytes[at], size);
     }
+    // Two captures may share a word.
+    for (const Release& release : releases)
+      std::memcpy(&held[release.offset], &bytes[release.offset], release.moved_bytes);
   } else if (only_new_releases && only_held_releases) {
     FailTask("two children changed what their closure owns in ways that cannot be combined: mark the lambda mutable");
   } else if (only_new_releases || (!only_held_releases && claim > fork.closure_claim)) {

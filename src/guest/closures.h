@@ -15,11 +15,18 @@ void RememberClosure(Fork& fork);
 // In a child that is ending: its closure, if it may now own something else than it did. Otherwise nothing.
 std::span<const char> ChangedClosure();
 
-// A word of a closure that pointed to an object on the heap, and no longer does.
+// A word of a closure that pointed to an object on the heap, and no longer does. Or a capture that was moved from, and
+// may have owned something by its number.
 struct Release {
   std::uint64_t offset;
   Address replacement;
+  std::uint64_t moved_bytes = 0;
 };
+
+// This task, or one that it has joined, has moved from that object. It counts if it is in an ancestor's closure.
+void NoteMovedFrom(Range object);
+// Those, for the parent to note in turn.
+PrivateVector<Range> MovedCaptures();
 
 // In a child that is ending, if it has a ChangedClosure.
 PrivateVector<Release> ReleasesOfClosure();
@@ -31,6 +38,6 @@ void CheckReleases(Fork& fork, std::span<const Release> releases);
 // In the parent, which will destroy the closure as that child left it. Children that changed different pointers are
 // combined. Of two that changed the same, it takes the one that may have freed what it pointed to, and what the other
 // allocated is lost. If neither version is safe to destroy, the task fails.
-void AdoptClosure(Fork& fork, std::span<const char> bytes, bool child_freed_memory);
+void AdoptClosure(Fork& fork, std::span<const char> bytes, bool child_freed_memory, std::span<const Release> releases);
 
 }  // namespace tine::guest

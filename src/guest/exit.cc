@@ -104,6 +104,10 @@ extern "C" {
   FailTask("passed max_ticks (" + NumberText(task.tick_cap) + "): a loop may never end", SIGXCPU);
 }
 
+// For the code that compiler/pass/assembly.h adds.
+constinit std::uint64_t __tine_saved_register = 0;
+[[noreturn, gnu::force_align_arg_pointer]] void __tine_out_of_ticks_unaligned() { __tine_out_of_ticks(); }
+
 [[noreturn]] void __wrap___assert_fail(const char* expression, const char* file, unsigned line, const char*) {
   FailTask(PrivateString("assert(") + expression + ") failed at " + file + ":" + NumberText(line));
 }

@@ -1,5 +1,6 @@
 #include "guest/exit_handlers.h"
 
+#include "guest/namesakes.h"
 #include "guest/task.h"
 
 extern "C" int __real___cxa_atexit(void (*run)(void*), void* argument, void* module);
@@ -39,7 +40,8 @@ int __wrap___cxa_thread_atexit(void (*run)(void*), void* argument, void* module)
   return Add({ExitHandler::Kind::kThread, run, argument, module});
 }
 
-int __wrap_on_exit(void (*run)(void*), void* argument) {
+UNLESS_THE_PROGRAMS("__wrap_", "__real_", "__tine_own_", on_exit);
+int __tine_own_on_exit(void (*run)(void*), void* argument) {
   return Add({ExitHandler::Kind::kWithStatus, run, argument, nullptr});
 }
 

@@ -6,6 +6,7 @@
 
 #include "guest/exit.h"
 #include "guest/library_objects.h"
+#include "guest/namesakes.h"
 
 namespace tine::guest {
 namespace {
@@ -30,7 +31,8 @@ extern "C" {
 // A DIR is its position, which is each task's own. But a directory_iterator keeps its entry apart from its DIR, in
 // memory that is merged, so that DIR must be merged too.
 [[gnu::weak]] Word __real_fdopendir(int descriptor);
-Word __wrap_fdopendir(int descriptor) {
+UNLESS_THE_PROGRAMS("__wrap_", "__real_", "__tine_scoped_", fdopendir);
+Word __tine_scoped_fdopendir(int descriptor) {
   std::optional<LibraryObjects::Scope> scope;
   if (!in_iterator) scope.emplace();
   return __real_fdopendir(descriptor);

@@ -1,18 +1,23 @@
-// The C library's functions that allocate for its own variables. Each has a line in link_flags.txt.
+// The C library's functions that allocate for its own variables, or as they backtrack. Each has a line in
+// link_flags.txt.
 #include <cstdint>
 
 #include "guest/library_objects.h"
+#include "guest/malloc.h"
+#include "guest/namesakes.h"
 
 using Word = std::uintptr_t;
 
-// They all take at most five integers or pointers. The reference is weak so that it draws nothing into a program.
-#define KEEPS_WHAT_IT_ALLOCATES(name)                                        \
-  extern "C" [[gnu::weak]] Word __real_##name(Word, Word, Word, Word, Word); \
-  extern "C" Word __wrap_##name(Word a, Word b, Word c, Word d, Word e) {    \
-    const tine::guest::LibraryObjects::Scope scope;                          \
-    return __real_##name(a, b, c, d, e);                                     \
-  }
+// They all take at most six integers or pointers. The reference is weak so that it draws nothing into a program.
+#define RUNS_WITHIN(Scope, name)                                                         \
+  extern "C" [[gnu::weak]] Word __real_##name(Word, Word, Word, Word, Word, Word);       \
+  extern "C" Word __tine_scoped_##name(Word a, Word b, Word c, Word d, Word e, Word f) { \
+    const tine::guest::Scope scope;                                                      \
+    return __real_##name(a, b, c, d, e, f);                                              \
+  }                                                                                      \
+  UNLESS_THE_PROGRAMS("__wrap_", "__real_", "__tine_scoped_", name);
 
+#define KEEPS_WHAT_IT_ALLOCATES(name) RUNS_WITHIN(LibraryObjects::Scope, name)
 KEEPS_WHAT_IT_ALLOCATES(setenv)
 KEEPS_WHAT_IT_ALLOCATES(putenv)
 KEEPS_WHAT_IT_ALLOCATES(tzset)
@@ -33,3 +38,9 @@ KEEPS_WHAT_IT_ALLOCATES(opendir)  // A DIR is its position, which is each task's
 KEEPS_WHAT_IT_ALLOCATES(dlopen)
 KEEPS_WHAT_IT_ALLOCATES(dlsym)
 KEEPS_WHAT_IT_ALLOCATES(dlerror)
+
+#define BACKTRACKS(name) RUNS_WITHIN(CountedAllocations, name)
+BACKTRACKS(fnmatch)
+BACKTRACKS(re_compile_pattern)
+BACKTRACKS(re_match)
+BACKTRACKS(re_search)

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstddef>
+#include <cstdio>
 #include <cstdlib>
 #include <cstring>
 #include <list>
@@ -124,6 +125,49 @@ FILLS(stpncpy, char, const char*)
 FILLS(wmemset, wchar_t, wchar_t)
 FILLS(wcsncpy, wchar_t, const wchar_t*)
 FILLS(wcpncpy, wchar_t, const wchar_t*)
+
+// A copy that overwrites its own terminator would never end.
+template <class Char>
+bool CopiesOverItself(Char* to, const Char* from) {
+  const size_t length = UnpaidLength(from);
+  SpendOnBytes(length, sizeof(Char));
+  if (to <= from || to > from + length) return false;
+  std::memmove(to, from, (length + 1) * sizeof(Char));
+  return true;
+}
+
+#define COPIES_STRING(copy, copy_to_end, append, Char)                                                                \
+  WRAP(Char*, copy, Char* to, const Char* from) { return CopiesOverItself(to, from) ? to : __real_##copy(to, from); } \
+  WRAP(Char*, copy_to_end, Char* to, const Char* from) {                                                              \
+    return CopiesOverItself(to, from) ? to + UnpaidLength(to) : __real_##copy_to_end(to, from);                       \
+  }                                                                                                                   \
+  WRAP(Char*, append, Char* to, const Char* from) {                                                                   \
+    const size_t length = UnpaidLength(to);                                                                           \
+    SpendOnBytes(length, sizeof(Char));                                                                               \
+    return CopiesOverItself(to + length, from) ? to : __real_##append(to, from);                                      \
+  }
+COPIES_STRING(strcpy, stpcpy, strcat, char)
+COPIES_STRING(wcscpy, wcpcpy, wcscat, wchar_t)
+
+// What strtok calls. marked/strings.cc needs to know where it stopped.
+extern "C" {
+constinit char* __tine_strtok_rest = nullptr;
+}
+WRAP(char*, __strtok_r, char* text, const char* delimiters, char** rest) {
+  char* token = __real___strtok_r(text, delimiters, rest);
+  __tine_strtok_rest = *rest;
+  return token;
+}
+
+// How stdio refills a buffer. A stream of fopencookie makes no system call, which would count.
+#define REFILLS(name)                                           \
+  WRAP(int, name, std::FILE* file) {                            \
+    constexpr int kCookie = -2;                                 \
+    if (file->_fileno == kCookie) SpendWork(abi::kWorkPerTick); \
+    return __real_##name(file);                                 \
+  }
+REFILLS(__uflow)
+REFILLS(__underflow)
 
 #define COMPARES(name, Element) \
   WRAP(int, name, const Element* a, const Element* b, size_t count) { return Compare(a, b, count, __real_##name); }

@@ -22,7 +22,16 @@
 namespace tine::guest {
 namespace {
 
+constinit int counting_scopes = 0;
+constinit Address moving_buffer = 0;  // Its contents have just gone to another, and it is about to be freed.
+
+extern "C" void* MARKED(memset)(void* to, int byte, std::size_t size);
+
 void* PointerOrError(Address object) {
+  // operator new tries again for as long as there is a handler.
+  if (object == 0 || counting_scopes != 0) [[unlikely]] {
+    SpendWork(abi::kWorkPerTick);
+  }
   if (object == 0) [[unlikely]] {
     errno = ENOMEM;
     return nullptr;
@@ -49,7 +58,12 @@ void PassFreeUp(Address object) {
   if (AllocatedBytesAt(object) == 0) FailBadFree(object);
   NoteFreeOfPlaces(object);
   const bool owned = task.heap.Owns(object);
-  if (task.heap.has_children() || task.Keeps(object)) StoreFirstByte(object);
+  if (task.heap.has_children() || task.Keeps(object)) {
+    // Another task's store to a buffer that has moved would be lost, so it must conflict, wherever in it that is.
+    if (std::exchange(moving_buffer, 0) == object)
+      MARKED(memset)(reinterpret_cast<void*>(object), 0, AllocatedBytesAt(object));
+    StoreFirstByte(object);
+  }
   if (!owned) return PassFreeUp(object);
   if (!task.heap.Free(object)) FailBadFree(object);
 }
@@ -78,7 +92,16 @@ void FailBadFree(Address object) {
   FailTask("invalid or double free of 0x" + NumberText(object, 16) + ": it is not an allocated block");
 }
 
+CountedAllocations::CountedAllocations() { ++counting_scopes; }
+CountedAllocations::~CountedAllocations() { --counting_scopes; }
+
 extern "C" {
+
+// Called by the code that compiler/pass/library_reports.h adds. A free of this task's own would not clear the note.
+void __tine_moving_buffer(const void* buffer) {
+  const Address object = AddressOf(buffer);
+  if (kProgramHeap.Contains(object) && !IsThisTasksAlone(object)) moving_buffer = object;
+}
 
 void* malloc(std::size_t size) noexcept { return PointerOrError(task.heap.Allocate(size)); }
 
@@ -107,6 +130,7 @@ void* realloc(void* pointer, std::size_t size) noexcept {
     moved = PointerOrError(size > old_size ? task.heap.AllocateGrowing(size) : task.heap.Allocate(size));
     if (moved == nullptr) return nullptr;
     std::memcpy(moved, pointer, std::min(size, old_size));
+    __tine_moving_buffer(pointer);
   }
   free(pointer);
   return moved;

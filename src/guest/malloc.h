@@ -13,6 +13,15 @@ std::uint64_t AllocatedBytesAt(abi::Address object);
 // Frees an inherited object that a joined child freed. The write to its first byte came with the join.
 void FreeForChild(abi::Address object);
 
+// While one lives, each allocation is a tick. A search that backtracks allocates as it goes, and calls nothing else.
+class CountedAllocations {
+ public:
+  CountedAllocations();
+  ~CountedAllocations();
+  CountedAllocations(const CountedAllocations&) = delete;
+  CountedAllocations& operator=(const CountedAllocations&) = delete;
+};
+
 [[noreturn]] void FailBadFree(abi::Address object);
 
 }  // namespace tine::guest

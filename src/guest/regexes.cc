@@ -75,12 +75,14 @@ void FreeRegexCopies() {
 extern "C" {
 
 int __wrap_regcomp(regex_t* regex, const char* pattern, int flags) {
+  const CountedAllocations counted;
   const int error = __real_regcomp(regex, pattern, flags);
   if (error == 0 && IsGlibcs()) KeepSource(*regex, pattern, flags);
   return error;
 }
 
 int __wrap_regexec(const regex_t* regex, const char* text, size_t count, regmatch_t* matches, int flags) {
+  const CountedAllocations counted;
   const regex_t* copy = IsGlibcs() ? CopyOf(*regex) : nullptr;
   return __real_regexec(copy != nullptr ? copy : regex, text, count, matches, flags);
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "guest/exit.h"
 #include "guest/gate.h"
 #include "guest/numbers.h"
 
@@ -23,6 +24,11 @@ class NodeHeapHost final : public HeapHost {
   Range Pick(std::uint64_t size_bytes) override {
     const Range blocks = common().Choose(size_bytes, task.common_cursor);
     return !blocks.empty() && CallNode(Call::kPickHeap, blocks) != 0 ? blocks : Range{};
+  }
+
+  [[noreturn]] void FailDamaged(Address header) override {
+    FailTask("the heap is damaged at 0x" + NumberText(header, 16) +
+             ": look for a store past the end of the block before it");
   }
 
   CommonHeap& common() override { return *common_; }

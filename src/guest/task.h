@@ -24,6 +24,7 @@ struct Fork {
   std::uint64_t first_child;
   std::uint64_t count;
   std::uint64_t joined = 0;
+  const Fork* above = nullptr;  // The one that made the parent.
   detail::Body body;
   Ranges keep;
   Ranges true_bools;
@@ -62,10 +63,11 @@ struct ThisTask {
   CommonHeap::Cursor common_cursor;
 
   std::uint64_t children_forked = 0;
-  Lazy<PrivateMap<std::uint64_t, Fork>> forks;   // By Fork::first_child.
-  Lazy<PrivateVector<Address>> freed_inherited;  // For the parent to free.
-  Lazy<PrivateSet<Address>> used_handles;        // See claims.h.
-  Lazy<PrivateSet<Address>> destroyed_streams;   // Each ios_base that it inherited and destroyed.
+  Lazy<PrivateMap<std::uint64_t, Fork>> forks;        // By Fork::first_child.
+  Lazy<PrivateVector<Address>> freed_inherited;       // For the parent to free.
+  Lazy<PrivateSet<Address>> used_handles;             // See claims.h.
+  Lazy<PrivateSet<Address>> destroyed_streams;        // Each ios_base that it inherited and destroyed.
+  Lazy<PrivateMap<Address, Address>> moved_captures;  // The beginning and end of each. See closures.h.
   Lazy<PrivateVector<FormerStream>> former_streams;
   Lazy<PrivateRangeSet> childrens_descriptors;                         // Those that its own joins have brought.
   Lazy<PrivateVector<Range>> unmapped_inherited;                       // For the parent to forget.

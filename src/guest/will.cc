@@ -27,6 +27,7 @@ struct Header {
   std::uint64_t refills = 0;
   std::uint64_t unmapped = 0;
   std::uint64_t mappings = 0;
+  std::uint64_t moved_captures = 0;
   std::uint64_t closure_releases = 0;
   std::uint64_t closure_bytes = 0;
 };
@@ -69,14 +70,16 @@ struct LibraryChanges {
   PrivateVector<StreamFile> files;
   PrivateVector<FormatChange> formats;
   PrivateVector<Address> locales;
+  PrivateVector<Range> moved_captures;
 
-  bool empty() const { return files.empty() && formats.empty() && locales.empty(); }
+  bool empty() const { return files.empty() && formats.empty() && locales.empty() && moved_captures.empty(); }
 };
 
 LibraryChanges FindLibraryChanges() {
   const Fork& origin = *task.origin;
   if (!origin.keeps_heap) return {};
-  return {ChangedStreams(origin.files, origin.moment), ChangedFormats(origin.formats, origin.moment), OwnLocales()};
+  return {ChangedStreams(origin.files, origin.moment), ChangedFormats(origin.formats, origin.moment), OwnLocales(),
+          MovedCaptures()};
 }
 
 // What the parent must know of the child's files, because memory that refers to them comes with the join.
@@ -133,6 +136,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
       .refills = files.refills.size(),
       .unmapped = files.unmapped.size(),
       .mappings = files.mappings.size(),
+      .moved_captures = library.moved_captures.size(),
       .closure_releases = releases.size(),
       .closure_bytes = closure.size()};
   Append(will.message, std::span(&header, 1));
@@ -152,6 +156,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   Append<Refill>(will.message, files.refills);
   Append<Range>(will.message, files.unmapped);
   Append<LeftMapping>(will.message, files.mappings);
+  Append<Range>(will.message, library.moved_captures);
   Append<Release>(will.message, releases);
   Append(will.message, closure);
   Append(will.message, value);
@@ -176,8 +181,11 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   for (const Refill& refill : Consume<Refill>(message, header.refills)) AdoptRefill(refill);
   for (const Range pages : Consume<Range>(message, header.unmapped)) ForgetMappings(pages);
   for (const LeftMapping& mapping : Consume<LeftMapping>(message, header.mappings)) AdoptMapping(mapping);
-  CheckReleases(fork, Consume<Release>(message, header.closure_releases));
-  if (header.closure_bytes != 0) AdoptClosure(fork, Consume<char>(message, header.closure_bytes), !freed.empty());
+  for (const Range capture : Consume<Range>(message, header.moved_captures)) NoteMovedFrom(capture);
+  const auto releases = Consume<Release>(message, header.closure_releases);
+  CheckReleases(fork, releases);
+  if (header.closure_bytes != 0)
+    AdoptClosure(fork, Consume<char>(message, header.closure_bytes), !freed.empty(), releases);
   for (const Address object : freed) borrowed.CheckNotIn(object);
   for (const Address object : freed) FreeForChild(object);
   return message;

@@ -1,50 +1,46 @@
 #include "compiler/pass/library_calls.h"
 
-#include <string>
+#include <llvm/Analysis/ValueTracking.h>
+#include <llvm/IR/InstrTypes.h>
+#include <llvm/Support/Regex.h>
 
 #include "abi/marked_functions.h"
 
 namespace tine {
 namespace {
 
-// Names that ISO C leaves free, so that another file of the program may define them to mean something else. With each,
-// the ShapeOf the library's function.
-constexpr std::pair<llvm::StringRef, llvm::StringRef> kFreeNames[] = {
-    {"asprintf", "ipp"},   {"bcopy", "vppl"},   {"bzero", "vpl"},      {"explicit_bzero", "vpl"}, {"gcvt", "pdip"},
-    {"getdelim", "lppip"}, {"getline", "lppp"}, {"pread", "lipll"},    {"pread64", "lipll"},      {"read", "lipl"},
-    {"readv", "lipi"},     {"swab", "vppl"},    {"vasprintf", "ippp"},
-};
+// These store only through %n.
+constexpr llvm::StringLiteral kPrinters[] = {"printf", "fprintf", "dprintf", "__printf_chk", "__fprintf_chk"};
 
-// A letter for the result, and for each fixed parameter: void, pointer, int, long or double.
-std::string ShapeOf(const llvm::Function& function) {
-  std::string shape;
-  for (const llvm::Type* type : function.getFunctionType()->subtypes()) {
-    shape += type->isVoidTy()        ? 'v'
-             : type->isPointerTy()   ? 'p'
-             : type->isIntegerTy(32) ? 'i'
-             : type->isIntegerTy(64) ? 'l'
-             : type->isDoubleTy()    ? 'd'
-                                     : '?';
-  }
-  return shape;
-}
-
-// Its wrapper would mark whatever the arguments happened to point to.
-bool IsNamesake(const llvm::Function& function) {
-  return llvm::any_of(kFreeNames, [&](const auto& entry) {
-    return entry.first == function.getName() && entry.second != ShapeOf(function);
-  });
+bool IsCallThatStoresNothing(const llvm::Use& use) {
+  const auto* call = llvm::dyn_cast<llvm::CallBase>(use.getUser());
+  if (call == nullptr || !call->isCallee(&use) || call->getFunctionType()->getNumParams() == 0) return false;
+  llvm::StringRef format;
+  if (!llvm::getConstantStringInfo(call->getArgOperand(call->getFunctionType()->getNumParams() - 1), format))
+    return false;
+  return !llvm::Regex("%[-+ #'I.0-9*$hlLqjzZt]*n").match(format);
 }
 
 }  // namespace
 
+void KeepLibraryCalls(llvm::Module& module) {
+  for (const llvm::StringRef name : abi::kMarkedFunctions) {
+    llvm::Function* function = name.starts_with("_Z") ? module.getFunction(name) : nullptr;
+    if (function != nullptr && function->hasAvailableExternallyLinkage()) function->deleteBody();
+  }
+}
+
 void RedirectLibraryCalls(llvm::Module& module) {
   for (const char* name : abi::kMarkedFunctions) {
     llvm::Function* function = module.getFunction(name);
-    // A program's own definition is marked like any other.
-    if (function == nullptr || !function->isDeclarationForLinker() || IsNamesake(*function)) continue;
+    // A program's own definition is marked like any other. If another file has it, guest/namesakes.h finds that.
+    if (function == nullptr || !function->isDeclarationForLinker()) continue;
     function->deleteBody();
     function->setName(llvm::Twine(abi::kMarkedPrefix) + name);
+    if (!llvm::is_contained(kPrinters, name)) continue;
+    auto* plain = llvm::Function::Create(function->getFunctionType(), function->getLinkage(), name, module);
+    plain->copyAttributesFrom(function);
+    function->replaceUsesWithIf(plain, IsCallThatStoresNothing);
   }
 }
 

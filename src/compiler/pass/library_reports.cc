@@ -1,6 +1,8 @@
 #include "compiler/pass/library_reports.h"
 
+#include <llvm/ADT/SmallVectorExtras.h>
 #include <llvm/IR/IRBuilder.h>
+#include <llvm/IR/InstIterator.h>
 #include <llvm/IR/Module.h>
 
 namespace tine {
@@ -37,17 +39,66 @@ bool IsPointer(const llvm::Function& function, unsigned argument) {
 }
 
 // The runtime only notes the address, so the optimiser need assume nothing worse.
-void Report(llvm::IRBuilder<>& builder, llvm::StringRef name, llvm::Value* address) {
-  llvm::Module& module = *builder.GetInsertBlock()->getModule();
+void Report(llvm::IRBuilder<>& builder, llvm::StringRef name, llvm::ArrayRef<llvm::Value*> arguments) {
+  const auto types = llvm::map_to_vector(arguments, [](const llvm::Value* value) { return value->getType(); });
+  auto* type = llvm::FunctionType::get(builder.getVoidTy(), types, /*isVarArg=*/false);
   llvm::CallInst* call =
-      builder.CreateCall(module.getOrInsertFunction(name, builder.getVoidTy(), builder.getPtrTy()), address);
+      builder.CreateCall(builder.GetInsertBlock()->getModule()->getOrInsertFunction(name, type), arguments);
   call->setDoesNotThrow();
   call->setOnlyAccessesInaccessibleMemory();
   call->addFnAttr(llvm::Attribute::WillReturn);
   call->addParamAttr(0, llvm::Attribute::NoCapture);
 }
 
+llvm::StringRef CalleeOf(const llvm::Instruction& instruction) {
+  const auto* call = llvm::dyn_cast<llvm::CallBase>(&instruction);
+  return call == nullptr || call->getCalledFunction() == nullptr ? "" : call->getCalledFunction()->getName();
+}
+
+// With the usual allocator, each of these containers starts with the pointer to its buffer.
+void ReportBufferOf(llvm::Value* container, llvm::Instruction& before) {
+  llvm::IRBuilder<> builder(&before);
+  Report(builder, "__tine_moving_buffer", builder.CreateLoad(builder.getPtrTy(), container));
+}
+
+void ReportGrowth(llvm::Function& function) {
+  constexpr llvm::StringLiteral kGrowers[] = {"17_M_realloc_insert", "17_M_default_append", "14_M_fill_insert",
+                                              "15_M_range_insert",   "13_M_insert_aux",     "15_M_insert_range",
+                                              "13_M_reallocate",     "7reserveE",           "9_M_mutateE"};
+  if (function.getName().ends_with("16_M_shrink_to_fitEv")) {
+    return ReportBufferOf(function.getArg(0), *function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
+  }
+  if (!HasAnyOf(function.getName(), kGrowers)) return;
+  for (llvm::Instruction& instruction : llvm::instructions(function)) {
+    if (!HasAnyOf(CalleeOf(instruction), {"13_M_deallocateE", "10_M_disposeEv", "10_M_destroyEm"})) continue;
+    ReportBufferOf(function.getArg(0), instruction);
+  }
+}
+
+// As in `other.descriptor = -1`, or `std::swap(descriptor, other.descriptor)`.
+bool ResetsANumber(const llvm::Instruction& instruction) {
+  if (const auto* store = llvm::dyn_cast<llvm::StoreInst>(&instruction))
+    return llvm::isa<llvm::ConstantInt>(store->getValueOperand());
+  llvm::StringRef callee = CalleeOf(instruction);
+  return (callee.consume_front("_ZSt4swapI") || callee.consume_front("_ZSt8exchangeI")) &&
+         llvm::StringRef("bcahstijlmxy").contains(callee.front());
+}
+
 }  // namespace
+
+void ReportMoves(llvm::Function& function) {
+  const llvm::StringRef name = function.getName();
+  if (function.isDeclaration() || !IsPointer(function, 0)) return;
+  if (name.starts_with("_ZNSt6vectorI") || name.starts_with("_ZNSt7__cxx1112basic_stringI"))
+    return ReportGrowth(function);
+  if (name.starts_with("_ZNS") || function.arg_size() != 2 || !IsPointer(function, 1) ||
+      !HasAnyOf(name, {"C2EOS", "aSEOS"}))
+    return;
+  if (llvm::none_of(llvm::instructions(function), ResetsANumber)) return;
+  llvm::IRBuilder<> builder(&*function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
+  Report(builder, "__tine_moved_from",
+         {function.getArg(1), builder.getInt64(function.getArg(1)->getDereferenceableBytes())});
+}
 
 void ReportLibraryUse(llvm::Function& function) {
   const llvm::StringRef name = function.getName();

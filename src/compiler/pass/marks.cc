@@ -6,11 +6,13 @@
 #include <llvm/IR/InlineAsm.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/IntrinsicInst.h>
+#include <llvm/IR/IntrinsicsX86.h>
 #include <llvm/IR/Module.h>
 #include <llvm/Transforms/Utils/BasicBlockUtils.h>
 
 #include <bit>
 
+#include "compiler/pass/assembly.h"
 #include "compiler/pass/visible_stores.h"
 
 namespace tine {
@@ -42,9 +44,25 @@ class Marker {
       MarkBytesIf(builder_.CreateExtractValue(compare, 1), target, SizeOf(compare->getNewValOperand()->getType()));
     } else if (auto* fill = dyn_cast<llvm::MemIntrinsic>(&instruction)) {
       MarkFill(*fill);
+    } else if (llvm::cast<llvm::IntrinsicInst>(instruction).getIntrinsicID() == llvm::Intrinsic::x86_mmx_movnt_dq) {
+      PutOff(target, sizeof(std::uint64_t));
     } else {
       MarkLanes(llvm::cast<llvm::IntrinsicInst>(instruction), target);
     }
+  }
+
+  void MarkAfter(llvm::Instruction& assembly, const MemoryOutput& output) {
+    if (assembly.isTerminator()) {  // `asm goto` has no one place after it.
+      builder_.SetInsertPoint(&assembly);
+    } else {
+      builder_.SetInsertPoint(assembly.getNextNode());
+    }
+    builder_.SetCurrentDebugLocation(assembly.getDebugLoc());
+    if (output.size_bytes == 0) return;
+    if (output.size_bytes <= kMostInlineMarkBytes) return MarkBytes(output.address, 0, output.size_bytes);
+    const auto mark = assembly.getModule()->getOrInsertFunction("__tine_mark", builder_.getVoidTy(),
+                                                                builder_.getPtrTy(), builder_.getInt64Ty());
+    builder_.CreateCall(mark, {output.address, builder_.getInt64(output.size_bytes)});
   }
 
   // Whether the marks that were put off must be made before an instruction, because it might look at them or leave.
@@ -157,6 +175,12 @@ class Marker {
       case llvm::Intrinsic::masked_compressstore:
         builder_.CreateMaskedStore(ones_like(0), marks, llvm::Align(1), AsManyFirstLanes(store.getArgOperand(2)));
         break;
+      case llvm::Intrinsic::x86_mmx_maskmovq: {
+        auto* bytes = llvm::FixedVectorType::get(builder_.getInt8Ty(), 8);
+        Value* mask = builder_.CreateIsNeg(builder_.CreateBitCast(store.getArgOperand(1), bytes));
+        builder_.CreateMaskedStore(llvm::Constant::getAllOnesValue(bytes), marks, llvm::Align(1), mask);
+        break;
+      }
       default:  // In x86's own, the second operand is as wide as the values, and its sign bits are the mask.
         builder_.CreateMaskedStore(ones_like(1), marks, llvm::Align(1), builder_.CreateIsNeg(store.getArgOperand(1)));
     }
@@ -193,6 +217,7 @@ void AddMarks(llvm::Function& function) {
   }
   for (const auto& [instruction, target] : targets) {
     if (marker.MustFlushBefore(*instruction)) marker.FlushBefore(*instruction);
+    for (const MemoryOutput& output : MemoryOutputsOf(*instruction)) marker.MarkAfter(*instruction, output);
     if (target != nullptr) marker.Mark(*instruction, target);
   }
 }

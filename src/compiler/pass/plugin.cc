@@ -5,6 +5,7 @@
 #include <llvm/Passes/PassPlugin.h>
 #include <llvm/Support/CommandLine.h>
 
+#include "compiler/pass/assembly.h"
 #include "compiler/pass/library_calls.h"
 #include "compiler/pass/library_reports.h"
 #include "compiler/pass/marks.h"
@@ -24,10 +25,12 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
   static bool isRequired() { return true; }
 
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& /*analyses*/) {
+    if (with_marks) KeepLibraryCalls(module);
     for (llvm::Function& function : module) {
       ExemptReferenceCounts(function);
       ReportStreamBufferUse(function);
       if (with_marks) ReportLibraryUse(function);
+      ReportMoves(function);
     }
     return llvm::PreservedAnalyses::none();
   }
@@ -63,6 +66,7 @@ struct InstrumentPass : llvm::PassInfoMixin<InstrumentPass> {
       RedirectLibraryCalls(module);
     }
     AddTicks(module, ticks);
+    for (llvm::Function& function : module) AddTicksToAssembly(function);
     SeparateSharedDefinitions(module, with_marks);
     return llvm::PreservedAnalyses::none();
   }

@@ -37,6 +37,12 @@ extern "C" {
 std::uint64_t __tine_work_left = INT64_MAX;
 [[noreturn]] void __tine_out_of_ticks() { std::longjmp(out_of_ticks, 1); }
 void __tine_library_used(const void* /*object*/) {}
+void __tine_moving_buffer(const void* /*buffer*/) {}
+void __tine_moved_from(const void* /*object*/, std::size_t /*size_bytes*/) {}
+
+// Not static, so the library's own cannot be watched.
+char* __tine_strtok_rest = nullptr;
+char* strtok(char* text, const char* delimiters) noexcept { return strtok_r(text, delimiters, &__tine_strtok_rest); }
 
 int __real___libc_start_main(Main, int, char**, void (*)(), void (*)(), void (*)(), void*);
 

@@ -41,7 +41,9 @@ Value* StoredAddress(llvm::Instruction& instruction) {
     case llvm::Intrinsic::x86_avx2_maskstore_d_256:
     case llvm::Intrinsic::x86_avx2_maskstore_q:
     case llvm::Intrinsic::x86_avx2_maskstore_q_256:
+    case llvm::Intrinsic::x86_mmx_movnt_dq:
       return intrinsic->getArgOperand(0);
+    case llvm::Intrinsic::x86_mmx_maskmovq:
     case llvm::Intrinsic::x86_sse2_maskmov_dqu:
       return intrinsic->getArgOperand(2);
     default:

@@ -22,6 +22,8 @@ class HeapHost {
   virtual Range Pick(std::uint64_t size_bytes) = 0;
   // A child starts with a copy of its parent's.
   virtual CommonHeap& common() = 0;
+  // The program has overwritten the header there.
+  [[noreturn]] virtual void FailDamaged(Address header) = 0;
   // For the heap's own tables, which are never merged.
   virtual std::pmr::memory_resource* memory() = 0;
 

@@ -1,6 +1,7 @@
 // A HeapHost for tests.
 #pragma once
 
+#include <cstdlib>
 #include <functional>
 
 #include "guest/heap/address_space.h"
@@ -24,6 +25,7 @@ struct FakeHost final : HeapHost {
     return ask_parent(size_bytes);
   }
   Range Pick(std::uint64_t size_bytes) override { return common_heap.Choose(size_bytes, cursor); }
+  [[noreturn]] void FailDamaged(Address /*header*/) override { std::abort(); }
   CommonHeap& common() override { return common_heap; }
   std::pmr::memory_resource* memory() override { return &tables; }
 };

@@ -67,6 +67,7 @@ Address Heap::AllocateGrowing(std::uint64_t size_bytes) {
     span = NewSpan(size_class);
     if (span == nullptr) return 0;
   }
+  CheckIsFirst(span, size_class);
   budget_bytes_ -= sizes.size_bytes;
   ++span->live;
   const int word = std::countr_zero(span->words_with_room);
@@ -162,8 +163,11 @@ AddressSpace& Heap::space() {
 }
 
 Legacy Heap::Finish() {
-  for (SmallSpan*& span : spans_with_room_) {
-    while (span != nullptr) span->live == 0 ? ReleaseSpan(span) : Unlist(span);
+  for (std::size_t size_class = 0; size_class < spans_with_room_.size(); ++size_class) {
+    while (SmallSpan* span = spans_with_room_[size_class]) {
+      CheckIsFirst(span, size_class);  // So each turn unlists one for good.
+      span->live == 0 ? ReleaseSpan(span) : Unlist(span);
+    }
   }
   for (const Range extent : spare_extents_) {
     if (!extent.empty()) space().Release(extent);
@@ -183,6 +187,14 @@ Legacy Heap::Finish() {
   }
   List(span);
   return span;
+}
+
+// A store past the end of one span's last object lands in the next span's header.
+[[gnu::always_inline]] inline void Heap::CheckIsFirst(const SmallSpan* span, std::size_t size_class) const {
+  if (span->kind != SpanKind::kSmall || span->size_class != size_class || !span->listed || span->previous != nullptr)
+      [[unlikely]] {
+    host_->FailDamaged(reinterpret_cast<Address>(span));
+  }
 }
 
 void Heap::List(SmallSpan* span) {

@@ -54,6 +54,7 @@ class Heap {
   Address AllocateLarge(std::uint64_t size_bytes, std::uint64_t capacity_bytes, std::uint64_t alignment, bool zeroed);
   bool Affords(std::uint64_t size_bytes) const;
   SmallSpan* NewSpan(std::size_t size_class);
+  void CheckIsFirst(const SmallSpan* span, std::size_t size_class) const;
   void List(SmallSpan* span);
   void Unlist(SmallSpan* span);
   void ReleaseSpan(SmallSpan* span);

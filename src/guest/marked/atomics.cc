@@ -1,4 +1,4 @@
-// Stores to atomic objects too large for one instruction. A task has one thread, so these need no lock.
+// Stores that are too large for one instruction. A task has one thread, so these need no lock.
 
 #include "guest/marked/mark.h"
 
@@ -6,11 +6,11 @@ namespace tine::marked {
 
 extern "C" {
 
-void MARKED(__atomic_store)(size_t size, void* object, const void* value, int /*order*/) {
+void ALWAYS_MARKED(__atomic_store)(size_t size, void* object, const void* value, int /*order*/) {
   Mark(memcpy(object, value, size), size);
 }
 
-void MARKED(__atomic_exchange)(size_t size, void* object, const void* value, void* old, int /*order*/) {
+void ALWAYS_MARKED(__atomic_exchange)(size_t size, void* object, const void* value, void* old, int /*order*/) {
   // `value` and `old` may be the same place.
   for (size_t i = 0; i < size; ++i) {
     const char byte = static_cast<char*>(object)[i];
@@ -21,12 +21,15 @@ void MARKED(__atomic_exchange)(size_t size, void* object, const void* value, voi
   Mark(old, size);
 }
 
-bool MARKED(__atomic_compare_exchange)(size_t size, void* object, void* expected, const void* value, int /*order*/,
-                                       int /*failure_order*/) {
+bool ALWAYS_MARKED(__atomic_compare_exchange)(size_t size, void* object, void* expected, const void* value,
+                                              int /*order*/, int /*failure_order*/) {
   const bool is_expected = memcmp(object, expected, size) == 0;
   Mark(is_expected ? memcpy(object, value, size) : memcpy(expected, object, size), size);
   return is_expected;
 }
+
+// For an output of inline assembly that is too long to mark in line.
+void __tine_mark(void* object, size_t size) { Mark(object, size); }
 
 }  // extern "C"
 

@@ -5,31 +5,42 @@
 #include <cstdlib>
 #include <ctime>
 
+#include "guest/marked/counts.h"
 #include "guest/marked/mark.h"
 #include "guest/marked/variadic.h"
+
+// The library's own, even if the program has a vsnprintf and no snprintf.
+extern "C" {
+int _IO_vsprintf(char* to, const char* format, va_list arguments);
+int __vsnprintf(char* to, size_t size, const char* format, va_list arguments);
+int __vswprintf_chk(wchar_t* to, size_t count, int flag, size_t capacity, const wchar_t* format, va_list arguments);
+int __vasprintf_chk(char** to, int flag, const char* format, va_list arguments);
+int __xpg_strerror_r(int number, char* to, size_t size);
+}
 
 namespace tine::marked {
 
 extern "C" {
 
-int MARKED(vsprintf)(char* to, const char* format, va_list arguments) {
-  return MarkTruncated(to, SIZE_MAX, vsprintf(to, format, arguments));
-}
-int MARKED(vsnprintf)(char* to, size_t size, const char* format, va_list arguments) {
-  return MarkTruncated(to, size, vsnprintf(to, size, format, arguments));
-}
-int MARKED(vswprintf)(wchar_t* to, size_t count, const wchar_t* format, va_list arguments) {
-  return MarkTruncated(to, count, vswprintf(to, count, format, arguments));
-}
-int MARKED(vasprintf)(char** to, const char* format, va_list arguments) {
-  const int length = vasprintf(to, format, arguments);
-  return length < 0 ? length : MarkTruncated(*Mark(to), SIZE_MAX, length);
-}
 int MARKED(__vsprintf_chk)(char* to, int flag, size_t capacity, const char* format, va_list arguments) {
-  return MarkTruncated(to, SIZE_MAX, __builtin___vsprintf_chk(to, flag, capacity, format, arguments));
+  return MarkTruncated(to, SIZE_MAX, PRINT(__builtin___vsprintf_chk(to, flag, capacity, format, rest)));
 }
 int MARKED(__vsnprintf_chk)(char* to, size_t size, int flag, size_t capacity, const char* format, va_list arguments) {
-  return MarkTruncated(to, size, __builtin___vsnprintf_chk(to, size, flag, capacity, format, arguments));
+  return MarkTruncated(to, size, PRINT(__builtin___vsnprintf_chk(to, size, flag, capacity, format, rest)));
+}
+
+int MARKED(vsprintf)(char* to, const char* format, va_list arguments) {
+  return MarkTruncated(to, SIZE_MAX, PRINT(_IO_vsprintf(to, format, rest)));
+}
+int MARKED(vsnprintf)(char* to, size_t size, const char* format, va_list arguments) {
+  return MarkTruncated(to, size, PRINT(__vsnprintf(to, size, format, rest)));
+}
+int MARKED(vswprintf)(wchar_t* to, size_t count, const wchar_t* format, va_list arguments) {
+  return MarkTruncated(to, count, PRINT(__vswprintf_chk(to, count, 0, count, format, rest)));
+}
+int MARKED(vasprintf)(char** to, const char* format, va_list arguments) {
+  const int length = PRINT(__vasprintf_chk(to, 0, format, rest));
+  return length < 0 ? length : MarkTruncated(*Mark(to), SIZE_MAX, length);
 }
 
 int MARKED(sprintf)(char* to, const char* format, ...) {
@@ -78,6 +89,16 @@ char* MARKED(strerror_r)(int number, char* to, size_t size) {
   return text == to && size != 0 ? MarkString(text) : text;
 }
 
+int MARKED(__xpg_strerror_r)(int number, char* to, size_t size) {
+  const int error = __xpg_strerror_r(number, to, size);
+  if (size != 0) MarkString(to);
+  return error;
+}
+
 }  // extern "C"
+
+WRAPPERS(__vsprintf_chk, __vsnprintf_chk, vsprintf, vsnprintf, vswprintf, vasprintf, sprintf, snprintf, swprintf,
+         asprintf, __sprintf_chk, __snprintf_chk, strftime, wcsftime, asctime_r, ctime_r, strfromf, strfromd, strfroml,
+         gcvt, strerror_r, __xpg_strerror_r);
 
 }  // namespace tine::marked

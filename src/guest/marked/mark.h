@@ -6,9 +6,13 @@
 #include <cwchar>
 
 #include "abi/layout.h"
+#include "guest/namesakes.h"
 
-// The name of a function's wrapper.
-#define MARKED(name) __tine_marked_##name
+// The name of a function's wrapper. Marked code reaches it once its file has listed it in WRAPPERS.
+#define MARKED(name) __tine_marking_##name
+#define WRAPPERS(...) UNLESS_THE_PROGRAMS("__tine_marked_", "", "__tine_marking_", __VA_ARGS__)
+// The same, for a name that no program may define.
+#define ALWAYS_MARKED(name) __tine_marked_##name
 
 namespace tine::marked {
 

@@ -1,9 +1,11 @@
 // Wrappers of the functions that read from a file, or a number from a string.
 
+#include <sys/random.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <cinttypes>
 #include <cstdio>
 #include <cstdlib>
@@ -15,6 +17,10 @@ extern "C" {
 ssize_t __read_chk(int file, void* to, size_t size, size_t capacity);
 size_t __fread_chk(void* to, size_t capacity, size_t size, size_t count, FILE* stream);
 char* __fgets_chk(char* to, size_t capacity, int size, FILE* stream);
+ssize_t __pread_chk(int file, void* to, size_t size, off_t offset, size_t capacity);
+
+// What fgets calls. It returns the length, which fgets does not, and the line may have a NUL in it.
+size_t _IO_getline(FILE* stream, char* to, size_t most, int last, int keeps_last);
 }
 
 namespace tine::marked {
@@ -29,6 +35,29 @@ ssize_t MarkRead(void* to, ssize_t size) {
 size_t MarkItems(void* to, size_t item_size, size_t size_read) {
   Mark(to, size_read);
   return item_size == 0 ? 0 : size_read / item_size;
+}
+
+template <class Char>
+Char* GetLine(Char* to, int size, FILE* stream, auto read_line) {
+  if (size <= 0) return nullptr;
+  size_t length = 0;
+  if (size > 1) {
+    const int earlier_error = stream->_flags & _IO_ERR_SEEN;
+    stream->_flags &= ~_IO_ERR_SEEN;
+    length = read_line(stream, to, size - 1, '\n', 1);
+    const bool failed = length == 0 || (ferror(stream) != 0 && errno != EAGAIN);
+    stream->_flags |= earlier_error;
+    if (failed) return nullptr;
+  }
+  to[length] = 0;
+  return Mark(to, length + 1);
+}
+
+ssize_t MarkParts(const iovec* parts, ssize_t total) {
+  for (ssize_t left = total; left > 0; ++parts) {
+    left -= MarkRead(parts->iov_base, std::min(left, static_cast<ssize_t>(parts->iov_len)));
+  }
+  return total;
 }
 
 template <class Number>
@@ -49,13 +78,17 @@ ssize_t MARKED(pread64)(int file, void* to, size_t size, off_t offset) { return 
 ssize_t MARKED(__read_chk)(int file, void* to, size_t size, size_t capacity) {
   return MarkRead(to, __read_chk(file, to, size, capacity));
 }
-ssize_t MARKED(readv)(int file, const iovec* parts, int count) {
-  const ssize_t total = readv(file, parts, count);
-  for (ssize_t left = total; left > 0; ++parts) {
-    left -= MarkRead(parts->iov_base, std::min(left, static_cast<ssize_t>(parts->iov_len)));
-  }
-  return total;
+ssize_t MARKED(__pread_chk)(int file, void* to, size_t size, off_t offset, size_t capacity) {
+  return MarkRead(to, __pread_chk(file, to, size, offset, capacity));
 }
+ssize_t MARKED(readv)(int file, const iovec* parts, int count) { return MarkParts(parts, readv(file, parts, count)); }
+ssize_t MARKED(preadv)(int file, const iovec* parts, int count, off_t offset) {
+  return MarkParts(parts, preadv(file, parts, count, offset));
+}
+ssize_t MARKED(preadv64)(int file, const iovec* parts, int count, off_t offset) {
+  return MARKED(preadv)(file, parts, count, offset);
+}
+ssize_t MARKED(getrandom)(void* to, size_t size, unsigned flags) { return MarkRead(to, getrandom(to, size, flags)); }
 
 size_t MARKED(fread)(void* to, size_t size, size_t count, FILE* stream) {
   return MarkItems(to, size, fread(to, 1, size * count, stream));
@@ -67,12 +100,21 @@ size_t MARKED(__fread_chk)(void* to, size_t capacity, size_t size, size_t count,
   return MarkItems(to, size, __fread_chk(to, capacity, 1, size * count, stream));
 }
 
-char* MARKED(fgets)(char* to, int size, FILE* stream) { return MarkString(fgets(to, size, stream)); }
+char* MARKED(fgets)(char* to, int size, FILE* stream) { return GetLine(to, size, stream, _IO_getline); }
 char* MARKED(fgets_unlocked)(char* to, int size, FILE* stream) { return MARKED(fgets)(to, size, stream); }
 char* MARKED(__fgets_chk)(char* to, size_t capacity, int size, FILE* stream) {
-  return MarkString(__fgets_chk(to, capacity, size, stream));
+  if (size > 0 && static_cast<size_t>(size) > capacity) return MarkString(__fgets_chk(to, capacity, size, stream));
+  return MARKED(fgets)(to, size, stream);
 }
-wchar_t* MARKED(fgetws)(wchar_t* to, int count, FILE* stream) { return MarkString(fgetws(to, count, stream)); }
+wchar_t* MARKED(fgetws)(wchar_t* to, int count, FILE* stream) {
+  return GetLine(to, count, stream, [](FILE* from, wchar_t* line, size_t most, wchar_t last, int) {
+    size_t length = 0;
+    for (wint_t next = 0; length < most && next != static_cast<wint_t>(last) && (next = fgetwc(from)) != WEOF;)
+      line[length++] = static_cast<wchar_t>(next);
+    return length;
+  });
+}
+wchar_t* MARKED(fgetws_unlocked)(wchar_t* to, int count, FILE* stream) { return MARKED(fgetws)(to, count, stream); }
 
 // `line` and `capacity` are stored only if the buffer grows, and then they change.
 ssize_t MARKED(getdelim)(char** line, size_t* capacity, int delimiter, FILE* stream) {
@@ -113,5 +155,10 @@ double MARKED(wcstod)(const wchar_t* text, wchar_t** end) { return MarkEnd(end, 
 long double MARKED(wcstold)(const wchar_t* text, wchar_t** end) { return MarkEnd(end, wcstold(text, end)); }
 
 }  // extern "C"
+
+WRAPPERS(read, pread, pread64, __read_chk, __pread_chk, readv, preadv, preadv64, getrandom, fread, fread_unlocked,
+         __fread_chk, fgets, fgets_unlocked, __fgets_chk, fgetws, fgetws_unlocked, getdelim, __getdelim, getline,
+         strtol, strtoll, strtoimax, strtoul, strtoull, strtoumax, strtof, strtod, strtold, wcstol, wcstoul, wcstoll,
+         wcstoull, wcstof, wcstod, wcstold);
 
 }  // namespace tine::marked

@@ -1,10 +1,10 @@
 // Wrappers of the scanf family. They go through the format again to find the targets that were assigned.
 
-#include <climits>
 #include <cstdio>
 #include <cstdlib>
 #include <cwchar>
 
+#include "guest/marked/formats.h"
 #include "guest/marked/mark.h"
 #include "guest/marked/variadic.h"
 
@@ -23,20 +23,7 @@ struct Conversion {
   char letter = 0;
 };
 
-// A format is of char or of wchar_t.
-bool Take(const auto*& format, const char* choices) {
-  const bool found = *format > 0 && *format <= SCHAR_MAX && strchr(choices, *format) != nullptr;
-  format += found;
-  return found;
-}
-
 void SkipSpace(const auto*& format) { while (Take(format, " \t\n")); }
-
-size_t TakeNumber(const auto*& format) {
-  size_t number = 0;
-  while (Take(format, "0123456789")) number = 10 * number + (format[-1] - '0');
-  return number;
-}
 
 // `format` starts just after the %.
 Conversion TakeConversion(const auto*& format) {
@@ -151,5 +138,8 @@ int MARKED(__isoc99_wscanf)(const wchar_t* format, ...) {
 }
 
 }  // extern "C"
+
+WRAPPERS(__isoc99_vsscanf, __isoc99_vfscanf, __isoc99_vscanf, __isoc99_sscanf, __isoc99_fscanf, __isoc99_scanf,
+         __isoc99_vswscanf, __isoc99_vfwscanf, __isoc99_vwscanf, __isoc99_swscanf, __isoc99_fwscanf, __isoc99_wscanf);
 
 }  // namespace tine::marked

@@ -12,6 +12,8 @@
 
 // How _FORTIFY_SOURCE reports an overflow.
 extern "C" [[noreturn]] void __chk_fail();
+// Where the library's last strtok stopped. Unmarked code calls that too, so the position must stay the library's.
+extern "C" char* __tine_strtok_rest;
 
 namespace tine::marked {
 namespace {
@@ -64,8 +66,11 @@ size_t Checked(size_t size, size_t capacity) {
   return size;
 }
 
-// Where the last call of strtok stopped.
-char* strtok_rest = nullptr;
+// The token's terminator was stored unless it is the whole text's, in which case the rest starts on it.
+char* MarkToken(char* token, char* rest) {
+  if (token != nullptr && rest != token + strlen(token)) Mark(rest - 1);
+  return token;
+}
 
 }  // namespace
 
@@ -113,8 +118,10 @@ char* MARKED(stpncpy)(char* to, const char* from, size_t size) {
   return end;
 }
 char* MARKED(strcat)(char* to, const char* from) {
-  MARKED(strcpy)(to + strlen(to), from);
-  return to;
+  char* const end = to + strlen(to);
+  char* const result = strcat(to, from);
+  MarkString(end);
+  return result;
 }
 char* MARKED(strncat)(char* to, const char* from, size_t size) {
   MarkString(strncat(to + strlen(to), from, size));
@@ -126,12 +133,12 @@ size_t MARKED(strxfrm)(char* to, const char* from, size_t size) {
 
 char* MARKED(strtok_r)(char* text, const char* delimiters, char** rest) {
   char* token = strtok_r(text, delimiters, rest);
-  // The token's terminator was stored unless it is the whole text's, in which case the rest starts on it.
-  if (token != nullptr && *rest != token + strlen(token)) Mark(*rest - 1);
-  Mark(rest);
-  return token;
+  return MarkToken(token, *Mark(rest));
 }
-char* MARKED(strtok)(char* text, const char* delimiters) { return MARKED(strtok_r)(text, delimiters, &strtok_rest); }
+char* MARKED(strtok)(char* text, const char* delimiters) {
+  char* token = strtok(text, delimiters);
+  return MarkToken(token, __tine_strtok_rest);
+}
 char* MARKED(strsep)(char** rest, const char* delimiters) {
   char* token = strsep(rest, delimiters);
   if (token != nullptr) Mark(rest);
@@ -158,8 +165,10 @@ wchar_t* MARKED(wcpncpy)(wchar_t* to, const wchar_t* from, size_t count) {
   return MARKED(wcsncpy)(to, from, count) + wcsnlen(from, count);
 }
 wchar_t* MARKED(wcscat)(wchar_t* to, const wchar_t* from) {
-  MARKED(wcscpy)(to + wcslen(to), from);
-  return to;
+  wchar_t* const end = to + wcslen(to);
+  wchar_t* const result = wcscat(to, from);
+  MarkString(end);
+  return result;
 }
 wchar_t* MARKED(wcsncat)(wchar_t* to, const wchar_t* from, size_t count) {
   MarkString(wcsncat(to + wcslen(to), from, count));
@@ -241,5 +250,11 @@ char* MARKED(__strncat_chk)(char* to, const char* from, size_t size, size_t capa
 }
 
 }  // extern "C"
+
+WRAPPERS(memcpy, memmove, memset, mempcpy, memccpy, bcopy, bzero, explicit_bzero, swab, strcpy, stpcpy, strncpy,
+         stpncpy, strcat, strncat, strxfrm, strtok_r, strtok, strsep, wmemcpy, wmemmove, wmemset, wmempcpy, wcscpy,
+         wcpcpy, wcsncpy, wcpncpy, wcscat, wcsncat, mbstowcs, wcstombs, wcsxfrm, wcstok, mbtowc, mbrtowc, wctomb,
+         wcrtomb, __memcpy_chk, __memmove_chk, __memset_chk, __mempcpy_chk, __explicit_bzero_chk, __strcpy_chk,
+         __stpcpy_chk, __strncpy_chk, __stpncpy_chk, __strcat_chk, __strncat_chk);
 
 }  // namespace tine::marked

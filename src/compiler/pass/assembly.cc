@@ -1,0 +1,92 @@
+#include "compiler/pass/assembly.h"
+
+#include <llvm/IR/InlineAsm.h>
+#include <llvm/IR/InstIterator.h>
+#include <llvm/IR/Module.h>
+#include <llvm/Support/Regex.h>
+
+#include <string>
+
+#include "abi/ticks.h"
+
+namespace tine {
+namespace {
+
+using llvm::dyn_cast;
+using llvm::InlineAsm;
+
+bool Matches(llvm::StringRef text, const std::string& pattern) {
+  return llvm::Regex(pattern, llvm::Regex::IgnoreCase).match(text);
+}
+
+bool IsAlsoRead(const llvm::CallBase& call, const InlineAsm::ConstraintInfoVector& constraints,
+                const llvm::Value* address) {
+  unsigned argument = 0;
+  for (const InlineAsm::ConstraintInfo& constraint : constraints) {
+    if (!constraint.hasArg()) continue;
+    if (call.getArgOperand(argument++) == address && constraint.Type == InlineAsm::isInput && constraint.isIndirect)
+      return true;
+  }
+  return false;
+}
+
+// It changes no flag and no register, and uses no stack. The swaps bring the counter's sign into the low byte.
+constexpr char kTick[] =
+    "movq %rcx, __tine_saved_register(%rip); movq __tine_work_left(%rip), %rcx; leaq -64(%rcx), %rcx\n"
+    "movq %rcx, __tine_work_left(%rip); bswapq %rcx; movsbq %cl, %rcx; bswapq %rcx; movzbl %cl, %ecx\n"
+    "jrcxz 71937f; call __tine_out_of_ticks_unaligned; ud2\n"
+    "71937: movq __tine_saved_register(%rip), %rcx\n";
+static_assert(abi::kWorkPerTick == 64);
+
+std::string WithTicks(llvm::StringRef text, InlineAsm::AsmDialect dialect) {
+  if (dialect != InlineAsm::AD_ATT || text.contains(".intel_syntax")) return text.str();
+  // These reach only 127 bytes, which the added code could pass.
+  if (Matches(text, "(^|[^.a-z_0-9])(loopn?[ez]?|j[er]cxz)[ \t]+[^:]")) return text.str();
+  const llvm::Regex jump("(^|[;:\n])[ \t]*(j[a-z]+[ \t]+([^ \t\n;#]+))", llvm::Regex::IgnoreCase);
+  std::string result;
+  llvm::SmallVector<llvm::StringRef, 4> parts;
+  for (; jump.match(text, &parts); text = text.substr(parts[2].end() - text.begin())) {
+    result.append(text.begin(), parts[2].begin());
+    if (Matches(parts[3], "^[0-9]+b$") || llvm::StringRef(result).contains((parts[3] + ":").str())) result += kTick;
+    result += parts[2];
+  }
+  return result + text.str();
+}
+
+}  // namespace
+
+llvm::SmallVector<MemoryOutput, 1> MemoryOutputsOf(const llvm::Instruction& instruction) {
+  const auto* call = dyn_cast<llvm::CallBase>(&instruction);
+  const auto* assembly = call == nullptr ? nullptr : dyn_cast<InlineAsm>(call->getCalledOperand());
+  if (assembly == nullptr) return {};
+  const llvm::StringRef text = assembly->getAsmString();
+  if (text.trim().empty()) return {};
+  const InlineAsm::ConstraintInfoVector constraints = assembly->ParseConstraints();
+  llvm::SmallVector<MemoryOutput, 1> outputs;
+  unsigned arguments = 0;
+  for (const auto [number, constraint] : llvm::enumerate(constraints)) {
+    if (!constraint.hasArg()) continue;
+    const unsigned argument = arguments++;
+    llvm::Value* address = call->getArgOperand(argument);
+    if (constraint.Type != InlineAsm::isOutput || address->getType()->getPointerAddressSpace() != 0) continue;
+    if (Matches(text, "(^|[^a-z_])lock([^a-z_]|$)") && !Matches(text, "(^|[^a-z])xchg")) continue;
+    const bool is_named = Matches(text, "(^|[^$])[$][{]?" + std::to_string(number) + "([^0-9]|$)");
+    if (!is_named && IsAlsoRead(*call, constraints, address)) continue;
+    llvm::Type* type = call->getParamElementType(argument);
+    if (type->isSized()) outputs.push_back({address, instruction.getDataLayout().getTypeStoreSize(type)});
+  }
+  return outputs;
+}
+
+void AddTicksToAssembly(llvm::Function& function) {
+  for (llvm::Instruction& instruction : llvm::instructions(function)) {
+    auto* call = dyn_cast<llvm::CallBase>(&instruction);
+    const auto* old = call == nullptr ? nullptr : dyn_cast<InlineAsm>(call->getCalledOperand());
+    if (old == nullptr || !llvm::StringRef(old->getAsmString()).contains(':')) continue;
+    call->setCalledOperand(InlineAsm::get(old->getFunctionType(), WithTicks(old->getAsmString(), old->getDialect()),
+                                          old->getConstraintString(), old->hasSideEffects(), old->isAlignStack(),
+                                          old->getDialect(), old->canThrow()));
+  }
+}
+
+}  // namespace tine

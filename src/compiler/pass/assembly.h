@@ -1,0 +1,20 @@
+// What can be known of a statement of inline assembly.
+#pragma once
+
+#include <llvm/IR/Instructions.h>
+
+namespace tine {
+
+struct MemoryOutput {
+  llvm::Value* address;
+  std::uint64_t size_bytes;
+};
+
+// The operands in memory that it stores to. Empty for any other instruction. An operand that it also reads does not
+// count if the text never names it, as in a barrier, or if it does atomic arithmetic.
+llvm::SmallVector<MemoryOutput, 1> MemoryOutputsOf(const llvm::Instruction& instruction);
+
+// Counts a tick before each jump backwards.
+void AddTicksToAssembly(llvm::Function& function);
+
+}  // namespace tine

@@ -1,0 +1,51 @@
+"""Programs that still get past the contract. journal/bugs has what was tried for each."""
+
+import pytest
+
+RECURSION_OF_FORKS = """
+#include <tine/tine.h>
+void Split(int depth) {
+  if (depth > 0) tine::parallel_for(2, [=](std::size_t) { Split(depth - 1); });
+}
+int main() { return tine::fork_each(1, [](std::size_t) { Split(60); }, {.max_ticks = 1000}).join_all().size() != 1; }
+"""
+
+STORE_WHERE_A_STREAM_WAS = """
+#include <tine/tine.h>
+#include <ostream>
+alignas(64) long arena[40];
+int main() {
+  new (arena) std::ostream(nullptr);
+  tine::parallel_for(2, [](std::size_t i) { reinterpret_cast<int*>(arena)[4 + i] = 7; });
+  return arena[2] != 0x7'0000'0007;
+}
+"""
+
+MOVED_BY_HAND = """
+#include <tine/tine.h>
+#include <algorithm>
+int* results = new int[4]();
+int main() {
+  tine::parallel_for(2, [](std::size_t i) {
+    if (i == 1) return void(results[2] = 7);
+    int* larger = new int[8];
+    std::copy_n(results, 4, larger);
+    delete[] std::exchange(results, larger);
+  });
+}
+"""
+
+
+@pytest.mark.xfail(reason="W19: a plain free writes only its first byte", strict=True)
+def test_a_store_to_a_buffer_that_a_sibling_moved_by_hand_conflicts(tine, compile_program):
+    assert tine.run(compile_program(MOVED_BY_HAND)).result["status"] == "conflict"
+
+
+@pytest.mark.xfail(reason="H10: each child of a recursion of forks has a whole cap of its own", strict=True)
+def test_max_ticks_stops_a_recursion_of_forks(tine, compile_program):
+    assert tine.run("--slots", 1, "--timeout", 5, compile_program(RECURSION_OF_FORKS)).code == 0
+
+
+@pytest.mark.xfail(reason="NM1: without marks, a store to an abandoned stream looks like the library's", strict=True)
+def test_unmarked_stores_where_a_stream_was_abandoned_are_merged(tine, compile_program):
+    assert tine.run(compile_program(STORE_WHERE_A_STREAM_WAS, "-fno-tine-marks")).code == 0

@@ -1,0 +1,124 @@
+"""A program prints what a plain clang build of it prints, with real libraries, old archives and functions of its own."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness.build import COMPILER
+
+LIBRARIES = Path(__file__).parent / "libraries"
+PLAIN = "clang++-19"
+
+
+def sh(folder, *command):
+    done = subprocess.run(command, cwd=folder, capture_output=True, text=True, timeout=600)
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+def compare(tine, folder, *arguments):
+    """Links the same arguments both ways, and returns the text that both print."""
+    sh(folder, PLAIN, "-std=gnu++20", "-O1", "-w", *arguments, "-o", "plain")
+    sh(folder, COMPILER, "-O1", "-w", *arguments, "-o", "program")
+    expected = sh(folder, folder / "plain")
+    for slots in (1, 3):
+        outcome = tine.run("--slots", slots, folder / "program")
+        assert (outcome.code, outcome.stdout) == (0, expected), outcome
+    return expected
+
+
+@pytest.mark.parametrize("name, flag, known", [
+    ("crypto", "-l:libcrypto.a", "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"),
+    ("zlib", "-l:libz.a", "cbf43926"),
+    ("eigen", "-I/usr/include/eigen3", "determinant -306"),
+], ids=["crypto", "zlib", "eigen"])
+def test_a_library_works_before_a_fork_in_children_and_after_the_join(tine, tmp_path, name, flag, known):
+    assert known in compare(tine, tmp_path, LIBRARIES / f"{name}.cc", flag)
+
+
+def test_a_column_of_a_matrix_is_no_place():
+    source = """
+        #include <tine/tine.h>
+        #include <Eigen/Core>
+        void Keep(Eigen::MatrixXd& results) { auto column = results.col(1); tine::only(column); }
+    """
+    done = subprocess.run([COMPILER, "-fsyntax-only", "-I/usr/include/eigen3", "-x", "c++", "-"], input=source,
+                          capture_output=True, text=True, timeout=600)
+    assert done.returncode != 0 and "HoldsItsValue" in done.stderr, done.stderr
+
+
+@pytest.mark.parametrize("more", [[], ["-Wl,-Map=map"]])
+def test_old_constructors_run_in_their_order(tine, tmp_path, more):
+    for name, flags in [("old", ["-fno-use-init-array"]), ("new", []), ("older", ["-fno-use-init-array"])]:
+        early = "(200)" if flags else "(250)"  # Nothing orders one priority between the two kinds of section.
+        priorities = ["", "", early, early, "(300)" if flags else "(150)"]
+        hooks = [kind + priority for kind in ("constructor", "destructor") for priority in priorities]
+        (tmp_path / f"{name}.c").write_text("int puts(const char*);\n" + "".join(
+            f'__attribute__(({hook})) static void hook{n}(void) {{ puts("{name} {hook} {n}"); }}\n' for n, hook in enumerate(hooks)))
+        sh(tmp_path, "clang-19", *flags, "-c", f"{name}.c")
+    (tmp_path / "main.cc").write_text('#include <cstdio>\nint main() { puts("main"); }')
+    lines = compare(tine, tmp_path, "main.cc", "old.o", "new.o", "older.o", *more).splitlines()
+    assert len(lines) == 31
+    assert (tmp_path / "map").exists() == bool(more)
+
+
+def test_strtok_has_one_position_in_marked_and_prebuilt_code(tine, tmp_path):
+    (tmp_path / "next.cc").write_text('#include <cstring>\nchar* Next() { return std::strtok(nullptr, " "); }')
+    (tmp_path / "main.cc").write_text("""
+        #include <cstdio>
+        #include <cstring>
+        #include <initializer_list>
+        char* Next();
+        int main() {
+          char line[] = "add r1 r2 r3";
+          std::puts(std::strtok(line, " "));
+          for (char* word : {Next(), std::strtok(nullptr, " "), Next()}) std::puts(word ? word : "none");
+        }
+    """)
+    sh(tmp_path, PLAIN, "-c", "next.cc")
+    assert compare(tine, tmp_path, "main.cc", "next.o").split() == ["add", "r1", "r2", "r3"]
+
+
+@pytest.mark.parametrize("own", ["snprintf", "vsnprintf", "sprintf", "printf", "fgets", "strcat", "getline"])
+def test_a_function_of_the_programs_is_the_one_that_is_called(tine, tmp_path, own):
+    (tmp_path / "own.c").write_text(f'int puts(const char*);\nlong {own}() {{ puts("own"); return 0; }}\n')
+    (tmp_path / "main.cc").write_text("""
+        #include <cstdarg>
+        #include <cstdio>
+        #include <cstring>
+        char text[16], contents[] = "a\\nb\\n", *line;
+        const char* volatile format = "<%d>";
+        size_t size;
+        void Format(const char* format, ...) { va_list rest; va_start(rest, format); vsnprintf(text, 16, format, rest); }
+        int main() {
+          FILE* file = fmemopen(contents, 4, "r");
+          snprintf(text, 16, format, 1), puts(text);
+          Format(format, 2), puts(text);
+          sprintf(text, format, 3), puts(text);
+          printf(format, 4);
+          fgets(text, 16, file), puts(text);
+          strcat(text, format), puts(text);
+          getline(&line, &size, file), puts(line ? line : "none");
+        }
+    """)
+    sh(tmp_path, "clang-19", "-w", "-fno-builtin", "-c", "own.c")
+    sh(tmp_path, "ar", "rc", "libown.a", "own.o")
+    assert compare(tine, tmp_path, "-fno-builtin", "-fno-inline", "main.cc", "libown.a").count("own") == 1
+
+
+@pytest.mark.parametrize("name", ["setenv", "on_exit"])
+def test_what_a_namesake_allocates_is_merged(tine, tmp_path, name):
+    (tmp_path / "own.c").write_text(f"void* calloc(unsigned long, unsigned long);\nint* {name}(int n) {{ return calloc(n, 4); }}")
+    (tmp_path / "prepare.c").write_text(f"int* {name}(int n);\nint* prepare(void) {{ return {name}(4); }}")
+    (tmp_path / "main.cc").write_text("""
+        #include "stages.h"
+        extern "C" int* prepare();
+        int main() {
+          int* scores = prepare();
+          ForEach(4, [&](size_t i) { scores[i] = 7; });
+          std::printf("%d", scores[1]);
+        }
+    """)
+    sh(tmp_path, "clang-19", "-c", "own.c", "prepare.c")
+    assert compare(tine, tmp_path, f"-I{LIBRARIES}", "main.cc", "own.o", "prepare.o") == "7"
