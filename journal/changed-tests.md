@@ -19,6 +19,9 @@ All figures were taken at a load of 60 to 110 on 32 cores.
 | `test_a_private_cluster_takes_its_log_from_home...` | Wrong: it demanded `acknowledged` of a run whose replicas were deleted, which the contract forbids (L23). It now demands the opposite, in the result and the last line |
 | `test_run_says_so_if_it_has_shown_text...` became `test_a_run_is_aborted_if_its_spoilt_log...` | Wrong: it demanded a result that contradicts shown text (L24). The fault and exit code 4 are the same, and now no such result may exist |
 | `StoredFormatsChangeOnlyWithTheirVersions` has another size for an entry | As it asks, the version rose with it |
+| The simulator's "is served" allows a run with a lost part, after a catastrophe | As strict: it is the predicate that `acknowledged` was before L23 (unclean seed 7100024, whose program was lost on all its holders) |
+| The simulator lets a proposal be given up if a holder wrote it in seeking proof | It was wrong: it allowed that only for one put back in a new era. In both cases etcd never chose the result, and no client was told. Seed 972 lost the one disk that had it. What clients are told is judged as before |
+| `ALeadThatHasNotHeardOfANewEraSettlesNothingOnThoseWhoHave` pauses the lead first | Its premise failed when etcd's reply took over 1 ms: the lead's word was not delayed, and came before the news. The assertion and seeds are the same, and it fails without `CheckIsNotSettledLate` |
 | `repair_queue_test.cc` | The same orders and sizes, through the new interface |
 | `ResumesFromItsDiskAfterAllHaveStopped` starts all three | Overtaken: two of three cannot prove that they have forgotten nothing. A new test demands that they wait |
 | `StartsOverFromTheSurvivor...`, and repair on three nodes, use `recover` | Overtaken: going on without proof is the administrator's command |

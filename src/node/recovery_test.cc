@@ -338,6 +338,9 @@ TEST(Recovery, ALeadThatHasNotHeardOfANewEraSettlesNothingOnThoseWhoHave) {
     scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
     const RunEntry recorded = scenario.EntryOf(client);
     const NodeId lead = recorded.lead.node;
+    // etcd's reply may take over a millisecond, so it is kept until the weather has turned.
+    cluster.Pause(lead, 20ms);
+    cluster.RunFor(19'900us);
     // Its word that the run is settled is long on its way, and it hears nothing more from etcd.
     cluster.SetWeather({.long_delay = 1});
     cluster.RunFor(1ms);
@@ -426,6 +429,7 @@ TEST(Recovery, ARunIsNotCalledAcknowledgedWhileItsResultsAreLost) {
   CheckScenario(3, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
     const ModelClient& client = scenario.SaveRun();
     const std::vector<NodeId> holders = NodesOf(scenario.EntryOf(client).results()->holders);
+    cluster.RunFor(1min);  // Its lead has the files too, until it collects them.
     cluster.disk(holders[0]).TakeCopy();
     for (const NodeId node : holders) scenario.Empty(node);
     scenario.Await("the loss is known", [&] { return !scenario.EntryOf(client).acknowledged(); });

@@ -166,7 +166,10 @@ Result<RunEntry> ModelClient::Find() {
   const unsigned losses = losses_;
   Result<RunEntry> entry = Call(FindRun{run_});
   if (entry) Hear(*entry, is_promised());
-  if (entry && entry->acknowledged() && losses_ == losses) acknowledged_ = is_served_ = true;
+  // After a catastrophe, its results may have outlived its program. They must be served all the same.
+  RunEntry served = entry.value_or(RunEntry());
+  served.has_lost_part &= losses == 0;
+  if (served.acknowledged() && losses_ == losses) acknowledged_ = is_served_ = true;
   if (!entry && entry.error().kind == ErrorKind::kNotFound && is_promised() && !may_be_removed_) {
     Breach("it was acknowledged, and a client was told that there is no such run");
   }

@@ -203,7 +203,9 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
   const RunEntry before = std::exchange(known, entry);
   const bool is_in_doubt = census_ && entry.era() < census_->era;
   const bool puts_back_proposal = is_in_doubt && PutsBackProposal(writer, before, entry);
-  if (puts_back_proposal) only_proposed_.insert(entry.id);
+  // A holder that seeks proof writes a proposal too, though the other holders may never have had it.
+  const bool writes_proposal = before.stage == RunStage::kOpen && IsUnconfirmed(entry);
+  if (puts_back_proposal || writes_proposal) only_proposed_.insert(entry.id);
   // etcd never chose that result, so it need not have had all its copies.
   const bool gives_up_proposal =
       only_proposed_.contains(entry.id) && before.stage == RunStage::kRecorded && WasGivenUp(entry);
