@@ -94,6 +94,8 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 
 - [Testing the contract from outside](contract-tests.md)
 - [The promise checker](promise-checker.md)
+- [Its runs, and the simulator's sweeps](promise-runs.md)
+- [Bugs, one page for each](bugs/README.md)
 - [The seeded simulator](simulator.md)
 - [Attacks by people who had not seen the fixes](attacks.md)
 - [Tests that changed, and the test for each finding](changed-tests.md)

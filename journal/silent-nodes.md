@@ -43,4 +43,4 @@ of 8 MB failed. Now, when several nodes are asked and none is reached, the clien
 **A stall of 2.2 s** when a worker was lost looked like two of the scheduler's seconds of patience, one after the other. But it was always 2.2, and met about one job in as many
 as there were nodes. Noting which node each client was connected to showed that it was the client's 2 s. A node now tells a waiting client that it
 is alive twice a second, and the client waits 1.3 s. A false alarm costs a new connection and a repeated request, and never a task. The figures are in
-[promises.md](../docs/promises.md#on-separate-machines).
+[promises.md](promise-runs.md#on-separate-machines).

@@ -1,0 +1,183 @@
+# The checker's runs and the simulator's sweeps, up to 04c87ab
+
+[docs/promises.md](../docs/promises.md) describes both, and [docs/promise-list.md](../docs/promise-list.md) has the latest verdicts.
+
+## Runs
+
+**The promises do not all hold yet.** Each of these was run once, on a machine of 8 cores; the long ones overloaded it, at a load of about 50. No job's answer differed in any.
+
+| Commit | Seed | Faults | Jobs | Outcome |
+|---|---|---|---|---|
+| 2e3c2e2 | 15562 | 87 | 2,142 | **Broken**: "No hang, no crash" twice, and "Three copies are on disk" five times. Every accepted job finished, and nothing was lost. See below |
+| a6b1d36, with the crash below mended as in 2e3c2e2 | 48120 | 87 | 1,503 | All held; every accepted job finished |
+| The same | 70345 | 87 | 1,528 | Likewise |
+| caad522 | 90417 | 73, only `clean` | 816 or more | **Broken**: nodes crashed five times. See below. Stopped in its audit |
+| caad522 | 61877 | Stopped after 47 of 80 | 820 | **Broken**: nodes crashed 45 times in the same place, and the cluster went down |
+| caad522 | 33190 | Stopped after 6 of 50 | 282 | **Broken**: two nodes crashed there, and five jobs did not finish |
+| 0ecc1c0 | 200 | 325, the default mix | 4,637 | All held. With at most two nodes down, 4,054 of 4,054 finished |
+| 0ecc1c0 | 7411 | 325 | 4,222 | All held; 3,582 of 3,582 |
+| 0ecc1c0 | 52903 | 325 | 4,304 | All held; 3,829 of 3,829 |
+| 0ecc1c0 | 86028 | 325 | 3,900 | All held; 3,284 of 3,284 |
+| 0e5e4f8 | 202 | 325, the default mix | 4,220 | All held. Run by a developer |
+| 0e5e4f8 | 200 | 325 | 4,600 | **Broken**: after `recover`, `bin restore` succeeded and `wait` then said "no run"; the run was served later. Beside a hung disk one `ls` took 69 s, and jobs up to 38 s. Nothing was lost. Run by a developer. [The causes](promise-checker.md#two-long-runs-at-0e5e4f8) have been changed since, with no long run yet |
+| 5e5fb82 | 304 to 307 | 42, 42, 12 and 9, with no forgetting | 1,156 | All held |
+| 5e5fb82 | 314, 316, 317 | 2 recoveries; 2 old disks; a hung disk | 455 | All held |
+| 5e5fb82 | 315 | 2 recoveries | 207 | **Broken** once: just after `recover`, `bin restore` succeeded and `wait` then said "no run". It was served 7 s later. Mended in ce15ca0 |
+| a55414d | 203 | 325, the default mix | 4,874 | All held |
+| a55414d | 200 | 325 | 3,800 | **Broken**: repair passed its time limit 8 times, and one job took 65 s beside a hung disk. Nothing was lost |
+| a55414d | 202 | 325 | 3,407 or more | **Broken**: [32 acknowledged runs were lost](repair.md#runs-that-were-put-back-were-outside-repair) after `recover`. 5e5fb82 mends the cause that we read, and the seed held at 0e5e4f8 |
+
+The runs from 0ecc1c0 on were made by someone who wrote none of the system. **0ecc1c0 is older than the present joins, placement and fetching**, so its four runs say nothing of those.
+
+- **At 0ecc1c0 two limits of 60 s were nearly reached.** The slowest job of each run took 49 to 57 s, where the median was under 2 s; one took 52 s beside a disk whose syncs hung.
+  After one loss, all runs were seen whole only by a count that began at 58 s and ended at 62 s. Of the jobs that met more than two nodes down, 19 got no answer, all with exit code 4.
+- **At caad522 one job crashed every node that led it**, in 48 epochs. `Workspace::Apply` sealed a section twice, if a patch had more parts for it once it was full. It needs no fault:
+  `tine run --seed 151380243440682 workload -- straggler` crashed alone. Nothing stops such a job from taking each node in turn. 2e3c2e2 mends the crash. Seeds 61877 and 33190 have no audit, since
+  their clusters stayed down: the checker gave up on the first, and we stopped the second. Their records show `n3 ended by itself` (exit code -11) at 28 s in the first, and `n3 was not ready after fault 8` in the second.
+- **At 2e3c2e2 one slow member of etcd kept another from rejoining**: `n4 was not ready after fault 3, destroy_two_replicas_once_acknowledged`. Its etcd ended 27 times with `error validating peerURLs`,
+  having been given a stale list of members, while each of n0's syncs took 3 s. It voted 5 s after n0 did. It happened again while n2's syncs hung: `n1 was not ready after fault 54, old_disk`.
+  Our reading is that a new etcd believes the first peer that answers. No run at 0ecc1c0 met this, and we do not know whether it is new. It was not mended at that commit.
+- **In that run five new runs had a file with two copies**, as in `run fd20ef5938c3084, submitted at 478.603 s and counted by 480.891 s`. The checker had emptied n1 at 479.9 s, as it does with a node that
+  is not ready, and does not count that as damage. All five were acknowledged before then and counted after. Three had their results on n1; we did not see who held the other two's files.
+
+[Attacks by outsiders](attacks.md) found more, and that page lists what is open.
+
+The runs below had only the `clean` faults, and counted no copies. [The journal](promise-checker.md#faults-that-are-not-clean) says what the rest catch at 1d053b8, and what they found first in the fixes.
+
+**At 29350b8 every promise held, for 5,056 jobs under 315 faults.** Someone who wrote none of the system ran `make promises`, once,
+with no arguments. It took 25 minutes on 16 cores of a busy host of 32. Of the faults, 29 took more than two nodes down, 44 damaged
+disks, and all 127 that were aimed found their moment.
+
+| Claim | Outcome |
+|---|---|
+| Same answer; merged once; same values; acknowledged on three nodes; nothing false | Held, for all 4,837 answers |
+| Acknowledged runs are kept | Held: the 4,616 that `rm` had not removed were fetched and exported at the end. No node reported a lost file |
+| Every step again | Held: 3,608 reruns and 1,180 replays |
+| Jobs finish | Held: 4,620 of 4,620 that met at most two nodes down, in 0.6 s at the median and 5.3 s at the 99th percentile. Apart from those meant to last 20 s, the slowest took 12.5 s. Of the other 218, one was aborted |
+| One run for a job | Held. Another 218 jobs were not accepted, all while more than two nodes were down |
+| No hang, no crash | Held. No command took over 33 s |
+
+Disks were emptied 17 times, four of them in pairs, with up to 8,000 runs stored. By the logs, the repairs that followed, of up to 1 GB, ended
+2.4 to 14.6 s after the restart, and at most 6.2 s after the node was ready. That is to the first lull of 3 s, and other faults mostly overlapped.
+
+The faults account for every warning in the logs. Two are weaknesses:
+
+- **The aborted job** was reading a live file as etcd's quorum was frozen for 25 s. On waking, its lead said that the `tine run` "is gone", though
+  that was still waiting. Promise 5 allows the abort, but the reason is untrue.
+- **One node took 27 s to be ready**; the next slowest took 11. Its member of etcd had rejoined after flipped bits, and did not catch up until
+  a partial cut of another member had healed.
+
+Earlier runs, newest first, each run once on nine nodes of one busy host. In none did a job's answer differ.
+
+| Commit | Arguments | Faults | Jobs | Outcome |
+|---|---|---|---|---|
+| b2ff0e6 | None | 89 | | Stopped and not judged, to make way for 29350b8 |
+| 8345c48 | None | 315 | 4,983 | **Broken** once: just after a split, [`tine steps` listed nothing](promise-checker.md#an-acknowledged-run-with-no-steps) for an acknowledged run. Nothing was lost. Mended in 29350b8 |
+| 8ee6ce8 | `--seed 7742 --faults 72 --jobs 100 --only destroy_two_replicas_once_acknowledged,pause,cut_one_way,cut_some_links` | 72 | 1,193 | All held. But nested forks [waited for partial cuts to heal](finding-blobs.md#a-holder-that-is-alive-and-out-of-reach), until b2ff0e6 |
+| 915d40d | `--seed 7741 --faults 105 --jobs 100 --only empty_disk,destroy_two_replicas_once_acknowledged,rot_disk,old_disk,full_disk,pause,cut_one_way` | 105 | 2,637 | All held, with 61 disks damaged in 16 minutes |
+| e1c936f | None, with the checker of cb9baf4; run by the author of [the new repair](repair.md#the-rate) | 315 | 4,877 | All held. 4,491 of 4,491 finished with at most two nodes down |
+| a3b764a | None, with the checker of cb9baf4 | 315 | 3,662 | **Broken**: at least 3 acknowledged jobs were [lost while repair lagged](promise-checker.md#runs-that-were-lost) |
+| a3b764a | `--seed 11 --faults 130` | 136 | 1,843 | All held |
+| cb9baf4 | None | 315 | 4,015 | **Broken**: 44 acknowledged runs were [lost while repair lagged](promise-checker.md#runs-that-were-lost) |
+| 9813edd | `--seed 12 --faults 30 --jobs 100 --clients 5 --only drain_and_empty_disk,kill_lead,pause,empty_disk,destroy_two_replicas_once_acknowledged,cut_one_way` | 30, with 13 drains | 332 | All held |
+| ba0cd14 | `--seed 8 --faults 60 --jobs 100` | 63 | 740 | All held |
+| 4817bb0 | None | 300 | 3,329 | All held |
+| 2b969fa | None | 300 | 2,527 | **Broken**: a result file was written too early, and four runs were lost [by a flaw of the checker](promise-checker.md) |
+| 7444411 | None | 292 | 2,165 | **Broken**: runs were lost while repair lagged, [and more](promise-checker.md) |
+
+Single scenarios, each with a job held in flight or a run that is known to be on the lost nodes, are in
+[test_jobs_in_flight.py](../tests/test_jobs_in_flight.py), [test_cluster_losses.py](../tests/test_cluster_losses.py) and
+[test_life_of_a_run.py](../tests/test_life_of_a_run.py).
+
+## On separate machines
+
+**At b2ff0e6 every promise held, for 3,367 jobs under 334 faults in 23 minutes.** So they did at 8345c48, for 3,612 jobs under the same faults. Each was
+run once (`--seed 27`), by someone who wrote none of the system. The one later change, 29350b8, mends `tine steps` and `tine logs` in the client,
+and was checked [on one host](#runs) only.
+
+There were nine virtual machines (AMD EPYC, 4 cores, ext4; `--slots 2 --memory 2G`), and a tenth with ten clients, 2 ms apart through tunnels.
+
+| Claim | b2ff0e6 | 8345c48 |
+|---|---|---|
+| Same answer; merged once; acknowledged on three nodes; nothing false; one run for a job | Held, for all 3,362 accepted jobs | Held, for all 3,598 |
+| Acknowledged runs are kept: at the end, all that `rm` had left were fetched and exported | 3,210 | 3,436 |
+| The same, reruns included, exported again with two nodes killed | 5,721 | 6,120 |
+| Every step again | 2,511 reruns and 813 replays | 2,684 and 866 |
+| Jobs finish, while at most two nodes are down | 3,250 of 3,250 | 3,517 of 3,517 |
+| Their seconds: median, 99th percentile, most | 1.0, 10.3, 21 | 0.9, 9.6, 21 |
+| No hang; no node ended by itself | Held | Held |
+
+Every other accepted job finished too, and a job was turned away only while more than two nodes were down. A node that was still
+recovering did not count as down, which makes the 99% harder to meet. For most of the time, two nodes were being broken and a third was slow:
+
+| Faults | |
+|---|---|
+| 81 power cuts | For 1 to 7 s. Programs die without closing their connections, and their unsynced writes are dropped |
+| 44 kills, 18 pauses | For up to 7 s; for up to 12 s |
+| 47 cuts of one node | For up to 12 s: 12 from everyone, clients too; 21 in one direction; 14 from half of its peers |
+| 39 slow links | 100 ms and 5% loss; 40 ms and 20 Mbit/s; or reordered, repeated and lost packets. Once on every node |
+| 48 slow disks | 30 or 50 operations a second. Once, 100 on every node |
+| **12 pairs of emptied disks** | Six times, two at once, and **two more 25 s after those nodes were ready**. Four of the six came in the last five minutes |
+| 22 other faults of disks | 16 full, 1 empty, 3 old, 2 with 4 or 200 flipped bits |
+| 3 machines destroyed | Two were members of etcd, and two went at once. Blank ones replaced them after 50 to 110 s |
+| 9 clock jumps | A minute or a day, either way, etcd's included |
+| 11 on more than two nodes | 7 power cuts of every node (one also emptied two disks, and one came 3 s into a recovery); 3 splits; the clients cut off |
+
+To repeat it, [set up](../docs/operations.md) a cluster that has no runs yet, and break it yourself. On a client machine:
+
+```
+YOUR_FAULTS | make promises ARGS="--cluster DIR --seed 27"
+```
+
+The clients work until stdin ends. It gives each fault's times and nodes ([outside.py](../tests/promises/outside.py)). The checker cannot aim
+these faults, and takes your word for which of them are mild. Nor can it see a node end by itself, so we wrapped each in a script that would.
+
+Earlier, all held at cb9baf4 (4,296 jobs, 329 faults, but disks damaged at least 49 s apart). Five short runs before that, with 3,741 jobs, gave
+no differing answer and lost no acknowledged run; in two, etcd was rebuilt after three of its five disks were lost. The power cuts do bite: with
+[the sync of a manifest skipped](../tests/planted/skip_a_sync.patch), two cuts of every node lost 8 acknowledged runs among 144 jobs, and the checker said so.
+
+The same program files gave [the same 287 answers](two-processors.md) on these machines and on an Intel Xeon, at b2ff0e6.
+
+### How long repair takes
+
+From the loss to the last repair in the nodes' logs, in those two runs. The clients were at work, and an emptied node had held 50 to 780 MB.
+
+| Loss | Times | Seconds |
+|---|---|---|
+| Two disks emptied | 14 | 3 to 5 |
+| The same, but a third node's disk turns slow, mostly amid other faults | 8 | **11 to 27** |
+| One machine destroyed | 2 | 8 and 9, nearly all of it the lease and a grace |
+| Two machines destroyed | 2 | 13 and 14 |
+
+**At those commits one slow disk held up all of repair.** Once, repair ended only 3 s before the next two disks went; had the disk stayed slow, runs would probably
+have been lost. That has [since been mended](repair.md#each-holder-at-its-own-pace), and the journal also has timings on one host. The table leaves out two pairs whose repair ran into later faults.
+
+### How long a job stalls
+
+A stall is the longest wait between two lines of a job that prints one every 0.2 s, four such jobs at once ([gaps.py](../bench/stall/gaps.py)). Every 20 s, one of
+five machines (2 cores, 2 slots) lost power or was cut off, for 13 s. This is one run of 16 faults at 8345c48. All 85 jobs finished, and those that no fault
+began in stalled for 0.6 s at most.
+
+| The job loses | Times | Seconds | Aim | At cb9baf4, on other machines |
+|---|---|---|---|---|
+| A worker's power | 25 | 0.4 to 1.6; median 0.6 | Under 2: met | Up to 2.2 |
+| A worker's link | 24 | 0.4 to 1.6; median 1.2 | Under 2: met | Up to 2.2 |
+| Its lead's power or link | 15 | 2.5 to 7.3; median 3.3 | Under 10: met | 1.8 to 44; median 15.6 |
+
+Between the two, spare copies came to [carry small blobs](recovery.md#catching-up), and clients to [leave a silent node sooner](silent-nodes.md#a-clients-own-node).
+On one busy host ([losses.py](../bench/stall/losses.py)), pausing a worker still stalled one job of 54 for 2.2 s, for a reason that we did not trace. A job can also stall for about
+its age if its root does most of the work itself, or reads bulky data that its children made on the lead: more than 4 kB for each millisecond of their work.
+
+Trivial jobs, submitted while each of eight nodes in turn was paused for 10 s, took 0.23 s on average, 1.9 s at the 99th
+percentile and 2.9 s at most ([waits.py](../bench/stall/waits.py); 6f6c2d4, one busy host, once).
+
+## Sweeps of the simulator
+
+| Recorded sweep | Seeds | Commit | Time, on a busy host | Outcome |
+|---|---|---|---|---|
+| Whole nodes, unclean faults | 1,000,300 from 20,000,000 | d0088e6 | 35 minutes, on 28 machines | **26 failed**, and [14 are open](sweeps.md#open). **With three nodes, two old disks can give a second answer** |
+| Whole nodes, unclean faults | 3,000,000 to 3,019,999 | 624157c | 460 s, on four machines | **Six failed**; in one [a copy that counted was gone](recover.md) |
+| Whole nodes, unclean faults | Four ranges of 5,000 | 442b7b6 | 512 s, on four machines | **57 failed**; see [the journal](recover.md) |
+| Whole nodes, clean faults | 0 to 99,999 | 29350b8 | 378 s | **All passed** |
+| Schedulers alone | 0 to 29,999 | 29350b8 | 47 s | All passed |
+| The input log; acknowledgement | 0 to 99,999 each | ce71267 | Under a minute | All passed |
