@@ -116,6 +116,17 @@ def test_an_undefined_flag_cannot_pass_through_a_table_to_a_label_that_is_run_in
     assert outcome.code == 1 and "reads a flag that is undefined" in outcome.result["failure"]["reason"], outcome
 
 
+@pytest.mark.xfail(reason="K24: the scan cannot know where a computed address leads", strict=True)
+def test_an_undefined_flag_cannot_pass_through_a_forged_return(tine, compile_program):
+    source = """
+    asm(".text; .type f, @function; f: test %edi, %edi; jnz 2f; push $1f; imul %edi, %edi; ret;"
+        "2: test %eax, %eax; 1: setz %al; ret; .size f, . - f");
+    extern "C" bool f(int);
+    int main() { f(0); }
+    """
+    assert tine.run(compile_program(source)).code == 1
+
+
 def test_bytes_that_may_be_either_are_refused_until_they_are_declared(tine, compile_program):
     source = """
     asm(".text; TYPE; either: .byte 0x0f, 0xc7, 0xf0, 0xc3; .size either, 4; .type next, @function; next: ret");

@@ -2,8 +2,10 @@
 
 import os
 import random
+import resource
 import shutil
 import signal
+import subprocess
 import tempfile
 import time
 import zlib
@@ -112,3 +114,40 @@ def test_an_input_and_the_outputs_may_be_many_times_the_budget(tine, compile_pro
             expected[name] = zlib.crc32(third[1:])
     outcome = run_within_budget(tine, "--input", f"data={data.name}", compile_program(COPIES))
     assert {name: zlib.crc32(contents) for name, contents in outcome.files.items()} == expected, outcome
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root, for a user whose threads are all its own")
+@pytest.mark.parametrize("limit", [128, 129])  # Either a thread or a process is the first to be refused.
+def test_a_job_that_forks_too_deep_for_the_limit_on_threads_is_aborted(limit, compile_program):
+    program = compile_program("""
+    #include <tine/tine.h>
+    #include <cstdlib>
+    long Deep(int depth) { return depth == 0 ? 0 : 1 + tine::fork([=] { return Deep(depth - 1); }).join(); }
+    int main(int, char** argv) { Deep(atoi(argv[1])); }
+    """)
+    user = 2_000_000 + 2 * os.getpid() + limit % 2
+    with tempfile.TemporaryDirectory() as folder:
+        command = [shutil.copy(TINE, folder), "run", "--slots", "2", "--memory", "1G", shutil.copy(program, folder), "--"]
+        os.chown(folder, user, user)
+
+        def run(depth):
+            return subprocess.run(
+                [*command, str(depth)], user=user, group=user, extra_groups=[], cwd=folder, env={"TINE_HOME": f"{folder}/home"},
+                preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NPROC, (limit, limit)), capture_output=True, text=True, timeout=120)
+
+        assert run(10).returncode == 0
+        deep = run(200)
+        assert deep.returncode == 4 and "too few threads" in deep.stderr, deep
+
+
+def test_a_tiny_stack_is_an_error_and_no_crash(tine, compile_program):
+    outcome = tine("run", compile_program("int main() {}"), preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_STACK, (64 << 10,) * 2))
+    assert outcome.code == 2 and "ulimit -s" in outcome.stderr, outcome
+
+
+@pytest.mark.parametrize("kind", ["endless", "pipe"])
+def test_a_configuration_that_never_ends_or_never_begins_is_an_error(kind, tine, tmp_path):
+    os.mkfifo(tmp_path / "pipe")
+    (tmp_path / "endless").symlink_to("/dev/zero")
+    outcome = tine("node", "--config", tmp_path / kind, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_DATA, (1 << 30,) * 2))
+    assert outcome.code == 2 and kind in outcome.stderr, outcome

@@ -71,6 +71,19 @@ def test_forged_debug_information_swells_neither_a_node_nor_its_client(tine, com
     assert outcome.code == 1 and "bad access to address 0x0 in main" in outcome.stderr, outcome
 
 
+@pytest.mark.xfail(reason="W18: a load from the marks or the monitor faults only if they are not mapped", strict=True)
+@pytest.mark.parametrize("target", ["mapped", "monitor"])
+def test_a_wild_load_is_a_bad_access_whatever_is_mapped(target, tine, hostile):
+    outcome = tine.run(hostile("store_in_the_runtime"), "--", target, "load")
+    assert outcome.result["status"] != "ok", outcome
+
+
+@pytest.mark.parametrize("where", ["arena", "scratch", "private"])
+def test_memory_that_a_program_takes_through_its_monitor_counts_against_it(where, tine, hostile):
+    outcome = tine.run("--memory", "128M", "--timeout", 20, hostile("help_oneself"), "--", where)
+    assert outcome.code == 4 and "memory" in outcome.stderr, outcome
+
+
 def test_a_wrecked_monitor_costs_only_its_job(tine, hostile):
     for seed in range(40):
         assert_node_survived(tine.run("--seed", seed, "--timeout", 2, hostile("wreck_the_monitor")))

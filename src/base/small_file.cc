@@ -50,12 +50,17 @@ Result<> MakeFolder(const std::filesystem::path& folder, mode_t mode) {
 }  // namespace
 
 Result<std::string> ReadSmallFile(const std::filesystem::path& path) {
-  const Fd file = TRY(Fd::Open(path, O_RDONLY));
+  constexpr std::size_t kMostBytes = 32 << 20;
+  const Fd file = TRY(Fd::Open(path, O_RDONLY | O_NONBLOCK));  // A pipe may never get a writer.
+  fcntl(file.get(), F_SETFL, 0);
   std::string contents;
   char part[4096];
   while (const ssize_t count = read(file.get(), part, sizeof part)) {
     if (count < 0) return FailWithErrno(path.native());
     contents.append(part, count);
+    if (contents.size() > kMostBytes) {
+      return Fail(ErrorKind::kBadInput, "{}: it is longer than {} MiB", path.native(), kMostBytes >> 20);
+    }
   }
   return contents;
 }

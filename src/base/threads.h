@@ -4,10 +4,33 @@
 
 #include <future>
 #include <memory>
+#include <mutex>
 #include <system_error>
 #include <thread>
+#include <vector>
 
 namespace tine {
+
+// False if the host is out of threads just now, as it may be at a control group's limit.
+bool TryToStart(auto start_thread) {
+  try {
+    start_thread();
+    return true;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
+// Whether the host would allow that many more threads or processes. There are too many kinds of limit to ask, so it
+// tries.
+inline bool HasSpareThreads(std::size_t count) {
+  std::mutex gate;
+  std::vector<std::jthread> threads;
+  const std::lock_guard closed(gate);
+  return TryToStart([&] {
+    while (threads.size() < count) threads.emplace_back([&] { const std::lock_guard passing(gate); });
+  });
+}
 
 // Calls `start` until it has not thrown for lack of a thread.
 auto WhenThreadsAllow(const auto& start) {

@@ -4,26 +4,17 @@
 
 #include <algorithm>
 #include <atomic>
-#include <system_error>
 #include <thread>
 #include <utility>
 #include <vector>
+
+#include "base/threads.h"
 
 namespace tine {
 namespace {
 
 constexpr std::chrono::seconds kIdleTime{10};
 constexpr std::chrono::milliseconds kPauseWithoutThreads{10};
-
-// False if the host is out of threads just now, as it may be at a control group's limit.
-bool TryToStart(auto start_thread) {
-  try {
-    start_thread();
-    return true;
-  } catch (const std::system_error&) {
-    return false;
-  }
-}
 
 }  // namespace
 

@@ -20,6 +20,15 @@ void RaiseOpenFileLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// Every thread's stack has that size too, and some hold a block or two.
+bool HasEnoughStack() {
+  constexpr rlim_t kLeastBytes = 256 << 10;
+  rlimit limit{};
+  if (getrlimit(RLIMIT_STACK, &limit) != 0 || limit.rlim_cur >= kLeastBytes) return true;
+  std::cerr << fmt::format("tine: the stack is too small; raise `ulimit -s` to at least {}\n", kLeastBytes >> 10);
+  return false;
+}
+
 // If one of them is closed, the next file that we opened would be taken for it.
 void FillStandardDescriptors() {
   for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
@@ -41,6 +50,7 @@ ExitCode Main(int argc, char** argv) {
   if (argc > 1 && std::string_view(argv[1]) == "c++") return ExecCompiler(argv + 1);
 
   FillStandardDescriptors();
+  if (!HasEnoughStack()) return ExitCode::kBadUsage;
   RaiseOpenFileLimit();
   // A closed pipe and a file that is too large are errors to handle, not reasons to die.
   std::signal(SIGPIPE, SIG_IGN);

@@ -210,7 +210,11 @@ class ClusterService : public RunService {
     const RunEntry found = TRY(Find(run));  // Only that can tell a run that is lost from one that never was.
     TRY(link_.Call(StopRun{SeenRun::Of(found)}));
     TRY(Recollect(run));
-    return AwaitSettled({}, After(kCancelPatience));
+    TRY(AwaitSettled({}, After(kCancelPatience)));
+    if (latest_.stage == RunStage::kSettled) return {};
+    return Fail(ErrorKind::kUnavailable,
+                "the run has been told to stop, but has not done so after {} s; `tine wait` will say when it has",
+                kCancelPatience.count());
   }
 
   Result<> Remove(RunId run) override {

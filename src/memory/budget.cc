@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <cstdio>
 #include <optional>
+
+#include "base/threads.h"
 #include "base/wakeup.h"
 
 namespace tine {
@@ -141,7 +143,7 @@ Result<> MemoryBudget::MakeRoom(Account& account, std::uint64_t size_bytes) {
 
 void MemoryBudget::Open(Account& account) {
   const std::lock_guard lock(accounts_mutex_);
-  if (last_tag_ == 0) watcher_ = std::jthread(std::bind_front(&MemoryBudget::Watch, this));
+  if (last_tag_ == 0) watcher_ = StartThread(std::bind_front(&MemoryBudget::Watch, this));
   // In turn, so that a tag's last user is long gone. With all of them taken, a run is nobody.
   for (std::size_t tries = 1; tries < ledger::kTagCount && account.tag_ == ledger::Tag::kNobody; ++tries) {
     last_tag_ = last_tag_ % (ledger::kTagCount - 1) + 1;

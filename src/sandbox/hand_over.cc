@@ -46,10 +46,12 @@ std::optional<Fd> InstallFilter() {
 std::optional<HandOver> HandOver::With(const std::function<void()>& spawn) {
   // A process inherits the filters of the thread that starts it, and that thread can never shed them.
   std::optional<Fd> listener;
-  StartThread([&] {
-    listener = InstallFilter();
-    if (listener) spawn();
-  }).join();
+  TryToStart([&] {
+    std::jthread([&] {
+      listener = InstallFilter();
+      if (listener) spawn();
+    }).join();
+  });
   if (!listener) return std::nullopt;
   return HandOver(*std::move(listener));
 }
@@ -60,10 +62,11 @@ void HandOver::Give() const {
   ioctl(listener_.get(), SECCOMP_IOCTL_NOTIF_SEND, &one_byte);
 }
 
-bool HandOver::Await(monitor::Doorbell& bell, const Fd& reports) {
-  while (true) {
+bool HandOver::Await(monitor::Doorbell& bell, const Fd& reports, std::chrono::milliseconds period,
+                     const std::function<void()>& meanwhile) {
+  for (;; meanwhile()) {
     pollfd files[] = {{listener_.get(), POLLIN, 0}, {reports.get(), 0, 0}};
-    if (poll(files, std::size(files), -1) < 0) continue;
+    if (poll(files, std::size(files), static_cast<int>(period.count())) <= 0) continue;
     if (((files[0].revents | files[1].revents) & POLLHUP) != 0) return false;
     seccomp_notif wait{};
     if (ioctl(listener_.get(), SECCOMP_IOCTL_NOTIF_RECV, &wait) != 0) continue;

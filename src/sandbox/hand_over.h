@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -15,13 +16,15 @@ namespace tine {
 class HandOver {
  public:
   // With the monitor that `spawn` starts. Nothing, and `spawn` is not called, before Linux 6.6 or in a container that
-  // uses notifications itself.
+  // uses notifications itself; or if there is no thread to be had.
   static std::optional<HandOver> With(const std::function<void()>& spawn);
 
   // Ends the monitor's wait.
   void Give() const;
   // Waits until the monitor has rung `bell` and is waiting again. False if `reports`, its pipe, has been closed.
-  bool Await(monitor::Doorbell& bell, const Fd& reports);
+  // Calls `meanwhile` each time that it wakes for anything else, which is at least every `period`.
+  bool Await(monitor::Doorbell& bell, const Fd& reports, std::chrono::milliseconds period,
+             const std::function<void()>& meanwhile);
 
  private:
   explicit HandOver(Fd listener) : listener_(std::move(listener)) {}

@@ -1,15 +1,18 @@
 #include "sandbox/process.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <signal.h>
 #include <spawn.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <mutex>
 #include <vector>
 
 #include "base/affinity.h"
+#include "base/threads.h"
 #include "sandbox/turn_watch.h"
 
 extern "C" const std::uint8_t tine_monitor_begin[], tine_monitor_end[];
@@ -31,6 +34,36 @@ std::chrono::nanoseconds ReadClock(clockid_t clock) {
 }
 
 constexpr unsigned kMemfdExec = 0x10;  // MFD_EXEC, which Linux has had since 6.3.
+
+// A task that waits for its children keeps a thread and a sandbox. If such tasks could take the last threads that the
+// host allows, nothing would be left to run those children, or even to stop the run. So each few sandboxes more need
+// proof that there is room for them, and for the node's own work besides.
+class SandboxCount {
+ public:
+  Result<> Add() {
+    const std::lock_guard lock(mutex_);
+    if ((count_ + 1) % kBetweenChecks == 0 && !HasSpareThreads(2 * kBetweenChecks + kThreadsKeptForNode)) {
+      return Fail(ErrorKind::kUnavailable,
+                  "the host allows too few threads for more than {} sandboxes; fork less deeply, or raise the limit "
+                  "that `tine doctor` names",
+                  count_);
+    }
+    ++count_;
+    return {};
+  }
+  void Remove() {
+    const std::lock_guard lock(mutex_);
+    --count_;
+  }
+
+ private:
+  static constexpr std::size_t kBetweenChecks = 8;
+  static constexpr std::size_t kThreadsKeptForNode = 24;
+
+  std::mutex mutex_;
+  std::size_t count_ = 0;
+};
+constinit SandboxCount sandbox_count;
 
 // A copy whose number is none of those that the monitor's files are given.
 Result<Fd> AboveMonitorFiles(const Fd& fd) {
@@ -121,8 +154,10 @@ Result<std::unique_ptr<MonitorProcess>> MonitorProcess::Spawn(const Files& files
                         {monitor::kImageFile, files.image},
                         {monitor::kControlFile, files.control}});
   };
+  TRY(sandbox_count.Add());
   std::optional<HandOver> hand_over = HandOver::With([&] { spawn(true); });
   if (!hand_over) spawn(false);
+  if (!pid) sandbox_count.Remove();
   TRY(pid);
   std::unique_ptr<MonitorProcess> process(new MonitorProcess(control));
   process->pid_ = *pid;
@@ -137,6 +172,7 @@ Result<std::unique_ptr<MonitorProcess>> MonitorProcess::Spawn(const Files& files
 MonitorProcess::~MonitorProcess() {
   Kill();
   TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
+  sandbox_count.Remove();
 }
 
 void MonitorProcess::Ring() {
@@ -151,12 +187,16 @@ void MonitorProcess::Ring() {
   if (control_.order_bell.Ring()) std::ignore = write(orders_.writer.get(), &byte, 1);
 }
 
-Result<> MonitorProcess::Wait() {
+Result<> MonitorProcess::Wait(const std::function<void()>& meanwhile) {
   const TurnWatch::Turn turn(*this);
   monitor::Doorbell& bell = control_.report_bell;
   char byte = 0;
-  const auto sleep = [&] { return TEMP_FAILURE_RETRY(read(reports_.get(), &byte, 1)) == 1; };
-  if (hand_over_ ? hand_over_->Await(bell, reports_) : listener_.Wait(bell, sleep)) return {};
+  const auto sleep = [&] {
+    pollfd reports = {reports_.get(), POLLIN, 0};
+    while (poll(&reports, 1, static_cast<int>(kLongestSleep.count())) <= 0) meanwhile();
+    return TEMP_FAILURE_RETRY(read(reports_.get(), &byte, 1)) == 1;
+  };
+  if (hand_over_ ? hand_over_->Await(bell, reports_, kLongestSleep, meanwhile) : listener_.Wait(bell, sleep)) return {};
   return FailAsEnded();
 }
 

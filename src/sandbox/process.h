@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <chrono>
+#include <functional>
 #include <memory>
 
 #include "base/error.h"
@@ -22,13 +23,16 @@ class MonitorProcess {
     const Fd& image;
     const Fd& control;
   };
+  // kUnavailable, among other reasons, if that would leave the node too few threads for its own work.
   static Result<std::unique_ptr<MonitorProcess>> Spawn(const Files& files, monitor::Control& control);
   ~MonitorProcess();
 
   // Gives the monitor its turn.
   void Ring();
   // Waits for the node's turn. An error says how the process ended.
-  Result<> Wait();
+  // Calls `meanwhile` at least every kLongestSleep.
+  Result<> Wait(const std::function<void()>& meanwhile = [] {});
+  static constexpr std::chrono::milliseconds kLongestSleep{10};
 
   // These are thread-safe.
   pid_t pid() const { return pid_; }

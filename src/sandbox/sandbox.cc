@@ -8,6 +8,7 @@
 #include <csignal>
 #include <ranges>
 
+#include "base/allocated_bytes.h"
 #include "base/check.h"
 #include "profile/stopwatch.h"
 #include "sandbox/emulation.h"
@@ -19,6 +20,8 @@ namespace {
 using monitor::Change;
 using monitor::Order;
 using monitor::Report;
+
+constexpr std::chrono::milliseconds kAuditPeriod{4};
 
 std::vector<Change> ImageChanges(const Program& program) {
   std::vector<Change> changes;
@@ -184,10 +187,28 @@ Result<Report> Sandbox::Exchange(const Order& order) {
     rest = rest.subspan(batch.size());
     Post(rest.empty() ? order : Order{.action = Order::Action::kWait}, batch);
     process_->Ring();
-    TRY(process_->Wait());
+    Result<> audited;
+    const Result<> answered = process_->Wait([&] {
+      if (audited) audited = AuditIfDue(/*is_settled=*/false);
+      if (!audited) Kill();
+    });
+    TRY(audited);
+    TRY(answered);
   } while (!rest.empty());
   changes_.clear();
+  TRY(AuditIfDue(/*is_settled=*/true));
   return control().report;
+}
+
+Result<> Sandbox::AuditIfDue(bool is_settled) {
+  const auto now = std::chrono::steady_clock::now();
+  if (!audit_ || now < next_audit_) return {};
+  next_audit_ = now + kAuditPeriod;
+  return audit_(is_settled);
+}
+
+std::uint64_t Sandbox::MeasureBytes() const {
+  return AllocatedBytes(scratch_file_) + (private_pages_ ? private_pages_->ResidentBytes().value_or(0) : 0);
 }
 
 Result<Stop> Sandbox::Run(Order order) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -67,6 +68,13 @@ class Sandbox {
   // never.
   void SetTimer(std::chrono::nanoseconds period);
 
+  // A program that takes over its monitor can touch pages that it was never given. So `audit` is called every few
+  // milliseconds while the sandbox is in use, and is told whether all changes have been made. An error ends the
+  // sandbox.
+  void set_audit(std::function<Result<>(bool is_settled)> audit) { audit_ = std::move(audit); }
+  // What its scratch file and its private pages really take.
+  std::uint64_t MeasureBytes() const;
+
   // It starts as 0, and outlasts Enter(). An address that no host could map counts as 0.
   void SetThreadPointer(abi::Address address);
   abi::Address thread_pointer() const { return thread_pointer_; }
@@ -92,6 +100,7 @@ class Sandbox {
   void Queue(const monitor::Change& change);
   void Post(monitor::Order order, std::span<const monitor::Change> changes);
   Result<monitor::Report> Exchange(const monitor::Order& order);
+  Result<> AuditIfDue(bool is_settled);
   Result<Stop> Run(monitor::Order order);
 
   std::shared_ptr<const Program> program_;
@@ -100,6 +109,8 @@ class Sandbox {
   Mapping control_;
   std::vector<monitor::Change> changes_;
   abi::Address thread_pointer_ = 0;
+  std::function<Result<>(bool)> audit_;
+  std::chrono::steady_clock::time_point next_audit_;
   std::unique_ptr<Tracer> tracer_;
   std::optional<PrivatePages> private_pages_;
   std::unique_ptr<MonitorProcess> process_;

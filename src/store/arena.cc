@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/allocated_bytes.h"
+
 namespace tine {
 namespace {
 
@@ -16,6 +18,7 @@ constexpr std::int64_t kMostSpareFrames = 4 * kEnoughSpareFrames;
 constexpr std::int64_t kFramesOfLargeRun = (256 << 20) / kFrameBytes;
 constexpr int kCollapse = 25;  // MADV_COLLAPSE, which Linux has had for files in memory since 6.1.
 constexpr int kSmallSlabsAfterRefusal = 64;
+constexpr std::uint64_t kMostHarmlessStrayBytes = 4 * kSlabBytes;  // The rest of a few huge pages.
 
 std::size_t ThreadNumber() {
   static std::atomic<std::size_t> count;
@@ -122,6 +125,15 @@ void Arena::Release(std::uint64_t offset) {
   Set(warmest, {.cold = slabs_[warmest].cold});
   budget_.EndWarm(BytesOf(frames));
   Empty(lock, warmest, frames);
+}
+
+bool Arena::ChargeForStrays() {
+  const std::lock_guard lock(mutex_);  // A frame counts as resident from before it is filled until it has been emptied.
+  const std::uint64_t known_bytes = resident_frames_ * kFrameBytes + kMostHarmlessStrayBytes;
+  const std::uint64_t stray_bytes = std::max(AllocatedBytes(read_only_file_), known_bytes) - known_bytes;
+  if (!strays_) strays_.emplace(ledger::CurrentTag());
+  strays_->Resize(stray_bytes);
+  return stray_bytes > 0;
 }
 
 bool Arena::HasSpare() const { return spare_frames_ >= kEnoughSpareFrames; }

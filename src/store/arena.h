@@ -43,6 +43,10 @@ class Arena {
   void Close() { closed_ = true; }
   MutableByteView At(std::uint64_t offset) const { return mapping_.bytes().subspan(offset, kFrameBytes); }
 
+  // Reading a hole in the file fills it, and a hostile program can map any part. This charges what such pages take to
+  // the account that the thread works for, and returns whether there are any to speak of.
+  bool ChargeForStrays();
+
   const Fd& read_only_file() const { return read_only_file_; }
   MemoryBudget& budget() const { return budget_; }
 
@@ -95,6 +99,7 @@ class Arena {
   std::array<Lane, 64> lanes_;
   std::int64_t resident_frames_ = 0;
   std::int64_t warm_frames_ = 0;
+  std::optional<ledger::Charge> strays_;
   std::atomic<std::int64_t> spare_frames_ = 0;  // Of `warm_slabs_`.
 };
 

@@ -391,6 +391,8 @@ std::uint32_t RunCache::spill_faults() const { return state_->shelf->spill->faul
 
 bool RunCache::IsCramped() const { return state_->shelf->spill->IsCramped(); }
 
+bool RunCache::ChargeForStrays() { return state_->shelf->arena->ChargeForStrays(); }
+
 const Fd& RunCache::arena() const { return state_->shelf->arena->read_only_file(); }
 
 Account& RunCache::account() const { return state_->account; }

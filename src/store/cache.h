@@ -96,6 +96,8 @@ class RunCache : public BlobSink {
 
   // Read-only.
   const Fd& arena() const;
+  // See Arena::ChargeForStrays.
+  bool ChargeForStrays();
   // For all else that the node keeps for the run.
   Account& account() const;
 

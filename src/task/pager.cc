@@ -14,6 +14,7 @@ constexpr std::uint32_t kGroupBlocks = ReadableBlocks::kGroupBlocks;
 constexpr std::size_t kMostRecipesRemembered = 64;
 constexpr std::uint32_t kUsualSparseFaults = 8;  // Of a task: its stack, its heap and a few globals.
 constexpr std::size_t kMostUsualDepth = 3;
+constexpr std::uint64_t kMostHarmlessStrayBytes = 5 << 20;  // The monitor, and the rest of two huge pages.
 
 std::vector<BlockIndex> KeysIn(const auto& blocks, Range range = {0, abi::kMemoryLimit}) {
   std::vector<BlockIndex> keys;
@@ -40,13 +41,25 @@ struct LongestRun {
 
 Pager::Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const AddressMap& map,
              std::uint64_t window_bytes)
-    : budget_(budget),
+    : sandbox_(sandbox),
+      budget_(budget),
       blobs_(blobs),
       map_(map),
       readable_(sandbox, blobs.cache(), {.own_bytes = window_bytes / 2, .mappings = MostMappings() / 2}),
       writable_(sandbox, budget, window_bytes / 2),
       private_(sandbox, budget, window_bytes / 2),
-      prefetcher_(*this, blobs, map, window_bytes, budget.limit_bytes()) {}
+      prefetcher_(*this, blobs, map, window_bytes, budget.limit_bytes()) {
+  sandbox.set_audit([this](bool is_settled) { return Audit(is_settled); });
+}
+
+Result<> Pager::Audit(bool is_settled) {
+  const std::uint64_t charged_bytes = 2 * kBlockBytes * writable_.share().size() + private_.bytes();
+  granted_bytes_ = is_settled ? charged_bytes : std::max(granted_bytes_, charged_bytes);
+  const std::uint64_t allowed_bytes = granted_bytes_ + kMostHarmlessStrayBytes;
+  const std::uint64_t stray_bytes = std::max(sandbox_.MeasureBytes(), allowed_bytes) - allowed_bytes;
+  strays_.Resize(stray_bytes);
+  return blobs_.cache().ChargeForStrays() || stray_bytes > 0 ? MakeRoom() : Result<>();
+}
 
 Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth, bool is_only_child) {
   if (!finished_) TRY(Finish(nullptr));

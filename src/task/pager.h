@@ -21,6 +21,7 @@ namespace tine {
 class Pager final : private Prefetcher::Window {
  public:
   Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const AddressMap& map, std::uint64_t window_bytes);
+  ~Pager() { sandbox_.set_audit(nullptr); }
 
   // Forgets the last task, however it ended. `workspace` is at `snapshot`, and must stay valid until the next call.
   Result<> Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth, bool is_only_child = false);
@@ -68,6 +69,8 @@ class Pager final : private Prefetcher::Window {
   enum class Access : std::uint8_t { kRead, kWrite, kWriteByNode };
 
   Result<bool> Fault(Address address, Access access);
+  // Charges the run for any memory that its sandbox has helped itself to, so that the budget's usual rule stops it.
+  Result<> Audit(bool is_settled);
   Result<> Revalidate();
   Result<> RevalidateReadable();
   Result<> FaultToRead(BlockIndex block);
@@ -115,6 +118,7 @@ class Pager final : private Prefetcher::Window {
     return SetAside(block, writable.contents(), writable.baseline(), writable.open_pages().all());
   }
 
+  Sandbox& sandbox_;
   MemoryBudget& budget_;
   AttemptBlobs& blobs_;
   const AddressMap& map_;
@@ -141,7 +145,9 @@ class Pager final : private Prefetcher::Window {
   std::uint32_t sparse_faults_ = 0;  // Lately: each fork, join and end of a task forgives a few.
   BlockIndex last_write_fault_{};
   std::uint32_t streamed_blocks_ = 0;
-  std::uint32_t usual_run_ = 0;  // How many blocks in a row the last task wrote, roughly.
+  std::uint32_t usual_run_ = 0;      // How many blocks in a row the last task wrote, roughly.
+  std::uint64_t granted_bytes_ = 0;  // The most that the sandbox may still hold, by the changes that it has made.
+  ledger::Charge strays_{ledger::CurrentTag()};
   bool finished_ = true;
   bool masks_matter_ = true;
   BlockChanges changes_;  // Scratch space.

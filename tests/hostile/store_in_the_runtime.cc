@@ -16,5 +16,6 @@ int main(int, char** argv) {
                                                : kHeap.begin + kTiB + kMarksOffset;
   const volatile size_t size = 300;
   if (how == "store") *reinterpret_cast<volatile char*>(address) = 7;
+  if (how == "load") static_cast<void>(+*reinterpret_cast<volatile char*>(address));
   if (how == "memset") std::memset(reinterpret_cast<char*>(address), 7, size);
 }

@@ -1,0 +1,36 @@
+// Borrows the monitor's right to map memory, and touches more than its node has. Then it waits.
+
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <tine/tine.h>
+
+#include <cstdlib>
+#include <string_view>
+
+#include "abi/calls.h"
+#include "sandbox/control.h"
+#include "system_call.h"
+
+void Take(std::size_t size_bytes, int protection, int flags, int file) {
+  auto* const view = reinterpret_cast<volatile char*>(tine::abi::kMonitor.end);
+  system_call_site = SiteInMonitor();
+  if (Syscall(SYS_mmap, view, size_bytes, protection, MAP_FIXED | flags, file, 0) < 0) abort();
+  for (std::size_t at = size_bytes / 2; at < size_bytes; at += 4096) {
+    const char byte = view[at];
+    if ((protection & PROT_WRITE) != 0) asm volatile("movb %1, (%0)" : : "r"(view + at), "r"(byte));  // With no mark.
+  }
+}
+
+void TakeScratch(int depth) {
+  Take(40 << 20, PROT_READ, MAP_SHARED, tine::monitor::kScratchFile);
+  if (depth > 0) tine::fork([=] { TakeScratch(depth - 1); }).join();
+  for (volatile bool hold = true; hold;) continue;
+}
+
+int main(int, char** argv) {
+  const std::string_view where = argv[1];
+  if (where == "scratch") TakeScratch(12);
+  if (where == "arena") Take(512 << 20, PROT_READ, MAP_SHARED, tine::monitor::kArenaFile);
+  if (where == "private") Take(250 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1);
+  for (volatile bool hold = true; hold;) continue;
+}
