@@ -105,6 +105,11 @@ Result<std::vector<NodeId>> CensusTable::ReadUnheard() {
   return census.era == era() ? census.unheard : std::vector<NodeId>();
 }
 
+Result<bool> CensusTable::KnowsEveryRun() {
+  const Census census = TRY(Read()).census;
+  return census.era == era() && census.unheard.empty() && !census.may_have_lost_runs();
+}
+
 Result<Census> CensusTable::ReadComplete() {
   Census census = TRY(Read()).census;
   if (census.era == era() && census.unheard.empty()) return census;

@@ -57,6 +57,8 @@ class CensusTable {
   // Whether a run may be accepted. Not while those who are unheard could go on with the history that this era has
   // replaced, since there they would deny it. The error says for whom it waits.
   Result<> CheckAdmits(const ClusterConfig& cluster, const Census& census) const;
+  // Whether it is complete, and no run may have been lost. Only then is an id that etcd lacks known to be free.
+  Result<bool> KnowsEveryRun();
 
  private:
   struct Stored {

@@ -186,7 +186,7 @@ Result<> Holdings::Save(std::span<const Manifest> manifests, Durability durabili
   }
   const std::lock_guard lock(mutex_);
   for (const Manifest& manifest : manifests) {
-    for (const FileRef& file : manifest.share->files) expected_.erase(file.root);
+    for (const FileRef& file : manifest.share->files) expected_.erase(file);
   }
   return {};
 }
@@ -209,19 +209,19 @@ void Holdings::Expect(const std::vector<FileRef>& files, Time now) {
   const std::chrono::seconds transfer(std::min<std::uint64_t>(bytes / kSlowestBytesPerSecond, 24h / 1s));
   const std::lock_guard lock(mutex_);
   for (const FileRef& file : files) {
-    if (expected_.size() >= kMaxExpectedFiles && !expected_.contains(file.root)) continue;
-    expected_.try_emplace(file.root, file, now).first->second.until = now + kUploadTime + transfer;
+    if (expected_.size() >= kMaxExpectedFiles && !expected_.contains(file)) continue;
+    expected_.try_emplace(file, now).first->second.until = now + kUploadTime + transfer;
   }
 }
 
 Result<> Holdings::Collect(Time busy_since, Time now) {
   std::unique_lock lock(mutex_);
   std::erase_if(expected_, [&](const auto& file) { return file.second.until < now; });
-  const std::map<Hash, Expected> all = expected_;
+  const std::map<FileRef, Expected> all = expected_;
   lock.unlock();
-  for (const auto& [root, expected] : all) {
+  for (const auto& [file, expected] : all) {
     busy_since = std::min(busy_since, expected.since);
-    std::ignore = vault_.HasFile(expected.file);  // Which counts as using it.
+    std::ignore = vault_.HasFile(file);  // Which counts as using it.
   }
   return vault_.Collect(kGrace, std::chrono::ceil<std::chrono::seconds>(now - busy_since) + kGrace);
 }

@@ -64,7 +64,6 @@ class Holdings {
 
  private:
   struct Expected {
-    FileRef file;
     Time since;
     Time until;
   };
@@ -87,7 +86,7 @@ class Holdings {
 
   std::mutex mutex_;
   std::map<RunId, Time> first_heard_;
-  std::map<Hash, Expected> expected_;
+  std::map<FileRef, Expected> expected_;
 };
 
 }  // namespace tine

@@ -68,6 +68,7 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   Job job;
   RunSpec& spec = job.spec_;
   spec.name = flags.name.empty() ? flags.program.filename().string() : flags.name;
+  TRY(spec.CheckName());
   spec.user = UserName();
   spec.priority = flags.priority;
   spec.trail_bytes = flags.trail_bytes;
@@ -99,8 +100,7 @@ Result<RunId> Job::Submit(RunService& service, bool attended) {
   for (const auto& [file, source] : files_) TRY(service.Store(file, *source));
   spec_.attended = attended;
   spec_.submit_time = WallClock();
-  const RunId run = service.NewId();
-  TRY(service.Submit(run, spec_));
+  const RunId run = TRY(service.Submit(service.NewId(), spec_));
   files_.clear();
   return run;
 }

@@ -52,6 +52,11 @@ Result<Past> TryWithin(std::size_t ration, const Milestone& milestone, Past past
 Result<Past> OpenExcerpt(SavedRun& saved, const std::string& cluster_folder) {
   const std::shared_ptr<RunService> cluster = TRY(OpenService(cluster_folder));
   const Manifest excerpt = TRY(cluster->Describe(*saved.excerpt()));
+  // Anybody may have submitted it, and a trail is believed.
+  const Manifest& run = saved.manifest();
+  if (Encode(excerpt.spec.job) != Encode(run.spec.job) || excerpt.spec.given_log != run.input_log) {
+    return Fail(ErrorKind::kBadInput, "run {} is no rerun of this one", ToString(excerpt.id));
+  }
   struct Source {
     std::shared_ptr<RunService> service;
     std::shared_ptr<BlobSource> blobs;

@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 
 constexpr unsigned kMaxPlacings = 8;
 constexpr unsigned kMaxUploads = 4;
+constexpr unsigned kMaxDraws = 32;
 constexpr unsigned kReadTries = 4;
 constexpr auto kLongestPause = 500ms;
 constexpr auto kCancelPatience = 15s;
@@ -136,14 +137,24 @@ class ClusterService : public RunService {
   ClusterService(ClientConfig config, const Hash& identity) : identity_(identity), link_(std::move(config)) {}
   ClusterService(NodeId self, ClusterLink::Door door) : link_(self, std::move(door)) {}
 
-  RunId NewId() const override { return NewRunId(identity_.value_or(Hash())); }
+  RunId NewId() const override {
+    const Hash cluster = identity_.value_or(Hash());
+    return refused_in_ ? MarkWithEra(NewRunId(), std::to_underlying(*refused_in_), cluster) : NewRunId(cluster);
+  }
 
   Result<> Store(const FileRef& file, BlobSource& source) override {
     if (file.size == 0) return {};
     return Put(uploads_.emplace_back(Part{file}, std::vector{file}, &source));
   }
 
-  Result<> Submit(RunId run, const RunSpec& spec) override { return SubmitUploads({run, spec}); }
+  Result<RunId> Submit(RunId run, const RunSpec& spec) override {
+    const std::vector<Upload> uploads = uploads_;
+    for (unsigned draws = 1;; ++draws, run = NewId(), uploads_ = uploads) {
+      const Result<> accepted = SubmitUploads({run, spec});
+      if (accepted) return run;
+      if (!IsIdNotFree(accepted.error()) || draws == kMaxDraws) return std::unexpected(accepted.error());
+    }
+  }
 
   Result<> Import(const Manifest& manifest, BlobSource& source) override {
     for (const FileRef& file : manifest.spec.Files()) TRY(Store(file, source));
@@ -256,6 +267,10 @@ class ClusterService : public RunService {
       link_.BeginWait({});  // As long as a third node may take to restart.
       Result<RunEntry> accepted = link_.Call(request);
       link_.EndWait();
+      if (!accepted && IsIdNotFree(accepted.error())) {
+        refused_in_ = request.era;
+        if (request.imported) return NoSuchRun(ToString(request.run));
+      }
       if (accepted || accepted.error().kind != ErrorKind::kNotFound || tries == kMaxUploads) {
         latest_ = TRY(std::move(accepted));
         return {};
@@ -336,8 +351,9 @@ class ClusterService : public RunService {
 
   const std::optional<Hash> identity_;  // Of the cluster. A client inside a node has none.
   ClusterLink link_;
-  std::vector<Upload> uploads_;  // Since the last Submit.
-  RunEntry latest_;              // The last that we heard of, which saves asking again.
+  std::vector<Upload> uploads_;          // Since the last Submit.
+  std::optional<etcd::Era> refused_in_;  // In which an id was not free.
+  RunEntry latest_;                      // The last that we heard of, which saves asking again.
 };
 
 }  // namespace

@@ -45,8 +45,8 @@ class RunService {
   // Makes sure that the service has a file that a run is about to name, getting from `source` only what it lacks.
   // `source` may be read again until the next Submit returns.
   virtual Result<> Store(const FileRef& file, BlobSource& source) = 0;
-  // `spec.Files()` have been stored. Submitting the same id again changes nothing.
-  virtual Result<> Submit(RunId run, const RunSpec& spec) = 0;
+  // `spec.Files()` have been stored. Returns the new run's id, which is `run` unless that is not free.
+  virtual Result<RunId> Submit(RunId run, const RunSpec& spec) = 0;
 
   // Adds a finished run that was made elsewhere, whose files `source` has. The service must have no other run of that
   // id. NoSuchRun() if it can never take the id, having removed such a run.

@@ -38,17 +38,20 @@ class StandaloneService : public RunService {
     return vault().CopyAndMendFile(file, source);
   }
 
-  Result<> Submit(RunId run, const RunSpec& spec) override {
-    if (vault().LoadManifest(run)) return {};
+  Result<RunId> Submit(RunId run, const RunSpec& spec) override {
+    while (TRY(IsTaken(run))) run = NewId();
     HostFile host_file = TRY(HostFile::Create(*home_, run));
     TRY(vault().SaveManifest({.id = run,
                               .epoch = Epoch{1},
                               .spec = spec,
                               .record = {.status = RunStatus::kRunning},
                               .input_log = spec.given_log.value_or(FileRef())}));
-    if (!spec.attended) return Detach(run, std::move(host_file));
-    to_host_.emplace(run, std::move(host_file));
-    return {};
+    if (spec.attended) {
+      to_host_.emplace(run, std::move(host_file));
+    } else {
+      TRY(Detach(run, std::move(host_file)));
+    }
+    return run;
   }
 
   Result<> Import(const Manifest& manifest, BlobSource& source) override {
@@ -139,6 +142,13 @@ class StandaloneService : public RunService {
 
  private:
   Vault& vault() { return home_->vault(); }
+
+  // Also by a run whose manifest is damaged.
+  Result<bool> IsTaken(RunId run) {
+    const Result<Manifest> saved = vault().LoadManifest(run);
+    if (saved || saved.error().kind == ErrorKind::kBadInput) return true;
+    return saved.error().kind == ErrorKind::kNotFound ? Result<bool>(false) : std::unexpected(saved.error());
+  }
 
   Result<> Host(RunId run, HostFile host_file, World& world, const std::stop_token& stop) {
     const Result<> saved = HostRun(*home_, TRY(vault().LoadManifest(run)), limits_, host_file, world, stop);

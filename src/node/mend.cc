@@ -83,14 +83,14 @@ class Mending {
 
   // Runs that share a file share its cost. A file whose root is here is only damaged, and costs next to nothing.
   void DeclineTheBulky() {
-    std::map<Hash, std::uint64_t> sharers;
+    std::map<FileRef, std::uint64_t> sharers;
     for (const auto& [run, stock] : open_) {
-      for (const FileRef& file : stock.lacking) ++sharers[file.root];
+      for (const FileRef& file : stock.lacking) ++sharers[file];
     }
     CloseIf([&](std::size_t run, const Holdings::Stock& stock) -> std::optional<MendRuns::Outcome> {
       std::uint64_t bytes = 0;
       for (const FileRef& file : stock.lacking) {
-        if (!catalog_.vault.Contains(file.root).value_or(false)) bytes += file.size / sharers.at(file.root);
+        if (!catalog_.vault.Contains(file.root).value_or(false)) bytes += file.size / sharers.at(file);
       }
       if (runs_[run].may_decline && bytes > kMostBytesNotDeclined) return MendRuns::Declined();
       return std::nullopt;
@@ -100,11 +100,11 @@ class Mending {
   void FetchLacking() {
     const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
     std::vector<WantedFile> wanted;
-    std::map<Hash, std::size_t> places;  // In `wanted`, where a file that runs share is only once.
+    std::map<FileRef, std::size_t> places;  // In `wanted`, where a file that runs share is only once.
     for (const auto& [run, stock] : open_) {
       catalog_.holdings.Expect(stock.lacking, After(0s));
       for (const FileRef& file : stock.lacking) {
-        const auto [place, is_new] = places.try_emplace(file.root, wanted.size());
+        const auto [place, is_new] = places.try_emplace(file, wanted.size());
         if (is_new) wanted.push_back({file});
         std::vector<NodeId>& sources = wanted[place->second].sources;
         sources = view->LiveFirst(std::move(sources), SourcesOf(PartWith(file, stock.entry, self_), runs_[run], *view));
@@ -118,7 +118,7 @@ class Mending {
     CloseIf([&](std::size_t /*run*/, const Holdings::Stock& stock) -> std::optional<MendRuns::Outcome> {
       for (const FileRef& file : stock.lacking) {
         if (!pulled) return pulled.error();
-        const Result<>& outcome = (*pulled)[places.at(file.root)];
+        const Result<>& outcome = (*pulled)[places.at(file)];
         if (!outcome) return MendRuns::Unobtainable{PartWith(file, stock.entry, self_), outcome.error()};
       }
       return std::nullopt;

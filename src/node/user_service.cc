@@ -2,6 +2,7 @@
 
 #include "base/wakeup.h"
 #include "net/authority.h"
+#include "node/admission.h"
 #include "node/dispatch.h"
 #include "node/lead_choice.h"
 #include "node/run_finder.h"
@@ -14,6 +15,7 @@ constexpr std::size_t kThreads = 16;
 constexpr std::size_t kMaxQueued = 4096;
 // A thousand new connections at once take so long that all their nodes would seem silent.
 constexpr std::size_t kNodesSurveyedAtOnce = 32;
+constexpr std::chrono::hours kMostClockLead{24};  // Of a client's clock over this node's.
 constexpr std::chrono::seconds kFirstEraWait{3};
 constexpr std::chrono::milliseconds kCensusPollInterval{100};
 
@@ -50,14 +52,6 @@ Part PartOf(const FileRef& file, std::span<const Part> stored, const ClusterView
   return part;
 }
 
-// Only a new entry is held to the limit, which leaves room for what is added later. No holder may keep one that is
-// over it, or it would have to put that back if etcd lost its runs.
-Result<> CheckSize(const RunEntry& entry) {
-  if (EncodeEntry(entry).size() <= RunTable::kMaxEntryBytes) return {};
-  return Fail(ErrorKind::kBadInput, "the job's arguments and list of inputs pass {} KiB; pack them into one input",
-              RunTable::kMaxEntryBytes >> 10);
-}
-
 // Also chooses its lead. If all that takes long, the first holders may have given up meanwhile. So they are all asked
 // again, until there is time to spare for the write to etcd.
 Result<> SecureSubmission(const Catalog& catalog, const ClusterView& view, RunEntry& entry) {
@@ -74,7 +68,7 @@ Result<> SecureSubmission(const Catalog& catalog, const ClusterView& view, RunEn
 std::vector<Part> PartsOf(const SubmitRun& request, const ClusterView& view) {
   std::vector<Part> parts;
   for (const FileRef& file : Manifest{.spec = request.spec}.Files()) {
-    parts.emplace_back(PartOf(file, request.stored, view)).is_results = false;
+    parts.push_back({.file = file, .holders = PartOf(file, request.stored, view).holders});
   }
   if (const auto& imported = request.imported)
     parts.push_back(PartOf(imported->results.file, {&imported->results, 1}, view));
@@ -193,18 +187,24 @@ Result<etcd::Era> UserService::Serve(const std::string& user, ReadEra /*request*
 }
 
 Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) {
-  if (request.spec.job.program.size == 0) return Fail(ErrorKind::kBadInput, "the program is empty");
   request.spec.user = user;
+  TRY(CheckBounds(request));
   request.spec.weight = TRY(weights_.Of(user));
-  if (request.spec.excerpt) TRY(NameExcerpt(request.spec.excerpt->of, request.run));
-  Result<StoredEntry> accepted = catalog_.table.Update({{.id = request.run}}, [&](RunEntry& entry) -> Result<bool> {
+  const etcd::Era era = catalog_.census.era();  // As of reading the weight.
+  const StoredEntry own = TRY(ReadOwnEntry(catalog_, request, era));
+  if (own.revision == 0 && request.spec.excerpt) TRY(NameExcerpt(request));
+  Result<StoredEntry> accepted = catalog_.table.Update(own, [&](RunEntry& entry) -> Result<bool> {
+    if (entry.version > 1 && !IsSameRun(entry, request)) return IdNotFree();
     if (entry.version > 1) return request.imported ? ImportAgain(catalog_, request, entry) : false;  // Or a retry.
     const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
     if (view->live.empty()) return NotJoined();
-    const etcd::Era era = catalog_.census.era();  // As of reading the weight.
     TRY(admit_(era));
     entry.version = RunEntry::FirstVersionOf(era);
     entry.spec = request.spec;
+    // It would keep the run from expiring.
+    if (auto& time = entry.spec.submit_time; time > WallClock() + kMostClockLead) {
+      time = std::min(time, catalog_.bin.LatestClock());
+    }
     entry.parts = PartsOf(request, *view);
     if (const auto& imported = request.imported) {
       entry.stage = RunStage::kRecorded;
@@ -224,7 +224,7 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
   if (!accepted && !request.imported) {
     // An earlier try may have been accepted, and its reply lost.
     Result<StoredEntry> earlier = catalog_.table.Read(request.run);
-    if (earlier && earlier->revision != 0) accepted = std::move(earlier);
+    if (earlier && earlier->revision != 0 && IsSameRun(earlier->entry, request)) accepted = std::move(earlier);
   }
   const StoredEntry stored = TRY(std::move(accepted));
   if (stored.entry.removed()) return NoSuchRun(ToString(request.run));
@@ -232,9 +232,15 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
 }
 
 // Before the excerpt exists, so that there is none that nothing names.
-Result<> UserService::NameExcerpt(RunId run, RunId excerpt) {
+// Anybody who may debug the run may. Its input log is in its record, so whoever reads the excerpt compares that.
+Result<> UserService::NameExcerpt(const SubmitRun& request) {
+  const RunId run = request.spec.excerpt->of;
+  const RunId excerpt = request.run;
   TRY(catalog_.table.Update(TRY(FindEntryToChange(catalog_, run)), [&](RunEntry& entry) -> Result<bool> {
     if (entry.stage != RunStage::kSettled || entry.binned || entry.spec.excerpt) return NoSuchRun(ToString(run));
+    if (Encode(entry.spec.job) != Encode(request.spec.job) || !request.spec.given_log) {
+      return Fail(ErrorKind::kBadInput, "an excerpt must have the job and the input log of run {}", ToString(run));
+    }
     if (entry.excerpt == excerpt) return false;
     TRY(RemoveExcerptOf(entry));
     entry.excerpt = excerpt;

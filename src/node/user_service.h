@@ -46,7 +46,7 @@ class UserService {
   Result<std::uint64_t> Serve(const std::string& user, const CountShortRuns& request);
   Result<CountDuties::Reply> Serve(const std::string& user, CountDuties request);
 
-  Result<> NameExcerpt(RunId run, RunId excerpt);
+  Result<> NameExcerpt(const SubmitRun& request);
   Result<> RemoveExcerptOf(const RunEntry& entry);
   StoredEntry Assign(const StoredEntry& stored);
 

@@ -38,9 +38,7 @@ Result<RunId> Submit(SavedRun& saved, RunService& service, std::uint64_t trail_b
                      .trail_bytes = trail_bytes,
                      .excerpt = excerpt};
   for (const FileRef& file : spec.Files()) TRY(saved.Explained(file, service.Store(file, saved)));
-  const RunId run = service.NewId();
-  TRY(service.Submit(run, spec));
-  return run;
+  return service.Submit(service.NewId(), spec);
 }
 
 // Follows a rerun, until it ends or has shown enough.

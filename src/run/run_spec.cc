@@ -9,4 +9,9 @@ std::vector<FileRef> RunSpec::Files() const {
   return files;
 }
 
+Result<> RunSpec::CheckName() const {
+  if (name.size() <= kMaxNameBytes) return {};
+  return Fail(ErrorKind::kBadInput, "the run's name passes {} bytes; give a shorter --name", kMaxNameBytes);
+}
+
 }  // namespace tine

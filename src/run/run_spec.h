@@ -27,6 +27,8 @@ struct Excerpt {
 
 // All that a client says when it submits a run. Only `job` and `given_log` can affect the answer.
 struct RunSpec {
+  static constexpr std::size_t kMaxNameBytes = 256;  // Every list of runs has it.
+
   JobSpec job;
   // With --input-log: the other run's InputLog, from which every logged value is taken. `job.seed` is that run's too.
   std::optional<FileRef> given_log;
@@ -52,6 +54,7 @@ struct RunSpec {
 
   // What must be stored before the run can start: the program, the inputs and the given log.
   std::vector<FileRef> Files() const;
+  Result<> CheckName() const;
 };
 
 }  // namespace tine

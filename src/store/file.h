@@ -16,7 +16,8 @@ struct FileRef {
   std::uint64_t size = 0;
   Hash root;
   TINE_FIELDS(size, root)
-  bool operator==(const FileRef&) const = default;
+  // A root alone names no file: anybody can give it another size.
+  auto operator<=>(const FileRef&) const = default;
 
   std::uint64_t chunk_count() const { return size / kChunkBytes + (size % kChunkBytes != 0); }
 };

@@ -86,7 +86,12 @@ void ModelClient::Submit() {
     }
     if (!era_) era_ = TRY(Call(ReadEra()));
     submission.era = *era_;
-    Hear(TRY(Call(std::move(submission))), /*was_promised=*/false);
+    const Result<RunEntry> accepted = Call(std::move(submission));
+    if (!accepted && IsIdNotFree(accepted.error())) {
+      run_ = MarkWithEra(RunId{cluster_.dice().Roll() >> 4}, std::to_underlying(*era_));
+      cluster_.Define(run_, program_);
+    }
+    Hear(TRY(accepted), /*was_promised=*/false);
     return {};
   });
 }

@@ -62,7 +62,7 @@ class ModelClient : private Courier {
 
   SimulatedCluster& cluster_;
   const schedule::testing::ModelProgram program_;
-  const RunId run_;
+  RunId run_;  // It changes only if the cluster refuses it.
   MemoryBlobs files_;
   RunSpec spec_;
   std::optional<NodeId> node_;  // It stays with one that works, but looks the run up at any.

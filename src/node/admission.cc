@@ -1,0 +1,75 @@
+#include "node/admission.h"
+
+#include "memory/budget.h"
+#include "net/authority.h"
+#include "run/run_id.h"
+
+namespace tine {
+namespace {
+
+constexpr std::size_t kMaxStoredFiles = RunTable::kMaxEntryBytes / sizeof(Hash);
+
+// Each holder reads all of a record, which takes several times its size. Only an imported one has not had to fit in a
+// lead. This is a thirty-second of --memory.
+std::uint64_t MaxImportedRecordBytes() {
+  constexpr std::uint64_t kLeastBytes = 4 << 20;
+  return std::max(kLeastBytes, 8 * BufferBytes(kMostBytesReadAtOnce / 8));
+}
+
+std::unexpected<Error> TooLarge() {
+  return Fail(ErrorKind::kBadInput, "the job's arguments and list of inputs pass {} KiB; pack them into one input",
+              RunTable::kMaxEntryBytes >> 10);
+}
+
+}  // namespace
+
+Result<> CheckBounds(const SubmitRun& request) {
+  const RunSpec& spec = request.spec;
+  if (spec.job.program.size == 0) return Fail(ErrorKind::kBadInput, "the program is empty");
+  TRY(spec.CheckName());
+  if (spec.submit_time.count() < 0) return Fail(ErrorKind::kBadInput, "the job's time is before 1970; set the clock");
+  if (Encode(spec).size() > RunTable::kMaxEntryBytes || request.stored.size() > kMaxStoredFiles) return TooLarge();
+  if (!request.imported) return {};
+  if (spec.excerpt) return Fail(ErrorKind::kBadInput, "an excerpt cannot be imported; export the run that it is of");
+  if (request.imported->results.file.size <= MaxImportedRecordBytes()) return {};
+  return Fail(ErrorKind::kBadInput,
+              "the run's record, with its list of outputs, passes {} MiB; import it to nodes with more --memory",
+              MaxImportedRecordBytes() >> 20);
+}
+
+Result<> CheckSize(const RunEntry& entry) {
+  return EncodeEntry(entry).size() <= RunTable::kMaxEntryBytes ? Result<>() : TooLarge();
+}
+
+bool IsSameRun(const RunEntry& entry, const SubmitRun& request) {
+  if (entry.stage == RunStage::kRemoved) return true;
+  // Anybody may import it again: that can only bring back files that it names.
+  if (const auto& imported = request.imported) {
+    return Encode(entry.spec.job) == Encode(request.spec.job) && entry.status == imported->status &&
+           (entry.results() == nullptr || entry.results()->file == imported->results.file);
+  }
+  RunSpec asked = request.spec;
+  asked.weight = entry.spec.weight;
+  asked.submit_time = std::min(asked.submit_time, entry.spec.submit_time);
+  return Encode(asked) == Encode(entry.spec);
+}
+
+Result<StoredEntry> ReadOwnEntry(const Catalog& catalog, const SubmitRun& request, etcd::Era era) {
+  // In this order, or a run could be put back between the two.
+  const bool knows_every_run = TRY(catalog.census.KnowsEveryRun());
+  StoredEntry stored = TRY(catalog.table.Read(request.run));
+  if (catalog.census.era() != era) return Fail(ErrorKind::kUnavailable, "etcd has just gone back; try again");
+  if (stored.revision != 0) return IsSameRun(stored.entry, request) ? Result<StoredEntry>(stored) : IdNotFree();
+  if (knows_every_run || WasMadeInEra(request.run, std::to_underlying(era))) return stored;
+  if (request.imported || request.era != era) {
+    // It may be this request's own run that was forgotten, so another id will not do until that is known.
+    if (!TRY(catalog.census.ReadComplete()).may_have_lost_runs()) {
+      return Fail(ErrorKind::kUnavailable, "the nodes have only just put back their runs; try again");
+    }
+    if (!request.imported) return stored;  // It will be given up.
+  }
+  // Only the administrator's word will do for what a lost run was.
+  return request.spec.user == kAdministrator ? Result<StoredEntry>(stored) : IdNotFree();
+}
+
+}  // namespace tine

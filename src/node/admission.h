@@ -1,0 +1,21 @@
+// Whether a submission may be acted on. All of it is the client's choice, its id too, so none of it is stored or sent
+// to a holder until it has passed these.
+#pragma once
+
+#include "node/catalog.h"
+
+namespace tine {
+
+// kBadInput, naming the bound.
+Result<> CheckBounds(const SubmitRun& request);
+// Only a new entry is held to the limit, which leaves room for what is added later. No holder may keep one that is
+// over it, or it would have to put that back if etcd lost its runs.
+Result<> CheckSize(const RunEntry& entry);
+
+// The entry that an earlier try of this very request made; or, with revision 0, an empty one. IdNotFree() if the id is
+// another run's, or may be that of one which etcd has forgotten. `era` is what the new entry is to be of.
+Result<StoredEntry> ReadOwnEntry(const Catalog& catalog, const SubmitRun& request, etcd::Era era);
+// Whether `entry` is of the run that `request` submits. A tombstone says too little, and passes.
+bool IsSameRun(const RunEntry& entry, const SubmitRun& request);
+
+}  // namespace tine

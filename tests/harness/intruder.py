@@ -1,0 +1,110 @@
+"""A user who writes the requests of src/catalog/messages.h by hand, and so can say what `tine` would not."""
+
+import io
+import secrets
+import time
+
+from harness import wire
+from harness.wire import number
+
+READ_ERA = 17
+OFFER_FILES, GET_BLOBS = 1, 4  # What may be relayed.
+OK = 2  # A RunStatus.
+
+
+class Refused(Exception):
+    pass
+
+
+def text(value):
+    return number(len(value.encode())) + value.encode()
+
+
+def counted(items):
+    items = list(items)
+    return number(len(items)) + b"".join(items)
+
+
+def optional(value):
+    return b"\0" if value is None else b"\1" + value
+
+
+def file_ref(file):
+    return number(file[0]) + file[1]
+
+
+def spec(program, arguments=(), inputs=None, seed=1, given_log=None, name="", submit_ms=None, excerpt_of=None):
+    """A RunSpec. Files are (size, root). An excerpt ends at the fork of task 0.5."""
+    submit_ms = int(time.time() * 1000) if submit_ms is None else submit_ms
+    named = counted(text(name) + file_ref(file) for name, file in (inputs or {}).items())
+    job = file_ref(program) + counted(map(text, arguments)) + named + number(seed)
+    user_priority_weight = text("") + number(0) + number(1)
+    zigzag = 2 * submit_ms if submit_ms >= 0 else -2 * submit_ms - 1
+    excerpt = excerpt_of and number(int(excerpt_of, 16)) + number(5) + b"\0"
+    options = bytes(3) + optional(excerpt and number(64 << 20)) + optional(excerpt)
+    return job + optional(given_log and file_ref(given_log)) + text(name) + user_priority_weight + number(zigzag) + options
+
+
+class Fields(io.BytesIO):
+    def number(self):
+        byte = self.read(1)[0]
+        return byte if byte < 0x80 else byte & 0x7F | self.number() << 7
+
+    def numbers(self, count):
+        return [self.number() for _ in range(count)]
+
+    def text(self):
+        return self.read(self.number()).decode()
+
+    def file(self):
+        return self.number(), self.read(32)
+
+
+class Entry:
+    """The start of the RunEntry of a run that has no options."""
+
+    def __init__(self, fields):
+        fields.numbers(3)
+        self.program = fields.file()
+        self.arguments = [fields.text() for _ in range(fields.number())]
+        self.inputs = {fields.text(): fields.file() for _ in range(fields.number())}
+        fields.numbers(2), fields.text(), fields.text()
+        self.submit_ms = fields.numbers(8)[2] // 2
+        self.holders, self.results = {}, None
+        for _ in range(fields.number()):
+            file, is_results = fields.file(), fields.number()
+            self.holders[file] = fields.numbers(2 * fields.number())[::2]
+            self.results = file if is_results else self.results
+            fields.number()
+
+
+class Intruder:
+    def __init__(self, cluster, user, node="n0"):
+        self.address, self.identity = cluster.node(node)["address"], wire.identity_in(cluster.dir / "users" / user)
+
+    def dial(self):
+        return wire.dial(self.address, self.identity)
+
+    def ask(self, kind, fields=b""):
+        with self.dial() as connection:
+            reply = Fields(wire.ask(connection, wire.request(kind, fields)))
+        if reply.number() == 0:
+            return reply
+        reply.number()
+        raise Refused(reply.text())
+
+    def find(self, run):
+        return Entry(self.ask(wire.FIND_RUN, number(int(run, 16)) + b"\0"))
+
+    def submit(self, spec, holders, run=None, results=None):
+        """`holders` says where each file is. With `results`, it is the import of a run that ended ok."""
+
+        def part(file):
+            nodes = counted(number(node) + number(0) for node in holders[file])
+            return file_ref(file) + bytes([file == results]) + nodes + number(0)
+
+        run = run or "f" + secrets.token_hex(7)
+        ending = results and number(OK) + part(results) + bytes(4)
+        era = number(self.ask(READ_ERA).number())
+        self.ask(wire.SUBMIT_RUN, number(int(run, 16)) + spec + counted(map(part, holders)) + optional(ending) + era)
+        return run
