@@ -85,7 +85,7 @@ struct RunEntry {
 
   Member lead;  // Who is to bring it to kSettled.
   Epoch epoch{};
-  std::uint32_t handovers = 0;  // How many leads gave it up while alive.
+  std::uint32_t handovers = 0;  // How many leads gave it up while alive, and nodes crashed under it.
   bool cancelled = false;
   std::chrono::milliseconds start_time{};  // Since 1970, of the first claim, or of its import.
   std::chrono::milliseconds end_time{};    // Likewise, of its settling by a lead.

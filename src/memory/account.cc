@@ -20,7 +20,7 @@ Account::Scope::~Scope() {
   ledger::SetCurrentTag(outer_ != nullptr ? outer_->tag_ : ledger::Tag::kNobody);
 }
 
-Account::Account(MemoryBudget& budget) : budget_(budget) { budget.Open(*this); }
+Account::Account(MemoryBudget& budget, RunId run) : budget_(budget), run_(run) { budget.Open(*this); }
 Account::~Account() { budget_.Close(*this); }
 
 Result<> Account::Check() const {
@@ -30,6 +30,8 @@ Result<> Account::Check() const {
               "much of a node's {} MiB; use fewer or larger tasks, or raise --memory",
               budget_.limit_bytes() >> 20);
 }
+
+RunId RunOfThisThread() { return current != nullptr ? current->run() : RunId(); }
 
 Result<> MakeRoom(std::uint64_t size_bytes) {
   return current != nullptr ? current->budget().MakeRoom(*current, size_bytes) : Result<>();

@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/error.h"
+#include "base/ids.h"
 #include "memory/ledger.h"
 
 namespace tine {
@@ -24,10 +25,11 @@ class Account {
     Account* outer_;
   };
 
-  explicit Account(MemoryBudget& budget);
+  explicit Account(MemoryBudget& budget, RunId run = {});
   ~Account();
 
   MemoryBudget& budget() const { return budget_; }
+  RunId run() const { return run_; }
   std::int64_t bytes() const { return ledger::BytesOf(tag_) - bytes_at_start_; }
   // kAbort, for good, once the budget has chosen this run to be stopped.
   Result<> Check() const;
@@ -36,10 +38,14 @@ class Account {
   friend MemoryBudget;
 
   MemoryBudget& budget_;
+  const RunId run_;
   ledger::Tag tag_{};
   std::int64_t bytes_at_start_ = 0;  // What the tag's earlier users left behind.
   std::atomic<bool> stopped_ = false;
 };
+
+// Zero if it is working for nobody. A signal handler may ask.
+RunId RunOfThisThread();
 
 // Call it now and then wherever a run's bookkeeping can grow without end, and before allocating much for it at once.
 // It costs a few nanoseconds unless memory is short. kAbort if the run that this thread works for must stop;

@@ -13,6 +13,9 @@ using namespace std::chrono_literals;
 
 // How often a run is passed on because of trouble on its lead, such as a full disk, before it is aborted.
 constexpr std::uint32_t kMaxHandovers = 3;
+// A lead that the kernel kills for its memory, or whose stack overflows, cannot say so; see CrashLog. Faults that are
+// no run's doing come nowhere near this many.
+constexpr Epoch kLastEpoch{100};
 // A run with no answer is worth this many tries at saving what it has to show.
 constexpr unsigned kTriesWithoutAnswer = 3;
 // A file is taken to be lost once all its holders have said so this often in a row, which takes some seconds.
@@ -159,6 +162,10 @@ Result<RunEntry> Lead::Claim() {
 Result<> Lead::ComputeAnswer(const RunEntry& claimed) {
   const std::stop_token stop = work_.get_token();
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "stopped");
+  if (claimed.epoch > kLastEpoch) {
+    return Fail(ErrorKind::kAbort, "it has lost {} leads, and may be what ends them; see those nodes' logs",
+                std::to_underlying(kLastEpoch));
+  }
   LeadLog::Hooks hooks{.abort = std::bind_front(&Lead::Abort, this)};
   const auto write_open = [this](const std::function<void(RunEntry&)>& change) -> Result<> {
     TRY(Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {

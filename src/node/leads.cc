@@ -1,5 +1,6 @@
 #include "node/leads.h"
 
+#include "node/crash_log.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -111,6 +112,7 @@ void Leads::StartDueLocked() {
     Turn& turn = turns_.at(start->run);
     turn.started = After(0s);
     running_.Post([this, start = *start, lead = turn.lead] {
+      const CrashLog::Suspect suspect(start.run);
       lead->Run(start.head_start);
       const std::lock_guard lock(mutex_);
       ForgetLocked(start.run);

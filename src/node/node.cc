@@ -3,11 +3,13 @@
 #include <future>
 
 #include "cluster/node_network.h"
+#include "node/crash_log.h"
 #include "node/roles.h"
 
 namespace tine {
 namespace {
 
+constexpr const char* kCrashFile = "crashes";
 constexpr std::size_t kWebThreads = 4;
 constexpr std::size_t kMostWebRequestsQueued = 64;
 constexpr std::chrono::seconds kWebPatience{5};
@@ -52,6 +54,7 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, Web web) {
   });
   std::unique_ptr<Node> node(new Node(std::move(network), std::move(roles), std::move(web)));
   node->network_->transport().ServeHttp(std::bind_front(&Node::Accept, node.get()));
+  node->crash_log_ = std::make_unique<CrashLog>(node->roles_->catalog(), config.data_dir / kCrashFile);
   node->network_->Start();
   return node;
 }

@@ -11,6 +11,7 @@
 
 namespace tine {
 
+class CrashLog;
 class NodeNetwork;
 class Roles;
 
@@ -39,6 +40,7 @@ class Node {
 
   std::unique_ptr<NodeNetwork> network_;
   std::unique_ptr<Roles> roles_;
+  std::unique_ptr<CrashLog> crash_log_;
   const Web web_;
   std::stop_source stop_web_;
   WorkerPool web_threads_;

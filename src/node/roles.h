@@ -35,6 +35,7 @@ class Roles {
 
   void Serve(const ClientRequest& client) { user_service_.Handle(client); }
 
+  const Catalog& catalog() const { return catalog_; }
   const Gauge& gauge() const { return gauge_; }
   const health::Monitor& health() const { return health_; }
   Vault& vault() const { return *vault_; }

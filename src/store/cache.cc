@@ -84,8 +84,8 @@ struct Cache::State {
 };
 
 struct RunCache::State {
-  State(cache::EvictionOrder& node_order, std::shared_ptr<cache::Shelf> own_shelf)
-      : order(node_order), shelf(std::move(own_shelf)), account(shelf->arena->budget()) {}
+  State(cache::EvictionOrder& node_order, std::shared_ptr<cache::Shelf> own_shelf, RunId run)
+      : order(node_order), shelf(std::move(own_shelf)), account(shelf->arena->budget(), run) {}
 
   cache::EvictionOrder& order;
   std::shared_ptr<cache::Shelf> shelf;
@@ -268,11 +268,12 @@ Cache::Cache(std::uint64_t budget_bytes, std::filesystem::path spill_folder)
 
 Cache::~Cache() { state_->budget.Stop(); }
 
-Result<std::unique_ptr<RunCache>> Cache::OpenRun() {
+Result<std::unique_ptr<RunCache>> Cache::OpenRun(RunId run) {
   auto shelf = std::make_shared<cache::Shelf>();
   shelf->arena = TRY(Arena::Create(state_->budget));
   shelf->spill = TRY(SpillFile::Create(state_->spill_folder));
-  return std::unique_ptr<RunCache>(new RunCache(std::make_unique<RunCache::State>(state_->order, std::move(shelf))));
+  return std::unique_ptr<RunCache>(
+      new RunCache(std::make_unique<RunCache::State>(state_->order, std::move(shelf), run)));
 }
 
 MemoryBudget& Cache::budget() const { return state_->budget; }

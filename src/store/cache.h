@@ -22,7 +22,7 @@ class Cache {
   Cache(std::uint64_t budget_bytes, std::filesystem::path spill_folder);
   ~Cache();
 
-  Result<std::unique_ptr<RunCache>> OpenRun();
+  Result<std::unique_ptr<RunCache>> OpenRun(RunId run = {});
   MemoryBudget& budget() const;
   std::uint64_t resident_bytes() const;
 
