@@ -72,7 +72,7 @@ and slow or hung disks; its five stalls, and their fixes, are in [health.md](hea
 - Tasks that are paused for memory count as fetching, so with more of them than slots the run is throttled, and a join's children run one at a time. At `--slots 1 --memory 64M` that looked like a deadlock:
   the parent was waiting for a batch of 128 results that could not start, and only a tick woke it, for 20 tasks a second. It is now woken for each child, but the other slots still idle.
 - A wild load, or an unmarked store, that lands exactly in mapped marks or in the monitor is not seen ([wild-addresses.md](wild-addresses.md)).
-- A node that loses its data and gets its first `cluster.toml` back leaves runs out of `ls`, for a client whose folder is as old ([absence.md](absence.md), which has what else is left of rule 19).
+- A first node that gets back both an old disk and its first `cluster.toml` leaves runs out of `ls`, for a client whose folder is as old ([absence.md](absence.md), which has what else is left of rule 19).
 - By choice: if every node restarts and one replica of a running job's log does not return within a minute, the job is aborted. The other two may both be old disks, and
   going on from them could contradict text that was already shown.
 

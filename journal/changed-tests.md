@@ -216,3 +216,5 @@ Two cases of `census_test.cc` demanded that a recorded result be given up once t
 ([L6](bugs/L6-result-given-up-after-two-losses.md)). They now demand that it be kept, with the same inputs. The simulator still takes any second answer for a breach.
 
 The simulator's administrator now also gives `recover` to a cluster of its own members when the nodes have told it to for 15 s, as it did to a site's. And it goes by the census that etcd has, not one that etcd has forgotten.
+| `test_disks_that_end_up_in_other_nodes...` takes the marks off the vaults | With them the nodes refuse the vaults untouched, as `test_identity.py` demands (K18). Without, it demands the same of repair as before |
+| The harness's `is_running` waits for every thread | Stricter. A killed node's first thread can end while others still hold its port, and `test_a_lone_member_with_an_old_disk...` once found that port in use |

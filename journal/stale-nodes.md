@@ -56,7 +56,6 @@ Tests: `test_misplaced_copies.py`.
 
 ## Still open
 
-- If a first host loses its data *and* is given its original `cluster.toml`, a user whose folder is as old is misled until another node comes across it. With the others down, all that those two
-  know is what they knew at the first start, so neither can tell the cases apart. A run's whole id [now can](absence.md).
-- A misplaced copy is kept, but served only if repair happens to try its node, or the disk is put back. And a vault that lands on another holder of the same run is trimmed to that node's share.
+- An emptied first host [no longer founds a cluster](bugs/L10-emptied-first-node-founds-a-cluster.md), but one that is put back whole, with an old disk and its original `cluster.toml`, misleads a user
+  whose folder is as old until another node comes across it. A run's whole id [is not denied](absence.md) even then.
 - A vault that has dropped its log frees what only the log had named. In a cluster of one or two nodes that can be the only copy, but nothing is acknowledged there.

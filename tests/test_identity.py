@@ -1,17 +1,21 @@
 """Every folder and process says which cluster, node and incarnation it is of, and is not taken for another."""
 
+import contextlib
 import random
 import re
 import shutil
+import ssl
 import subprocess
+import tomllib
 
 import pytest
 
+from harness import wire
 from harness.build import BUILD, REPO, TINE
 from harness.cluster import Cluster, ClusterClient
 from harness.disks import can_mount
 from harness.etcd import SiteEtcd
-from harness.forgetting import all_ready, assert_kept, data_of
+from harness.forgetting import all_ready, assert_kept, back_up, data_of
 from harness.processes import wait_until
 
 HELLO = BUILD / "examples/hello"
@@ -54,14 +58,15 @@ def test_another_clusters_data_folder_is_refused_and_spreads_nothing(start_clust
     assert_kept(cluster, before)
 
 
-def test_data_folders_that_are_passed_round_are_refused_until_they_are_put_back(start_cluster):
+@pytest.mark.parametrize("part", ["", "vault"])
+def test_disks_that_are_passed_round_are_refused_until_they_are_put_back(start_cluster, part):
     cluster = start_cluster(3, *SMALL)
     before = cluster.run(HELLO)
     cluster.down()
-    swap(data_of(cluster, "n0"), data_of(cluster, "n1"))
+    swap(data_of(cluster, "n0") / part, data_of(cluster, "n1") / part)
     assert_refused_untouched(cluster, "n0", "belongs to n1")
     assert_refused_untouched(cluster, "n1", "belongs to n0")
-    swap(data_of(cluster, "n0"), data_of(cluster, "n1"))
+    swap(data_of(cluster, "n0") / part, data_of(cluster, "n1") / part)
     assert_kept(cluster.up(3), before)
 
 
@@ -202,3 +207,59 @@ def test_a_wrong_byte_in_the_administrators_first_file_is_not_spread(start_clust
     assert {copy.read_text() for copy in cluster.dir.glob("nodes/**/cluster.toml")} == {right}
     file.write_text(right)
     cluster.check("cluster", "retain", "--days", 30)
+
+
+def etcd_ports(cluster):
+    return [seat[port] for seat in tomllib.loads((cluster.dir / "cluster.toml").read_text())["etcd"] for port in ("client", "peer")]
+
+
+def is_served(connection):
+    with contextlib.suppress(ssl.SSLError, ConnectionError):
+        connection.sendall(b"GET /version HTTP/1.1\r\nHost: etcd\r\n\r\n")
+        return b" 200 " in connection.recv(1 << 16)
+    return False
+
+
+def ports_open_to(cluster, node_id):
+    def is_open(address):
+        with contextlib.suppress(ssl.SSLError, ConnectionError):
+            with wire.dial(address, wire.identity_in(cluster.dir / "nodes" / node_id)) as connection:
+                return is_served(connection)
+
+    return list(filter(is_open, etcd_ports(cluster)))
+
+
+def test_etcd_refuses_a_node_that_has_been_removed(start_cluster):
+    cluster = start_cluster(4, *SMALL)
+    assert ports_open_to(cluster, "n3") == etcd_ports(cluster)
+    cluster.check("cluster", "remove", "--node", "n3")
+    wait_until(lambda: not ports_open_to(cluster, "n3"), "every member has heard", timeout_s=30)
+    cluster.down()
+    cluster.up(3)
+    assert not ports_open_to(cluster, "n3") and ports_open_to(cluster, "n2") == etcd_ports(cluster)
+
+
+@pytest.mark.xfail(reason="S8: etcd checks a certificate only when a connection is made", strict=False)
+def test_etcd_hangs_up_on_a_node_that_has_been_removed(start_cluster):
+    cluster = start_cluster(4, *SMALL)
+    with wire.dial(etcd_ports(cluster)[0], wire.identity_in(cluster.dir / "nodes/n3")) as connection:
+        assert is_served(connection)
+        cluster.check("cluster", "remove", "--node", "n3")
+        wait_until(lambda: not ports_open_to(cluster, "n3"), "every member has heard", timeout_s=30)
+        assert not is_served(connection)
+
+
+@pytest.mark.xfail(reason="L10: a host that is put back whole knows only what it knew then", strict=True)
+def test_a_first_host_that_is_put_back_whole_denies_no_run_to_a_user_who_knows_no_better(start_cluster, tmp_path):
+    cluster = start_cluster(1, *SMALL)
+    first_days = shutil.copytree(cluster.dir, tmp_path / "first", ignore=shutil.ignore_patterns("data"))
+    put_back = back_up(cluster, ["n0"])
+    cluster.check("cluster", "add", "--nodes", 2)
+    run = cluster.run(HELLO).result["run"]
+    cluster.down()
+    put_back()
+    shutil.copy(first_days / "cluster.toml", cluster.dir / "nodes/n0")
+    cluster("cluster", "restart", "--node", "n0")
+    with ClusterClient(tmp_path / "user", first_days) as user:
+        listed = user("ls")
+    assert listed.code == 4 or run in listed.stdout

@@ -25,7 +25,8 @@ def test_disks_that_end_up_in_other_nodes_keep_their_runs_until_repair_finds_the
             shutil.rmtree(cluster.kill(other) / "vault")
         # They start while the holders still have their leases, so well before repair does.
         for holder, other in zip(("n0", "n1", "n2"), others):
-            (cluster.kill(holder) / "vault").rename(data_of(cluster, other) / "vault")
+            vault = (cluster.kill(holder) / "vault").rename(data_of(cluster, other) / "vault")
+            next(vault.glob("cluster-*")).rmdir()  # Or the node would refuse it.
         restart_together(cluster, *others)
         wait_until(lambda: cluster.wait(before.result["run"]).code == 0, "repair has found the copies", timeout_s=30)
         assert_kept(cluster, before)

@@ -1,7 +1,6 @@
 """The administrator's commands may be interrupted, and may overlap."""
 
 import concurrent.futures
-import shutil
 import threading
 import tomllib
 
@@ -81,15 +80,11 @@ def test_up_starts_the_nodes_that_an_interrupted_add_did_not_note_in_the_folder(
 def test_a_node_that_dies_as_it_is_given_the_second_seat_is_removed(start_cluster):
     cluster = start_cluster(1, *SMALL)
     interrupt_add(cluster, 3)
-    # With no program to run, n1 never joins etcd.
-    no_etcd = cluster.new_folder()
-    (no_etcd / "etcd").symlink_to(shutil.which("false"))
-    cluster.check("cluster", "restart", "--node", "n1", env={"PATH": f"{no_etcd}:{cluster.env['PATH']}"})
-    adding = cluster.start("cluster", "add", "--hosts", cluster.node("n1")["address"])
-    wait_until(lambda: len(read(cluster.dir / "cluster.toml")["etcd"]) == 2, "n1 has the second seat")
-    cluster.kill("n1")
-    adding.kill()
+    cluster.check("cluster", "restart", "--node", "n1", env={"PATH": "/nowhere"})  # So it never joins etcd.
+    assert "etcd" in cluster("cluster", "add", "--hosts", cluster.node("n1")["address"]).stderr
+    assert [node["id"] for node in cluster.nodes() if node["etcd"]] == ["n0", "n1"]
     restart_together(cluster, "n2", "n3")
+    cluster.kill("n1")
     cluster.check("cluster", "remove", "--force", "--node", "n1", timeout_s=90)
     assert [node["id"] for node in cluster.nodes() if node["etcd"]] == ["n0", "n2", "n3"]
     assert cluster.run(HELLO).result["acknowledged"]

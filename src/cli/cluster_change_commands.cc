@@ -56,7 +56,7 @@ class Change {
       std::cerr << fmt::format("{0} is removed; its data, and {1}, can be deleted\n", ToString(node),
                                folder_.node_folder(node).string());
     }
-    return {};
+    return administrator_.SeatEtcd();
   }
 
   Result<> Replace() {

@@ -164,7 +164,9 @@ Result<> Administrator::AwaitReady(std::span<const NodeId> nodes) {
     const std::set<NodeId> ready = TRY(Ready(nodes));
     for (const NodeId node : nodes) {
       if (ready.contains(node)) continue;
-      if (!unfit_.failed.contains(node)) return Fail(ErrorKind::kUnavailable, "{} is not ready yet", ToString(node));
+      if (!unfit_.failed.contains(node)) {
+        return Fail(ErrorKind::kUnavailable, "{} is not ready yet{}", ToString(node), waiting_.empty() ? "" : ": " + waiting_);
+      }
       return Fail(ErrorKind::kUnavailable, "{} has failed (see `tine cluster status`); mend it, or remove it too",
                   ToString(node));
     }
@@ -173,7 +175,11 @@ Result<> Administrator::AwaitReady(std::span<const NodeId> nodes) {
 }
 
 Result<> Administrator::SeatEtcd(std::span<const NodeId> draining) {
-  while (!IsWellSeated(cluster())) {
+  const auto must_stay_alone = [&] {
+    const std::vector<etcd::MemberAddress>& seats = cluster().etcd;
+    return !draining.empty() && seats.size() == 1 && std::ranges::count(draining, seats[0].node) == 0;
+  };
+  while (!IsWellSeated(cluster()) && !must_stay_alone()) {
     const ClusterConfig before = cluster();
     TRY(Persist([&]() -> Result<> {
       // A write that seemed to fail may have been made.
@@ -288,8 +294,10 @@ Result<std::set<NodeId>> Administrator::Ready(std::span<const NodeId> nodes) {
   std::set<NodeId> ready;
   std::optional<std::size_t> vacant;
   unfit_ = {};
+  waiting_.clear();
   for (const NodeReport& report : Survey(folder_, client_, nodes)) {
     if (report.status.ready && report.status.generation >= cluster().generation) ready.insert(report.id);
+    if (waiting_.empty()) waiting_ = report.status.waiting;
     if (report.status.health == "slow") unfit_.slow.insert(report.id);
     if (report.status.health == "failed") unfit_.failed.insert(report.id);
     if (ready.contains(report.id) && cluster().EtcdPosition(report.id)) {

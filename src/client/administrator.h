@@ -33,7 +33,8 @@ class Administrator {
   Result<std::vector<NodeId>> Add(const ChooseAddresses& choose, const NodeResources& resources,
                                   const std::filesystem::path& data_root);
   Result<> AwaitReady(std::span<const NodeId> nodes);
-  // Returns once etcd has the members that it should.
+  // Returns once etcd has the members that it should; or has one, which is not `draining`, while some are. It could not
+  // grow from there without those, and they may be dead.
   Result<> SeatEtcd(std::span<const NodeId> draining = {});
 
   // They get nothing new from now on, and run no member of etcd once this returns.
@@ -66,6 +67,7 @@ class Administrator {
   ClusterFolder folder_;
   std::size_t vacant_seats_ = 0;  // As of the last Ready.
   UnfitToSeat unfit_;             // Likewise.
+  std::string waiting_;           // Likewise: what some node says that it waits for.
   ClientConfig client_;
   Report report_;
 };

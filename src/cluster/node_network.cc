@@ -75,6 +75,7 @@ Result<std::unique_ptr<NodeNetwork>> NodeNetwork::Open(const NodeConfig& config)
   network->data_lock_ = TRY(OpenDataFolder(config));
   network->cluster_file_is_fixed_ = access(config.cluster_file.parent_path().c_str(), W_OK) != 0;
   KeepClusterFileCurrent(config, cluster);
+  network->revoked_ = TRY(RevocationList::Create(credentials, Removed(cluster)));
   network->Connect(cluster);
   network->transport_->Listen(Channel::kEtcd, [self = network.get()](NodeId from, const Bytes& message) {
     const std::shared_ptr<etcd::Member> member = self->member();
@@ -116,6 +117,7 @@ void NodeNetwork::OnConfig(std::string_view value) {
   if (generation <= heard_.generation) return;
   heard_ = *std::move(cluster);
   transport_->SetNodes(heard_.nodes, Removed(heard_));
+  if (const Result<> listed = revoked_->Replace(Removed(heard_)); !listed) spdlog::error("{}", listed.error().message);
   if (!heard_.site_etcd) client_->SetMembers(heard_.etcd);
   membership_->SetPublishing(heard_.PublishesRoster(config_.id));
   adopter_.Post(std::bind_front(&NodeNetwork::Adopt, this, heard_));
@@ -160,7 +162,7 @@ Result<> NodeNetwork::TakeSeat(const ClusterConfig& cluster) {
     return {};
   }
   auto member = TRY(etcd::Member::Open(
-      {cluster.etcd, *position, config_.listen.host, folder, credentials_, cluster.generation}, *transport_));
+      {cluster.etcd, *position, config_.listen.host, folder, credentials_, cluster.generation, revoked_->path()}, *transport_));
   member->SetLeaving(cluster.NodesIn(NodeState::kDraining));
   const std::lock_guard lock(mutex_);
   member_ = std::move(member);
@@ -195,6 +197,8 @@ Result<etcd::Candidate> NodeNetwork::DescribeMember() const {
 }
 
 bool NodeNetwork::removed() const {
+  // If it was away at the time, etcd no longer tells it.
+  if (transport_ && transport_->is_banned()) return true;
   const std::lock_guard lock(mutex_);
   return config_.cluster.state(config_.id) == NodeState::kRemoved;
 }

@@ -12,6 +12,7 @@
 #include "etcd/membership.h"
 #include "etcd/survivor.h"
 #include "etcd/unfit_members.h"
+#include "net/revocation.h"
 #include "net/tls_transport.h"
 
 namespace tine {
@@ -69,6 +70,7 @@ class NodeNetwork {
   const Credentials credentials_;
   Fd data_lock_;
   bool cluster_file_is_fixed_ = false;
+  std::optional<RevocationList> revoked_;
   std::unique_ptr<TlsTransport> transport_;
   std::unique_ptr<etcd::Client> client_;
   std::unique_ptr<etcd::KeyValueStore> store_;

@@ -116,6 +116,11 @@ Result<> ChangeOneSeat(ClusterConfig& cluster, const std::set<NodeId>& ready, st
   };
   vacant = std::min<std::size_t>(vacant, std::ranges::count_if(seats, is_gone));
   const auto can_spare = [&](NodeId node) { return 2 * (voting - ready.contains(node)) + vacant > seats.size(); };
+  // Not moved: etcd restarts as its second member joins, and would then wait for the word of the node that is gone.
+  if (seats.size() == 2 && is_gone(seats.back()) && can_spare(seats.back().node)) {
+    seats.pop_back();
+    return {};
+  }
   const Result<etcd::MemberAddress> fresh = NewSeat(cluster, {ready.begin(), ready.end()}, unfit);
   for (etcd::MemberAddress& seat : seats) {
     if (!fresh || !cluster.inactive.contains(seat.node) || !can_spare(seat.node)) continue;

@@ -262,6 +262,8 @@ std::vector<std::string> ServerProcess::Arguments(const Bootstrap& bootstrap) co
     flag(side + "trusted-ca-file", (credentials / Credentials::kNodeAuthorityFile).string());
     flag(side + "client-cert-auth", true);
   }
+  flag("client-crl-file", options_.revocation_file);
+  flag("peer-crl-file", options_.revocation_file);
   // A host need not connect from the address at which it listens.
   flag("experimental-peer-skip-client-san-verification", true);
 

@@ -12,6 +12,7 @@
 #include "base/small_file.h"
 #include "net/host_port.h"
 #include "net/openssl.h"
+#include "net/revocation.h"
 
 namespace tine {
 namespace {
@@ -52,12 +53,12 @@ std::string PemFrom(const auto& write) {
 class Authority::Signer {
  public:
   // A new key, certified by `issuer` or else by itself.
-  Signer(const std::string& name, std::initializer_list<Extension> extensions, const Signer* issuer)
+  Signer(const std::string& name, std::initializer_list<Extension> extensions, const Signer* issuer, std::uint64_t serial = RandomSerial())
       : key_(EVP_EC_gen("P-256")), certificate_(X509_new()) {
     X509* certificate = certificate_.get();
     const Signer& signer = issuer ? *issuer : *this;
     CHECK(key_ && X509_set_version(certificate, X509_VERSION_3) && X509_set_pubkey(certificate, key_.get()));
-    CHECK(ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), RandomSerial()));
+    CHECK(ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), serial));
     CHECK(ASN1_TIME_set_string_X509(X509_getm_notBefore(certificate), kValidFrom));
     CHECK(ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), kValidUntil));
     CHECK(X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), NID_commonName, MBSTRING_UTF8,
@@ -121,7 +122,7 @@ Result<> Authority::IssueToNode(NodeId node, const std::string& host, const fs::
   const Signer identity(CommonName(node),
                         {{NID_ext_key_usage, "serverAuth,clientAuth"},
                          {NID_subject_alt_name, (IsIpAddress(host) ? "IP:" : "DNS:") + host}},
-                        nodes_.get());
+                        nodes_.get(), SerialOf(node));
   return WriteCredentials(identity.Pem(), folder);
 }
 

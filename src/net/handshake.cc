@@ -6,13 +6,14 @@ namespace {
 class Handshaker : public std::enable_shared_from_this<Handshaker> {
  public:
   Handshaker(EventLoop& loop, const TransportOptions& options, std::unique_ptr<TlsStream> stream,
-             std::optional<Channel> channel, std::function<void(Result<Connection>)> done)
+             std::optional<Channel> channel, std::function<bool(NodeId)> bans, std::function<void(Result<Connection>)> done)
       : options_(options),
         stream_(std::move(stream)),
         waiter_(std::in_place, loop, stream_->socket()),
         alarm_(loop),
         dialled_(channel.has_value()),
         channel_(channel.value_or(Channel{})),
+        bans_(std::move(bans)),
         done_(std::move(done)) {}
 
   void Start() {
@@ -27,6 +28,8 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
   std::string_view greeting() const {
     return std::holds_alternative<NodeId>(stream_->peer()) ? options_.greeting : std::string_view();
   }
+
+  std::string Dismissal() const { return options_.greeting + " has removed you"; }
 
   void Beat(unsigned beats) {
     if (!stream_) return;
@@ -53,6 +56,7 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
       if (size == 0) break;
       if (const std::optional<WireFrame> hello = TRY(reader_.Filled(size))) {
         TRY(stream_->Flush());  // Our own, so that the other side too can say what is wrong.
+        if (dialled_ && CheckHello(*hello, Dismissal())) return Fail(ErrorKind::kAbort, "it says that this node has been removed");
         TRY(CheckHello(*hello, greeting()));
         if (!dialled_) channel_ = hello->channel;
         stage_ = Stage::kGreeted;
@@ -70,7 +74,8 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
     }
     stage_ = is_http_ ? Stage::kGreeted : Stage::kHello;
     if (is_http_) return {};
-    const WireFrame hello = Hello(channel_, greeting());
+    const NodeId* node = std::get_if<NodeId>(&stream_->peer());
+    const WireFrame hello = Hello(channel_, node != nullptr && bans_(*node) ? Dismissal() : greeting());
     TRY(stream_->Write(hello.header()));
     return stream_->Write(hello.body);
   }
@@ -89,6 +94,7 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
   Alarm alarm_;
   const bool dialled_;
   Channel channel_;
+  const std::function<bool(NodeId)> bans_;
   std::function<void(Result<Connection>)> done_;
   Stage stage_ = Stage::kTls;
   bool is_http_ = false;
@@ -98,8 +104,8 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
 }  // namespace
 
 void Handshake(EventLoop& loop, const TransportOptions& options, std::unique_ptr<TlsStream> stream,
-               std::optional<Channel> channel, std::function<void(Result<Connection>)> done) {
-  loop.Post([handshaker = std::make_shared<Handshaker>(loop, options, std::move(stream), channel, std::move(done))] {
+               std::optional<Channel> channel, std::function<bool(NodeId)> bans, std::function<void(Result<Connection>)> done) {
+  loop.Post([handshaker = std::make_shared<Handshaker>(loop, options, std::move(stream), channel, std::move(bans), std::move(done))] {
     handshaker->Start();
   });
 }

@@ -90,6 +90,8 @@ class LinkedTransport final : public TlsTransport {
     }
   }
 
+  bool is_banned() const override { return is_banned_; }
+
   void Start() override {
     control_loop_.Start();
     for (EventLoop& loop : bulk_loops_) loop.Start();
@@ -152,6 +154,10 @@ class LinkedTransport final : public TlsTransport {
   };
 
   bool IsKnownLocked(NodeId node) const { return std::to_underlying(node) < nodes_.size() && !banned_.contains(node); }
+  bool Bans(NodeId node) {
+    const std::lock_guard lock(mutex_);
+    return banned_.contains(node);
+  }
   EventLoop& LoopFor(bool bulk, std::size_t turn) {
     return bulk ? bulk_loops_[turn % bulk_loops_.size()] : control_loop_;
   }
@@ -197,9 +203,11 @@ class LinkedTransport final : public TlsTransport {
     const NodeId node = std::get<NodeId>(link->peer());
     Result<Fd> socket = ConnectTo(address);
     if (!socket) return link->Abort(std::move(socket).error());
-    Handshake(
-        dial_loop_, options_, std::make_unique<TlsStream>(*std::move(socket), credentials_, node, &traffic_), channel,
-        [link](Result<Connection> made) { made ? link->Attach(std::move(made->stream)) : link->Abort(made.error()); });
+    Handshake(dial_loop_, options_, std::make_unique<TlsStream>(*std::move(socket), credentials_, node, &traffic_),
+              channel, std::bind_front(&LinkedTransport::Bans, this), [this, link, node](Result<Connection> made) {
+                if (!made && made.error().kind == ErrorKind::kAbort && !Bans(node)) is_banned_ = true;
+                made ? link->Attach(std::move(made->stream)) : link->Abort(made.error());
+              });
   }
 
   void OnSocket(Fd socket) {
@@ -207,7 +215,7 @@ class LinkedTransport final : public TlsTransport {
     ++incoming_handshakes_;
     Handshake(dial_loop_, options_,
               std::make_unique<TlsStream>(std::move(socket), credentials_, std::nullopt, &traffic_), std::nullopt,
-              [this](Result<Connection> made) {
+              std::bind_front(&LinkedTransport::Bans, this), [this](Result<Connection> made) {
                 --incoming_handshakes_;
                 if (made) return made->is_http ? AdmitHttp(std::move(made->stream)) : Admit(*std::move(made));
                 spdlog::debug("turned a connection away: {}", made.error().message);
@@ -305,6 +313,7 @@ class LinkedTransport final : public TlsTransport {
   const Credentials credentials_;
   Traffic traffic_;
   std::atomic<std::uint64_t> messages_received_ = 0;
+  std::atomic<bool> is_banned_ = false;
   LinkContext context_{options_, std::bind_front(&LinkedTransport::OnFrame, this),
                        std::bind_front(&LinkedTransport::OnClose, this)};
 

@@ -62,6 +62,9 @@ class TlsTransport : public Transport {
   // Replaces TransportOptions::nodes, of which none is dropped. The `banned` are hung up on, and never spoken to again.
   virtual void SetNodes(std::vector<HostPort> nodes, std::set<NodeId> banned) = 0;
 
+  // Whether a node that it dialled has said that this one is among its `banned`.
+  virtual bool is_banned() const = 0;
+
   virtual void Start() = 0;
   // Once it returns no handler is running or will run, and sending and replying do nothing.
   virtual void Stop() = 0;

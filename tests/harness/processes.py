@@ -28,9 +28,10 @@ def descendants(pid):
 
 
 def is_running(pid):
-    """False once the process has ended, even if nobody has reaped it."""
+    """False once the process has ended, even if nobody has reaped it. Its ports are taken until its last thread has."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] not in "ZX"
+        threads = list(Path(f"/proc/{pid}/task").iterdir())
+        return len(threads) > 1 or Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] not in "ZX"
     except OSError:
         return False
 

@@ -1,0 +1,13 @@
+# H19: `replace`, `up`, `remove` and `drain` never succeeded after an interruption or a loss
+
+**Status:** fixed
+
+**Showed:** `replace` after `recover`; `up` after an interrupted `add`; `remove` of a node that died as it got the second seat; and `drain` after `resume`.
+
+**Cause:** Each waited for something that waited for it: for a census that needed the removal; for members that needed the other nodes; for a vote from a seat that was never taken; and for an active node to be idle.
+
+**Fix:** `replace` removes a node that is down and that the census waits for. `up` starts every node once the members are ready or say that they wait, and follows a later configuration that they know of. An untaken second seat is dropped, and its node is removed before etcd grows again. Every wait reads the configuration again, and ends if its node was resumed or removed; so `remove --force` no longer removes a resumed node.
+
+**Test:** `tests/test_overlapping_changes.py::test_a_node_that_is_gone_is_replaced_after_recover`, `test_up_starts_a_cluster_whose_add_was_interrupted`, `test_up_starts_the_nodes_that_an_interrupted_add_did_not_note_in_the_folder`, `test_a_node_that_dies_as_it_is_given_the_second_seat_is_removed` and `test_a_waiting_removal_ends_when_its_node_is_resumed`, which fail at 04c87ab.
+
+**Cost:** After `recover`, `replace` of a node that is down is as final as `remove --force`.

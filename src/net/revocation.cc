@@ -1,0 +1,61 @@
+#include "net/revocation.h"
+
+#include <fcntl.h>
+#include <openssl/x509.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include "base/check.h"
+#include "net/openssl.h"
+
+namespace tine {
+namespace {
+
+Bytes EncodeList(const Credentials& signer, const std::set<NodeId>& revoked) {
+  const OpenSslPtr<X509_CRL, X509_CRL_free> list(X509_CRL_new());
+  const X509* certificate = SSL_CTX_get0_certificate(signer.context());
+  const OpenSslPtr<ASN1_TIME, ASN1_TIME_free> since(ASN1_TIME_set(nullptr, 0));
+  CHECK(list && since && X509_CRL_set_version(list.get(), X509_CRL_VERSION_2));
+  CHECK(X509_CRL_set_issuer_name(list.get(), X509_get_issuer_name(certificate)));
+  CHECK(X509_CRL_set1_lastUpdate(list.get(), since.get()));
+  for (const NodeId node : revoked) {
+    const OpenSslPtr<ASN1_INTEGER, ASN1_INTEGER_free> serial(ASN1_INTEGER_new());
+    X509_REVOKED* entry = X509_REVOKED_new();  // The list takes it.
+    CHECK(serial && entry && ASN1_INTEGER_set_uint64(serial.get(), SerialOf(node)));
+    CHECK(X509_REVOKED_set_serialNumber(entry, serial.get()) && X509_REVOKED_set_revocationDate(entry, since.get()));
+    CHECK(X509_CRL_add0_revoked(list.get(), entry));
+  }
+  CHECK(X509_CRL_sign(list.get(), SSL_CTX_get0_privatekey(signer.context()), EVP_sha256()) > 0);
+  Bytes bytes(i2d_X509_CRL(list.get(), nullptr));
+  unsigned char* end = bytes.data();
+  CHECK(i2d_X509_CRL(list.get(), &end) > 0);
+  return bytes;
+}
+
+Result<Fd> WriteList(const Credentials& signer, const std::set<NodeId>& revoked) {
+  Fd file(memfd_create("revoked", MFD_CLOEXEC));
+  if (file.get() < 0 || !file.WriteAt(0, EncodeList(signer, revoked))) {
+    return FailWithErrno("cannot list the removed nodes for etcd");
+  }
+  return file;
+}
+
+}  // namespace
+
+Result<RevocationList> RevocationList::Create(Credentials signer, const std::set<NodeId>& revoked) {
+  Fd file = TRY(WriteList(signer, revoked));
+  // Not getpid(), which may be of another namespace than /proc is.
+  std::error_code error;
+  const std::filesystem::path process = std::filesystem::canonical("/proc/self", error);
+  if (error) return Fail(ErrorKind::kUnavailable, "cannot use /proc/self: {}", error.message());
+  std::string path = process / "fd" / std::to_string(file.get());
+  return RevocationList(std::move(signer), std::move(file), std::move(path));
+}
+
+Result<> RevocationList::Replace(const std::set<NodeId>& revoked) {
+  const Fd next = TRY(WriteList(signer_, revoked));
+  if (dup3(next.get(), file_.get(), O_CLOEXEC) < 0) return FailWithErrno("cannot list the removed nodes for etcd");
+  return {};
+}
+
+}  // namespace tine

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "base/fd.h"
+#include "net/credentials.h"
+
+namespace tine {
+
+// The serial number of any certificate of that node, so that every other can revoke it unseen.
+constexpr std::uint64_t SerialOf(NodeId node) { return std::uint64_t{std::to_underlying(node)} + 1; }
+
+// A certificate revocation list for etcd, which reads it for each new connection. It is a file in this process's
+// memory: one that was damaged or lost on a disk would make etcd refuse everybody. For one thread at a time.
+class RevocationList {
+ public:
+  // etcd does not check who signed the list, so any `signer` will do.
+  static Result<RevocationList> Create(Credentials signer, const std::set<NodeId>& revoked);
+
+  // For the children of this process. It stays the same.
+  const std::string& path() const { return path_; }
+  // In one step.
+  Result<> Replace(const std::set<NodeId>& revoked);
+
+ private:
+  RevocationList(Credentials signer, Fd file, std::string path)
+      : signer_(std::move(signer)), file_(std::move(file)), path_(std::move(path)) {}
+
+  Credentials signer_;
+  Fd file_;
+  std::string path_;
+};
+
+}  // namespace tine
