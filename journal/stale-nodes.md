@@ -33,7 +33,7 @@ that test could not fail. Mending it showed that choosing the lead had to count 
 
 Now a holder waits a second longer for each MiB, up to a day, counted from when it was last asked. That only saves copying twice. What makes it right is that a submission which
 took more than half of that time asks all its holders again. A tombstone, written before letting go, would need no clock, but would make every slow submission fail.
-A node that is paused between the last answer and its write can still write late. By then its client has gone to another node, whose write wins, or has been told of a failure.
+A node that is paused between the last answer and its write could still write late, [until holders fenced that](bugs/K22-late-write-of-a-submission.md). By then its client has gone to another node, whose write wins, or has been told of a failure.
 
 ## Coming out of the bin
 

@@ -6,6 +6,8 @@
 namespace tine {
 namespace {
 
+constexpr const char* kFenceKey = "/tine/abandoned";
+
 using enum RunTable::Scope;
 
 // An entry is written under two keys. The rest is left for the layers below, which may add conditions of their own.
@@ -165,15 +167,27 @@ Result<std::vector<StoredEntry>> RunTable::ListUnder(std::span<const std::string
   return entries;
 }
 
+Result<bool> RunTable::FenceUnlessListed(RunId run) {
+  return TRY(store_.Commit({{{Key(kAll, run), 0}}, {etcd::Put{kFenceKey, ""}}})).succeeded;
+}
+
 Result<StoredEntry> RunTable::Update(StoredEntry known, const Change& change) {
   // It may have come from another node, or lain in memory for hours, and etcd would compare only its revision.
   if (known.IsDamaged()) return Fail(ErrorKind::kUnavailable, "this node's copy of the run's entry is damaged");
   while (true) {
     RunEntry next = known.entry;
     ++next.version;
+    const etcd::Revision fence = fence_;  // From before `change` asks any holder.
     if (!TRY(change(next))) return known;
-    const etcd::Outcome outcome = TRY(store_.Commit(CompareAndSet(next, known.revision)));
+    etcd::Transaction write = CompareAndSet(next, known.revision);
+    if (known.revision == 0) write.conditions.push_back({kFenceKey, fence});
+    const etcd::Outcome outcome = TRY(store_.Commit(write));
     if (outcome.succeeded) return StoredEntry::Checked(std::move(next), outcome.revision);
+    if (known.revision == 0 && outcome.entries.empty()) {
+      const etcd::Revision later = TRY(store_.Read(kFenceKey)).value_or(etcd::Entry()).modified;
+      fence_ = later;
+      if (later != fence) continue;
+    }
     const std::uint64_t version_before = known.entry.version;
     known = outcome.entries.empty() ? StoredEntry() : TRY(Parse(outcome.entries.front(), next.id));
     if (known.entry.version < version_before) {

@@ -62,12 +62,17 @@ class RunTable {
   // revision on top of which one of the run's holders can put it back.
   Result<std::optional<etcd::Revision>> Mend(RunId run);
 
+  // For a holder that is about to let go of a run which etcd lacks. False if etcd has it after all. Otherwise any
+  // Update that would create a run, and has already made its change, makes that again.
+  Result<bool> FenceUnlessListed(RunId run);
+
  private:
   Result<std::vector<StoredEntry>> ListUnder(std::span<const std::string> prefixes, Scope scope,
                                              std::set<RunId>* left_out);
   Result<StoredEntry> Parse(const etcd::Entry& found, std::optional<RunId> run = {});
 
   etcd::KeyValueStore& store_;
+  std::atomic<etcd::Revision> fence_ = 0;  // When FenceUnlessListed is last known to have written.
   std::atomic<std::uint64_t> unreadable_count_ = 0;
   Mutex mutex_;
   std::set<RunId> unreadable_ GUARDED_BY(mutex_);

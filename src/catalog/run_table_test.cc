@@ -64,6 +64,19 @@ TEST(RunTable, AStaleWriterIsShownTheCurrentEntry) {
   EXPECT_EQ(table.Read(kRun)->entry.version, 2);
 }
 
+TEST(RunTable, ARunIsNotCreatedOnTheWordOfAHolderThatHasLetGoSince) {
+  etcd::MemoryStore store;
+  RunTable submitters(store);
+  RunTable holders(store);
+  int askings = 0;
+  ASSERT_TRUE(submitters.Update({{.id = kRun}}, [&](RunEntry& /*entry*/) {
+    if (++askings == 1) EXPECT_TRUE(*holders.FenceUnlessListed(kRun));
+    return true;
+  }));
+  EXPECT_EQ(askings, 2);
+  EXPECT_FALSE(*holders.FenceUnlessListed(kRun));
+}
+
 TEST(RunTable, ListsARunAsUnsettledUntilItIsSettled) {
   etcd::MemoryStore store;
   RunTable table(store);

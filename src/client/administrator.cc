@@ -165,7 +165,8 @@ Result<> Administrator::AwaitReady(std::span<const NodeId> nodes) {
     for (const NodeId node : nodes) {
       if (ready.contains(node)) continue;
       if (!unfit_.failed.contains(node)) {
-        return Fail(ErrorKind::kUnavailable, "{} is not ready yet{}", ToString(node), waiting_.empty() ? "" : ": " + waiting_);
+        return Fail(ErrorKind::kUnavailable, "{} is not ready yet{}", ToString(node),
+                    waiting_.empty() ? "" : ": " + waiting_);
       }
       return Fail(ErrorKind::kUnavailable, "{} has failed (see `tine cluster status`); mend it, or remove it too",
                   ToString(node));

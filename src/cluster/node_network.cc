@@ -162,7 +162,8 @@ Result<> NodeNetwork::TakeSeat(const ClusterConfig& cluster) {
     return {};
   }
   auto member = TRY(etcd::Member::Open(
-      {cluster.etcd, *position, config_.listen.host, folder, credentials_, cluster.generation, revoked_->path()}, *transport_));
+      {cluster.etcd, *position, config_.listen.host, folder, credentials_, cluster.generation, revoked_->path()},
+      *transport_));
   member->SetLeaving(cluster.NodesIn(NodeState::kDraining));
   const std::lock_guard lock(mutex_);
   member_ = std::move(member);

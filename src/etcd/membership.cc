@@ -151,7 +151,8 @@ void Membership::StayRegistered(const std::stop_token& stop) {
 bool Membership::IsRegistrationDamaged(const Registration& current) {
   const Result<std::optional<Entry>> found = store_.Read(RegistrationKey(options_.self));
   if (found && *found && !(*found)->damaged && (*found)->modified > RevisionOf(current.incarnation)) {
-    spdlog::error("another process has registered as {}; if that node is running twice, stop one", ToString(options_.self));
+    spdlog::error("another process has registered as {}; if that node is running twice, stop one",
+                  ToString(options_.self));
   }
   return found && (!*found || (*found)->damaged || (*found)->modified != RevisionOf(current.incarnation));
 }

@@ -53,7 +53,8 @@ std::string PemFrom(const auto& write) {
 class Authority::Signer {
  public:
   // A new key, certified by `issuer` or else by itself.
-  Signer(const std::string& name, std::initializer_list<Extension> extensions, const Signer* issuer, std::uint64_t serial = RandomSerial())
+  Signer(const std::string& name, std::initializer_list<Extension> extensions, const Signer* issuer,
+         std::uint64_t serial = RandomSerial())
       : key_(EVP_EC_gen("P-256")), certificate_(X509_new()) {
     X509* certificate = certificate_.get();
     const Signer& signer = issuer ? *issuer : *this;

@@ -6,7 +6,8 @@ namespace {
 class Handshaker : public std::enable_shared_from_this<Handshaker> {
  public:
   Handshaker(EventLoop& loop, const TransportOptions& options, std::unique_ptr<TlsStream> stream,
-             std::optional<Channel> channel, std::function<bool(NodeId)> bans, std::function<void(Result<Connection>)> done)
+             std::optional<Channel> channel, std::function<bool(NodeId)> bans,
+             std::function<void(Result<Connection>)> done)
       : options_(options),
         stream_(std::move(stream)),
         waiter_(std::in_place, loop, stream_->socket()),
@@ -56,7 +57,8 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
       if (size == 0) break;
       if (const std::optional<WireFrame> hello = TRY(reader_.Filled(size))) {
         TRY(stream_->Flush());  // Our own, so that the other side too can say what is wrong.
-        if (dialled_ && CheckHello(*hello, Dismissal())) return Fail(ErrorKind::kAbort, "it says that this node has been removed");
+        if (dialled_ && CheckHello(*hello, Dismissal()))
+          return Fail(ErrorKind::kAbort, "it says that this node has been removed");
         TRY(CheckHello(*hello, greeting()));
         if (!dialled_) channel_ = hello->channel;
         stage_ = Stage::kGreeted;
@@ -104,10 +106,10 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
 }  // namespace
 
 void Handshake(EventLoop& loop, const TransportOptions& options, std::unique_ptr<TlsStream> stream,
-               std::optional<Channel> channel, std::function<bool(NodeId)> bans, std::function<void(Result<Connection>)> done) {
-  loop.Post([handshaker = std::make_shared<Handshaker>(loop, options, std::move(stream), channel, std::move(bans), std::move(done))] {
-    handshaker->Start();
-  });
+               std::optional<Channel> channel, std::function<bool(NodeId)> bans,
+               std::function<void(Result<Connection>)> done) {
+  loop.Post([handshaker = std::make_shared<Handshaker>(loop, options, std::move(stream), channel, std::move(bans),
+                                                       std::move(done))] { handshaker->Start(); });
 }
 
 }  // namespace tine

@@ -165,9 +165,15 @@ Result<bool> Collector::AbandonIfOverdue(const StoredEntry& current) {
   }
   const Result<Holdings::Held> held = catalog_.holdings.Find(run);
   if (!held && held.error().kind == ErrorKind::kUnavailable) return std::unexpected(held.error());
+  {
+    const MutexLock lock(abandoning_);
+    const Deadline since = unknown_since_.try_emplace(run, After(0s)).first->second;
+    if (!Passed(since + SubmitTime(held ? held->entry : current.entry))) return false;
+  }
+  // Its submitter may only be paused, and about to write that this node has it.
+  if (held && !TRY(catalog_.table.FenceUnlessListed(run))) return false;
   const MutexLock lock(abandoning_);
-  const Deadline since = unknown_since_.try_emplace(run, After(0s)).first->second;
-  if (!Passed(since + SubmitTime(held ? held->entry : current.entry))) return false;
+  if (!unknown_since_.contains(run)) return false;  // It has been renewed.
   unknown_since_.erase(run);
   if (held) TRY(catalog_.holdings.Abandon(run));
   return true;

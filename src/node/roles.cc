@@ -32,7 +32,8 @@ ClusterView ViewOf(const ClusterConfig& cluster, const etcd::LiveNodes& register
 
 // The marks are first, so that a data folder or a vault which has vanished is never made again without its own.
 std::vector<std::filesystem::path> FoldersBesideVault(const NodeConfig& config) {
-  return {config.data_dir / MarkOf(config), config.data_dir / kVaultFolder / MarkOf(config), config.data_dir / kLogFolder, config.data_dir / kSpillFolder};
+  return {config.data_dir / MarkOf(config), config.data_dir / kVaultFolder / MarkOf(config),
+          config.data_dir / kLogFolder, config.data_dir / kSpillFolder};
 }
 
 Result<std::unique_ptr<Vault>> OpenVault(const std::filesystem::path& folder) {
