@@ -16,8 +16,8 @@ paused, and one byte of a third member's log, the length of a record, was made 0
 | **Read the log first, and ask for a proof unless it is whole** | Chosen |
 
 Whole means that each record has its checksum, that only zeros follow the last, and that the newest file is the very one that etcd was writing. The checksum does not cover a
-record's type, so we check that its shape fits; that came from reading, and has no test. A record that the kill has torn costs a needless proof. Not noticed: a file that is
-overwritten in place with an old copy of itself, while its node is paused. The simulator does not model any of this.
+record's type, so we check that its shape fits; that came from reading, and has no test. A record that the kill has torn costs a needless proof. A file that is
+overwritten in place with an old copy of itself is [noticed too](bugs/L3-log-overwritten-in-place.md). The simulator does not model any of this.
 
 ## A site's etcd that restarts quickly
 
@@ -31,7 +31,7 @@ the test still failed: no proof had been asked for. It needs both changes.
 
 etcd skips the entries that its database says it has applied. With one wrong byte in that number a member stays at its revision for good, and still votes. Its audit compared
 contents at that revision, where they are right. Alone it was outvoted. With a second, in a cluster of three, no job was taken any more. An audit now also asks whether
-most members are ahead of it, in reads that are linearizable. If two of three are struck within one audit's interval, we expect the same outcome as before.
+most members are ahead of it, in reads that are linearizable. If most are stuck, [a write shows which](bugs/H15-two-members-applied-nothing.md).
 
 ## Still open
 

@@ -18,7 +18,7 @@ proofs that etcd has forgotten nothing: a cluster that needed none, a node that 
 | No job in a new era until every node is heard | `recover` would be no way on until the dead were removed, even with three sound members |
 | Any pause is a break | A stalled host is a break for all its nodes at once, and a cut is no pause |
 
-**The price.** After most members of a cluster of three or four have restarted, a node that is drained and stopped, or whose vault has failed, is waited for. A site's etcd with one endpoint needs every node after
+**The price.** After most members of a cluster of three or four have restarted, a node that is drained and stopped, or whose vault has failed, is waited for. A site's etcd with one endpoint, or with one that no member advertises, needs every node after
 each election. Each node asks a site's etcd for its status after a transaction, 20 times a second at most.
 
-**What still rests on time.** A restore of all members' files, behind several proxies and within 10 s, looks like an election.
+**What still rests on time.** A restore of all members' files, behind proxies that they advertise as themselves and within 10 s, looks like an election.

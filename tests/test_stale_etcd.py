@@ -1,5 +1,6 @@
 """Rule 19: an etcd that has forgotten a run, or has been replaced by another, is never believed."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -73,6 +74,44 @@ def test_a_sites_etcd_that_is_restored_behind_a_proxy_is_not_believed(start_clus
         restart_together(cluster, "n0", "n1", "n2")
         wait_until(lambda: all_ready(cluster), "all are ready")
         assert_kept(cluster, before, cluster.run(*job))
+
+
+PASSES_FOR_AN_ELECTION = pytest.mark.xfail(reason="K29: proxies that the members advertise as themselves hide a quick restore", strict=False)
+
+
+@pytest.mark.parametrize("advertised", [False, pytest.param(True, marks=PASSES_FOR_AN_ELECTION)])
+def test_a_restore_of_several_members_behind_proxies_is_not_believed(start_cluster, job, tmp_path, advertised):
+    with contextlib.ExitStack() as running:
+        site = SiteEtcd(tmp_path / "etcd", members=3)
+        proxies = [running.enter_context(HidingProxy(url)).url for url in site.urls]
+        site.advertised_urls = proxies if advertised else site.urls
+        running.enter_context(site)
+        cluster = start_cluster(6, *SMALL, "--etcd", ",".join(proxies))
+        cluster.run(*job)
+        send = sender(cluster)
+        send(signal.SIGSTOP, "n3", "n4", "n5")
+        for member in range(3):
+            subprocess.run(["cp", "-a", site.data_dir(member), tmp_path / f"files{member}"], check=True)
+        before = cluster.run(*job)
+        send(signal.SIGKILL, "n0", "n1", "n2")
+        for member in range(3):
+            site.kill(member)
+            shutil.rmtree(site.data_dir(member))
+            (tmp_path / f"files{member}").rename(site.data_dir(member))
+        site.start()
+        send(signal.SIGCONT, "n3", "n4", "n5")
+        assert_cannot_tell(cluster, [("ls",), ("wait", before.result["run"][:8])], naming="n0, n1, n2")
+
+
+@pytest.mark.xfail(reason="NE1: an election can cost a node every old connection", strict=False)
+def test_the_sites_members_restart_in_turn_at_no_cost_while_a_node_is_down(start_cluster, job, tmp_path):
+    with SiteEtcd(tmp_path / "etcd", members=3) as site:
+        cluster = start_cluster(4, *SMALL, *site.flags)
+        cluster.kill("n3")
+        for member in range(3):
+            site.kill(member)
+            site.start()
+            wait_until(lambda: cluster.run(*job).code == 0, "it takes jobs", timeout_s=60)
 
 
 def test_no_job_is_taken_after_recover_while_the_old_members_could_go_on(start_cluster, job):

@@ -16,9 +16,9 @@ void Continuity::OnAnswer(Deadline opened, Deadline began, Deadline now) {
   if (stranger_at_ <= began) stranger_at_.reset();
 }
 
-void Continuity::OnTerm(std::uint64_t term, bool has_several_members, Deadline now) {
-  if (term == 0 || term == term_ || (has_several_members && term < term_)) return;  // A member may lag.
-  const bool is_election = has_several_members && now <= known_until_ + kLongestSilence;
+void Continuity::OnTerm(std::uint64_t term, bool would_see_restart, Deadline now) {
+  if (term == 0 || term == term_ || (would_see_restart && term < term_)) return;  // A member may lag.
+  const bool is_election = would_see_restart && now <= known_until_ + kLongestSilence;
   breaks_ += std::exchange(term_, term) != 0 && !is_election;
 }
 

@@ -24,8 +24,8 @@ class Continuity {
   void OnAnswer(Deadline opened, Deadline began, Deadline now);
 
   // Before OnAnswer, with the term that the answer names. A new one is an election, or else a restart from old files.
-  // It is taken for an election only if there are several members to have one, and this node was in touch meanwhile.
-  void OnTerm(std::uint64_t term, bool has_several_members, Deadline now);
+  // It is taken for an election only if this node was in touch meanwhile, with several members and through no proxy.
+  void OnTerm(std::uint64_t term, bool would_see_restart, Deadline now);
 
   // What a member says of itself.
   struct Progress {

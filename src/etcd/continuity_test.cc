@@ -54,12 +54,12 @@ TEST_F(ContinuityTest, AnAnswerThatLayUnreadShowsNothing) {
 }
 
 TEST_F(ContinuityTest, ANewTermIsAnElectionOnlyAmongSeveralMembersAndWithNoLongSilence) {
-  continuity_.OnTerm(2, /*has_several_members=*/true, At(1));
-  continuity_.OnTerm(3, /*has_several_members=*/true, At(2));
+  continuity_.OnTerm(2, /*would_see_restart=*/true, At(1));
+  continuity_.OnTerm(3, /*would_see_restart=*/true, At(2));
   EXPECT_FALSE(Broke());
-  continuity_.OnTerm(4, /*has_several_members=*/false, At(3));
+  continuity_.OnTerm(4, /*would_see_restart=*/false, At(3));
   EXPECT_TRUE(Broke());
-  continuity_.OnTerm(5, /*has_several_members=*/true, At(20));
+  continuity_.OnTerm(5, /*would_see_restart=*/true, At(20));
   EXPECT_TRUE(Broke());
 }
 

@@ -14,7 +14,7 @@ namespace {
 
 constexpr const char* kRecordKey = "/tine/era";
 constexpr const char* kLastWriteKey = "/tine/last-write";
-constexpr std::uint8_t kVersion = 1;
+constexpr std::uint8_t kVersion = 2;
 constexpr int kMostTries = 5;  // To mend a key, to open an era, to read its record, to act; and one to spare.
 
 // The low bits of the era go above etcd's own revision.
@@ -121,14 +121,15 @@ Result<bool> EraStore::Check(const Known& known, Outcome& outcome) {
   const Memory& memory = known.memory;
   const bool is_behind = std::tie(record.era, last_write) < std::tie(memory.era, memory.last_write);
   const bool was_emptied = record.first && memory.era != Era::kUnknown && memory.era != record.era;
-  if (!found || record.cluster != outcome.cluster || is_behind || was_emptied) {
+  const bool is_namesake = record.era == memory.era && memory.nonce != 0 && record.nonce != memory.nonce;
+  if (!found || record.cluster != outcome.cluster || is_behind || was_emptied || is_namesake) {
     TRY(Open(known, record, found ? found->modified : 0, outcome.cluster));
     return false;
   }
   const MutexLock lock(mutex_);
   // Another thread may have heard of something later meanwhile.
   if (std::tie(record.era, last_write) >= std::tie(known_.memory.era, known_.memory.last_write)) {
-    known_ = {{record.era, last_write}, found->modified, record};
+    known_ = {{record.era, last_write, record.nonce}, found->modified, record};
   }
   return record.era == memory.era && found->modified == known.recorded_at;
 }
@@ -158,7 +159,9 @@ Result<> EraStore::Open(const Known& known, const Record& found, Revision found_
   constexpr std::uint32_t kLongestJump = 4096;
   const std::uint32_t number =
       Era{now} > latest ? now : std::to_underlying(latest) + 1 + std::random_device()() % kLongestJump;
-  const Record next{Era{number}, cluster, latest == Era::kUnknown};
+  std::random_device entropy;
+  const Record next{Era{number}, cluster, latest == Era::kUnknown,
+                    std::uniform_int_distribution<std::uint64_t>(1)(entropy)};
   const Outcome outcome =
       TRY(store_.Commit({{{kRecordKey, found_at}}, {Put{kRecordKey, Seal(next)}, Put{kLastWriteKey, Seal(next)}}}));
   if (outcome.succeeded && !next.first) {

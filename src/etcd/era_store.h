@@ -53,13 +53,15 @@ class EraStore final : public KeyValueStore {
     Era era = Era::kUnknown;
     std::uint64_t cluster = 0;  // etcd's own id, which a restoration changes.
     bool first = false;
-    TINE_FIELDS(era, cluster, first)
+    std::uint64_t nonce = 0;  // Tells apart two eras that were given one number, by clocks that were behind.
+    TINE_FIELDS(era, cluster, first, nonce)
   };
   // In the file.
   struct Memory {
     Era era = Era::kUnknown;
     Revision last_write = 0;  // Through an EraStore. Other writes, as of a site's own, must not hide a step back.
-    TINE_FIELDS(era, last_write)
+    std::uint64_t nonce = 0;  // 0 if it knows only the era's number.
+    TINE_FIELDS(era, last_write, nonce)
     bool operator==(const Memory&) const = default;
   };
   struct Known {

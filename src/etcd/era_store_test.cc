@@ -57,6 +57,20 @@ TEST_F(EraStoreTest, AnEraLastsWhileEtcdGoesForward) {
   EXPECT_TRUE(restarted.is_first_era());
 }
 
+// Two nodes that had seen neither of them opened one each, within a second.
+TEST_F(EraStoreTest, AnotherEraOfTheSameNumberIsNotTakenForTheOneThatWasForgotten) {
+  Era forgotten{}, namesake{};
+  std::optional<EraStore> witness;
+  do {
+    etcd_.Restore(0);
+    forgotten = EraSeenBy(witness.emplace(etcd_, nodes_.folder() / "witness"));
+    etcd_.Restore(0);
+    EraStore blank = Node("blank");
+    namesake = EraSeenBy(blank);
+  } while (namesake != forgotten);
+  EXPECT_GT(EraSeenBy(*witness), forgotten);
+}
+
 TEST_F(EraStoreTest, ARestartedNodeNoticesABackupThoughOtherWritesHaveOvertakenIt) {
   const std::size_t backup = etcd_.Backup();
   Write(a_);

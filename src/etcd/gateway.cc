@@ -177,14 +177,31 @@ void Gateway::NoteClosed() {
 std::uint64_t Gateway::CountBreaks() {
   const std::lock_guard lock(mutex_);
   const std::uint64_t breaks = continuity_.CountBreaks();
+  if (std::exchange(breaks_, breaks) == breaks || !is_sites()) return breaks;
   // A watch that a proxy has kept open may be following revisions that are gone.
-  if (std::exchange(breaks_, breaks) != breaks && is_sites()) std::exchange(abandon_first_, {}).request_stop();
+  std::exchange(abandon_first_, {}).request_stop();
+  if (reach_ == Reach::kIndirect) reach_ = Reach::kUnknown;  // A member that had never run had no URL yet.
   return breaks;
+}
+
+// An endpoint that no member calls its own may be a proxy.
+Result<> Gateway::FindReach() {
+  const Result<Json> list = Call("cluster/member/list", Json::object(), Repeat::kAlways);
+  if (!list && list.error().kind == ErrorKind::kUnavailable) return std::unexpected(list.error());
+  std::vector<std::string> others = std::get<SiteEtcd>(access_).Urls();
+  for (const Json answer = list.value_or(Json()); const Json& member : Field(answer, "members")) {
+    for (const Json& url : Field(member, "clientURLs")) {
+      if (url.is_string()) std::erase(others, url.get<std::string>());
+    }
+  }
+  reach_ = others.empty() ? Reach::kDirect : Reach::kIndirect;
+  return {};
 }
 
 Result<> Gateway::CheckProgress() {
   const Deadline began = std::chrono::steady_clock::now();
   if (const std::lock_guard lock(mutex_); began < next_progress_check_) return {};
+  if (reach_ == Reach::kUnknown) TRY(FindReach());
   const Result<Json> status = Call("maintenance/status", Json::object(), Repeat::kAlways);
   // A site may not let its users ask that.
   if (!status && status.error().kind != ErrorKind::kUnavailable) return {};
@@ -201,7 +218,7 @@ void Gateway::Keep(Line line, Deadline began, std::uint64_t term) {
   const std::lock_guard lock(mutex_);
   const Deadline now = std::chrono::steady_clock::now();
   const Deadline::duration took = now - began;
-  continuity_.OnTerm(term, members_.size() > 1, now);
+  continuity_.OnTerm(term, members_.size() > 1 && (!is_sites() || reach_ == Reach::kDirect), now);
   continuity_.OnAnswer(line.connection->opened(), began, now);
   failures_ = 0;
   if (took > slowest_ || Passed(slowest_until_)) slowest_ = took, slowest_until_ = After(kMemory);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -80,6 +81,9 @@ class Gateway {
   bool cancelled() const { return cancel_.stop_requested(); }
 
  private:
+  enum class Reach : std::uint8_t { kUnknown, kDirect, kIndirect };
+
+  Result<> FindReach();
   void Keep(Line line, Deadline began, std::uint64_t term);
   // A connection failed, of which the attempt that `began` then was `allowed` so long.
   void NoteFailure(Deadline began, std::chrono::milliseconds allowed);
@@ -88,6 +92,7 @@ class Gateway {
   const Access access_;
   const int clients_;
   std::stop_source cancel_;
+  std::atomic<Reach> reach_ = Reach::kUnknown;  // Of a site's members.
 
   std::mutex mutex_;
   std::vector<MemberAddress> members_;  // In the order in which they are tried.

@@ -8,6 +8,7 @@
 #include "base/hash.h"
 #include "base/small_file.h"
 #include "base/threads.h"
+#include "base/wakeup.h"
 #include "etcd/seat.h"
 
 namespace tine::etcd {
@@ -35,6 +36,10 @@ constexpr std::chrono::seconds kWaitForPromotion{25};
 // How long one that lags may run without a quorum while it keeps another out. It grows too, in case etcd starts slowly.
 constexpr std::chrono::seconds kTurn{10};
 static_assert(kTurn > 2 * kMissedAfter, "`recover` is refused for kMissedAfter of each turn");
+// For how long a member that lags leaves the way free for a learner. It then runs for at least twice as long.
+constexpr std::chrono::seconds kStandDown{5};
+// What etcd failed on may have passed. With no quorum to rejoin, its log is the only way back.
+constexpr std::chrono::seconds kPauseBeforeTryingLog{30};
 constexpr unsigned kFailuresBeforeRejoining = 3;
 constexpr unsigned kFailuresBeforeTrouble = 5;
 
@@ -58,8 +63,9 @@ struct Announcement {
   Life life{};
   bool voting = false;
   std::optional<std::vector<NodeId>> asks;  // For the receiver's in return, and for the latest that it has of these.
+  bool is_turned_away = false;              // Its etcd cannot join, since some member's list of members is stale.
   Hash checksum = HashValues("announcement", author, report, life, voting);
-  TINE_FIELDS(author, sealed, report, life, voting, asks, checksum)
+  TINE_FIELDS(author, sealed, report, life, voting, asks, is_turned_away, checksum)
   bool Valid() const { return checksum == HashValues("announcement", author, report, life, voting); }
 };
 
@@ -291,8 +297,11 @@ void Member::Report() {
 
 Result<> Member::Step() {
   if (std::unique_lock lock(mutex_); std::exchange(restore_ordered_, false)) {
-    // Its thread may have been stuck since the order came, while another member took over.
-    Result<> restored = CheckMayRecoverLocked();
+    // It may have been stuck or paused since the order was given, and then its own deafness passes for an outage.
+    lock.unlock();
+    const bool has_listened = ListenAwake();
+    lock.lock();
+    Result<> restored = has_listened ? CheckMayRecoverLocked() : Fail(ErrorKind::kUnavailable, "this node was paused");
     lock.unlock();
     if (restored) restored = Restore();
     lock.lock();
@@ -317,8 +326,22 @@ Result<> Member::Step() {
       return report_.cleared ? KeepRunning() : Result<>();
     case Council::Step::kRun:
       MakeWayIfStuck();
+      if (failures_with_log_ >= kFailuresBeforeRejoining && !report_.cleared && Passed(next_try_of_log_)) {
+        failures_with_log_ = kFailuresBeforeRejoining - 1;
+        SetCleared(false);  // So that all report again.
+      }
       return report_.cleared || SeekClearance() ? KeepRunning() : Result<>();
   }
+}
+
+// Asks the others how they are, for long enough to be answered. False if this node did not run all that time.
+bool Member::ListenAwake() {
+  for (const Deadline enough = After(2 * kBeat); !Passed(enough);) {
+    const Deadline too_late = After(kBeat + kBeat / 4);
+    Announce(/*ask=*/true);
+    if (!Sleep(kBeat / 4, stop_) || Passed(too_late)) return false;
+  }
+  return true;
 }
 
 // By an etcd that started over without hearing of our founders. Its charter alone could be that of a very old disk,
@@ -337,7 +360,10 @@ bool Member::IsSuperseded() const {
 
 bool Member::SeekClearance() {
   std::unique_lock lock(mutex_);
-  const bool by_reports = options_.members.size() == 1 || IsClearedByReports(options_.self, ReportsLocked());
+  const std::vector<LogReport> reports = ReportsLocked();
+  const bool may_lack_a_voter = options_.generation > 0 && Passed(last_quorum_ + kTurn);
+  const bool by_reports = options_.members.size() == 1 || IsClearedByReports(options_.self, reports) ||
+                          (may_lack_a_voter && MayAllThreeRun(options_.self, reports));
   const bool others_vote = OtherVotersLocked() > 0;
   lock.unlock();
   if (!by_reports && !(others_vote && seat_->OthersCommit())) return false;
@@ -386,14 +412,24 @@ Result<> Member::Forget(std::string_view why) {
   return {};
 }
 
+// Only under the lineage of a member that is heard to vote. Any other may since have been started over, and we would
+// get a vote in the new etcd only to give it up on hearing so.
+bool Member::MayRejoin(const Council& council) const {
+  if (council.NextStep() != Council::Step::kRejoin) return false;
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(heard_, [lineage = council.Rejoined().lineage](const std::optional<Heard>& one) {
+    return one && one->voting && !Passed(one->at + kMissedAfter) && one->charter.lineage == lineage;
+  });
+}
+
 Result<> Member::Rejoin() {
-  if (!Passed(next_start_)) return {};
+  if (!Passed(next_start_) || !MayRejoin(council())) return {};
   // There is room for one learner. With a disk that fails, we would take that again and again, and keep the others out.
   if (!trouble().empty()) TRY(Adopt(Charter(charter_)));
   TRY(server_.SetLogAside());
   Bootstrap bootstrap = TRY(seat_->Vacate());
   const Council now = council();  // That may have taken seconds.
-  if (now.NextStep() != Council::Step::kRejoin) return {};
+  if (!MayRejoin(now)) return {};
   TRY(Adopt(now.Rejoined()));
   SetCleared(true);
   spdlog::info("rejoining etcd as a learner");
@@ -422,11 +458,11 @@ Result<> Member::KeepRunning() {
   if (server_.HasLog()) joining_.reset();
   if (server_.started()) return Attend();
   // The member that it asked may not have heard of it yet.
-  if (joining_ && failures_with_log_ < kFailuresBeforeRejoining) {
+  if (joining_ && failures_with_log_ < kFailuresBeforeRejoining && !Passed(promotion_due_.value_or(Deadline::max()))) {
     return Passed(next_start_) ? server_.Start(*joining_) : Result<>();
   }
   if (charter_.has_log() && !server_.HasLog()) return Forget("it is gone");
-  if (!Passed(next_start_)) return {};
+  if (!Passed(std::max(next_start_, server_.stands_down_until()))) return {};
   // So it goes when the log is corrupt, or the others have removed this member.
   if (charter_.has_log() && failures_with_log_ >= kFailuresBeforeRejoining && seat_->OthersHaveQuorum()) {
     return Forget("etcd cannot run with it");
@@ -441,9 +477,16 @@ void Member::NoteFailure() {
   voting_ = false;
   const bool has_room = server_.HasRoom();
   const std::string complaint = (has_room ? "" : "its disk is full; ") + server_.LastComplaint();
-  // A full disk says nothing against the log. There may be room again by now.
-  if (has_room && !complaint.contains("no space left")) ++failures_with_log_;
   spdlog::warn("etcd has ended: {}", complaint);
+  // A new etcd believes the list of the first member that answers. One that lags is asked to stand down.
+  if (joining_ && complaint.contains("error validating peerURLs")) {
+    turned_away_until_ = After(2 * kBeat);
+    next_start_ = After(kRestartPause);
+    return;
+  }
+  // A full disk says nothing against the log. There may be room again by now.
+  if (has_room && !complaint.contains("no space left") && !server_.was_killed()) ++failures_with_log_;
+  next_try_of_log_ = After(kPauseBeforeTryingLog);
   if (++failures_ >= kFailuresBeforeTrouble) SetTrouble("etcd cannot run: " + complaint);
   // The others must not go on counting on it for a quorum.
   if (failures_ >= kFailuresBeforeRejoining) SetCleared(false);
@@ -624,6 +667,7 @@ void Member::OnMessage(NodeId from, const Bytes& message) {
   heard = {std::move(charter), announcement->report,      announcement->life, announcement->voting, now,
            hopeful_at,         direct ? message : Bytes()};
   news_.notify_one();
+  if (announcement->is_turned_away) StandDownIfLaggingLocked();
   if (!direct || !announcement->asks || is_stalled()) return;
   transport_.Send(from, Channel::kEtcd, AnnouncementLocked(CouncilLocked().Informed(), /*ask=*/false));
   for (std::size_t seat = 0; seat < heard_.size(); ++seat) {
@@ -631,6 +675,14 @@ void Member::OnMessage(NodeId from, const Bytes& message) {
     if (wanted && heard_[seat] && heard_[seat]->IsDirectAndFresh())
       transport_.Send(from, Channel::kEtcd, heard_[seat]->message);
   }
+}
+
+// Not on its own thread, which may be waiting for the very disk that holds etcd back.
+void Member::StandDownIfLaggingLocked() {
+  const bool lags = !voting_ || Passed(vote_stale_at_);
+  const bool can_be_spared = OtherVotersLocked() >= QuorumOf(heard_.size() - 1);  // The learner has no vote.
+  if (lags && can_be_spared && Passed(server_.stands_down_until() + 2 * kStandDown))
+    server_.StandDown(After(kStandDown));
 }
 
 bool Member::Heard::IsDirectAndFresh() const { return !message.empty() && !Passed(at + 2 * kBeat); }
@@ -647,6 +699,7 @@ void Member::Announce(bool ask) {
 
 Bytes Member::AnnouncementLocked(const Charter& charter, bool ask) const {
   Announcement announcement{options_.own().node, {.charter = charter}, report_, life_, voting_};
+  announcement.is_turned_away = !Passed(turned_away_until_);
   if (ask) announcement.asks.emplace();
   for (std::size_t seat = 0; ask && seat < heard_.size(); ++seat) {
     if (!heard_[seat] || !heard_[seat]->IsDirectAndFresh()) announcement.asks->push_back(options_.members[seat].node);

@@ -86,11 +86,13 @@ class Member {
   bool is_stalled() const;
   void Report();
   Result<> Step();
+  bool ListenAwake();
   bool IsSuperseded() const;
   bool SeekClearance();
   void MakeWayIfStuck();
   void SetCleared(bool cleared);
   Result<> Forget(std::string_view why);
+  bool MayRejoin(const Council& council) const;
   Result<> Rejoin();
   Result<> KeepRunning();
   void NoteFailure();
@@ -103,6 +105,7 @@ class Member {
 
   Result<> Adopt(const Charter& charter);
   void SetTrouble(std::string trouble);
+  void StandDownIfLaggingLocked();
   void Announce(bool ask);
   Bytes AnnouncementLocked(const Charter& charter, bool ask) const;
   std::vector<Life> LivesLocked() const;
@@ -120,6 +123,7 @@ class Member {
   std::atomic<Deadline> vote_stale_at_;
   std::atomic<bool> evicting_ = false;
   std::atomic<Deadline> stalled_at_ = Deadline::max();
+  std::atomic<Deadline> turned_away_until_;
   std::atomic<bool> doubted_ = false;
   std::atomic<std::size_t> vacant_seats_ = 0;
   std::atomic<std::uint64_t> lost_quorums_ = 0;
@@ -129,6 +133,7 @@ class Member {
   std::stop_token stop_;
   std::unique_ptr<Seat> seat_;
   Deadline next_start_;
+  Deadline next_try_of_log_;
   Result<> forgotten_;  // How the last try to give up the log went.
   Deadline next_forgetting_;
   Deadline next_stamp_;

@@ -198,6 +198,24 @@ TEST_F(MemberTest, StartsOverFromTheSurvivorOnlyWhenToldTo) {
   EXPECT_TRUE(Mirror(client_, "k").Becomes({{"k", "kept"}}));
 }
 
+// Its vote would count, and it would give that up as soon as it heard.
+TEST_F(FiveMemberTest, OneThatHasNotHeardOfARecoveryDoesNotJoinTheNewEtcd) {
+  for (const std::uint32_t member : {1, 2, 3, 4}) etcd_.Stop(member);
+  Wipe(1);
+  etcd_.Start(1);
+  ASSERT_TRUE(Eventually([&] {
+    const Candidate candidate = Must(etcd_.member(1).Describe());
+    return !candidate.hears.empty() && etcd_.member(0).Recover().has_value();
+  }));
+  etcd_.SetDeaf(1, true);
+  ASSERT_TRUE(Eventually([&] { return etcd_.voting(0); }));
+  const Deadline enough = After(std::chrono::seconds(5));
+  ASSERT_TRUE(Eventually([&] { return etcd_.voting(1) || Passed(enough); }));
+  ASSERT_FALSE(etcd_.voting(1));
+  etcd_.SetDeaf(1, false);
+  etcd_.StartAll();
+}
+
 TEST_F(MemberTest, StartsOverEmptyIfToldToAndTheMemberWithTheLogFollows) {
   etcd_.Stop(2);
   Wipe(0);

@@ -36,6 +36,12 @@ bool IsClearedByReports(std::size_t self, std::span<const LogReport> reports) {
   return laggards < QuorumOf(reports.size());
 }
 
+bool MayAllThreeRun(std::size_t self, std::span<const LogReport> reports) {
+  const auto has_log = [](const LogReport& report) { return report.log.has_value(); };
+  return reports.size() == 3 && GreatestLog(self, reports) && std::ranges::all_of(reports, has_log) &&
+         std::ranges::count(reports, true, &LogReport::has_voted) < 2;
+}
+
 bool KeepsAnotherOut(std::size_t self, std::span<const LogReport> reports) {
   const std::optional<LogPosition> greatest = GreatestLog(self, reports);
   const auto lags = [&](const LogReport& report) { return report.log && report.log < greatest; };

@@ -42,6 +42,10 @@ constexpr std::size_t QuorumOf(std::size_t members) { return members / 2 + 1; }
 // lag are cleared only while they are too few to be a quorum by themselves. The rest wait for the first proof.
 bool IsClearedByReports(std::size_t self, std::span<const LogReport> reports);
 
+// For three seats that have long had no quorum. etcd may still count a fourth, which was being dropped, and then it
+// needs all three. That is no proof, so it is allowed only where every node is about to compare its vault with etcd.
+bool MayAllThreeRun(std::size_t self, std::span<const LogReport> reports);
+
 // Whether `self` lags and is cleared, while another that lags is not. If those that run make no quorum, as across a
 // split, it should make way. That is as safe as a restart.
 bool KeepsAnotherOut(std::size_t self, std::span<const LogReport> reports);

@@ -68,19 +68,30 @@ Result<std::size_t> Seat::CountVoters() {
 // etcd skips the entries that its database says it has applied, so one wrong byte can stop it at a revision for good.
 // Reads are linearizable: ours, asked second, can be behind only if one of the two is damaged.
 bool Seat::IsLeftBehind() {
-  const std::size_t quorum = QuorumOf(options_.members.size());
   const std::vector<MemberAddress> others = Others(options_);
   const Json read = ToJson({.then = {Get{"quorum"}}});
+  std::size_t answers = 0;
   std::size_t ahead = 0;
-  for (std::size_t i = 0; ahead < quorum && ahead + others.size() - i >= quorum; ++i) {
-    Gateway gateway({others[i]}, 0, options_.credentials);
+  for (const MemberAddress& member : others) {
+    Gateway gateway({member}, 0, options_.credentials);
     const Result<Json> theirs = gateway.Call("kv/txn", read, Gateway::Repeat::kNever, stop_, kPollPatience);
     if (!theirs) continue;
     const Result<Revision> ours = CheckVoting();
     if (!ours) return false;
+    ++answers;
     ahead += RevisionOf(*theirs) > *ours;
   }
-  return ahead >= quorum;
+  if (ahead >= QuorumOf(options_.members.size())) return true;
+  // Most may be stuck, and then a write shows which: it is never answered by a member that skips it. Only the first
+  // of those goes now, and only while all are up, or there would be no quorum to rebuild it.
+  if (ahead == 0 || answers < others.size() || Applies(options_.own())) return false;
+  const auto applies = [&](const MemberAddress& member) { return Applies(member); };
+  return std::ranges::all_of(std::span(others).first(options_.self), applies) && std::ranges::any_of(others, applies);
+}
+
+bool Seat::Applies(const MemberAddress& member) {
+  Gateway gateway({member}, 0, options_.credentials);
+  return gateway.Call("kv/txn", ToJson({.then = {Delete{"quorum"}}}), Gateway::Repeat::kNever, stop_).has_value();
 }
 
 bool Seat::IsCorrupt(Revision revision) {

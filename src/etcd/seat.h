@@ -54,6 +54,7 @@ class Seat {
   Result<nlohmann::json> AskOthers(std::string_view method, const nlohmann::json& request, Gateway::Repeat repeat);
   Result<Revision> ReadThroughQuorum(Gateway& gateway, Gateway::Repeat repeat);
   bool IsLeftBehind();
+  bool Applies(const MemberAddress& member);
   Result<Hash> HashContents(const MemberAddress& member, Revision revision);
   static std::vector<Listed> ToListed(const nlohmann::json& response);
   Result<std::vector<Listed>> List();

@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/ranges.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <charconv>
@@ -35,12 +37,21 @@ constexpr std::uintmax_t kMaxOutputBytes = 4 << 20;
 // The etcd of a node that was just killed may hold the ports a moment longer.
 constexpr milliseconds kWaitForPorts{1000};
 
-// Returns false if it is stopped first.
-bool AwaitLongPause(const std::stop_token& stop) {
+// Returns why etcd must end; or nothing, if this is stopped first.
+std::optional<std::string_view> AwaitReasonToEnd(const std::atomic<Deadline>& stands_down_until,
+                                                 const std::stop_token& stop) {
   for (Deadline due = After(kPauseCheckInterval); PauseUntil(due, stop); due += kPauseCheckInterval) {
-    if (Passed(due + kLongPause)) return true;
+    if (Passed(due + kLongPause)) return "this node was paused";
+    if (!Passed(stands_down_until)) return "this node's member lags, and keeps another from rejoining";
   }
-  return false;
+  return std::nullopt;
+}
+
+// For our child. It is left to be reaped.
+bool HasEndedBySigkill(const Process& process) {
+  siginfo_t end{};
+  return waitid(P_PIDFD, process.handle().get(), &end, WEXITED | WNOHANG | WNOWAIT) == 0 && end.si_code == CLD_KILLED &&
+         end.si_status == SIGKILL;
 }
 
 // A copy of the descriptor through which `process` writes to `file`. None if it has yet to open that, or the host
@@ -112,11 +123,12 @@ Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
                                                            .log = output_file(),
                                                            .die_with_thread = true})));
   running_->alone = options_.members.size() == 1;
-  running_->pause_watch = StartThread([&running = *running_](const std::stop_token& stop) {
-    if (!AwaitLongPause(stop)) return;
-    running.was_paused = true;
+  running_->pause_watch = StartThread([&running = *running_, until = stands_down_until_](const std::stop_token& stop) {
+    const std::optional<std::string_view> why = AwaitReasonToEnd(*until, stop);
+    if (!why) return;
+    running.was_stopped = true;
     running.process.Kill();
-    spdlog::info("this node was paused; restarting its etcd");
+    spdlog::info("{}; restarting its etcd", *why);
   });
   return {};
 }
@@ -146,8 +158,12 @@ bool ServerProcess::HasLeftWholeLog() const {
 }
 
 bool ServerProcess::Reap() {
-  if (running_) FollowLog();
-  return running_ && running_->process.ended() && !std::exchange(running_, nullptr)->was_paused;
+  if (!running_) return false;
+  FollowLog();
+  pollfd ended{.fd = running_->process.handle().get(), .events = POLLIN};
+  if (poll(&ended, 1, 0) <= 0) return false;
+  was_killed_ = HasEndedBySigkill(running_->process);
+  return running_->process.ended() && !std::exchange(running_, nullptr)->was_stopped;
 }
 
 // Not SIGTERM, on which etcd spends seconds handing over its leadership. Its log is always synced.

@@ -13,6 +13,7 @@
 #include "etcd/log_position.h"
 #include "etcd/member_address.h"
 #include "net/credentials.h"
+#include "net/deadline.h"
 
 namespace tine::etcd {
 
@@ -61,7 +62,12 @@ class ServerProcess {
   bool started_alone() const { return running_ && running_->alone; }
   // If it has ended, it is no longer started. Returns whether it ended by itself.
   bool Reap();
+  // Whether that end came by SIGKILL, as for lack of memory, which says nothing against its log.
+  bool was_killed() const { return was_killed_; }
   void Kill();
+  // From any thread. Ends it within a second, if that is before `until`, which does not count as ending by itself.
+  void StandDown(Deadline until) { *stands_down_until_ = until; }
+  Deadline stands_down_until() const { return *stands_down_until_; }
 
   bool HasLog() const;
   // Whether the log that etcd has just left is known to have all that it wrote there: it is the same file, and is sound
@@ -86,7 +92,7 @@ class ServerProcess {
   struct Running {
     Process process;
     bool alone = false;
-    std::atomic<bool> was_paused = false;
+    std::atomic<bool> was_stopped = false;
     std::jthread pause_watch;
   };
 
@@ -111,6 +117,8 @@ class ServerProcess {
   std::filesystem::path log_path_;
   Fd log_file_;
   std::uintmax_t earlier_output_bytes_ = 0;
+  bool was_killed_ = false;
+  std::shared_ptr<std::atomic<Deadline>> stands_down_until_ = std::make_shared<std::atomic<Deadline>>();
 };
 
 }  // namespace tine::etcd

@@ -25,11 +25,15 @@ class TestEtcd {
     node.transport = nodes_.Open(NodeId{i});
     node.member = Must(Member::Open(
         {addresses_, i, addresses_[i].peer.host, folder(i), nodes_.Node(NodeId{i}), generation}, *node.transport));
-    node.transport->Listen(Channel::kEtcd, std::bind_front(&Member::OnMessage, node.member.get()));
+    node.transport->Listen(Channel::kEtcd, [&node](NodeId from, const Bytes& message) {
+      if (!node.is_deaf) node.member->OnMessage(from, message);
+    });
     node.transport->Start();
     node.member->Start();
   }
   void Stop(std::uint32_t i) { running_[i].reset(); }
+  // To the other members' nodes. Its etcd still hears theirs.
+  void SetDeaf(std::uint32_t i, bool is_deaf) { running_[i]->is_deaf = is_deaf; }
 
   // Starts those that are stopped, and waits until all vote.
   void StartAll() {
@@ -57,6 +61,7 @@ class TestEtcd {
     }
     std::unique_ptr<TlsTransport> transport;
     std::unique_ptr<Member> member;
+    std::atomic<bool> is_deaf = false;
   };
 
   TestNodes nodes_;

@@ -255,5 +255,54 @@ TEST(EtcdMembers, AResultIsKeptHoweverManyDisksACensusCountsAsLost) {
   });
 }
 
+TEST(EtcdMembers, AnOrderToRecoverThatIsFoundAfterAPauseIsNotObeyedBesideAQuorum) {
+  CheckScenario(8, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    const etcd::Era era = scenario.EntryOf(scenario.SaveRun()).era();
+    constexpr NodeId kLate{0};
+    for (std::uint32_t id = 2; id < 5; ++id) cluster.Pause(NodeId{id}, 12s);
+    cluster.RunFor(10s);
+    scenario.Finish("the order is sent", [&] {
+      std::ignore = cluster.Ask(kLate, EncodeRequest(UserRequest(ShowCandidate())), kAdministrator);
+      cluster.Pause(kLate, 12s);
+      std::ignore = cluster.Ask(kLate, EncodeRequest(UserRequest(RecoverEtcd())), kAdministrator);
+    });
+    cluster.RunFor(30s);
+    if (scenario.EntryOf(scenario.SaveRun()).era() != era) cluster.Breach("etcd was started over");
+  });
+}
+
+TEST(EtcdMembers, AnOrderToRecoverIsNotObeyedInALaterOutage) {
+  CheckScenario(2, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    const etcd::Era era = scenario.EntryOf(scenario.SaveRun()).era();
+    for (std::uint32_t id = 2; id < 5; ++id) cluster.Pause(NodeId{id}, 30s);
+    cluster.RunFor(15s);
+    scenario.Finish("the order comes", [&] {
+      std::ignore = cluster.Ask(NodeId{0}, EncodeRequest(UserRequest(RecoverEtcd())), kAdministrator);
+    });
+    cluster.RunFor(30s);
+    if (scenario.EntryOf(scenario.SaveRun()).era() != era) cluster.Breach("etcd was started over");
+  });
+}
+
+// The fourth has given up its log, but etcd has yet to evict it. So it needs the other three, of which two lag.
+TEST(EtcdMembers, APowerCutWhileTheFourthSeatIsDroppedLeavesAQuorum) {
+  CheckScenario(4, 4, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    constexpr NodeId kAhead{0};
+    const std::vector<NodeId> nodes = cluster.config().AllNodes();
+    for (const NodeId node : nodes) cluster.etcd().HandOver(node, kAhead);
+    cluster.RunFor(2s);
+    cluster.etcd().AppendUncommitted(kAhead);
+    for (const NodeId node : nodes) cluster.Crash(node, 1s);
+    cluster.config().inactive[NodeId{3}] = NodeState::kDraining;
+    cluster.config().etcd.pop_back();
+    ++cluster.config().generation;
+    scenario.SaveRun();
+  });
+}
+
 }  // namespace
 }  // namespace tine::simulation

@@ -642,5 +642,35 @@ TEST(Recovery, ASettledEntryNamesNoReplacementThatLacksItsCopy) {
   });
 }
 
+// So it does no harm to adopt its proposal, once the disks that had the winner's are lost.
+TEST(Recovery, AReplacedLeadProposedTheSameAnswerAsItsSuccessor) {
+  CheckScenario(8, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
+    using namespace schedule::testing;
+    ModelClient client(
+        cluster,
+        WithLoggedCalls(ByDepth({{{Op::kFork, 2}, {Op::kJoin}, {Op::kCompute, 1'000}}, {{Op::kCompute, 10}}})));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it has a log", [&] { return scenario.EntryOf(client).log.has_value(); });
+    const RunEntry open = scenario.EntryOf(client);
+    cluster.CutOneWay(open.lead.node, cluster.etcd_host(), kForever);
+    const auto answer_in_epoch = [&](const auto& is_wanted) -> Bytes {
+      for (;; cluster.threads().Sleep(10ms)) {
+        for (const NodeId node : cluster.config().AllNodes()) {
+          const Result<Holdings::Held> held = cluster.roles(node)->holdings().Find(client.run());
+          if (!held || held->entry.results() == nullptr || !is_wanted(held->entry.epoch)) continue;
+          if (std::ranges::count(held->entry.results()->holders, node, &Member::node) == 0) continue;
+          const SavedResults saved =
+              SavedResults::Load(cluster.roles(node)->vault(), held->entry.results()->file).value();
+          return Encode(saved.input_log, saved.record.status, saved.record.exit_code, saved.record.gist().tasks);
+        }
+      }
+    };
+    scenario.Finish("both have proposed", [&] {
+      const Bytes loser = answer_in_epoch([&](Epoch epoch) { return epoch == open.epoch; });
+      if (loser != answer_in_epoch([&](Epoch epoch) { return epoch > open.epoch; })) cluster.Breach("they differ");
+    });
+  });
+}
+
 }  // namespace
 }  // namespace tine::simulation

@@ -4,7 +4,6 @@
 
 #include "base/small_file.h"
 #include "cluster/data_folder.h"
-#include "cluster/plan.h"
 
 namespace tine {
 namespace {
@@ -13,6 +12,8 @@ constexpr const char* kLogFolder = "input-logs";
 constexpr const char* kTombstoneFolder = "tombstones";
 constexpr const char* kEraFile = "era";
 constexpr const char* kSpillFolder = "spill";
+constexpr std::chrono::seconds kTimeToOrder{
+    20};  // Enough for `recover` to ask four more members, of which each is slow.
 
 ClusterView ViewOf(const ClusterConfig& cluster, const etcd::LiveNodes& registered,
                    const health::Verdicts& verdicts = {}) {
@@ -60,6 +61,7 @@ Result<std::unique_ptr<Roles>> Roles::Start(const NodeConfig& config, const Surr
 Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::unique_ptr<Vault> vault)
     : on_unfit_(surroundings.on_unfit),
       recover_member_(surroundings.recover),
+      describe_member_(surroundings.describe_member),
       etcd_is_sites_(surroundings.etcd_is_sites),
       cluster_(config.cluster),
       vault_(std::move(vault)),
@@ -89,7 +91,8 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       gauge_{catalog_, *engine_, leads_, repairer_, disk_watcher_, scrubber_, mender_, config.memory_bytes},
       peer_service_(catalog_, logs_, leads_, collector_, repairer_, gauge_, config_relay_, witness_,
                     surroundings.membership),
-      user_service_(catalog_, weights_, configs_, std::bind_front(&Roles::Recover, this), surroundings.describe_member,
+      user_service_(catalog_, weights_, configs_, std::bind_front(&Roles::Recover, this),
+                    std::bind_front(&Roles::DescribeMember, this),
                     std::bind_front(&CensusTaker::AwaitAdmission, &census_taker_)) {}
 
 Roles::~Roles() {
@@ -98,12 +101,18 @@ Roles::~Roles() {
   holdings_.proofs().Cancel();
 }
 
+Result<etcd::Candidate> Roles::DescribeMember() {
+  if (!describe_member_) return Fail(ErrorKind::kUnavailable, "{} runs no member of etcd", ToString(peers_.self()));
+  orders_expire_at_ = After(kTimeToOrder);
+  return describe_member_();
+}
+
 // A member starts over only if etcd has no quorum, and the witness can be overruled only if it has one.
 Result<NodeId> Roles::Recover() {
-  if (recover_member_) {
+  // The command looks at the members first. An order without that has been lying unread, and is for another outage.
+  if (recover_member_ && !Passed(orders_expire_at_)) {
     const Result<NodeId> started_over = recover_member_();
-    if (started_over || (!etcd_is_sites_ && (proved_.Check() || WitnessesOf(config_relay_.config()).empty())))
-      return started_over;
+    if (started_over || proved_.Check()) return started_over;
   }
   TRY(witness_.Overrule());
   return peers_.self();

@@ -53,11 +53,14 @@ class Roles {
   // False if the verdicts are as they were.
   bool WeighHealth();
   void ApplyView();
+  Result<etcd::Candidate> DescribeMember();
   Result<NodeId> Recover();
 
   const std::function<void(etcd::Unfit)> on_unfit_;
   const UserService::Recover recover_member_;
+  const UserService::Describe describe_member_;
   const bool etcd_is_sites_;
+  std::atomic<Deadline> orders_expire_at_;
   ClusterConfig cluster_;  // These belong to those handlers.
   etcd::LiveNodes registered_;
   etcd::HealthReports reports_;

@@ -91,6 +91,7 @@ Result<> Witness::SeekProof(Stretch stretch, bool is_late, const std::stop_token
     const MutexLock lock(mutex_);
     unheard_ = unheard.value_or(std::vector<NodeId>());
     has_compared = compared_in_ == stretch;
+    if (unheard) refused_in_ = stretch;
   }
   if (!unheard) {
     store_.OnProved(stretch);
@@ -209,9 +210,12 @@ Result<Vouch::Reply> Witness::Testify(const Vouch& request) {
 }
 
 Result<> Witness::Overrule() {
-  TRY(Touch());
+  const Stretch stretch = TRY(Touch());
   if (store_.Check()) return {};
-  if (!etcd_is_sites_ && WitnessesOf(configs_.config()).empty()) return {};  // Its proof is a moment away.
+  // A node that has just woken, to an order that lay unread, may have a proof for the asking.
+  if (const MutexLock lock(mutex_); refused_in_ != stretch) {
+    return Fail(ErrorKind::kUnavailable, "{} has yet to ask the other nodes", ToString(catalog_.peers.self()));
+  }
   spdlog::warn("going on without proof that etcd has forgotten nothing, as the administrator says");
   eras_.End(eras_.era());
   TRY(Touch());

@@ -57,6 +57,7 @@ class Witness {
 
   Mutex mutex_;
   std::optional<Stretch> compared_in_ GUARDED_BY(mutex_);
+  std::optional<Stretch> refused_in_ GUARDED_BY(mutex_);  // It has asked the others, and got no proof.
   std::vector<NodeId> unheard_ GUARDED_BY(mutex_);
 
   WorkerPool answers_;  // Its own, since they wait for etcd.

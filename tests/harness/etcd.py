@@ -62,6 +62,7 @@ class SiteEtcd:
         folder.mkdir()
         self._host = "127.{}.{}.{}".format(*(random.SystemRandom().randint(1, 254) for _ in range(3)))
         self.urls = [f"{'https' if tls else 'http'}://{self._host}:{21000 + i}" for i in range(members)]
+        self.advertised_urls = self.urls
         self._peers = [f"http://{self._host}:{22000 + i}" for i in range(members)]
         self._tls_files = {}
         if tls:
@@ -85,7 +86,7 @@ class SiteEtcd:
         founders = ",".join(f"m{i}={peer}" for i, peer in enumerate(self._peers))
         tls = "--cert-file server.pem --key-file server.key --trusted-ca-file ca.pem --client-cert-auth"
         for i in set(range(len(self.urls))) - set(self._processes):
-            flags = f"""--name m{i} --listen-client-urls {self.urls[i]} --advertise-client-urls {self.urls[i]}
+            flags = f"""--name m{i} --listen-client-urls {self.urls[i]} --advertise-client-urls {self.advertised_urls[i]}
                 --listen-peer-urls {self._peers[i]} --initial-advertise-peer-urls {self._peers[i]}
                 --initial-cluster {founders} {tls if self._tls_files else ""}"""
             with open(self._folder / f"m{i}.log", "a") as log:
