@@ -38,13 +38,14 @@ def parse_arguments():
     parser.add_argument("--jobs", type=int, default=1000, help="at least; clients go on until the last fault is over")
     parser.add_argument("--nodes", type=int, default=9)
     parser.add_argument("--slots", type=int, default=1, help="for each node")
+    parser.add_argument("--memory", default="512M", help="for each node")
     parser.add_argument("--clients", type=int, default=10)
     names = [*dict.fromkeys(fault.family for fault in FAULTS), *(fault.name for fault in FAULTS)]
     parser.add_argument("--only", type=faults_named, default=[f for f in FAULTS if f.is_default], help=", ".join(names))
     parser.add_argument("--lasting", type=float, default=LASTING_S, metavar="SECONDS", help="of a lasting fault")
     parser.add_argument("--programs", type=Path, help="a folder of the checker's programs; missing ones are built")
     parser.add_argument("--prepare", action="store_true", help="only build those programs")
-    parser.add_argument("--kinds", nargs="+", choices=sorted(set(jobs.KINDS)), default=jobs.KINDS, help="of job")
+    parser.add_argument("--kinds", nargs="+", choices=sorted({*jobs.KINDS, *jobs.LONG_KINDS}), default=jobs.KINDS, help="of job")
     parser.add_argument("--folder", type=Path, help="a new one, for the record and the nodes' logs")
     parser.add_argument("--cluster", type=Path, help="use this new one, and read its faults from stdin; see outside.py")
     parser.add_argument("--check", type=Path, metavar="RECORD", help="only check a record that was made earlier")
@@ -57,7 +58,7 @@ def make_record(options, path, isolated):
     if not isolated:
         print("no partitions or full disks: they need user namespaces, iproute2 and nftables", file=sys.stderr)
     net = network.Router() if isolated else network.Loopback()
-    hosts = Hosts(path.parent / "cluster", net, options.nodes, options.slots)
+    hosts = Hosts(path.parent / "cluster", net, options.nodes, options.slots, options.memory)
     for host in hosts[::3] if isolated else []:
         host.mount_small_disk()
 

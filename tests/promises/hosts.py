@@ -154,9 +154,9 @@ def _copy(source, target):
 class Hosts(list):
     """Leaving a `with` block kills the nodes."""
 
-    def __init__(self, folder, network, count, slots):
+    def __init__(self, folder, network, count, slots, memory="512M"):
         self.folder = Path(folder)
-        self.resources = ["--slots", str(slots), "--memory", "512M"]
+        self.resources = ["--slots", str(slots), "--memory", memory]
         self._network = network
         self._attached = count
         places = [network.attach(index) for index in range(count)]

@@ -5,8 +5,10 @@ import random
 from promises import programs
 
 # These also work out their answers with no fork.
-SELF_CHECKING = ["totals", "stripes", "overwrites", "chain", "straggler"]
-KINDS = ["sums", "nested", "failures", "conflict", "data", "data", "logged", "logged", "regression", *SELF_CHECKING]
+SHORT_SELF_CHECKING = ["totals", "stripes", "overwrites", "chain", "straggler"]
+LONG_KINDS = ["rounds"]  # Only if they are asked for.
+SELF_CHECKING = [*SHORT_SELF_CHECKING, *LONG_KINDS]
+KINDS = ["sums", "nested", "failures", "conflict", "data", "data", "logged", "logged", "regression", *SHORT_SELF_CHECKING]
 SHARED_INPUTS = 4  # Half of the jobs with an input use one of these, and the rest have their own.
 
 

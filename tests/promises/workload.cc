@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <cstdlib>
 #include <iostream>
 #include <map>
 #include <numeric>
@@ -334,21 +335,68 @@ std::size_t LateClock() {
   return kPieces;
 }
 
+// Tens of seconds of rounds, each of which reads what the last wrote: with second tries, one at a time, nested, and
+// with bulky text. Then the root works alone, and reads it all. Its table is larger than a small node.
+std::size_t Rounds() {
+  constexpr std::size_t kStripes = 64, kStripeWords = 8192, kParts = 8, kTableWords = 20 << 20, kCrowd = 5000;
+  alignas(1 << 16) static std::uint64_t stripes[kStripes][4 * kStripeWords];  // With gaps, so that nobody reads ahead.
+  static void* volatile kept[kStripes];
+  const std::uint64_t salt = tine::io::random();
+  const auto next = [&](std::uint64_t word, std::size_t at) { return word * 6364136223846793005 + at + salt; };
+  const auto stir = [&](std::size_t stripe) {
+    for (std::size_t i = 0; i < kStripeWords; ++i)
+      stripes[stripe][i] = next(stripes[stripe][i], stripe * kStripeWords + i);
+  };
+  const auto stir_all = [&] {
+    Work(salt, 1'000'000);
+    for (std::size_t stripe = 0; stripe < kStripes; ++stripe) stir(stripe);
+  };
+  Words table(kTableWords);
+  for (std::size_t i = 0; i < table.size(); ++i) table[i] = next(i, 0);
+
+  for (std::size_t stripe = 0; stripe < kStripes; ++stripe) {
+    tine::fork([&] { Work(stripe, 1'000'000), stir(stripe); }, Counted()).join();
+  }
+  const auto collide = [&](std::size_t i) {
+    if (i >= kStripes) return;
+    kept[i] = std::calloc(std::size_t{60} << 30, 1);  // Only addresses, but so many that some children pick the same.
+    Work(i, 1'000'000), stir(i);
+  };
+  tine::parallel_for(kCrowd, collide, Counted());
+  const std::size_t plain = Between(20, 40), nested = Between(0, 60), passes = Between(1, 3);
+  for (std::size_t round = 0; round < plain; ++round) tine::fork(stir_all, Counted()).join();
+  for (std::size_t round = 0; round < nested; ++round) {
+    tine::fork([&] { tine::fork(stir_all, Counted()).join(); }, Counted()).join();
+  }
+  const auto rewrite = [&](std::size_t part) {
+    Work(part);
+    for (std::size_t i = part * kTableWords / kParts; i < (part + 1) * kTableWords / kParts; ++i) {
+      table[i] = next(table[i], i);
+      if (i % 8192 == 0) std::printf("%lx%c", table[i], i % 65536 == 0 ? '\n' : ' ');
+    }
+    std::puts("");
+  };
+  for (std::size_t pass = 0; pass < passes; ++pass) tine::parallel_for(kParts, rewrite, Counted());
+
+  const std::size_t alone = Between(1000, 3000);
+  for (std::size_t piece = 0; piece < alone; ++piece) Work(piece);
+  const auto after = [&](std::uint64_t word, std::size_t at, std::size_t turns) {
+    for (; turns > 0; --turns) word = next(word, at);
+    return word;
+  };
+  for (std::size_t at = 0; at < kStripes * kStripeWords; ++at) {
+    wrong += stripes[at / kStripeWords][at % kStripeWords] != after(0, at, 2 + plain + nested);
+  }
+  for (std::size_t i = 0; i < table.size(); ++i) wrong += table[i] != after(next(i, 0), i, passes);
+  return 2 * kStripes + plain + nested + passes * kParts + alone;
+}
+
 int main(int, char** argv) {
-  const std::map<std::string, std::size_t (*)()> kinds = {{"sums", Sums},
-                                                          {"nested", Nested},
-                                                          {"failures", Failures},
-                                                          {"conflict", Conflict},
-                                                          {"data", Data},
-                                                          {"logged", Logged},
-                                                          {"vigil", Vigil<20>},
-                                                          {"totals", Totals},
-                                                          {"stripes", Stripes},
-                                                          {"overwrites", Overwrites},
-                                                          {"chain", Chain},
-                                                          {"straggler", Straggler},
-                                                          {"late_clock", LateClock},
-                                                          {"short_vigil", Vigil<2>}};
+  const std::map<std::string, std::size_t (*)()> kinds = {
+      {"sums", Sums},       {"nested", Nested},         {"failures", Failures},   {"conflict", Conflict},
+      {"data", Data},       {"logged", Logged},         {"vigil", Vigil<20>},     {"totals", Totals},
+      {"stripes", Stripes}, {"overwrites", Overwrites}, {"chain", Chain},         {"straggler", Straggler},
+      {"rounds", Rounds},   {"late_clock", LateClock},  {"short_vigil", Vigil<2>}};
   const std::size_t expected = kinds.at(argv[1])();
   std::printf("merged %lu of %zu, %a, %lu wrong\n", merged, expected, inexact_sum, wrong);
 }
