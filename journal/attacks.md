@@ -67,7 +67,7 @@ and slow or hung disks; its five stalls, and their fixes, are in [health.md](hea
   Our reading: its small requests to etcd pass and its large ones do not, and nothing moves the run to another lead.
 - Two other tests each failed once under load, and we do not know why. In `test_one_node_keeps_to_its_budget…`, at 6ccf79d, a node's own count peaked 0.2 MiB over its 128. In 18 more runs it was 119 or 120, as at 485a2a8.
   `test_nor_can_it_from_another_node_or_by_filling_a_disk[text]` was aborted, and did not repeat in 12.
-- The checker's four long runs [held at 0ecc1c0](../docs/promises.md#runs), but the joins, placement and fetching since then have had none. A job that crashes its lead goes on to crash each node in turn.
+- The checker's four long runs [held at 0ecc1c0](../docs/promises.md#runs), but the joins, placement and fetching since then have had none.
 - Tasks that are paused for memory count as fetching, so with more of them than slots the run is throttled, and a join's children run one at a time. At `--slots 1 --memory 64M` that looked like a deadlock:
   the parent was waiting for a batch of 128 results that could not start, and only a tick woke it, for 20 tasks a second. It is now woken for each child, but the other slots still idle.
 - A wild load, or an unmarked store, that lands exactly in mapped marks or in the monitor is not seen ([wild-addresses.md](wild-addresses.md)).

@@ -1,5 +1,6 @@
 """A client chooses its run's id, and the files that it names. That gives it no hold on another's run."""
 
+import contextlib
 import json
 import shutil
 from pathlib import Path
@@ -141,7 +142,8 @@ def test_a_job_that_names_anothers_input_with_other_sizes_does_not_stall_its_rep
     prefixes = {f"{count:03}": (count * chunk_bytes, netlist[1]) for count in range(1, chunks)}
     holders = entry.holders | dict.fromkeys(prefixes.values(), entry.holders[netlist])
     first_of_its_shard = f"{int(run, 16) % 8 + 8:012x}"
-    cluster.wait(mallory.submit(intruder.spec(entry.program, ["x"], prefixes), holders, run=first_of_its_shard))
+    with contextlib.suppress(Refused):
+        cluster.wait(mallory.submit(intruder.spec(entry.program, ["x"], prefixes), holders, run=first_of_its_shard))
 
     lost = max(entry.holders[netlist])
     cluster.kill(f"n{lost}")

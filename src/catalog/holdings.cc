@@ -7,6 +7,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxHeardRuns = 1 << 14;      // One that is forgotten has its files read again.
 constexpr std::size_t kMaxExpectedFiles = 1 << 20;  // One that is left out may have to be sent again.
+constexpr std::uint64_t kMostSmallRecordBytes = 256 << 10;
 // A file is overdue after this long, and a second more for each so many bytes.
 constexpr auto kUploadTime = 10min;
 constexpr std::uint64_t kSlowestBytesPerSecond = 1 << 20;
@@ -58,6 +59,8 @@ Result<std::vector<FileRef>> Holdings::ShareOf(const RunEntry& entry) {
   std::vector<FileRef> files;
   for (const Part& part : entry.parts) {
     if (std::ranges::count(part.holders, self_, &Member::node) == 0) continue;
+    std::unique_lock lock(large_record_mutex_, std::defer_lock);
+    if (part.is_results && part.file.size > kMostSmallRecordBytes) lock.lock();
     Result<std::vector<FileRef>> listed = ListFiles(part, vault_);
     if (const Result<> sound = vault_.state(); !sound) return Refusal(sound.error());
     if (!listed && listed.error().kind == ErrorKind::kNotFound) listed = std::vector{part.file};

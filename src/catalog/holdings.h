@@ -83,6 +83,7 @@ class Holdings {
   Vault& vault_;
   Proofs proofs_{vault_};
   std::array<std::mutex, 16> run_mutexes_;  // Held from reading a manifest to replacing it.
+  std::mutex large_record_mutex_;           // One is read at a time, since it takes several times its size.
 
   std::mutex mutex_;
   std::map<RunId, Time> first_heard_;

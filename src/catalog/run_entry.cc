@@ -12,7 +12,7 @@ Result<T> DecodeVersioned(ByteView bytes, std::string_view what) {
   if (bytes.empty() || bytes[0] != kFormatVersion) {
     return Fail(ErrorKind::kBadInput, "{} has an unknown format; use the version of Tine that wrote it", what);
   }
-  return Decode<T>(bytes.subspan(1), what);
+  return Decode<T>(bytes.subspan(1), what, /*element_bytes=*/4 * bytes.size() + (32 << 20));
 }
 
 }  // namespace

@@ -32,12 +32,10 @@ std::optional<RunEntry> Sound(const std::optional<etcd::Entry>& found) {
 
 // A member that restarts with a wrong byte in a key keeps the value under that key for good. Once the run has a sound
 // entry again, there is nothing more to report.
-bool IsStray(const etcd::Entry& found, std::span<const etcd::Entry> all, RunTable::Scope scope) {
+bool IsStray(const etcd::Entry& found, std::span<const RunId> sound) {
   if (!found.damaged) return false;
   const Result<RunEntry> unchecked = DecodeEntry(AsBytes(*found.damaged));
-  if (!unchecked) return false;
-  const auto proper = std::ranges::find(all, Key(scope, unchecked->id), &etcd::Entry::key);
-  return proper != all.end() && !proper->damaged;
+  return unchecked && std::ranges::count(sound, unchecked->id) > 0;
 }
 
 // The wrong byte is in the key or in the value, so one of the two still names the run.
@@ -60,29 +58,43 @@ Result<bool> IsAnyHidden(etcd::KeyValueStore& store, std::span<const RunId> runs
   return !reads.then.empty() && !TRY(store.Commit(reads)).entries.empty();
 }
 
-Result<std::vector<etcd::Entry>> ReadInPages(etcd::KeyValueStore& store, std::span<const std::string> prefixes) {
-  std::vector<etcd::Entry> all;
+// If its entries are like these.
+std::size_t EntriesPerPage(std::span<const etcd::Entry> sample) {
+  constexpr std::size_t kPageBytes = 2 << 20;
+  std::size_t bytes = 1;
+  for (const etcd::Entry& entry : sample) bytes += entry.value.size();
+  return std::clamp<std::size_t>(kPageBytes * sample.size() / bytes, 2, RunTable::kPageEntries);
+}
+
+Result<> ReadInPages(etcd::KeyValueStore& store, std::span<const std::string> prefixes,
+                     const std::function<void(etcd::Entry)>& visit) {
+  constexpr std::size_t kSampleEntries = 16;
   std::optional<etcd::Revision> first;
   for (const std::string& prefix : prefixes) {
-    etcd::Get get{.key = prefix, .prefix = true, .limit = RunTable::kPageEntries};
-    for (bool is_last = false; !is_last;) {
+    etcd::Get get{.key = prefix, .prefix = true, .limit = kSampleEntries};
+    for (bool is_last = false, is_sample = true; !is_last;) {
       etcd::Outcome page = TRY(store.Commit({.then = {get}}));
       if (!first) first = page.revision;
       if (!etcd::AreOfOneEra(*first, page.revision)) {
         return Fail(ErrorKind::kUnavailable, "etcd has just gone back to an earlier state; try again");
       }
       is_last = page.entries.size() < get.limit;
+      if (std::exchange(is_sample, false) && !is_last) {
+        get.limit = EntriesPerPage(page.entries);
+        continue;
+      }
       // A damaged entry's key may be wrong, so the next page starts after a sound one.
       while (!is_last && !page.entries.empty() && page.entries.back().damaged) page.entries.pop_back();
       if (page.entries.empty()) {
         get.limit *= 2;
       } else if (!is_last) {
         get.from = page.entries.back().key.substr(prefix.size()) + '\0';
+        get.limit = std::min<std::size_t>(EntriesPerPage(page.entries), 2 * get.limit);
       }
-      std::ranges::move(page.entries, std::back_inserter(all));
+      for (etcd::Entry& entry : page.entries) visit(std::move(entry));
     }
   }
-  return all;
+  return {};
 }
 
 etcd::Transaction CompareAndSet(const RunEntry& entry, etcd::Revision basis) {
@@ -144,25 +156,31 @@ Result<std::vector<StoredEntry>> RunTable::Read(std::span<const RunId> runs) {
 }
 
 Result<std::vector<StoredEntry>> RunTable::List(std::span<const unsigned> shards, Scope scope,
-                                                std::set<RunId>* left_out) {
+                                                std::set<RunId>* left_out, const Filter& filter) {
   std::vector<std::string> prefixes;
   for (const unsigned shard : shards) prefixes.push_back(ShardPrefix(scope, shard));
-  return ListUnder(prefixes, scope, left_out);
+  return ListUnder(prefixes, left_out, filter);
 }
 
-Result<std::vector<StoredEntry>> RunTable::ListAll(Scope scope, std::set<RunId>* left_out) {
-  return ListUnder(std::array{ScopePrefix(scope)}, scope, left_out);
+Result<std::vector<StoredEntry>> RunTable::ListAll(Scope scope, std::set<RunId>* left_out, const Filter& filter) {
+  return ListUnder(std::array{ScopePrefix(scope)}, left_out, filter);
 }
 
-Result<std::vector<StoredEntry>> RunTable::ListUnder(std::span<const std::string> prefixes, Scope scope,
-                                                     std::set<RunId>* left_out) {
-  const std::vector<etcd::Entry> all = TRY(ReadInPages(store_, prefixes));
+Result<std::vector<StoredEntry>> RunTable::ListUnder(std::span<const std::string> prefixes, std::set<RunId>* left_out,
+                                                     const Filter& filter) {
   std::vector<StoredEntry> entries;
-  for (const etcd::Entry& found : all) {
-    if (IsStray(found, all, scope)) continue;
-    Result<StoredEntry> entry = Parse(found);
-    if (entry) entries.push_back(*std::move(entry));
-    if (!entry && left_out != nullptr) left_out->merge(SuspectsOf(found));
+  std::vector<RunId> sound;
+  std::vector<etcd::Entry> damaged;
+  const auto take = [&](const etcd::Entry& found) {
+    Result<StoredEntry> stored = Parse(found);
+    if (!stored && left_out != nullptr) left_out->merge(SuspectsOf(found));
+    if (stored) sound.push_back(stored->entry.id);
+    if (stored && (!filter || filter(stored->entry))) entries.push_back(*std::move(stored));
+  };
+  TRY(ReadInPages(store_, prefixes,
+                  [&](etcd::Entry found) { found.damaged ? damaged.push_back(std::move(found)) : take(found); }));
+  for (const etcd::Entry& found : damaged) {
+    if (!IsStray(found, sound)) take(found);
   }
   return entries;
 }

@@ -22,14 +22,17 @@ class RunTable {
   // Runs are spread over shards, each of which can be listed alone.
   static constexpr unsigned kShards = 8;
   static constexpr std::size_t kMaxEntryBytes = 512 << 10;
-  // A listing reads this many entries at a time, and so is no snapshot. A member of etcd that is late with an answer is
-  // taken for a failed one, so no request may grow with the number of runs.
+  // A listing reads this many entries at a time, or fewer if they are large, and so is no snapshot. A member of etcd
+  // that is late with an answer is taken for a failed one, so no request may grow with the number of runs.
   static constexpr std::size_t kPageEntries = 1000;
 
   enum class Scope : std::uint8_t { kAll, kUnsettled };
 
   // Edits an entry, whose version has already been raised. False: write nothing.
   using Change = std::function<Result<bool>(RunEntry&)>;
+
+  // Sees each entry of a listing as it comes, and says whether to return it. All of them may not fit in memory.
+  using Filter = std::function<bool(const RunEntry&)>;
 
   explicit RunTable(etcd::KeyValueStore& store) : store_(store) {}
 
@@ -39,9 +42,10 @@ class RunTable {
   Result<std::vector<StoredEntry>> Read(std::span<const RunId> runs);
   // The runs whose entries may have been left out are added to `left_out`.
   Result<std::vector<StoredEntry>> List(std::span<const unsigned> shards, Scope scope,
-                                        std::set<RunId>* left_out = nullptr);
+                                        std::set<RunId>* left_out = nullptr, const Filter& filter = {});
   // Every shard, tombstones and all.
-  Result<std::vector<StoredEntry>> ListAll(Scope scope = Scope::kAll, std::set<RunId>* left_out = nullptr);
+  Result<std::vector<StoredEntry>> ListAll(Scope scope = Scope::kAll, std::set<RunId>* left_out = nullptr,
+                                           const Filter& filter = {});
 
   // Applies `change` to `known` and writes that, unless the entry is no longer as known; then it starts again from the
   // current one. Returns the entry afterwards. kNotFound if it has vanished. After kUnavailable it may have been
@@ -67,8 +71,8 @@ class RunTable {
   Result<bool> FenceUnlessListed(RunId run);
 
  private:
-  Result<std::vector<StoredEntry>> ListUnder(std::span<const std::string> prefixes, Scope scope,
-                                             std::set<RunId>* left_out);
+  Result<std::vector<StoredEntry>> ListUnder(std::span<const std::string> prefixes, std::set<RunId>* left_out,
+                                             const Filter& filter);
   Result<StoredEntry> Parse(const etcd::Entry& found, std::optional<RunId> run = {});
 
   etcd::KeyValueStore& store_;

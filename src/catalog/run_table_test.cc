@@ -136,6 +136,19 @@ TEST(RunTable, NoAnswerOfEtcdGrowsWithTheNumberOfRuns) {
   EXPECT_THAT(*table.List(std::array{1U, 7U}, RunTable::Scope::kAll), SizeIs(1250));
 }
 
+TEST(RunTable, LargeEntriesComeAFewAtATimeAndNeedNotBeKept) {
+  ObservedStore store;
+  RunTable table(store);
+  for (std::uint64_t id = 0; id < 100; ++id) {
+    const RunSpec spec{.job = {.arguments = {std::string(256 << 10, 'x')}}};
+    ASSERT_TRUE(table.Replace({{{.id = RunId{id}, .stage = RunStage::kSettled, .spec = spec}}}));
+  }
+  store.on_outcome = [](etcd::Outcome& outcome) { EXPECT_LE(outcome.entries.size(), 16); };
+  std::size_t seen = 0;
+  EXPECT_THAT(*table.ListAll(RunTable::Scope::kAll, nullptr, [&](const RunEntry&) { return ++seen == 1; }), SizeIs(1));
+  EXPECT_EQ(seen, 100);
+}
+
 TEST(RunTable, AListingIsNotPiecedTogetherFromTwoEras) {
   ObservedStore store;
   etcd::EraStore eras(store, "/nonexistent");

@@ -25,15 +25,19 @@ Result<std::uint64_t> ShortRunCounter::Count(const ClusterView& view) {
     ++counts_going_on_;
   }
   const Deadline start = After(0s);
-  const Result<std::vector<StoredEntry>> runs = table_.ListAll();
+  std::uint64_t all_runs = 0;
+  std::uint64_t short_runs = 0;
+  const auto runs = table_.ListAll(RunTable::Scope::kAll, nullptr, [&](const RunEntry& entry) {
+    ++all_runs;
+    short_runs += IsShortOfCopies(entry, view);
+    return false;
+  });
   const MutexLock lock(mutex_);
   --counts_going_on_;
   count_ended_.notify_all();
   if (!runs) return std::unexpected(runs.error());
-  const std::uint64_t short_runs =
-      std::ranges::count_if(*runs, [&](const StoredEntry& run) { return IsShortOfCopies(run.entry, view); });
   // One page may have been slow only because etcd was, and is cheap to read again.
-  if (runs->size() < RunTable::kPageEntries) return short_runs;
+  if (all_runs < RunTable::kPageEntries) return short_runs;
   last_ = {view.live, view.copies(), short_runs, After(std::min(kRestPerCount * (After(0s) - start), kLongestRest))};
   return short_runs;
 }

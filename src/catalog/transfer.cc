@@ -10,6 +10,7 @@
 namespace tine {
 namespace {
 
+constexpr std::size_t kFilesPerOffer = 16384;
 constexpr std::size_t kHashesPerOffer = 1024;
 constexpr std::size_t kMostBytesPerPut = 1
                                          << 20;  // Each end holds several copies, and a client knows no node's budget.
@@ -43,9 +44,19 @@ class Push {
       : courier_(courier), source_(source), nodes_(nodes.begin(), nodes.end()) {}
 
   Result<Failures> Run(const std::vector<FileRef>& files) {
+    std::vector<FileRef> lacking;
+    std::set<NodeId> wanting;
+    for (std::size_t first = 0; first == 0 || first < files.size(); first += kFilesPerOffer) {
+      const auto some = std::span(files).subspan(first, std::min(kFilesPerOffer, files.size() - first));
+      std::vector<NodeId> nodes = nodes_;
+      std::ranges::copy(KeepThoseLacking(nodes, OfferFiles{{some.begin(), some.end()}}, [](FileRef f) { return f; }),
+                        std::back_inserter(lacking));
+      wanting.insert(nodes.begin(), nodes.end());
+    }
+    std::erase_if(nodes_, [&](NodeId node) { return !wanting.contains(node); });
+
     std::vector<Hash> batch;
-    for (const FileRef& file :
-         KeepThoseLacking(nodes_, OfferFiles{files}, [](FileRef f) { return std::pair(f.root, f.size); })) {
+    for (const FileRef& file : lacking) {
       for (const Hash& hash : TRY(FileReader(source_, file).ListBlobs())) {
         batch.push_back(hash);
         if (batch.size() == kHashesPerOffer) TRY(Send(std::exchange(batch, {})));

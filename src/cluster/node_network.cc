@@ -187,6 +187,8 @@ bool NodeNetwork::HasQuorumIfSeated() const {
   return !own || own->voting();
 }
 
+Result<> NodeNetwork::CheckRoomInEtcd(std::size_t entry_bytes) { return client_->CheckRoomFor(entry_bytes); }
+
 Result<NodeId> NodeNetwork::RecoverEtcd() {
   if (const std::shared_ptr<etcd::Member> own = member()) return own->Recover();
   return Fail(ErrorKind::kUnavailable, "{} runs no member of etcd", ToString(transport_->self()));

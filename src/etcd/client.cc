@@ -5,6 +5,7 @@
 #include "etcd/cross_check.h"
 #include "etcd/gateway_json.h"
 #include "etcd/prefix_watch.h"
+#include "etcd/space.h"
 
 namespace tine::etcd {
 namespace {
@@ -62,6 +63,19 @@ std::unique_ptr<Watch> Client::WatchPrefix(std::string prefix, std::function<voi
 }
 
 std::uint64_t Client::CountBreaks() { return gateway_->CountBreaks(); }
+
+Result<> Client::CheckRoomFor(std::size_t entry_bytes) {
+  constexpr std::chrono::seconds kSpaceStands{1};
+  if (gateway_->is_sites()) return {};
+  const MutexLock lock(mutex_);
+  if (Passed(space_stands_until_)) {
+    Result<Gateway::Line> line = gateway_->Open({});
+    const Result<Space> space = line ? ReadSpace(*line->connection) : std::unexpected(line.error());
+    if (space) space_ = std::make_unique<Space>(*space);
+    space_stands_until_ = After(kSpaceStands);
+  }
+  return space_ ? space_->CheckRoomFor(entry_bytes) : Result<>();
+}
 
 void Client::TryLast(const std::set<NodeId>& nodes) { gateway_->TryLast(nodes); }
 

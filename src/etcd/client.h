@@ -4,14 +4,17 @@
 #include <set>
 #include <vector>
 
+#include "base/mutex.h"
 #include "etcd/key_value_store.h"
 #include "etcd/site_etcd.h"
 #include "net/credentials.h"
+#include "net/deadline.h"
 
 namespace tine::etcd {
 
 class CrossCheck;
 class Gateway;
+struct Space;
 
 // The KeyValueStore of a real node: etcd 3.4, through its JSON gateway, over mutual TLS. Nodes spread themselves over
 // the members by their ids, and move on when one fails. What one member answers, a second confirms: see CrossCheck.
@@ -32,6 +35,8 @@ class Client final : public KeyValueStore {
   std::unique_ptr<Watch> WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) override;
 
   void SetMembers(const std::vector<MemberAddress>& members);
+  // See Space::CheckRoomFor. It passes if no member says how full it is, and for a site's etcd.
+  Result<> CheckRoomFor(std::size_t entry_bytes);
   // See Continuity.
   std::uint64_t CountBreaks();
   // See Gateway::TryLast.
@@ -44,6 +49,10 @@ class Client final : public KeyValueStore {
   const std::chrono::milliseconds renewal_patience_;
   std::unique_ptr<Gateway> gateway_;
   std::unique_ptr<CrossCheck> check_;
+
+  Mutex mutex_;
+  std::unique_ptr<Space> space_ GUARDED_BY(mutex_);
+  Deadline space_stands_until_ GUARDED_BY(mutex_);
 };
 
 }  // namespace tine::etcd

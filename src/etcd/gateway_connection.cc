@@ -55,6 +55,14 @@ Result<nlohmann::json> GatewayConnection::Call(std::string_view method, const nl
   return ParseMessage(std::exchange(response_, nullptr)->body());
 }
 
+Result<std::string> GatewayConnection::Get(std::string_view path, std::chrono::milliseconds patience) {
+  response_ = std::make_unique<Response>();
+  stream_->Limit(patience);
+  TRY(stream_->Write(AsBytes(fmt::format("GET {} HTTP/1.1\r\nHost: etcd\r\n\r\n", path))));
+  while (!response_->parser.is_done()) TRY(ReadMore());
+  return std::move(std::exchange(response_, nullptr)->body());
+}
+
 Result<> GatewayConnection::Begin(std::string_view method, const nlohmann::json& request,
                                   std::chrono::milliseconds patience) {
   response_ = std::make_unique<Response>();

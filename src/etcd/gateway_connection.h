@@ -23,6 +23,9 @@ class GatewayConnection {
   Result<nlohmann::json> Call(std::string_view method, const nlohmann::json& request,
                               std::chrono::milliseconds patience, const std::stop_token& stop);
 
+  // The body of a page that is not the gateway's, such as /metrics.
+  Result<std::string> Get(std::string_view path, std::chrono::milliseconds patience);
+
   // For a method that answers with an endless stream: Begin, then Next for each message.
   Result<> Begin(std::string_view method, const nlohmann::json& request, std::chrono::milliseconds patience);
   Result<nlohmann::json> Next(const std::stop_token& stop);

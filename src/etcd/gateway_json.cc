@@ -142,6 +142,9 @@ std::optional<Refusal> ToRefusal(const Json& response) {
   const ErrorKind kind = code == kNotFound                                 ? ErrorKind::kNotFound
                          : code == kInvalidArgument || code == kOutOfRange ? ErrorKind::kBadInput
                                                                            : ErrorKind::kUnavailable;
+  if (message.ends_with("database space exceeded")) {
+    return Refusal{{kind, "it is full: " + message + "; see \"When etcd is full\" in operations.md"}};
+  }
   return Refusal{{kind, message}, message.ends_with("no leader") || message.ends_with("not supported for learner")};
 }
 

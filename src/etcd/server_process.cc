@@ -19,6 +19,8 @@
 #include "etcd/gateway_json.h"
 #include "etcd/pause.h"
 #include "etcd/prefix_watch.h"
+#include "etcd/space.h"
+#include "etcd/strangers.h"
 #include "net/deadline.h"
 #include "net/socket.h"
 
@@ -130,6 +132,12 @@ Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
     running.process.Kill();
     spdlog::info("{}; restarting its etcd", *why);
   });
+  running_->space_keeper = StartThread([own = options_.own(), credentials = options_.credentials](
+                                           const std::stop_token& stop) { KeepSpace(stop, own, credentials); });
+  running_->doorkeeper =
+      StartThread([&running = *running_, port = options_.own().client.port](const std::stop_token& stop) {
+        TurnStrangersAway(stop, running.process, port);
+      });
   return {};
 }
 
@@ -291,6 +299,7 @@ std::vector<std::string> ServerProcess::Arguments(const Bootstrap& bootstrap) co
 
   flag("max-txn-ops", Transaction::kMaxOperations);
   flag("experimental-watch-progress-notify-interval", fmt::format("{}s", kWatchProgressInterval.count()));
+  flag("quota-backend-bytes", kQuotaBytes);
   flag("auto-compaction-mode", "revision");
   flag("auto-compaction-retention", 10'000);
   flag("snapshot-count", 10'000);

@@ -94,6 +94,8 @@ class ServerProcess {
     bool alone = false;
     std::atomic<bool> was_stopped = false;
     std::jthread pause_watch;
+    std::jthread space_keeper;
+    std::jthread doorkeeper;
   };
 
   ServerProcess(MemberOptions options, std::string program)

@@ -50,6 +50,7 @@ class FrameReader {
   // Takes note that the first `size` bytes of Space() were filled.
   Result<std::optional<WireFrame>> Filled(std::size_t size);
 
+  std::size_t filled_bytes() const { return body_filled_; }
   bool inside_frame() const { return header_filled_ != 0; }
 
  private:

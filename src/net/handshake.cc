@@ -3,6 +3,8 @@
 namespace tine {
 namespace {
 
+constexpr std::size_t kMostHelloBytes = 4096;
+
 class Handshaker : public std::enable_shared_from_this<Handshaker> {
  public:
   Handshaker(EventLoop& loop, const TransportOptions& options, std::unique_ptr<TlsStream> stream,
@@ -55,6 +57,7 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
     while (stage_ == Stage::kHello) {
       const std::size_t size = TRY(stream_->Read(reader_.Space()));
       if (size == 0) break;
+      if (reader_.filled_bytes() > kMostHelloBytes) return Fail(ErrorKind::kBadInput, "its hello is too long");
       if (const std::optional<WireFrame> hello = TRY(reader_.Filled(size))) {
         TRY(stream_->Flush());  // Our own, so that the other side too can say what is wrong.
         if (dialled_ && CheckHello(*hello, Dismissal()))

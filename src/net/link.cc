@@ -7,6 +7,7 @@ namespace {
 
 // How much a link reads or writes before the others on its loop get a turn.
 constexpr std::size_t kTurnBytes = 256 << 10;
+constexpr std::size_t kMostBytesNotHoarded = 32 << 10;
 
 std::size_t QueuedSize(const WireFrame& frame) { return sizeof frame + frame.body.size(); }
 
@@ -22,6 +23,28 @@ bool Link::ending() const {
   return ending_;
 }
 
+Link::Hoard Link::hoard() const {
+  const std::lock_guard lock(mutex_);
+  return hoard_;
+}
+
+void Link::SetHoard(std::size_t bytes) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (ending_ || bytes <= kMostBytesNotHoarded) return void(hoard_ = {});
+    hoard_ = {bytes, hoard_.bytes == 0 ? After(std::chrono::seconds(0)) : hoard_.since};
+  }
+  context_.on_hoard();
+}
+
+std::size_t Link::DropHoard() {
+  const std::lock_guard lock(mutex_);
+  if (hoard_.bytes == 0) return 0;
+  ending_ = true;
+  Abort({ErrorKind::kUnavailable, "the node keeps too much for slow clients"});
+  return std::exchange(hoard_, {}).bytes;
+}
+
 void Link::Attach(std::unique_ptr<TlsStream> stream) {
   loop_.Post([self = shared_from_this(), this, stream = std::move(stream)]() mutable {
     if (closed_) return;
@@ -35,6 +58,7 @@ void Link::Attach(std::unique_ptr<TlsStream> stream) {
 
 Link::Queued Link::Enqueue(WireFrame& frame) {
   frame.Seal();
+  if (frame.kind == FrameKind::kReply) SetHoard(frame.body.size());
   const std::lock_guard lock(mutex_);
   if (ending_) return Queued::kEnding;
   // An empty queue takes anything, so that a peer that has stalled cannot keep us from talking to the others.
@@ -59,8 +83,10 @@ void Link::Discard() {
   waiter_.reset();
   stream_.reset();
   alarm_.Cancel();
+  outgoing_.reset();
   const std::lock_guard lock(mutex_);
   ending_ = true;
+  hoard_ = {};
   queue_.clear();
   context_.queued_bytes -= std::exchange(queued_bytes_, 0);
 }
@@ -101,6 +127,7 @@ Result<> Link::Receive(WireFrame frame) {
     CloseIfBothSaidGoodbye();
     return {};
   }
+  if (is_request && std::exchange(beats_in_request_, 0) > 0) SetHoard(0);
   owes_answer_ = true;
   idle_beats_ = 0;
   context_.on_frame(*this, std::move(frame));
@@ -144,7 +171,8 @@ Result<bool> Link::SendBatch() {
 
     owes_answer_ = false;
     if (outgoing_->kind == FrameKind::kMessage) awaits_answer_ = true, idle_beats_ = 0;
-    if (outgoing_->kind == FrameKind::kReply) serving_ = false;
+    if (outgoing_->kind == FrameKind::kReply) serving_ = part.size() < rest.size();
+    if (outgoing_->kind == FrameKind::kReply && !serving_) SetHoard(0);
     if (outgoing_->kind == FrameKind::kGoodbye) said_goodbye_ = true;
     if (part.size() == rest.size()) outgoing_.reset();
   }
@@ -160,6 +188,9 @@ void Link::Beat() {
     silent_beats_ = waiting ? silent_beats_ + 1 : 0;
     if (silent_beats_ > context_.options.silent_beats) return Close(Fail(ErrorKind::kUnavailable, "it fell silent"));
     if (++idle_beats_ > context_.options.idle_beats) SayGoodbye();
+  }
+  if (!to_node() && reader_.inside_frame() && ++beats_in_request_ > 2) {
+    SetHoard(std::max(reader_.filled_bytes(), hoard().bytes));
   }
   if (!stalled && (owes_answer_ || serving_ || reader_.inside_frame())) {
     WireFrame alive{FrameKind::kAlive};

@@ -21,6 +21,7 @@ struct LinkContext {
   const TransportOptions& options;
   std::function<void(Link&, WireFrame)> on_frame;            // A node's message, or a client's request or probe.
   std::function<void(Link&, const Result<>& how)> on_close;  // With an error if frames may have been lost.
+  std::function<void()> on_hoard;                            // A client's link has a Hoard. On any thread.
   std::atomic<std::size_t> queued_bytes = 0;
 };
 
@@ -39,6 +40,16 @@ class Link : public std::enable_shared_from_this<Link> {
   bool bulk() const { return bulk_; }
   bool ending() const;
 
+  // What a client makes the node keep for as long as it likes: a large reply that it has not read, or a large request
+  // that it is slow to finish.
+  struct Hoard {
+    std::size_t bytes = 0;
+    Deadline since;
+  };
+  Hoard hoard() const;
+  // Hangs up, if there still is one. Returns its size.
+  std::size_t DropHoard();
+
   void Attach(std::unique_ptr<TlsStream> stream);
   // Moves from `frame` only if it is queued.
   Queued Enqueue(WireFrame& frame);
@@ -51,6 +62,7 @@ class Link : public std::enable_shared_from_this<Link> {
  private:
   bool to_node() const { return std::holds_alternative<NodeId>(peer_); }
   void PushLocked(WireFrame frame);
+  void SetHoard(std::size_t bytes);
 
   void Read();
   Result<> Receive(WireFrame frame);
@@ -71,6 +83,7 @@ class Link : public std::enable_shared_from_this<Link> {
   std::size_t queued_bytes_ = 0;
   bool writing_ = true;  // Write is due to run, or will be when the link is attached.
   bool ending_ = false;
+  Hoard hoard_;
 
   std::unique_ptr<TlsStream> stream_;  // Only while connected.
   std::optional<SocketWaiter> waiter_;
@@ -85,6 +98,7 @@ class Link : public std::enable_shared_from_this<Link> {
   bool serving_ = false;        // A client's request has no reply yet.
   bool owes_answer_ = false;    // We have received something, and sent nothing since.
   bool awaits_answer_ = false;  // The other way round.
+  unsigned beats_in_request_ = 0;
   unsigned silent_beats_ = 0;
   unsigned idle_beats_ = 0;
 };

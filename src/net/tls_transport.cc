@@ -13,6 +13,7 @@
 #include "net/handshake.h"
 #include "net/link.h"
 #include "net/listener.h"
+#include "net/lobby.h"
 #include "net/resolver.h"
 #include "net/socket.h"
 
@@ -23,6 +24,7 @@ namespace {
 constexpr std::chrono::milliseconds kRedialPause{50};
 constexpr std::size_t kMaxIncomingHandshakes = 2048;
 constexpr std::size_t kFewConnections = 16;
+constexpr std::size_t kLeastHoardBytes = 64 << 20;  // Sixteen of the largest replies with blobs.
 
 Result<Fd> ConnectTo(const Result<HostPort>& address) { return BeginConnect(TRY(address)); }
 
@@ -211,12 +213,11 @@ class LinkedTransport final : public TlsTransport {
   }
 
   void OnSocket(Fd socket) {
-    if (incoming_handshakes_ >= kMaxIncomingHandshakes) return;
-    ++incoming_handshakes_;
+    const Lobby::Ticket ticket = lobby_.Enter(socket);
     Handshake(dial_loop_, options_,
               std::make_unique<TlsStream>(std::move(socket), credentials_, std::nullopt, &traffic_), std::nullopt,
-              std::bind_front(&LinkedTransport::Bans, this), [this](Result<Connection> made) {
-                --incoming_handshakes_;
+              std::bind_front(&LinkedTransport::Bans, this), [this, ticket](Result<Connection> made) {
+                lobby_.Leave(ticket);
                 if (made) return made->is_http ? AdmitHttp(std::move(made->stream)) : Admit(*std::move(made));
                 spdlog::debug("turned a connection away: {}", made.error().message);
               });
@@ -269,6 +270,29 @@ class LinkedTransport final : public TlsTransport {
     client_handler_({std::get<std::string>(link.peer()), std::move(frame.body), reply, connected});
   }
 
+  // Hangs up on the oldest hoards of whichever user has the most, until the rest fit. One alone always does.
+  void LimitHoards() {
+    std::map<std::string, std::multimap<Deadline, std::shared_ptr<Link>>> hoards;
+    std::map<std::string, std::size_t> bytes_by_user;
+    std::size_t bytes = 0;
+    std::size_t count = 0;
+    const std::lock_guard lock(mutex_);
+    for (const std::shared_ptr<Link>& link : links_) {
+      const Link::Hoard hoard = link->hoard();
+      if (hoard.bytes == 0) continue;
+      hoards[std::get<std::string>(link->peer())].emplace(hoard.since, link);
+      bytes_by_user[std::get<std::string>(link->peer())] += hoard.bytes;
+      bytes += hoard.bytes;
+      ++count;
+    }
+    for (; bytes > std::max(options_.max_queued_bytes, kLeastHoardBytes) && count > 1; --count) {
+      auto& [user, held] = *std::ranges::max_element(bytes_by_user, {}, [](const auto& one) { return one.second; });
+      const std::size_t freed = std::min(held, hoards[user].extract(hoards[user].begin()).mapped()->DropHoard());
+      bytes -= hoards[user].empty() ? held : freed;
+      held = hoards[user].empty() ? 0 : held - freed;
+    }
+  }
+
   NodeStatus Status() override {
     NodeStatus status = probe_handler_();
     status.bytes_sent = traffic_.bytes_sent;
@@ -315,7 +339,8 @@ class LinkedTransport final : public TlsTransport {
   std::atomic<std::uint64_t> messages_received_ = 0;
   std::atomic<bool> is_banned_ = false;
   LinkContext context_{options_, std::bind_front(&LinkedTransport::OnFrame, this),
-                       std::bind_front(&LinkedTransport::OnClose, this)};
+                       std::bind_front(&LinkedTransport::OnClose, this),
+                       std::bind_front(&LinkedTransport::LimitHoards, this)};
 
   std::map<Channel, Handler> handlers_;
   std::vector<LossHandler> loss_handlers_;
@@ -330,7 +355,7 @@ class LinkedTransport final : public TlsTransport {
   EventLoop dial_loop_;
   Resolver resolver_{LookUpHost};
   std::optional<Listener> listener_;
-  std::size_t incoming_handshakes_ = 0;
+  Lobby lobby_{kMaxIncomingHandshakes};
 
   std::mutex mutex_;
   std::vector<HostPort> nodes_ = options_.nodes;

@@ -9,11 +9,14 @@ namespace {
 
 constexpr std::size_t kMaxStoredFiles = RunTable::kMaxEntryBytes / sizeof(Hash);
 
+// --memory, up to 64 GiB.
+std::uint64_t MemoryBytes() { return 256 * BufferBytes(32 * kMostBytesReadAtOnce / 256); }
+
 // Each holder reads all of a record, which takes several times its size. Only an imported one has not had to fit in a
-// lead. This is a thirty-second of --memory.
+// lead.
 std::uint64_t MaxImportedRecordBytes() {
   constexpr std::uint64_t kLeastBytes = 4 << 20;
-  return std::max(kLeastBytes, 8 * BufferBytes(kMostBytesReadAtOnce / 8));
+  return std::max(kLeastBytes, MemoryBytes() / 32);
 }
 
 std::unexpected<Error> TooLarge() {
@@ -29,6 +32,11 @@ Result<> CheckBounds(const SubmitRun& request) {
   TRY(spec.CheckName());
   if (spec.submit_time.count() < 0) return Fail(ErrorKind::kBadInput, "the job's time is before 1970; set the clock");
   if (Encode(spec).size() > RunTable::kMaxEntryBytes || request.stored.size() > kMaxStoredFiles) return TooLarge();
+  if (const std::uint64_t most_bytes = MemoryBytes();
+      !request.imported && spec.given_log && spec.given_log->size > most_bytes) {
+    return Fail(ErrorKind::kBadInput, "the input log, which its lead must hold, passes a node's {} MiB; raise --memory",
+                most_bytes >> 20);
+  }
   if (!request.imported) return {};
   if (spec.excerpt) return Fail(ErrorKind::kBadInput, "an excerpt cannot be imported; export the run that it is of");
   if (request.imported->results.file.size <= MaxImportedRecordBytes()) return {};

@@ -56,11 +56,12 @@ Binning Bin::Removal() {
 
 Result<ListBin::Reply> Bin::List() {
   ListBin::Reply items;
-  for (const auto& [entry, revision, checksum] : TRY(table_.ListAll())) {
+  TRY(table_.ListAll(RunTable::Scope::kAll, nullptr, [&](const RunEntry& entry) {
     if (entry.binned)
       items.push_back(
           {entry.Summary(), *entry.binned, PurgeTime(entry, retention()), BytesOf(entry), entry.restore_time});
-  }
+    return false;
+  }));
   return items;
 }
 
@@ -127,11 +128,13 @@ Result<std::vector<RunId>> Bin::Purge(std::span<const SeenRun> seen) {
 
 Result<> Bin::Sweep(std::span<const unsigned> shards, CensusTable& census, const std::stop_token& stop) {
   std::vector<StoredEntry> runs;
-  if (!shards.empty()) runs = TRY(table_.List(shards, RunTable::Scope::kAll));
   Size size;
-  for (const auto& [entry, revision, checksum] : runs) {
+  const auto may_be_due = [&, own = retention(), now = WallClock()](const RunEntry& entry) {
     if (entry.binned) ++size.runs, size.bytes += BytesOf(entry);
-  }
+    return IsUntimed(entry) || HasExpired(entry, own, now) ||
+           PurgeTime(entry, own).value_or(std::chrono::milliseconds::max()) <= now;
+  };
+  if (!shards.empty()) runs = TRY(table_.List(shards, RunTable::Scope::kAll, nullptr, may_be_due));
   Retention agreed;
   {
     const MutexLock lock(mutex_);

@@ -13,28 +13,6 @@ bool IsOneOf(const PeerRequest& request) {
   return (std::holds_alternative<Requests>(request) || ...);
 }
 
-// The judge gives up on a node sooner than the long limits here, which are for one that nobody can stand in for. The
-// short ones are for requests that another node could answer as well, or that will be made again.
-std::chrono::seconds Patience(const PeerRequest& request) {
-  constexpr std::uint64_t kSlowestProofBytesPerSecond = 10 << 20;
-  if (IsOneOf<ShowConfig, Vouch, ReadClock, RecallRun, WatchRun, TellLead, ReviewRun, CountLeads, DoubtLead, ShowLoad>(
-          request))
-    return 3s;
-  if (IsOneOf<Ping>(request)) return 4s;
-  if (IsOneOf<GetBlobs, SealLog, ShowRun, ObserveRun, ReadChain, AppendChain, SampleWorld>(request)) return 15s;
-  std::uint64_t bytes = 0;
-  if (const auto* offer = std::get_if<OfferFiles>(&request)) {
-    for (const FileRef& file : offer->files) bytes += file.size;
-  } else if (const auto* keep = std::get_if<KeepRun>(&request)) {
-    for (const Part& part : keep->entry.parts) bytes += part.bytes();
-  } else if (const auto* mend = std::get_if<MendRuns>(&request)) {
-    for (const MendRuns::Run& run : mend->runs) {
-      for (const Part& part : run.entry.parts) bytes += part.bytes();
-    }
-  }
-  return 60s + std::chrono::seconds(std::min<std::uint64_t>(bytes / kSlowestProofBytesPerSecond, 24h / 1s));
-}
-
 // How long a lead may take to answer on purpose, beyond which its silence is looked into.
 std::chrono::milliseconds Hold(const PeerRequest& request) {
   if (IsOneOf<ReadChain, AppendChain, SampleWorld, ShowRun>(request)) return 2s;
@@ -47,6 +25,38 @@ health::Judge::Need NeedOf(const PeerRequest& request) {
 }
 
 }  // namespace
+
+// The judge gives up on a node sooner than the long limits here, which are for one that nobody can stand in for. The
+// short ones are for requests that another node could answer as well, or that will be made again.
+std::chrono::seconds Patience(const PeerRequest& request) {
+  constexpr std::uint64_t kSlowestProofBytesPerSecond = 10 << 20;
+  if (IsOneOf<ShowConfig, Vouch, ReadClock, RecallRun, WatchRun, TellLead, ReviewRun, CountLeads, DoubtLead, ShowLoad>(
+          request))
+    return 3s;
+  if (IsOneOf<Ping>(request)) return 4s;
+  if (IsOneOf<GetBlobs, SealLog, ShowRun, ObserveRun, ReadChain, AppendChain, SampleWorld>(request)) return 15s;
+  // Each file is read by itself, however small. A record takes this much at least for each that it names.
+  constexpr std::uint64_t kSlowestProofsPerSecond = 4;
+  constexpr std::uint64_t kLeastRecordBytesPerFile = sizeof(Hash);
+  std::uint64_t bytes = 0;
+  std::uint64_t files = 0;
+  const auto add = [&](const RunEntry& entry) {
+    for (const Part& part : entry.parts) {
+      bytes += part.bytes();
+      files += part.is_results ? part.file.size / kLeastRecordBytesPerFile : 1;
+    }
+  };
+  if (const auto* offer = std::get_if<OfferFiles>(&request)) {
+    for (const FileRef& file : offer->files) bytes += file.size;
+    files = offer->files.size();
+  } else if (const auto* keep = std::get_if<KeepRun>(&request)) {
+    add(keep->entry);
+  } else if (const auto* mend = std::get_if<MendRuns>(&request)) {
+    for (const MendRuns::Run& run : mend->runs) add(run.entry);
+  }
+  return 60s + std::chrono::seconds(std::min<std::uint64_t>(
+                   bytes / kSlowestProofBytesPerSecond + files / kSlowestProofsPerSecond, 24h / 1s));
+}
 
 Peers::Peers(Transport& transport, health::Monitor& health, ClusterView view, Handler handler)
     : self_(transport.self()),

@@ -10,6 +10,9 @@
 
 namespace tine {
 
+// How long a node that seems healthy may take over the request.
+std::chrono::seconds Patience(const PeerRequest& request);
+
 // The other nodes, as the catalog sees them: which are alive, and how to ask them things. Thread-safe.
 class Peers {
  public:

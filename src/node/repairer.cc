@@ -93,7 +93,10 @@ std::chrono::nanoseconds Repairer::Survey() {
   const bool is_on_call = !seniors.empty() && !Passed(vigilant_until_);
   if (is_on_call) catalog_.peers.Tell(seniors, Ping());  // Which is how silence is found.
   Result<std::vector<StoredEntry>> runs;
-  if (!shards.empty()) runs = catalog_.table.List(shards, RunTable::Scope::kAll);
+  const auto is_wanting = [&](const RunEntry& entry) {
+    return NeedsRepair(entry, *view, lost) || IsShortOfCopies(entry, *view);
+  };
+  if (!shards.empty()) runs = catalog_.table.List(shards, RunTable::Scope::kAll, nullptr, is_wanting);
 
   short_runs_ = runs ? CountShort(*runs, *view, catalog_.peers.self()) : -1;
   if (changed) queue_.ForgetFailures();

@@ -33,6 +33,7 @@ class Roles {
   static Result<std::unique_ptr<Roles>> Start(const NodeConfig& config, const Surroundings& surroundings);
   ~Roles();
 
+  void LimitSubmissions(UserService::CheckRoom check) { user_service_.LimitSubmissions(std::move(check)); }
   void Serve(const ClientRequest& client) { user_service_.Handle(client); }
 
   const Catalog& catalog() const { return catalog_; }

@@ -155,11 +155,16 @@ Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted)
   return NoTraceOf(run, was_accepted, census, catalog.peers.self());
 }
 
-Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog) {
+Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog, const RunTable::Filter& filter) {
   std::set<RunId> left_out;
-  std::vector<StoredEntry> entries = TRY(catalog.table.ListAll(RunTable::Scope::kAll, &left_out));
+  std::vector<RunId> listed;
+  std::vector<StoredEntry> entries =
+      TRY(catalog.table.ListAll(RunTable::Scope::kAll, &left_out, [&](const RunEntry& entry) {
+        listed.push_back(entry.id);
+        return filter(entry);
+      }));
   if (left_out.empty()) return entries;
-  for (const StoredEntry& stored : entries) left_out.erase(stored.entry.id);
+  for (const RunId run : listed) left_out.erase(run);
   for (StoredEntry& stored : TRY(catalog.table.ListAll(RunTable::Scope::kUnsettled))) {
     if (left_out.erase(stored.entry.id) > 0) entries.push_back(std::move(stored));
   }
@@ -183,15 +188,23 @@ Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog) {
   return entries;
 }
 
-Result<std::vector<RunEntry>> ListEntries(const Catalog& catalog) {
+Result<std::vector<RunSummary>> ListSummaries(const Catalog& catalog) {
   const Census census = TRY(catalog.census.ReadComplete());
-  std::vector<RunEntry> entries;
-  for (const StoredEntry& stored : TRY(ListDespiteDamage(catalog))) {
+  std::vector<RunSummary> runs;
+  const auto add = [&](const RunEntry& entry) {
+    if (!entry.removed() && !entry.spec.excerpt) runs.push_back(entry.Summary());
+  };
+  const auto needs_closer_look = [&](const RunEntry& entry) {
+    if (entry.stage == RunStage::kRecorded || catalog.census.IsInDoubt(entry)) return true;
+    add(entry);
+    return false;
+  };
+  for (const StoredEntry& stored : TRY(ListDespiteDamage(catalog, needs_closer_look))) {
     if (catalog.census.IsInDoubt(stored.entry)) return BeingPutBack(stored.entry.id);
-    entries.push_back(TRY(ConfirmRecorded(catalog, stored)));
+    add(TRY(ConfirmRecorded(catalog, stored)));
   }
   if (catalog.census.era() != census.era) return Fail(ErrorKind::kUnavailable, "etcd has just gone back; try again");
-  return entries;
+  return runs;
 }
 
 Result<StoredEntry> FindEntryToChange(const Catalog& catalog, RunId run) {

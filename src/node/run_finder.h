@@ -11,13 +11,14 @@ namespace tine {
 // that something has been forgotten, whatever this node believes.
 Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted = false);
 
-// Every run, tombstones and all.
-Result<std::vector<RunEntry>> ListEntries(const Catalog& catalog);
+// Every run that a user may see.
+Result<std::vector<RunSummary>> ListSummaries(const Catalog& catalog);
 
 // etcd's entry, for a caller that is to change it. kUnavailable while it has yet to be put back.
 Result<StoredEntry> FindEntryToChange(const Catalog& catalog, RunId run);
 // Every entry, tombstones and all. One that etcd cannot give is taken from its second key or from a holder, with no
-// revision that could be written on. It is left out only if every node says that it has no such run.
-Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog);
+// revision that could be written on, and whatever `filter` would say. It is left out only if every node says that it
+// has no such run.
+Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog, const RunTable::Filter& filter);
 
 }  // namespace tine

@@ -72,8 +72,7 @@ Result<> Steward::ForgetProofsOfEarlierEras(std::span<const unsigned> shards) {
     };
     return entry.stage == RunStage::kSettled && entry.era() < era && std::ranges::any_of(entry.parts, has_proof);
   };
-  for (const StoredEntry& stored : TRY(catalog_.table.List(shards, RunTable::Scope::kAll))) {
-    if (!is_stale(stored.entry)) continue;
+  for (const StoredEntry& stored : TRY(catalog_.table.List(shards, RunTable::Scope::kAll, nullptr, is_stale))) {
     TRY(catalog_.table.Update(stored, [&](RunEntry& entry) -> Result<bool> {
       if (!is_stale(entry)) return false;
       entry.ForgetProofs();

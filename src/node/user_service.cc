@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::size_t kThreads = 16;
 constexpr std::size_t kMaxQueued = 4096;
+// A request may wait for a thread, and a relayed one is copied for each node. Only a live file's reading is larger.
+constexpr std::size_t kMaxRequestBytes = 4 << 20;
 // A thousand new connections at once take so long that all their nodes would seem silent.
 constexpr std::size_t kNodesSurveyedAtOnce = 32;
 constexpr std::chrono::hours kMostClockLead{24};  // Of a client's clock over this node's.
@@ -34,11 +36,16 @@ Result<> CheckMayUseBin(const std::string& user) {
 }
 
 // A user may read, and add blobs that nothing pins. All that pins, seals or leads is between nodes.
-bool MayRelay(const PeerRequest& request) {
-  return std::holds_alternative<OfferFiles>(request) || std::holds_alternative<OfferBlobs>(request) ||
-         std::holds_alternative<PutBlobs>(request) || std::holds_alternative<GetBlobs>(request) ||
-         std::holds_alternative<ShowRun>(request) || std::holds_alternative<WatchRun>(request) ||
-         std::holds_alternative<ObserveRun>(request);
+// Only what it writes goes to several nodes, since every reply is kept until the last has come.
+bool MayRelay(const Relay& relay) {
+  const PeerRequest& request = relay.request;
+  if (std::holds_alternative<OfferFiles>(request) || std::holds_alternative<OfferBlobs>(request) ||
+      std::holds_alternative<PutBlobs>(request)) {
+    return std::set(relay.nodes.begin(), relay.nodes.end()).size() == relay.nodes.size();
+  }
+  return relay.nodes.size() == 1 &&
+         (std::holds_alternative<GetBlobs>(request) || std::holds_alternative<ShowRun>(request) ||
+          std::holds_alternative<WatchRun>(request) || std::holds_alternative<ObserveRun>(request));
 }
 
 // Where the client says it has put a file is only where to look first. That includes nodes that are not live in `view`,
@@ -121,6 +128,11 @@ UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTab
 void UserService::Handle(const ClientRequest& client) {
   Result<UserRequest> any = DecodeRequest<UserRequest>(client.bytes);
   if (!any) return client.reply(EncodeError(any.error()));
+  if (const Relay* relayed = std::get_if<Relay>(&*any);
+      client.bytes.size() > kMaxRequestBytes && !(relayed && std::holds_alternative<WatchRun>(relayed->request))) {
+    return client.reply(
+        EncodeError({ErrorKind::kBadInput, fmt::format("the request passes {} MiB", kMaxRequestBytes >> 20)}));
+  }
   Dispatch(*std::move(any), client.reply, [&]<class Request>(Request request, Respond<Request> respond) {
     if constexpr (std::is_same_v<Request, Relay>) {
       PassOn(client.user, std::move(request), respond);
@@ -143,7 +155,7 @@ void UserService::Handle(const ClientRequest& client) {
 void UserService::PassOn(const std::string& user, Relay relay, const Respond<Relay>& respond) {
   const std::size_t node_count = catalog_.peers.view()->hosts.size();
   const auto exists = [&](NodeId node) { return std::to_underlying(node) < node_count; };
-  if (relay.nodes.empty() || !std::ranges::all_of(relay.nodes, exists) || !MayRelay(relay.request)) {
+  if (relay.nodes.empty() || !std::ranges::all_of(relay.nodes, exists) || !MayRelay(relay)) {
     return respond(Fail(ErrorKind::kBadInput, "a user may not make that request"));
   }
   if (auto* watch = std::get_if<WatchRun>(&relay.request); watch != nullptr && watch->attendant)
@@ -218,6 +230,7 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
       if (census.may_have_lost_runs()) ResolveDoubt(entry, census);
     }
     TRY(CheckSize(entry));
+    if (check_room_) TRY(check_room_(EncodeEntry(entry).size()));
     TRY(SecureSubmission(catalog_, *view, entry));
     return true;
   });
@@ -279,11 +292,7 @@ Result<RunEntry> UserService::Serve(const std::string& /*user*/, FindRun request
 }
 
 Result<std::vector<RunSummary>> UserService::Serve(const std::string& /*user*/, ListRuns /*request*/) {
-  std::vector<RunSummary> runs;
-  for (const RunEntry& entry : TRY(ListEntries(catalog_))) {
-    if (!entry.removed() && !entry.spec.excerpt) runs.push_back(entry.Summary());
-  }
-  return runs;
+  return ListSummaries(catalog_);
 }
 
 Result<etcd::Revision> UserService::Serve(const std::string& /*user*/, ReadWeightsRevision /*request*/) {
@@ -418,11 +427,13 @@ Result<CountDuties::Reply> UserService::Serve(const std::string& /*user*/, Count
   }
   // A node that is being drained may keep runs that etcd does not know of yet.
   TRY(catalog_.census.ReadComplete());
-  for (const auto& [entry, revision, checksum] : TRY(ListDespiteDamage(catalog_))) {
+  const auto count = [&](const RunEntry& entry) {
     duties.runs_led += entry.stage < RunStage::kSettled && is_named(entry.lead.node);
     const bool logs_there = entry.log && std::ranges::any_of(entry.log->replicas, is_named, &Member::node);
     duties.runs_held += logs_there || std::ranges::any_of(entry.Holders(), is_named);
-  }
+    return false;
+  };
+  for (const StoredEntry& damaged : TRY(ListDespiteDamage(catalog_, count))) count(damaged.entry);
   return duties;
 }
 

@@ -21,6 +21,10 @@ class UserService {
   UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover, Describe describe,
               Admit admit);
 
+  // Call it before any request comes. `check` is given the size of each new run's entry.
+  using CheckRoom = std::function<Result<>(std::size_t)>;
+  void LimitSubmissions(CheckRoom check) { check_room_ = std::move(check); }
+
   // For TlsTransport::ServeClients.
   void Handle(const ClientRequest& client);
 
@@ -56,6 +60,7 @@ class UserService {
   const Recover recover_;
   const Describe describe_;
   const Admit admit_;
+  CheckRoom check_room_;
   ShortRunCounter short_runs_{catalog_.table};
   Mutex mutex_;
   std::map<etcd::Era, Deadline> first_era_waits_ GUARDED_BY(mutex_);

@@ -112,7 +112,8 @@ Result<> ExportFile::ReadManifest() {
   if (HashBytes(encoded) != header.manifest_hash) {
     return Fail(ErrorKind::kBadInput, "the description of the run does not match its hash");
   }
-  manifest_ = TRY(Decode<Manifest>(encoded, "description of the run"));
+  manifest_ =
+      TRY(Decode<Manifest>(encoded, "description of the run", /*element_bytes=*/4 * encoded.size() + (64 << 20)));
   return {};
 }
 

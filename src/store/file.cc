@@ -124,6 +124,10 @@ Result<std::vector<Hash>> FileReader::ListBlobs() const {
     for (const auto& [hash, chunks] : std::exchange(level, {})) {
       if (!listed.emplace(hash, chunks).second) continue;
       const Blob node = TRY(source_.Get({hash, origin_}));
+      // Or one index could be named as thousands of files.
+      if (node.bytes().size() != (chunks + stride - 1) / stride * sizeof(Hash)) {
+        return Fail(ErrorKind::kBadInput, "malformed file index");
+      }
       for (std::uint64_t first = 0; first < chunks; first += stride) {
         hashes.push_back(TRY(EntryAt(node, first / stride)));
         if (stride > 1) level.emplace_back(hashes.back(), std::min(stride, chunks - first));

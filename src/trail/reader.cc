@@ -53,7 +53,8 @@ Bytes TrailReader::ReadStart(const FileRef& file) {
 void TrailReader::LoadIndex() {
   index_.emplace();
   const Result<std::vector<Hash>> hashes = FileReader(source_, trail_.blobs).ListBlobs();
-  if (!hashes) return;
+  // An index blob that repeats is listed once, which no true trail has.
+  if (!hashes || hashes->size() < trail_.blobs.chunk_count()) return;
   for (const Hash& hash : std::span(*hashes).last(trail_.blobs.chunk_count())) chunks_.push_back({hash});
   const Bytes bytes = ReadStart(trail_.index);
   Decoder decoder(bytes);

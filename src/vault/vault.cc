@@ -15,6 +15,8 @@ using enum Durability;
 
 constexpr int kMostMendings = 4;
 constexpr std::size_t kCopyAheadBlobs = 64;
+constexpr std::size_t kMostBlobsTakenOnTrust = 16;
+constexpr std::size_t kBlobsEnteredAtOnce = 1 << 15;
 // A file is read back in pieces of this many blobs, a few at once: one thread cannot keep a fast disk busy.
 constexpr std::size_t kBlobsPerPiece = 2048;
 constexpr std::size_t kReadBackThreads = 4;
@@ -43,6 +45,8 @@ Result<std::vector<Hash>> ListIfAllHere(VaultFiles& files, const FileRef& file) 
   for (const Hash& hash : hashes) {
     if (!TRY(files.blobs->Contains(hash))) return NotAllHere(file);
   }
+  // Or one index could be named with thousands of sizes, and each would be entered with all its blobs.
+  if (hashes.size() > kMostBlobsTakenOnTrust) TRY(FileReader(files, file).Chunk(file.chunk_count() - 1));
   return hashes;
 }
 
@@ -217,18 +221,23 @@ Result<bool> Vault::HasFile(const FileRef& file) { return TRY(Lacking({&file, 1}
 Result<std::vector<FileRef>> Vault::Lacking(std::span<const FileRef> files) {
   const std::shared_ptr<VaultFiles> open = this->files();
   std::vector<bool> is_here(files.size());
-  std::map<std::size_t, std::vector<Hash>> to_enter;
-  for (std::size_t i = 0; i < files.size(); ++i) {
-    is_here[i] = files[i].size == 0 || TRY(open->Doubted(IsPinned(*open->index, files[i])));
-    if (is_here[i]) continue;
-    Result<std::vector<Hash>> hashes = open->Doubted(ListIfAllHere(*open, files[i]));
-    if (!hashes && hashes.error().kind != ErrorKind::kNotFound) return std::unexpected(hashes.error());
-    if (hashes) to_enter[i] = *std::move(hashes);
-  }
-  if (!to_enter.empty()) {
+  for (std::size_t i = 0; i < files.size();) {
+    std::map<std::size_t, std::vector<Hash>> to_enter;
+    for (std::size_t blobs = 0; i < files.size() && blobs < kBlobsEnteredAtOnce; ++i) {
+      is_here[i] = files[i].size == 0 || TRY(open->Doubted(IsPinned(*open->index, files[i])));
+      if (is_here[i]) continue;
+      Result<std::vector<Hash>> hashes = open->Doubted(ListIfAllHere(*open, files[i]));
+      // A file that is malformed is one that nobody has, and is not this disk's fault.
+      if (!hashes && hashes.error().kind != ErrorKind::kNotFound && hashes.error().kind != ErrorKind::kBadInput) {
+        return std::unexpected(hashes.error());
+      }
+      if (hashes) blobs += (to_enter[i] = *std::move(hashes)).size();
+    }
+    if (to_enter.empty()) continue;
     TRY(open->blobs->Flush());
     TRY(open->index->Write(kUnsynced, [&](Database& database) -> Result<> {
-      for (const auto& [i, hashes] : to_enter) is_here[i] = TRY(EnterFile(database, files[i], hashes)).whole;
+      for (const auto& [place, hashes] : to_enter)
+        is_here[place] = TRY(EnterFile(database, files[place], hashes)).whole;
       return {};
     }));
   }

@@ -1,0 +1,14 @@
+# S13: silent connections shut everybody out, or swelled etcd
+
+**Status:** fixed
+
+**Showed:** 2,100 silent connections to each node made every command fail. 4,000 to etcd's client port took 600 MiB for ever.
+
+**Cause:** A node turned the newest connection away. etcd has no limit on unfinished handshakes.
+
+**Fix:** A node makes room by closing an old connection from the host that has most, silent ones first. It also looks at its etcd's sockets twice a second, and beyond 1,500 that have
+been sent no more than a handshake, it shuts the oldest down.
+
+**Test:** `tests/test_greedy_requests.py`: `test_silent_strangers_shut_nobody_out` and `test_strangers_cannot_keep_many_connections_to_etcd`, which fail at 04c87ab.
+
+**Cost:** the systemd unit allows `pidfd_getfd`. Before Linux 5.6, or where a process may not trace its child, etcd's port is as it was.

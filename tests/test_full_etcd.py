@@ -1,0 +1,58 @@
+"""Jobs cannot fill etcd for good. Its quota is cut to 64 MiB here."""
+
+import os
+import shutil
+
+import pytest
+
+from harness.cluster import Cluster
+from harness.etcd import Member
+from harness.processes import wait_until
+
+LARGE = ["x" * 120_000] * 4
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    (tmp_path / "bin").mkdir()
+    (tmp_path / "bin/etcd").write_text(f'#!/bin/sh\nexec {shutil.which("etcd")} "$@" --quota-backend-bytes={64 << 20}\n')
+    (tmp_path / "bin/etcd").chmod(0o755)
+    with Cluster(tmp_path) as cluster:
+        cluster.env["PATH"] = f"{tmp_path}/bin:{os.environ['PATH']}"
+        yield cluster.up(1, "--slots", 2, "--memory", "512M")
+
+
+def test_an_etcd_that_history_has_filled_frees_itself(cluster, compile_program):
+    program, member = compile_program("int main() {}"), Member(cluster, "n0")
+    before = cluster.run(program)
+    # etcd refuses a write that would pass the quota; and the node may have been quicker.
+    for _ in range(200):
+        if "error" in member.call("kv/put", key=b"history", value=bytes(1 << 20)):
+            break
+    wait_until(lambda: cluster("run", program).code == 0, "a job runs", 40)
+    assert cluster.wait(before.result["run"]).answer == before.answer
+
+
+def test_an_etcd_that_is_nearly_full_says_so_and_a_purge_makes_room(cluster, compile_program):
+    program, member = compile_program("int main() {}"), Member(cluster, "n0")
+    kept, large = cluster.run(program), cluster.run(program, "--", *LARGE).result["run"]
+
+    def fill(keys):  # As that many large runs would, but sooner.
+        for key in keys:
+            wait_until(lambda: "error" not in member.call("kv/put", key=b"ballast%d" % key, value=bytes(1 << 20)), "a write")
+
+    def is_refused(why, *arguments):
+        outcome = cluster("run", program, "--", *arguments)
+        return outcome.code == 4 and why in outcome.stderr and "tine bin purge" in outcome.stderr
+
+    fill(range(34))
+    wait_until(lambda: is_refused("etcd is too full", *LARGE), "large jobs are refused")
+    wait_until(lambda: cluster("run", program).code == 0, "a small one runs")
+    fill(range(34, 49))
+    wait_until(lambda: is_refused("etcd is full", "x"), "all jobs are refused")
+
+    cluster.check("rm", large)
+    cluster.check("bin", "purge", "--all")
+    member.call("kv/deleterange", key=b"ballast", range_end=b"ballasu")
+    wait_until(lambda: cluster("run", program, "--", *LARGE).code == 0, "a large job runs again", 40)
+    assert cluster.wait(kept.result["run"]).answer == kept.answer

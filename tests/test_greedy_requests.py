@@ -1,0 +1,117 @@
+"""No request, and no number of connections, makes a node hold much or shuts others out."""
+
+import contextlib
+import resource
+import select
+import tomllib
+
+import pytest
+
+from harness import intruder, wire
+from harness.cluster import Cluster
+from harness.intruder import GET_BLOBS, OFFER_FILES, Intruder, Refused, counted, file_ref
+from harness.processes import peak_memory_bytes, wait_until
+from harness.wire import number
+
+MIB = 1 << 20
+TO_N0 = counted([number(0)])
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Cluster(tmp_path) as cluster:
+        cluster.up(1, "--slots", 1, "--memory", "128M")
+        cluster.check("cluster", "add-user", "--cluster", cluster.dir, "--user", "mallory")
+        yield cluster
+
+
+@pytest.fixture
+def program(compile_program):
+    return compile_program("int main() {}")
+
+
+@pytest.fixture
+def zeros(cluster, program, tmp_path):
+    """The entry of a run whose input is 128 MiB of zeros, which take two blobs."""
+    with open(tmp_path / "zeros", "wb") as file:
+        file.truncate(128 * MIB)
+    return Intruder(cluster, "mallory").find(cluster.run("--input", f"zeros={tmp_path / 'zeros'}", program).result["run"])
+
+
+@pytest.fixture
+def connections():
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (limits[1], limits[1]))
+    with contextlib.ExitStack() as stack:
+        yield stack
+    resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+def count_hung_up(sockets):
+    ended = select.poll()
+    for one in sockets:
+        ended.register(one, select.POLLRDHUP)
+    return len(ended.poll(0))
+
+
+def test_a_record_that_is_too_large_is_not_read(cluster, zeros):
+    with pytest.raises(Refused, match="record.* passes 4 MiB"):
+        Intruder(cluster, "mallory").submit(intruder.spec(zeros.program), zeros.holders, results=zeros.inputs["zeros"])
+
+
+def test_an_input_log_that_no_lead_could_hold_is_not_read(cluster, zeros):
+    with pytest.raises(Refused, match="input log.* passes a node's 128 MiB"):
+        Intruder(cluster, "mallory").submit(intruder.spec(zeros.program, given_log=(1 << 30, bytes(32))), zeros.holders)
+
+
+def test_one_index_is_not_taken_for_files_of_many_sizes(cluster, zeros):
+    size, root = zeros.inputs["zeros"]
+    others = [(size - less, root) for less in [*range(1, 50), *range(1 << 16, 50 << 16, 1 << 16), -1]]
+    reply = Intruder(cluster, "mallory").ask(wire.RELAY, TO_N0 + number(OFFER_FILES) + counted(map(file_ref, others)))
+    _nodes, _size, failed, lacking = reply.numbers(4)
+    assert (failed, lacking) == (0, len(others))
+
+
+def test_a_request_is_bounded_and_is_not_multiplied(cluster, zeros):
+    mallory, root = Intruder(cluster, "mallory"), zeros.inputs["zeros"][1]
+    with pytest.raises(Refused, match="may not"):
+        mallory.ask(wire.RELAY, counted([number(0)] * 16) + number(GET_BLOBS) + counted([root] * 64) + bytes(2))
+    with pytest.raises(Refused, match="passes 4 MiB"):
+        mallory.ask(wire.RELAY, TO_N0 + number(OFFER_FILES) + counted([file_ref((1, root))] * 200_000))
+
+
+def test_replies_that_are_not_read_do_not_pile_up(cluster, zeros, program, connections):
+    mallory, root = Intruder(cluster, "mallory"), zeros.inputs["zeros"][1]
+    four_mib = wire.request(wire.RELAY, TO_N0 + number(GET_BLOBS) + counted([root] * 64) + bytes(2))
+    for _ in range(150):
+        connection = connections.enter_context(mallory.dial())
+        connection.sendall(wire.frame(wire.HELLO, b"tine 5") + four_mib)
+        with connection.makefile("rb") as stream:
+            while (header := stream.read(10))[0] != wire.REPLY:
+                stream.read(int.from_bytes(header[2:6], "little"))
+    assert peak_memory_bytes(cluster.node("n0")["pid"]) < 300 * MIB
+    assert cluster.run(program).code == 0
+
+
+def test_requests_that_are_not_finished_do_not_pile_up(cluster, connections):
+    mallory = Intruder(cluster, "mallory")
+    unfinished = wire.frame(wire.HELLO, b"tine 5") + wire.frame(wire.REQUEST, bytes(30 * MIB))[:-1]
+    sockets = [connections.enter_context(mallory.dial()) for _ in range(4)]
+    for one in sockets:
+        with contextlib.suppress(OSError):
+            one.sendall(unfinished)
+    wait_until(lambda: count_hung_up(sockets) >= 2, "the node keeps 64 MiB at most", 20)
+
+
+def test_silent_strangers_shut_nobody_out(cluster, connections):
+    mallory = Intruder(cluster, "mallory")
+    silent = [connections.enter_context(wire.dial(mallory.address, tls=False)) for _ in range(2200)]
+    wait_until(lambda: count_hung_up(silent) > 0, "the port is full")
+    mallory.ask(wire.LIST_RUNS)
+
+
+def test_strangers_cannot_keep_many_connections_to_etcd(cluster, program, connections):
+    address = tomllib.loads((cluster.dir / "cluster.toml").read_text())["etcd"][0]["client"]
+    strangers = [connections.enter_context(wire.dial(address, tls=False)) for _ in range(2500)]
+    wait_until(lambda: len(strangers) - count_hung_up(strangers) <= 1500, "the rest are hung up on", 20)
+    assert cluster.run(program).code == 0
