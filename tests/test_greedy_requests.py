@@ -64,6 +64,14 @@ def test_an_input_log_that_no_lead_could_hold_is_not_read(cluster, zeros):
         Intruder(cluster, "mallory").submit(intruder.spec(zeros.program, given_log=(1 << 30, bytes(32))), zeros.holders)
 
 
+@pytest.mark.xfail(reason="S10: a lead reads a given input log outside the run's account", strict=False)
+def test_a_given_input_log_keeps_to_its_leads_memory(cluster, zeros):
+    with contextlib.suppress(Refused):
+        spec = intruder.spec(zeros.program, given_log=zeros.inputs["zeros"])
+        cluster.wait(Intruder(cluster, "mallory").submit(spec, zeros.holders))
+    assert peak_memory_bytes(cluster.node("n0")["pid"]) < 128 * MIB
+
+
 def test_one_index_is_not_taken_for_files_of_many_sizes(cluster, zeros):
     size, root = zeros.inputs["zeros"]
     others = [(size - less, root) for less in [*range(1, 50), *range(1 << 16, 50 << 16, 1 << 16), -1]]
