@@ -103,7 +103,6 @@ def test_a_restore_of_several_members_behind_proxies_is_not_believed(start_clust
         assert_cannot_tell(cluster, [("ls",), ("wait", before.result["run"][:8])], naming="n0, n1, n2")
 
 
-@pytest.mark.xfail(reason="NE1: an election can cost a node every old connection", strict=False)
 def test_the_sites_members_restart_in_turn_at_no_cost_while_a_node_is_down(start_cluster, job, tmp_path):
     with SiteEtcd(tmp_path / "etcd", members=3) as site:
         cluster = start_cluster(4, *SMALL, *site.flags)

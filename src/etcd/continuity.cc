@@ -6,7 +6,7 @@
 namespace tine::etcd {
 
 void Continuity::OnAnswer(Deadline opened, Deadline began, Deadline now) {
-  if (opened > known_until_ && (closed_at_ || stranger_at_ || now > known_until_ + kLongestSilence)) {
+  if (Doubts(opened, now)) {
     stranger_at_ = now;
     return;
   }

@@ -23,6 +23,13 @@ class Continuity {
   // A call that `began` then was answered, on a connection that was `opened` then.
   void OnAnswer(Deadline opened, Deadline began, Deadline now);
 
+  // Whether a connection that was `opened` then is known to reach the same etcd, if it answers.
+  bool Knows(Deadline opened) const { return opened <= known_until_; }
+  // Whether an answer on it would be a break.
+  bool Doubts(Deadline opened, Deadline now) const {
+    return !Knows(opened) && (closed_at_ || stranger_at_ || now > known_until_ + kLongestSilence);
+  }
+
   // Before OnAnswer, with the term that the answer names. A new one is an election, or else a restart from old files.
   // It is taken for an election only if this node was in touch meanwhile, with several members and through no proxy.
   void OnTerm(std::uint64_t term, bool would_see_restart, Deadline now);

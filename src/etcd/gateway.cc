@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <random>
 
+#include "base/threads.h"
 #include "etcd/gateway_json.h"
 #include "etcd/pause.h"
 
@@ -21,6 +22,8 @@ constexpr int kMostJitters = 4;
 constexpr milliseconds kMemory{10'000};         // Of a slow call.
 constexpr std::size_t kMaxIdleConnections = 4;  // To each member.
 
+constexpr milliseconds kSparesInterval{200};
+
 // Far less than it takes to acknowledge a run, stop etcd, restore it and start it.
 constexpr milliseconds kQuickestRestoration{50};
 
@@ -38,7 +41,48 @@ std::vector<MemberAddress> Shuffled(std::vector<MemberAddress> members, std::siz
 }  // namespace
 
 Gateway::Gateway(std::vector<MemberAddress> members, std::size_t first, Access access, std::size_t clients)
-    : access_(std::move(access)), clients_(static_cast<int>(clients)), members_(Shuffled(std::move(members), first)) {}
+    : access_(std::move(access)), clients_(static_cast<int>(clients)), members_(Shuffled(std::move(members), first)) {
+  if (is_sites() && members_.size() > 1)
+    spares_keeper_ = StartThread([this](const std::stop_token& stop) { KeepSpares(stop); });
+}
+
+void Gateway::KeepSpares(const std::stop_token& stop) {
+  do {
+    for (const MemberAddress& member : std::get<SiteEtcd>(access_).Members()) {
+      if (const std::lock_guard lock(spares_mutex_); spares_[member.node] && spares_[member.node]->Reusable()) continue;
+      auto spare = GatewayConnection::Open(member, access_, kPatience, stop);
+      // A server may drop one that never asks anything.
+      if (!spare || !(*spare)->Call("maintenance/status", Json::object(), kPatience, stop)) continue;
+      const std::lock_guard lock(spares_mutex_);
+      spares_[member.node] = *std::move(spare);
+    }
+  } while (PauseUntil(After(kSparesInterval + Jitter()), stop) && !cancelled());
+}
+
+void Gateway::AskSparesIfInDoubt(Deadline opened, const std::stop_token& stop) {
+  const auto doubts = [&] {
+    const std::lock_guard lock(mutex_);
+    return continuity_.Doubts(opened, std::chrono::steady_clock::now());
+  };
+  if (!is_sites() || !doubts()) return;
+  const Json read = ToJson({.then = {Get{std::get<SiteEtcd>(access_).prefix + "any"}}});
+  const std::lock_guard spares_lock(spares_mutex_);
+  for (const auto& [member, spare] : spares_) {
+    if (!spare || !spare->Reusable() || !doubts()) continue;
+    if (const std::lock_guard lock(mutex_); !continuity_.Knows(spare->opened())) continue;
+    const Deadline began = std::chrono::steady_clock::now();
+    const Result<Json> answer = spare->Call("kv/txn", read, kPatience / 2, stop);
+    if (!answer || ToRefusal(*answer)) continue;
+    const std::lock_guard lock(mutex_);
+    NoteAnswerLocked(spare->opened(), began, TermOf(*answer));
+  }
+}
+
+void Gateway::NoteAnswerLocked(Deadline opened, Deadline began, std::uint64_t term) {
+  const Deadline now = std::chrono::steady_clock::now();
+  continuity_.OnTerm(term, members_.size() > 1 && (!is_sites() || reach_ == Reach::kDirect), now);
+  continuity_.OnAnswer(opened, began, now);
+}
 
 void Gateway::SetMembers(std::vector<MemberAddress> members, std::size_t first) {
   const std::lock_guard lock(mutex_);
@@ -85,6 +129,7 @@ Result<Gateway::Answer> Gateway::Ask(std::string_view method, const Json& reques
       const std::optional<Refusal> refused = response ? ToRefusal(*response) : Refusal{response.error()};
       if (!refused || refused->error.kind != ErrorKind::kUnavailable) {
         const NodeId member = line->member;
+        AskSparesIfInDoubt(line->connection->opened(), stopped.token());
         Keep(*std::move(line), began, TermOf(*response));
         if (refused) return std::unexpected(refused->error);
         return Answer{member, *std::move(response)};
@@ -218,8 +263,7 @@ void Gateway::Keep(Line line, Deadline began, std::uint64_t term) {
   const std::lock_guard lock(mutex_);
   const Deadline now = std::chrono::steady_clock::now();
   const Deadline::duration took = now - began;
-  continuity_.OnTerm(term, members_.size() > 1 && (!is_sites() || reach_ == Reach::kDirect), now);
-  continuity_.OnAnswer(line.connection->opened(), began, now);
+  NoteAnswerLocked(line.connection->opened(), began, term);
   failures_ = 0;
   if (took > slowest_ || Passed(slowest_until_)) slowest_ = took, slowest_until_ = After(kMemory);
   const bool is_member = std::ranges::count(members_, line.member, &MemberAddress::node) > 0;

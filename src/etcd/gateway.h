@@ -8,6 +8,7 @@
 #include <set>
 #include <span>
 #include <stop_token>
+#include <thread>
 #include <vector>
 
 #include "etcd/continuity.h"
@@ -84,6 +85,11 @@ class Gateway {
   enum class Reach : std::uint8_t { kUnknown, kDirect, kIndirect };
 
   Result<> FindReach();
+  // An election can cost a client every connection that it was using, and with them all proof that some member of a
+  // site's etcd has been running all along. So it keeps a spare one to each, and uses those only to dispel such doubt.
+  void KeepSpares(const std::stop_token& stop);
+  void AskSparesIfInDoubt(Deadline opened, const std::stop_token& stop);
+  void NoteAnswerLocked(Deadline opened, Deadline began, std::uint64_t term);
   void Keep(Line line, Deadline began, std::uint64_t term);
   // A connection failed, of which the attempt that `began` then was `allowed` so long.
   void NoteFailure(Deadline began, std::chrono::milliseconds allowed);
@@ -105,6 +111,10 @@ class Gateway {
   Continuity continuity_;
   std::uint64_t breaks_ = 0;  // As last counted.
   Deadline next_progress_check_;
+
+  std::mutex spares_mutex_;  // Taken before the other.
+  std::map<NodeId, std::unique_ptr<GatewayConnection>> spares_;
+  std::jthread spares_keeper_;
 };
 
 // Is stopped when either of two tokens is.
