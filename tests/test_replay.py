@@ -146,6 +146,13 @@ def test_a_replay_compares_what_no_digest_covers(tine, compile_program, what, fl
     assert_fails(tine("replay", run, *flags), 1, message)
 
 
+@pytest.mark.parametrize("route", ["dup2(1, 2)", 'freopen("/out/log", "w", stdout)', 'freopen("/dev/null", "w", stderr)'])
+def test_a_task_whose_parent_sent_its_text_elsewhere_replays(tine, compile_program, route):
+    child = 'tine::fork([] { std::puts("out"); std::fputs("err", stderr); }).join();'
+    source = f"#include <tine/tine.h>\n#include <unistd.h>\n#include <cstdio>\nint main() {{ {route}; {child} }}"
+    tine.check("replay", tine.run(compile_program(source)).result["run"], "--task", "0.0")
+
+
 def test_diff_compares_why_the_roots_failed(tine, compile_program):
     one, same, other = (tine.run("--seed", 1, compile_program(SPEAKER), stdin=word).result["run"] for word in ("a", "a", "b"))
     assert [tine("diff", one, run).code for run in (same, other)] == [0, 1]

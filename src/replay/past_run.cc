@@ -26,26 +26,46 @@ class HashingSink : public BlobSink {
   Result<Hash> Put(ByteView bytes) override { return HashBytes(bytes); }
 };
 
+// An ancestor may have sent any of the task's streams, as a whole, to another stream, a file or nowhere.
+Result<bool> MatchesRecordedText(SavedRun& saved, const TaskId& task, std::span<const TextPiece> text,
+                                 BlobSource& blobs) {
+  HashingSink sink;
+  RecordBuilder recorded(blobs, sink);
+  const auto add = [&](const TaskId& writer, abi::Stream /*stream*/, ByteView bytes) {
+    return recorded.Add({.text = {{writer, abi::Stream::kStdout, Payload{ToBytes(bytes)}}}});
+  };
+  TRY(ReadText(saved.manifest().record, saved, add, {}, task.Name()));
+  constexpr std::size_t kMostStreams = 8;  // A task that has more is left to a whole replay.
+  std::map<abi::Stream, unsigned> bits;
+  for (const TextPiece& piece : text) {
+    bits.try_emplace(piece.stream, 1U << bits.size());
+    if (bits.size() > kMostStreams) return true;
+  }
+  for (unsigned shown = (1U << bits.size()) - 1;; --shown) {
+    Transcript kept;
+    for (const TextPiece& piece : text) {
+      if ((shown & bits[piece.stream]) != 0) kept.text.push_back({piece.task, abi::Stream::kStdout, piece.text});
+    }
+    RecordBuilder replayed(blobs, sink);
+    TRY(replayed.Add(kept));
+    if (HaveSameOutput(TRY(recorded.SoFar(RunStatus::kOk)), TRY(replayed.SoFar(RunStatus::kOk)))) return true;
+    if (shown == 0) return false;
+  }
+}
+
 // A step's digest covers neither the text nor the files of the task that it joins.
 Result<std::optional<std::string>> CompareOutput(SavedRun& saved, const TaskId& task, const TaskResult& result,
                                                  BlobSource& blobs) {
   const RunRecord& record = saved.manifest().record;
   const std::string step = DescribeStep(*saved.StepOf(task), task);
-  HashingSink sink;
-  RecordBuilder recorded(blobs, sink);
-  const auto add = [&](const TaskId& writer, abi::Stream stream, ByteView text) {
-    return recorded.Add({.text = {{writer, stream, Payload{ToBytes(text)}}}});
-  };
-  TRY(ReadText(record, saved, add, {}, task));
-  RecordBuilder replayed(blobs, sink);
-  TRY(replayed.Add({.text = result.transcript.text}));
-  if (!HaveSameOutput(TRY(recorded.SoFar(RunStatus::kOk)), TRY(replayed.SoFar(RunStatus::kOk)))) {
+  if (!TRY(MatchesRecordedText(saved, task, result.transcript.text, blobs))) {
     return fmt::format("{} differs from the record in the text that was printed", step);
   }
   // After a conflict, the record may have another task's file of the same name.
   if (record.status == RunStatus::kConflict) return std::nullopt;
   for (const auto& [name, file] : result.files) {
     if (!record.files.contains(name)) continue;
+    HashingSink sink;
     FileWriter writer(sink);
     TRY(FileReader(blobs, file.contents, file.maker).ForEachChunk([&](ByteView chunk) {
       return writer.Append(chunk);
