@@ -65,8 +65,6 @@ and slow or hung disks; its five stalls, and their fixes, are in [health.md](hea
 - The simulator's open seeds are in [sweeps.md](sweeps.md#open). Of its 26 failures in a million seeds, 11 are open.
 - `test_jobs_go_on_when_a_holder_of_their_program_drops_large_packets` failed once, with a real stall. One node took the run and gave it up ("etcd is unavailable") every 4 or 5 s, for over a minute.
   Our reading: its small requests to etcd pass and its large ones do not, and nothing moves the run to another lead.
-- Two other tests each failed once under load, and we do not know why. In `test_one_node_keeps_to_its_budget…`, at 6ccf79d, a node's own count peaked 0.2 MiB over its 128. In 18 more runs it was 119 or 120, as at 485a2a8.
-  `test_nor_can_it_from_another_node_or_by_filling_a_disk[text]` was aborted, and did not repeat in 12.
 - The checker's four long runs [held at 0ecc1c0](../docs/promises.md#runs), but the joins, placement and fetching since then have had none.
 - Tasks that are paused for memory count as fetching, so with more of them than slots the run is throttled, and a join's children run one at a time. At `--slots 1 --memory 64M` that looked like a deadlock:
   the parent was waiting for a batch of 128 results that could not start, and only a tick woke it, for 20 tasks a second. It is now woken for each child, but the other slots still idle.

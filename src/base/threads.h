@@ -9,6 +9,8 @@
 #include <thread>
 #include <vector>
 
+#include "base/out_of_threads.h"
+
 namespace tine {
 
 // False if the host is out of threads just now, as it may be at a control group's limit.
@@ -34,12 +36,14 @@ inline bool HasSpareThreads(std::size_t count) {
 
 // Calls `start` until it has not thrown for lack of a thread.
 auto WhenThreadsAllow(const auto& start) {
+  const auto since = std::chrono::steady_clock::now();
   for (;; std::this_thread::sleep_for(std::chrono::milliseconds(10))) {
     try {
       return start();
     } catch (const std::system_error& error) {
       if (error.code() != std::errc::resource_unavailable_try_again) throw;
     }
+    GiveUpOnThreadsIfDue(since);
   }
 }
 

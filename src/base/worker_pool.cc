@@ -1,9 +1,12 @@
 #include "base/worker_pool.h"
 
+#include "base/out_of_threads.h"
+
 #include <pthread.h>
 
 #include <algorithm>
 #include <atomic>
+#include <optional>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -23,11 +26,14 @@ bool WorkerPool::Post(std::function<void()> job) {
   if (stopped_ || queue_.size() >= max_queued_) return false;
   queue_.push_back(std::move(job));
   // The threads that there are may all be waiting for this job, so it cannot just be left in the queue.
+  std::optional<std::chrono::steady_clock::time_point> since;
   while (!stopped_ && queue_.size() > idle_ && threads_ < max_threads_) {
     if (TryToStart([&] { std::thread(&WorkerPool::Work, this).detach(); })) {
       ++threads_;
       break;
     }
+    if (!since) since = std::chrono::steady_clock::now();
+    GiveUpOnThreadsIfDue(*since);
     ended_.wait_for(lock, kPauseWithoutThreads);
   }
   lock.unlock();

@@ -28,6 +28,8 @@ class Audience {
   std::optional<TextEnds> TextToRelease() const;
   void Release(const TextEnds& ends);
 
+  // For when a client may have been unable to get through, so that its silence until now says nothing.
+  void ExcuseSilence(Time now) { last_attended_ = std::max(last_attended_, now); }
   // Call it a few times a second. kAbort if a task has long been waiting for a client that is gone.
   Result<> Tick(const Progress& progress, Time now);
   // Answers everyone, from now on too. An error sends them to look for the run's new lead.

@@ -1,5 +1,7 @@
 #include "cli/cause_text.h"
 
+#include "base/threads.h"
+
 #include <future>
 #include <thread>
 
@@ -78,7 +80,7 @@ Result<std::string> StoreLines(SavedRun& saved, const Conflict& conflict, std::u
   const auto line = [&](const TaskId& writer) {
     return StoreLine(writer, FindStore(*past, conflict, writer, limit.token()));
   };
-  std::future<std::string> second = std::async(std::launch::async, line, conflict.task);
+  std::future<std::string> second = StartAsync([&] { return line(conflict.task); });
   const std::string first = line(conflict.other);
   return first + second.get();
 }
@@ -108,7 +110,8 @@ std::string LocateCause(RunService& service, const Manifest& manifest, const std
   const TaskId& task = conflict ? conflict->task : manifest.record.cause.task;
   const auto look = [&]() -> Result<std::string> {
     if (conflict && !conflict->file.empty()) return "";
-    const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(service, manifest.id));
+    const std::unique_ptr<SavedRun> saved = TRY(SavedRun::OpenWithoutSteps(service, manifest.id));
+    TRY(saved->LoadSteps(most_bytes));
     return conflict ? StoreLines(*saved, *conflict, most_bytes) : FailureLines(*saved, most_bytes);
   };
   const Result<std::string> lines = look();

@@ -62,7 +62,10 @@ Result<Result<>> WriteOutput(const fs::path& path, const FileRef& contents, Blob
 }
 
 Result<> WriteFiles(const Manifest& manifest, const Destinations& destinations, BlobSource& blobs, Console& console) {
-  if (!destinations.junit_file.empty()) TRY(WriteUserText(destinations.junit_file, TRY(JunitReport(manifest, blobs))));
+  if (!destinations.junit_file.empty()) {
+    TRY(WriteUserFile(destinations.junit_file,
+                      [&](std::ostream& xml) { return WriteJunitReport(manifest, blobs, xml); }));
+  }
   if (!destinations.out_folder.empty())
     TRY(WriteOutputs(destinations.out_folder, manifest.record.files, blobs, console));
   // Last, so that a script which finds a result can rely on the rest, even if the cluster was lost on the way.

@@ -1,5 +1,7 @@
 #include "cli/interruption.h"
 
+#include "base/threads.h"
+
 #include <semaphore.h>
 
 #include <csignal>
@@ -26,7 +28,7 @@ void Handle(void (*handler)(int)) {
 Interruption::Interruption() {
   sem_init(&interrupted, /*pshared=*/0, /*value=*/0);
   Handle([](int) { sem_post(&interrupted); });
-  listener_ = std::jthread([this](const std::stop_token& leaving) {
+  listener_ = StartThread([this](const std::stop_token& leaving) {
     while (sem_wait(&interrupted) != 0) continue;
     stop_.request_stop();
     // `timeout` sends its signal twice, to the process and to the group. That is not a second request.

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <iostream>
 
+#include "base/out_of_threads.h"
 #include "base/process.h"
 #include "cli/command_line.h"
 
@@ -36,6 +37,27 @@ void FillStandardDescriptors() {
   }
 }
 
+// Other threads may be stuck for the same reason, so nothing is tidied up. All that is on disk survives a kill.
+[[noreturn]] void LeaveForLackOfThreads() {
+  std::cerr << "tine: this host allows no more threads; end some processes, or raise `ulimit -u` or the control "
+               "group's pids.max\n";
+  _exit(std::to_underlying(ExitCode::kAborted));
+}
+
+// Those threads that are started only once, as by a node, do not wait.
+void HandleLackOfThreads() {
+  SetGivingUpOnThreads(LeaveForLackOfThreads);
+  static const std::terminate_handler usual = std::set_terminate([] {
+    try {
+      if (std::current_exception()) throw;
+    } catch (const std::system_error& error) {
+      if (error.code() == std::errc::resource_unavailable_try_again) LeaveForLackOfThreads();
+    } catch (...) {  // NOLINT(bugprone-empty-catch): the usual handler says what it is.
+    }
+    usual();
+  });
+}
+
 // Becomes the tine-c++ that is beside this program. `argv[0]` is "c++".
 ExitCode ExecCompiler(char** argv) {
   std::string compiler = ThisProgram().replace_filename("tine-c++");
@@ -52,6 +74,7 @@ ExitCode Main(int argc, char** argv) {
   FillStandardDescriptors();
   if (!HasEnoughStack()) return ExitCode::kBadUsage;
   RaiseOpenFileLimit();
+  HandleLackOfThreads();
   // A closed pipe and a file that is too large are errors to handle, not reasons to die.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);

@@ -2,6 +2,7 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
+#include "base/out_of_threads.h"
 #include "base/wakeup.h"
 #include "cli/command_line.h"
 #include "cli/interruption.h"
@@ -21,6 +22,7 @@ struct Flags {
 };
 
 Result<ExitCode> RunNode(const Flags& flags) {
+  SetGivingUpOnThreads(nullptr);
   const NodeConfig config = TRY(NodeConfig::Load(flags.config_file));
   if (flags.found) {
     TRY(FoundDataFolder(config));

@@ -22,14 +22,24 @@ struct Flags {
   bool interactive = isatty(STDIN_FILENO) != 0 && isatty(STDOUT_FILENO) != 0;
 };
 
-// The numbers of the steps that are to be compared: those inside the task, and its own join.
-Result<std::vector<StepNumber>> ChooseSteps(const SavedRun& saved, const TaskId& task, std::optional<StepNumber> last) {
-  if (last) TRY(saved.StepAt(*last));
-  std::vector<StepNumber> numbers;
-  for (StepNumber number = 1; number <= last.value_or(saved.steps().size()); ++number) {
-    if (task.Contains(saved.steps()[number - 1].task)) numbers.push_back(number);
+struct ChosenSteps {
+  std::uint64_t count = 0;
+  StepNumber first = 1;
+  StepNumber last = 0;
+};
+
+// The steps that are to be compared: those inside the task, and its own join.
+Result<ChosenSteps> ChooseSteps(const SavedRun& saved, const TaskId& task, std::optional<StepNumber> last) {
+  if (last) TRY(saved.CheckHasStep(*last));
+  const StepNumber end = last.value_or(saved.step_count());
+  if (task.is_root()) return ChosenSteps{end, 1, end};
+  ChosenSteps chosen;
+  for (StepNumber number = 1; number <= end; ++number) {
+    if (!task.Contains(saved.steps()[number - 1].task)) continue;
+    if (chosen.count++ == 0) chosen.first = number;
+    chosen.last = number;
   }
-  if (!numbers.empty() || task.is_root()) return numbers;
+  if (chosen.count > 0) return chosen;
   return Fail(ErrorKind::kBadInput, "run {0} has no step of task {1}{2}; `tine steps {0}` lists those it has",
               ToString(saved.manifest().id), task.ToString(), last ? fmt::format(" up to step {}", *last) : "");
 }
@@ -51,20 +61,23 @@ Result<RerunOutcome> ReplayTask(SavedRun& saved, const TaskId& task, StepNumber 
 Result<ExitCode> Replay(const Flags& flags) {
   const TaskId name = TRY(ParseTask(flags.task));
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
-  const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(*service, TRY(ResolveRun(*service, flags.run))));
+  const std::unique_ptr<SavedRun> saved =
+      TRY(SavedRun::OpenWithoutSteps(*service, TRY(ResolveRun(*service, flags.run))));
+  if (!name.is_root()) TRY(saved->LoadSteps(flags.resources.memory_bytes));
   const TaskId task = saved->TaskNamed(name);
-  const std::vector<StepNumber> steps = TRY(ChooseSteps(*saved, task, flags.rerun.last_step));
+  const ChosenSteps steps = TRY(ChooseSteps(*saved, task, flags.rerun.last_step));
   Console console;
   const auto [mismatch, kept] =
-      TRY(task.is_root() ? ReplayAll(*saved, *service, flags, console) : ReplayTask(*saved, task, steps.back(), flags));
+      TRY(task.is_root() ? ReplayAll(*saved, *service, flags, console) : ReplayTask(*saved, task, steps.last, flags));
 
-  const std::string matching = steps.size() == 1 ? "1 step matches" : fmt::format("all {} steps match", steps.size());
+  const std::string matching = steps.count == 1 ? "1 step matches" : fmt::format("all {} steps match", steps.count);
   console.Say(fmt::format("tine: replay of {}: {}", ToString(saved->manifest().id),
                           mismatch.value_or(matching + " the record")));
   if (mismatch) return ExitCode::kFailed;
   if (kept) console.Print(abi::Stream::kStdout, ToString(*kept) + "\n");
-  if (flags.interactive && !steps.empty()) {
-    StepThrough(*TRY(PastRun::Open(*saved)), flags.rerun.last_step ? steps.back() : steps.front(), console);
+  if (flags.interactive && steps.count > 0) {
+    TRY(saved->LoadSteps());
+    StepThrough(*TRY(PastRun::Open(*saved)), flags.rerun.last_step ? steps.last : steps.first, console);
   }
   return ExitCode::kOk;
 }

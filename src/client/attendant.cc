@@ -1,5 +1,7 @@
 #include "client/attendant.h"
 
+#include "base/threads.h"
+
 namespace tine {
 namespace {
 
@@ -21,7 +23,7 @@ void Attendant::Ask(const std::vector<LogRequest>& questions) {
     if (question.kind == LogRequest::Kind::kReadStdin) {
       if (stdin_answer_.valid()) continue;
       stdin_question_ = question;
-      stdin_answer_ = std::async(std::launch::async, &Attendant::AnswerTo, this, question);
+      stdin_answer_ = StartAsync([this, question] { return AnswerTo(question); });
     } else if (answer_bytes_ < kMaxAnswerBytes) {
       const LogValue* value = std::get_if<LogValue>(&answers_.emplace_back(AnswerTo(question)).second);
       if (value != nullptr && value->bytes) answer_bytes_ += value->bytes->size();

@@ -51,6 +51,7 @@ class ClusterLink : public Courier {
   // Between these two, calls are tried for longer, but give kCancelled rather than try again once `stop` is requested.
   void BeginWait(std::stop_token stop);
   void EndWait();
+  const ClientConfig& config() const { return config_; }
   // The node that the last call went to.
   NodeId node() const { return nodes_.front(); }
 

@@ -6,6 +6,7 @@
 #include "catalog/transfer.h"
 #include "client/attendant.h"
 #include "client/cluster_link.h"
+#include "client/stand_in.h"
 #include "run/run_id.h"
 #include "store/memory_blobs.h"
 
@@ -49,6 +50,8 @@ class RunBlobs : public BlobSource {
                     ToString(run_), blob.error().message);
       }
       if (blob || (tries >= kReadTries && blob.error().kind != ErrorKind::kUnavailable)) return blob;
+      // While etcd elects a leader, one lookup can outlast all our patience. And two nodes may be of no help.
+      if (give_up && tries < kReadTries) give_up = std::max(*give_up, After(kLongestPause));
       TRY(link_.MoveOn(blob.error(), give_up));
       Locate(TRY(link_.Call(FindRun{run_, /*was_accepted=*/true})));
     }
@@ -100,10 +103,11 @@ class Overlay : public MemoryBlobs {
 // Passes what a lead says on to a Watcher, and the Watcher's answers back.
 class Following {
  public:
-  Following(RunId run, const Watcher& watcher) : watcher_(watcher), request_{.run = run} {
+  Following(const ClusterLink& link, RunId run, const Watcher& watcher) : watcher_(watcher), request_{.run = run} {
     if (!watcher.world) return;
     attendant_.emplace(watcher.world);
     request_.attendant.emplace();
+    stand_in_.emplace(link, run);
   }
 
   const WatchRun& NextRequest() {
@@ -112,6 +116,11 @@ class Following {
   }
 
   void Hear(const RunNews& news) {
+    stand_in_ ? stand_in_->While([&] { PassOn(news); }) : PassOn(news);
+  }
+
+ private:
+  void PassOn(const RunNews& news) {
     Show(abi::Stream::kStdout, request_.stdout_offset, news.stdout_text);
     Show(abi::Stream::kStderr, request_.stderr_offset, news.stderr_text);
     const Progress& progress = news.progress;
@@ -121,7 +130,6 @@ class Following {
     if (attendant_) attendant_->Ask(news.questions);
   }
 
- private:
   void Show(abi::Stream stream, std::uint64_t& offset, ByteView text) const {
     if (watcher_.on_text && !text.empty()) watcher_.on_text(stream, offset, text);
     offset += text.size();
@@ -130,6 +138,7 @@ class Following {
   const Watcher& watcher_;
   WatchRun request_;
   std::optional<Attendant> attendant_;
+  std::optional<StandIn> stand_in_;
 };
 
 class ClusterService : public RunService {
@@ -305,7 +314,7 @@ class ClusterService : public RunService {
   // Follows `latest_`. It is no error if `until` comes first.
   Result<> AwaitSettled(const Watcher& watcher, Deadline until) {
     const RunId run = latest_.id;
-    Following following(run, watcher);
+    Following following(link_, run, watcher);
     std::chrono::milliseconds pause = 0ms;
     while (latest_.stage != RunStage::kSettled && !Passed(until)) {
       if (watcher.stop.stop_requested()) return Fail(ErrorKind::kCancelled, "interrupted");

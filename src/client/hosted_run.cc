@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "base/threads.h"
 #include "client/lone_node.h"
 #include "cluster/config.h"
 #include "run/record_builder.h"
@@ -31,19 +32,17 @@ class Supervisor {
   // Blocks until the root has ended or been stopped. An error is the reason why the run was aborted.
   Result<RunRecord> Compute(const HostFile& host_file, World& world, const std::stop_token& stop) {
     TrailKeeper keeper(run_, home_.vault(), manifest_.spec.trail_bytes);
-    std::stop_source root_stop;
-    std::future<Result<TaskResult>> root = std::async(std::launch::async, [&] {
-      return run_.Compute(
-          root_stop.get_token(), [&](const Transcript& addition) { Publish(addition); }, keeper.witness());
-    });
-    Result<> going;
-    while (going && root.wait_for(kPollInterval) != std::future_status::ready) going = Poll(host_file, stop);
-    root_stop.request_stop();
+    const auto compute = [&](const std::stop_token& work) {
+      return run_.Compute(work, [&](const Transcript& addition) { Publish(addition); }, keeper.witness());
+    };
+    const Result<TaskResult> root = Supervise<TaskResult>(host_file, stop, compute, [&] { world.Close(); });
     world.Close();
-    const Result<TaskResult> result = root.get();
     manifest_.trail = keeper.Finish().value_or(Trail());
-    if (result) return RecordBuilder::ForAnswer(*result, run_, home_.vault());
-    return std::unexpected(going ? result.error() : going.error());
+    if (!root) return std::unexpected(root.error());
+    const auto save = [&](const std::stop_token& work) {
+      return RecordBuilder::ForAnswer(*root, run_, home_.vault(), work);
+    };
+    return Supervise<RunRecord>(host_file, stop, save, [&] { run_.End(); });
   }
 
   Result<RunRecord> SoFar(RunStatus status, std::string reason = {}) {
@@ -63,6 +62,20 @@ class Supervisor {
   }
 
  private:
+  // Has another thread do `work`, and stops it if the run is to be aborted. `unblock` ends waits that its token cannot.
+  template <class T>
+  Result<T> Supervise(const HostFile& host_file, const std::stop_token& stop, const auto& work, const auto& unblock) {
+    std::stop_source work_stop;
+    std::future<Result<T>> done = StartAsync([&] { return work(work_stop.get_token()); });
+    Result<> going;
+    while (going && done.wait_for(kPollInterval) != std::future_status::ready) going = Poll(host_file, stop);
+    if (going) return done.get();
+    work_stop.request_stop();
+    unblock();
+    Result<T> result = done.get();
+    return result ? std::move(result) : std::unexpected(going.error());
+  }
+
   void Publish(const Transcript& addition) {
     const std::lock_guard lock(mutex_);
     if (published_) published_ = builder_.Add(addition);

@@ -6,6 +6,20 @@
 namespace tine {
 namespace {
 
+constexpr std::uint64_t kMostPipedBytesInMemory = 4 << 20;
+
+Result<> AddToCopy(Fd& copy, std::uint64_t offset, ByteView chunk) {
+  const char* chosen = std::getenv("TMPDIR");
+  const std::string folder = chosen != nullptr && *chosen != '\0' ? chosen : "/tmp";
+  if (!copy) {
+    std::string name = folder + "/tine-XXXXXX";  // Not O_TMPFILE, which NFS lacks.
+    copy = Fd(mkostemp(name.data(), O_CLOEXEC));
+    if (copy) unlink(name.c_str());
+  }
+  if (copy && copy.WriteAt(offset, chunk)) return {};
+  return FailWithErrno(fmt::format("cannot keep a copy of the pipe in {} ($TMPDIR)", folder));
+}
+
 // Shorter than `buffer` only at the end of the file.
 Result<ByteView> ReadNext(const Fd& file, MutableByteView buffer) {
   std::size_t filled = 0;
@@ -37,16 +51,19 @@ Result<> LocalFile::Scan() {
   std::vector<Hash> chunks;
   std::uint64_t size = 0;
   Bytes buffer(kChunkBytes);
+  Fd copy;
   while (size % kChunkBytes == 0) {
     const ByteView chunk = TRY(ReadNext(fd_, buffer));
     if (chunk.empty()) break;
-    if (can_read_again && chunk.size() == kChunkBytes) {
+    if (chunk.size() == kChunkBytes && (can_read_again || size >= kMostPipedBytesInMemory)) {
+      if (!can_read_again) TRY(AddToCopy(copy, size, chunk));
       chunks.push_back(offsets_.emplace(HashBytes(chunk), size).first->first);
     } else {
       chunks.push_back(TRY(Put(chunk)));
     }
     size += chunk.size();
   }
+  if (copy) fd_ = std::move(copy);
   ref_ = TRY(IndexChunks(*this, std::move(chunks), size));
   return {};
 }

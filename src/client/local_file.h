@@ -9,7 +9,7 @@
 namespace tine {
 
 // A user's file, as the blobs that it would be stored as. Chunks are read again when they are asked for, so the file
-// may be far larger than memory; unless it is a pipe.
+// may be far larger than memory. What comes from a pipe is read again from a nameless copy in $TMPDIR.
 class LocalFile : public BlobSource, private BlobSink {
  public:
   // Reads all of it, to hash it. Every error is kBadInput.

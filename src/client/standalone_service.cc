@@ -1,5 +1,7 @@
 #include "client/standalone_service.h"
 
+#include "base/threads.h"
+
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -62,8 +64,9 @@ class StandaloneService : public RunService {
   Result<Manifest> Wait(RunId run, const Watcher& watcher) override {
     std::future<Result<>> hosting;
     if (auto ours = to_host_.extract(run)) {
-      hosting = std::async(std::launch::async, &StandaloneService::Host, this, run, std::move(ours.mapped()),
-                           std::ref(*watcher.world), watcher.stop);
+      hosting = StartAsync([this, run, &watcher, host_file = std::move(ours.mapped())]() mutable {
+        return Host(run, std::move(host_file), *watcher.world, watcher.stop);
+      });
     }
     const std::optional<HostFile> host_file = TRY(HostFile::Find(*home_, run));
     TextPosition shown;

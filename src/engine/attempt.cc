@@ -262,6 +262,8 @@ bool Attempt::IsRunShort() {
 
 // Nobody can know that a child will never be joined. So every task that no join is waiting for yet is held back.
 Result<> Attempt::AwaitTurn() {
+  // Killing the sandbox does not end a call that the node is serving, and one call can take hours.
+  if (stop_.stop_requested()) return Stopped();
   if (is_awaited_ || !IsRunShort()) return {};
   const auto ask = [&] {
     return is_awaited_ = driver_.Tell([&](Scheduler& scheduler) { return scheduler.IsAwaited(id()); });
@@ -308,6 +310,7 @@ Result<> Attempt::PublishText(Leadership& leadership, std::vector<TextPiece> tex
   };
   for (TextPiece& piece : fresh) {
     if (const Ref* ref = piece.text.ref()) {
+      if (stop_.stop_requested()) return Stopped();
       if (size_bytes >= kMostTextBytesPublishedAtOnce || !site_->cache->Contains(ref->hash)) publish();
       const Blob blob = TRY(reader_.Get(*ref));
       size_bytes += blob.bytes().size();

@@ -1,5 +1,7 @@
 #include "engine/driver.h"
 
+#include "base/threads.h"
+
 #include <spdlog/spdlog.h>
 
 #include "engine/attempt.h"
@@ -61,7 +63,7 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
             return site ? schedule::BlobTraffic{site->sent_bytes, site->received_bytes} : schedule::BlobTraffic();
           })),
       task_threads_(options.slots),
-      timer_([this](const std::stop_token& stop) { KeepTime(stop); }) {
+      timer_(StartThread([this](const std::stop_token& stop) { KeepTime(stop); })) {
   if (transport == nullptr) return;
   transport->Listen(Channel::kSchedule, [this](NodeId from, const Bytes& bytes) {
     const auto site = FindSite(RunOnWire(bytes));

@@ -28,6 +28,8 @@ constexpr std::int64_t kFastestGrowthBytesPerMs = 2 * kMib;
 
 // A task that holds a loan may itself be waiting, even for the relief.
 constexpr auto kLongestRecall = 500ms;
+// Likewise, the thread that waits may hold a blob of the run that has ended.
+constexpr auto kLongestLeaving = 5s;
 
 constinit std::atomic<std::int64_t> peak_bytes;
 constinit std::atomic<std::uint64_t> buffer_bytes = UINT64_MAX;
@@ -127,6 +129,17 @@ void MemoryBudget::AddSmallBlobs(std::int64_t size_bytes) {
 bool MemoryBudget::KeepWarm(std::uint64_t size_bytes) {
   if (std::cmp_greater(warm_bytes_ + size_bytes, Sixteenths(1) / 2)) return false;
   warm_bytes_ += size_bytes;
+  return true;
+}
+
+void MemoryBudget::BeginLeaving() {
+  last_leaving_ = Clock::now();
+  ++leaving_;
+}
+
+bool MemoryBudget::AwaitLeaving() const {
+  if (leaving_ == 0 || Clock::now() > last_leaving_.load() + kLongestLeaving) return false;
+  std::this_thread::sleep_for(1ms);
   return true;
 }
 

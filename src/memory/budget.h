@@ -81,6 +81,12 @@ class MemoryBudget {
   bool KeepWarm(std::uint64_t size_bytes);
   void EndWarm(std::uint64_t size_bytes) { warm_bytes_ -= size_bytes; }
 
+  // Between these two, an ended run's frames can no longer be evicted, and the kernel has yet to take them back.
+  void BeginLeaving();
+  void EndLeaving() { --leaving_; }
+  // Sleeps for a moment, and returns true, if any are likely to be gone soon.
+  bool AwaitLeaving() const;
+
   // See the free function of that name.
   Result<> MakeRoom(Account& account, std::uint64_t size_bytes);
 
@@ -116,6 +122,8 @@ class MemoryBudget {
   std::atomic<std::int64_t> dropped_bytes_ = 0;  // Of small blobs, since the last measurement.
   std::atomic<std::int64_t> pinned_bytes_ = 0;
   std::atomic<std::uint64_t> warm_bytes_ = 0;
+  std::atomic<int> leaving_ = 0;
+  std::atomic<Clock::time_point> last_leaving_;
 
   std::mutex relief_mutex_;
   Fd statm_;

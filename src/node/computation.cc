@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "memory/account.h"
 #include "node/task_services.h"
 
 namespace tine {
@@ -12,6 +13,10 @@ Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, 
   // The log comes first: results that earlier epochs left may be used only with the entries that they rest on.
   std::unique_ptr<LeadLog> log = TRY(LeadLog::Open(catalog, entry, std::move(hooks), stop));
   std::unique_ptr<LedRun> run = TRY(engine.Lead(TicketFor(entry, head_start)));
+  if (entry.spec.given_log) {
+    const Account::Scope scope(run->account());
+    TRY(log->LoadGiven(catalog, entry, stop));
+  }
   return std::shared_ptr<Computation>(new Computation(catalog.vault, std::move(log), std::move(run), entry.spec));
 }
 
@@ -31,7 +36,7 @@ Result<RunRecord> Computation::Compute(const std::stop_token& stop, const TextVi
   if (!trail) spdlog::warn("a run's trail is lost: {}", trail.error().message);
   trail_ = trail.value_or(Trail());
   if (root_stop.stop_requested() && !stop.stop_requested()) return Fail(ErrorKind::kAbort, "the excerpt is complete");
-  return RecordBuilder::ForAnswer(TRY(root), *run_, vault_);
+  return RecordBuilder::ForAnswer(TRY(root), *run_, vault_, stop);
 }
 
 Result<RunRecord> Computation::SoFar(RunStatus status, std::string reason) {

@@ -24,6 +24,9 @@ constexpr unsigned kTriesAtLostFile = 10;
 // In a row, though it could read between them.
 constexpr unsigned kLostWritesBeforeRelief = 3;
 
+// A tick that comes this long after the last shows that the node was held up.
+constexpr auto kOwnPause = 2s;
+
 // Calls `attempt` until it gives anything but kUnavailable, at most `tries` times.
 Result<> Persist(RunId run, const std::stop_token& stop, unsigned tries, const std::function<Result<>()>& attempt) {
   for (std::chrono::milliseconds pause = 50ms;; pause = std::min<std::chrono::milliseconds>(2 * pause, 1s)) {
@@ -345,6 +348,8 @@ void Lead::Abort(Error why) {
 }
 
 void Lead::Tick(Deadline now) {
+  // Without etcd, a client that has lost its connection cannot find the run's lead again.
+  const bool is_out_of_touch = catalog_.peers.health().is_out_of_touch();
   Progress progress;
   if (const auto running = computation()) {
     (*running)->log().Tick(now);
@@ -356,6 +361,7 @@ void Lead::Tick(Deadline now) {
     lock.unlock();
     return Quit();
   }
+  if (now - std::exchange(last_tick_, now) > kOwnPause || is_out_of_touch) audience_.ExcuseSilence(now);
   Result<> going = audience_.Tick(progress, now);
   if (const auto& timeout = known_.entry.spec.timeout;
       timeout && now > start_ && (now - start_) / 1ms >= *timeout / 1ms) {

@@ -73,6 +73,7 @@ class Lead {
   Deadline start_ = Deadline::max();  // When the first lead claimed the run, by this node's clock.
   std::optional<Error> abort_reason_;
   Audience audience_;
+  Deadline last_tick_ = After(std::chrono::seconds(0));
   std::optional<HeldText> held_text_;
   std::shared_ptr<Computation> computation_;
 };

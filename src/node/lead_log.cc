@@ -4,6 +4,7 @@
 
 #include "base/threads.h"
 #include "catalog/transfer.h"
+#include "memory/account.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -132,16 +133,18 @@ Result<std::unique_ptr<LeadLog>> LeadLog::Open(const Catalog& catalog, const Run
   }
   const bool has_adopted = !adopted.empty();
   std::unique_ptr<LeadLog> log(new LeadLog(catalog.peers, entry, std::move(adopted), std::move(hooks)));
-  if (entry.spec.given_log) {
-    Errand errand(catalog.peers, stop);
-    RemoteBlobs source(errand, catalog.peers.view()->LiveFirst(entry.Holders()), &catalog.vault);
-    log->given_ = TRY(InputLog::Load(source, *entry.spec.given_log));
-  }
   if (has_adopted) {
     const std::lock_guard lock(log->mutex_);
     log->KickLocked();
   }
   return log;
+}
+
+Result<> LeadLog::LoadGiven(const Catalog& catalog, const RunEntry& entry, const std::stop_token& stop) {
+  Errand errand(catalog.peers, stop);
+  RemoteBlobs source(errand, catalog.peers.view()->LiveFirst(entry.Holders()), &catalog.vault);
+  given_ = TRY(InputLog::Load(source, *entry.spec.given_log));
+  return MakeRoom();
 }
 
 void LeadLog::Read(const ReadChain& request, Respond<ReadChain> respond) {

@@ -21,9 +21,11 @@ class LeadLog {
     std::function<void(const Error&)> abort;
   };
 
-  // Seals and adopts what earlier leads left, or loads the log that the run was given.
+  // Seals and adopts what earlier leads left.
   static Result<std::unique_ptr<LeadLog>> Open(const Catalog& catalog, const RunEntry& entry, Hooks hooks,
                                                const std::stop_token& stop);
+  // For a run that was given its log, before any other call. The memory is that of the run that the thread works for.
+  Result<> LoadGiven(const Catalog& catalog, const RunEntry& entry, const std::stop_token& stop);
 
   void Read(const ReadChain& request, Respond<ReadChain> respond);
   void Append(const AppendChain& request, Respond<AppendChain> respond);

@@ -28,11 +28,7 @@ class AttemptLog : public TaskLog, private LogStore, private World {
       : errand_(peers, stop), run_(ticket.run), lead_(ticket.lead), stop_(std::move(stop)) {}
 
   void Record(const TaskId& task) { log_ = RecordingLog(task, *this, *this); }
-  Result<> Replay(const TaskId& task) {
-    given_ = GivenLog::OfOneTask(task, TRY(Read(task)));
-    log_ = ReplayingLog(task, given_);
-    return {};
-  }
+  void Replay(const TaskId& task) { log_ = ReplayingLog(task, *this); }
 
   Result<std::chrono::nanoseconds> Now() override { return log_->Now(); }
   Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override {
@@ -86,7 +82,6 @@ class AttemptLog : public TaskLog, private LogStore, private World {
   const RunId run_;
   const NodeId lead_;
   const std::stop_token stop_;
-  GivenLog given_;
   std::unique_ptr<TaskLog> log_;
 };
 
@@ -137,7 +132,7 @@ Result<std::unique_ptr<TaskLog>> TaskServices::OpenLog(const RunTicket& ticket, 
                                                        std::stop_token stop) {
   auto log = std::make_unique<AttemptLog>(catalog_.peers, ticket, std::move(stop));
   if (TRY(Decode<TicketContext>(ticket.context, "ticket")).log_is_given) {
-    TRY(log->Replay(task));
+    log->Replay(task);
   } else {
     log->Record(task);
   }

@@ -4,6 +4,7 @@
 #include "net/deadline.h"
 #include "replay/changes.h"
 #include "run/run_id.h"
+#include "store/file_cursor.h"
 #include "trail/selection.h"
 
 namespace tine {
@@ -44,12 +45,13 @@ Result<RunId> Submit(SavedRun& saved, RunService& service, std::uint64_t trail_b
 // Follows a rerun, until it ends or has shown enough.
 class Follower {
  public:
-  Follower(const SavedRun& saved, RunService& service, RunId run, std::optional<StepNumber> last_step)
-      : record_(saved.manifest().record),
+  Follower(SavedRun& saved, RunService& service, RunId run, std::optional<StepNumber> last_step)
+      : saved_(saved),
+        record_(saved.manifest().record),
         service_(service),
         run_(run),
         to_the_end_(!last_step && IsAnswer(record_.status)),
-        expected_(std::span(saved.steps()).first(last_step.value_or(saved.steps().size()))) {}
+        last_(last_step.value_or(saved.step_count())) {}
 
   Result<> Follow(const Watcher& watcher) {
     std::stop_source enough;
@@ -71,36 +73,54 @@ class Follower {
   const std::optional<Error>& abort() const { return abort_; }
 
  private:
+  struct Difference {
+    StepNumber number = 0;
+    std::optional<Step> recorded;
+    std::optional<Step> found;
+  };
+
+  // A step at a time, since the rerun may need all the memory that there is.
+  Result<std::optional<Difference>> Compare(const Manifest& rerun) {
+    const std::shared_ptr<BlobSource> blobs = TRY(service_.OpenBlobs(rerun));
+    SequenceReader<Step> recorded(saved_, record_.steps, "list of steps");
+    SequenceReader<Step> found(*blobs, rerun.record.steps, "list of steps");
+    for (StepNumber number = 1; to_the_end_ || number <= last_; ++number) {
+      Difference next{number, TRY(saved_.Explained(record_.steps, recorded.Next())), TRY(found.Next())};
+      if (!next.recorded && !next.found) break;
+      if (!next.recorded || !next.found || next.recorded->Fields() != next.found->Fields()) return next;
+    }
+    return std::nullopt;
+  }
+
   Result<> Judge(const Manifest& rerun) {
     const RunRecord& record = rerun.record;
-    std::vector<Step> steps = TRY(ReadSteps(record, *TRY(service_.OpenBlobs(rerun))));
-    if (!to_the_end_ && steps.size() > expected_.size()) steps.resize(expected_.size());
-    const std::optional<StepNumber> number = FirstDifference(expected_, steps);
+    const std::optional<Difference> difference = TRY(Compare(rerun));
     const bool ended = IsFinished(record.status);
-    if (!ended && (number ? *number > steps.size() : to_the_end_)) return {};
+    const bool is_short = difference ? !difference->found : to_the_end_;
+    if (!ended && is_short) return {};
 
     decided_ = true;
     const std::string ending = fmt::format("the replay ended {}{}{}", ToString(record.status),
                                            record.reason.empty() ? "" : ": ", record.reason);
     // What an aborted replay did not reach says nothing about the record.
-    if (ended && !IsAnswer(record.status) && (number ? *number > steps.size() : to_the_end_)) {
+    if (ended && !IsAnswer(record.status) && is_short) {
       abort_ = {ErrorKind::kAbort, fmt::format("{}; nothing had differed from the record until then", ending)};
-    } else if (number) {
-      mismatch_ = Describe(*number, steps, ending);
+    } else if (difference) {
+      mismatch_ = Describe(*difference, ending);
     } else if (to_the_end_ && (!HaveSameOutput(record, record_) || record.steps_hash != record_.steps_hash)) {
       mismatch_ = fmt::format("every step matches, but the outcome of task 0 differs from the record: {}", ending);
     }
     return {};
   }
 
-  std::string Describe(StepNumber number, std::span<const Step> steps, std::string_view ending) const {
-    if (number > expected_.size()) {
-      return fmt::format("{} is not in the record", DescribeStep(number, steps[number - 1].task));
+  static std::string Describe(const Difference& difference, std::string_view ending) {
+    if (!difference.recorded) {
+      return fmt::format("{} is not in the record", DescribeStep(difference.number, difference.found->task));
     }
-    const Step& recorded = expected_[number - 1];
-    const std::string step = DescribeStep(number, recorded.task);
-    if (number > steps.size()) return fmt::format("{} was not reached: {}", step, ending);
-    const Step& found = steps[number - 1];
+    const Step& recorded = *difference.recorded;
+    const std::string step = DescribeStep(difference.number, recorded.task);
+    if (!difference.found) return fmt::format("{} was not reached: {}", step, ending);
+    const Step& found = *difference.found;
     if (found.task != recorded.task) {
       return fmt::format("{} differs from the record: the replay joined task {}", step, found.task.ToString());
     }
@@ -109,11 +129,12 @@ class Follower {
                        recorded.digest.Hex());
   }
 
+  SavedRun& saved_;
   const RunRecord& record_;
   RunService& service_;
   const RunId run_;
   const bool to_the_end_;
-  const std::span<const Step> expected_;
+  const StepNumber last_;
   const Clock::time_point start_ = Clock::now();
   Clock::time_point next_look_ = start_;
 

@@ -6,6 +6,13 @@
 namespace tine {
 
 Result<std::unique_ptr<SavedRun>> SavedRun::Open(RunService& service, RunId run, const SavedRun* neighbour) {
+  std::unique_ptr<SavedRun> saved = TRY(OpenWithoutSteps(service, run, neighbour));
+  TRY(saved->LoadSteps());
+  return saved;
+}
+
+Result<std::unique_ptr<SavedRun>> SavedRun::OpenWithoutSteps(RunService& service, RunId run,
+                                                             const SavedRun* neighbour) {
   Manifest manifest = TRY(service.Describe(run));
   if (!IsFinished(manifest.record.status)) {
     return Fail(ErrorKind::kBadInput, "run {0} is still going; `tine wait {0}` or `tine cancel {0}` first",
@@ -18,22 +25,41 @@ Result<std::unique_ptr<SavedRun>> SavedRun::Open(RunService& service, RunId run,
       new SavedRun(std::move(manifest), std::move(mutex), std::move(files), std::move(trail)));
   saved->excerpt_ = TRY(service.ExcerptOf(saved->manifest_));
   const RunRecord& record = saved->manifest_.record;
-  saved->steps_ = TRY(saved->Explained(record.steps, ReadSteps(record, *saved)));
-  for (StepNumber number = 1; const Step& step : saved->steps_) {
-    if (step.task.empty() || step.task.is_root() || !saved->step_of_.emplace(step.task, number).second) {
-      return Fail(ErrorKind::kBadInput, "run {} is damaged: step {} joins a task that cannot be joined then",
-                  ToString(run), number);
-    }
-    saved->joins_of_[step.task.Parent()].push_back(step.task);
-    ++number;
-  }
+  const auto count = [&](const Step& /*step*/) { ++saved->step_count_; };
+  TRY(saved->Explained(record.steps, VisitSteps(record, *saved, count)));
   return saved;
 }
 
-Result<Step> SavedRun::StepAt(StepNumber number) const {
-  if (number >= 1 && number <= steps_.size()) return steps_[number - 1];
+Result<> SavedRun::LoadSteps(std::optional<std::uint64_t> memory_bytes) {
+  constexpr std::uint64_t kBytesPerStep = 256;  // With its place in both indexes.
+  if (steps_.size() == step_count_) return {};
+  if (memory_bytes && step_count_ > *memory_bytes / kBytesPerStep) {
+    return Fail(ErrorKind::kAbort, "the {} steps of run {} do not fit in {} MiB; raise --memory", step_count_,
+                ToString(manifest_.id), *memory_bytes >> 20);
+  }
+  const RunRecord& record = manifest_.record;
+  steps_.reserve(step_count_);
+  TRY(Explained(record.steps, VisitSteps(record, *this, [&](Step step) { steps_.push_back(std::move(step)); })));
+  for (StepNumber number = 1; const Step& step : steps_) {
+    if (step.task.empty() || step.task.is_root() || !step_of_.emplace(step.task, number).second) {
+      return Fail(ErrorKind::kBadInput, "run {} is damaged: step {} joins a task that cannot be joined then",
+                  ToString(manifest_.id), number);
+    }
+    joins_of_[step.task.Parent()].push_back(step.task);
+    ++number;
+  }
+  return {};
+}
+
+Result<> SavedRun::CheckHasStep(StepNumber number) const {
+  if (number >= 1 && number <= step_count_) return {};
   return Fail(ErrorKind::kBadInput, "run {} has no step {}: it has {}, numbered from 1", ToString(manifest_.id), number,
-              steps_.size());
+              step_count_);
+}
+
+Result<Step> SavedRun::StepAt(StepNumber number) const {
+  TRY(CheckHasStep(number));
+  return steps_.at(number - 1);
 }
 
 TaskId SavedRun::TaskNamed(const TaskId& name) const {

@@ -17,9 +17,16 @@ class SavedRun : public BlobSource {
   // `service` must outlive it, and must not be used while another thread reads from it. A second run of the same
   // service names the first as its `neighbour`, so that they take turns.
   static Result<std::unique_ptr<SavedRun>> Open(RunService& service, RunId run, const SavedRun* neighbour = nullptr);
+  // Steps take memory, and a replay of the whole run needs only one at a time. Until LoadSteps, only step_count and
+  // CheckHasStep know of any.
+  static Result<std::unique_ptr<SavedRun>> OpenWithoutSteps(RunService& service, RunId run,
+                                                            const SavedRun* neighbour = nullptr);
+  // kAbort if they would leave nothing of that much memory.
+  Result<> LoadSteps(std::optional<std::uint64_t> memory_bytes = {});
 
   const Manifest& manifest() const { return manifest_; }
   const std::vector<Step>& steps() const { return steps_; }
+  StepNumber step_count() const { return step_count_; }
 
   // As RunService::ExcerptOf gave it, unless one has been made since.
   const std::optional<RunId>& excerpt() const { return excerpt_; }
@@ -27,6 +34,8 @@ class SavedRun : public BlobSource {
 
   // kBadInput, with the steps that there are, if there is no such step.
   Result<Step> StepAt(StepNumber number) const;
+  // The same error, without a look at the steps.
+  Result<> CheckHasStep(StepNumber number) const;
   // Of the tries that may go by that name, the one that counts.
   TaskId TaskNamed(const TaskId& name) const;
   // The step that joined a task. Its own joins come just before that.
@@ -72,6 +81,7 @@ class SavedRun : public BlobSource {
   Source files_;
   Source trail_;
   std::optional<RunId> excerpt_;
+  StepNumber step_count_ = 0;
   std::vector<Step> steps_;
   std::unordered_map<TaskId, StepNumber> step_of_;
   std::unordered_map<TaskId, std::vector<TaskId>> joins_of_;

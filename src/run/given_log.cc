@@ -31,17 +31,6 @@ Result<GivenLog> GivenLog::Load(BlobSource& source, const FileRef& file) {
   return log;
 }
 
-GivenLog GivenLog::OfOneTask(const TaskId& task, std::span<const LogEntry> entries) {
-  Encoder encoder;
-  for (const LogEntry& entry : entries) encoder.Put(entry);
-  GivenLog log;
-  log.bytes_ = Blob(std::move(encoder).Take());
-  Chain& chain = log.chains_[task];
-  chain.decoder_ = Decoder(log.bytes_.bytes());
-  chain.left_ = entries.size();
-  return log;
-}
-
 GivenLog::Chain GivenLog::ChainOf(const TaskId& task) const {
   const auto found = chains_.find(task);
   return found == chains_.end() ? Chain() : found->second;

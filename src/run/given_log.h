@@ -19,7 +19,6 @@ class GivenLog {
   };
 
   static Result<GivenLog> Load(BlobSource& source, const FileRef& file);
-  static GivenLog OfOneTask(const TaskId& task, std::span<const LogEntry> entries);
 
   Chain ChainOf(const TaskId& task) const;
 

@@ -1,5 +1,7 @@
 #include "run/input_log.h"
 
+#include "memory/account.h"
+
 namespace tine {
 namespace {
 
@@ -46,7 +48,28 @@ Result<FileRef> InputLog::Save(BlobSink& sink) const {
 Result<InputLog> InputLog::Load(BlobSource& source, const FileRef& file) {
   const Bytes bytes = TRY(FileReader(source, file).ReadAll());
   if (bytes.empty()) return InputLog();
-  return Decode<InputLog>(TRY(WithoutVersion(bytes)), "input log");
+  // An entry at a time, since it may take seven times as much memory as its bytes do.
+  const auto malformed = Fail(ErrorKind::kBadInput, "malformed input log");
+  Decoder decoder(TRY(WithoutVersion(bytes)));
+  TRY(MakeRoom(bytes.size()));
+  InputLog log;
+  std::size_t tasks = 0;
+  if (!decoder.Get(tasks)) return malformed;
+  for (; tasks > 0; --tasks) {
+    TaskId task;
+    std::size_t count = 0;
+    if (!decoder.Get(task) || !decoder.Get(count) || count > bytes.size()) return malformed;
+    TaskChain chain;
+    while (chain.entries.size() < count) {
+      const bool grows = chain.entries.size() == chain.entries.capacity();
+      TRY(MakeRoom(grows ? 2 * chain.entries.size() * sizeof(LogEntry) : 0));
+      if (!decoder.Get(chain.entries.emplace_back())) return malformed;
+    }
+    if (!decoder.Get(chain.head) || !chain.Valid()) return malformed;
+    if (!log.chains_.emplace(std::move(task), std::move(chain)).second) return malformed;
+  }
+  if (!decoder.done()) return malformed;
+  return log;
 }
 
 Result<ByteView> InputLog::WithoutVersion(ByteView bytes) {

@@ -1,51 +1,9 @@
 #include "run/record.h"
 
+#include "store/file_cursor.h"
+
 namespace tine {
 namespace {
-
-template <class T>
-Result<> VisitSequence(BlobSource& source, const FileRef& file, std::string_view what, auto visit) {
-  const Bytes bytes = TRY(FileReader(source, file).ReadAll());
-  for (Decoder decoder(bytes); !decoder.done();) {
-    T value;
-    if (!decoder.Get(value)) return Fail(ErrorKind::kBadInput, "malformed {}", what);
-    visit(std::move(value));
-  }
-  return {};
-}
-
-// Reads a file forwards, in pieces of the caller's choice.
-class FileCursor {
- public:
-  FileCursor(BlobSource& source, const FileRef& file) : source_(source), file_(file), reader_(source, file) {}
-
-  // At least one byte, valid until the next call.
-  Result<ByteView> ReadUpTo(std::uint64_t offset, std::uint64_t size) {
-    if (const std::uint64_t index = offset / kChunkBytes; index != chunk_index_) {
-      std::vector<Ref> ahead;
-      for (announced_ = std::max(announced_, index + 1);
-           announced_ < std::min(index + kReadAheadChunks, file_.chunk_count()); ++announced_) {
-        ahead.push_back(TRY(reader_.ChunkRef(announced_)));
-      }
-      source_.Prefetch(ahead);
-      chunk_ = TRY(reader_.Chunk(index));
-      chunk_index_ = index;
-    }
-    if (offset >= file_.size) return Fail(ErrorKind::kBadInput, "malformed index of text");
-    const ByteView rest = chunk_.bytes().subspan(offset % kChunkBytes);
-    return rest.first(std::min(size, rest.size()));
-  }
-
- private:
-  static constexpr std::uint64_t kReadAheadChunks = 16;
-
-  BlobSource& source_;
-  FileRef file_;
-  FileReader reader_;
-  std::uint64_t announced_ = 0;
-  std::optional<std::uint64_t> chunk_index_;
-  Blob chunk_;
-};
 
 std::optional<Cause> CauseOf(const RunRecord& record) {
   if (record.status == RunStatus::kFailed) return record.cause;
@@ -88,7 +46,9 @@ Result<std::vector<Step>> ReadSteps(const RunRecord& record, BlobSource& source)
 }
 
 Result<> VisitSteps(const RunRecord& record, BlobSource& source, const std::function<void(Step)>& visit) {
-  return VisitSequence<Step>(source, record.steps, "list of steps", visit);
+  SequenceReader<Step> steps(source, record.steps, "list of steps");
+  while (std::optional<Step> step = TRY(steps.Next())) visit(*std::move(step));
+  return {};
 }
 
 Result<> ReadText(const RunRecord& record, BlobSource& source, const TextVisitor& visit, TextPosition from,
@@ -96,11 +56,10 @@ Result<> ReadText(const RunRecord& record, BlobSource& source, const TextVisitor
   if (from.stdout_bytes >= record.stdout_text.size && from.stderr_bytes >= record.stderr_text.size) return {};
   FileCursor out(source, record.stdout_text);
   FileCursor err(source, record.stderr_text);
-  std::vector<TextSpan> spans;
-  TRY(VisitSequence<TextSpan>(source, record.text_spans, "index of text",
-                              [&](TextSpan span) { spans.push_back(std::move(span)); }));
+  SequenceReader<TextSpan> spans(source, record.text_spans, "index of text");
   TextPosition span_end;
-  for (const TextSpan& span : spans) {
+  while (const std::optional<TextSpan> next = TRY(spans.Next())) {
+    const TextSpan& span = *next;
     FileCursor& cursor = span.stream == abi::Stream::kStdout ? out : err;
     const std::uint64_t end = span_end[span.stream] += span.size;
     if (!subtree.Contains(span.task.Name())) from[span.stream] = std::max(from[span.stream], end);

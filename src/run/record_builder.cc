@@ -3,6 +3,21 @@
 namespace tine {
 namespace {
 
+class StoppableSource final : public BlobSource {
+ public:
+  StoppableSource(BlobSource& source, std::stop_token stop) : source_(source), stop_(std::move(stop)) {}
+
+  Result<Blob> Get(const Ref& ref) override {
+    if (stop_.stop_requested()) return Fail(ErrorKind::kCancelled, "the run was stopped");
+    return source_.Get(ref);
+  }
+  void Prefetch(std::span<const Ref> refs) override { source_.Prefetch(refs); }
+
+ private:
+  BlobSource& source_;
+  const std::stop_token stop_;
+};
+
 RunStatus StatusOf(const TaskResult& root) {
   // No join is left to report a file that the root itself made a second time, so that counts here.
   if (root.conflict) return RunStatus::kConflict;
@@ -50,7 +65,9 @@ Result<FileRef> Copy(const OutputFile& file, BlobSource& source, BlobSink& sink)
 RecordBuilder::RecordBuilder(BlobSource& source, BlobSink& sink)
     : source_(source), stdout_text_(sink), stderr_text_(sink), text_spans_(sink), steps_(sink) {}
 
-Result<RunRecord> RecordBuilder::ForAnswer(const TaskResult& root, BlobSource& source, BlobSink& sink) {
+Result<RunRecord> RecordBuilder::ForAnswer(const TaskResult& root, BlobSource& blobs, BlobSink& sink,
+                                           const std::stop_token& stop) {
+  StoppableSource source(blobs, stop);
   RecordBuilder builder(source, sink);
   TRY(builder.Add(root.transcript));
   RunRecord record = TRY(builder.SoFar(StatusOf(root)));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stop_token>
+
 #include "run/record.h"
 
 namespace tine {
@@ -10,8 +12,10 @@ class RecordBuilder {
  public:
   RecordBuilder(BlobSource& source, BlobSink& sink);
 
-  // The record of a run whose root has ended. It depends on nothing but `root`.
-  static Result<RunRecord> ForAnswer(const TaskResult& root, BlobSource& source, BlobSink& sink);
+  // The record of a run whose root has ended. It depends on nothing but `root`. A sparse file takes its task no time,
+  // and may take minutes here; so this gives kCancelled soon after `stop`.
+  static Result<RunRecord> ForAnswer(const TaskResult& root, BlobSource& blobs, BlobSink& sink,
+                                     const std::stop_token& stop = {});
 
   // Adds what the root has published, and shows its text to `visit`, if there is one.
   Result<> Add(const Transcript& addition, const TextVisitor& visit = {});

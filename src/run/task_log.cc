@@ -109,17 +109,19 @@ class Recording : public ChainLog {
 
 class Replaying : public ChainLog {
  public:
-  Replaying(TaskId task, const GivenLog& given) : ChainLog(std::move(task)), chain_(given.ChainOf(task_)) {}
+  using NextEntry = std::function<Result<std::optional<LogEntry>>()>;
+
+  Replaying(TaskId task, NextEntry next) : ChainLog(std::move(task)), next_(std::move(next)) {}
   Result<> Commit() override { return {}; }
 
  private:
-  Result<std::optional<LogEntry>> NextInChain() override { return chain_.Next(); }
+  Result<std::optional<LogEntry>> NextInChain() override { return next_(); }
   Result<LogValue> Beyond(const LogRequest& request) override {
     return Fail(ErrorKind::kAbort, "task {} asked for {}, which the input log lacks; run it without --input-log",
                 task_.ToString(), Describe(request));
   }
 
-  GivenLog::Chain chain_;
+  const NextEntry next_;
 };
 
 }  // namespace
@@ -135,7 +137,21 @@ std::unique_ptr<TaskLog> RecordingLog(TaskId task, LogStore& store, World& world
 }
 
 std::unique_ptr<TaskLog> ReplayingLog(TaskId task, const GivenLog& given) {
-  return std::make_unique<Replaying>(std::move(task), given);
+  auto next = [chain = given.ChainOf(task)]() mutable { return chain.Next(); };
+  return std::make_unique<Replaying>(std::move(task), std::move(next));
+}
+
+std::unique_ptr<TaskLog> ReplayingLog(TaskId task, LogStore& store) {
+  auto next = [task, &store, page = LogStore::Page{.last = false}, first = std::size_t{0},
+               position = std::size_t{0}]() mutable -> Result<std::optional<LogEntry>> {
+    while (position == page.entries.size()) {
+      if (page.last) return std::nullopt;
+      page = TRY(store.ReadPage(task, first + position));
+      first += std::exchange(position, 0);
+    }
+    return std::move(page.entries[position++]);
+  };
+  return std::make_unique<Replaying>(std::move(task), std::move(next));
 }
 
 }  // namespace tine

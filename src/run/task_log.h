@@ -40,5 +40,7 @@ std::unique_ptr<TaskLog> RecordingLog(TaskId task, LogStore& store, World& world
 
 // Gives only what `given` holds for the task. Any other call is kAbort.
 std::unique_ptr<TaskLog> ReplayingLog(TaskId task, const GivenLog& given);
+// The same, a page at a time.
+std::unique_ptr<TaskLog> ReplayingLog(TaskId task, LogStore& store);
 
 }  // namespace tine

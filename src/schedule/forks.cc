@@ -24,9 +24,12 @@ constexpr int kMostPassedOver = 64;  // Forks whose children are meant for other
 constexpr int kMostFailures = 10;
 constexpr Duration kFirstRetryPause = 25ms;
 
+// What a result costs while it waits for its join. A small one's bytes are the least of that: it has a path, the node
+// of a map and two shared pointers, and the parent unpacks it to look ahead.
 std::uint64_t SizeOf(const Ending& ending) {
+  constexpr std::uint64_t kBytesBesideAnswer = 512;
   const Answer* answer = std::get_if<Answer>(&ending);
-  return sizeof(Ending) + (answer != nullptr ? answer->bytes->size() : 0);
+  return sizeof(Ending) + (answer != nullptr ? kBytesBesideAnswer + answer->bytes->size() : 0);
 }
 
 // Whether the parent must deal with this ending before it looks at the next.

@@ -50,6 +50,11 @@ Arena::~Arena() {
   read_only_file_ = {};
   budget_.AddFrames(-resident_frames_ * std::int64_t{kFrameBytes});
   budget_.EndWarm(warm_frames_ * kFrameBytes);
+  if (closed_) budget_.EndLeaving();
+}
+
+void Arena::Close() {
+  if (!closed_.exchange(true)) budget_.BeginLeaving();
 }
 
 bool Arena::Lane::StartsSlab(std::uint32_t position) {

@@ -40,7 +40,7 @@ class Arena {
   // Whether there are enough warm frames that more would not help a taker to find neighbours.
   bool HasSpare() const;
   // No more will be taken. Release becomes free, since the kernel drops a whole file faster than its frames one by one.
-  void Close() { closed_ = true; }
+  void Close();
   MutableByteView At(std::uint64_t offset) const { return mapping_.bytes().subspan(offset, kFrameBytes); }
 
   // Reading a hole in the file fills it, and a hostile program can map any part. This charges what such pages take to

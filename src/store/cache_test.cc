@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <future>
 #include <random>
 #include <thread>
 
@@ -52,6 +53,29 @@ TEST_F(CacheTest, HoldsFarMoreThanItsBudgetFromManyThreads) {
   }
   threads.clear();
   EXPECT_LE(cache_.resident_bytes(), kBudgetBytes);
+}
+
+TEST(Cache, WaitsForTheMemoryOfARunThatHasEnded) {
+  constexpr std::uint32_t kFrames = 512;
+  Cache cache(kFrames * kFrameBytes, testing::TempDir());
+  std::unique_ptr<RunCache> ended = cache.OpenRun().value();
+  std::optional<Blob> straggler;  // It stands for a thread that is slow to give the run's memory back.
+  for (std::uint32_t i = 0; i < kFrames * 3 / 4; ++i) straggler = ended->Find(ended->Put(Numbered(i)).value());
+  ended.reset();
+
+  const std::unique_ptr<RunCache> next = cache.OpenRun().value();
+  auto most_excess = std::async(std::launch::async, [&] {
+    std::vector<Frame> window;
+    std::int64_t most = 0;
+    for (std::uint32_t i = 0; i < kFrames / 2; ++i) {
+      window.push_back(next->DeriveFrame(HashValues("key", i), Numbered(i)).value());
+      most = std::max(most, cache.budget().Excess(0));
+    }
+    return most;
+  });
+  most_excess.wait_for(std::chrono::milliseconds(300));
+  straggler.reset();
+  EXPECT_LT(most_excess.get(), kFrames / 16 * kFrameBytes);
 }
 
 TEST_F(CacheTest, PuttingBlobsAgainMendsAllOfThemOnceOneIsFoundDamaged) {

@@ -7,6 +7,7 @@
 
 #include "base/hash.h"
 #include "store/body.h"
+#include "store/node_pool.h"
 #include "store/spill_file.h"
 
 namespace tine::cache {
@@ -41,7 +42,9 @@ struct Entry : boost::intrusive::list_base_hook<> {
 
 // One run's blobs.
 struct Shelf : std::enable_shared_from_this<Shelf> {
-  struct alignas(64) Entries : std::unordered_map<Hash, Entry> {};
+  struct alignas(64) Entries
+      : std::unordered_map<Hash, Entry, std::hash<Hash>, std::equal_to<>, NodeAllocator<std::pair<const Hash, Entry>>> {
+  };
 
   std::shared_ptr<Arena> arena;
   std::unique_ptr<SpillFile> spill;
@@ -70,7 +73,7 @@ class EvictionOrder {
   void CountMaking(Entry& entry);
   bool WasDropped(const Hash& hash) const;
 
-  // Evicts until the budget has room for that much more, or nothing more can go.
+  // Evicts until the budget has room for that much more, or nothing more can go. Then it waits for what is leaving.
   Result<> Trim(std::uint64_t wanted_bytes = 0);
   std::int64_t resident_bytes() const { return bytes_[false] + bytes_[true]; }
 

@@ -107,6 +107,8 @@ Result<Bytes> FileReader::ReadAll() const {
   TRY(MakeRoom(file_.size));
   Bytes bytes;
   TRY(ForEachChunk([&](ByteView chunk) -> Result<> {
+    // Again, since other threads may have taken the room while the first chunk was on its way.
+    TRY(MakeRoom(bytes.empty() && chunk.size() < file_.size ? file_.size : 0));
     bytes.reserve(file_.size);  // Not sooner: only now has the file's index borne its size out.
     Append(bytes, chunk);
     return {};

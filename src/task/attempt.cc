@@ -324,6 +324,7 @@ Result<std::uint64_t> Attempt::AccessFile(abi::Call call, const abi::FileAccess&
 Result<std::uint64_t> Attempt::ReadFile(const std::string& name, std::uint64_t offset, abi::Buffer into) {
   std::uint64_t done = 0;
   while (done < into.size) {
+    TRY(host_.AwaitTurn());
     const Blob some = TRY(files_.ReadSome(name, offset + done));
     if (some.bytes().empty()) break;
     const ByteView piece = some.bytes().first(std::min(some.bytes().size(), into.size - done));
