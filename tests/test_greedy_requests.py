@@ -64,7 +64,6 @@ def test_an_input_log_that_no_lead_could_hold_is_not_read(cluster, zeros):
         Intruder(cluster, "mallory").submit(intruder.spec(zeros.program, given_log=(1 << 30, bytes(32))), zeros.holders)
 
 
-@pytest.mark.xfail(reason="S10: a lead reads a given input log outside the run's account", strict=False)
 def test_a_given_input_log_keeps_to_its_leads_memory(cluster, zeros):
     with contextlib.suppress(Refused):
         spec = intruder.spec(zeros.program, given_log=zeros.inputs["zeros"])
