@@ -1,12 +1,12 @@
 // tine-ld: the linker that tine-c++ names to clang. It runs lld, then stamps the program with its checksum.
 
+#include <llvm/Support/MemoryBuffer.h>
 #include <llvm/Support/Program.h>
 
 #include <algorithm>
 #include <cstdio>
 
 #include "base/scratch_folder.h"
-#include "base/small_file.h"
 #include "compiler/link_command.h"
 #include "compiler/old_constructors.h"
 #include "compiler/response_files.h"
@@ -40,7 +40,10 @@ Result<int> Link(std::span<const char* const> arguments) {
   const std::filesystem::path map = scratch.path() / "map";
   command.arguments.push_back("-Map=" + map.string());
   if (const int exit_code = TRY(RunLld(command.arguments))) return exit_code;
-  TRY(ReverseOldConstructors(*command.program, TRY(ReadSmallFile(map))));
+  // It has every symbol's name spelt out, and so is no small file.
+  const auto text = llvm::MemoryBuffer::getFile(map.string());
+  if (!text) return Fail(ErrorKind::kUnavailable, "{}: {}", map.native(), text.getError().message());
+  TRY(ReverseOldConstructors(*command.program, (*text)->getBuffer()));
   TRY(StampProgram(*command.program));
   return 0;
 }
