@@ -5,6 +5,7 @@ import json
 import os
 import re
 import signal
+import subprocess
 import time
 from pathlib import Path
 
@@ -12,7 +13,7 @@ import pytest
 
 from harness.command import TIMEOUT_S
 from harness.half_working import HalfWorkingCluster
-from harness.processes import descendants, send_signal, wait_until
+from harness.processes import descendants, is_running, send_signal, wait_until
 
 FAULTS = Path(__file__).parent / "faults"
 
@@ -216,3 +217,77 @@ def test_a_new_lead_needs_no_more_memory_for_the_input_log_than_the_last(start_c
     open_gate(gate)
     outcome = running.wait()
     assert (outcome.code, outcome.stdout) == (0, f"{size}\n"), outcome
+
+
+def test_a_new_lead_needs_no_more_memory_for_copies_of_the_log_that_differ(start_cluster, compile_program, gate):
+    cluster = start_cluster(3, "--slots", 1, "--memory", "256M")
+    size = 70 << 20
+    running = cluster.start_run("--live", f"gate={gate}", compile_program(READS_STDIN), stdin=b"x" * size)
+    wait_until(lambda: running.text_so_far() or running.process.poll(), "it has read all")
+    nodes = cluster.nodes()
+    processes = [pid for node in nodes for pid in (node["pid"], *descendants(node["pid"]))]
+    for node in nodes:
+        os.killpg(node["pid"], signal.SIGKILL)
+    wait_until(lambda: not any(map(is_running, processes)), "the power is off")
+    for torn_bytes, log in enumerate(cluster.dir.glob("nodes/*/data/input-logs/*")):
+        os.truncate(log, log.stat().st_size + torn_bytes)
+    open_gate(gate)
+    cluster.check("cluster", "up", "--cluster", cluster.dir)
+    outcome = running.wait()
+    assert (outcome.code, outcome.stdout) == (0, f"{size}\n"), outcome
+    for node in cluster.nodes():
+        assert int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1]) <= 256 << 10
+
+
+ROWS = """
+#include <tine/tine.h>
+#include <unistd.h>
+#include <cstdio>
+#include <vector>
+constexpr size_t kRows = 16, kWords = 1 << 19;
+// One logged value, however long it waits. So every run has the same `steps_hash`.
+void Await(char stage) { printf("stage %c\\n", stage), fflush(stdout), read(0, &stage, 1); }
+int main() {
+  std::vector<uint64_t> rows(kRows * kWords);
+  Await('1');
+  tine::parallel_for(kRows, [&](size_t row) {
+    uint64_t x = row;
+    for (size_t i = 0; i < 200 * kWords; ++i) rows[row * kWords + i % kWords] = x = (x ^ x >> 29) * 0xbf58476d1ce4e5b9 + 1;
+  });
+  Await('2');
+  uint64_t sum = 0;
+  for (const uint64_t word : rows) sum = 3 * sum + word;
+  printf("%lx\\n", sum);
+}"""
+
+
+def sandboxes_of(pids):
+    found = set()
+    for process in (process for pid in pids for process in descendants(pid)):
+        with contextlib.suppress(OSError):
+            if Path(f"/proc/{process}/comm").read_text().strip().endswith("tine-sandbox"):
+                found.add(process)
+    return found
+
+
+def test_remakes_outlast_seconds_in_which_every_sandbox_is_killed(start_cluster, compile_program):
+    cluster = start_cluster(4, "--slots", 1, "--memory", "256M")
+    pids = {node["id"]: node["pid"] for node in cluster.nodes()}
+    program = compile_program(ROWS)
+    control = cluster.run(program, stdin=b"xx")
+    running = cluster.start_run(program, stdin=subprocess.PIPE)
+    wait_until(lambda: "stage 1" in running.text_so_far(), "the root waits")
+    lead = cluster.lead_of(running.run_id())
+    roots = sandboxes_of([pids[lead]])
+    running.process.stdin.write(b"x"), running.process.stdin.flush()
+    wait_until(lambda: "stage 2" in running.text_so_far(), "the rows are filled")
+    cluster.kill(next(node_id for node_id in pids if node_id != lead))
+    running.process.stdin.write(b"x"), running.process.stdin.close()
+    deadline = time.monotonic() + 5
+    while time.monotonic() < deadline:
+        for sandbox in sandboxes_of(pids.values()) - roots:
+            send_signal(sandbox, signal.SIGKILL)
+        time.sleep(0.005)
+    outcome = running.wait()
+    assert "could not be run in" not in cluster.node_logs()
+    assert outcome.code == 0 and outcome.answer == control.answer, outcome

@@ -1,6 +1,7 @@
 #include "catalog/log_stream.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/checksum.h"
 
@@ -46,16 +47,30 @@ bool IsCutShort(ByteView rest, const FramePlace& start) {
 
 enum class Ending : std::uint8_t { kClean, kCutShort, kDamaged };
 
-// Moves the stream's appends into `appends`, up to the first that is cut or damaged.
-Ending Parse(ByteView stream, FramePlace start, std::vector<LogAppend>& appends) {
+// Hands the stream's appends to `take`, up to the first that is cut or damaged.
+Ending Parse(ByteView stream, FramePlace start, const std::function<void(LogAppend)>& take) {
   while (!stream.empty()) {
     const std::optional<ByteView> encoded = TakeFrame(stream, start);
     if (!encoded) return IsCutShort(stream, start) ? Ending::kCutShort : Ending::kDamaged;
     Result<LogAppend> append = Decode<LogAppend>(*encoded, "log append");
     if (!append) return Ending::kDamaged;
-    appends.push_back(*std::move(append));
+    take(*std::move(append));
   }
   return Ending::kClean;
+}
+
+// All that matters of a copy that is not the longest.
+struct Survey {
+  std::size_t appends = 0;
+  bool present = false;  // It is there, and not damaged.
+  bool certain = false;  // It lacks nothing that was safe.
+};
+
+Survey SurveyOf(const LogName& name, const SealedCopy& copy) {
+  if (!copy.stream) return {};
+  std::size_t appends = 0;
+  const Ending ending = Parse(*copy.stream, {name}, [&](const LogAppend& /*append*/) { ++appends; });
+  return {appends, ending != Ending::kDamaged, ending == Ending::kClean && copy.unbroken};
 }
 
 }  // namespace
@@ -84,22 +99,34 @@ std::size_t IntactBytes(ByteView stream, const FramePlace& start) {
   return stream.size() - rest.size();
 }
 
+void AddCopy(const LogName& name, std::vector<SealedCopy>& copies, SealedCopy copy) {
+  if (!copies.empty()) {
+    Survey survey = SurveyOf(name, copy);
+    if (const Survey first = SurveyOf(name, copies.front()); survey.appends > first.appends) {
+      copies.front() = std::move(copy);
+      survey = first;
+    }
+    copy = survey.present ? SealedCopy{Bytes(), survey.certain} : SealedCopy();
+  }
+  copies.push_back(std::move(copy));
+}
+
 Result<std::vector<LogAppend>> AdoptLog(const LogName& name, std::size_t replica_count,
                                         std::span<const SealedCopy> copies, std::chrono::nanoseconds waited) {
-  std::vector<LogAppend> longest;
-  bool present = false;
-  bool certain = false;
+  ByteView longest;
+  Survey all;
   for (const SealedCopy& copy : copies) {
-    if (!copy.stream) continue;
-    std::vector<LogAppend> appends;
-    const Ending ending = Parse(*copy.stream, {name}, appends);
-    present |= ending != Ending::kDamaged;
-    certain |= ending == Ending::kClean && copy.unbroken;
-    if (appends.size() > longest.size()) longest = std::move(appends);
+    const Survey survey = SurveyOf(name, copy);
+    if (survey.appends > all.appends) longest = *copy.stream;
+    all = {std::max(all.appends, survey.appends), all.present || survey.present, all.certain || survey.certain};
   }
   // A restarted replica may have come back with an old disk, and so may two. It takes all the others to vouch for it.
   const bool heard_all = copies.size() == replica_count;
-  if (certain || (heard_all && present)) return longest;
+  if (all.certain || (heard_all && all.present)) {
+    std::vector<LogAppend> appends;
+    Parse(longest, {name}, [&](LogAppend append) { appends.push_back(std::move(append)); });
+    return appends;
+  }
   if (heard_all || waited >= kPatience) {
     return Fail(ErrorKind::kAbort,
                 "the nodes that held the run's input log were lost, or their copies damaged; run the job again");

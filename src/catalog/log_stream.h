@@ -48,6 +48,10 @@ struct SealedCopy {
   bool unbroken = false;        // Its process wrote all of it and has not stopped since, so its disk is no old one.
 };
 
+// The node may have room for only two copies. So the longest is kept first in `copies`, and for each other there stands
+// an empty one that is just as sound. AdoptLog comes to the same choice.
+void AddCopy(const LogName& name, std::vector<SealedCopy>& copies, SealedCopy copy);
+
 // Chooses the log that a new lead goes on from, given the answers of those of its `replica_count` replicas that could
 // be sealed. An append was safe only once every replica had it, so one sound copy is enough; the question is which
 // copies are sound. One that is damaged, rather than cut short by a crash, counts as lost. kUnavailable: ask again.

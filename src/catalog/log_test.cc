@@ -91,6 +91,33 @@ TEST(InputLog, ARestartedReplicaIsNotBelievedAlone) {
   EXPECT_THAT(*AdoptLog({}, 3, copies, 0s), SizeIs(3));
 }
 
+TEST(InputLog, KeepingOnlyTheLongestCopyChangesNoChoice) {
+  std::vector<SealedCopy> kinds = {{}};
+  for (const int appends : {1, 2, 3}) {
+    Bytes cut = StreamOf(appends);
+    cut.pop_back();
+    Bytes damaged = StreamOf(appends);
+    damaged.back() ^= 1;
+    for (const Bytes& stream : {StreamOf(appends), cut, damaged}) {
+      for (const bool unbroken : {false, true}) kinds.push_back({stream, unbroken});
+    }
+  }
+  const auto choice = [](const std::vector<SealedCopy>& copies) {
+    const auto adopted = AdoptLog({}, 3, copies, 0s);
+    return adopted ? std::to_string(adopted->size()) : adopted.error().message;
+  };
+  const std::size_t count = kinds.size();
+  for (std::size_t mix = 0; mix < count * count * count; ++mix) {
+    std::vector<SealedCopy> whole;
+    std::vector<SealedCopy> kept;
+    for (const std::size_t kind : {mix % count, mix / count % count, mix / count / count}) {
+      whole.push_back(kinds[kind]);
+      AddCopy({}, kept, kinds[kind]);
+      ASSERT_EQ(choice(kept), choice(whole)) << mix;
+    }
+  }
+}
+
 TEST(InputLog, ADamagedCopyIsNotBelievedAlone) {
   std::vector<SealedCopy> copies = {{StreamOf(3), true}};
   EXPECT_THAT(*AdoptLog({}, 3, copies, 0s), SizeIs(3));

@@ -52,16 +52,6 @@ Result<SealedCopy> ReadThroughOthers(Peers& peers, Courier& courier, const SealL
   return Fail(ErrorKind::kUnavailable, "no node reaches {}", ToString(*request.replica));
 }
 
-// Copies are mostly alike, and the node may have room for only two. So one stands for all that have its bytes.
-void AddCopy(std::vector<SealedCopy>& copies, SealedCopy copy) {
-  const auto same = std::ranges::find(copies, copy.stream, &SealedCopy::stream);
-  if (copy.stream && same != copies.end()) {
-    same->unbroken |= copy.unbroken;
-    copy = {};
-  }
-  copies.push_back(std::move(copy));
-}
-
 bool AnyAnswers(Courier& courier, std::span<const NodeId> nodes) {
   return std::ranges::any_of(courier.AskAll(nodes, ReadClock()), [](const auto& reply) { return reply.has_value(); });
 }
@@ -84,7 +74,7 @@ Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& 
                                          : ReadThroughOthers(peers, errand, {name, 0, replicas[i]}, ++rounds);
       if (!copy) unread.push_back(replicas[i]);
       if (!copy) continue;
-      AddCopy(copies, *std::move(copy));
+      AddCopy(name, copies, *std::move(copy));
       // One may be enough, and the disk of the next may hang.
       if (auto adopted = AdoptLog(name, place.replicas.size(), copies, 0s)) return adopted;
     }

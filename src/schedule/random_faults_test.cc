@@ -106,6 +106,39 @@ TEST(RandomFaults, AJobFinishesThoughOnlyTheLeadTrustsAWorker) {
   });
 }
 
+// Nested rounds that read much of what came before, with several forks open at once.
+ModelProgram TangledProgram(std::uint64_t seed) {
+  return [=](const TaskId& task) {
+    std::mt19937_64 random(std::to_underlying(FingerprintOf(Encode(seed, task))));
+    const auto below = [&](std::uint32_t bound) { return static_cast<std::uint32_t>(random() % bound); };
+    Script script{{Op::kReadLatest}, {Op::kRead}, {Op::kWrite}};
+    int open = 0;
+    for (std::uint32_t forks = task.is_root() ? 12 : task.depth() < 4 ? below(5) / 2 : 0; forks > 0; --forks) {
+      script.insert(script.end(), {{Op::kFork, 1 + below(3)}, {Op::kCompute, below(60)}});
+      for (++open; open > 0 && (forks == 1 || below(3) != 0); --open) {
+        script.insert(script.end(), {{Op::kJoin}, {below(2) == 0 ? Op::kRead : Op::kReadLatest}, {Op::kWrite}});
+      }
+    }
+    if (!task.is_root() && below(20) == 0) script.push_back({Op::kNeedHeap});
+    script.insert(script.end(), {{Op::kCompute, below(100)}, {Op::kRead}, {Op::kWrite}});
+    return script;
+  };
+}
+
+TEST(RandomFaults, AJobFinishesOnNodesWithRoomForFewRemakes) {
+  simulation::ForEachSeed(48, [](std::uint64_t seed) {
+    const auto nodes = static_cast<std::uint32_t>(3 + seed % 4);
+    Simulation cluster(seed, nodes, 1 + seed / 4 % 2);
+    cluster.LimitWaitingRemakes(1 + seed / 8 % 3);
+    const Job& job = cluster.Submit(TangledProgram(seed), NodeId(cluster.Below(nodes)));
+    for (std::uint64_t faults = 2 + cluster.Below(6); faults > 0; --faults) {
+      cluster.RunFor(cluster.dice().Below(4000ms));
+      cluster.InjectFault(nodes);
+    }
+    CheckOutcome(cluster, {&job});
+  });
+}
+
 TEST(RandomFaults, TheSameHoldsOnAThousandNodes) {
   simulation::ForEachSeed(1, [](std::uint64_t seed) { CheckSeed(seed, 500, 1000); });
 }

@@ -45,11 +45,13 @@ class Running:
     def __init__(self, argv, folder, stdin, keep_stdout=True, **popen):
         self._command = shlex.join(argv)
         self._folder = folder
-        (folder / "stdin").write_bytes(stdin.encode() if isinstance(stdin, str) else stdin)
+        is_piped = stdin == subprocess.PIPE
+        (folder / "stdin").write_bytes(b"" if is_piped else stdin.encode() if isinstance(stdin, str) else stdin)
         # Files rather than pipes: a node that outlives the command may hold them open.
         with open(folder / "stdin") as i, open(folder / "stdout", "w") as o, open(folder / "stderr", "w") as e:
             stdout = o if keep_stdout else subprocess.DEVNULL
-            self.process = subprocess.Popen(argv, stdin=i, stdout=stdout, stderr=e, start_new_session=True, **popen)
+            stdin = stdin if is_piped else i
+            self.process = subprocess.Popen(argv, stdin=stdin, stdout=stdout, stderr=e, start_new_session=True, **popen)
         self.pid = self.process.pid
 
     def text_so_far(self, stream="stdout"):

@@ -9,6 +9,11 @@ ComputeWorld::ComputeWorld(std::uint64_t seed, std::uint32_t nodes, std::uint32_
   for (std::uint32_t i = 0; i < nodes; ++i) ComputeWorld::OnRestart(NodeId{i});
 }
 
+void ComputeWorld::LimitWaitingRemakes(std::size_t most) {
+  most_waiting_remakes_ = most;
+  for (std::uint32_t i = 0; i < node_count(); ++i) OnRestart(NodeId{i});
+}
+
 bool ComputeWorld::AllForgotten() const {
   return std::ranges::all_of(machines_, [](const Machine& machine) { return !machine.node || machine.node->empty(); });
 }

@@ -37,6 +37,9 @@ class ComputeWorld : public simulation::World {
   void SetTimePerBlobSent(NodeId node, Duration time) { machine(node).time_per_blob = time; }
   void Slow(NodeId node, int factor) { machine(node).slowness = factor; }
 
+  // As if every node had so little memory. It starts them afresh, so it is for before the first job.
+  void LimitWaitingRemakes(std::size_t most);
+
   std::uint64_t Below(std::uint64_t bound) { return dice().Below(bound); }
   std::uint32_t node_count() const { return static_cast<std::uint32_t>(machines_.size()); }
   std::uint32_t slots() const { return slots_; }
@@ -84,6 +87,7 @@ class ComputeWorld : public simulation::World {
   std::uint32_t slots_;
   std::vector<Machine> machines_;
   std::size_t most_attempts_ = 0;
+  std::size_t most_waiting_remakes_ = SIZE_MAX;
 };
 
 }  // namespace tine::schedule::testing

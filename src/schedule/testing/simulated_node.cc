@@ -11,6 +11,7 @@ SimulatedNode::SimulatedNode(ComputeWorld& world, NodeId id, std::uint32_t slots
       id_(id),
       scheduler_({.self = id,
                   .slots = slots,
+                  .most_waiting_remakes = world.most_waiting_remakes_,
                   .has_blob = std::bind_front(&SimulatedNode::Has, this),
                   .traffic = [this](RunId) { return world_.traffic(id_).bulk; }}) {}
 
