@@ -63,6 +63,74 @@ def test_old_constructors_run_in_their_order(tine, tmp_path, more):
     assert (tmp_path / "map").exists() == bool(more)
 
 
+@pytest.mark.parametrize("flag, more", [("-fno-common", []), ("-fcommon", ["-s", "-Wl,-Map=map"])])
+def test_a_variable_may_have_the_name_of_a_wrapped_function(tine, tmp_path, flag, more):
+    names = ["quick_exit", "on_exit", "gzread", "tzset", "opendir", "fnmatch", "strcasestr"]
+    (tmp_path / "own.c").write_text("int printf(const char*, ...);\n" + "".join(
+        f"int {name};\n" for name in names) + "int main(void) {" + "".join(
+        f'printf("%d", {name} + {n});' for n, name in enumerate(names)) + "}")
+    sh(tmp_path, "clang-19", "-w", flag, "-c", "own.c")
+    assert compare(tine, tmp_path, "own.o", *more) == "0123456"
+
+
+def test_a_function_may_have_the_name_of_one_of_another_library(tine, tmp_path):
+    (tmp_path / "own.c").write_text("""
+        int printf(const char*, ...);
+        int quick_exit(const char* why) { return printf("%s", why); }
+        double gzread(int a, int b, int c, int d, int e, int f, int g, double h) { return a + b + c + d + e + f + g + h; }
+        int gzopen(int a) { return a + 1; }
+        int main(void) { quick_exit("on "), printf("%g %d", gzread(1, 2, 3, 4, 5, 6, 7, 0.5), gzopen(1)); }
+    """)
+    sh(tmp_path, "clang-19", "-w", "-c", "own.c")
+    assert compare(tine, tmp_path, "own.o") == "on 28.5 2"
+
+
+def test_a_program_with_a_long_map_is_linked(tine, tmp_path):
+    names = [f"signal{n}_" + "x" * 4000 for n in range(9000)]
+    (tmp_path / "signals.s").write_text(
+        '.data\n.globl first\nfirst:\n' + "".join(f"{name}: .byte 7\n" for name in names) + '.section .note.GNU-stack, ""\n')
+    (tmp_path / "main.cc").write_text("extern char first;\nint main() { return first - 7; }")
+    sh(tmp_path, COMPILER, "main.cc", "signals.s", "-o", "program")
+    assert tine.run(tmp_path / "program").code == 0
+
+
+def test_an_archive_that_refers_weakly_to_mutexes_finds_them(tine, tmp_path):
+    """As libgfortran does. It calls them all if it finds __pthread_key_create."""
+    (tmp_path / "weak.c").write_text("""
+        #include <pthread.h>
+        #pragma weak pthread_mutex_init
+        #pragma weak pthread_mutex_trylock
+        #pragma weak pthread_mutex_unlock
+        #pragma weak pthread_mutex_destroy
+        int main(void) {
+          pthread_mutex_t m;
+          return pthread_mutex_init(&m, 0) || pthread_mutex_trylock(&m) || pthread_mutex_unlock(&m) || pthread_mutex_destroy(&m);
+        }
+    """)
+    sh(tmp_path, "clang-19", "-c", "weak.c")
+    sh(tmp_path, COMPILER, "weak.o", "-o", "program")
+    assert tine.run(tmp_path / "program").code == 0
+
+
+def test_assembly_that_depends_on_its_own_text_is_left_alone(tine, tmp_path):
+    (tmp_path / "main.cc").write_text(r"""
+        #include <cstdio>
+        int main() {
+          for (long i = 0, value; i < 3; ++i) {
+            asm("lea 2f(%%rip), %%rax; lea (%%rax, %1, 2), %%rax; jmp *%%rax;"
+                "3: mov $30, %0; jmp 9f; 4: mov $40, %0; jmp 9f; 2: jmp 3b; jmp 4b; jmp 5f; 5: mov $50, %0; 9:"
+                : "=r"(value) : "r"(i) : "rax");
+            std::printf("%ld ", value);
+          }
+          const char* text;
+          asm(".pushsection .rodata; 7: .asciz \"go: jmp go\"; .popsection; lea 7b(%%rip), %0" : "=r"(text));
+          asm volatile("1: nop # then: jnz 1b if need be");
+          std::printf("%s", text);
+        }
+    """)
+    assert compare(tine, tmp_path, "main.cc") == "30 40 50 go: jmp go"
+
+
 def test_strtok_has_one_position_in_marked_and_prebuilt_code(tine, tmp_path):
     (tmp_path / "next.cc").write_text('#include <cstring>\nchar* Next() { return std::strtok(nullptr, " "); }')
     (tmp_path / "main.cc").write_text("""

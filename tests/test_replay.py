@@ -153,6 +153,14 @@ def test_a_task_whose_parent_sent_its_text_elsewhere_replays(tine, compile_progr
     tine.check("replay", tine.run(compile_program(source)).result["run"], "--task", "0.0")
 
 
+def test_a_task_whose_join_conflicted_replays_though_its_text_was_not_kept(tine, compile_program):
+    child = 'auto child = tine::fork([] { std::puts("text"), shared = 2; });'
+    source = f"#include <tine/tine.h>\n#include <cstdio>\nint shared;\nint main() {{ {child} shared = 1; child.join(); }}"
+    result = tine.run(compile_program(source)).result
+    assert result["status"] == "conflict"
+    tine.check("replay", result["run"], "--task", "0.0")
+
+
 def test_diff_compares_why_the_roots_failed(tine, compile_program):
     one, same, other = (tine.run("--seed", 1, compile_program(SPEAKER), stdin=word).result["run"] for word in ("a", "a", "b"))
     assert [tine("diff", one, run).code for run in (same, other)] == [0, 1]

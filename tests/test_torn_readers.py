@@ -29,3 +29,23 @@ def test_parent_reads_in_order_or_fails(tine, tmp_path):
     (tmp_path / "reader.cc").write_text(READS_AHEAD_THROUGH_A_FILE)
     outcome = tine.run(compile_program(tmp_path / "reader.cc"))
     assert outcome.result["status"] != "ok" or outcome.stdout in ("abcd", "cdef")
+
+
+READS_INTO_ONE_ARRAY = r"""
+#include <fcntl.h>
+#include <tine/tine.h>
+#include <unistd.h>
+char block[512];
+int main() {
+  const int file = open("/tmp/blocks", O_RDWR | O_CREAT, 0644);
+  pwrite(file, "ab", 2, 0);
+  tine::fork([=] { read(file, block, sizeof block); }).join();
+  write(1, block, read(file, block, sizeof block));
+}
+"""
+
+
+@pytest.mark.xfail(reason="W17: this cannot be told from a reader that a child has refilled, so it fails", strict=True)
+def test_child_and_parent_read_into_one_array(tine, tmp_path):
+    (tmp_path / "blocks.cc").write_text(READS_INTO_ONE_ARRAY)
+    assert tine.run(compile_program(tmp_path / "blocks.cc")).stdout == "ab"

@@ -29,15 +29,15 @@ std::string WithRealPath(const std::string& argument) {
 
 }  // namespace
 
-LinkCommand MakeLinkCommand(const Toolchain& toolchain, const Arguments& given) {
+LinkCommand MakeLinkCommand(const Toolchain& toolchain, const Arguments& runtime_flags, const Arguments& given) {
   LinkCommand command{.arguments = {Toolchain::Lld()}};
   const auto add = [&](const Arguments& more) { std::ranges::copy(more, std::back_inserter(command.arguments)); };
   if (std::ranges::any_of(given, MakesNoProgram)) {
     add(given);
     return command;
   }
-  add({"--script", toolchain.SupportFile("program.ld"), "--gc-sections", "-z", "nostart-stop-gc", "-z", "norelro",
-       "@" + toolchain.SupportFile("link_flags.txt")});
+  add({"--script", toolchain.SupportFile("program.ld"), "--gc-sections", "-z", "nostart-stop-gc", "-z", "norelro"});
+  add(runtime_flags);
   // lld takes a symbol from the first archive that has it. Ours replace parts of libc and libm, so they come first.
   add({"--whole-archive", toolchain.SupportFile("libtine_guest.a"), "--no-whole-archive",
        toolchain.SupportFile("libtine_support.a")});

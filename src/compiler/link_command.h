@@ -12,6 +12,7 @@ struct LinkCommand {
   std::optional<std::string> program;  // The file to stamp afterwards; none for a partial link or a mere question.
 };
 
-LinkCommand MakeLinkCommand(const Toolchain& toolchain, const Arguments& given);
+// `runtime_flags` are those of guest/link_flags.txt.
+LinkCommand MakeLinkCommand(const Toolchain& toolchain, const Arguments& runtime_flags, const Arguments& given);
 
 }  // namespace tine

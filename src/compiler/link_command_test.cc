@@ -7,7 +7,7 @@
 namespace tine {
 namespace {
 
-LinkCommand CommandFor(const Arguments& given) { return MakeLinkCommand(Toolchain("/opt/tine"), given); }
+LinkCommand CommandFor(const Arguments& given) { return MakeLinkCommand(Toolchain("/opt/tine"), {}, given); }
 
 TEST(LinkCommand, OurArchivesComeBeforeThoseWhosePartsTheyReplace) {
   const Arguments arguments = CommandFor({"a.o", "-lm", "-lc"}).arguments;

@@ -4,10 +4,13 @@
 #include <llvm/Support/Program.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdio>
+#include <fstream>
 
 #include "base/scratch_folder.h"
 #include "compiler/link_command.h"
+#include "compiler/namesakes.h"
 #include "compiler/old_constructors.h"
 #include "compiler/response_files.h"
 #include "program/stamp.h"
@@ -15,11 +18,12 @@
 namespace tine {
 namespace {
 
-// lld's exit code.
-Result<int> RunLld(const Arguments& arguments) {
+// lld's exit code. What it prints goes to the file `printed`, if there is one.
+Result<int> RunLld(const Arguments& arguments, std::optional<llvm::StringRef> printed = {}) {
   const std::vector<llvm::StringRef> argv(arguments.begin(), arguments.end());
   std::string error;
-  const int exit_code = llvm::sys::ExecuteAndWait(argv[0], argv, std::nullopt, {}, 0, 0, &error);
+  const int exit_code =
+      llvm::sys::ExecuteAndWait(argv[0], argv, std::nullopt, {std::nullopt, printed, std::nullopt}, 0, 0, &error);
   if (exit_code < 0) return Fail(ErrorKind::kUnavailable, "{}: {} (is lld-19 installed?)", Toolchain::Lld(), error);
   return exit_code;
 }
@@ -30,19 +34,42 @@ bool AsksForMap(std::string_view argument) {
 }
 
 Result<int> Link(std::span<const char* const> arguments) {
-  LinkCommand command = MakeLinkCommand(Toolchain::AroundThisExecutable(2), TRY(ExpandResponseFiles(arguments)));
+  const Toolchain toolchain = Toolchain::AroundThisExecutable(2);
+  const Arguments given = TRY(ExpandResponseFiles(arguments));
+  const std::string flags_file = "@" + toolchain.SupportFile("link_flags.txt");
+  const Arguments usual_flags = TRY(ExpandResponseFiles(std::array{flags_file.c_str()}));
+  const LinkCommand command = MakeLinkCommand(toolchain, usual_flags, given);
   if (!command.program) return RunLld(command.arguments);
-  // lld writes only the last map that it is asked for.
-  if (std::ranges::any_of(command.arguments, AsksForMap)) {
-    if (const int exit_code = TRY(RunLld(command.arguments))) return exit_code;
-  }
+
   const ScratchFolder scratch = TRY(ScratchFolder::In(std::filesystem::absolute(*command.program).parent_path()));
-  const std::filesystem::path map = scratch.path() / "map";
-  command.arguments.push_back("-Map=" + map.string());
-  if (const int exit_code = TRY(RunLld(command.arguments))) return exit_code;
+  const std::filesystem::path map_file = scratch.path() / "map";
+  const auto link = [&](const Arguments& flags, const Arguments& more, std::optional<llvm::StringRef> printed = {}) {
+    Arguments all = MakeLinkCommand(toolchain, flags, given).arguments;
+    all.insert(all.end(), more.begin(), more.end());
+    return RunLld(all, printed);
+  };
+  const std::string map_flag = "-Map=" + map_file.string(), trace_file = scratch.path() / "trace";
+  Namesakes namesakes(usual_flags);
+  Arguments traced = namesakes.TraceFlags();
+  traced.push_back(map_flag);
+  const int first_exit_code = TRY(link(usual_flags, traced, trace_file));
+  std::ifstream trace(trace_file);
+  for (std::string line; std::getline(trace, line);) {
+    if (!namesakes.Note(line)) std::puts(line.c_str());
+  }
+  std::fflush(stdout);
+  if (first_exit_code != 0) return first_exit_code;
+  const Arguments flags = namesakes.SparingFlags();
+  if (flags != usual_flags) {
+    if (const int exit_code = TRY(link(flags, {map_flag}))) return exit_code;
+  }
+  // lld writes only the last map that it is asked for.
+  if (std::ranges::any_of(given, AsksForMap)) {
+    if (const int exit_code = TRY(link(flags, {}))) return exit_code;
+  }
   // It has every symbol's name spelt out, and so is no small file.
-  const auto text = llvm::MemoryBuffer::getFile(map.string());
-  if (!text) return Fail(ErrorKind::kUnavailable, "{}: {}", map.native(), text.getError().message());
+  const auto text = llvm::MemoryBuffer::getFile(map_file.string());
+  if (!text) return Fail(ErrorKind::kUnavailable, "{}: {}", map_file.native(), text.getError().message());
   TRY(ReverseOldConstructors(*command.program, (*text)->getBuffer()));
   TRY(StampProgram(*command.program));
   return 0;

@@ -15,7 +15,8 @@ bool NeedsZoneFile(std::string_view zone) {
   if (zone.starts_with("Etc/")) zone.remove_prefix(4);
   constexpr std::string_view kSameAsUtc[] = {"",          "UTC",  "UCT",        "GMT",           "Greenwich",
                                              "Universal", "Zulu", "posixrules", "/etc/localtime"};
-  return std::ranges::find(kSameAsUtc, zone) == std::end(kSameAsUtc) && zone.find_first_of("0123456789") == zone.npos;
+  if (std::ranges::find(kSameAsUtc, zone) != std::end(kSameAsUtc)) return false;
+  return zone.find_first_of("0123456789") == zone.npos || zone.find('/') < zone.find(',');  // A path may have digits.
 }
 
 }  // namespace

@@ -40,12 +40,17 @@ void* PointerOrError(Address object) {
   return reinterpret_cast<void*>(object);
 }
 
-// So that two tasks that free one object conflict.
-void StoreFirstByte(Address object) {
-  auto* byte = reinterpret_cast<volatile char*>(object);
-  *byte = *byte;
-  marked::Mark(reinterpret_cast<char*>(object));
+// Counts as storing what is there already. One real store makes a page writable, and the marks do the rest.
+void StoreAgain(Range bytes) {
+  for (Address at = bytes.begin; at < bytes.end; at = RoundUp(at + 1, kPageBytes)) {
+    auto* byte = reinterpret_cast<volatile char*>(at);
+    *byte = *byte;
+  }
+  marked::MarkBytes(bytes.begin, bytes.size());
 }
+
+// So that two tasks that free one object conflict.
+void StoreFirstByte(Address object) { StoreAgain({object, object + 1}); }
 
 // An object that the parent cannot see being changed, such as an open FILE, is still in use there.
 void PassFreeUp(Address object) {
@@ -98,9 +103,17 @@ CountedAllocations::~CountedAllocations() { --counting_scopes; }
 extern "C" {
 
 // Called by the code that compiler/pass/library_reports.h adds. A free of this task's own would not clear the note.
-void __tine_moving_buffer(const void* buffer) {
+// No free comes at all for a part of an arena or a string's own room, so the bytes that have moved are stored here.
+void __tine_moving_buffer(const void* buffer, std::size_t moved_bytes) {
   const Address object = AddressOf(buffer);
-  if (kProgramHeap.Contains(object) && !IsThisTasksAlone(object)) moving_buffer = object;
+  if (kProgramHeap.Contains(object)) {
+    if (IsThisTasksAlone(object)) return;
+    moving_buffer = object;
+  }
+  if (moved_bytes == 0 || !(task.heap.has_children() || (!task.is_root() && task.Keeps(object)))) return;
+  // An allocator may have pointers of another kind, which the pass misreads.
+  if (moved_bytes > kProgramHeap.size() || !IsVariable(object) || !IsVariable(object + moved_bytes - 1)) return;
+  StoreAgain({object, object + moved_bytes});
 }
 
 void* malloc(std::size_t size) noexcept { return PointerOrError(task.heap.Allocate(size)); }
@@ -130,7 +143,7 @@ void* realloc(void* pointer, std::size_t size) noexcept {
     moved = PointerOrError(size > old_size ? task.heap.AllocateGrowing(size) : task.heap.Allocate(size));
     if (moved == nullptr) return nullptr;
     std::memcpy(moved, pointer, std::min(size, old_size));
-    __tine_moving_buffer(pointer);
+    __tine_moving_buffer(pointer, 0);
   }
   free(pointer);
   return moved;

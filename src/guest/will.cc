@@ -180,7 +180,7 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   for (const Range numbers : Consume<Range>(message, header.descriptors)) AdoptDescriptorsLeftOpen(numbers);
   for (const Refill& refill : Consume<Refill>(message, header.refills)) AdoptRefill(refill);
   for (const Range pages : Consume<Range>(message, header.unmapped)) ForgetMappings(pages);
-  for (const LeftMapping& mapping : Consume<LeftMapping>(message, header.mappings)) AdoptMapping(mapping);
+  for (const LeftMapping& mapping : Consume<LeftMapping>(message, header.mappings)) AdoptMapping(mapping, fork.moment);
   for (const Range capture : Consume<Range>(message, header.moved_captures)) NoteMovedFrom(capture);
   const auto releases = Consume<Release>(message, header.closure_releases);
   CheckReleases(fork, releases);

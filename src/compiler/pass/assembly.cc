@@ -42,12 +42,17 @@ std::string WithTicks(llvm::StringRef text, InlineAsm::AsmDialect dialect) {
   if (dialect != InlineAsm::AD_ATT || text.contains(".intel_syntax")) return text.str();
   // These reach only 127 bytes, which the added code could pass.
   if (Matches(text, "(^|[^.a-z_0-9])(loopn?[ez]?|j[er]cxz)[ \t]+[^:]")) return text.str();
+  // These may depend on where each instruction lies, as a table of jumps does; or the text may be only a string.
+  if (Matches(text, "jmpq?[ \t]*[*]|[^.a-z_0-9][.][ \t]*[-+]|[.]org|\"")) return text.str();
   const llvm::Regex jump("(^|[;:\n])[ \t]*(j[a-z]+[ \t]+([^ \t\n;#]+))", llvm::Regex::IgnoreCase);
   std::string result;
   llvm::SmallVector<llvm::StringRef, 4> parts;
   for (; jump.match(text, &parts); text = text.substr(parts[2].end() - text.begin())) {
     result.append(text.begin(), parts[2].begin());
-    if (Matches(parts[3], "^[0-9]+b$") || llvm::StringRef(result).contains((parts[3] + ":").str())) result += kTick;
+    const llvm::StringRef before = result;
+    const bool is_comment = before.substr(before.rfind('\n') + 1).contains('#');
+    const bool goes_back = Matches(parts[3], "^[0-9]+b$") || before.contains((parts[3] + ":").str());
+    if (goes_back && !is_comment) result += kTick;
     result += parts[2];
   }
   return result + text.str();

@@ -29,6 +29,7 @@ constexpr llvm::StringLiteral kExchanges[] = {"4swapE", "4moveE", "aSEO", "C1EO"
 // fill, and the second a filebuf's state.
 constexpr llvm::StringLiteral kFillers[] = {"8do_widenE", "9do_narrowE"};
 constexpr llvm::StringLiteral kConverters[] = {"5do_inER", "6do_outER", "10do_unshiftER", "9do_lengthER"};
+constexpr llvm::StringLiteral kString = "_ZNSt7__cxx1112basic_stringI";
 
 bool HasAnyOf(llvm::StringRef name, llvm::ArrayRef<llvm::StringLiteral> parts) {
   return llvm::any_of(parts, [&](llvm::StringRef part) { return name.contains(part); });
@@ -55,10 +56,29 @@ llvm::StringRef CalleeOf(const llvm::Instruction& instruction) {
   return call == nullptr || call->getCalledFunction() == nullptr ? "" : call->getCalledFunction()->getName();
 }
 
-// With the usual allocator, each of these containers starts with the pointer to its buffer.
-void ReportBufferOf(llvm::Value* container, llvm::Instruction& before) {
+// Each of these containers has its allocator's state, if any, and then the pointer to its buffer. A string's length
+// follows that, or a vector's end. `has_moved` is false if the function may yet leave the buffer where it is.
+void ReportBufferOf(llvm::Function& member, llvm::Instruction& before, bool has_moved) {
+  llvm::StringRef name = member.getName();
+  const bool is_string = name.consume_front(kString);
+  const bool is_bits = name.starts_with("_ZNSt6vectorIb");
+  const std::uint64_t usual_bytes = is_string ? 32 : is_bits ? 40 : 24;
+  const std::uint64_t size_bytes =
+      std::max({usual_bytes, member.getParamDereferenceableBytes(0), member.getParamDereferenceableOrNullBytes(0)});
   llvm::IRBuilder<> builder(&before);
-  Report(builder, "__tine_moving_buffer", builder.CreateLoad(builder.getPtrTy(), container));
+  const auto load = [&](llvm::Type* type, std::uint64_t offset) {
+    return builder.CreateLoad(
+        type, builder.CreateConstGEP1_64(builder.getInt8Ty(), member.getArg(0), size_bytes - usual_bytes + offset));
+  };
+  llvm::Value* buffer = load(builder.getPtrTy(), 0);
+  llvm::Value* moved_bytes = builder.getInt64(0);
+  if (has_moved && is_string) {
+    const int character_bytes = name.starts_with("w") || name.starts_with("Di") ? 4 : name.starts_with("Ds") ? 2 : 1;
+    moved_bytes = builder.CreateMul(load(builder.getInt64Ty(), 8), builder.getInt64(character_bytes));
+  } else if (has_moved) {
+    moved_bytes = builder.CreatePtrDiff(builder.getInt8Ty(), load(builder.getPtrTy(), is_bits ? 32 : 8), buffer);
+  }
+  Report(builder, "__tine_moving_buffer", {buffer, moved_bytes});
 }
 
 void ReportGrowth(llvm::Function& function) {
@@ -66,12 +86,12 @@ void ReportGrowth(llvm::Function& function) {
                                               "15_M_range_insert",   "13_M_insert_aux",     "15_M_insert_range",
                                               "13_M_reallocate",     "7reserveE",           "9_M_mutateE"};
   if (function.getName().ends_with("16_M_shrink_to_fitEv")) {
-    return ReportBufferOf(function.getArg(0), *function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca());
+    return ReportBufferOf(function, *function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), /*has_moved=*/false);
   }
   if (!HasAnyOf(function.getName(), kGrowers)) return;
   for (llvm::Instruction& instruction : llvm::instructions(function)) {
     if (!HasAnyOf(CalleeOf(instruction), {"13_M_deallocateE", "10_M_disposeEv", "10_M_destroyEm"})) continue;
-    ReportBufferOf(function.getArg(0), instruction);
+    ReportBufferOf(function, instruction, /*has_moved=*/true);
   }
 }
 
@@ -89,8 +109,7 @@ bool ResetsANumber(const llvm::Instruction& instruction) {
 void ReportMoves(llvm::Function& function) {
   const llvm::StringRef name = function.getName();
   if (function.isDeclaration() || !IsPointer(function, 0)) return;
-  if (name.starts_with("_ZNSt6vectorI") || name.starts_with("_ZNSt7__cxx1112basic_stringI"))
-    return ReportGrowth(function);
+  if (name.starts_with("_ZNSt6vectorI") || name.starts_with(kString)) return ReportGrowth(function);
   if (name.starts_with("_ZNS") || function.arg_size() != 2 || !IsPointer(function, 1) ||
       !HasAnyOf(name, {"C2EOS", "aSEOS"}))
     return;

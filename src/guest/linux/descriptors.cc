@@ -77,7 +77,7 @@ Entry& EntryOf(int descriptor) { return table->entries.at(descriptor); }
 
 // The rest are called only with a descriptor that is open.
 
-long Read(int descriptor, char* bytes, std::size_t size) { return FileOf(descriptor)->Read({bytes, size}); }
+long Read(int descriptor, char* bytes, std::size_t size) { return FileOf(descriptor)->Read(descriptor, {bytes, size}); }
 long Write(int descriptor, char* bytes, std::size_t size) { return FileOf(descriptor)->Write({bytes, size}); }
 
 long ReadAt(int descriptor, char* bytes, std::size_t size, off_t offset) {
@@ -270,7 +270,8 @@ bool AfterJoiningText() {
 
 bool HidesParentsDescriptor(int descriptor) {
   const auto entry = table->entries.find(descriptor);
-  return entry != table->entries.end() && entry->second.depth == task.depth && !IsOwnNumber(descriptor);
+  if (entry == table->entries.end() || IsOwnNumber(descriptor)) return false;
+  return entry->second.depth == task.depth || entry->second.open->HasLeftParentsPosition();
 }
 
 PrivateVector<Range> DescriptorsLeftOpen() {
@@ -301,8 +302,7 @@ PrivateVector<Refill> RefilledBuffers() {
   if (!table.made()) return refills;
   for (const auto& [descriptor, entry] : table->entries) {
     const Range buffer = entry.open->RefilledBuffer();
-    // A stream's own buffer is private, and what it reads past that is not read ahead.
-    if (!buffer.empty() && !HasStream(descriptor)) refills.push_back({entry.open->opened(), buffer});
+    if (!buffer.empty()) refills.push_back({entry.open->opened(), buffer});
   }
   return refills;
 }

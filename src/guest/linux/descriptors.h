@@ -25,7 +25,7 @@ void BeforeJoiningText();
 // Returns whether the join has moved either descriptor.
 bool AfterJoiningText();
 
-// Whether this task put a file on a number that may be another file's in its parent, as with dup2.
+// Whether the number means something else to this task's parent: another file, as after dup2, or another position.
 bool HidesParentsDescriptor(int descriptor);
 
 // For a child's will: the numbers that it, and the children that it joined, left open.

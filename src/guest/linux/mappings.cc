@@ -107,7 +107,8 @@ void ReadPages(const Mapping& mapping, Range pages) {
 void FlushMappings() {
   if (!HasMappings()) return;
   for (const auto& [begin, mapping] : *mappings) {
-    if (mapping.depth == task.depth || !task.Keeps(begin)) WriteBack(mapping);
+    const auto is_in_it = [&](Range kept) { return !Common(kept, mapping.pages).empty(); };
+    if (mapping.depth == task.depth || std::ranges::none_of(task.origin->keep, is_in_it)) WriteBack(mapping);
   }
 }
 
@@ -155,10 +156,18 @@ PrivateVector<LeftMapping> MappingsLeft() {
   return all;
 }
 
-void AdoptMapping(const LeftMapping& left) {
+void AdoptMapping(const LeftMapping& left, Moment forked) {
   Mapping mapping = {left, {left.kind, left.path.data(), left.input}, task.depth};
   const bool is_scratch = left.kind == FileKind::kStored && StoredNameOf(mapping.file.path).starts_with('/');
-  if (is_scratch && !ShowsOwnScratchFile(mapping)) mapping.file = {};
+  if (is_scratch && !ShowsOwnScratchFile(mapping)) {
+    if (mapping.writes_file() && left.opened < forked) {
+      FailTask("a child left " + mapping.file.path +
+               " mapped with MAP_SHARED, and stores there cannot reach its parent's file: map all of it before the "
+               "fork, or unmap it in the child");
+    }
+    mapping.file = {};
+  }
+  mapping.opened = NextMoment();
   SetMapping(mapping);
 }
 

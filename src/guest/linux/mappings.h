@@ -11,12 +11,14 @@
 
 #include "guest/heap/range_set.h"
 #include "guest/linux/file_tree.h"
+#include "guest/moment.h"
 
 namespace tine::guest {
 
 struct MappingPlace {
   Range pages;
   std::uint64_t offset = 0;  // In the file.
+  Moment opened = {};        // Its descriptor.
   bool shared = false;
   bool may_write = false;  // Its descriptor allowed that.
   bool writable = false;
@@ -62,6 +64,6 @@ struct LeftMapping : MappingPlace {
   std::array<char, 1040> path;  // Room for the longest that the node stores.
 };
 PrivateVector<LeftMapping> MappingsLeft();
-void AdoptMapping(const LeftMapping& left);
+void AdoptMapping(const LeftMapping& left, Moment forked);
 
 }  // namespace tine::guest

@@ -61,6 +61,7 @@ long Map(Address, std::size_t size_bytes, int protection, int flags, int descrip
     const OpenFile* open = FileOf(descriptor);
     if (open == nullptr) return -EBADF;
     mapping.file = open->file();
+    mapping.opened = open->opened();
     mapping.may_write = !mapping.shared || (open->flags() & O_ACCMODE) == O_RDWR;
     if ((open->flags() & O_ACCMODE) == O_WRONLY || (mapping.writable && !mapping.may_write)) return -EACCES;
     if (!mapping.file.is_regular() && mapping.file.kind != FileKind::kZero) return -ENODEV;

@@ -12,6 +12,7 @@
 #include "guest/gate.h"
 #include "guest/heap/range_set.h"
 #include "guest/numbers.h"
+#include "guest/streams.h"
 #include "guest/task.h"
 #include "guest/text.h"
 #include "guest/ticks.h"
@@ -67,13 +68,21 @@ std::uint64_t Fetch(const File& file, std::uint64_t offset, std::span<char> byte
 
 }  // namespace
 
-long OpenFile::Read(std::span<char> bytes) {
+long OpenFile::Read(int descriptor, std::span<char> bytes) {
   CheckNotRefilled(RangeOf(bytes));
   const long result = ReadAt(position_, bytes);
   if (result <= 0) return result;
   position_ += result;
-  if (file_.is_regular() && bytes.size() >= kLeastBufferBytes) NoteRefill(RangeOf(bytes));
+  moved_at_depth_ = task.depth;
+  if (file_.is_regular() && bytes.size() >= kLeastBufferBytes && IsMergedRefill(RangeOf(bytes)) &&
+      !HasStream(descriptor)) {
+    NoteRefill(RangeOf(bytes));
+  }
   return result;
+}
+
+bool OpenFile::HasLeftParentsPosition() const {
+  return file_.is_regular() && moved_at_depth_ == task.depth && opened_ < task.origin->moment;
 }
 
 void OpenFile::CheckNotRefilled(Range buffer) const {
@@ -83,9 +92,13 @@ void OpenFile::CheckNotRefilled(Range buffer) const {
            "again, fork with only(...), or let the child open the file itself");
 }
 
+bool OpenFile::IsMergedRefill(Range buffer) const {
+  if (task.is_root() || opened_ > task.origin->moment || !task.Keeps(buffer.begin)) return false;
+  return !kProgramHeap.Contains(buffer.begin) || !task.heap.Owns(buffer.begin);
+}
+
 void OpenFile::NoteRefill(Range buffer) {
-  if (task.is_root() || opened_ > task.origin->moment || !task.Keeps(buffer.begin)) return;
-  if (kProgramHeap.Contains(buffer.begin) && task.heap.Owns(buffer.begin)) return;
+  if (!IsMergedRefill(buffer)) return;
   refilled_ = buffer;
   refilled_at_depth_ = task.depth;
 }
@@ -124,7 +137,7 @@ long OpenFile::Seek(std::int64_t offset, int whence) {
   const std::uint64_t origin = whence == SEEK_SET ? 0 : whence == SEEK_CUR ? position_ : file_.Size();
   const auto position = static_cast<long>(origin + offset);
   if (position < 0) return -EINVAL;
-  position_ = position;
+  if (std::cmp_not_equal(std::exchange(position_, position), position)) moved_at_depth_ = task.depth;
   if (whence != SEEK_CUR) refilled_by_child_ = {};
   return position;
 }

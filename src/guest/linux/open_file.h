@@ -24,12 +24,15 @@ class OpenFile {
   Moment opened() const { return opened_; }
   int lock() const { return lock_; }  // As flock calls it.
   void SetLock(int lock) { lock_ = lock; }
+  // Whether this task has read or sought in it, and its parent has it too.
+  bool HasLeftParentsPosition() const;
   // For when the file is renamed or removed.
   void Redirect(File file) { file_ = std::move(file); }
 
   // A reader with a buffer of its own is torn if a child refills that: the buffer comes with the join, and the position
-  // does not. So reading into it again, with no seek between, fails the task.
-  long Read(std::span<char> bytes);
+  // does not. So reading into it again, with no seek between, fails the task. A stream on `descriptor` is no such
+  // reader: its own buffer is private, and what it reads past that is not read ahead.
+  long Read(int descriptor, std::span<char> bytes);
   // In a child: the inherited, merged buffer that it last read into. Empty if there is none.
   abi::Range RefilledBuffer() const;
   void NoteChildsRefill(abi::Range buffer);
@@ -43,6 +46,7 @@ class OpenFile {
 
  private:
   void CheckNotRefilled(abi::Range buffer) const;
+  bool IsMergedRefill(abi::Range buffer) const;
   void NoteRefill(abi::Range buffer);
 
   File file_;
@@ -50,6 +54,7 @@ class OpenFile {
   int lock_ = LOCK_UN;
   Moment opened_ = NextMoment();
   std::uint64_t position_ = 0;  // In a folder, it counts entries.
+  std::uint32_t moved_at_depth_ = 0;
   // As they were at position 0, so that removing them while reading skips none.
   PrivateVector<std::pair<PrivateString, bool>> entries_;
   abi::Range refilled_;

@@ -114,7 +114,7 @@ long GetSystemInformation(struct sysinfo* result) {
 }
 
 long GetRandom(char* bytes, std::size_t size_bytes) {
-  return OpenFile({.kind = FileKind::kRandom}, 0).Read({bytes, size_bytes});
+  return OpenFile({.kind = FileKind::kRandom}, 0).ReadAt(0, {bytes, size_bytes});
 }
 
 }  // namespace
