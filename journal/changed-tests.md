@@ -218,3 +218,11 @@ Two cases of `census_test.cc` demanded that a recorded result be given up once t
 The simulator's administrator now also gives `recover` to a cluster of its own members when the nodes have told it to for 15 s, as it did to a site's. And it goes by the census that etcd has, not one that etcd has forgotten.
 | `test_disks_that_end_up_in_other_nodes...` takes the marks off the vaults | With them the nodes refuse the vaults untouched, as `test_identity.py` demands (K18). Without, it demands the same of repair as before |
 | The harness's `is_running` waits for every thread | Stricter. A killed node's first thread can end while others still hold its port, and `test_a_lone_member_with_an_old_disk...` once found that port in use |
+
+## The simulator's client draws another id when one is refused
+
+Since [S2](bugs/S2-chosen-ids-replace-results.md), a node refuses an id that may be a forgotten run's, and `ModelClient` then draws one that is marked with the era, as the real client does.
+A second reader's verdict: needed, since it would otherwise be refused for ever, and no check was removed. But it was too forgiving. Had a node refused a *retry* its own id, the
+job would have run twice, and the client would have followed the second run without complaint. **That is now a breach.**
+
+`member_test.cc` reads etcd's log with a stream, since `ReadSmallFile` now refuses a file of 64 MB. It flips the same bit, and demands the same.

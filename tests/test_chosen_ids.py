@@ -70,6 +70,15 @@ def test_a_job_that_draws_a_taken_id_gets_another(where, cluster, tmp_path, comp
             assert outcome.stdout == tine.wait(outcome.result["run"]).stdout == word + "\n", outcome
 
 
+def test_a_job_that_draws_the_id_of_a_purged_run_gets_another(cluster, compile_program):
+    unlucky = {"LD_PRELOAD": str(compile_tool(Path(__file__).parent / "harness/same_draws.cc", "-shared", "-fPIC"))}
+    program = compile_program(SAYS)
+    cluster.up(1, "--slots", 1)
+    cluster.check("rm", cluster.run(program, "--", "first", env=unlucky).result["run"])
+    cluster.check("bin", "purge", "--all")
+    assert cluster.check("run", program, "--", "second", env=unlucky) == "second\n"
+
+
 def test_an_excerpt_of_another_job_or_log_is_not_believed(cluster, compile_program):
     mallory = start(cluster, 1)
     run = cluster.run("--seed", 1, compile_program(SETTING, "-g"), "--", 1, **as_user(cluster, "alice")).result["run"]
@@ -169,3 +178,11 @@ def test_a_name_and_a_time_are_bounded(cluster, compile_program):
 
     never_expiring = mallory.submit(intruder.spec(entry.program, ["x"], submit_ms=1 << 60), entry.holders)
     assert mallory.find(never_expiring).submit_ms < entry.submit_ms + 3600_000
+
+
+def test_an_import_cannot_lengthen_the_list_of_runs_by_the_task_that_it_blames(cluster, compile_program):
+    mallory = start(cluster, 1)
+    own = mallory.find(cluster.run(compile_program(SAYS), "--", "x").result["run"])
+    mallory.submit(intruder.spec(own.program), own.holders, results=own.results, blamed_depth=256)
+    with pytest.raises(Refused, match="nested more than 256 deep"):
+        mallory.submit(intruder.spec(own.program), own.holders, results=own.results, blamed_depth=100_000)

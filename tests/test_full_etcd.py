@@ -6,8 +6,9 @@ import shutil
 import pytest
 
 from harness.cluster import Cluster
-from harness.etcd import Member
-from harness.processes import wait_until
+from harness.etcd import Member, key_of
+from harness.intruder import Intruder, spec
+from harness.processes import peak_memory_bytes, wait_until
 
 LARGE = ["x" * 120_000] * 4
 
@@ -56,3 +57,38 @@ def test_an_etcd_that_is_nearly_full_says_so_and_a_purge_makes_room(cluster, com
     member.call("kv/deleterange", key=b"ballast", range_end=b"ballasu")
     wait_until(lambda: cluster("run", program, "--", *LARGE).code == 0, "a large job runs again", 40)
     assert cluster.wait(kept.result["run"]).answer == kept.answer
+
+
+def test_no_node_reads_all_of_etcd_at_once_to_audit_its_member(tmp_path, compile_program):
+    with Cluster(tmp_path) as cluster:
+        cluster.up(3, "--slots", 1, "--memory", "64M")
+        member = Member(cluster, "n0")
+        for key in range(100):  # As much as a third of one night's runs, with 1,000 inputs each.
+            wait_until(lambda: "error" not in member.call("kv/put", key=b"ballast%d" % key, value=bytes(330_000)), "a write")
+        cluster.restart("n1")  # It audits its member as soon as that votes.
+        assert cluster.run(compile_program("int main() {}")).code == 0
+        assert peak_memory_bytes(cluster.node("n1")["pid"]) < 64 << 20
+
+
+@pytest.mark.xfail(reason="S5: the list of a run's inputs is in etcd, for as long as the run is kept", strict=True)
+def test_a_year_of_runs_with_a_thousand_inputs_fits_in_etcd(cluster, compile_program, tmp_path):
+    inputs = []
+    for place in range(1000):
+        (tmp_path / f"input{place}").write_text(str(place))
+        inputs += ["--input", f"input{place}={tmp_path / f'input{place}'}"]
+    run = cluster.run(*inputs, compile_program("int main() {}")).result["run"]
+    _key, entry = Member(cluster, "n0").get(key_of(run))
+    assert 365 * 900 * len(entry) < 6 << 30
+
+
+@pytest.mark.xfail(reason="NZ5: etcd limits a page by its number of entries, and not by their size", strict=False)
+def test_large_runs_with_adjacent_ids_do_not_swell_a_node_that_lists_them(tmp_path, compile_program):
+    with Cluster(tmp_path) as cluster:
+        cluster.up(1, "--slots", 2, "--memory", "64M")
+        cluster.check("cluster", "add-user", "--cluster", cluster.dir, "--user", "mallory")
+        mallory = Intruder(cluster, "mallory")
+        own = mallory.find(cluster.run(compile_program("int main() {}")).result["run"])
+        for place, arguments in enumerate([[]] * 17 + [LARGE] * 48):
+            mallory.submit(spec(own.program, arguments), own.holders, run=f"{8 + 8 * place:012x}", results=own.results)
+        cluster.check("ls")
+        assert peak_memory_bytes(cluster.node("n0")["pid"]) < 64 << 20

@@ -3,18 +3,30 @@
 import contextlib
 import resource
 import select
+import shutil
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import intruder, wire
 from harness.cluster import Cluster
-from harness.intruder import GET_BLOBS, OFFER_FILES, Intruder, Refused, counted, file_ref
+from harness.intruder import GET_BLOBS, OFFER_FILES, PUT_BLOBS, Intruder, Refused, counted, file_ref
 from harness.processes import peak_memory_bytes, wait_until
 from harness.wire import number
 
 MIB = 1 << 20
 TO_N0 = counted([number(0)])
+LARGE_OUTPUT = """
+#include <tine/tine.h>
+#include <numeric>
+#include <vector>
+int main() {
+  std::vector<long> numbers(2 << 20);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  tine::output("numbers", std::as_bytes(std::span(numbers)));
+}
+"""
 
 
 @pytest.fixture
@@ -98,6 +110,25 @@ def test_replies_that_are_not_read_do_not_pile_up(cluster, zeros, program, conne
                 stream.read(int.from_bytes(header[2:6], "little"))
     assert peak_memory_bytes(cluster.node("n0")["pid"]) < 300 * MIB
     assert cluster.run(program).code == 0
+
+
+def test_a_crowd_of_clients_that_read_their_replies_is_not_hung_up_on(cluster, compile_program, tmp_path):
+    run = cluster.run(compile_program(LARGE_OUTPUT)).result["run"]
+
+    def fetch(client):
+        outcome = cluster("wait", run, "--out", tmp_path / f"out{client}")
+        shutil.rmtree(tmp_path / f"out{client}", ignore_errors=True)
+        return outcome
+
+    with ThreadPoolExecutor(100) as crowd:
+        assert [outcome for outcome in crowd.map(fetch, range(100)) if outcome.code != 0] == []
+
+
+@pytest.mark.xfail(reason="K34: a request is refused for its size only once all of it has been read", strict=False)
+def test_a_request_that_is_too_large_is_not_held(cluster):
+    with contextlib.suppress(Refused, IndexError):  # The second, if it is hung up on.
+        Intruder(cluster, "mallory").ask(wire.RELAY, TO_N0 + number(PUT_BLOBS) + counted([number(120 * MIB) + bytes(120 * MIB)]))
+    assert peak_memory_bytes(cluster.node("n0")["pid"]) < 128 * MIB
 
 
 def test_requests_that_are_not_finished_do_not_pile_up(cluster, connections):

@@ -9,7 +9,7 @@ import pytest
 
 from harness.build import REPO
 from harness.command import TIMEOUT_S
-from harness.processes import descendants, is_running, memory_bytes, peak_memory_bytes
+from harness.processes import descendants, is_running, memory_bytes, peak_memory_bytes, sampling
 
 EXIT_CODES = {"ok": 0, "failed": 1, "conflict": 3, "aborted": 4}
 
@@ -82,6 +82,14 @@ def test_a_wild_load_is_a_bad_access_whatever_is_mapped(target, tine, hostile):
 def test_memory_that_a_program_takes_through_its_monitor_counts_against_it(where, tine, hostile):
     outcome = tine.run("--memory", "128M", "--timeout", 20, hostile("help_oneself"), "--", where)
     assert outcome.code == 4 and "memory" in outcome.stderr, outcome
+
+
+@pytest.mark.xfail(reason="K35: up to 5 MiB that each sandbox takes through its monitor is not counted", strict=False)
+def test_a_little_memory_taken_in_each_of_many_sandboxes_counts_too(tine, hostile):
+    running = tine.start("run", "--memory", "64M", "--timeout", 5, hostile("help_oneself"), "--", "a_little_in_each")
+    with sampling(lambda: memory_bytes(running.pid)) as samples:
+        outcome = running.wait()
+    assert max(samples) <= 64 << 20, outcome
 
 
 def test_a_wrecked_monitor_costs_only_its_job(tine, hostile):

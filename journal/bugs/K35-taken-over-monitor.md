@@ -8,7 +8,7 @@
 
 **Fix:** the node measures them itself, with no help from the sandbox. The two uprobe calls pass seccomp only without syscall user dispatch, which every x86-64 kernel has had since 5.11 unless it is configured out; they harm only their caller, and nothing was changed there.
 
-**Test:** that of S14, in its case `private`.
+**Test:** that of S14, in its case `private`. The rest is `tests/test_hostile_programs.py::test_a_little_memory_taken_in_each_of_many_sandboxes_counts_too`, expected to fail: 31 sandboxes took 144 MiB of 64.
 
 **Cost:** as S14.
 

@@ -12,6 +12,8 @@ With 22,000 small runs on three nodes of 256 MiB, `ls` and a shortened id took 1
 not tried. etcd held 380 bytes for each run, so 6 GiB is some 19,000 nights of 900.
 
 **Test:** `tests/test_full_etcd.py`, whose two tests fail at 04c87ab; `RunTable.LargeEntriesComeAFewAtATimeAndNeedNotBeKept`.
+The rest is `test_a_year_of_runs_with_a_thousand_inputs_fits_in_etcd`, expected to fail; see also NZ2 and NZ5. With a quota of 24 MiB, 629 jobs on three nodes kept their answers through
+alarms every few seconds and a dozen kills, and no era began.
 
 **Cost:** a member can take 8 GiB of disk, and answers nothing while it is defragmented. One more read for a long listing.
 

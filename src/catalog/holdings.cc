@@ -8,9 +8,10 @@ using namespace std::chrono_literals;
 constexpr std::size_t kMaxHeardRuns = 1 << 14;      // One that is forgotten has its files read again.
 constexpr std::size_t kMaxExpectedFiles = 1 << 20;  // One that is left out may have to be sent again.
 constexpr std::uint64_t kMostSmallRecordBytes = 256 << 10;
-// A file is overdue after this long, and a second more for each so many bytes.
+// A file is overdue after this long, and a second more for each so many bytes or files.
 constexpr auto kUploadTime = 10min;
 constexpr std::uint64_t kSlowestBytesPerSecond = 1 << 20;
+constexpr std::uint64_t kSlowestFilesPerSecond = 2;
 
 std::pair<std::uint64_t, Hash> OrderOf(const FileRef& file) { return {file.size, file.root}; }
 
@@ -209,7 +210,8 @@ Result<std::vector<RunId>> Holdings::List() {
 void Holdings::Expect(const std::vector<FileRef>& files, Time now) {
   std::uint64_t bytes = 0;
   for (const FileRef& file : files) bytes += file.size;
-  const std::chrono::seconds transfer(std::min<std::uint64_t>(bytes / kSlowestBytesPerSecond, 24h / 1s));
+  const std::chrono::seconds transfer(
+      std::min<std::uint64_t>(bytes / kSlowestBytesPerSecond + files.size() / kSlowestFilesPerSecond, 24h / 1s));
   const std::lock_guard lock(mutex_);
   for (const FileRef& file : files) {
     if (expected_.size() >= kMaxExpectedFiles && !expected_.contains(file)) continue;

@@ -1,6 +1,7 @@
 #include "catalog/run_table.h"
 
 #include "etcd/era_store.h"
+#include "etcd/paging.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -58,22 +59,23 @@ Result<bool> IsAnyHidden(etcd::KeyValueStore& store, std::span<const RunId> runs
   return !reads.then.empty() && !TRY(store.Commit(reads)).entries.empty();
 }
 
-// If its entries are like these.
-std::size_t EntriesPerPage(std::span<const etcd::Entry> sample) {
-  constexpr std::size_t kPageBytes = 2 << 20;
-  std::size_t bytes = 1;
-  for (const etcd::Entry& entry : sample) bytes += entry.value.size();
-  return std::clamp<std::size_t>(kPageBytes * sample.size() / bytes, 2, RunTable::kPageEntries);
-}
+static_assert(RunTable::kPageEntries == etcd::kMostPageEntries);
 
 Result<> ReadInPages(etcd::KeyValueStore& store, std::span<const std::string> prefixes,
                      const std::function<void(etcd::Entry)>& visit) {
-  constexpr std::size_t kSampleEntries = 16;
   std::optional<etcd::Revision> first;
   for (const std::string& prefix : prefixes) {
-    etcd::Get get{.key = prefix, .prefix = true, .limit = kSampleEntries};
+    etcd::Get get{.key = prefix, .prefix = true, .limit = etcd::kSafePageEntries};
+    std::size_t wary_entries = 0;  // So many more are read in small pages.
     for (bool is_last = false, is_sample = true; !is_last;) {
-      etcd::Outcome page = TRY(store.Commit({.then = {get}}));
+      Result<etcd::Outcome> read = store.Commit({.then = {get}});
+      // Users choose ids, so large entries may lie together among small ones, and make a page that never comes in time.
+      if (!read && read.error().kind == ErrorKind::kUnavailable && wary_entries == 0 &&
+          get.limit > etcd::kSafePageEntries) {
+        wary_entries = std::exchange(get.limit, etcd::kSafePageEntries);
+        continue;
+      }
+      etcd::Outcome page = TRY(std::move(read));
       if (!first) first = page.revision;
       if (!etcd::AreOfOneEra(*first, page.revision)) {
         return Fail(ErrorKind::kUnavailable, "etcd has just gone back to an earlier state; try again");
@@ -89,7 +91,9 @@ Result<> ReadInPages(etcd::KeyValueStore& store, std::span<const std::string> pr
         get.limit *= 2;
       } else if (!is_last) {
         get.from = page.entries.back().key.substr(prefix.size()) + '\0';
-        get.limit = std::min<std::size_t>(EntriesPerPage(page.entries), 2 * get.limit);
+        wary_entries -= std::min(wary_entries, page.entries.size());
+        get.limit = std::min<std::size_t>(EntriesPerPage(page.entries),
+                                          wary_entries > 0 ? etcd::kSafePageEntries : 2 * get.limit);
       }
       for (etcd::Entry& entry : page.entries) visit(std::move(entry));
     }

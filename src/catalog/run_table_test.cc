@@ -149,6 +149,25 @@ TEST(RunTable, LargeEntriesComeAFewAtATimeAndNeedNotBeKept) {
   EXPECT_EQ(seen, 100);
 }
 
+TEST(RunTable, LargeEntriesThatLieTogetherAmongSmallOnesDoNotEndAListing) {
+  class SlowStore : public etcd::MemoryStore {
+    Result<etcd::Outcome> Commit(const etcd::Transaction& transaction) override {
+      etcd::Outcome outcome = TRY(MemoryStore::Commit(transaction));
+      const auto is_large = [](const etcd::Entry& entry) { return entry.value.size() > 64 << 10; };
+      if (std::ranges::count_if(outcome.entries, is_large) > 32) return Fail(ErrorKind::kUnavailable, "too late");
+      return outcome;
+    }
+  } store;
+  RunTable table(store);
+  AddSettledRuns(table, 4000);
+  for (std::uint64_t i = 0; i < 100; ++i) {
+    const RunSpec spec{.job = {.arguments = {std::string(128 << 10, 'x')}}};
+    const RunId run{4000 + i * RunTable::kShards};
+    ASSERT_TRUE(table.Replace({{{.id = run, .stage = RunStage::kSettled, .spec = spec}}}));
+  }
+  EXPECT_THAT(table.ListAll().value_or(std::vector<StoredEntry>()), SizeIs(4100));
+}
+
 TEST(RunTable, AListingIsNotPiecedTogetherFromTwoEras) {
   ObservedStore store;
   etcd::EraStore eras(store, "/nonexistent");

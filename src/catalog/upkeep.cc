@@ -10,6 +10,7 @@ constexpr std::chrono::seconds kYoungRun{10};
 constexpr std::chrono::minutes kLeastSubmitTime{10};
 constexpr std::chrono::hours kLongestCopying{24};
 constexpr std::uint64_t kSlowestBytesPerSecond = 1 << 20;
+constexpr std::uint64_t kSlowestFilesPerSecond = 2;  // Each is read by itself, and a submission has half the time.
 
 // Not by who is silent, on which nodes do not agree.
 std::vector<NodeId> FitForDuty(const ClusterView& view) {
@@ -184,7 +185,7 @@ bool IsObsolete(const LogGeneration& generation, const StoredEntry& current) {
 std::chrono::seconds SubmitTime(const RunEntry& entry) {
   std::uint64_t bytes = 0;
   for (const Part& part : entry.parts) bytes += part.bytes();
-  const std::chrono::seconds copying(bytes / kSlowestBytesPerSecond);
+  const std::chrono::seconds copying(bytes / kSlowestBytesPerSecond + entry.parts.size() / kSlowestFilesPerSecond);
   return kLeastSubmitTime + std::min<std::chrono::seconds>(copying, kLongestCopying);
 }
 

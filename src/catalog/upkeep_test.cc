@@ -168,5 +168,12 @@ TEST(Upkeep, OnlyARunWithNoAnswerGivesUpWhatIsLost) {
   EXPECT_FALSE(NeedsRepair(entry, ViewOf(3), {}));
 }
 
+TEST(Upkeep, ASubmissionHasTimeToReadEachOfManySmallInputsFromASlowDisk) {
+  constexpr std::size_t kInputs = 4500;
+  constexpr std::chrono::milliseconds kTwoSlowReads{70};
+  const RunEntry entry{.parts = std::vector(kInputs, Part{.file = {.size = kChunkBytes + 1}})};
+  EXPECT_GT(SubmitTime(entry) / 2, 2 * kInputs * kTwoSlowReads);
+}
+
 }  // namespace
 }  // namespace tine

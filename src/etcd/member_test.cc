@@ -114,7 +114,8 @@ TEST_F(MemberTest, ItsLogIsReadAsFarAsItIsSound) {
   EXPECT_GE(after.index, before.index + 2);
 
   const fs::path file = folder / "0000000000000000-0000000000000000.wal";
-  std::string bytes = Must(ReadSmallFile(file));
+  std::ifstream log(file);  // It is no small file.
+  std::string bytes(std::istreambuf_iterator<char>(log), {});
   bytes[bytes.find("damaged")] ^= 1;
   Must(WriteSmallFile(file, bytes));
   EXPECT_GE(ReadLogPosition(folder), before);

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "etcd/gateway_json.h"
+#include "etcd/paging.h"
 #include "etcd/restart_rule.h"
 
 namespace tine::etcd {
@@ -169,12 +170,25 @@ Result<Revision> Seat::ReadThroughQuorum(Gateway& gateway, Gateway::Repeat repea
   return RevisionOf(TRY(gateway.Call("kv/txn", ToJson({.then = {Get{"quorum"}}}), repeat, stop_)));
 }
 
+// In pages, since all of etcd may be far larger than this node's memory. Members that agree are asked for the same
+// ones.
 Result<Hash> Seat::HashContents(const MemberAddress& member, Revision revision) {
-  Json request = KeyRange("", /*prefix=*/true);
-  request["revision"] = revision;
   Gateway gateway({member}, 0, options_.credentials);
-  return HashBytes(
-      AsBytes(Field(TRY(gateway.Call("kv/range", request, Gateway::Repeat::kNever, stop_)), "kvs").dump()));
+  const Deadline give_up = After(Gateway::kPatience);
+  Hash hash;
+  for (Get get{.prefix = true, .limit = kSafePageEntries}; !Passed(give_up);) {
+    const auto left = std::chrono::ceil<std::chrono::milliseconds>(give_up - std::chrono::steady_clock::now());
+    const Json page = TRY(gateway.Call("kv/txn", ToJsonAt({&get, 1}, revision), Gateway::Repeat::kNever, stop_, left));
+    for (const Json& part : Field(page, "responses")) {
+      hash = HashValues("page of etcd", hash, Field(Field(part, "response_range"), "kvs").dump());
+    }
+    const std::vector<Entry> entries = ToOutcome(page).entries;
+    // A key that leads backwards is damaged, and the hash already differs.
+    if (entries.size() < get.limit || entries.back().key < get.from) return hash;
+    get.from = entries.back().key + '\0';
+    get.limit = std::min<std::size_t>(EntriesPerPage(entries), 2 * get.limit);
+  }
+  return Fail(ErrorKind::kUnavailable, "etcd holds too much to be read in time");
 }
 
 std::vector<Seat::Listed> Seat::ToListed(const Json& response) {

@@ -45,6 +45,18 @@ std::size_t Link::DropHoard() {
   return std::exchange(hoard_, {}).bytes;
 }
 
+void Link::AwaitRoom(std::size_t reply_bytes, std::function<void()> begin) {
+  const auto take = [self = shared_from_this(), this, begin = std::move(begin)](ReplyPacer::Permit permit) {
+    loop_.Post([self, this, begin, permit = std::move(permit)] {
+      if (closed_) return;
+      permit_ = permit;
+      beats_without_progress_ = 0;
+      begin();
+    });
+  };
+  context_.pacer.Await(std::get<std::string>(peer_), reply_bytes, take);
+}
+
 void Link::Attach(std::unique_ptr<TlsStream> stream) {
   loop_.Post([self = shared_from_this(), this, stream = std::move(stream)]() mutable {
     if (closed_) return;
@@ -84,6 +96,7 @@ void Link::Discard() {
   stream_.reset();
   alarm_.Cancel();
   outgoing_.reset();
+  permit_.reset();
   const std::lock_guard lock(mutex_);
   ending_ = true;
   hoard_ = {};
@@ -137,6 +150,7 @@ Result<> Link::Receive(WireFrame frame) {
 void Link::Write() {
   if (closed_) return;
   if (heard_goodbye_) silent_beats_ = 0;  // It may send no more, so its reading is its only sign of life.
+  if (outgoing_) beats_without_progress_ = 0;
   const auto again = [self = shared_from_this()] { self->Write(); };
   const Result<bool> flushed = SendBatch();
   if (!flushed) return Close(std::unexpected(flushed.error()));
@@ -172,7 +186,7 @@ Result<bool> Link::SendBatch() {
     owes_answer_ = false;
     if (outgoing_->kind == FrameKind::kMessage) awaits_answer_ = true, idle_beats_ = 0;
     if (outgoing_->kind == FrameKind::kReply) serving_ = part.size() < rest.size();
-    if (outgoing_->kind == FrameKind::kReply && !serving_) SetHoard(0);
+    if (outgoing_->kind == FrameKind::kReply && !serving_) SetHoard(0), permit_.reset();
     if (outgoing_->kind == FrameKind::kGoodbye) said_goodbye_ = true;
     if (part.size() == rest.size()) outgoing_.reset();
   }
@@ -189,6 +203,7 @@ void Link::Beat() {
     if (silent_beats_ > context_.options.silent_beats) return Close(Fail(ErrorKind::kUnavailable, "it fell silent"));
     if (++idle_beats_ > context_.options.idle_beats) SayGoodbye();
   }
+  if (++beats_without_progress_ > 2) permit_.reset();
   if (!to_node() && reader_.inside_frame() && ++beats_in_request_ > 2) {
     SetHoard(std::max(reader_.filled_bytes(), hoard().bytes));
   }

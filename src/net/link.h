@@ -9,6 +9,7 @@
 
 #include "net/event_loop.h"
 #include "net/frame.h"
+#include "net/reply_pacer.h"
 #include "net/tls_stream.h"
 #include "net/tls_transport.h"
 
@@ -22,6 +23,7 @@ struct LinkContext {
   std::function<void(Link&, WireFrame)> on_frame;            // A node's message, or a client's request or probe.
   std::function<void(Link&, const Result<>& how)> on_close;  // With an error if frames may have been lost.
   std::function<void()> on_hoard;                            // A client's link has a Hoard. On any thread.
+  ReplyPacer pacer;
   std::atomic<std::size_t> queued_bytes = 0;
 };
 
@@ -49,6 +51,8 @@ class Link : public std::enable_shared_from_this<Link> {
   Hoard hoard() const;
   // Hangs up, if there still is one. Returns its size.
   std::size_t DropHoard();
+  // See ClientRequest::await_room.
+  void AwaitRoom(std::size_t reply_bytes, std::function<void()> begin);
 
   void Attach(std::unique_ptr<TlsStream> stream);
   // Moves from `frame` only if it is queued.
@@ -98,6 +102,8 @@ class Link : public std::enable_shared_from_this<Link> {
   bool serving_ = false;        // A client's request has no reply yet.
   bool owes_answer_ = false;    // We have received something, and sent nothing since.
   bool awaits_answer_ = false;  // The other way round.
+  ReplyPacer::Permit permit_;   // Until the reply has been sent, or has stood still for a second.
+  unsigned beats_without_progress_ = 0;
   unsigned beats_in_request_ = 0;
   unsigned silent_beats_ = 0;
   unsigned idle_beats_ = 0;

@@ -109,6 +109,7 @@ class LinkedTransport final : public TlsTransport {
     stopped_ = true;
     listener_.reset();
     routes_.clear();
+    context_.pacer.Clear();
     for (const auto& link : std::exchange(links_, {})) link->Discard();
   }
 
@@ -267,8 +268,13 @@ class LinkedTransport final : public TlsTransport {
       return link && !link->ending();
     };
     if (frame.kind == FrameKind::kProbe) return reply(Encode(Status()));
-    client_handler_({std::get<std::string>(link.peer()), std::move(frame.body), reply, connected});
+    const auto await_room = [client](std::size_t reply_bytes, std::function<void()> begin) {
+      if (const auto link = client.lock()) link->AwaitRoom(reply_bytes, std::move(begin));
+    };
+    client_handler_({std::get<std::string>(link.peer()), std::move(frame.body), reply, connected, await_room});
   }
+
+  std::size_t MostHoardBytes() const { return std::max(options_.max_queued_bytes, kLeastHoardBytes); }
 
   // Hangs up on the oldest hoards of whichever user has the most, until the rest fit. One alone always does.
   void LimitHoards() {
@@ -285,7 +291,7 @@ class LinkedTransport final : public TlsTransport {
       bytes += hoard.bytes;
       ++count;
     }
-    for (; bytes > std::max(options_.max_queued_bytes, kLeastHoardBytes) && count > 1; --count) {
+    for (; bytes > MostHoardBytes() && count > 1; --count) {
       auto& [user, held] = *std::ranges::max_element(bytes_by_user, {}, [](const auto& one) { return one.second; });
       const std::size_t freed = std::min(held, hoards[user].extract(hoards[user].begin()).mapped()->DropHoard());
       bytes -= hoards[user].empty() ? held : freed;
@@ -340,7 +346,7 @@ class LinkedTransport final : public TlsTransport {
   std::atomic<bool> is_banned_ = false;
   LinkContext context_{options_, std::bind_front(&LinkedTransport::OnFrame, this),
                        std::bind_front(&LinkedTransport::OnClose, this),
-                       std::bind_front(&LinkedTransport::LimitHoards, this)};
+                       std::bind_front(&LinkedTransport::LimitHoards, this), ReplyPacer(MostHoardBytes() / 2)};
 
   std::map<Channel, Handler> handlers_;
   std::vector<LossHandler> loss_handlers_;

@@ -23,6 +23,10 @@ struct ClientRequest {
   Bytes bytes;
   std::function<void(Bytes)> reply;  // Call it once, at any time, from any thread.
   std::function<bool()> connected;   // False once nobody is waiting for the reply.
+  // For a request whose reply may be that large. Calls `begin`, on this thread, once the replies that are on their way
+  // leave room for it; or never, if the client has gone by then.
+  std::function<void(std::size_t reply_bytes, std::function<void()> begin)> await_room =
+      [](std::size_t /*reply_bytes*/, const std::function<void()>& begin) { begin(); };
 };
 
 struct TransportOptions {

@@ -1,5 +1,6 @@
 #include "node/admission.h"
 
+#include "abi/layout.h"
 #include "memory/budget.h"
 #include "net/authority.h"
 #include "run/run_id.h"
@@ -39,6 +40,11 @@ Result<> CheckBounds(const SubmitRun& request) {
   }
   if (!request.imported) return {};
   if (spec.excerpt) return Fail(ErrorKind::kBadInput, "an excerpt cannot be imported; export the run that it is of");
+  // Every list of runs has it.
+  if (const auto& cause = request.imported->gist.cause;
+      cause && !cause->task.empty() && cause->task.depth() > abi::kMaxDepth) {
+    return Fail(ErrorKind::kBadInput, "the run blames a task that is nested more than {} deep", abi::kMaxDepth);
+  }
   if (request.imported->results.file.size <= MaxImportedRecordBytes()) return {};
   return Fail(ErrorKind::kBadInput,
               "the run's record, with its list of outputs, passes {} MiB; import it to nodes with more --memory",
@@ -50,7 +56,7 @@ Result<> CheckSize(const RunEntry& entry) {
 }
 
 bool IsSameRun(const RunEntry& entry, const SubmitRun& request) {
-  if (entry.stage == RunStage::kRemoved) return true;
+  if (entry.stage == RunStage::kRemoved) return false;
   // Anybody may import it again: that can only bring back files that it names.
   if (const auto& imported = request.imported) {
     return Encode(entry.spec.job) == Encode(request.spec.job) && entry.status == imported->status &&

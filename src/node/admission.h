@@ -15,7 +15,7 @@ Result<> CheckSize(const RunEntry& entry);
 // The entry that an earlier try of this very request made; or, with revision 0, an empty one. IdNotFree() if the id is
 // another run's, or may be that of one which etcd has forgotten. `era` is what the new entry is to be of.
 Result<StoredEntry> ReadOwnEntry(const Catalog& catalog, const SubmitRun& request, etcd::Era era);
-// Whether `entry` is of the run that `request` submits. A tombstone says too little, and passes.
+// Whether `entry` is of the run that `request` submits. A tombstone says too little, and is taken for another's.
 bool IsSameRun(const RunEntry& entry, const SubmitRun& request);
 
 }  // namespace tine

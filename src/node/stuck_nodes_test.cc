@@ -261,5 +261,35 @@ TEST(StuckNodes, ALeadThatHasRestartedDoesNotWaitForAStuckNodeThatLeftBeforeThat
   });
 }
 
+// Ends its lead that often, with no word of why, and returns how it ended.
+RunEntry KillLeads(SimulatedCluster& cluster, Scenario& scenario, std::uint32_t count) {
+  ModelClient client(cluster, schedule::testing::FlatProgram(2, 3000));
+  scenario.Finish("it is submitted", [&] { client.Submit(); });
+  const auto has_ended = [&] { return scenario.EntryOf(client).stage == RunStage::kSettled; };
+  for (Epoch killed{}; killed < Epoch{count} && !has_ended() && !cluster.breach();) {
+    scenario.Await("it has another lead", [&] { return scenario.EntryOf(client).epoch > killed || has_ended(); });
+    killed = scenario.EntryOf(client).epoch;
+    cluster.Crash(scenario.EntryOf(client).lead.node, 100ms);
+  }
+  scenario.Await("it ends", has_ended);
+  return scenario.EntryOf(client);
+}
+
+TEST(StuckNodes, ARunThatHasLostAHundredLeadsIsAborted) {
+  CheckScenario(1, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    const RunEntry entry = KillLeads(cluster, scenario, 100);
+    EXPECT_EQ(entry.status, RunStatus::kAborted);
+    EXPECT_TRUE(entry.reason.contains("lost 100 leads")) << entry.reason;
+  });
+}
+
+TEST(StuckNodes, ARunOutlivesNinetyLeads) {
+  CheckScenario(1, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    const RunEntry entry = KillLeads(cluster, scenario, 90);
+    EXPECT_TRUE(entry.acknowledged()) << entry.reason;
+    EXPECT_GT(entry.epoch, Epoch{90});
+  });
+}
+
 }  // namespace
 }  // namespace tine::simulation

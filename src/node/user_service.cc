@@ -135,7 +135,10 @@ void UserService::Handle(const ClientRequest& client) {
   }
   Dispatch(*std::move(any), client.reply, [&]<class Request>(Request request, Respond<Request> respond) {
     if constexpr (std::is_same_v<Request, Relay>) {
-      PassOn(client.user, std::move(request), respond);
+      const auto* get = std::get_if<GetBlobs>(&request.request);
+      if (get == nullptr) return PassOn(client.user, std::move(request), respond);
+      client.await_room(get->hashes.size() * kChunkBytes,
+                        [this, user = client.user, request, respond] { PassOn(user, request, respond); });
     } else {
       RespondFrom(workers_, std::move(respond),
                   [this, user = client.user, connected = client.connected,

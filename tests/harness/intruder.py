@@ -8,7 +8,7 @@ from harness import wire
 from harness.wire import number
 
 READ_ERA = 17
-OFFER_FILES, GET_BLOBS = 1, 4  # What may be relayed.
+OFFER_FILES, PUT_BLOBS, GET_BLOBS = 1, 3, 4  # What may be relayed.
 OK = 2  # A RunStatus.
 
 
@@ -96,7 +96,7 @@ class Intruder:
     def find(self, run):
         return Entry(self.ask(wire.FIND_RUN, number(int(run, 16)) + b"\0"))
 
-    def submit(self, spec, holders, run=None, results=None):
+    def submit(self, spec, holders, run=None, results=None, blamed_depth=None):
         """`holders` says where each file is. With `results`, it is the import of a run that ended ok."""
 
         def part(file):
@@ -104,7 +104,8 @@ class Intruder:
             return file_ref(file) + bytes([file == results]) + nodes + number(0)
 
         run = run or "f" + secrets.token_hex(7)
-        ending = results and number(OK) + part(results) + bytes(4)
+        cause = optional(blamed_depth and text("\0" * 4 * (blamed_depth + 1)) + text(""))
+        ending = results and number(OK) + part(results) + cause + bytes(3)
         era = number(self.ask(READ_ERA).number())
         self.ask(wire.SUBMIT_RUN, number(int(run, 16)) + spec + counted(map(part, holders)) + optional(ending) + era)
         return run

@@ -27,9 +27,16 @@ void TakeScratch(int depth) {
   for (volatile bool hold = true; hold;) continue;
 }
 
+void TakeALittle(int depth) {
+  Take(8 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1);
+  if (depth > 0) tine::fork([=] { TakeALittle(depth - 1); }).join();
+  for (volatile bool hold = true; hold;) continue;
+}
+
 int main(int, char** argv) {
   const std::string_view where = argv[1];
   if (where == "scratch") TakeScratch(12);
+  if (where == "a_little_in_each") TakeALittle(30);
   if (where == "arena") Take(512 << 20, PROT_READ, MAP_SHARED, tine::monitor::kArenaFile);
   if (where == "private") Take(250 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1);
   for (volatile bool hold = true; hold;) continue;

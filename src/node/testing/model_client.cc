@@ -86,8 +86,10 @@ void ModelClient::Submit() {
     }
     if (!era_) era_ = TRY(Call(ReadEra()));
     submission.era = *era_;
+    const bool is_retry = cluster_.entries().contains(run_) && !may_be_purged_;
     const Result<RunEntry> accepted = Call(std::move(submission));
     if (!accepted && IsIdNotFree(accepted.error())) {
+      if (is_retry) cluster_.Breach("a retried submission was refused its own id, so the job would run twice");
       run_ = MarkWithEra(RunId{cluster_.dice().Roll() >> 4}, std::to_underlying(*era_));
       cluster_.Define(run_, program_);
     }

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/mutex.h"
+
+namespace tine {
+
+// Makes requests for large replies wait until earlier ones have been sent. Otherwise a crowd of clients that all read
+// as fast as they can would pass the bound on unread replies, and be hung up on. Thread-safe.
+class ReplyPacer {
+ public:
+  // Its bytes count until the last copy is gone.
+  using Permit = std::shared_ptr<void>;
+
+  explicit ReplyPacer(std::size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+
+  // Calls `begin`, which must not block, now or when a Permit goes. The user who has least goes first, and one who has
+  // none never waits.
+  void Await(const std::string& user, std::size_t bytes, std::function<void(Permit)> begin);
+  // Forgets those that wait.
+  void Clear();
+
+ private:
+  struct Waiter {
+    std::size_t bytes = 0;
+    std::function<void(Permit)> begin;
+  };
+  struct User {
+    std::size_t bytes = 0;
+    std::deque<Waiter> waiters;
+  };
+
+  void BeginThoseThatFit();
+  void Release(const std::string& user, std::size_t bytes);
+
+  const std::size_t capacity_bytes_;
+  Mutex mutex_;
+  std::size_t bytes_ GUARDED_BY(mutex_) = 0;
+  std::map<std::string, User> users_ GUARDED_BY(mutex_);
+};
+
+}  // namespace tine
