@@ -225,4 +225,4 @@ Since [S2](bugs/S2-chosen-ids-replace-results.md), a node refuses an id that may
 A second reader's verdict: needed, since it would otherwise be refused for ever, and no check was removed. But it was too forgiving. Had a node refused a *retry* its own id, the
 job would have run twice, and the client would have followed the second run without complaint. **That is now a breach.**
 
-`member_test.cc` reads etcd's log with a stream, since `ReadSmallFile` now refuses a file of 64 MB. It flips the same bit, and demands the same.
+| `test_cluster_etcd.py`'s impostor has a long queue, and shakes hands on each connection's own thread | At a load of 120 both its tests failed since it was never asked; we take it that the joiner's dial timed out behind the other members'. They demand the same |

@@ -65,7 +65,11 @@ class Members:
 
         host, port = self.first["peer"].split(":")
         with http.server.ThreadingHTTPServer((host, int(port)), Impostor) as server:
-            server.socket = self._context(ssl.PROTOCOL_TLS_SERVER).wrap_socket(server.socket, server_side=True)
+            # Every other member keeps dialling it too. If the new one waited behind those, it would ask elsewhere.
+            server.socket.listen(1024)
+            server.socket = self._context(ssl.PROTOCOL_TLS_SERVER).wrap_socket(
+                server.socket, server_side=True, do_handshake_on_connect=False
+            )
             threading.Thread(target=server.serve_forever).start()
             try:
                 self._cluster.restart(self.last["node"])
