@@ -4,6 +4,7 @@
 
 #include "memory/budget.h"
 #include "store/file.h"
+#include "vault/doubted_packs.h"
 
 namespace tine {
 namespace {
@@ -15,6 +16,15 @@ constexpr std::size_t kGroupBytes = 8 << 20;
 
 Result<bool> IsIndexed(Database& database, const Hash& hash) {
   return database.Any("SELECT 1 FROM blobs WHERE hash = ?", hash);
+}
+
+// Never for less long than before, since a salvage may be keeping the blob for a run that it could not read.
+Result<> NotePut(Database& database, const Hash& hash, std::uint64_t ms) {
+  return database.Run("INSERT INTO suspects VALUES(?1, ?2) ON CONFLICT DO UPDATE SET put_ms = max(put_ms, ?2)", hash, ms);
+}
+
+Result<> MarkIncomplete(Database& database, ByteView hash) {
+  return database.Run("UPDATE files SET whole = 0 WHERE id IN (SELECT file FROM contents WHERE hash = ?)", hash);
 }
 
 using Row = std::tuple<std::uint64_t, std::uint64_t, Bytes>;
@@ -192,7 +202,7 @@ Result<> BlobTable::WriteGroup(Database& database, const Group& group) {
   std::vector<ByteView> chunks;
   for (const auto& [hash, blob] : group) {
     if (TRY(IsIndexed(database, hash))) continue;
-    TRY(database.Run("REPLACE INTO suspects VALUES(?, ?)", hash, MillisecondsSince1970()));
+    TRY(NotePut(database, hash, MillisecondsSince1970()));
     if (blob.bytes().size() == kChunkBytes) {
       hashes.push_back(hash);
       chunks.push_back(blob.bytes());
@@ -217,21 +227,35 @@ Result<> BlobTable::Forget(std::uint64_t pack, std::span<const Hash> hashes) {
       // Since it was read, it may have been collected and put again somewhere else.
       if (!TRY(database.Any("DELETE FROM blobs WHERE hash = ? AND ifnull(pack, 0) = ? RETURNING 1", hash, pack)))
         continue;
-      TRY(database.Run("UPDATE files SET whole = 0 WHERE id IN (SELECT file FROM contents WHERE hash = ?)", hash));
+      TRY(MarkIncomplete(database, hash.bytes));
       ++forgotten;
     }
-    return {};
+    return pack != 0 && forgotten > 0 ? NoteDoubted(packs_.vault_folder(), pack) : Result<>();
   }));
   damaged_blobs_ += forgotten;
   return {};
 }
 
-Result<> BlobTable::Collect(std::uint64_t cutoff_ms, const std::set<std::uint64_t>& spared_packs) {
+Result<> BlobTable::TakeBack(std::uint64_t pack, std::span<const Hash> chunks) {
+  return index_.Write(kSynced, [&](Database& database) -> Result<> {
+    for (std::size_t position = 0; position < chunks.size(); ++position) {
+      const Hash& hash = chunks[position];
+      if (TRY(IsIndexed(database, hash)) || !TRY(database.Any("SELECT 1 FROM contents WHERE hash = ? LIMIT 1", hash))) continue;
+      // A salvage may have named what was there instead. To collect that would punch out this.
+      const auto displaced = TRY(database.Rows<Bytes>("DELETE FROM blobs WHERE pack = ? AND position = ? RETURNING hash", pack, position));
+      for (const auto& [other] : displaced) TRY(MarkIncomplete(database, other));
+      TRY(database.Run("INSERT INTO blobs(hash, pack, position) VALUES(?, ?, ?)", hash, pack, position));
+    }
+    return {};
+  });
+}
+
+Result<> BlobTable::Collect(std::uint64_t cutoff_ms, const Unread& unread) {
   std::vector<std::tuple<std::uint64_t, std::uint64_t>> freed;
   // Synced before any space is given back, or a power cut could bring back rows that name holes.
   std::unique_lock collecting(collect_mutex_);
   TRY(index_.WriteToFreeSpace(kSynced, [&](Database& database) -> Result<> {
-    for (const auto& [hash, ms] : reused_ms_) TRY(database.Run("REPLACE INTO suspects VALUES(?, ?)", hash, ms));
+    for (const auto& [hash, ms] : reused_ms_) TRY(NotePut(database, hash, ms));
     freed = TRY(database.Rows<std::uint64_t, std::uint64_t>(
         "DELETE FROM blobs WHERE hash IN (SELECT hash FROM suspects WHERE put_ms <= ?) "
         "AND NOT EXISTS (SELECT 1 FROM contents WHERE contents.hash = blobs.hash) RETURNING pack, position",
@@ -245,8 +269,13 @@ Result<> BlobTable::Collect(std::uint64_t cutoff_ms, const std::set<std::uint64_
   TRY(index_.Write(kUnsynced, [&](Database& database) -> Result<> {
     // Or they would be some other vault's.
     TRY(packs_.CheckFolder());
+    std::set<std::uint64_t> doubted = TRY(ListDoubted(packs_.vault_folder()));
+    if (!doubted.empty() && unread.old_indexes.empty() &&
+        !TRY(database.Any("SELECT 1 FROM files JOIN pins ON file = id WHERE NOT whole LIMIT 1"))) {
+      for (const std::uint64_t pack : std::exchange(doubted, {})) EndDoubt(packs_.vault_folder(), pack);
+    }
     for (const std::uint64_t pack : TRY(packs_.List())) {
-      if (spared_packs.contains(pack)) continue;
+      if (unread.packs.contains(pack) || doubted.contains(pack)) continue;
       if (!TRY(database.Any("SELECT 1 FROM blobs WHERE pack = ? LIMIT 1", pack))) unnamed.push_back(pack);
     }
     return {};

@@ -8,6 +8,7 @@
 #include "store/blob.h"
 #include "vault/index.h"
 #include "vault/pack_folder.h"
+#include "vault/unread.h"
 
 namespace tine {
 
@@ -37,10 +38,14 @@ class BlobTable {
   // The last chunk of the pack with the highest number below `pack`, if there is one. 0 is above them all.
   Result<std::optional<PackSlot>> LastChunkBelow(std::uint64_t pack);
 
+  // Enters those of a pack's chunks that some file lacks, given what each was just found to hash to. Synced.
+  Result<> TakeBack(std::uint64_t pack, std::span<const Hash> chunks);
+
   // Enters all that has been put in the index. After an error those blobs are gone.
   Result<> Flush();
-  // Frees the blobs that belong to no file and were put no later than `cutoff_ms`, and the packs that no row names.
-  Result<> Collect(std::uint64_t cutoff_ms, const std::set<std::uint64_t>& spared_packs);
+  // Frees the blobs that belong to no file and were put no later than `cutoff_ms`, and the packs that no row names,
+  // unless they are unread or doubted.
+  Result<> Collect(std::uint64_t cutoff_ms, const Unread& unread);
 
  private:
   using Group = std::unordered_map<Hash, Blob>;

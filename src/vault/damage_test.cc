@@ -501,6 +501,105 @@ TEST_F(VaultDamage, WhatCannotBeReadDuringASalvageIsKeptAndTakenBack) {
   }
 }
 
+// As when it is moved and moved back, or is restored from a backup.
+TEST_F(VaultDamage, APackThatIsPutRightIsTakenBack) {
+  const std::function<void(const fs::path&)> harms[] = {
+      [](const fs::path& pack) { fs::remove(pack); },
+      [](const fs::path& pack) { fs::resize_file(pack, 100); },
+      [](const fs::path& pack) { Edit(pack, [](std::string& file) { std::ranges::fill(file, 'x'); }); }};
+  for (const auto& harm : harms) {
+    for (const int salvages : {0, 1, 2}) {
+      for (const bool is_node : {true, false}) {
+        SCOPED_TRACE(fmt::format("harm {}, salvages {}, on a node: {}", &harm - harms, salvages, is_node));
+        OpenFilled();
+        fs::copy(folder_ / "packs", top_ / "backup");
+        for (const auto& pack : fs::directory_iterator(top_ / "backup")) harm(folder_ / "packs" / pack.path().filename());
+        std::unique_ptr<Vault> vault = OpenAs(is_node);
+        if (salvages == 1) ASSERT_TRUE(vault->Recover({}));
+        for (std::uint64_t run = 1; run <= kRuns; ++run) std::ignore = vault->ReadBack(FileOf(run));
+        if (salvages == 2) ASSERT_TRUE(vault->Recover({}));
+        ASSERT_EQ(vault->ListDamagedRuns()->size(), 4);
+        ASSERT_TRUE(vault->Collect(0s));
+
+        fs::copy(top_ / "backup", folder_ / "packs", fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+        ExpectAllKept(*vault);
+        EXPECT_TRUE(vault->ListDamagedRuns()->empty());
+        if (is_node) EXPECT_TRUE(ScrubAll(*vault));
+      }
+    }
+  }
+}
+
+TEST_F(VaultDamage, ADamagedPackGoesOnceNoRunLacksAnything) {
+  const std::unique_ptr<Vault> vault = Open();
+  ASSERT_TRUE(SaveRun(*vault, 1));
+  const fs::path pack = AnyPack();
+  Flip(pack, 7);
+  ASSERT_TRUE(ScrubAll(*vault) && vault->Collect(0s));
+  EXPECT_TRUE(fs::exists(pack));
+  ASSERT_TRUE(SaveRun(*vault, 1) && vault->Collect(0s));
+  EXPECT_FALSE(fs::exists(pack));
+}
+
+class UnreadIndex : public VaultDamage {
+ protected:
+  // Its salvage has read none of the index, which stays unreadable until ReadAgain.
+  std::unique_ptr<Vault> OpenUnread() {
+    OpenFilled();
+    std::unique_ptr<Vault> vault = Open();
+    read_fault = {"/index.db", INT_MAX};
+    std::ignore = vault->Check();
+    std::ignore = vault->Recover({});
+    read_fault = {};
+    vault.reset();
+    return Vault::Open(folder_).value();
+  }
+
+  void ReadAgain(std::unique_ptr<Vault>& vault) {
+    ASSERT_TRUE(vault->has_unread());
+    vault.reset(), vault = Open();
+    ASSERT_FALSE(vault->has_unread());
+  }
+};
+
+TEST_F(UnreadIndex, ARunThatComesAndGoesTakesNoChunkOfItsRuns) {
+  std::unique_ptr<Vault> vault = OpenUnread();
+  ASSERT_FALSE(vault->LoadManifest(RunId{2}));
+  ASSERT_TRUE(vault->SaveManifest({.id = RunId{77}, .spec = {.job = {.program = *WriteFile(*vault, ProgramOf(2))}}}));
+  ASSERT_TRUE(vault->RemoveManifest(RunId{77}) && vault->Collect(0s));
+  ReadAgain(vault);
+  ExpectAllKept(*vault);
+}
+
+TEST_F(UnreadIndex, ARunThatWasRemovedDoesNotComeBack) {
+  std::unique_ptr<Vault> vault = OpenUnread();
+  for (const std::uint64_t run : {1, 2}) ASSERT_TRUE(SaveRun(*vault, run) && vault->RemoveManifest(RunId{run}));
+  ASSERT_TRUE(SaveRun(*vault, 2));
+  ReadAgain(vault);
+  EXPECT_FALSE(vault->LoadManifest(RunId{1}));
+  EXPECT_TRUE(Gives(*vault, 2) && Gives(*vault, 3));
+}
+
+// Each sector of the last frames of the commit that saved a run, in turn. The run may be lost, but never in silence.
+TEST_F(VaultDamage, ARuinedSaveAtTheEndOfAHomesLogIsNotTakenForATornOne) {
+  constexpr std::size_t kSector = 512;
+  int kept = 0;
+  for (std::size_t back = kSector; back < 5 * kPage; back += kSector) {
+    OpenFilled();
+    {
+      const std::unique_ptr<Vault> vault = Vault::Open(folder_).value();
+      ASSERT_TRUE(SaveRun(*vault, 12));
+      vault->MarkFailed("so that it writes no more");
+    }
+    Edit(folder_ / "index.db-wal", [&](std::string& log) { std::fill_n(log.end() - back, kSector, 'x'); });
+    const bool is_noticed = Vault::IsDamaged(folder_);
+    const bool is_kept = Gives(*OpenAs(/*is_node=*/false), 12);
+    EXPECT_TRUE(is_kept || is_noticed) << back;
+    kept += is_kept && is_noticed;
+  }
+  EXPECT_GT(kept, 0);
+}
+
 TEST_F(VaultDamage, ASmallBlobIsProvedFromTheDiskItself) {
   for (const auto& [name, run] : {std::pair("index.db", 3), {"index.db-wal", 9}}) {
     const std::unique_ptr<Vault> vault = OpenFilled();

@@ -201,7 +201,19 @@ Result<> VaultIndex::Write(Durability durability, const std::function<Result<>(D
     return alarm_->Check();
   });
   TRY(alarm_->Check());
-  return written && durability == Durability::kSynced ? CheckCommitIsSafe() : written;
+  if (!written || durability != Durability::kSynced) return written;
+  if (!alarm_->is_watched()) FollowCommit();
+  return CheckCommitIsSafe();
+}
+
+// Damage to the last commit in the log looks like a crash, and would undo it in silence. A node has other copies, but
+// elsewhere two empty commits come after it: one bad sector cannot reach from it to the second.
+void VaultIndex::FollowCommit() {
+  Database& database = writer_;
+  const std::string no_change = fmt::format("PRAGMA user_version = {}", kFormatVersion);
+  for (int i = 0; i < 2; ++i) {
+    std::ignore = database.Transact(Durability::kUnsynced, [&] { return database.RunScript(no_change.c_str()); });
+  }
 }
 
 // Through the page cache, since the log may have megabytes. What the disk itself has is for the scrubber.

@@ -75,6 +75,7 @@ class VaultIndex {
   Result<> Checkpoint() REQUIRES(writer_mutex_);
   // Whether the page read at `offset` is the one that was last written there. It is unsealed.
   bool IsCurrent(std::uint64_t offset, MutableByteView page) const;
+  void FollowCommit() REQUIRES(writer_mutex_);
   Result<> CheckCommitIsSafe() REQUIRES(writer_mutex_);
   Result<> CheckLastPage();
   Result<> RecheckPage(std::uint64_t offset);

@@ -54,6 +54,7 @@ class PackFolder {
 
   // Raises the alarm unless the folder that has the name is the one that was opened.
   Result<> CheckFolder();
+  std::filesystem::path vault_folder() const { return folder_.parent_path(); }
   // The packs in which the disk has failed to read something.
   std::set<std::uint64_t> unreadable() const;
 

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "base/small_file.h"
+#include "vault/doubted_packs.h"
 #include "vault/manifest_table.h"
 #include "vault/unread.h"
 
@@ -97,8 +98,9 @@ class Draft {
     const auto take = [&](std::uint64_t /*key*/, const Bytes& hash, std::uint64_t pack, std::uint64_t position,
                           Bytes bytes) -> Result<> {
       const Result<Hash> named = Decode<Hash>(hash, "hash");
-      if (!named || unreadable_.contains(pack)) return {};
-      const bool is_there = pack == 0 ? HashBytes(bytes) == *named : position < TRY(ChunksIn(pack));
+      if (!named) return {};
+      const bool is_there = pack == 0 ? HashBytes(bytes) == *named : !unreadable_.contains(pack) && position < TRY(ChunksIn(pack));
+      if (!is_there && pack != 0) doubted_packs_.insert(pack);
       return is_there ? Add({*named, {pack, position}, std::move(bytes)}) : Result<>();
     };
     TRY(ForEachReadableRow<Bytes, std::uint64_t, std::uint64_t, Bytes>(
@@ -110,7 +112,7 @@ class Draft {
   // They are entered by Finish, when their files can be listed.
   Result<> TakeManifests(VaultIndex& old) {
     const auto take = [&](std::uint64_t run, Bytes sealed) -> Result<> {
-      if (UnsealManifest(sealed, RunId{run})) manifests_.try_emplace(RunId{run}, std::move(sealed));
+      if (!removed_.contains(RunId{run}) && UnsealManifest(sealed, RunId{run})) manifests_.try_emplace(RunId{run}, std::move(sealed));
       return {};
     };
     return ForEachReadableRow<Bytes>(old, "SELECT run, manifest FROM manifests WHERE run > ? ORDER BY run LIMIT 1",
@@ -161,7 +163,12 @@ class Draft {
 
   const std::set<std::uint64_t>& unread_packs() const { return unread_packs_; }
 
-  Result<std::string> Finish(bool is_all_read) {
+  // For before the older indexes are read. A run that is in the present one has been saved again since.
+  void LeaveOut(std::set<RunId> removed) { removed_ = std::move(removed); }
+
+  Result<std::string> Finish(bool are_indexes_read) {
+    const bool is_all_read = are_indexes_read && unread_packs_.empty();
+    for (const std::uint64_t pack : doubted_packs_) TRY(NoteDoubted(files_.packs->vault_folder(), pack));
     std::size_t whole_runs = 0;
     for (const auto& [run, sealed] : manifests_) {
       const Manifest manifest = TRY(UnsealManifest(sealed, run));
@@ -177,9 +184,10 @@ class Draft {
       }));
     }
     TRY(files_.index->Write(kUnsynced, [&](Database& database) {
+      // A run that was not read may share any blob with one that was, and that is then removed.
       return database.Run(
-          "REPLACE INTO suspects SELECT hash, ? FROM blobs WHERE hash NOT IN (SELECT hash FROM contents)",
-          is_all_read ? MillisecondsSince1970(-kOrphanTime) : kUntilAllIsRead);
+          "REPLACE INTO suspects SELECT hash, ? FROM blobs WHERE ? OR hash NOT IN (SELECT hash FROM contents)",
+          is_all_read ? MillisecondsSince1970(-kOrphanTime) : kUntilAllIsRead, std::uint64_t{!are_indexes_read});
     }));
     TRY(files_.index->EmptyLog());
     const auto [blobs] = TRY(files_.index->Read([](Database& database) {
@@ -225,8 +233,10 @@ class Draft {
   const std::stop_token stop_;
   std::map<std::uint64_t, std::uint64_t> chunk_counts_;
   std::set<std::uint64_t> unread_packs_;
+  std::set<std::uint64_t> doubted_packs_;  // Some of their rows were not taken.
   std::vector<Row> rows_;
   std::map<RunId, Bytes> manifests_;
+  std::set<RunId> removed_;
 };
 
 // It takes out of `now_read` what it still cannot read.
@@ -236,9 +246,9 @@ Result<std::string> WriteDraft(const fs::path& folder, VaultFiles* failed, Unrea
   const std::shared_ptr<VaultFiles> files =
       TRY(VaultFiles::Open(folder, kDraftName, /*is_watched=*/true, damaged_blobs));
   const Bytes first_page = TRY(files->index->Read([](Database& database) { return database.FirstPage(); }));
-  std::set<std::uint64_t> doubted_packs = now_read.packs;
-  if (failed != nullptr) doubted_packs.merge(failed->packs->unreadable());
-  Draft draft(*files, std::move(doubted_packs), stop);
+  std::set<std::uint64_t> unreadable = now_read.packs;
+  if (failed != nullptr) unreadable.merge(failed->packs->unreadable());
+  Draft draft(*files, std::move(unreadable), stop);
   TRY(draft.CheckDiskWorks());
   if (failed != nullptr) {
     TRY(draft.TakeManifests(*failed->index));
@@ -247,15 +257,16 @@ Result<std::string> WriteDraft(const fs::path& folder, VaultFiles* failed, Unrea
     failed->index->Abandon();
   }
   const bool is_index_read = TRY(draft.TakeIndex(folder / VaultIndex::kFileName, first_page));
-  bool is_all_read = is_index_read;
+  bool are_indexes_read = is_index_read;
+  draft.LeaveOut(TRY(ListRemoved(folder)));
   for (const fs::path& older : std::exchange(now_read.old_indexes, {})) {
     const bool is_read = TRY(draft.TakeIndex(older / VaultIndex::kFileName, first_page));
     if (is_read) now_read.old_indexes.push_back(older);
-    is_all_read &= is_read;
+    are_indexes_read &= is_read;
   }
   // With an alarm of its own, since a bad sector is no reason to give up the draft.
   TRY(draft.TakeOtherChunks(*TRY(PackFolder::Open(folder / "packs", std::make_shared<DiskAlarm>()))));
-  std::string report = TRY(draft.Finish(is_all_read && draft.unread_packs().empty()));
+  std::string report = TRY(draft.Finish(are_indexes_read));
 
   TRY(NoteUnread(folder, draft.unread_packs()));
   for (const std::uint64_t pack : draft.unread_packs()) now_read.packs.erase(pack);
@@ -329,6 +340,7 @@ Result<> FinishSalvage(const fs::path& folder) {
 }
 
 Result<> StartOrphansTime(Database& database) {
+  TRY(database.Run("DELETE FROM suspects WHERE put_ms = ? AND hash IN (SELECT hash FROM contents)", kUntilAllIsRead));
   return database.Run("UPDATE suspects SET put_ms = ? WHERE put_ms = ?", MillisecondsSince1970(-kOrphanTime),
                       kUntilAllIsRead);
 }

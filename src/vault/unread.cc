@@ -19,6 +19,8 @@ constexpr std::size_t kBytesPerRead = 256 << 10;
 
 std::string NameOf(std::uint64_t pack) { return fmt::format("{:016x}", pack); }
 
+fs::path RemovedFolder(const fs::path& vault) { return UnreadFolder(vault) / "removed"; }
+
 // Of a file that is not there, nothing is left to read.
 bool CanReadAll(const fs::path& path) {
   const Result<UncachedFile> file = UncachedFile::Open(path);
@@ -33,6 +35,19 @@ bool CanReadAll(const fs::path& path) {
 }  // namespace
 
 fs::path UnreadFolder(const fs::path& vault) { return vault / "unread"; }
+
+Result<std::set<std::uint64_t>> ListNumbers(const fs::path& folder) {
+  std::set<std::uint64_t> numbers;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error); entry != end(entry); entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    std::uint64_t number = 0;
+    std::from_chars(name.data(), name.data() + name.size(), number, 16);
+    if (name == NameOf(number)) numbers.insert(number);
+  }
+  if (!error || error == std::errc::no_such_file_or_directory) return numbers;
+  return Fail(ErrorKind::kUnavailable, "cannot list {}: {}", folder.native(), error.message());
+}
 
 Result<Unread> ListUnread(const fs::path& vault) {
   Unread unread;
@@ -59,6 +74,24 @@ Result<> NoteUnread(const fs::path& vault, const std::set<std::uint64_t>& packs)
 }
 
 void NoteRead(const fs::path& vault, std::uint64_t pack) { unlink((UnreadFolder(vault) / NameOf(pack)).c_str()); }
+
+Result<> NoteRemoved(const fs::path& vault, RunId run) {
+  TRY(MakeSyncedFolder(RemovedFolder(vault)));
+  TRY(Fd::Open(RemovedFolder(vault) / NameOf(std::to_underlying(run)), O_WRONLY | O_CREAT));
+  return SyncFolder(RemovedFolder(vault));
+}
+
+Result<std::set<RunId>> ListRemoved(const fs::path& vault) {
+  std::set<RunId> runs;
+  for (const std::uint64_t run : TRY(ListNumbers(RemovedFolder(vault)))) runs.insert(RunId{run});
+  return runs;
+}
+
+Result<> ForgetRemoved(const fs::path& vault, RunId run) {
+  const fs::path note = RemovedFolder(vault) / NameOf(std::to_underlying(run));
+  if (unlink(note.c_str()) == 0) return SyncFolder(RemovedFolder(vault));
+  return errno == ENOENT ? Result<>() : FailWithErrno(note.native());
+}
 
 bool CanReadMore(const fs::path& vault) {
   const Unread unread = ListUnread(vault).value_or(Unread());

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/error.h"
+#include "run/run_id.h"
 
 namespace tine {
 
@@ -17,11 +18,19 @@ struct Unread {
   bool empty() const { return packs.empty() && old_indexes.empty(); }
 };
 
+// The names in a folder of notes that are 16 hexadecimal digits. It need not be there.
+Result<std::set<std::uint64_t>> ListNumbers(const std::filesystem::path& folder);
+
 std::filesystem::path UnreadFolder(const std::filesystem::path& vault);
 Result<Unread> ListUnread(const std::filesystem::path& vault);
 // The first is synced.
 Result<> NoteUnread(const std::filesystem::path& vault, const std::set<std::uint64_t>& packs);
 void NoteRead(const std::filesystem::path& vault, std::uint64_t pack);
+
+// So that the run does not come back from an old index, until it is saved again. Synced.
+Result<> NoteRemoved(const std::filesystem::path& vault, RunId run);
+Result<std::set<RunId>> ListRemoved(const std::filesystem::path& vault);
+Result<> ForgetRemoved(const std::filesystem::path& vault, RunId run);
 
 // Whether the disk now gives the whole of any of those packs or indexes.
 bool CanReadMore(const std::filesystem::path& vault);

@@ -4,6 +4,7 @@
 
 #include "base/worker_pool.h"
 #include "run/run_id.h"
+#include "vault/doubted_packs.h"
 #include "vault/manifest_table.h"
 #include "vault/salvage.h"
 #include "vault/unread.h"
@@ -70,6 +71,7 @@ Vault::~Vault() = default;
 Result<std::unique_ptr<Vault>> Vault::Open(const std::filesystem::path& folder) {
   std::unique_ptr<Vault> vault(new Vault(folder));
   TRY(vault->OpenFiles(/*is_watched=*/false));
+  std::ignore = TakeBackChunks(folder, *vault->files());  // All else can be had without them.
   return vault;
 }
 
@@ -288,6 +290,8 @@ Result<> Vault::SaveManifests(std::span<const Manifest> manifests, std::span<con
   TRY(open->blobs->Flush());
   std::vector<ListedFiles> listings;
   for (const Manifest& manifest : manifests) {
+    // The index that it is saved in may become an old one too.
+    if (!open->alarm->is_watched()) TRY(ForgetRemoved(folder_, manifest.id));
     ListedFiles& listed = listings.emplace_back();
     for (const FileRef& file : manifest.Files()) {
       Result<std::vector<Hash>> hashes = open->Doubted(open->ListUnlessWhole(file));
@@ -330,19 +334,25 @@ Result<std::vector<RunSummary>> Vault::ListManifests() {
 }
 
 Result<> Vault::RemoveManifest(RunId run, Durability durability) {
-  return files()->index->WriteToFreeSpace(durability,
-                                          [&](Database& database) { return DeleteManifest(database, run); });
+  const std::shared_ptr<VaultFiles> open = files();
+  // A node needs no such note: it asks etcd about whatever comes back, and may have the last copy after all.
+  const bool may_come_back = has_unread_ && !open->alarm->is_watched();
+  return open->index->WriteToFreeSpace(durability, [&](Database& database) -> Result<> {
+    if (may_come_back) TRY(NoteRemoved(folder_, run));
+    return DeleteManifest(database, run);
+  });
 }
 
 Result<> Vault::Collect(std::chrono::seconds grace, std::chrono::seconds put_grace) {
   const std::shared_ptr<VaultFiles> open = files();
   const std::uint64_t cutoff_ms = MillisecondsSince1970(grace);
   const Unread unread = TRY(ListUnread(folder_));
+  std::ignore = TakeBackChunks(folder_, *open);  // On a full disk that must not keep space from being freed.
   TRY(open->index->WriteToFreeSpace(kUnsynced, [&](Database& database) -> Result<> {
     if (unread.empty()) TRY(StartOrphansTime(database));
     return database.Run("DELETE FROM files WHERE used_ms <= ? AND id NOT IN (SELECT file FROM pins)", cutoff_ms);
   }));
-  TRY(open->blobs->Collect(MillisecondsSince1970(std::max(grace, put_grace)), unread.packs));
+  TRY(open->blobs->Collect(MillisecondsSince1970(std::max(grace, put_grace)), unread));
   open->index->Reserve();
   return {};
 }

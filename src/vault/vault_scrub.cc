@@ -1,6 +1,7 @@
 #include "vault/vault_scrub.h"
 
 #include "base/small_file.h"
+#include "vault/doubted_packs.h"
 #include "vault/manifest_table.h"
 #include "vault/vault_files.h"
 
@@ -34,6 +35,7 @@ Result<VaultScrub::Step> VaultScrub::Advance() {
   TRY(files->alarm->Check());
   if (const auto now = std::chrono::steady_clock::now(); now >= retry_unread_at_) {
     if (Vault::CanSalvageMore(vault_.folder_)) return files->alarm->Raise("what could not be read can be read again");
+    std::ignore = TakeBackChunks(vault_.folder_, *files);
     // A bad sector can take seconds to say so.
     retry_unread_at_ = now + kLeastRetryInterval + kRestsPerRetry * (std::chrono::steady_clock::now() - now);
   }

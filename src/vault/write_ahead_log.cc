@@ -156,7 +156,7 @@ Result<> SurveyPastBreak(const LogReader& read, Bytes last_header, LogSurvey& su
     const bool is_whole = frame->CorrectPage() && std::ranges::equal(frame->salt(), survey.salt);
     const bool follows = is_whole && frame->Follows(last_stored);
     has_ruin |= !is_whole || (!follows && number == survey.frames + 1);
-    survey.is_broken |= has_ruin && follows && frame->ends_commit();
+    survey.is_broken |= has_ruin && is_whole && frame->ends_commit();
 
     last_stored = frame->header;
     if (!is_whole) std::ranges::copy(kOfNoPage, frame->header.begin());
