@@ -56,6 +56,14 @@ def test_a_read_error_that_passes_loses_nothing(tine, run, part):
     assert tine("ls").stderr == ""
 
 
+def test_a_pack_that_is_missing_for_a_while_loses_nothing(tine, run):
+    saved, pack = save_with_one_pack(tine, run)
+    (tine.home / "vault/packs" / pack).rename(tine.home / "elsewhere")
+    assert tine.wait(saved.result["run"]).code != 0
+    (tine.home / "elsewhere").rename(tine.home / "vault/packs" / pack)
+    assert_kept(tine, run, [saved])
+
+
 def test_a_salvage_that_is_killed_in_its_last_step_is_finished_by_the_next_command(tine, run):
     saved, pack = save_with_one_pack(tine, run)
     assert tine("export", saved.result["run"], tine.home / "exported", env=unreadable(pack, FATAL_RENAME="index.salvaged")).code == -signal.SIGKILL

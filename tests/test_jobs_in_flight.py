@@ -1,6 +1,8 @@
 """A job that is in flight when a node fails gives the answer that it gives on one node."""
 
+import base64
 import os
+import re
 import signal
 import subprocess
 from pathlib import Path
@@ -10,6 +12,8 @@ import pytest
 from harness import examples
 from harness.build import REPO, TINE, compile_program
 from harness.command import Tine
+from harness.etcd import SiteEtcd, key_of
+from harness.etcd_proxy import HidingProxy
 from harness.processes import descendants, wait_until
 
 NODES = 5
@@ -293,6 +297,27 @@ def test_logs_never_shows_text_that_the_result_contradicts(start_cluster, compil
     cluster.up(3)
     outcome = cluster.wait(run, timeout_s=60)
     assert outcome.code == 4 and "cut short" in outcome.result["reason"], outcome
+
+
+def test_logs_says_so_if_etcd_is_too_slow_for_its_text_to_be_shown(start_cluster, compile_program, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site, HidingProxy(site.urls[0]) as proxy:
+        cluster = start_cluster(3, "--slots", 1, "--etcd", proxy.url)
+        run = cluster.submit(compile_program(PRINTS_THE_TIME_AND_SPINS))
+
+        def writes_its_entry(request):
+            return any(base64.b64decode(key).endswith(key_of(run)) for key in re.findall(rb'"request_put":{"key":"(.*?)"', request))
+
+        def logs_fails():
+            proxy.holds_up = writes_its_entry
+            outcome = cluster("logs", run)
+            proxy.holds_up = lambda request: False
+            assert outcome.stdout == "", outcome
+            return outcome.code != 0 and outcome
+
+        outcome = wait_until(logs_fails, "there is text to hold back")
+        assert outcome.code == 4 and "try again" in outcome.stderr, outcome
+        wait_until(lambda: cluster("logs", run).stdout, "the time is shown")
+        cluster.down()
 
 
 def test_logs_outlasts_the_lead_whose_text_it_is_reading(cluster, tmp_path):

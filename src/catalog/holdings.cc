@@ -105,11 +105,12 @@ std::vector<Result<Holdings::Stock>> Holdings::TakeStock(std::span<const RunEntr
   return stocks;
 }
 
-Result<> Holdings::Pin(std::span<const Stock> stocks) {
+Result<> Holdings::Pin(std::span<const Stock> stocks, const std::function<Result<>()>& may_pin) {
   std::set<std::mutex*> mutexes;  // Everyone takes them in this order.
   for (const Stock& stock : stocks) mutexes.insert(&RunMutex(stock.entry.id));
   std::vector<std::unique_lock<std::mutex>> locks;
   for (std::mutex* mutex : mutexes) locks.emplace_back(*mutex);
+  if (may_pin) TRY(may_pin());
   std::vector<Manifest> manifests;
   std::vector<FileRef> pins;
   std::vector<FileRef> proved;
@@ -122,6 +123,10 @@ Result<> Holdings::Pin(std::span<const Stock> stocks) {
   std::erase_if(pins,
                 [&](const FileRef& file) { return std::ranges::binary_search(proved, OrderOf(file), {}, OrderOf); });
   return Save(manifests, Durability::kSynced, /*may_be_damaged=*/pins);
+}
+
+void Holdings::AwaitPins() {
+  for (std::mutex& mutex : run_mutexes_) const std::lock_guard lock(mutex);
 }
 
 Result<Manifest> Holdings::WithHeld(const Stock& stock) {
@@ -143,7 +148,7 @@ Result<Manifest> Holdings::WithHeld(const Stock& stock) {
   return ManifestOf(entry, std::move(files));
 }
 
-Result<std::vector<FileRef>> Holdings::Keep(const RunEntry& entry) {
+Result<std::vector<FileRef>> Holdings::Keep(const RunEntry& entry, const std::function<Result<>()>& may_pin) {
   const Proofs::Freshness to_acknowledge{.begun_since = FirstHeardOf(entry.id)};
   const bool is_settled = entry.stage == RunStage::kSettled;
   const Stock stock = TRY(
@@ -152,7 +157,7 @@ Result<std::vector<FileRef>> Holdings::Keep(const RunEntry& entry) {
   if (entry.stage == RunStage::kOpen) {
     for (const FileRef& file : stock.files) proofs_.Prepare(file, to_acknowledge);
   }
-  TRY(Pin({&stock, 1}));
+  TRY(Pin({&stock, 1}, may_pin));
   return {};
 }
 

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <chrono>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <set>
@@ -39,10 +40,13 @@ class Holdings {
   std::vector<Result<Stock>> TakeStock(std::span<const RunEntry> entries, const Proofs::Freshness& freshness = {});
   // Syncs and pins shares that lack nothing, all or none. Pins are only ever added, since an earlier Proposal may be
   // counting on them. That goes for a damaged file too: its pin is how the node knows that the copy must not count.
-  Result<> Pin(std::span<const Stock> stocks);
+  // `may_pin` is asked last, since proofs can take minutes.
+  Result<> Pin(std::span<const Stock> stocks, const std::function<Result<>()>& may_pin = {});
+  // Returns once every Pin that has already asked has ended.
+  void AwaitPins();
   // See KeepRun. A settled entry is what acknowledges a run, so for that every file is proved by a recent reading,
   // begun since this node first heard of the run. For an earlier entry those readings are only started.
-  Result<std::vector<FileRef>> Keep(const RunEntry& entry);
+  Result<std::vector<FileRef>> Keep(const RunEntry& entry, const std::function<Result<>()>& may_pin = {});
   // Lets go of what Judge and OfferCopies say to, and returns the verdict; but kLeave for a kTrim that found nothing to
   // unpin.
   // It does not sync: a review that a power cut undoes is made again, and a restart or a repair calls for thousands.

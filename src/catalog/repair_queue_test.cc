@@ -176,6 +176,19 @@ TEST_F(RepairQueueTest, NoHolderCountsANewcomerThatHasYetToGetItsCopy) {
   }
 }
 
+// Three holders in that copy would have it called acknowledged.
+TEST_F(RepairQueueTest, NorDoesAHolderOfARunThatHadFewerThanThree) {
+  Add(1, {3});
+  Plan();
+  Send(0);
+  ASSERT_THAT(sent_, SizeIs(3));
+  for (const RepairQueue::Message& message : sent_) {
+    EXPECT_THAT(message.request.runs.at(0).entry.Holders(), Each(testing::AnyOf(NodeId{3}, message.holder)));
+  }
+  Answer(Done());
+  EXPECT_THAT(Finished(), ElementsAre(Pair(RunId{1}, SizeIs(3))));
+}
+
 TEST_F(RepairQueueTest, AReplyAboutAnEntryThatHasSinceChangedDoesNotCount) {
   Add(1, {2, 3, 4});
   Plan();

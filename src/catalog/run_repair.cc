@@ -33,7 +33,8 @@ std::vector<Member> HoldersSoFar(const Part& before, const Part& proposed, NodeI
     const bool stands_in = holders.size() < proposed.holders.size() && leaver.node != node;
     if (stands_in && !lists(proposed, leaver.node)) holders.push_back(leaver);
   }
-  holders.insert(holders.end(), newcomers.begin(), newcomers.end());
+  // Among the first three they would be taken for copies.
+  if (holders.size() >= kCopies) holders.insert(holders.end(), newcomers.begin(), newcomers.end());
   return holders;
 }
 

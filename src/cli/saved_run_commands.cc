@@ -30,8 +30,11 @@ Result<bool> WasJoined(const TaskId& task, const RunRecord& record, BlobSource& 
 Result<> ReadRecord(RunService& service, const Flags& flags,
                     const std::function<Result<>(const Manifest&, BlobSource&)>& read) {
   for (Manifest manifest = TRY(service.Describe(TRY(ResolveRun(service, flags.run))));;) {
-    const Result<> done = read(manifest, *TRY(service.OpenBlobs(manifest)));
     const RunRecord& record = manifest.record;
+    if (record.status == RunStatus::kRunning && !record.reason.empty()) {
+      return Fail(ErrorKind::kUnavailable, "run {} cannot be shown yet: {}", ToString(manifest.id), record.reason);
+    }
+    const Result<> done = read(manifest, *TRY(service.OpenBlobs(manifest)));
     if (done || done.error().kind != ErrorKind::kUnavailable || IsFinished(record.status)) return done;
     Manifest later = TRY(service.Describe(manifest.id));
     const RunRecord& next = later.record;

@@ -75,6 +75,7 @@ Result<> CensusTaker::Enrol(etcd::Era era, bool was_counted) {
 
 // Many at a time, since no run can be listed or removed until every node has finished.
 Result<> CensusTaker::PutBackAll(etcd::Era era) {
+  catalog_.holdings.AwaitPins();  // Any later one knows of this era.
   TRY(PutBackTombstones());
   const auto put_back = [&](const StoredEntry& read) -> Result<std::optional<RunEntry>> {
     const Result<Holdings::Held> held = catalog_.holdings.Find(read.entry.id);

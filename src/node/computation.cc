@@ -49,10 +49,11 @@ Result<RunRecord> Computation::Show() {
   constexpr std::chrono::seconds kPatience{2};
   constexpr std::chrono::milliseconds kPollInterval{10};
   const Deadline give_up = After(kPatience);
-  RunRecord record = TRY(SoFar(RunStatus::kRunning));
+  const auto not_yet = [](std::string why) { return RunRecord{.status = RunStatus::kRunning, .reason = std::move(why)}; };
+  Result<RunRecord> record = SoFar(RunStatus::kRunning);
+  if (!record) return not_yet(record.error().message);
   for (const LogWriter::Position rests_on = log_->safe(); !log_->MayShow(rests_on); Sleep(kPollInterval, {})) {
-    if (Passed(give_up))
-      return Fail(ErrorKind::kUnavailable, "etcd has yet to hear how long the run's input log is; try again");
+    if (Passed(give_up)) return not_yet("etcd has yet to hear how long the run's input log is; try again");
   }
   return record;
 }

@@ -21,7 +21,7 @@ class Computation {
   Result<RunRecord> Compute(const std::stop_token& stop, const TextVisitor& visit);
   // What the root has published.
   Result<RunRecord> SoFar(RunStatus status, std::string reason = {});
-  // The same for a client, once LeadLog::MayShow it.
+  // The same for a client, once LeadLog::MayShow it. If that takes long, a record that has only a reason.
   Result<RunRecord> Show();
   // Closes the log, fills in the record's stats, and writes the file that stands for the run's results.
   Result<FileRef> SaveResults(RunRecord& record, std::chrono::nanoseconds wall_time);

@@ -331,37 +331,70 @@ TEST(Recovery, AProposalThatIsAdoptedWithoutItsResultsIsNeverAcknowledged) {
   });
 }
 
+// Returns once the run's lead is about to tell the other holders that it is settled.
+RunEntry RecordARun(SimulatedCluster& cluster, Scenario& scenario) {
+  ModelClient& client = scenario.NewClient();
+  scenario.Finish("it is submitted", [&] { client.Submit(); });
+  scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
+  const RunEntry recorded = scenario.EntryOf(client);
+  // etcd's reply may take over a millisecond, so it is kept until the fault is in place.
+  cluster.Pause(recorded.lead.node, 20ms);
+  cluster.RunFor(19'900us);
+  return recorded;
+}
+
+std::vector<NodeId> OtherHolders(const RunEntry& recorded) {
+  std::vector<NodeId> others = NodesOf(recorded.results()->holders);
+  std::erase(others, recorded.lead.node);
+  return others;
+}
+
+// etcd goes back, and the lead hears nothing more from it. A holder that does not have the run as settled when it hears of that must never have it so.
+void CheckNoneSettlesInTheNextEra(SimulatedCluster& cluster, Scenario& scenario, const RunEntry& recorded) {
+  const auto is_settled_on = [&cluster, recorded](NodeId node) {
+    const Result<Holdings::Held> held = cluster.roles(node)->holdings().Find(recorded.id);
+    return held && held->entry.stage == RunStage::kSettled && held->entry.era() == recorded.era();
+  };
+  for (const NodeId node : OtherHolders(recorded)) {
+    cluster.threads().Start(node, [=, &cluster] {
+      while (cluster.roles(node)->era() == recorded.era()) cluster.threads().Sleep(1ms);
+      // A disk that hangs has saved nothing, and would hold this thread up too.
+      if (cluster.disk_trouble(node) == nullptr) {
+        cluster.roles(node)->holdings().AwaitPins();
+        if (is_settled_on(node)) return;
+      }
+      for (int looks = 0; looks < 500; ++looks, cluster.threads().Sleep(10ms)) {
+        if (is_settled_on(node)) return cluster.Breach("it was settled behind the census");
+      }
+    });
+  }
+  cluster.CutOneWay(recorded.lead.node, cluster.etcd_host(), kForever);
+  scenario.RestoreSiteEtcd();
+  scenario.Finish("the holders hear of it", [&] {
+    for (const NodeId node : OtherHolders(recorded)) std::ignore = cluster.Ask(node, EncodeRequest(UserRequest(WeighUsers())));
+  });
+  cluster.RunFor(10s);
+}
+
 TEST(Recovery, ALeadThatHasNotHeardOfANewEraSettlesNothingOnThoseWhoHave) {
   CheckScenario(4, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
-    ModelClient& client = scenario.NewClient();
-    scenario.Finish("it is submitted", [&] { client.Submit(); });
-    scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
-    const RunEntry recorded = scenario.EntryOf(client);
-    const NodeId lead = recorded.lead.node;
-    // etcd's reply may take over a millisecond, so it is kept until the weather has turned.
-    cluster.Pause(lead, 20ms);
-    cluster.RunFor(19'900us);
-    // Its word that the run is settled is long on its way, and it hears nothing more from etcd.
+    const RunEntry recorded = RecordARun(cluster, scenario);
+    // Its word that the run is settled is long on its way.
     cluster.SetWeather({.long_delay = 1});
     cluster.RunFor(1ms);
     cluster.SetWeather({});
-    cluster.CutOneWay(lead, cluster.etcd_host(), kForever);
-    scenario.RestoreSiteEtcd();
-    std::vector<NodeId> others = NodesOf(recorded.results()->holders);
-    std::erase(others, lead);
-    scenario.Finish("the holders hear of it", [&] {
-      for (const NodeId node : others) std::ignore = cluster.Ask(node, EncodeRequest(UserRequest(WeighUsers())));
-    });
-    cluster.RunFor(5s);
-    for (const NodeId node : others) {
-      cluster.threads().Start(node, [&, node] {
-        const Result<Holdings::Held> held = cluster.roles(node)->holdings().Find(recorded.id);
-        if (held && held->entry.stage == RunStage::kSettled && held->entry.era() == recorded.era()) {
-          cluster.Breach("it was settled behind the census");
-        }
-      });
+    CheckNoneSettlesInTheNextEra(cluster, scenario, recorded);
+  });
+}
+
+TEST(Recovery, NorOnThoseWhoHearOfItWhileTheyProveTheirCopies) {
+  CheckScenario(4, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
+    const RunEntry recorded = RecordARun(cluster, scenario);
+    for (const NodeId node : OtherHolders(recorded)) {
+      cluster.Afflict(node, {.until = cluster.now() + 1500ms, .delay = kForever, .everywhere = true});
     }
-    cluster.RunFor(1s);
+    cluster.RunFor(10ms);
+    CheckNoneSettlesInTheNextEra(cluster, scenario, recorded);
   });
 }
 

@@ -154,7 +154,7 @@ void Repairer::Commit(const std::vector<RunRepair>& finished) {
       // Those who are relieved may let go, and the others learn that the newcomers have their copies.
       const RunEntry after = *repair.Outcome();
       std::vector<NodeId> nodes = Relieved(before, after);
-      if (!nodes.empty() || after.has_lost_part != before.has_lost_part) {
+      if (!nodes.empty() || !before.acknowledged() || !after.acknowledged()) {
         nodes = catalog_.peers.view()->LiveFirst(std::move(nodes), after.Holders());
       }
       catalog_.peers.Tell(nodes, ReviewRun{before.id});

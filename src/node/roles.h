@@ -44,6 +44,7 @@ class Roles {
   bool is_introduced() const { return census_taker_.is_introduced(); }
   Peers& peers() { return peers_; }
   Holdings& holdings() { return holdings_; }
+  etcd::Era era() const { return eras_.era(); }
   SharedLogReplica& logs() { return logs_; }
 
  private:

@@ -10,6 +10,7 @@ from harness.processes import wait_until
 
 class HidingProxy:
     def __init__(self, url):
+        self.holds_up = lambda request: False  # Such a request waits for as long as this says so.
         host, port = url.removeprefix("http://").split(":")
         self._etcd, self._listener = (host, int(port)), socket.create_server((host, 0))
         self.url = f"http://{host}:{self._listener.getsockname()[1]}"
@@ -42,6 +43,7 @@ class HidingProxy:
                 if select.select([client, server] if server else [client], [], [])[0][-1] is client:
                     if not (request := client.recv(1 << 16)):
                         return
+                    wait_until(lambda: not self.holds_up(request), "a request is let through")
                     (server := server or self._dial()).sendall(request)
                     continue
                 reply = b""
