@@ -10,4 +10,4 @@
 
 **Test:** `tests/test_damaged_home.py::test_a_read_error_that_passes_loses_nothing[pack]` and `VaultDamage.WhatCannotBeReadDuringASalvageIsKeptAndTakenBack`, which fail at 04c87ab.
 
-**Cost:** a pack with a bad sector keeps its space until `vault/unread` is deleted. A node leaves for a second salvage. A run that was removed while an old index was unread may come back.
+**Cost:** a pack with a bad sector keeps its space until `vault/unread` is deleted. A node leaves for a second salvage.

@@ -6,7 +6,7 @@
 
 **Cause:** SQLite takes a wrong header for the end of its log.
 
-**Fix:** Before a recovery the log is surveyed, and one wrong byte in a header is undone. A worse break with commits after it makes the index damaged, and the salvage reads on past it. A last commit that is ruined beyond one byte still cannot be told from a torn one.
+**Fix:** Before a recovery the log is surveyed, and one wrong byte in a header is undone. A worse break with commits after it makes the index damaged, and the salvage reads on past it. For a last commit that is ruined beyond one byte, see NX4.
 
 **Test:** `VaultDamage.OneWrongByteInTheLogOfAClosedIndexLosesNothing` and `RunsAfterARuinedStretchOfTheLogAreSalvaged`, which fail at 04c87ab.
 

@@ -6,7 +6,7 @@
 
 **Cause:** Empty places were filled in the old list's order. And holders were asked to keep the proposed list before the newcomers had anything.
 
-**Fix:** Proven holders fill those places first, then live ones. Until etcd has the repair, a holder keeps the other newcomers last, as places to look, and `replicas` names the first three. A run that had fewer than three holders still lists its newcomers early.
+**Fix:** Proven holders fill those places first, then live ones. Until etcd has the repair, a holder keeps the other newcomers last, as places to look, and `replicas` names the first three. For a run that had fewer than three holders, see NX5.
 
 **Test:** `Proposal.ARepairNeverGivesUpAHolderWhoseDiskIsFullForOneThatIsDead` and `RepairQueueTest.NoHolderCountsANewcomerThatHasYetToGetItsCopy`, which fail at 04c87ab.
 

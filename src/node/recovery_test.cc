@@ -297,12 +297,10 @@ TEST(Recovery, ARunDoesNotStayRecordedOnceItsFilesAreLost) {
   });
 }
 
-TEST(Recovery, AProposalThatIsAdoptedWithoutItsResultsIsNeverAcknowledged) {
-  CheckScenario(3, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
-    ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));
+// On nine nodes. Returns the only one that has the result which the lead has proposed.
+NodeId ProposeToOneHolder(SimulatedCluster& cluster, Scenario& scenario, ModelClient& client) {
     scenario.Finish("it is submitted", [&] { client.Submit(); });
     scenario.Await("it is led", [&] { return scenario.EntryOf(client).epoch > Epoch{}; });
-    // The only node that has the proposal puts it back, and is emptied before the last node is heard.
     RunEntry proposed = scenario.EntryOf(client);
     const NodeId holder = NodeId((std::to_underlying(proposed.lead.node) + 1) % 9);
     ++proposed.version;
@@ -319,7 +317,15 @@ TEST(Recovery, AProposalThatIsAdoptedWithoutItsResultsIsNeverAcknowledged) {
       if (!is_put || holdings.Keep(proposed) != std::vector<FileRef>()) cluster.Breach("it was never kept");
     });
     cluster.RunFor(1s);
-    cluster.Crash(proposed.lead.node, 20s);
+return holder;
+}
+
+TEST(Recovery, AProposalThatIsAdoptedWithoutItsResultsIsNeverAcknowledged) {
+  CheckScenario(3, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));
+    // The only node that has the proposal puts it back, and is emptied before the last node is heard.
+    const NodeId holder = ProposeToOneHolder(cluster, scenario, client);
+    cluster.Crash(scenario.EntryOf(client).lead.node, 20s);
     scenario.EmptySiteEtcd();
     scenario.Await("it is put back", [&] {
       return cluster.entries().contains(client.run()) && IsOnlyProposed(scenario.EntryOf(client));
@@ -327,6 +333,22 @@ TEST(Recovery, AProposalThatIsAdoptedWithoutItsResultsIsNeverAcknowledged) {
     scenario.Empty(holder);
     scenario.Finish("it is given up", [&] {
       if (!WasGivenUp(client.Wait())) cluster.Breach("a client was told of a result that is on no disk");
+    });
+  });
+}
+
+// NX7, which is open. tests/test_jobs_in_flight.py runs it, as expected to fail.
+TEST(Recovery, DISABLED_AJobOutlastsTheOnlyDiskThatHadItsProposalWhenEtcdRestarted) {
+  CheckScenario(1, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));
+    const NodeId holder = ProposeToOneHolder(cluster, scenario, client);
+    cluster.Crash(scenario.EntryOf(client).lead.node, 20s);
+    cluster.etcd().Kill(cluster.etcd_host());
+    cluster.etcd().Start(cluster.etcd_host());
+    scenario.Await("the holder writes it", [&] { return scenario.EntryOf(client).stage != RunStage::kOpen; });
+    scenario.Empty(holder);
+    scenario.Finish("it ends", [&] {
+      if (!client.Wait().acknowledged()) cluster.Breach("a job was aborted needlessly");
     });
   });
 }

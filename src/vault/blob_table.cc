@@ -269,8 +269,9 @@ Result<> BlobTable::Collect(std::uint64_t cutoff_ms, const Unread& unread) {
   TRY(index_.Write(kUnsynced, [&](Database& database) -> Result<> {
     // Or they would be some other vault's.
     TRY(packs_.CheckFolder());
+    if (!unread.old_indexes.empty()) return {};  // It may name a pack that was missing at the salvage.
     std::set<std::uint64_t> doubted = TRY(ListDoubted(packs_.vault_folder()));
-    if (!doubted.empty() && unread.old_indexes.empty() &&
+    if (!doubted.empty() &&
         !TRY(database.Any("SELECT 1 FROM files JOIN pins ON file = id WHERE NOT whole LIMIT 1"))) {
       for (const std::uint64_t pack : std::exchange(doubted, {})) EndDoubt(packs_.vault_folder(), pack);
     }

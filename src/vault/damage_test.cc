@@ -544,8 +544,9 @@ TEST_F(VaultDamage, ADamagedPackGoesOnceNoRunLacksAnything) {
 class UnreadIndex : public VaultDamage {
  protected:
   // Its salvage has read none of the index, which stays unreadable until ReadAgain.
-  std::unique_ptr<Vault> OpenUnread() {
+  std::unique_ptr<Vault> OpenUnread(const std::function<void()>& beforehand = [] {}) {
     OpenFilled();
+    beforehand();
     std::unique_ptr<Vault> vault = Open();
     read_fault = {"/index.db", INT_MAX};
     std::ignore = vault->Check();
@@ -567,6 +568,15 @@ TEST_F(UnreadIndex, ARunThatComesAndGoesTakesNoChunkOfItsRuns) {
   ASSERT_FALSE(vault->LoadManifest(RunId{2}));
   ASSERT_TRUE(vault->SaveManifest({.id = RunId{77}, .spec = {.job = {.program = *WriteFile(*vault, ProgramOf(2))}}}));
   ASSERT_TRUE(vault->RemoveManifest(RunId{77}) && vault->Collect(0s));
+  ReadAgain(vault);
+  ExpectAllKept(*vault);
+}
+
+TEST_F(UnreadIndex, APackThatWasMissingAtTheSalvageIsKept) {
+  fs::path pack;
+  std::unique_ptr<Vault> vault = OpenUnread([&] { fs::rename(pack = AnyPack(), top_ / "elsewhere"); });
+  fs::rename(top_ / "elsewhere", pack);
+  ASSERT_TRUE(vault->Collect(0s));
   ReadAgain(vault);
   ExpectAllKept(*vault);
 }
