@@ -226,3 +226,18 @@ A second reader's verdict: needed, since it would otherwise be refused for ever,
 job would have run twice, and the client would have followed the second run without complaint. **That is now a breach.**
 
 | `test_cluster_etcd.py`'s impostor has a long queue, and shakes hands on each connection's own thread | At a load of 120 both its tests failed since it was never asked; we take it that the joiner's dial timed out behind the other members'. They demand the same |
+`member_test.cc` reads etcd's log with a stream, since `ReadSmallFile` now refuses a file of 64 MB. It flips the same bit, and demands the same.
+## A second reader, on the storage fixes
+
+| Change | Verdict |
+|---|---|
+| The private cluster's `acknowledged` | The old test was wrong: the contract gives that word only to copies on three nodes, and these were deleted. The answer is compared as before |
+| The spoilt log | The old test was wrong: it demanded a result that contradicts shown text. The new one has the same fault and demands more. The client's own last check ("the text above is not the run's") is still there, and no test reaches it now |
+| The size of an entry | Right: the version rose from 5 to 6 with it, as the test asks |
+| The damaged program in `test_cli.py` | Stricter: the same damage, no abort allowed, and the earlier run must replay |
+| `HalfWorkingCluster`'s cuts | As strict: each connection that lost packets one way now loses them both ways, and the limits are the same |
+| "Is served" allows a lost part after a catastrophe | As strict as at 04c87ab, where `acknowledged` did not know of lost parts. Without a catastrophe it is stricter, since a false mark now fails it |
+| A proposal may be given up (seed 972) | Traced at 4a6089a. "Its result changed" was the wrong complaint, since nobody had been told one. But **the exception was too wide, and hid a bug.** It lasted for the run's life, and now ends once a copy has been proved. The job was aborted where it could have been run again: that is [NX7](bugs/NX7-proposal-on-one-disk.md), which is open and has a test that is expected to fail |
+| `ALeadThatHasNotHeardOfANewEra...` | The test was wrong, and the pause only made that rarer: 1 seed in about 50 still failed. A "long delay" can be short, and a holder that settles *before* it hears of the era puts the run back as settled. **Replaced** by one that watches each holder from the moment when it hears. It passes 150 seeds, and fails at the first without `CheckIsNotSettledLate`. A sibling with a slow disk found [NX6](bugs/NX6-settled-behind-the-census.md). The replacement has had no second reader |
+| `ARunIsNotCalledAcknowledgedWhile...` waits a minute first | Right: until its lead has collected its own copy of the files, they are not lost. The demands are the same |
+| `AProposalThatIsAdoptedWithoutItsResults...` | Its first steps moved into a function, unchanged |
