@@ -373,3 +373,23 @@ def test_a_node_keeps_out_of_the_data_folder_of_another(start_cluster):
     refused = cluster("cluster", "restart", "--node", "n3")
     assert refused.code != 0 and "another node is using" in refused.stderr, refused
     assert cluster.node("n2")["health"] != "failed"
+
+
+def test_packs_that_are_missing_on_every_holder_for_a_while_are_taken_back(start_cluster, new_job, tmp_path):
+    cluster = start_cluster(3)
+    before = cluster.run(*new_job())
+    packs = list(cluster.dir.glob("nodes/*/data/vault/packs/*"))
+
+    def is_acknowledged():
+        return json.loads(cluster.check("ls", "--json"))[0]["acknowledged"]
+
+    cluster.down()
+    for number, pack in enumerate(packs):
+        pack.rename(tmp_path / f"pack{number}")
+    cluster.up(3)
+    wait_until(lambda: not is_acknowledged(), "the loss is known")
+    for number, pack in enumerate(packs):
+        (tmp_path / f"pack{number}").rename(pack)
+    wait_until(is_acknowledged, "they are taken back")
+    after = cluster.wait(before.result["run"])
+    assert after.answer == before.answer and after.files == before.files, after

@@ -55,7 +55,8 @@ class RunService {
   // Returns when the run has finished and, if the service can acknowledge it, that has been done.
   // kCancelled soon after `watcher.stop` is requested.
   virtual Result<Manifest> Wait(RunId run, const Watcher& watcher) = 0;
-  // The run as it is now. The record of one that is going on has the text and steps that it has reached, or else a `reason` why they cannot be shown yet.
+  // The run as it is now. The record of one that is going on has the text and steps that it has reached, or else a
+  // `reason` why they cannot be shown yet.
   virtual Result<Manifest> Describe(RunId run) = 0;
   // Reads the files of a manifest that Wait or Describe gave, but for its trail. It must not outlive the service.
   virtual Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) = 0;

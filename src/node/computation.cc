@@ -49,7 +49,9 @@ Result<RunRecord> Computation::Show() {
   constexpr std::chrono::seconds kPatience{2};
   constexpr std::chrono::milliseconds kPollInterval{10};
   const Deadline give_up = After(kPatience);
-  const auto not_yet = [](std::string why) { return RunRecord{.status = RunStatus::kRunning, .reason = std::move(why)}; };
+  const auto not_yet = [](std::string why) {
+    return RunRecord{.status = RunStatus::kRunning, .reason = std::move(why)};
+  };
   Result<RunRecord> record = SoFar(RunStatus::kRunning);
   if (!record) return not_yet(record.error().message);
   for (const LogWriter::Position rests_on = log_->safe(); !log_->MayShow(rests_on); Sleep(kPollInterval, {})) {

@@ -112,7 +112,8 @@ void PeerService::Serve(KeepRun request, Respond<KeepRun> respond) {
   RespondFrom(PoolToProve(bytes), std::move(respond),
               [this, entry = std::move(request.entry)]() -> Result<std::vector<FileRef>> {
                 if (entry.stage == RunStage::kOpen) collector_.Renew(entry.id);
-                Result<std::vector<FileRef>> lacking = catalog_.holdings.Keep(entry, [&] { return CheckIsNotSettledLate(catalog_, entry); });
+                Result<std::vector<FileRef>> lacking =
+                    catalog_.holdings.Keep(entry, [&] { return CheckIsNotSettledLate(catalog_, entry); });
                 if (!lacking && lacking.error().kind == ErrorKind::kCancelled) collector_.Hint(entry.id);
                 return lacking;
               });

@@ -299,25 +299,25 @@ TEST(Recovery, ARunDoesNotStayRecordedOnceItsFilesAreLost) {
 
 // On nine nodes. Returns the only one that has the result which the lead has proposed.
 NodeId ProposeToOneHolder(SimulatedCluster& cluster, Scenario& scenario, ModelClient& client) {
-    scenario.Finish("it is submitted", [&] { client.Submit(); });
-    scenario.Await("it is led", [&] { return scenario.EntryOf(client).epoch > Epoch{}; });
-    RunEntry proposed = scenario.EntryOf(client);
-    const NodeId holder = NodeId((std::to_underlying(proposed.lead.node) + 1) % 9);
-    ++proposed.version;
-    proposed.stage = RunStage::kRecorded;
-    proposed.status = RunStatus::kOk;
-    cluster.threads().Start(holder, [&] {
-      MemoryBlobs blobs;
-      const FileRef results = SavedResults().Save(blobs).value();
-      proposed.parts.push_back({results,
-                                /*is_results=*/true,
-                                {{holder}, {proposed.lead.node}, {NodeId((std::to_underlying(holder) + 1) % 9)}}});
-      Holdings& holdings = cluster.roles(holder)->holdings();
-      const bool is_put = holdings.Put({FileReader(blobs, results).ReadAll().value()}).has_value();
-      if (!is_put || holdings.Keep(proposed) != std::vector<FileRef>()) cluster.Breach("it was never kept");
-    });
-    cluster.RunFor(1s);
-return holder;
+  scenario.Finish("it is submitted", [&] { client.Submit(); });
+  scenario.Await("it is led", [&] { return scenario.EntryOf(client).epoch > Epoch{}; });
+  RunEntry proposed = scenario.EntryOf(client);
+  const NodeId holder = NodeId((std::to_underlying(proposed.lead.node) + 1) % 9);
+  ++proposed.version;
+  proposed.stage = RunStage::kRecorded;
+  proposed.status = RunStatus::kOk;
+  cluster.threads().Start(holder, [&] {
+    MemoryBlobs blobs;
+    const FileRef results = SavedResults().Save(blobs).value();
+    proposed.parts.push_back({results,
+                              /*is_results=*/true,
+                              {{holder}, {proposed.lead.node}, {NodeId((std::to_underlying(holder) + 1) % 9)}}});
+    Holdings& holdings = cluster.roles(holder)->holdings();
+    const bool is_put = holdings.Put({FileReader(blobs, results).ReadAll().value()}).has_value();
+    if (!is_put || holdings.Keep(proposed) != std::vector<FileRef>()) cluster.Breach("it was never kept");
+  });
+  cluster.RunFor(1s);
+  return holder;
 }
 
 TEST(Recovery, AProposalThatIsAdoptedWithoutItsResultsIsNeverAcknowledged) {
@@ -371,7 +371,8 @@ std::vector<NodeId> OtherHolders(const RunEntry& recorded) {
   return others;
 }
 
-// etcd goes back, and the lead hears nothing more from it. A holder that does not have the run as settled when it hears of that must never have it so.
+// etcd goes back, and the lead hears nothing more from it. A holder that does not have the run as settled when it hears
+// of that must never have it so.
 void CheckNoneSettlesInTheNextEra(SimulatedCluster& cluster, Scenario& scenario, const RunEntry& recorded) {
   const auto is_settled_on = [&cluster, recorded](NodeId node) {
     const Result<Holdings::Held> held = cluster.roles(node)->holdings().Find(recorded.id);
@@ -393,7 +394,8 @@ void CheckNoneSettlesInTheNextEra(SimulatedCluster& cluster, Scenario& scenario,
   cluster.CutOneWay(recorded.lead.node, cluster.etcd_host(), kForever);
   scenario.RestoreSiteEtcd();
   scenario.Finish("the holders hear of it", [&] {
-    for (const NodeId node : OtherHolders(recorded)) std::ignore = cluster.Ask(node, EncodeRequest(UserRequest(WeighUsers())));
+    for (const NodeId node : OtherHolders(recorded))
+      std::ignore = cluster.Ask(node, EncodeRequest(UserRequest(WeighUsers())));
   });
   cluster.RunFor(10s);
 }

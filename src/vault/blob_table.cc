@@ -20,7 +20,8 @@ Result<bool> IsIndexed(Database& database, const Hash& hash) {
 
 // Never for less long than before, since a salvage may be keeping the blob for a run that it could not read.
 Result<> NotePut(Database& database, const Hash& hash, std::uint64_t ms) {
-  return database.Run("INSERT INTO suspects VALUES(?1, ?2) ON CONFLICT DO UPDATE SET put_ms = max(put_ms, ?2)", hash, ms);
+  return database.Run("INSERT INTO suspects VALUES(?1, ?2) ON CONFLICT DO UPDATE SET put_ms = max(put_ms, ?2)", hash,
+                      ms);
 }
 
 Result<> MarkIncomplete(Database& database, ByteView hash) {
@@ -240,9 +241,11 @@ Result<> BlobTable::TakeBack(std::uint64_t pack, std::span<const Hash> chunks) {
   return index_.Write(kSynced, [&](Database& database) -> Result<> {
     for (std::size_t position = 0; position < chunks.size(); ++position) {
       const Hash& hash = chunks[position];
-      if (TRY(IsIndexed(database, hash)) || !TRY(database.Any("SELECT 1 FROM contents WHERE hash = ? LIMIT 1", hash))) continue;
+      if (TRY(IsIndexed(database, hash)) || !TRY(database.Any("SELECT 1 FROM contents WHERE hash = ? LIMIT 1", hash)))
+        continue;
       // A salvage may have named what was there instead. To collect that would punch out this.
-      const auto displaced = TRY(database.Rows<Bytes>("DELETE FROM blobs WHERE pack = ? AND position = ? RETURNING hash", pack, position));
+      const auto displaced =
+          TRY(database.Rows<Bytes>("DELETE FROM blobs WHERE pack = ? AND position = ? RETURNING hash", pack, position));
       for (const auto& [other] : displaced) TRY(MarkIncomplete(database, other));
       TRY(database.Run("INSERT INTO blobs(hash, pack, position) VALUES(?, ?, ?)", hash, pack, position));
     }
@@ -271,8 +274,7 @@ Result<> BlobTable::Collect(std::uint64_t cutoff_ms, const Unread& unread) {
     TRY(packs_.CheckFolder());
     if (!unread.old_indexes.empty()) return {};  // It may name a pack that was missing at the salvage.
     std::set<std::uint64_t> doubted = TRY(ListDoubted(packs_.vault_folder()));
-    if (!doubted.empty() &&
-        !TRY(database.Any("SELECT 1 FROM files JOIN pins ON file = id WHERE NOT whole LIMIT 1"))) {
+    if (!doubted.empty() && !TRY(database.Any("SELECT 1 FROM files JOIN pins ON file = id WHERE NOT whole LIMIT 1"))) {
       for (const std::uint64_t pack : std::exchange(doubted, {})) EndDoubt(packs_.vault_folder(), pack);
     }
     for (const std::uint64_t pack : TRY(packs_.List())) {

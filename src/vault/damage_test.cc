@@ -504,8 +504,7 @@ TEST_F(VaultDamage, WhatCannotBeReadDuringASalvageIsKeptAndTakenBack) {
 // As when it is moved and moved back, or is restored from a backup.
 TEST_F(VaultDamage, APackThatIsPutRightIsTakenBack) {
   const std::function<void(const fs::path&)> harms[] = {
-      [](const fs::path& pack) { fs::remove(pack); },
-      [](const fs::path& pack) { fs::resize_file(pack, 100); },
+      [](const fs::path& pack) { fs::remove(pack); }, [](const fs::path& pack) { fs::resize_file(pack, 100); },
       [](const fs::path& pack) { Edit(pack, [](std::string& file) { std::ranges::fill(file, 'x'); }); }};
   for (const auto& harm : harms) {
     for (const int salvages : {0, 1, 2}) {
@@ -513,7 +512,8 @@ TEST_F(VaultDamage, APackThatIsPutRightIsTakenBack) {
         SCOPED_TRACE(fmt::format("harm {}, salvages {}, on a node: {}", &harm - harms, salvages, is_node));
         OpenFilled();
         fs::copy(folder_ / "packs", top_ / "backup");
-        for (const auto& pack : fs::directory_iterator(top_ / "backup")) harm(folder_ / "packs" / pack.path().filename());
+        for (const auto& pack : fs::directory_iterator(top_ / "backup"))
+          harm(folder_ / "packs" / pack.path().filename());
         std::unique_ptr<Vault> vault = OpenAs(is_node);
         if (salvages == 1) ASSERT_TRUE(vault->Recover({}));
         for (std::uint64_t run = 1; run <= kRuns; ++run) std::ignore = vault->ReadBack(FileOf(run));
@@ -521,7 +521,8 @@ TEST_F(VaultDamage, APackThatIsPutRightIsTakenBack) {
         ASSERT_EQ(vault->ListDamagedRuns()->size(), 4);
         ASSERT_TRUE(vault->Collect(0s));
 
-        fs::copy(top_ / "backup", folder_ / "packs", fs::copy_options::overwrite_existing | fs::copy_options::recursive);
+        fs::copy(top_ / "backup", folder_ / "packs",
+                 fs::copy_options::overwrite_existing | fs::copy_options::recursive);
         ExpectAllKept(*vault);
         EXPECT_TRUE(vault->ListDamagedRuns()->empty());
         if (is_node) EXPECT_TRUE(ScrubAll(*vault));

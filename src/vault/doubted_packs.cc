@@ -29,7 +29,8 @@ Result<std::vector<Hash>> HashChunks(PackFolder& packs, std::uint64_t pack, cons
   std::iota(positions.begin(), positions.end(), 0);
   TRY(packs.MakeDurable(pack));
   std::vector<Hash> hashes;
-  TRY(packs.ReadUncached(pack, positions, [&](std::size_t /*i*/, ByteView chunk) { hashes.push_back(HashBytes(chunk)); }));
+  TRY(packs.ReadUncached(pack, positions,
+                         [&](std::size_t /*i*/, ByteView chunk) { hashes.push_back(HashBytes(chunk)); }));
   return hashes;
 }
 

@@ -99,7 +99,8 @@ class Draft {
                           Bytes bytes) -> Result<> {
       const Result<Hash> named = Decode<Hash>(hash, "hash");
       if (!named) return {};
-      const bool is_there = pack == 0 ? HashBytes(bytes) == *named : !unreadable_.contains(pack) && position < TRY(ChunksIn(pack));
+      const bool is_there =
+          pack == 0 ? HashBytes(bytes) == *named : !unreadable_.contains(pack) && position < TRY(ChunksIn(pack));
       if (!is_there && pack != 0) doubted_packs_.insert(pack);
       return is_there ? Add({*named, {pack, position}, std::move(bytes)}) : Result<>();
     };
@@ -112,7 +113,8 @@ class Draft {
   // They are entered by Finish, when their files can be listed.
   Result<> TakeManifests(VaultIndex& old) {
     const auto take = [&](std::uint64_t run, Bytes sealed) -> Result<> {
-      if (!removed_.contains(RunId{run}) && UnsealManifest(sealed, RunId{run})) manifests_.try_emplace(RunId{run}, std::move(sealed));
+      if (!removed_.contains(RunId{run}) && UnsealManifest(sealed, RunId{run}))
+        manifests_.try_emplace(RunId{run}, std::move(sealed));
       return {};
     };
     return ForEachReadableRow<Bytes>(old, "SELECT run, manifest FROM manifests WHERE run > ? ORDER BY run LIMIT 1",

@@ -207,8 +207,7 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
   const bool writes_proposal = before.stage == RunStage::kOpen && IsUnconfirmed(entry);
   if (puts_back_proposal || writes_proposal) only_proposed_.insert(entry.id);
   // etcd never chose that result, so it need not have had all its copies. Once it has had them, it must stay.
-  const bool gives_up_proposal =
-      only_proposed_.contains(entry.id) && IsUnconfirmed(before) && WasGivenUp(entry);
+  const bool gives_up_proposal = only_proposed_.contains(entry.id) && IsUnconfirmed(before) && WasGivenUp(entry);
   const auto may_seek_proof = [&] { return roles(writer) == nullptr || !roles(writer)->proved_store().Check(); };
   const std::string_view fault = puts_back_proposal || gives_up_proposal
                                      ? ""
