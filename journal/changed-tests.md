@@ -241,3 +241,7 @@ job would have run twice, and the client would have followed the second run with
 | `ALeadThatHasNotHeardOfANewEra...` | The test was wrong, and the pause only made that rarer: 1 seed in about 50 still failed. A "long delay" can be short, and a holder that settles *before* it hears of the era puts the run back as settled. **Replaced** by one that watches each holder from the moment when it hears. It passes 150 seeds, and fails at the first without `CheckIsNotSettledLate`. A sibling with a slow disk found [NX6](bugs/NX6-settled-behind-the-census.md). The replacement has had no second reader |
 | `ARunIsNotCalledAcknowledgedWhile...` waits a minute first | Right: until its lead has collected its own copy of the files, they are not lost. The demands are the same |
 | `AProposalThatIsAdoptedWithoutItsResults...` | Its first steps moved into a function, unchanged |
+## `Program.SurvivesForgedSymbolsAndDebugInformation` (NW10)
+
+A forged symbol can put a function's start inside an instruction. What follows then reads like a table, and since NW10 about one such file in 300 is
+refused. The test still needs 300 forged files to load and to name their lines. Any refusal on the way must be that one, and there must be fewer than 15.

@@ -18,6 +18,8 @@ begins, and wherever an instruction or a word of data has its address:
 - Elsewhere, 16 likely instructions in a row that end where the next thing begins are code, and so are 32 whatever follows. What does not read as code is data.
 - What is left is short, reads as code, and has its address taken. Mostly nothing in it need trap, and then it does not matter. Otherwise the program is **refused**,
   with the address and the remedy.
+- The flow can lead into a table: past a call that never returns, or from a label that is declared a function. It then soon meets an illegal instruction, with
+  more nonsense behind it. That program is refused too.
 
 The kernel traps `rdtsc` and `rdtscp` too (`PR_SET_TSC`), so those need no patch where there is doubt, and cannot run even from the middle of an instruction.
 Instructions that share bytes all trap if one must. Every step is linear, or is paid for from a budget that is, and the scan stops with its run.
@@ -26,4 +28,4 @@ Instructions that share bytes all trap if one must. Every step is linear, or is 
 None was refused. The one thing in a function that was left unpatched is a string in `RC4_options`. Stripping loses only functions that nothing calls.
 
 **Still not caught.** Code that is declared a variable and called through a pointer, or a few unnamed instructions outside any function that are reached by arithmetic alone,
-is taken for data, and runs unpatched. A table that is declared a function, or is a copy of a long run of real code, is taken for code.
+is taken for data, and runs unpatched. A table that the flow seems to reach, and that begins with no nonsense, is taken for code. So is a copy of a long run of real code.

@@ -71,6 +71,36 @@ def test_tables_among_the_code_keep_their_bytes(flags, tine, compile_program):
     assert outcome.stdout.split() == [table.hex() for table in tables], outcome.stderr
 
 
+def read_table(tine, compile_program, shape, table):
+    body = shape.replace("BYTES", ".byte " + ",".join(map(str, table)))
+    return tine.run(compile_program(f"""
+        #include <cstdio>
+        asm(".text; .type table, @function; table: .cfi_startproc; {body}; .cfi_endproc");
+        extern "C" unsigned char* table();
+        int main() {{ for (int i = 0; i < {len(table)}; ++i) printf("%02x", table()[i]); }}"""))
+
+
+LIKE_CODE = {
+    "after_a_call": "lea 1f(%rip), %rax; test %rax, %rax; jz 2f; ret; 2: call abort; 1: BYTES",
+    "found_by_arithmetic": "call 2f; 2: pop %rax; add $1f-2b, %rax; ret; 1: BYTES",
+    "declared_a_function": "lea rows(%rip), %rax; ret; .type rows, @function; rows: BYTES",
+}
+
+
+@pytest.mark.parametrize("shape", LIKE_CODE)
+def test_a_table_that_the_flow_seems_to_reach_keeps_its_bytes_or_is_refused(shape, tine, compile_program):
+    table = random.Random(1).randbytes(256)
+    outcome = read_table(tine, compile_program, LIKE_CODE[shape], table)
+    assert outcome.stdout == table.hex() or "may be data" in outcome.stderr, outcome
+
+
+@pytest.mark.xfail(reason="NW10: a table that is declared a function, and reads as one, is taken for code", strict=True)
+def test_a_table_that_reads_as_a_function_keeps_its_bytes_or_is_refused(tine, compile_program):
+    table = bytes.fromhex("0fa2c3")
+    outcome = read_table(tine, compile_program, LIKE_CODE["declared_a_function"], table)
+    assert outcome.stdout == table.hex() or "may be data" in outcome.stderr, outcome
+
+
 HIDDEN = {
     "after_a_tag": r'int main() { asm volatile("jmp 1f; .ascii \"tick\"; 1: BAD" ::: "rax", "rdx"); }',
     "in_a_case": r"""

@@ -23,6 +23,7 @@ constexpr std::size_t kCasesPerByte = 16;  // Any beyond that are found as gaps 
 // Random bytes spell a likely instruction two times in three. So this many in a row are code, if they end just where
 // something else begins; and twice as many are, whatever follows.
 constexpr std::size_t kConvincingInstructions = 16;
+constexpr std::size_t kUnlikelyInNonsense = 4;  // Among twice that many. One bad opcode and its operands give fewer.
 
 bool GoesOn(const Instruction& instruction) {
   return instruction.kind != Kind::kIllegal && instruction.falls_through();
@@ -56,6 +57,7 @@ Result<CodeMap> CodeMap::Of(ByteView code, const CodeClues& clues, const std::st
     return Fail(ErrorKind::kBadInput,
                 "the program's code is too tangled with data to be scanned; move its tables to .rodata");
   }
+  map.NoteWhatMayBeRead();
   return map;
 }
 
@@ -113,6 +115,24 @@ bool CodeMap::MayBeData(abi::Range bytes) const {
                              [](std::uint16_t facts) { return (facts & (kGuessed | kData)) != 0; });
 }
 
+bool CodeMap::BeginsNonsense(std::size_t at) const {
+  if (!stretches_[StretchAt(at)].may_be_read || InstructionAt(at).kind != Kind::kIllegal) return false;
+  const std::size_t end = bounds_[StretchAt(at) + 1];
+  std::size_t unlikely = 0;
+  for (std::size_t count = 0; count < 2 * kConvincingInstructions && at < end; ++count) {
+    const Instruction instruction = InstructionAt(at);
+    unlikely += instruction.is_unlikely ? 1 : 0;
+    at += instruction.length;
+  }
+  return unlikely >= kUnlikelyInNonsense;
+}
+
+void CodeMap::NoteWhatMayBeRead() {
+  for (std::size_t at = 0; at < code_.size(); ++at) {
+    if ((facts_[at] & (kNamed | kPointedAt | kData)) != 0) stretches_[StretchAt(at)].may_be_read = true;
+  }
+}
+
 void CodeMap::FollowFunctions(const CodeClues& clues) {
   const bool begins_with_one = std::ranges::count(clues.functions, base_, &abi::Range::begin) > 0;
   // Each thread changes the facts of its own stretch alone, so it does not matter which takes which.
@@ -144,6 +164,7 @@ void CodeMap::FollowWithin(std::size_t stretch, std::size_t from, bool is_guess,
       if (!GoesOn(instruction) || next == end) break;
 
       const bool is_call = instruction.flow == Flow::kCall;
+      stretches_[stretch].may_be_read |= is_call && branches && begin < target && target < end;
       if (is_call && branches && target != next && IsPop(target)) {  // It only takes the address of what follows.
         facts_[next] |= kNamed;
         break;

@@ -44,6 +44,10 @@ class CodeMap {
   abi::Range TangleAround(std::size_t at) const;
   // Whether any of these bytes of code may be data too.
   bool MayBeData(abi::Range bytes) const;
+  // Whether the instruction there is illegal, and what follows it is no more like code, where the program may read it.
+  // The flow of control has then been followed into a table: past a call that never returns, say, or from a label that
+  // is declared a function.
+  bool BeginsNonsense(std::size_t at) const;
 
  private:
   enum Fact : std::uint16_t {
@@ -69,6 +73,7 @@ class CodeMap {
   // From one bound to the next.
   struct Stretch {
     bool jumps_indirectly = false;
+    bool may_be_read = false;  // The program has an address in it, or gets one by a call within it.
     std::size_t cases_read = 0;
   };
 
@@ -84,6 +89,7 @@ class CodeMap {
   std::size_t StretchAt(std::size_t at) const;
   bool IsRunning() const { return work_left_ > 0 && !stop_.stop_requested(); }
 
+  void NoteWhatMayBeRead();
   void FollowFunctions(const CodeClues& clues);
   void FollowWithin(std::size_t stretch, std::size_t from, bool is_guess, Findings& findings);
   void AddCases(std::size_t stretch, abi::Address table, std::vector<std::size_t>& pending);

@@ -87,7 +87,7 @@ TEST(Program, OtherRulesAbortTheJob) {
 }
 
 TEST(Program, SurvivesForgedSymbolsAndDebugInformation) {
-  for (int round = 0; round < 300; ++round) {
+  for (int round = 0, refusals = 0; round - refusals < 300; ++round) {
     const auto program = Program::Load(SpecimenFile([](Bytes& file) {
       static std::mt19937_64 random(1);
       const std::uint64_t begin = OffsetOf(file, ".debug_info");
@@ -98,6 +98,11 @@ TEST(Program, SurvivesForgedSymbolsAndDebugInformation) {
         if (at < names || at >= names + 256) file[at] = random();
       }
     }));
+    if (!program) {  // A function that is said to begin inside an instruction reads like a table.
+      ASSERT_THAT(program.error().message, HasSubstr("may be data"));
+      ASSERT_LT(++refusals, 15);
+      continue;
+    }
     for (const char* function : {"Load", "_ZN6design5CountEi"}) {
       EXPECT_THAT(program.value()->DescribeCode(SpecimenAddress(function)), testing::MatchesRegex("[ -~]+"));
     }

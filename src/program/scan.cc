@@ -45,6 +45,7 @@ Result<> PatchCode(ByteView original, MutableByteView code, const CodeClues& clu
       may_be_data = map.MayBeData(bytes);
       is_filled = false;
     }
+    may_be_data |= map.BeginsNonsense(at);
     const Instruction instruction = map.InstructionAt(at);
     const bool overlaps = bytes.size() > instruction.length;
     if (is_filled || (instruction.traps_unpatched && (overlaps || may_be_data))) continue;
