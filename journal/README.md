@@ -95,6 +95,7 @@ those of its time; [docs/performance.md](../docs/performance.md) has the latest.
 - [Testing the contract from outside](contract-tests.md)
 - [The promise checker](promise-checker.md)
 - [Its runs, and the simulator's sweeps](promise-runs.md)
+- [The promises, checked from outside](outside-checks.md)
 - [Bugs, one page for each](bugs/README.md)
 - [The seeded simulator](simulator.md)
 - [Attacks by people who had not seen the fixes](attacks.md)
