@@ -97,6 +97,12 @@ void FailBadFree(Address object) {
   FailTask("invalid or double free of 0x" + NumberText(object, 16) + ": it is not an allocated block");
 }
 
+void StoreMovedBytes(Range bytes) {
+  if (kProgramHeap.Contains(bytes.begin) && IsThisTasksAlone(bytes.begin)) return;
+  if (!task.heap.has_children() && (task.is_root() || !task.Keeps(bytes.begin))) return;
+  if (IsVariable(bytes.begin) && IsVariable(bytes.end - 1)) StoreAgain(bytes);
+}
+
 CountedAllocations::CountedAllocations() { ++counting_scopes; }
 CountedAllocations::~CountedAllocations() { --counting_scopes; }
 
@@ -110,10 +116,8 @@ void __tine_moving_buffer(const void* buffer, std::size_t moved_bytes) {
     if (IsThisTasksAlone(object)) return;
     moving_buffer = object;
   }
-  if (moved_bytes == 0 || !(task.heap.has_children() || (!task.is_root() && task.Keeps(object)))) return;
   // An allocator may have pointers of another kind, which the pass misreads.
-  if (moved_bytes > kProgramHeap.size() || !IsVariable(object) || !IsVariable(object + moved_bytes - 1)) return;
-  StoreAgain({object, object + moved_bytes});
+  if (moved_bytes - 1 < kProgramHeap.size()) StoreMovedBytes({object, object + moved_bytes});
 }
 
 void* malloc(std::size_t size) noexcept { return PointerOrError(task.heap.Allocate(size)); }

@@ -24,4 +24,7 @@ class CountedAllocations {
 
 [[noreturn]] void FailBadFree(abi::Address object);
 
+// These have been copied to where they will be used. Another task's store to them would be lost, so it must conflict.
+void StoreMovedBytes(abi::Range bytes);
+
 }  // namespace tine::guest

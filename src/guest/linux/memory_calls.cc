@@ -111,6 +111,7 @@ long Remap(Address first, std::size_t old_bytes, std::size_t new_bytes, int flag
   const long moved = MapZeros(new_bytes);
   if (moved < 0) return moved;
   std::memcpy(reinterpret_cast<void*>(moved), reinterpret_cast<void*>(first), old_pages.size());
+  StoreMovedBytes(old_pages);
   mapping.offset += first - mapping.pages.begin;
   mapping.pages = PagesAt(moved, new_bytes);
   mapping.depth = task.depth;
