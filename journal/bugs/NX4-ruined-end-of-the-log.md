@@ -10,6 +10,6 @@
 
 **Test:** `VaultDamage.ARuinedSaveAtTheEndOfAHomesLogIsNotTakenForATornOne`, which fails without the fix. Expected to fail: `tests/test_damaged_home.py::test_a_log_that_is_cut_short_after_a_crash_is_noticed`.
 
-**Cost:** 8 KiB more, unsynced, for each save in TINE_HOME. A power cut leads to a needless salvage a little more often.
+**Cost:** 8 KiB more, unsynced, for each save in TINE_HOME. A power cut can lead to a needless salvage: 56 of 715 did, with blocks of the unsynced end dropped at random, and none lost a run.
 
 **Known issue:** If a command dies, and the disk destroys the whole end of `vault/index.db-wal` before the next one, TINE_HOME loses its latest runs without saying so. It has one copy of each: keep runs that matter on a cluster, or export them.
