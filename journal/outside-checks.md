@@ -51,6 +51,9 @@ Seeds 31, 10 and 21 have the arguments that broke promises at 04c87ab. Most runs
 | 2dd571b | `--seed 119 --nodes 5 --seconds 150 --faults outlive_recover_and_recover_again,swapped_disks,kill_all_amid_a_change --taken-ids --writers 2` | 12 | 161 of 217 | Held (57 checks) | The fault of NC1, and then a second `recover`, as the nodes advise. It does not clear NC1; nothing was lost that way |
 | 93ccf03 | `--seed 120 --nodes 4 --seconds 130 --faults brief,leads,engine --memory 96M --heavy --writers 3` | 19 | 170 of 231 | Held (54 checks) |  |
 | 93ccf03 | `--seed 121 --nodes 5 --seconds 130 --faults all,new --taken-ids --writers 3` | 13 | 297 of 382 | Held (58 checks) |  |
+| 46d7944 | `--seed 122 --nodes 3 --seconds 110 --faults old_disks_and_lagging_member,stale,errors,kill --taken-ids --writers 2` | 10 | 111 of 165 | Held (57 checks) |  |
+| 46d7944 | `--seed 123 --nodes 9 --seconds 110 --faults severe,disks,errors,replace --taken-ids --writers 3` | 7 | 187 of 252 | Held (55 checks) |  |
+| 46d7944 | `--seed 124 --nodes 5 --seconds 110 --faults errors,flip_vault,leads,brief --taken-ids --writers 3` | 13 | 321 of 392 | Held (57 checks) |  |
 | 04c87ab | `--seed 100 --nodes 5 --seconds 100 --faults log_back_in_place,stop_a_sandbox --taken-ids --writers 2` | 4 | 227 of 285 | **Broke P1 P2 P3 P4 P7 P10 P11 P12 P13 P14 P16 P17 P18 P20 P26 P35 P36 P37 P45 P46 P47 P53 P57 P62 P69 P77** | A control, on the old commit: the additions can fail. The wrong answers follow taken ids (L18), and the cluster stuck after a log went back. Not traced one by one |
 
-Without the control, that is 23 records, 45,594 commands, 4,751 acknowledged runs and 463 faults.
+Without the control, that is 26 records, 50,607 commands, 5,370 acknowledged runs and 493 faults.
