@@ -253,7 +253,7 @@ void Attempt::Abandon(std::uint32_t first_child) {
 bool Attempt::IsRunShort() {
   const Account& account = site_->cache->account();
   const MemoryBudget& budget = account.budget();
-  const bool is_crowded = budget.pressure() != MemoryBudget::Pressure::kNone;
+  const bool is_crowded = budget.pressure() != MemoryBudget::Pressure::kNone || budget.MayFragment();
   const std::uint64_t share = is_crowded ? kShareOfMemoryNeverAborted : kShareOfMemoryForLookingAhead;
   if (std::cmp_greater(account.bytes(), budget.limit_bytes() / share)) return true;
   if (site_->logged_bytes > budget.limit_bytes() / kShareOfMemoryForLog / driver_.node_count()) return true;

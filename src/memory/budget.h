@@ -81,6 +81,9 @@ class MemoryBudget {
   bool KeepWarm(std::uint64_t size_bytes);
   void EndWarm(std::uint64_t size_bytes) { warm_bytes_ -= size_bytes; }
 
+  // Whether it has many small blobs. Evicting those that lie among a run's bookkeeping gives no page back.
+  bool MayFragment() const { return small_blob_bytes_ > Sixteenths(4); }
+
   // Between these two, an ended run's frames can no longer be evicted, and the kernel has yet to take them back.
   void BeginLeaving();
   void EndLeaving() { --leaving_; }
