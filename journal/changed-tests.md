@@ -245,3 +245,6 @@ job would have run twice, and the client would have followed the second run with
 
 A forged symbol can put a function's start inside an instruction. What follows then reads like a table, and since NW10 about one such file in 300 is
 refused. The test still needs 300 forged files to load and to name their lines. Any refusal on the way must be that one, and there must be fewer than 15.
+## A lead that hardly runs
+
+`test_a_long_task_on_a_lead_that_hardly_runs_is_backed_up` is no longer expected to fail (NG7). It now holds the sandbox back for as long as its sibling for workers does, where it gave up after 30 s so as to fail quickly. The child would still take many minutes without a backup.

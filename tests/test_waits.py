@@ -184,13 +184,21 @@ def test_a_long_task_on_a_node_that_hardly_runs_is_backed_up(start_cluster, comp
     assert outcome.result["stats"]["attempts"] > outcome.result["stats"]["tasks"]
 
 
-@pytest.mark.xfail(reason="NG7: an owner does not back up what it has lent to itself", strict=False)
 def test_a_long_task_on_a_lead_that_hardly_runs_is_backed_up(start_cluster, compile_program):
     cluster = start_cluster(3, "--slots", 1, "--memory", "256M")
     running = cluster.start_run(compile_program(LONG_CHILDREN))
     lead = cluster.node(cluster.lead_of(wait_until(running.run_id, "the run is accepted")))
-    hold_back(wait_until(lambda: busy_sandbox(lead["pid"]), "the lead has a child"), running, 30)
+    hold_back(wait_until(lambda: busy_sandbox(lead["pid"]), "the lead has a child"), running, TIMEOUT_S)
     assert running.wait(1).stdout == "done\n"
+
+
+@pytest.mark.xfail(reason="NG7: the root has no backup", strict=False)
+def test_a_long_root_on_a_lead_that_hardly_runs_is_moved(start_cluster, compile_program):
+    cluster = start_cluster(3, "--slots", 1, "--memory", "256M")
+    running = cluster.start_run(compile_program("int main() { for (volatile long i = 0; i < 4'000'000'000;) i = i + 1; }"))
+    lead = cluster.node(cluster.lead_of(wait_until(running.run_id, "the run is accepted")))
+    hold_back(wait_until(lambda: busy_sandbox(lead["pid"]), "the root runs"), running, 30)
+    assert running.wait(1).code == 0
 
 
 READS_STDIN = """

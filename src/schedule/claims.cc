@@ -112,7 +112,7 @@ const std::pair<const TaskId, Claim>& Claims::LastAwaiting(const TaskId& task) c
     }
     if (claim.awaited_child == nullptr) break;
     const Claim& child = claim.awaited_child->second;
-    if (child.phase != Claim::Phase::kAwaiting || child.owner != link_.self() || child.remake) break;
+    if (child.phase != Claim::Phase::kAwaiting || child.owner != link_.self() || child.remake || child.backed_up) break;
     last = claim.awaited_child;
   }
   return *last;

@@ -28,6 +28,7 @@ struct Claim {
   std::uint64_t serial = 0;    // Of its attempt.
   bool extra = false;          // It runs beside the node's slots rather than in one.
   bool awaited = false;        // Its owner, on another node, has said that it is.
+  bool backed_up = false;      // Its loan has been moved to another node, though it may have come back.
   bool awaits_client = false;  // While it is kFetching.
   Join join;                   // Its latest.
   std::uint32_t forked = 0;    // How many children it has had, second tries apart.

@@ -273,6 +273,23 @@ std::optional<Forks::Lent> Forks::LendShallowest(NodeId to, std::uint32_t slots,
   return LendNext(fork, std::min(slots * fork.pace.TasksPerLease(), share), to, slots);
 }
 
+bool Forks::IsKeptTooLong(const TaskId& task) const {
+  const Fork* fork = Find(task);
+  const Loan* loan = FindLoan(task);
+  return !task.is_root() && fork != nullptr && fork->pending.empty() && loan != nullptr && !loan->remake &&
+         loan->node == link_.self() && link_.now() - loan->lent > Pace::kLong;
+}
+
+std::optional<Forks::Lent> Forks::LendBackup(const TaskId& task, NodeId to) {
+  if (IsKnownSlow(to)) return std::nullopt;
+  NoteEnd(task, loans_.at(task), Span::Kind::kSlow);
+  ++link_.progress().retried;
+  MarkAgain(task);
+  Fork& fork = *Find(task);
+  loans_[task] = {to, link_.now()};
+  return Lent{fork.family, {{fork.IndexOf(task), fork.GrantsOf(fork.IndexOf(task)), /*again=*/true}}};
+}
+
 const Forks::Loan* Forks::FindLoan(const TaskId& task) const {
   const auto loan = loans_.find(task);
   return loan == loans_.end() ? nullptr : &loan->second;

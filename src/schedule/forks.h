@@ -77,6 +77,10 @@ class Forks {
   // To another, which gets big subtrees, and enough to outlast a round trip. `rivals` others want some too.
   // A slow node gets none of a fork's last children.
   std::optional<Lent> LendShallowest(NodeId to, std::uint32_t slots, std::size_t rivals);
+  // Whether this node has had the child for long, and its fork has nothing else to lend.
+  bool IsKeptTooLong(const TaskId& task) const;
+  // Moves such a child's loan to another node, unless that is slow too. The attempt here goes on.
+  std::optional<Lent> LendBackup(const TaskId& task, NodeId to);
   void LendRemake(const TaskId& task, NodeId to) { loans_[task] = {to, link_.now(), true}; }
 
   const Loan* FindLoan(const TaskId& task) const;

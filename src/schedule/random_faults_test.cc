@@ -139,6 +139,33 @@ TEST(RandomFaults, AJobFinishesOnNodesWithRoomForFewRemakes) {
   });
 }
 
+void CheckWithCrawlers(std::uint64_t seed) {
+  constexpr std::uint32_t kNodes = 6;
+  Simulation cluster(seed, kNodes, 1 + seed % 2);
+  const auto crawlers = static_cast<std::uint32_t>(1 + seed / 2 % 3);
+  for (std::uint32_t i = 0; i < crawlers; ++i) cluster.Slow(NodeId{i}, 200);
+  const Job& job = cluster.Submit(
+      [program = seed % 4 < 2 ? RandomProgram(seed) : TangledProgram(seed)](const TaskId& task) {
+        Script script = program(task);
+        if (task.is_root()) std::erase_if(script, [](const Op& op) { return op.kind == Op::kCompute; });
+        return script;
+      },
+      NodeId{0});
+  for (int second = 0; second < 100 && !cluster.AllEnded(); ++second) {
+    cluster.RunFor(1s);
+    for (std::uint32_t i = 0; i < crawlers; ++i) cluster.node(NodeId{i}).SayThatItCrawls();
+    if (cluster.dice().OneIn(10)) cluster.Crash(NodeId(crawlers + cluster.Below(kNodes - crawlers)), 500ms);
+  }
+  for (std::uint32_t i = 0; i < crawlers; ++i) cluster.Slow(NodeId{i}, 1);
+  CheckOutcome(cluster, {&job});
+}
+
+TEST(RandomFaults, AJobFinishesThoughItsLeadAndOthersCrawl) {
+  simulation::ForEachSeed(48, CheckWithCrawlers);
+  // These hung while the crawling attempt, and not its backup, was the critical one.
+  for (const std::uint64_t seed : {1208, 2145}) CheckWithCrawlers(seed);
+}
+
 TEST(RandomFaults, TheSameHoldsOnAThousandNodes) {
   simulation::ForEachSeed(1, [](std::uint64_t seed) { CheckSeed(seed, 500, 1000); });
 }

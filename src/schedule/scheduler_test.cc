@@ -453,6 +453,20 @@ TEST_F(Lead, BacksUpALongChildOfANodeThatSaysThatItCrawls) {
   EXPECT_THAT(PullFor(kOtherWorker), ElementsAre(0));
 }
 
+TEST_F(Lead, BacksUpItsOwnLongChildIfItCrawlsAndStopsItWithItsFork) {
+  Fork(1);
+  Await(0, 1);
+  const AttemptId own = Take<StartAttempt>().at(0).id;
+  Pass(10s);
+  EXPECT_THAT(PullFor(kWorker), IsEmpty());
+  scheduler_.OnCrawling(own);
+  EXPECT_THAT(PullFor(kWorker), ElementsAre(0));
+  EXPECT_THAT(PullFor(kOtherWorker), IsEmpty());
+  EXPECT_THAT(Take<StopAttempt>(), IsEmpty());
+  scheduler_.Abandon(root_, 0);
+  EXPECT_EQ(Take<StopAttempt>().at(0).serial, own.serial);
+}
+
 TEST_F(Lead, StartsARunThatStandsStillAgainAndInTheEndSaysWhatItWaitedFor) {
   for (std::uint32_t stalls = 1; stalls <= 3; ++stalls) {
     scheduler_.SetFetching(root_, true);

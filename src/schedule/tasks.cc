@@ -170,6 +170,10 @@ void Tasks::On(NodeId from, const Pull& pull) {
   if (forks_.ready_bytes() <= link_.options().result_bytes) {
     lent = forks_.LendShallowest(from, pull.slots, recruiter_.accepted() + 1);
   }
+  if (const std::vector<TaskId> kept = lent ? std::vector<TaskId>() : InNeedOfBackups(); !kept.empty()) {
+    lent = forks_.LendBackup(kept.front(), from);
+    if (lent) claims_.Find(*backed_up_.insert(kept.front()).first)->backed_up = true;
+  }
   if (!lent) {
     recruiter_.OnTurnedAway(from);
     return link_.Tell(from, NoWork{});
@@ -279,7 +283,17 @@ void Tasks::Tick() {
   if (!crew_.enlisted()) offers_.LapseUnlessRenewed();
   const bool can_lend = forks_.ready_bytes() <= link_.options().result_bytes;
   if (can_lend) recruiter_.Summon(forks_.Hosts());
-  recruiter_.Tick(can_lend ? forks_.Backlog() : 0, forks_.BacklogTime());
+  recruiter_.Tick((can_lend ? forks_.Backlog() : 0) + InNeedOfBackups().size(), forks_.BacklogTime());
+}
+
+std::vector<TaskId> Tasks::InNeedOfBackups() const {
+  std::vector<TaskId> tasks;
+  if (!link_.crawling()) return tasks;
+  for (const auto& [task, claim] : claims_.all()) {
+    if (claim.phase != Phase::kRunning || claim.remake || claim.backed_up) continue;
+    if (forks_.IsKeptTooLong(task)) tasks.push_back(task);
+  }
+  return tasks;
 }
 
 bool Tasks::CanMove() const {
@@ -304,6 +318,11 @@ bool Tasks::HasAttemptBefore(std::uint64_t serial) const {
       claims_.all(), [&](const auto& entry) { return entry.second.serial != 0 && entry.second.serial < serial; });
 }
 
+bool Tasks::IsLeftToBackup(const TaskId& task) const {
+  const Forks::Loan* loan = backed_up_.contains(task) ? forks_.FindLoan(task) : nullptr;
+  return loan != nullptr && loan->node != link_.self();
+}
+
 std::vector<TaskId> Tasks::CriticalEnds() const {
   std::vector<TaskId> ends;
   if (forks_.IsPending(TaskId::Root())) ends.push_back(TaskId::Root());
@@ -312,7 +331,7 @@ std::vector<TaskId> Tasks::CriticalEnds() const {
     while (claim != nullptr && claim->phase == Phase::kAwaiting) {
       const auto& [parent, last] = claims_.LastAwaiting(task);
       task = parent.Child(last.join.first_child + last.join.index);
-      claim = forks_.IsPending(task) ? nullptr : FindClaim(task);
+      claim = forks_.IsPending(task) || IsLeftToBackup(task) ? nullptr : FindClaim(task);
     }
     if (claim == nullptr || claim->phase == Phase::kQueued) ends.push_back(std::move(task));
   }
@@ -321,7 +340,7 @@ std::vector<TaskId> Tasks::CriticalEnds() const {
 
 std::optional<TaskId> Tasks::CriticalUnstarted() const {
   for (TaskId& task : CriticalEnds()) {
-    if (FindClaim(task) != nullptr || forks_.IsPending(task)) return std::move(task);
+    if ((FindClaim(task) != nullptr && !IsLeftToBackup(task)) || forks_.IsPending(task)) return std::move(task);
   }
   return std::nullopt;
 }
@@ -450,6 +469,7 @@ void Tasks::Drop(const TaskId& task) {
   const bool forked = claims_.Find(task)->forked > 0;
   const bool remake = claims_.Find(task)->remake;
   claims_.Remove(task);
+  backed_up_.erase(task);
   if (forked) CloseForks(task, 0, UINT32_MAX);
   if (remake) LimitWaitingRemakes();
 }
@@ -459,7 +479,10 @@ void Tasks::LimitWaitingRemakes() {
 }
 
 void Tasks::CloseForks(const TaskId& parent, std::uint32_t first, std::uint32_t last) {
-  for (const TaskId& child : forks_.Close(parent, first, last)) {
+  std::vector<TaskId> children = forks_.Close(parent, first, last);
+  std::ranges::copy_if(backed_up_, std::back_inserter(children),
+                       [&](const TaskId& task) { return task.Parent() == parent && !forks_.IsOpen(task); });
+  for (const TaskId& child : children) {
     const Claim* claim = claims_.Find(child);
     if (claim != nullptr && claim->owner == link_.self()) Stop(child);
   }

@@ -107,6 +107,10 @@ class Tasks {
   void Stop(const TaskId& task);
   void Drop(const TaskId& task);
   void LimitWaitingRemakes();
+  // The children that this node has lent to itself and is running, if it crawls. Each attempt gets one backup.
+  std::vector<TaskId> InNeedOfBackups() const;
+  // Those who want a task's blobs are sent where its loan is, so that attempt is the critical one, and not this node's.
+  bool IsLeftToBackup(const TaskId& task) const;
   void CloseForks(const TaskId& parent, std::uint32_t first, std::uint32_t last);
 
   Link& link_;
@@ -120,6 +124,7 @@ class Tasks {
   Spares spares_{link_, lineage_};
   Recruiter recruiter_{link_};
   Offers offers_{link_};
+  std::set<TaskId> backed_up_;  // See Claim::backed_up.
 };
 
 }  // namespace tine::schedule

@@ -44,6 +44,12 @@ void SimulatedNode::Fetch(RunId run, const Ref& ref, const std::function<bool()>
   Tell([&](Scheduler& scheduler) { scheduler.Fetch(run, ref, reader); });
 }
 
+void SimulatedNode::SayThatItCrawls() {
+  Tell([&](Scheduler& scheduler) {
+    for (const auto& [serial, attempt] : attempts_) scheduler.OnCrawling(attempt.id);
+  });
+}
+
 void SimulatedNode::Later(Duration delay, std::function<void()> action) {
   world_.AtNode(id_, delay, std::move(action));
 }

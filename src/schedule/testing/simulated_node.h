@@ -22,6 +22,9 @@ class SimulatedNode {
   void Fetch(RunId run, const Ref& ref, const std::function<bool()>& wanted, const Fetched& then,
              const TaskId& reader = {});
 
+  // For each of its attempts, once.
+  void SayThatItCrawls();
+
   // It has no run, attempt or blob.
   bool empty() const { return !scheduler_.TickPeriod() && attempts_.empty() && blobs_.empty(); }
   const Bytes& blob(RunId run, const Hash& hash) const { return blobs_.at(run).at(hash); }
