@@ -248,3 +248,7 @@ refused. The test still needs 300 forged files to load and to name their lines. 
 ## A lead that hardly runs
 
 `test_a_long_task_on_a_lead_that_hardly_runs_is_backed_up` is no longer expected to fail (NG7). It now holds the sandbox back for as long as its sibling for workers does, where it gave up after 30 s so as to fail quickly. The child would still take many minutes without a backup.
+
+## `ShortRunCounter` is given a listing
+
+`short_run_counter_test.cc` passes the table's own listing where it passed the table ([K65](bugs/K65-unreadable-runs-count-as-copied.md)). Its inputs and expectations are as they were.

@@ -35,6 +35,12 @@ int main() {
 }
 """
 
+TAKES_AN_INDEX = """
+#include <tine/tine.h>
+#include <ios>
+int main() { tine::parallel_for(2, [](std::size_t) { std::ios_base::xalloc(); }); }
+"""
+
 
 @pytest.mark.xfail(reason="W19: a plain free writes only its first byte", strict=True)
 def test_a_store_to_a_buffer_that_a_sibling_moved_by_hand_conflicts(tine, compile_program):
@@ -49,3 +55,8 @@ def test_max_ticks_stops_a_recursion_of_forks(tine, compile_program):
 @pytest.mark.xfail(reason="NM1: without marks, a store to an abandoned stream looks like the library's", strict=True)
 def test_unmarked_stores_where_a_stream_was_abandoned_are_merged(tine, compile_program):
     assert tine.run(compile_program(STORE_WHERE_A_STREAM_WAS, "-fno-tine-marks")).code == 0
+
+
+@pytest.mark.xfail(reason="K68: the counter is merged, since a child may keep its number", strict=True)
+def test_children_that_each_take_a_stream_index_and_keep_none_do_not_conflict(tine, compile_program):
+    assert tine.run(compile_program(TAKES_AN_INDEX)).code == 0

@@ -123,3 +123,27 @@ def test_a_member_that_has_stopped_applying_its_log_is_rebuilt(start_cluster, jo
     log = cluster.dir / "nodes/n0/log"
     wait_until(lambda: "votes" in log.read_text().partition("giving up")[2], "the member is rebuilt", timeout_s=60)
     assert member.get(key_of(run)) == Member(cluster, "n1").get(key_of(run))
+
+
+@pytest.mark.xfail(reason="K63: a weight is kept only in etcd, and only once", strict=True)
+def test_a_damaged_weight_is_mended(start_cluster):
+    cluster = start_cluster(1, "--slots", 1)
+    before = cluster.check("cluster", "weights", "--user", "bob", "--weight", 3)
+    member = Member(cluster, "n0")
+    key, value = member.get(b"/tine/weights/bob")
+    member.put(key, bytes([value[0] ^ 1]) + value[1:])
+    assert cluster.check("cluster", "weights") == before
+
+
+@pytest.mark.xfail(reason="K64: to a lone member, a settled run's key that is wrong is a run that was forgotten", strict=False)
+def test_a_lone_member_that_restarts_with_a_settled_runs_key_flipped_costs_no_other_job(start_cluster, compile_program, job):
+    cluster = start_cluster(1, "--slots", 1)
+    key = key_of(cluster.run(*job).result["run"])
+    run, member = cluster.submit(compile_program(REPO / "tests/faults/stamped.cc"), "--", 5), Member(cluster, "n0")
+    cluster.lead_of(run)
+    member.put(b"a marker", b"")
+    wait_until(lambda: b"a marker" in (cluster.dir / "nodes/n0/data/etcd/data/member/snap/db").read_bytes(), "all is in the database")
+    cluster.kill("n0")
+    assert member.flip(key, len(key) - 1) > 0
+    cluster.restart("n0")
+    assert cluster.wait(run).code == 0

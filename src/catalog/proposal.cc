@@ -103,9 +103,10 @@ void Proposal::OnDeclined(NodeId node) { declined_.try_emplace(node); }
 
 void Proposal::OnUnobtainable(NodeId node, std::uint32_t part, Error error) {
   // One node alone may be cut off from the sources.
-  if (error.kind != ErrorKind::kNotFound && doubted_parts_.insert(part).second)
+  if (error.kind != ErrorKind::kNotFound && doubted_parts_.try_emplace(part, node).second)
     return OnFailure(node, std::move(error));
-  left_parts_.insert(part);
+  // The first was not to blame, then, and keeps its other parts. Or else each try would move them on.
+  if (left_parts_.insert(part).second && doubted_parts_.contains(part)) failures_.erase(doubted_parts_.at(part));
   if (error.kind == ErrorKind::kNotFound) lost_parts_.insert(part);
 }
 
@@ -136,7 +137,7 @@ std::vector<Member> Proposal::HoldersInRepair(std::size_t part, const ClusterVie
   if (lost_parts_.contains(part)) return WithoutLeavers(before, key, view);
   if (left_parts_.contains(part)) return before;
   std::vector<Member> preferred = entry_.parts[part].holders;
-  preferred.insert(preferred.end(), before.begin(), before.end());
+  preferred.insert(left_parts_.empty() ? preferred.end() : preferred.begin(), before.begin(), before.end());
   std::vector<Member> holders = Place(view, key, preferred, failures_);
   // After any failure there is no time to be choosy: every other disk may be full.
   if (!declined_.empty() && failures_.empty()) {

@@ -68,7 +68,7 @@ class Proposal {
   std::optional<std::vector<Part>> recorded_;  // In settling: as they were last secured.
   Failures failures_;
   Failures declined_;
-  std::set<std::uint32_t> doubted_parts_;  // One node could not fetch them.
+  std::map<std::uint32_t, NodeId> doubted_parts_;  // That node could not fetch them.
   std::set<std::uint32_t> left_parts_;
   std::set<std::uint32_t> lost_parts_;  // Those of them that every source has said that it lacks.
   std::set<NodeId> kept_;               // Who has kept the entry with the nodes that it now lists.

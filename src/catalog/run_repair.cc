@@ -93,8 +93,12 @@ std::optional<RunEntry> RunRepair::Outcome() const {
   if (entry.stage == RunStage::kSettled && IsAnswer(entry.status)) {
     entry.has_lost_part = !has_every_part_ && (file_lost_ || entry.has_lost_part);
   }
-  if (secured_ && (entry.parts != before_.entry.parts || entry.has_lost_part != before_.entry.has_lost_part))
-    return entry;
+  // Their order follows that in which they failed to fetch a part, which differs from one try to the next.
+  const auto has_same_holders = [](const Part& one, const Part& other) {
+    return std::ranges::is_permutation(one.holders, other.holders);
+  };
+  const bool has_moved = !std::ranges::equal(entry.parts, before_.entry.parts, has_same_holders);
+  if (secured_ && (has_moved || entry.has_lost_part != before_.entry.has_lost_part)) return entry;
   entry.parts = before_.entry.parts;
   if (file_lost_ && GiveUpParts(entry)) return entry;
   return std::nullopt;

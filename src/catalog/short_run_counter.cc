@@ -27,7 +27,7 @@ Result<std::uint64_t> ShortRunCounter::Count(const ClusterView& view) {
   const Deadline start = After(0s);
   std::uint64_t all_runs = 0;
   std::uint64_t short_runs = 0;
-  const auto runs = table_.ListAll(RunTable::Scope::kAll, nullptr, [&](const RunEntry& entry) {
+  const auto runs = list_([&](const RunEntry& entry) {
     ++all_runs;
     short_runs += IsShortOfCopies(entry, view);
     return false;
@@ -36,6 +36,7 @@ Result<std::uint64_t> ShortRunCounter::Count(const ClusterView& view) {
   --counts_going_on_;
   count_ended_.notify_all();
   if (!runs) return std::unexpected(runs.error());
+  for (const StoredEntry& run : *runs) short_runs += IsShortOfCopies(run.entry, view);
   // One page may have been slow only because etcd was, and is cheap to read again.
   if (all_runs < RunTable::kPageEntries) return short_runs;
   last_ = {view.live, view.copies(), short_runs, After(std::min(kRestPerCount * (After(0s) - start), kLongestRest))};

@@ -14,7 +14,10 @@ namespace tine {
 // few seconds; and they are counted by one caller at a time. Thread-safe.
 class ShortRunCounter {
  public:
-  explicit ShortRunCounter(RunTable& table) : table_(table) {}
+  // Shows every run to the filter, or else returns it; or fails.
+  using Lister = std::function<Result<std::vector<StoredEntry>>(const RunTable::Filter&)>;
+
+  explicit ShortRunCounter(Lister list) : list_(std::move(list)) {}
 
   Result<std::uint64_t> Count(const ClusterView& view);
 
@@ -26,7 +29,7 @@ class ShortRunCounter {
     Deadline stands_until;
   };
 
-  RunTable& table_;
+  const Lister list_;
   Mutex mutex_;
   std::condition_variable_any count_ended_;
   unsigned counts_going_on_ GUARDED_BY(mutex_) = 0;

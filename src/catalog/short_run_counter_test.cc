@@ -33,7 +33,7 @@ TEST(ShortRunCounter, ListsManyRunsAgainOnlyForAnotherView) {
   }
   ASSERT_TRUE(table.Replace(runs));
 
-  ShortRunCounter counter(table);
+  ShortRunCounter counter([&](const auto& filter) { return table.ListAll(RunTable::Scope::kAll, nullptr, filter); });
   store.delay = 300ms;
   EXPECT_EQ(counter.Count(view), 0);
   store.delay = {};

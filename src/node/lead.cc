@@ -272,6 +272,7 @@ Result<> Lead::Settle() {
       spdlog::warn("run {}: {}", ToString(run_), secured.error().message);
       if (IsUnconfirmed(entry) && IsAnswer(entry.status)) GiveUp(entry);
       entry.MarkSettled(WallClock());
+      entry.has_lost_part = IsAnswer(entry.status);  // Until repair finds the file after all.
       entry.ForgetProofs();
       return {};
     });

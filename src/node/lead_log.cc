@@ -138,10 +138,15 @@ Result<> LeadLog::LoadGiven(const Catalog& catalog, const RunEntry& entry, const
 }
 
 void LeadLog::Read(const ReadChain& request, Respond<ReadChain> respond) {
-  if (given_) return respond(PageOf(given_->Chain(request.task), request.first));
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_, std::defer_lock);
+  if (!given_) lock.lock();
+  const InputLog& log = given_ ? *given_ : writer_.log();
+  // Once for each attempt, and not for each page, since it goes through the whole chain.
+  const Result<> sound = request.first == 0 ? log.Check(request.task) : Result<>();
+  if (!sound) return respond(Fail(ErrorKind::kAbort, "{}", sound.error().message));
   // The page is made now, since appends that come while it waits may not be safe when it is sent.
-  ChainPage page = PageOf(writer_.log().Chain(request.task), request.first);
+  ChainPage page = PageOf(log.Chain(request.task), request.first);
+  if (given_) return respond(std::move(page));
   AwaitLocked(writer_.PositionOf(request.task), [page = std::move(page), respond = std::move(respond)](bool safe) {
     respond(safe ? std::optional(page) : std::nullopt);
   });

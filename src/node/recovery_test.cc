@@ -297,6 +297,68 @@ TEST(Recovery, ARunDoesNotStayRecordedOnceItsFilesAreLost) {
   });
 }
 
+TEST(Recovery, AResultThatIsLostBeforeItIsSettledIsNeverCalledAcknowledged) {
+  CheckScenario(4, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.NewClient();
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
+    const RunEntry recorded = scenario.EntryOf(client);
+    for (const NodeId node : NodesOf(recorded.results()->holders)) scenario.Empty(node);
+    if (cluster.up(recorded.lead.node)) scenario.Empty(recorded.lead.node);
+    scenario.Await("it is settled", [&] { return scenario.EntryOf(client).stage == RunStage::kSettled; });
+    if (scenario.EntryOf(client).acknowledged()) cluster.Breach("it is acknowledged, and on no disk");
+  });
+}
+
+// The lead reaches neither of the other holders, and makes its write in seeking proof. Then its disk is emptied.
+TEST(Recovery, NoClientIsToldOfAProposalThatOnlyALostDiskHad) {
+  CheckScenario(4, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(1, 1000));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is led", [&] { return scenario.EntryOf(client).epoch > Epoch{}; });
+    const NodeId lead = scenario.EntryOf(client).lead.node;
+    const auto is_cut = [=](NodeId one, NodeId other) { return one == lead && other != lead && other < NodeId{3}; };
+    cluster.Partition([=](NodeId from, NodeId to) { return is_cut(from, to) || is_cut(to, from); }, 20s);
+    cluster.RunFor(3s);
+    cluster.etcd().Kill(cluster.etcd_host());
+    cluster.etcd().Start(cluster.etcd_host());
+    scenario.Await("it has a result", [&] { return scenario.EntryOf(client).results() != nullptr; });
+    scenario.Empty(lead);
+    scenario.Finish("it ends", [&] {
+      if (IsAnswer(client.Wait().status) && !client.Verify()) cluster.Breach("a client was told of a lost result");
+    });
+  });
+}
+
+TEST(Recovery, RepairWritesNothingWhileItCanDoNothing) {
+  CheckScenario(8, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
+    const ModelClient& client = scenario.SaveRun();
+    for (const NodeId node : NodesOf(scenario.EntryOf(client).parts.front().holders)) cluster.Destroy(node);
+    scenario.RestoreSiteEtcd();
+    cluster.RunFor(3min);
+    const std::uint64_t version = scenario.EntryOf(client).version;
+    cluster.RunFor(3min);
+    if (scenario.EntryOf(client).version != version) cluster.Breach("its entry is written over and over");
+  });
+}
+
+TEST(Recovery, ARunWhoseEntryCannotBeReadDoesNotCountAsCopied) {
+  CheckScenario(2, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
+    const RunEntry entry = scenario.EntryOf(scenario.SaveRun());
+    const std::vector<NodeId> holders = NodesOf(entry.results()->holders);
+    cluster.RunFor(1min);  // Its lead has the files too, until it collects them.
+    for (const NodeId node : holders) cluster.Crash(node, 5min);
+    cluster.RunFor(20s);
+    scenario.DamageEntry(entry.id);
+    NodeId asked{};
+    while (!cluster.up(asked)) asked = NodeId(std::to_underlying(asked) + 1);
+    scenario.Finish("the short runs are counted", [&] {
+      const Result<Bytes> reply = cluster.Ask(asked, EncodeRequest(UserRequest(CountShortRuns())));
+      if (!reply || DecodeReply<std::uint64_t>(*reply) == 0U) cluster.Breach("it counts as copied");
+    });
+  });
+}
+
 // On nine nodes. Returns the only one that has the result which the lead has proposed.
 NodeId ProposeToOneHolder(SimulatedCluster& cluster, Scenario& scenario, ModelClient& client) {
   scenario.Finish("it is submitted", [&] { client.Submit(); });

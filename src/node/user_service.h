@@ -8,6 +8,7 @@
 #include "cluster/config_table.h"
 #include "net/tls_transport.h"
 #include "node/catalog.h"
+#include "node/run_finder.h"
 
 namespace tine {
 
@@ -61,7 +62,7 @@ class UserService {
   const Describe describe_;
   const Admit admit_;
   CheckRoom check_room_;
-  ShortRunCounter short_runs_{catalog_.table};
+  ShortRunCounter short_runs_{std::bind_front(ListDespiteDamage, std::cref(catalog_))};
   Mutex mutex_;
   std::map<etcd::Era, Deadline> first_era_waits_ GUARDED_BY(mutex_);
   WorkerPool workers_;

@@ -32,6 +32,13 @@ bool InputLog::Append(const TaskId& task, const Hash& head, std::span<const LogE
   return true;
 }
 
+Result<> InputLog::Check(const TaskId& task) const {
+  const auto found = chains_.find(task);
+  if (found == chains_.end() || found->second.Valid()) return {};
+  return Fail(ErrorKind::kUnavailable, "a value that task {} logged has changed in memory; check that host's memory",
+              task.ToString());
+}
+
 Result<FileRef> InputLog::Save(BlobSink& sink) const {
   if (chains_.empty()) return FileRef();
   // Encode(kFormatVersion, *this), an entry at a time: the log may already be as large as the node has room for.
@@ -41,6 +48,7 @@ Result<FileRef> InputLog::Save(BlobSink& sink) const {
     TRY(file.Append(Encode(task, chain.entries.size())));
     for (const LogEntry& entry : chain.entries) TRY(file.Append(Encode(entry)));
     TRY(file.Append(Encode(chain.head)));
+    TRY(Check(task));
   }
   return std::move(file).Finish();
 }

@@ -48,7 +48,10 @@ class InputLog {
   // is true and changes nothing, so that a request whose reply was lost can be sent again.
   [[nodiscard]] bool Append(const TaskId& task, const Hash& head, std::span<const LogEntry> entries);
 
-  // A log with no entries is an empty file.
+  // A log may lie in memory for hours. kUnavailable if the task's entries no longer have the hash that they came with.
+  Result<> Check(const TaskId& task) const;
+
+  // Checks every chain. A log with no entries is an empty file.
   Result<FileRef> Save(BlobSink& sink) const;
   static Result<InputLog> Load(BlobSource& source, const FileRef& file);
   // Of a file that is not empty. Fails if its version is another.

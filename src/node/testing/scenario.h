@@ -6,6 +6,7 @@
 #include "node/testing/model_administrator.h"
 #include "node/testing/model_client.h"
 #include "node/testing/trial.h"
+#include "run/run_id.h"
 #include "simulation/seeds.h"
 
 namespace tine::simulation {
@@ -59,6 +60,13 @@ class Scenario {
     cluster_.etcd().Kill(cluster_.etcd_host());
     cluster_.etcd().Restore(cluster_.etcd_host());
     cluster_.etcd().Start(cluster_.etcd_host());
+  }
+  // One bit of its value, in a site's etcd.
+  void DamageEntry(RunId run) {
+    for (const etcd::Entry& entry : cluster_.etcd().Contents()) {
+      if (!entry.key.starts_with("/tine/runs/") || !entry.key.ends_with(ToString(run))) continue;
+      cluster_.etcd().FlipBit(cluster_.etcd_host(), entry, 8 * entry.value.size() - 1);
+    }
   }
   ModelAdministrator& administrator() { return administrator_; }
 

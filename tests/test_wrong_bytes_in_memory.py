@@ -1,0 +1,96 @@
+"""A byte that goes wrong in a host's memory while a job runs."""
+
+import contextlib
+import os
+import re
+import signal
+from pathlib import Path
+
+import pytest
+
+from harness.build import REPO
+from harness.processes import descendants, wait_until
+
+LOGGED, COMPUTED = b"a value from the world", b"A VALUE FROM THE WORLD"
+HOLDS_A_VALUE = r"""
+#include <cctype>
+#include <cstdio>
+#include "gate.h"
+char computed[22];
+int main() {
+  const auto logged = tine::io::read("value", 0, sizeof computed);
+  for (std::size_t i = 0; i < sizeof computed; ++i) computed[i] = std::toupper(std::to_integer<int>(logged.at(i)));
+  tine::parallel_for(1, [](std::size_t) { std::puts("read"); });
+  WaitAtGate(1);
+  int sum = 0;
+  for (const volatile char& letter : computed) sum += letter;
+  std::printf("%d\n", sum);
+}
+"""
+
+
+def flip(pid, found, permissions):
+    """Flips a bit of each copy of these bytes, in those of the process's mappings. Returns how many."""
+    places = 0
+    mappings = re.findall(rf"(?ms)^(\w+)-(\w+) {permissions} .*?^Rss: +(\d+)", Path(f"/proc/{pid}/smaps").read_text())
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        for start, end in ((int(start, 16), int(end, 16)) for start, end, resident in mappings if int(resident)):
+            with contextlib.suppress(OSError):  # It has just been unmapped.
+                for match in re.finditer(found, os.pread(memory.fileno(), min(end - start, 64 << 20), start)):
+                    places += os.pwrite(memory.fileno(), bytes([found[0] ^ 1]), start + match.start())
+    return places
+
+
+@pytest.fixture
+def held(start_cluster, compile_program, tmp_path):
+    """The cluster, its lead's pid, and a function that lets the job end and gives its outcome."""
+    if os.geteuid() != 0:
+        pytest.skip("only root may write to a node's memory")
+    cluster = start_cluster(3, "--slots", 1)
+    (gate := tmp_path / "gate").write_text("0")
+    (tmp_path / "value").write_bytes(LOGGED)
+    program = compile_program(HOLDS_A_VALUE, "-I", REPO / "tests/faults")
+    running = cluster.start_run("--live", f"gate={gate}", "--live", f"value={tmp_path / 'value'}", program)
+    wait_until(lambda: "read" in running.text_so_far(), "the value has been logged")
+
+    def finish():
+        with open(gate, "r+") as file:
+            file.write("1")
+        return running.wait()
+
+    return cluster, cluster.node(cluster.lead_of(running.run_id()))["pid"], finish
+
+
+def sandboxes(pid):
+    found = []
+    for child in descendants(pid):
+        with contextlib.suppress(OSError):
+            found += [child] * (Path(f"/proc/{child}/comm").read_text() != "etcd\n")
+    return found
+
+
+def test_a_logged_value_that_changes_in_its_lead_is_not_saved(held):
+    cluster, lead, finish = held
+    assert flip(lead, LOGGED, "rw-p") > 0
+    outcome = finish()
+    assert outcome.stdout == f"read\n{sum(COMPUTED)}\n" and outcome.result["acknowledged"], outcome
+    cluster.check("replay", outcome.result["run"])
+
+
+def test_a_logged_value_that_changes_in_its_lead_is_not_given_to_the_next_attempt(held):
+    cluster, lead, finish = held
+    assert flip(lead, LOGGED, "rw-p") > 0
+    for sandbox in sandboxes(lead):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(sandbox, signal.SIGKILL)
+    outcome = finish()
+    assert outcome.stdout == f"read\n{sum(COMPUTED)}\n" or "has changed in memory" in outcome.stderr and outcome.code == 4, outcome
+
+
+@pytest.mark.xfail(reason="K15: only computing everything twice would show it", strict=False)
+def test_a_byte_that_changes_in_a_running_task_changes_no_answer(held):
+    _, lead, finish = held
+    for pid in lead, *sandboxes(lead):
+        flip(pid, COMPUTED, "rw-[ps]")
+    outcome = finish()
+    assert outcome.stdout == f"read\n{sum(COMPUTED)}\n" or outcome.code == 4, outcome
