@@ -62,16 +62,13 @@ and slow or hung disks; its five stalls, and their fixes, are in [health.md](hea
 
 ## Still open
 
-- The simulator's open seeds are in [sweeps.md](sweeps.md#open). Of its 26 failures in a million seeds, 11 are open.
-- `test_jobs_go_on_when_a_holder_of_their_program_drops_large_packets` failed once, with a real stall. One node took the run and gave it up ("etcd is unavailable") every 4 or 5 s, for over a minute.
-  Our reading: its small requests to etcd pass and its large ones do not, and nothing moves the run to another lead.
-- The checker's four long runs [held at 0ecc1c0](../docs/promises.md#runs), but the joins, placement and fetching since then have had none.
-- Tasks that are paused for memory count as fetching, so with more of them than slots the run is throttled, and a join's children run one at a time. At `--slots 1 --memory 64M` that looked like a deadlock:
-  the parent was waiting for a batch of 128 results that could not start, and only a tick woke it, for 20 tasks a second. It is now woken for each child, but the other slots still idle.
-- A wild load, or an unmarked store, that lands exactly in mapped marks or in the monitor is not seen ([wild-addresses.md](wild-addresses.md)).
-- A first node that gets back both an old disk and its first `cluster.toml` leaves runs out of `ls`, for a client whose folder is as old ([absence.md](absence.md), which has what else is left of rule 19).
-- By choice: if every node restarts and one replica of a running job's log does not return within a minute, the job is aborted. The other two may both be old disks, and
-  going on from them could contradict text that was already shown.
+[The list of bugs](bugs/README.md) has every one, with its status. Of those that these passes left, the lead that dropped large packets is [fixed](bugs/H12-large-packets.md). These are not:
+
+- [A wild load](bugs/W18-wild-loads.md) that lands in mapped marks or in the monitor.
+- [A first node](bugs/L10-emptied-first-node-founds-a-cluster.md) that gets back both an old disk and its first `cluster.toml`.
+- [An input log on restarted replicas](bugs/K55-log-on-restarted-replicas.md), for which a job is aborted.
+- Tasks that are paused for memory count as fetching, so with more of them than slots a join's children run one at a time. That costs only time.
+- [Some seeds](sweeps.md#open) of the simulator.
 
 ## What we learnt
 

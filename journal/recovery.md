@@ -46,7 +46,7 @@ the survivors' share from about 0.5 s to about 2.3 s. It now counts it, and stil
 A blob is made again only when someone wants it, by the node that wants it. That needs no queue, spreads the work, and
 works across a partial partition. There is no second copy in the background, but for the spares below. Survivors keep their blobs until the run
 ends, so one loss unwinds at most the lost node's share of the work; but it does so in a chain, one blocked attempt for
-each round, and a chain of more than about 2,000 aborts the job.
+each round. Only [the earliest few](bugs/H9-job-that-fits-is-aborted.md) keep their attempts meanwhile.
 
 ## Catching up
 

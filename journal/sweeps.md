@@ -115,19 +115,13 @@ Its scenario restarts the lead, so it passed even when the holder's write still 
 
 ## Open
 
-All are of d0088e6. We read only their outlines, unless it says otherwise.
+These are the rest of that million, all of d0088e6. [The list of bugs](bugs/README.md) has the status of each page.
 
-- Two old disks of three could give a second answer (20201259), and one old disk could undo `recover` (20868422). Both are [mended](stale-state.md).
-- 20838926 never finished, after the same as 20868422. The simulator's administrator went by the last census that was *written*, in the forgotten history. It now goes by the one that is left.
-- A proposal that a holder had written for its lead was given up, since its files could not be had (20024243). We saw no sign that a client had been told. The check takes it for a result that etcd
-  chose. We left the check as it is.
-- A job never finished, after four of five disks had hung (20057607).
-
-One more was found by reading, and no seed has failed by it. Repair still sends a settled entry to the old holders and to a new one at once. If the new one fails, the old ones keep an entry that names it.
-So without etcd, or after a putting back, `replicas` may name a node that has no copy. No copy is let go on that entry's word.
-- 20606733 is 20024243 again. 20642639 has the same message, and was not traced.
-- A client was told of an answer whose files were already lost (20422260). By its trace that is 20680407's cause, which is mended. We have not shown that with this seed.
-- A flipped bit in a tombstone brought back a purged run, whose entry repair then rewrote for ever (20168815).
-- A member got its vote, and seems to have stopped on an older configuration just as another seat was dropped. etcd lost its quorum (20142533, which also fails at d077d8b).
-- The simulator's audit skips runs whose client heard no answer, and so allowed a third loss too early (20746171).
-- Three more stalls: 20461189 is probably the vanished log, which is mended; 20425930 and 20571275 are unexplained.
+| Seeds | What | Now |
+|---|---|---|
+| 20057607, 20425930 | A job never finished | **Open**: [K44](bugs/K44-jobs-that-never-finished.md), which also explains 20461189 and 20571275 |
+| 20142533 | etcd lost its quorum as a seat was dropped | **Open**: [K45](bugs/K45-seat-dropped-beside-a-late-member.md) |
+| 20746171 | The simulator's audit skips runs whose client heard no answer, and so allowed a third loss too early | **Open**, in the simulator alone |
+| 20024243, 20606733, 20642639, 20422260 | A proposal that a holder had written for its lead was given up; or a client was told of it when its files were lost | No acknowledged run was lost in the first three, and the last is mended: [K11](bugs/K11-results-given-up.md). The abort is **open**: [NX7](bugs/NX7-proposal-on-one-disk.md) |
+| 20168815 | Repair rewrote an entry for ever | Mended: [K46](bugs/K46-repair-rewrites-for-ever.md) |
+| 20201259, 20868422, 20838926 | Two old disks of three gave a second answer, and one undid `recover` | Mended by [four rules](stale-state.md) |

@@ -16,4 +16,4 @@ Two values lie in memory for long and are then acted on for good, so they also c
 attempts; its join now checks that, and aborts the job if it is wrong. A run's entry is passed to its lead, kept there for hours, and written back under a
 condition that compares only its revision; now one that has changed is neither accepted nor written, and the steward's next word replaces it.
 
-A fork's description and a logged value have only the frame's. [limits.md](../docs/limits.md) says what is left.
+A fork's description has only the frame's. A logged value is [checked again](bugs/K15-wrong-byte-in-memory.md) before it is used or saved. [limits.md](../docs/limits.md) says what is left.
