@@ -252,3 +252,16 @@ refused. The test still needs 300 forged files to load and to name their lines. 
 ## `ShortRunCounter` is given a listing
 
 `short_run_counter_test.cc` passes the table's own listing where it passed the table ([K65](bugs/K65-unreadable-runs-count-as-copied.md)). Its inputs and expectations are as they were.
+
+## A second reader, on the scan, etcd and the simulators
+
+| Change | Verdict |
+|---|---|
+| `test_cluster_etcd.py`'s impostor | As strict. Only its listening changed. It must still have been asked, and gives the same listing once |
+| `member_test.cc` reads the log with a stream | As strict: the same bit, and the same two bounds |
+| The specimen's `unseen` macro | As strict. `lea` and `jmp` change no flag and no x87 state, and `%rcx` has been written out before the first use |
+| `PatchCode` through a helper | As strict: the same starts, inputs and results, and it must now succeed as well |
+| `SurvivesForgedSymbolsAndDebugInformation` | Looser than it had to be: it excused that refusal whatever had been forged, and skipped the file. **Tightened.** A refused file must load once only its `.symtab` is put back, and must then name its lines like the rest |
+| `ModelClient`'s breach for a refused retry | Stricter, and sound: it looks before the call, and spares only a run that may have been purged. It cannot see a retry whose entry etcd has forgotten, or has yet to write |
+| `random_faults_test.cc` | Stricter: no job may need the guard against stalls, and there is one more scenario. The old seeds and limits stand |
+| `driver_test.cc` | Only added to. Its transport now takes a `Lacking`, which is a new message; the old tests still demand every blob |

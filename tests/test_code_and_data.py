@@ -169,6 +169,29 @@ def test_bytes_that_may_be_either_are_refused_until_they_are_declared(tine, comp
     assert tine.run(compile_program(source.replace("TYPE", ".type either, @object"))).code == 0
 
 
+@pytest.mark.parametrize("flag", ["-mcmodel=large", "-fsanitize=function"])  # What follows a function may be no padding.
+def test_the_last_label_of_a_computed_goto_is_code(flag, tine, compile_program):
+    source = """
+    #include <xmmintrin.h>
+    [[gnu::noinline]] float Run(const int* next, float x) {
+      static const int distances[] = {0, int((char*)&&done - (char*)&&estimate)};
+      goto*((char*)&&estimate + distances[*next++]);
+    estimate:
+      x = _mm_rcp_ps(_mm_set1_ps(x))[0];
+      goto*((char*)&&estimate + distances[*next++]);
+    done:
+      return x;
+    }
+    int main(int count, char**) {
+      const int labels[] = {count == 1, 1};
+      return Run(labels, count) != 1;
+    }
+    """
+    program = compile_program(source, "-O2", flag)
+    assert tine.run(program).code == 0
+    assert "instruction vrcp" in tine.run(program, "--", "estimate").result["failure"]["reason"]
+
+
 def test_a_reserved_bit_of_mxcsr_fails_on_every_processor(tine, compile_program):
     source = """
     #include <xmmintrin.h>

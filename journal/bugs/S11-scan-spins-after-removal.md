@@ -10,4 +10,5 @@
 
 **Test:** `Scan.TakesTimeInProportionToTheCode`, `Scan.CanBeStopped` and `Program.RefusesSegmentsThatWouldMakeItLargerThanItsFile`.
 
-**Cost:** a node needs room for ten times a program's code while it scans it.
+**Cost:** a node needs room for ten times a program's code while it scans it. That is the real need: 3.3 MB of code, with all of libcrypto's providers, took 32 MB. With its file and image,
+such a program is aborted at `--memory 64M`, where 04c87ab ran it, and runs at 80M. The tables that tell code from data (W2) and the predecessors are the new part.

@@ -17,7 +17,7 @@ beside a free, which loses nothing, and a copy made by hand cannot be told from 
 `fork/closure_that_owns_by_a_number.cc` and `bookkeeping/array_of_initstate_is_each_tasks_own.cc`, which fail at 04c87ab.
 `tests/test_open_holes.py::test_a_store_to_a_buffer_that_a_sibling_moved_by_hand_conflicts` is expected to fail.
 
-**Cost:** Growing an inherited buffer also zeroes the old one, which counts ticks. Those move functions make a call.
+**Cost:** Growing an inherited buffer also zeroes the old one, which counts a tick for each 4 KiB of its capacity, used or not: `shrink_to_fit` of 1 GiB takes 262,144, and so can pass a `max_ticks` that it did not. Those move functions make a call.
 
 **Known issue:** If one child moves an array to a new block by its own code, and not by `vector`, `string` or `realloc`, a
 sibling's stores to the old block are lost with no conflict. Give it its full size before the fork. Likewise, two children can

@@ -72,6 +72,35 @@ TEST_F(ClientConnectionTest, AnInterruptedCallFailsAndTheNodeSeesThatNobodyWaits
   request.reply({});
 }
 
+TEST(ClientConnection, ARequestThatWaitsForRoomIsForgottenWhenItsClientGoes) {
+  const TestNodes nodes(1);
+  // So that a reply that stands still keeps its room.
+  const std::unique_ptr<TlsTransport> node = nodes.Open(kNode, {.beat = std::chrono::hours(1)});
+  const auto held = std::make_shared<int>();
+  std::atomic<int> requests = 0;
+  node->ServeClients([&](ClientRequest request) {
+    request.await_room(/*reply_bytes=*/1 << 30, [held = requests == 0 ? nullptr : held] {});
+    ++requests;
+  });
+  node->Start();
+  const auto connect = [&] {
+    return Must(ClientConnection::Open(kNode, nodes.address(kNode), nodes.User("alice"), After(kTestPatience)));
+  };
+  const auto ask = [](ClientConnection& connection) {
+    return std::async(std::launch::async, [&] { return connection.Call(AsBytes("?"), After(kTestPatience)); });
+  };
+  ClientConnection first = connect(), second = connect();
+  const auto first_reply = ask(first);
+  ASSERT_TRUE(Eventually([&] { return requests == 1; }));
+  const auto second_reply = ask(second);
+  ASSERT_TRUE(Eventually([&] { return requests == 2; }));
+  second.Interrupt();
+  EXPECT_TRUE(Eventually([&] { return held.use_count() == 1; }));
+  EXPECT_EQ(first_reply.wait_for(std::chrono::seconds(0)), std::future_status::timeout) << "it went only in its turn";
+  first.Interrupt();
+  node->Stop();
+}
+
 TEST_F(ClientConnectionTest, ALateReplyIsNeverTakenForTheNextOne) {
   ClientConnection connection = Must(Connect(alice_));
   EXPECT_EQ(connection.Call(AsBytes("hold"), After({})).error().kind, ErrorKind::kUnavailable);

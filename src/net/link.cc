@@ -54,7 +54,7 @@ void Link::AwaitRoom(std::size_t reply_bytes, std::function<void()> begin) {
       begin();
     });
   };
-  context_.pacer.Await(std::get<std::string>(peer_), reply_bytes, take);
+  context_.pacer.Await(std::get<std::string>(peer_), reply_bytes, take, this);
 }
 
 void Link::Attach(std::unique_ptr<TlsStream> stream) {
@@ -97,6 +97,7 @@ void Link::Discard() {
   alarm_.Cancel();
   outgoing_.reset();
   permit_.reset();
+  if (const auto* user = std::get_if<std::string>(&peer_)) context_.pacer.Withdraw(*user, this);
   const std::lock_guard lock(mutex_);
   ending_ = true;
   hoard_ = {};

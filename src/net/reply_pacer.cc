@@ -4,12 +4,28 @@
 
 namespace tine {
 
-void ReplyPacer::Await(const std::string& user, std::size_t bytes, std::function<void(Permit)> begin) {
+void ReplyPacer::Await(const std::string& user, std::size_t bytes, std::function<void(Permit)> begin,
+                       const void* asker) {
   {
     const MutexLock lock(mutex_);
-    users_[user].waiters.push_back({bytes, std::move(begin)});
+    users_[user].waiters.push_back({bytes, std::move(begin), asker});
   }
   BeginThoseThatFit();
+}
+
+void ReplyPacer::Withdraw(const std::string& user, const void* asker) {
+  Waiter gone;  // What it holds is freed outside the lock.
+  {
+    const MutexLock lock(mutex_);
+    const auto found = users_.find(user);
+    if (found == users_.end()) return;
+    std::deque<Waiter>& waiters = found->second.waiters;
+    const auto waiter = std::ranges::find(waiters, asker, &Waiter::asker);
+    if (waiter == waiters.end()) return;
+    gone = std::move(*waiter);
+    waiters.erase(waiter);
+  }
+  Release(user, 0);  // The next may be smaller.
 }
 
 void ReplyPacer::Clear() {

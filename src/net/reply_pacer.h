@@ -21,7 +21,10 @@ class ReplyPacer {
 
   // Calls `begin`, which must not block, now or when a Permit goes. The user who has least goes first, and one who has
   // none never waits.
-  void Await(const std::string& user, std::size_t bytes, std::function<void(Permit)> begin);
+  void Await(const std::string& user, std::size_t bytes, std::function<void(Permit)> begin,
+             const void* asker = nullptr);
+  // Forgets what that asker waits for. Otherwise requests whose clients have gone could pile up without end.
+  void Withdraw(const std::string& user, const void* asker);
   // Forgets those that wait.
   void Clear();
 
@@ -29,6 +32,7 @@ class ReplyPacer {
   struct Waiter {
     std::size_t bytes = 0;
     std::function<void(Permit)> begin;
+    const void* asker = nullptr;
   };
   struct User {
     std::size_t bytes = 0;

@@ -318,12 +318,15 @@ bool CodeMap::BlockFits(std::size_t at) {
 
 CodeMap::Reading CodeMap::Read(std::size_t at) {
   const std::size_t stretch_end = bounds_[StretchAt(at) + 1];
+  const bool in_function = (facts_[at] & kInFunction) != 0;
   Reading reading{.end = at};
   std::size_t instructions = 0;
   bool is_telling = false;
   bool may_end = false;
   for (; IsRunning(); --work_left_) {
-    if (at == stretch_end || (may_end && (facts_[at] & (kNamed | kPointedAt | kData | kStart)) != 0)) {
+    const bool leaves_function = in_function && (facts_[at] & kInFunction) == 0;
+    if (at == stretch_end ||
+        (may_end && (leaves_function || (facts_[at] & (kNamed | kPointedAt | kData | kStart)) != 0))) {
       reading.is_whole = may_end;
       break;
     }
