@@ -85,6 +85,14 @@ def test_a_function_may_have_the_name_of_one_of_another_library(tine, tmp_path):
     assert compare(tine, tmp_path, "own.o") == "on 28.5 2"
 
 
+@pytest.mark.xfail(reason="ND3: wrapping zlib's readers draws them all out of its archive", strict=True)
+def test_a_function_may_have_the_name_of_one_of_zlibs_though_that_is_linked(tine, tmp_path):
+    (tmp_path / "own.c").write_text("int gzopen(int a) { return a + 1; }")
+    (tmp_path / "main.c").write_text('int printf(const char*, ...), gzopen(int);\nint main(void) { printf("%d", gzopen(1)); }')
+    sh(tmp_path, "clang-19", "-w", "-c", "own.c", "main.c")
+    assert compare(tine, tmp_path, "main.o", "own.o", "-lz") == "2"
+
+
 def test_a_program_with_a_long_map_is_linked(tine, tmp_path):
     names = [f"signal{n}_" + "x" * 4000 for n in range(9000)]
     (tmp_path / "signals.s").write_text(
