@@ -1,6 +1,7 @@
 """Every folder and process says which cluster, node and incarnation it is of, and is not taken for another."""
 
 import contextlib
+import os
 import random
 import re
 import shutil
@@ -237,6 +238,24 @@ def test_etcd_refuses_a_node_that_has_been_removed(start_cluster):
     cluster.down()
     cluster.up(3)
     assert not ports_open_to(cluster, "n3") and ports_open_to(cluster, "n2") == etcd_ports(cluster)
+
+
+@pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
+def test_etcd_serves_a_node_whose_descriptors_it_may_not_open(tmp_path):
+    """A program that its user may not read runs as a process that nobody may look into, as one with a capability does."""
+    with ClusterClient(tmp_path / "client", tmp_path / "farm") as client:
+        client.check("cluster", "init", "--hosts", *new_hosts(1), *SMALL)
+        node = "node", "--config", client.dir / "nodes/n0/node.toml"
+        client.check(*node, "--found")
+        (tmp_path / "bin").mkdir()
+        (tmp_path / "lib").symlink_to(BUILD / "lib")
+        os.chmod(shutil.copy(TINE, tmp_path / "bin"), 0o111)
+        powerless = "unshare", "-r", "setpriv", "--bounding-set=-all", "env"
+        with subprocess.Popen([*powerless, tmp_path / "bin/tine", *node], env=client.env) as running:
+            try:
+                wait_until(lambda: all_ready(client), "it is ready")
+            finally:
+                running.kill()
 
 
 @pytest.mark.xfail(reason="S8: etcd checks a certificate only when a connection is made", strict=False)

@@ -50,7 +50,13 @@ struct Launch {
     syscall(SYS_dup2, launch.log, STDOUT_FILENO);
     syscall(SYS_dup2, launch.log, STDERR_FILENO);
   }
-  close_range(STDERR_FILENO + 1, ~0U, 0);
+  constexpr int kThird = STDERR_FILENO + 1;
+  const bool has_third = launch.command.third >= 0;
+  if (has_third) {
+    syscall(SYS_dup2, launch.command.third, kThird);
+    syscall(SYS_fcntl, kThird, F_SETFD, 0);  // In case it had that number already.
+  }
+  close_range(kThird + has_third, ~0U, 0);
   execve(launch.arguments[0], launch.arguments, launch.environment);
   launch.error = errno;
   return 1;

@@ -20,6 +20,7 @@ struct Command {
   std::filesystem::path log;     // Takes its stdout and stderr. If empty, it shares all three of ours.
   bool own_session = false;      // And so its own process group, with no terminal.
   bool die_with_thread = false;  // It is killed when the thread that started it ends.
+  int third = -1;                // A descriptor of ours that becomes its number 3.
 };
 
 // The file that this process is running.
@@ -37,7 +38,7 @@ std::optional<Bytes> InBoundedProcess(std::uint64_t most_bytes, std::chrono::mil
 // A handle on a process, which never comes to mean another, as a process id can. Destroying it leaves the process be.
 class Process {
  public:
-  // The process inherits no descriptor and no handling of signals.
+  // The process inherits no other descriptor and no handling of signals.
   static Result<Process> Start(const Command& command);
   static std::optional<Process> Find(pid_t pid);
 

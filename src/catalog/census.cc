@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include "base/small_file.h"
 #include "catalog/upkeep.h"
 
 namespace tine {
@@ -9,6 +10,7 @@ namespace {
 
 constexpr const char* kKey = "/tine/census";
 constexpr std::uint8_t kVersion = 3;
+constexpr const char* kSeveralHomes = "several";
 constexpr std::size_t kMostNodesNamed = 10;
 constexpr const char* kCannotTell =
     "etcd went back to an earlier state, and the cluster cannot tell how this run ended, if it did: no node that is "
@@ -34,6 +36,10 @@ void NoteLoss(Census& census, NodeId node) {
   if (!census.has_lost_three() && std::ranges::count(census.lost, node) == 0) census.lost.push_back(node);
 }
 
+void NoteSeat(Census& census, NodeId node) {
+  if (std::ranges::count(census.seated, node) == 0) census.seated.push_back(node);
+}
+
 void DropResults(RunEntry& entry) {
   std::erase_if(entry.parts, [](const Part& part) { return part.is_results; });
   entry.trail.reset();
@@ -54,6 +60,7 @@ void Census::Follow(const ClusterConfig& cluster) {
   for (; listed < cluster.nodes.size(); ++listed) {
     if (cluster.state(NodeId{listed}) != NodeState::kRemoved) unheard.push_back(NodeId{listed});
   }
+  for (const etcd::MemberAddress& member : cluster.etcd) NoteSeat(*this, member.node);
   for (const NodeId node : cluster.NodesIn(NodeState::kRemoved)) {
     if (std::erase(unheard, node) == 0) continue;
     NoteLoss(*this, node);
@@ -63,6 +70,12 @@ void Census::Follow(const ClusterConfig& cluster) {
 
 void Census::Hear(NodeId node, bool disk_is_blank) {
   if (std::erase(unheard, node) > 0 && disk_is_blank) NoteLoss(*this, node);
+}
+
+CensusTable::CensusTable(etcd::EraStore& store, std::optional<etcd::SiteEtcd> site, std::filesystem::path home_file)
+    : store_(store), site_(std::move(site)), home_file_(std::move(home_file)) {
+  const Result<std::string> saved = ReadSmallFile(home_file_);
+  if (saved || saved.error().kind != ErrorKind::kNotFound) saved_home_ = saved.value_or(kSeveralHomes);
 }
 
 bool CensusTable::IsInDoubt(const RunEntry& entry) const {
@@ -86,6 +99,11 @@ Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::func
     const bool carries_over = before.may_have_lost_runs() || !before.unheard.empty();
     if (is_new) census = {.era = era(), .has_removed_unheard = before.has_removed_unheard, .home = before.home};
     if (is_new && carries_over) census.lost = before.lost;
+    if (is_new && !before.unheard.empty()) census.seated = before.seated;
+    // A node that is leaving may only just have lost its seat.
+    for (const NodeId node : cluster.NodesIn(NodeState::kDraining)) {
+      if (is_new) NoteSeat(census, node);
+    }
     if (is_new || !census.unheard.empty()) census.Follow(cluster);
     change(census);
     // A node that remembered an earlier era would have ended this one. So the disks were blank because they are new.
@@ -94,6 +112,7 @@ Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::func
     }
     const bool is_completed = census.unheard.empty() && (is_new || !before.unheard.empty());
     if (is_completed || (is_new && store_.is_first_era())) census.home = Home();
+    if (!census.unheard.empty() && HasBeenElsewhere()) census.home = {};
     if (census == before) return census;
     const etcd::Put put{kKey, std::string(AsText(Encode(kVersion, census)))};
     if (TRY(store_.Commit({{{kKey, revision}}, {put}})).succeeded) return census;
@@ -125,23 +144,38 @@ Hash CensusTable::Home() const {
   return HashValues("etcd's home", store_.cluster(), site_ ? site_->Urls() : std::vector<std::string>());
 }
 
+bool CensusTable::HasBeenElsewhere() const {
+  const std::string home = Home().Hex();
+  const MutexLock lock(mutex_);
+  return site_ && saved_home_.value_or(home) != home;
+}
+
+Result<> CensusTable::SaveHome(bool is_shared) {
+  if (!site_) return {};
+  const std::string home = HasBeenElsewhere() && !is_shared ? kSeveralHomes : Home().Hex();
+  if (const MutexLock lock(mutex_); saved_home_ == home) return {};
+  TRY(WriteSyncedFile(home_file_, home));
+  const MutexLock lock(mutex_);
+  saved_home_ = home;
+  return {};
+}
+
 Result<> CensusTable::CheckAdmits(const ClusterConfig& cluster, const Census& census) const {
   std::vector<NodeId> awaited = census.unheard;
   if (site_) {
     // What went back in place has left nothing behind. Any other etcd may have its predecessor running beside it.
-    if (census.home == Home()) awaited.clear();
+    if (census.home == Home() || is_first_era()) awaited.clear();
   } else {
-    // Three members are one more than may have old disks, and leave the others no quorum. A node that is leaving may
-    // have had a seat in the old history.
-    std::erase_if(awaited,
-                  [&](NodeId node) { return !cluster.EtcdPosition(node) && !cluster.inactive.contains(node); });
+    // Three members are one more than may have old disks, and leave the others no quorum. Even in a first era:
+    // that is what empty disks make of an etcd that has started over.
+    std::erase_if(awaited, [&](NodeId node) { return std::ranges::count(census.seated, node) == 0; });
     if (awaited.size() + kCopies <= cluster.etcd.size()) awaited.clear();
   }
-  if (awaited.empty() || is_first_era()) return {};
+  if (awaited.empty()) return {};
   return Fail(ErrorKind::kUnavailable,
-              "etcd has {}, and no job is taken while {} could go on with the old one; start them{}, or if they are "
+              "etcd {}, and no job is taken while {} could go on with the old one; start them{}, or if they are "
               "lost for good, use `tine cluster remove --force`",
-              site_ ? "been replaced" : "started over", NameNodes(awaited), site_ ? " on this same etcd" : "");
+              site_ ? "has been replaced" : is_first_era() ? "may have started over" : "has started over", NameNodes(awaited), site_ ? " on this same etcd" : "");
 }
 
 std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& current, etcd::Era now) {

@@ -19,7 +19,8 @@ struct Census {
   std::vector<NodeId> lost;  // Found to have lost runs, or removed unheard. Each once, and kCopies at most.
   bool has_removed_unheard = false;
   Hash home;  // Names the etcd that every node was last found to use, as of the latest census that was complete.
-  TINE_FIELDS(era, unheard, listed, lost, has_removed_unheard, home)
+  std::vector<NodeId> seated;  // They may have a seat in the history before, whatever has become of it since.
+  TINE_FIELDS(era, unheard, listed, lost, has_removed_unheard, home, seated)
   bool operator==(const Census&) const = default;
 
   // Lists the nodes that it did not know of, and gives up on those that have been removed.
@@ -38,8 +39,9 @@ std::string NameNodes(std::span<const NodeId> nodes);
 // The census in etcd. Thread-safe; calls block.
 class CensusTable {
  public:
-  explicit CensusTable(etcd::EraStore& store, std::optional<etcd::SiteEtcd> site = {})
-      : store_(store), site_(std::move(site)) {}
+  explicit CensusTable(etcd::EraStore& store) : store_(store) {}
+  // With a site's etcd, `home_file` remembers which one this node has used.
+  CensusTable(etcd::EraStore& store, std::optional<etcd::SiteEtcd> site, std::filesystem::path home_file);
 
   // As of this node's last call to etcd.
   etcd::Era era() const { return store_.era(); }
@@ -57,6 +59,9 @@ class CensusTable {
   // Whether a run may be accepted. Not while those who are unheard could go on with the history that this era has
   // replaced, since there they would deny it. The error says for whom it waits.
   Result<> CheckAdmits(const ClusterConfig& cluster, const Census& census) const;
+  // An etcd that the cluster has left cannot know that, so the nodes must. `is_shared`: every node is known to use this
+  // one. From one thread.
+  Result<> SaveHome(bool is_shared);
   // Whether it is complete, and no run may have been lost. Only then is an id that etcd lacks known to be free.
   Result<bool> KnowsEveryRun();
 
@@ -67,9 +72,14 @@ class CensusTable {
   };
   Result<Stored> Read();
   Hash Home() const;
+  // Whether this node has used another etcd since all were known to use this one.
+  bool HasBeenElsewhere() const;
 
   etcd::EraStore& store_;
   const std::optional<etcd::SiteEtcd> site_;
+  const std::filesystem::path home_file_;
+  mutable Mutex mutex_;
+  std::optional<std::string> saved_home_ GUARDED_BY(mutex_);  // Nothing on a blank disk.
 };
 
 // What a node that keeps `held` should write in place of `current`, when it first hears of era `now`.

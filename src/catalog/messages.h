@@ -64,7 +64,8 @@ struct Vouch {
   };
   NodeId asker{};
   std::string nonce;  // The asker has put it into etcd. A node that does not find it there speaks of another etcd.
-  TINE_FIELDS(asker, nonce)
+  bool has_proof = false;  // So a node that has none should ask now.
+  TINE_FIELDS(asker, nonce, has_proof)
 };
 
 // ---- To a node's vault. An error of kind kAbort means that its disk refused.

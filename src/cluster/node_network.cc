@@ -117,7 +117,7 @@ void NodeNetwork::OnConfig(std::string_view value) {
   if (generation <= heard_.generation) return;
   heard_ = *std::move(cluster);
   transport_->SetNodes(heard_.nodes, Removed(heard_));
-  if (const Result<> listed = revoked_->Replace(Removed(heard_)); !listed) spdlog::error("{}", listed.error().message);
+  if (const Result<> listed = revoked_->Extend(Removed(heard_)); !listed) spdlog::error("{}", listed.error().message);
   if (!heard_.site_etcd) client_->SetMembers(heard_.etcd);
   membership_->SetPublishing(heard_.PublishesRoster(config_.id));
   adopter_.Post(std::bind_front(&NodeNetwork::Adopt, this, heard_));
@@ -162,7 +162,7 @@ Result<> NodeNetwork::TakeSeat(const ClusterConfig& cluster) {
     return {};
   }
   auto member = TRY(etcd::Member::Open(
-      {cluster.etcd, *position, config_.listen.host, folder, credentials_, cluster.generation, revoked_->path()},
+      {cluster.etcd, *position, config_.listen.host, folder, credentials_, cluster.generation, revoked_->descriptor()},
       *transport_));
   member->SetLeaving(cluster.NodesIn(NodeState::kDraining));
   const std::lock_guard lock(mutex_);

@@ -4,7 +4,9 @@ namespace tine::etcd {
 
 Result<Outcome> ProvedStore::Commit(const Transaction& transaction) {
   const Stretch before = TRY(Check());
+  TRY(confirm_());
   Outcome outcome = TRY(store_.Commit(transaction));
+  TRY(confirm_());
   if (TRY(Check()) == before) return outcome;
   return Fail(ErrorKind::kUnavailable, "the connection to etcd has just been broken; try again");
 }

@@ -16,7 +16,9 @@ class ProvedStore final : public KeyValueStore {
   // The time between two breaks, by how many came before it.
   using Stretch = std::uint64_t;
 
-  ProvedStore(KeyValueStore& store, std::function<Stretch()> stretch) : store_(store), stretch_(std::move(stretch)) {}
+  // `confirm` comes before and after each transaction, and fails if `stretch` may be overlooking a break.
+  ProvedStore(KeyValueStore& store, std::function<Stretch()> stretch, std::function<Result<>()> confirm)
+      : store_(store), stretch_(std::move(stretch)), confirm_(std::move(confirm)) {}
 
   Result<Outcome> Commit(const Transaction& transaction) override;
   Result<LeaseId> GrantLease(std::chrono::seconds time_to_live) override { return store_.GrantLease(time_to_live); }
@@ -38,6 +40,7 @@ class ProvedStore final : public KeyValueStore {
  private:
   KeyValueStore& store_;
   const std::function<Stretch()> stretch_;
+  const std::function<Result<>()> confirm_;
   mutable Wakeup refusals_;
   mutable Mutex mutex_;
   std::optional<Stretch> proved_ GUARDED_BY(mutex_);

@@ -123,7 +123,8 @@ Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
   running_ = std::make_unique<Running>(TRY(Process::Start({.arguments = Arguments(bootstrap),
                                                            .environment = std::vector<std::string>{"GOMAXPROCS=4"},
                                                            .log = output_file(),
-                                                           .die_with_thread = true})));
+                                                           .die_with_thread = true,
+                                                           .third = options_.revocation_list})));
   running_->alone = options_.members.size() == 1;
   running_->pause_watch = StartThread([&running = *running_, until = stands_down_until_](const std::stop_token& stop) {
     const std::optional<std::string_view> why = AwaitReasonToEnd(*until, stop);
@@ -286,8 +287,9 @@ std::vector<std::string> ServerProcess::Arguments(const Bootstrap& bootstrap) co
     flag(side + "trusted-ca-file", (credentials / Credentials::kNodeAuthorityFile).string());
     flag(side + "client-cert-auth", true);
   }
-  flag("client-crl-file", options_.revocation_file);
-  flag("peer-crl-file", options_.revocation_file);
+  if (options_.revocation_list >= 0) {
+    for (const char* name : {"client-crl-file", "peer-crl-file"}) flag(name, "/proc/self/fd/3");
+  }
   // A host need not connect from the address at which it listens.
   flag("experimental-peer-skip-client-san-verification", true);
 

@@ -1,15 +1,15 @@
 #include "net/revocation.h"
 
-#include <fcntl.h>
 #include <openssl/x509.h>
 #include <sys/mman.h>
-#include <unistd.h>
 
 #include "base/check.h"
 #include "net/openssl.h"
 
 namespace tine {
 namespace {
+
+constexpr const char* kCannotList = "cannot list the removed nodes for etcd";
 
 Bytes EncodeList(const Credentials& signer, const std::set<NodeId>& revoked) {
   const OpenSslPtr<X509_CRL, X509_CRL_free> list(X509_CRL_new());
@@ -32,29 +32,21 @@ Bytes EncodeList(const Credentials& signer, const std::set<NodeId>& revoked) {
   return bytes;
 }
 
-Result<Fd> WriteList(const Credentials& signer, const std::set<NodeId>& revoked) {
-  Fd file(memfd_create("revoked", MFD_CLOEXEC));
-  if (file.get() < 0 || !file.WriteAt(0, EncodeList(signer, revoked))) {
-    return FailWithErrno("cannot list the removed nodes for etcd");
-  }
-  return file;
-}
-
 }  // namespace
 
 Result<RevocationList> RevocationList::Create(Credentials signer, const std::set<NodeId>& revoked) {
-  Fd file = TRY(WriteList(signer, revoked));
-  // Not getpid(), which may be of another namespace than /proc is.
-  std::error_code error;
-  const std::filesystem::path process = std::filesystem::canonical("/proc/self", error);
-  if (error) return Fail(ErrorKind::kUnavailable, "cannot use /proc/self: {}", error.message());
-  std::string path = process / "fd" / std::to_string(file.get());
-  return RevocationList(std::move(signer), std::move(file), std::move(path));
+  Fd file(memfd_create("revoked", MFD_CLOEXEC));
+  if (!file || !file.WriteAt(0, EncodeList(signer, revoked))) return FailWithErrno(kCannotList);
+  return RevocationList(std::move(signer), std::move(file), revoked);
 }
 
-Result<> RevocationList::Replace(const std::set<NodeId>& revoked) {
-  const Fd next = TRY(WriteList(signer_, revoked));
-  if (dup3(next.get(), file_.get(), O_CLOEXEC) < 0) return FailWithErrno("cannot list the removed nodes for etcd");
+Result<> RevocationList::Extend(const std::set<NodeId>& revoked) {
+  std::set<NodeId> all = revoked;
+  all.insert(revoked_.begin(), revoked_.end());
+  if (all == revoked_) return {};
+  // An entry is longer than two signatures can differ, so nothing of the old list is left.
+  if (!file_.WriteAt(0, EncodeList(signer_, all))) return FailWithErrno(kCannotList);
+  revoked_ = std::move(all);
   return {};
 }
 

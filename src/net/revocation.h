@@ -1,7 +1,6 @@
 #pragma once
 
 #include <set>
-#include <string>
 
 #include "base/fd.h"
 #include "net/credentials.h"
@@ -18,18 +17,18 @@ class RevocationList {
   // etcd does not check who signed the list, so any `signer` will do.
   static Result<RevocationList> Create(Credentials signer, const std::set<NodeId>& revoked);
 
-  // For the children of this process. It stays the same.
-  const std::string& path() const { return path_; }
-  // In one step.
-  Result<> Replace(const std::set<NodeId>& revoked);
+  // For etcd to inherit. A host may not let it open the descriptors of its parent.
+  int descriptor() const { return file_.get(); }
+  // In one write. A connection that is made during that may be refused.
+  Result<> Extend(const std::set<NodeId>& revoked);
 
  private:
-  RevocationList(Credentials signer, Fd file, std::string path)
-      : signer_(std::move(signer)), file_(std::move(file)), path_(std::move(path)) {}
+  RevocationList(Credentials signer, Fd file, std::set<NodeId> revoked)
+      : signer_(std::move(signer)), file_(std::move(file)), revoked_(std::move(revoked)) {}
 
   Credentials signer_;
   Fd file_;
-  std::string path_;
+  std::set<NodeId> revoked_;
 };
 
 }  // namespace tine

@@ -16,8 +16,8 @@ constexpr std::chrono::milliseconds kAdmissionPollInterval = 200ms;
 
 }  // namespace
 
-CensusTaker::CensusTaker(const Catalog& catalog, etcd::EraStore& eras, ConfigRelay& configs)
-    : catalog_(catalog), eras_(eras), configs_(configs), thread_(std::bind_front(&CensusTaker::Run, this)) {}
+CensusTaker::CensusTaker(const Catalog& catalog, etcd::EraStore& eras, const etcd::ProvedStore& proved, ConfigRelay& configs)
+    : catalog_(catalog), eras_(eras), proved_(proved), configs_(configs), thread_(std::bind_front(&CensusTaker::Run, this)) {}
 
 void CensusTaker::Run(const std::stop_token& stop) {
   std::vector<NodeId> unheard;
@@ -44,6 +44,10 @@ Result<Census> CensusTaker::Report(const ClusterConfig& cluster) {
   const NodeId self = catalog_.peers.self();
   Census census = TRY(catalog_.census.Update(cluster, [](Census& /*census*/) {}));
   const etcd::Era era = census.era;
+  const bool is_shared = census.unheard.empty() && proved_.Check() && eras_.era() == era;
+  if (const Result<> saved = catalog_.census.SaveHome(is_shared); !saved) {
+    spdlog::debug("cannot save which etcd this is: {}", saved.error().message);
+  }
   if (std::ranges::count(census.unheard, self) > 0) {
     if (const Result<> done = PutBackAll(era); !done) {
       spdlog::warn("cannot put back the runs kept here: {}", done.error().message);
@@ -108,13 +112,13 @@ Result<> CensusTaker::PutBackTombstones() {
 }
 
 Result<> CensusTaker::AwaitAdmission(etcd::Era era) {
-  if (eras_.is_first_era() || admits_in_ == era) return {};
+  if (admits_in_ == era) return {};
   for (const Deadline give_up = After(kLeastInterval);; Sleep(kAdmissionPollInterval, {})) {
     const ClusterConfig cluster = configs_.config();
     const Census census = TRY(catalog_.census.Update(cluster, [](Census& /*census*/) {}));
     if (census.era != era) return Fail(ErrorKind::kUnavailable, "etcd has just gone back; try again");
     const Result<> admits = catalog_.census.CheckAdmits(cluster, census);
-    if (admits) admits_in_ = era;
+    if (census.unheard.empty()) admits_in_ = era;
     if (admits || Passed(give_up)) return admits;
   }
 }

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/wakeup.h"
+#include "etcd/proved_store.h"
 #include "node/catalog.h"
 #include "node/config_relay.h"
 
@@ -12,7 +13,7 @@ namespace tine {
 // This node's part in noticing that etcd has gone back, and in the census that follows. See catalog/census.h.
 class CensusTaker {
  public:
-  CensusTaker(const Catalog& catalog, etcd::EraStore& eras, ConfigRelay& configs);
+  CensusTaker(const Catalog& catalog, etcd::EraStore& eras, const etcd::ProvedStore& proved, ConfigRelay& configs);
 
   void CheckSoon() { wakeup_.Ring(); }
   // Whether this node has put back all that it keeps, in the present era. Until then it must let go of nothing.
@@ -36,6 +37,7 @@ class CensusTaker {
 
   const Catalog& catalog_;
   etcd::EraStore& eras_;
+  const etcd::ProvedStore& proved_;
   ConfigRelay& configs_;
   const bool started_blank_ = eras_.era() == etcd::Era::kUnknown;
   std::atomic<etcd::Era> reported_in_ = etcd::Era::kUnknown;

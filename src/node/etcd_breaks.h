@@ -28,7 +28,9 @@ class EtcdBreaks {
     const bool has_seat = !etcd_is_sites_ && cluster.EtcdPosition(self_);
     const bool matter = etcd_is_sites_ || !WitnessesOf(cluster).empty();
     const MutexLock lock(mutex_);
-    connections_.matters = matter && !has_seat;
+    // One that must now go by its connections has not done so until now, and may have slept through the change.
+    const bool did_matter = std::exchange(connections_.matters, matter && !has_seat);
+    count_ += connections_.matters && !did_matter;
     member_.matters = matter && has_seat;
   }
 
@@ -39,6 +41,13 @@ class EtcdBreaks {
       count_ += std::exchange(source->seen, now) < now && source->matters;
     }
     return count_;
+  }
+
+  // Whether they matter or not, by the configuration that this node knows.
+  std::uint64_t CountOfConnections() {
+    Count();
+    const MutexLock lock(mutex_);
+    return connections_.seen;
   }
 
  private:

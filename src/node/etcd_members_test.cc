@@ -232,6 +232,55 @@ TEST(EtcdMembers, TwoOldDisksOfThreeDoNotHaveAnAcknowledgedRunListedAsRunning) {
   });
 }
 
+// As above, but a fourth node has slept since it had a seat and a proof, and wakes just before the third is back.
+TEST(EtcdMembers, ANodeThatLostItsSeatDuringAPauseDoesNotVouchForTwoOldDisks) {
+  CheckScenario(6, 4, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    constexpr NodeId kSleeper{3};
+    const Time wakes = cluster.now() + 90s;
+    cluster.Pause(kSleeper, 90s);
+    scenario.Finish("its seat is dropped", [&] { scenario.administrator().Drain({kSleeper}); });
+    cluster.RunFor(20s);
+    using namespace schedule::testing;
+    ModelClient client(cluster, WithLoggedCalls(ByDepth({{{Op::kCompute, 30}}})));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    const auto sound = NodeId((std::to_underlying(scenario.EntryOf(client).lead.node) + 1) % 3);
+    const std::vector<NodeId> nodes = cluster.config().NodesIn(NodeState::kActive);
+    for (const NodeId node : nodes) cluster.disk(node).TakeCopy();
+    const auto lagging_log = cluster.disk(sound).model_state();
+    scenario.Await("it is recorded", [&] { return scenario.EntryOf(client).stage >= RunStage::kRecorded; });
+    cluster.Crash(sound, wakes + 2s - cluster.now());
+    cluster.disk(sound).model_state() = lagging_log;
+    cluster.disk(sound).Erase("era");
+    scenario.Finish("a client is told", [&] { client.Wait(); });
+    for (const NodeId node : nodes) {
+      if (node == sound) continue;
+      cluster.Crash(node, 500ms);
+      cluster.disk(node).RollBack();
+    }
+    scenario.Await("it is back", [&] { return cluster.process(sound) != nullptr; });
+    cluster.threads().Start(cluster.client_host(), [&] { client.KeepAsking(20ms); });
+    cluster.RunFor(20s);
+    if (cluster.process(sound)->needs_recover()) scenario.Recover();
+    scenario.Finish("it is served again", [&] {
+      while (!client.Verify()) cluster.threads().Sleep(1s);
+    });
+  });
+}
+
+TEST(EtcdMembers, AProofOutlivesTheNodeThatFoundIt) {
+  CheckScenario(12, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    scenario.SaveRun();
+    const std::vector<NodeId> nodes = cluster.config().AllNodes();
+    for (const NodeId node : nodes) cluster.Crash(node, 1s + cluster.dice().Below(3000ms));
+    const auto is_proved = [&](NodeId node) { return cluster.roles(node) && cluster.roles(node)->proved_store().Check(); };
+    scenario.Await("one has a proof", [&] { return std::ranges::any_of(nodes, is_proved); });
+    cluster.Destroy(*std::ranges::find_if(nodes, is_proved));
+    scenario.SaveRun();
+  });
+}
+
 // The survivor's own disk was replaced long before, so the census finds three that are not their nodes' first.
 TEST(EtcdMembers, AResultIsKeptHoweverManyDisksACensusCountsAsLost) {
   CheckScenario(4, 3, [](SimulatedCluster& cluster, Scenario& scenario) {

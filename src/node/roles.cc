@@ -11,6 +11,7 @@ namespace {
 constexpr const char* kLogFolder = "input-logs";
 constexpr const char* kTombstoneFolder = "tombstones";
 constexpr const char* kEraFile = "era";
+constexpr const char* kHomeFile = "etcd-home";
 constexpr const char* kSpillFolder = "spill";
 constexpr std::chrono::seconds kTimeToOrder{
     20};  // Enough for `recover` to ask four more members, of which each is slow.
@@ -59,7 +60,8 @@ Result<std::unique_ptr<Roles>> Roles::Start(const NodeConfig& config, const Surr
 }
 
 Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::unique_ptr<Vault> vault)
-    : on_unfit_(surroundings.on_unfit),
+    : bare_store_(surroundings.store),
+      on_unfit_(surroundings.on_unfit),
       recover_member_(surroundings.recover),
       describe_member_(surroundings.describe_member),
       etcd_is_sites_(surroundings.etcd_is_sites),
@@ -71,9 +73,9 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       breaks_(surroundings.count_etcd_breaks, surroundings.count_lost_quorums, etcd_is_sites_, config.id,
               config.cluster),
       eras_(surroundings.store, config.data_dir / kEraFile, [this] { proved_.OnProved(proved_.stretch()); }),
-      proved_(eras_, std::bind_front(&EtcdBreaks::Count, &breaks_)),
+      proved_(eras_, std::bind_front(&EtcdBreaks::Count, &breaks_), [this] { return ConfirmConfig(); }),
       census_(eras_,
-              etcd_is_sites_ ? std::optional(config.cluster.site_etcd.value_or(etcd::SiteEtcd())) : std::nullopt),
+              etcd_is_sites_ ? std::optional(config.cluster.site_etcd.value_or(etcd::SiteEtcd())) : std::nullopt, config.data_dir / kHomeFile),
       table_(proved_),
       weights_(proved_),
       configs_(surroundings.store, config.cluster),
@@ -99,6 +101,15 @@ Roles::~Roles() {
   health_.Stop();
   peers_.Cancel();
   holdings_.proofs().Cancel();
+}
+
+// Which breaks matter depends on the configuration, which may have changed while this node was out of touch.
+Result<> Roles::ConfirmConfig() {
+  const std::uint64_t breaks = breaks_.CountOfConnections();
+  if (etcd_is_sites_ || config_confirmed_at_ == breaks) return {};
+  TRY(CheckIsLatest(bare_store_, config_relay_.config()));
+  config_confirmed_at_ = breaks;
+  return {};
 }
 
 Result<etcd::Candidate> Roles::DescribeMember() {

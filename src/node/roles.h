@@ -55,14 +55,17 @@ class Roles {
   // False if the verdicts are as they were.
   bool WeighHealth();
   void ApplyView();
+  Result<> ConfirmConfig();
   Result<etcd::Candidate> DescribeMember();
   Result<NodeId> Recover();
 
+  etcd::KeyValueStore& bare_store_;
   const std::function<void(etcd::Unfit)> on_unfit_;
   const UserService::Recover recover_member_;
   const UserService::Describe describe_member_;
   const bool etcd_is_sites_;
   std::atomic<Deadline> orders_expire_at_;
+  std::atomic<std::uint64_t> config_confirmed_at_ = 0;  // By the count of its connections' breaks.
   ClusterConfig cluster_;  // These belong to those handlers.
   etcd::LiveNodes registered_;
   etcd::HealthReports reports_;
@@ -93,7 +96,7 @@ class Roles {
   Leads leads_;
   Steward steward_{catalog_};
   Repairer repairer_{catalog_};
-  CensusTaker census_taker_{catalog_, eras_, config_relay_};
+  CensusTaker census_taker_{catalog_, eras_, proved_, config_relay_};
   Witness witness_;
   Collector collector_{catalog_, logs_, leads_, census_taker_};
   DiskWatcher disk_watcher_;

@@ -113,6 +113,24 @@ Result<> SecureRestored(const Catalog& catalog, const SeenRun& seen) {
   return {};
 }
 
+// Each node that is heard puts its runs back in the present era. So an answer of an earlier one is on none of those.
+Result<> CheckKeepNothingAlone(const Catalog& catalog, std::span<const NodeId> unheard) {
+  const auto is_old_answer = [era = catalog.census.era()](const RunEntry& entry) {
+    return entry.stage == RunStage::kSettled && IsAnswer(entry.status) && entry.era() < era;
+  };
+  for (const auto& [entry, revision, checksum] : TRY(ListDespiteDamage(catalog, is_old_answer))) {
+    if (!is_old_answer(entry)) continue;
+    const std::vector<NodeId> holders = entry.Holders();
+    const auto holder = std::ranges::find_first_of(holders, unheard);
+    if (holder == holders.end()) continue;
+    return Fail(ErrorKind::kUnavailable,
+                "{} may have the last copy of run {}; start it, or if it is lost for good, use `tine cluster remove "
+                "--force`",
+                ToString(*holder), ToString(entry.id));
+  }
+  return {};
+}
+
 }  // namespace
 
 UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover,
@@ -426,7 +444,10 @@ Result<CountDuties::Reply> UserService::Serve(const std::string& /*user*/, Count
     if (view->live.empty()) return NotJoined();
     duties.awaited = TRY(catalog_.census.ReadUnheard());
     std::erase_if(duties.awaited, [&](NodeId node) { return !is_named(node) || view->live.contains(node); });
-    if (!duties.awaited.empty()) return duties;
+    if (!duties.awaited.empty()) {
+      TRY(CheckKeepNothingAlone(catalog_, duties.awaited));
+      return duties;
+    }
   }
   // A node that is being drained may keep runs that etcd does not know of yet.
   TRY(catalog_.census.ReadComplete());

@@ -21,6 +21,7 @@ constexpr std::chrono::milliseconds kLongestPause = 2s;
 constexpr std::size_t kNodesAskedAtOnce = 8;
 // After etcd has restarted, every node needs a proof. Only the first few ask all the others, and the rest ask them.
 constexpr std::size_t kCanvassers = 3;
+constexpr auto kTimeToPassOn = 2s;
 constexpr std::size_t kAnswerThreads = 4;
 constexpr std::size_t kMaxQueued = 1024;
 
@@ -43,6 +44,12 @@ bool IsAheadOf(const RunEntry& held, const RunEntry& entry) {
 }
 
 }  // namespace
+
+Result<> CheckIsLatest(etcd::KeyValueStore& bare, const ClusterConfig& cluster) {
+  const auto latest = ConfigTable::Parse(TRY(bare.Read(etcd::kConfigKey)).value_or(etcd::Entry()).value);
+  if (!latest || latest->id != cluster.id || latest->generation <= cluster.generation) return {};
+  return Fail(ErrorKind::kUnavailable, "this node has yet to take up a change of the cluster");
+}
 
 Witness::Witness(const Catalog& catalog, etcd::KeyValueStore& bare, etcd::EraStore& eras, etcd::ProvedStore& store,
                  const ConfigRelay& configs, bool etcd_is_sites)
@@ -69,22 +76,19 @@ void Witness::Run(const std::stop_token& stop) {
       if (pause == kLongestPause && std::exchange(reported, proved.error().message) != proved.error().message) {
         spdlog::warn("cannot tell whether etcd has forgotten any run: {}", reported);
       }
-      if (!Sleep(pause, stop)) return;
+      if (!offers_.Sleep(pause, stop)) return;
     }
   }
 }
 
 Result<> Witness::SeekProof(Stretch stretch, bool is_late, const std::stop_token& stop) {
   const ClusterConfig cluster = configs_.config();
-  const auto latest = ConfigTable::Parse(TRY(bare_.Read(etcd::kConfigKey)).value_or(etcd::Entry()).value);
-  if (latest && latest->id == cluster.id && latest->generation > cluster.generation) {
-    return Fail(ErrorKind::kUnavailable, "this node has yet to take up a change of the cluster");
-  }
+  TRY(CheckIsLatest(bare_, cluster));
   const std::vector<NodeId> witnesses = etcd_is_sites_ ? cluster.AllNodes() : WitnessesOf(cluster);
   std::optional<std::vector<NodeId>> unheard;
   if (!witnesses.empty()) {
     TRY(Introduce(stretch));
-    unheard = Canvass(cluster, witnesses, is_late, stop);
+    unheard = Canvass(stretch, cluster, witnesses, is_late, stop);
   }
   bool has_compared = false;
   {
@@ -121,7 +125,7 @@ Result<> Witness::Introduce(Stretch stretch) {
   return {};
 }
 
-std::optional<std::vector<NodeId>> Witness::Canvass(const ClusterConfig& cluster, std::vector<NodeId> nodes,
+std::optional<std::vector<NodeId>> Witness::Canvass(Stretch stretch, const ClusterConfig& cluster, std::vector<NodeId> nodes,
                                                     bool is_late, const std::stop_token& stop) {
   nodes = catalog_.peers.view()->LiveFirst(std::move(nodes));
   std::set<NodeId> unheard(nodes.begin(), nodes.end());
@@ -132,20 +136,40 @@ std::optional<std::vector<NodeId>> Witness::Canvass(const ClusterConfig& cluster
     rest = rest.subspan(some.size());
     const auto replies = Errand(catalog_.peers, stop).AskAll(some, request_);
     for (std::size_t i = 0; i < some.size(); ++i) {
-      if (!replies[i]) continue;
+      // By an earlier configuration, it may have let a break pass.
+      if (!replies[i] || replies[i]->generation < cluster.generation) continue;
       if (replies[i]->standing == kProved) return std::nullopt;
       // It knows of nodes that we do not. We soon will, since it puts its configuration back into etcd.
       if (replies[i]->generation > cluster.generation) return std::vector{some[i]};
       if (replies[i]->standing == kCompared) unheard.erase(some[i]);
       if (some[i] < catalog_.peers.self()) seniors.push_back(*replies[i]);
     }
-    if (unheard.empty()) return std::nullopt;
+    if (unheard.empty()) {
+      PassOn(stretch, nodes, stop);
+      return std::nullopt;
+    }
     if (takes_over || seniors.size() < kCanvassers || rest.empty()) continue;
     // A cut may keep from the first few the very nodes that this one reaches.
     takes_over = is_late && Reaches(seniors.front().unheard, stop);
     if (!takes_over) return seniors.front().unheard;
   }
   return std::vector(unheard.begin(), unheard.end());
+}
+
+void Witness::PassOn(Stretch stretch, std::vector<NodeId> nodes, const std::stop_token& stop) {
+  {
+    const MutexLock lock(mutex_);
+    found_in_ = stretch;
+  }
+  std::erase(nodes, catalog_.peers.self());
+  nodes.resize(std::min(nodes.size(), kNodesAskedAtOnce));
+  Vouch offer = request_;
+  offer.has_proof = true;
+  const auto has_proof = [](const Result<Vouch::Reply>& reply) { return reply && reply->standing == kProved; };
+  for (const Deadline give_up = After(kTimeToPassOn); !nodes.empty() && !Passed(give_up);) {
+    const std::size_t heirs = std::ranges::count_if(Errand(catalog_.peers, stop).AskAll(nodes, offer), has_proof);
+    if (heirs >= std::min(nodes.size(), kCopies - 1) || !Sleep(kFirstPause, stop)) return;
+  }
 }
 
 bool Witness::Reaches(std::span<const NodeId> nodes, const std::stop_token& stop) {
@@ -200,10 +224,13 @@ Result<Vouch::Reply> Witness::Testify(const Vouch& request) {
   if (TRY(eras_.Read(NonceKey(request.asker))).value_or(etcd::Entry()).value != request.nonce) {
     return Fail(ErrorKind::kUnavailable, "{} uses another etcd", ToString(catalog_.peers.self()));
   }
-  const Stretch stretch = store_.stretch();
+  // In this order, since a change of the configuration can be a break.
   Vouch::Reply reply{.standing = kProved, .generation = configs_.config().generation};
+  const Stretch stretch = store_.stretch();
   if (store_.Check()) return reply;
+  if (request.has_proof) offers_.Ring();
   const MutexLock lock(mutex_);
+  if (found_in_ == stretch) return reply;
   reply.standing = compared_in_ == stretch ? kCompared : kUnsure;
   reply.unheard = unheard_;
   return reply;

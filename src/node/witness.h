@@ -9,6 +9,9 @@
 
 namespace tine {
 
+// kUnavailable if etcd has a later configuration.
+Result<> CheckIsLatest(etcd::KeyValueStore& bare, const ClusterConfig& cluster);
+
 // Finds the proof that etcd/proved_store.h asks for, and helps other nodes to theirs. Either of these will do:
 //
 // - Another node has a proof, and no break since. That is so when only this one was away.
@@ -16,7 +19,7 @@ namespace tine {
 //   may be old without knowing it, and the third may know the result only as proposed. Every node is a witness of a
 //   site's etcd; for the cluster's own, see WitnessesOf.
 //
-// A node's word counts only if it uses the same etcd as the one that asks, and knows of no later configuration.
+// A node's word counts only if it uses the same etcd as the one that asks, and has the same configuration.
 // A node that misses a run opens a new era, which needs no proof, since the census hears every node.
 class Witness {
  public:
@@ -36,8 +39,11 @@ class Witness {
   // Leaves `request_`'s nonce in etcd.
   Result<> Introduce(Stretch stretch);
   // Those of `nodes` who have yet to speak, or nothing if there is a proof.
-  std::optional<std::vector<NodeId>> Canvass(const ClusterConfig& cluster, std::vector<NodeId> nodes, bool is_late,
-                                             const std::stop_token& stop);
+  std::optional<std::vector<NodeId>> Canvass(Stretch stretch, const ClusterConfig& cluster, std::vector<NodeId> nodes,
+                                             bool is_late, const std::stop_token& stop);
+  // Gives the first few a moment to take up the proof, before this node uses it. They could not find it again if this
+  // node died.
+  void PassOn(Stretch stretch, std::vector<NodeId> nodes, const std::stop_token& stop);
   // Whether the first few of them answer.
   bool Reaches(std::span<const NodeId> nodes, const std::stop_token& stop);
   Result<> CompareVaultWithEtcd();
@@ -57,9 +63,11 @@ class Witness {
 
   Mutex mutex_;
   std::optional<Stretch> compared_in_ GUARDED_BY(mutex_);
+  std::optional<Stretch> found_in_ GUARDED_BY(mutex_);    // It has heard every witness.
   std::optional<Stretch> refused_in_ GUARDED_BY(mutex_);  // It has asked the others, and got no proof.
   std::vector<NodeId> unheard_ GUARDED_BY(mutex_);
 
+  Wakeup offers_;       // Another node has a proof to pass on.
   WorkerPool answers_;  // Its own, since they wait for etcd.
   std::jthread thread_;
 };

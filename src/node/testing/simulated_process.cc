@@ -40,8 +40,7 @@ Result<> SimulatedProcess::Open(schedule::testing::SimulatedNode& scheduler) {
     return Fail(ErrorKind::kUnavailable, "it runs no member of etcd");
   };
   const auto avoid = [this](etcd::Unfit unfit) { unfit_ = std::move(unfit); };
-  std::function<std::uint64_t()> count_breaks;
-  if (site_etcd_) count_breaks = [this] { return etcd_.starts(); };
+  const auto count_breaks = [this] { return etcd_.starts(); };
   const auto count_lost_quorums = [this] { return member_ ? member_->lost_quorums() : 0; };
   roles_ = TRY(Roles::Start(config_, {wire_,
                                       store_,

@@ -1,0 +1,125 @@
+"""Rule 19: while the cluster is being changed, too, no run is acknowledged in a history that another could deny."""
+
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from harness.build import BUILD
+from harness.etcd import SiteEtcd
+from harness.forgetting import assert_cannot_tell, assert_kept, restart_together
+from harness.processes import wait_until
+
+HELLO = BUILD / "examples/hello"
+SMALL = "--slots", 1, "--memory", "256M"
+
+
+def sender(cluster):
+    pids = {node["id"]: node["pid"] for node in cluster.nodes()}
+    return lambda number, *node_ids: [os.killpg(pids[node_id], number) for node_id in node_ids]
+
+
+def await_census(cluster, unheard):
+    wait_until(lambda: f"waits for {unheard} to say" in cluster("ls").stderr, "the others have been heard", timeout_s=90)
+
+
+def assert_refused(cluster, *command, naming):
+    refused = cluster(*command)
+    assert refused.code == 4 and f"while {naming} could go on" in refused.stderr, refused
+
+
+def test_a_node_that_was_drained_during_a_pause_does_not_vouch_for_what_it_slept_through(start_cluster):
+    cluster = start_cluster(5, *SMALL)
+    send = sender(cluster)
+    cluster.check("cluster", "drain", "--node", "n4")
+    cluster.kill("n4")
+    send(signal.SIGSTOP, "n3")
+    cluster.check("cluster", "drain", "--node", "n3")
+    before = cluster.run(HELLO)
+    send(signal.SIGKILL, "n0", "n1", "n2")
+    restart_together(cluster, "n0", "n1", "n2")
+    wait_until(lambda: "n3, n4 to say" in (cluster.node("n0")["waiting"] or ""), "they wait for the others")
+    send(signal.SIGCONT, "n3")
+    wait_until(lambda: "n3, n4 to say" not in (cluster.node("n0")["waiting"] or ""), "n3 has spoken")
+    assert_cannot_tell(cluster, [("ls",)], naming="n4")
+    cluster.restart("n4")
+    assert_kept(cluster, before, cluster.run(HELLO))
+
+
+@pytest.mark.parametrize("copy", ["snapshot", "files"])
+def test_no_job_is_taken_while_a_move_to_another_etcd_is_being_undone(start_cluster, tmp_path, copy):
+    with SiteEtcd(tmp_path / "old") as old, SiteEtcd(tmp_path / "new") as new:
+        cluster = start_cluster(5, *SMALL, *old.flags)
+        cluster.down()
+        if copy == "snapshot":
+            old.back_up()
+            shutil.copy(tmp_path / "old/backup", tmp_path / "new/backup")
+            new.restore()
+        else:
+            new.kill(0)
+            shutil.rmtree(new.data_dir(0))
+            subprocess.run(["cp", "-a", old.data_dir(0), new.data_dir(0)], check=True)
+            new.start()
+
+        def move(source, target, *node_ids):
+            for node_id in node_ids:
+                file = cluster.dir / "nodes" / node_id / "cluster.toml"
+                file.write_text(file.read_text().replace(source.urls[0], target.urls[0]))
+            restart_together(cluster, *node_ids)
+
+        move(old, new, "n0", "n1", "n2", "n3", "n4")
+        wait_until(lambda: cluster("ls").code == 0, "every node has moved")
+        before = cluster.run(HELLO)
+        sender(cluster)(signal.SIGSTOP, "n3", "n4")
+        move(new, old, "n0", "n1", "n2")
+        await_census(cluster, "n3, n4")
+        assert_refused(cluster, "submit", HELLO, naming="n3, n4")
+        move(new, old, "n3", "n4")
+        wait_until(lambda: cluster("ls").code == 0, "every node has moved back")
+        assert_kept(cluster, before, cluster.run(HELLO))
+
+
+def test_an_etcd_that_starts_over_on_an_empty_disk_does_not_pass_for_a_new_cluster(start_cluster):
+    cluster = start_cluster(5, *SMALL)
+    before, send = cluster.run(HELLO), sender(cluster)
+    send(signal.SIGSTOP, "n1", "n2", "n3", "n4")
+    cluster.destroy("n0")
+    cluster.restart("n0")
+    cluster.check("cluster", "recover")
+    cluster.check("cluster", "add", "--nodes", 2)
+    await_census(cluster, "n1, n2, n3, n4")
+    assert_refused(cluster, "submit", HELLO, naming="n1, n2, n3, n4")
+    send(signal.SIGCONT, "n1", "n2", "n3", "n4")
+    wait_until(lambda: cluster("ls").code == 0, "every node has been heard", timeout_s=90)
+    assert_kept(cluster, before, cluster.run(HELLO))
+
+
+def test_members_that_are_drained_and_resumed_after_recover_are_still_waited_for(start_cluster):
+    cluster = start_cluster(7, *SMALL)
+    for node_id in "n0", "n1", "n2":
+        cluster.kill(node_id)
+    cluster.check("cluster", "recover")
+    draining = cluster.start("cluster", "drain", "--node", "n0,n1")
+    wait_until(lambda: "n6 now runs a member" in draining.text_so_far("stderr"), "their seats have moved", timeout_s=90)
+    draining.kill()
+    cluster.check("cluster", "resume", "--node", "n0,n1")
+    assert_refused(cluster, "submit", HELLO, naming="n0, n1, n2")
+
+
+def test_replace_after_recover_does_not_remove_the_last_holder_of_a_run(start_cluster):
+    cluster = start_cluster(3, *SMALL)
+    before = cluster.run(HELLO)
+    cluster.down()
+    for node_id in "n0", "n1":
+        for folder in "vault", "input-logs":
+            shutil.rmtree(cluster.dir / "nodes" / node_id / "data" / folder)
+    restart_together(cluster, "n0", "n1")
+    cluster.check("cluster", "recover")
+    replacing = cluster.start("cluster", "replace", "--node", "n2")
+    said = lambda: replacing.text_so_far("stderr")
+    wait_until(lambda: "n2 is removed" in said() or "may have the last copy" in said(), "it has decided", timeout_s=90)
+    cluster.restart("n2")
+    assert replacing.wait(90).code == 0
+    assert_kept(cluster, before)
