@@ -265,3 +265,18 @@ refused. The test still needs 300 forged files to load and to name their lines. 
 | `ModelClient`'s breach for a refused retry | Stricter, and sound: it looks before the call, and spares only a run that may have been purged. It cannot see a retry whose entry etcd has forgotten, or has yet to write |
 | `random_faults_test.cc` | Stricter: no job may need the guard against stalls, and there is one more scenario. The old seeds and limits stand |
 | `driver_test.cc` | Only added to. Its transport now takes a `Lacking`, which is a new message; the old tests still demand every blob |
+### A second reader of the changes for etcd, the census and the cluster's identity
+
+The reader wrote none of them, and read up to 2dd571b.
+
+| Change | Verdict |
+|---|---|
+| `census_test.cc` keeps a result with three disks lost | The old demand was L6 itself. The inputs are the same, and the outcome is as exact. One case still had its old name. **Renamed** |
+| Simulator: the administrator overrules a cluster of its own members | **Too wide**: it would have ended a needless wait with five members, and excused the seed's aborts. **Now only on a node that knows of fewer** |
+| Simulator: the census is the one that etcd has | Sound. The old one could be of a history that was forgotten |
+| Simulator: a member counts lost quorums | It calls the shipped code. But a node with no seat saw no break at all, so it always vouched. **It now counts every start of a member** |
+| Simulator: a client whose id is refused draws another | As the shipped one does. But a retry that was refused its own id would have run the job twice, unnoticed. Another reader found the same, and **that is now a breach** |
+| `test_denials.py` founds the emptied n0 | As strict: the same state is reached, and no assertion changed |
+| `test_misplaced_copies.py` takes the marks off | As strict for repair. What it no longer covers, `test_identity.py` demands to be refused untouched and then put right |
+| `test_paused_members.py`, `continuity_test.cc`, `test_etcd.h`, `tests/promises` | Only added to, or a parameter renamed. The defaults of the checker are as they were |
+| `run_table_test.cc` has another size | The version rose with it |

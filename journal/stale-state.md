@@ -4,10 +4,10 @@
 proofs that etcd has forgotten nothing: a cluster that needed none, a node that began with one, a break that left no sign, a second etcd. These rules replace the exceptions.
 
 1. **No process begins with a proof, and no configuration does without one.** `ProvedStore` has no switch any more. What differs is who must be heard (`WitnessesOf`): every node, unless etcd has five members of our own.
-   A node's word counts only if it finds the asker's nonce in *its* etcd, and knows of no later configuration.
+   A node's word counts only if it finds the asker's nonce in *its* etcd, and has the same configuration.
 2. **Continuity is shown, never assumed.** A member keeps its vote across the end of its etcd only if the log is sound up to the offset of etcd's own descriptor. A node with a seat counts a break whenever reports
    may clear a log and a quorum of the members have restarted. Any other node goes by its connections, and by Raft's term and index, which no proxy can hide.
-3. **A new history takes no job while the old one could go on.** For our own etcd, three members' nodes must have been heard in the new era. For a site's that has another id or other endpoints, all nodes must.
+3. **A new history takes no job while the old one could go on.** For our own etcd, three members' nodes must have been heard in the new era, even a first one. For a site's that has another id or other endpoints, or that a node has come back to, all nodes must.
 4. **No count of lost disks gives up a result.** The latest proposal is always adopted. A lead that lost to another had the same input log, so only its statistics can differ.
 
 | Option | Verdict, by argument |

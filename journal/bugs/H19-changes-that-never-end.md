@@ -10,4 +10,4 @@
 
 **Test:** `tests/test_overlapping_changes.py::test_a_node_that_is_gone_is_replaced_after_recover`, `test_up_starts_a_cluster_whose_add_was_interrupted`, `test_up_starts_the_nodes_that_an_interrupted_add_did_not_note_in_the_folder`, `test_a_node_that_dies_as_it_is_given_the_second_seat_is_removed` and `test_a_waiting_removal_ends_when_its_node_is_resumed`, which fail at 04c87ab.
 
-**Cost:** After `recover`, `replace` of a node that is down is as final as `remove --force`.
+**Cost:** After `recover`, `replace` of a node that is down is as final as `remove --force`, but for [NY4](NY4-replace-removed-the-last-holder.md).

@@ -76,7 +76,7 @@ TEST(Census, AHolderThatMissedARestoreCannotSendTheRunBackToTheBin) {
   }
 }
 
-TEST(Census, TheLatestProposalIsAdoptedUnlessThreeDisksAreLost) {
+TEST(Census, TheLatestProposalIsAdoptedHoweverManyDisksAreLost) {
   const RunEntry held = Entry(kRecorded, kBefore, 4);
   RunEntry earlier = Entry(kRecorded, kBefore, 3);
   earlier.parts.back().file = FileNamed("other results");

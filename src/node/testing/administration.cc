@@ -54,7 +54,10 @@ void Administration::OverruleWhenStuck() {
     if (!may_lack_proof) fine_at = cluster_.now();
     const NodeId node = may_lack_proof ? cluster_.AnyNode() : NodeId();
     if (!may_lack_proof || IsLost(node)) continue;
-    if (!administrator.IsToldToRecover(node)) fine_at = cluster_.now();
+    // Five members need no witnesses, so such a wait would be a needless one.
+    const SimulatedProcess* process = cluster_.process(node);
+    const bool needs_witnesses = cluster_.has_site_etcd() || (process != nullptr && process->cluster().etcd.size() < 5);
+    if (!needs_witnesses || !administrator.IsToldToRecover(node)) fine_at = cluster_.now();
     if (cluster_.now() < fine_at + kPatienceWithEtcd) continue;
     // A sound node that has its proof can vouch to all that reach it, so then the order must not be needed.
     const auto can_vouch = [&](NodeId other) {
