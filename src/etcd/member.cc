@@ -44,7 +44,8 @@ constexpr unsigned kFailuresBeforeRejoining = 3;
 constexpr unsigned kFailuresBeforeTrouble = 5;
 
 constexpr const char* kCharterFile = "charter";
-constexpr std::uint8_t kVersion = 1;
+constexpr std::uint8_t kVersion = 2;
+constexpr std::size_t kSeatsWithoutWitnesses = 5;
 
 // A charter, as it is stored and sent.
 struct Sealed {
@@ -156,6 +157,10 @@ Member::Wait Member::wait() const {
                     fmt::join(missing, ", "))};
   }
   if (heard_.size() - emptied.size() >= QuorumOf(heard_.size()) || !CouncilLocked().AnyHasLog()) {
+    if (!report_.cleared && LacksTwoVotersLocked()) {
+      return {"etcd cannot prove that it has forgotten nothing, since two of its members had no vote when it stopped; use `tine cluster recover`",
+              /*needs_recover=*/true};
+    }
     if (!Passed(last_quorum_ + kLongWithoutQuorum)) return {};
     return {
         "etcd has no quorum, though all its nodes answer; check their disks and etcd's ports, and failing that use "
@@ -362,7 +367,8 @@ bool Member::SeekClearance() {
   std::unique_lock lock(mutex_);
   const std::vector<LogReport> reports = ReportsLocked();
   const bool may_lack_a_voter = options_.generation > 0 && Passed(last_quorum_ + kTurn);
-  const bool by_reports = options_.members.size() == 1 || IsClearedByReports(options_.self, reports) ||
+  const bool by_reports = options_.members.size() == 1 ||
+                          (IsClearedByReports(options_.self, reports) && !LacksTwoVotersLocked()) ||
                           (may_lack_a_voter && MayAllThreeRun(options_.self, reports));
   const bool others_vote = OtherVotersLocked() > 0;
   lock.unlock();
@@ -524,6 +530,7 @@ Result<> Member::Attend() {
     if (changed && options_.generation > 0 && seat_->CountVoters().value_or(0) > options_.members.size())
       evicting_ = true;
     TendVacancies();
+    if (const Result<> noted = NoteVoters(); !noted) spdlog::debug("cannot count etcd's voters: {}", noted.error().message);
   }
   if (!applied) voting_ = false;  // Now, since the stamp may wait for a slow disk.
   const Result<> stamped =
@@ -575,6 +582,15 @@ void Member::TendVacancies() {
   // Not in the first beat with a quorum, when the others have yet to say that they vote.
   if (!any_absent || *voters <= heard_voters || !voting_) return;
   std::ignore = Seat(staying, stop_).EvictStrangers();  // If it fails, the next beat tries again.
+}
+
+// Only `recover` or a change of the cluster takes the vote from a member that has its disk.
+Result<> Member::NoteVoters() {
+  const std::size_t seats = options_.members.size();
+  const bool may_lack = seats >= kSeatsWithoutWitnesses && (options_.generation > 0 || charter_.lineage.restorations > 0);
+  Charter charter = charter_;
+  charter.lacks_two_voters = may_lack && TRY(seat_->CountVoters()) + 2 <= seats;
+  return charter == charter_ ? Result<>() : Adopt(charter);
 }
 
 Result<> Member::Audit() {
@@ -733,6 +749,15 @@ bool Member::MayReportsRevivePastLocked() const {
     any_waits |= is_ours && heard->charter.has_log() && !heard->report.cleared;
   }
   return any_waits && heard_.size() - voted >= QuorumOf(heard_.size());
+}
+
+// Then two old disks may be most of the voters, so reports prove nothing; and with five seats no witness is asked.
+bool Member::LacksTwoVotersLocked() const {
+  const auto says_so = [&](const Charter& charter) {
+    return charter.lacks_two_voters && charter.lineage == charter_.lineage;
+  };
+  return heard_.size() >= kSeatsWithoutWitnesses &&
+         (says_so(charter_) || std::ranges::any_of(heard_, [&](const auto& one) { return one && says_so(one->charter); }));
 }
 
 std::vector<LogReport> Member::ReportsLocked() const {

@@ -98,6 +98,7 @@ class Member {
   void NoteFailure();
   Result<> Attend();
   void TendVacancies();
+  Result<> NoteVoters();
   Result<> Audit();
   Result<> Restamp(Charter::Phase phase);
   Result<> Restore();
@@ -111,6 +112,7 @@ class Member {
   std::vector<Life> LivesLocked() const;
   bool IsReportDueLocked() const;
   bool MayReportsRevivePastLocked() const;
+  bool LacksTwoVotersLocked() const;
   // All are empty if ours is out of date.
   std::vector<LogReport> ReportsLocked() const;
   std::size_t OtherVotersLocked() const;

@@ -269,6 +269,74 @@ TEST(EtcdMembers, ANodeThatLostItsSeatDuringAPauseDoesNotVouchForTwoOldDisks) {
   });
 }
 
+// The last two seats have no votes, and their nodes are down until `they_return`. So n0 and n1 commit by themselves, and then get old disks.
+void ForgetARunAmongThreeVoters(SimulatedCluster& cluster, Scenario& scenario, Time they_return) {
+  const auto votes = [&](NodeId node) { return cluster.process(node) && cluster.process(node)->votes(); };
+  scenario.Await("three vote", [&] { return votes(NodeId{0}) && votes(NodeId{1}) && votes(NodeId{2}); });
+  scenario.SaveRun();
+  cluster.RunFor(10s);
+  cluster.Crash(NodeId{2}, they_return - cluster.now());
+  cluster.RunFor(10s);
+  for (const NodeId node : {NodeId{0}, NodeId{1}}) cluster.disk(node).TakeCopy();
+  ModelClient& client = scenario.SaveRun();
+  cluster.RunFor(they_return - 1s - cluster.now());
+  cluster.Crash(NodeId{5}, 40s);
+  for (const NodeId node : {NodeId{0}, NodeId{1}}) cluster.Crash(node, 500ms), cluster.disk(node).RollBack();
+  cluster.threads().Start(cluster.client_host(), [&] { client.KeepAsking(200ms); });
+  cluster.RunFor(50s);
+  if (cluster.process(NodeId{0})->needs_recover()) scenario.Recover();
+  scenario.Finish("it is served again", [&] {
+    while (!client.Verify()) cluster.threads().Sleep(1s);
+  });
+}
+
+TEST(EtcdMembers, TwoOldDisksDenyNoRunWhileTwoSeatsHaveBeenVacantSinceARecovery) {
+  CheckScenario(2, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    const Time they_return = cluster.now() + 150s;
+    for (std::uint32_t id = 0; id < 5; ++id) cluster.Crash(NodeId{id}, id < 3 ? 1s : 150s);
+    cluster.RunFor(5s);
+    scenario.Recover();
+    ForgetARunAmongThreeVoters(cluster, scenario, they_return);
+  });
+}
+
+// The `moved` seats have gone to nodes that died before they had a vote.
+void InterruptADrainOfTwo(SimulatedCluster& cluster, Scenario& scenario, std::uint32_t moved, bool is_resumed) {
+  cluster.RunEtcdOnNodes();
+  scenario.SaveRun();
+  const Time they_return = cluster.now() + 150s;
+  ClusterConfig& config = cluster.config();
+  const auto write_config = [&] {
+    ++config.generation;
+    scenario.Finish("the cluster is changed", [&] {
+      std::ignore = cluster.Ask(NodeId{0}, EncodeRequest(UserRequest(WriteConfig{config})), kAdministrator);
+    });
+    cluster.RunFor(10s);
+  };
+  for (const std::uint32_t id : {3, 4, 6, 7}) cluster.Crash(NodeId{id}, 150s);
+  cluster.RunFor(10s);
+  for (const NodeId node : {NodeId{3}, NodeId{4}}) config.inactive[node] = NodeState::kDraining;
+  write_config();
+  for (std::uint32_t seat = 3; seat < 3 + moved; ++seat) {
+    const HostPort address = config.address(NodeId{seat + 3});
+    config.etcd[seat] = {NodeId{seat + 3}, {address.host, 1}, {address.host, 2}};
+    write_config();
+  }
+  if (is_resumed) config.inactive.clear(), write_config();
+  ForgetARunAmongThreeVoters(cluster, scenario, they_return);
+}
+
+TEST(EtcdMembers, TwoOldDisksDenyNoRunAfterADrainOfTwoMembersWasInterrupted) {
+  for (const auto& way : {std::pair(0U, false), {0U, true}, {1U, false}, {2U, true}}) {
+    SCOPED_TRACE(::testing::PrintToString(way));
+    CheckScenario(2, 8, [=](SimulatedCluster& cluster, Scenario& scenario) {
+      InterruptADrainOfTwo(cluster, scenario, way.first, way.second);
+    });
+  }
+}
+
 TEST(EtcdMembers, AProofOutlivesTheNodeThatFoundIt) {
   CheckScenario(12, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
     scenario.SaveRun();
