@@ -280,3 +280,9 @@ The reader wrote none of them, and read up to 2dd571b.
 | `test_misplaced_copies.py` takes the marks off | As strict for repair. What it no longer covers, `test_identity.py` demands to be refused untouched and then put right |
 | `test_paused_members.py`, `continuity_test.cc`, `test_etcd.h`, `tests/promises` | Only added to, or a parameter renamed. The defaults of the checker are as they were |
 | `run_table_test.cc` has another size | The version rose with it |
+
+One change of that reader's own, which another should read:
+
+| Change | Why it is as strict |
+|---|---|
+| `ARunWhosePurgeIsForgottenDoesNotCountAsCopied` lets the run count if every part is whole and pinned on three disks | It was wrong: it took the files to be gone after 60 s. In a quarter of its seeds a vault still has them, at 76cbc53 too, and repair makes true copies. A change elsewhere moved seed 1 there. A run that counts without its copies is a breach as before, and the seeds and timing are the same |

@@ -6,7 +6,7 @@
 
 **Cause:** From the logs and from reading. The three rightly give up their logs of the old history. `GreatestLog` in `src/etcd/restart_rule.cc` then counts them as lost logs of the new one, in which they never voted. They are a majority of the seats, so nobody is cleared.
 
-**Fix:** None yet. The rule would have to know which seats have voted since `recover`, and an old disk must not be able to understate that.
+**Fix:** None yet. The rule would have to know which seats have voted since `recover`, and an old disk must not be able to understate that. Nor would that be enough: two voters can both have old disks, as in [NY7](NY7-five-seats-and-three-voters.md), so every node would have to be heard as well. The second `recover` does just that.
 
 **Test:** `tests/test_restart_after_recover.py::test_a_power_cut_after_recover_needs_no_second_recover`, which is expected to fail.
 

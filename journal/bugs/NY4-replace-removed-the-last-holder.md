@@ -6,7 +6,7 @@
 
 **Cause:** the fix for [H19](H19-changes-that-never-end.md) removed any such node that the census waited for.
 
-**Fix:** it waits, and names the run, while etcd lists an answer on that node which no other has put back. A run that etcd has forgotten too cannot be known, so the manual says that `replace` is then for nodes that are gone.
+**Fix:** it waits, and names the run, while etcd lists an answer on that node which no other has put back. etcd may have forgotten the run too, so it also waits if those nodes and the disks known to be lost are three.
 
 **Test:** `tests/test_histories.py::test_replace_after_recover_does_not_remove_the_last_holder_of_a_run`, which fails at 247e310.
 

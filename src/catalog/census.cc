@@ -119,9 +119,9 @@ Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::func
   }
 }
 
-Result<std::vector<NodeId>> CensusTable::ReadUnheard() {
+Result<Census> CensusTable::ReadPresent() {
   const Census census = TRY(Read()).census;
-  return census.era == era() ? census.unheard : std::vector<NodeId>();
+  return census.era == era() ? census : Census();
 }
 
 Result<bool> CensusTable::KnowsEveryRun() {

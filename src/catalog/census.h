@@ -54,8 +54,8 @@ class CensusTable {
   Result<Census> Update(const ClusterConfig& cluster, const std::function<void(Census&)>& change);
   // kUnavailable, which says for whom, until every node has been heard.
   Result<Census> ReadComplete();
-  // Those that the present era's is known to wait for.
-  Result<std::vector<NodeId>> ReadUnheard();
+  // An empty one, if the present era's has yet to begin.
+  Result<Census> ReadPresent();
   // Whether a run may be accepted. Not while those who are unheard could go on with the history that this era has
   // replaced, since there they would deny it. The error says for whom it waits.
   Result<> CheckAdmits(const ClusterConfig& cluster, const Census& census) const;

@@ -220,6 +220,7 @@ TEST(Recovery, ALateRequestUndoesNoLaterOne) {
 TEST(Recovery, ARunWhosePurgeIsForgottenDoesNotCountAsCopied) {
   CheckScenario(2, 4, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient& client = scenario.SaveRun();
+    const std::vector<Part> parts = scenario.EntryOf(client).parts;
     cluster.disk(cluster.etcd_host()).TakeCopy();
     scenario.Finish("it is purged", [&] { client.Stop(/*remove=*/true), client.Purge(); });
     cluster.RunFor(60s);
@@ -229,7 +230,14 @@ TEST(Recovery, ARunWhosePurgeIsForgottenDoesNotCountAsCopied) {
     cluster.RunFor(60s);
     scenario.Finish("the short runs are counted", [&] {
       const Result<Bytes> reply = cluster.Ask(NodeId{0}, EncodeRequest(UserRequest(CountShortRuns())));
-      if (!reply || DecodeReply<std::uint64_t>(*reply) != 1U) cluster.Breach("it counts as copied");
+      if (reply && DecodeReply<std::uint64_t>(*reply) == 1U) return;
+      // Some vault may not have freed the files yet, and then repair makes true copies.
+      const std::vector<NodeId> nodes = cluster.config().AllNodes();
+      Census disks(cluster, nodes);
+      for (const Part& part : parts) {
+        const auto has_copy = [&](NodeId node) { return disks.CheckCopy(node, client.run(), part).has_value(); };
+        if (!reply || std::ranges::count_if(nodes, has_copy) < 3) cluster.Breach("it counts as copied");
+      }
     });
   });
 }
