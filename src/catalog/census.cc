@@ -175,7 +175,10 @@ Result<> CensusTable::CheckAdmits(const ClusterConfig& cluster, const Census& ce
   return Fail(ErrorKind::kUnavailable,
               "etcd {}, and no job is taken while {} could go on with the old one; start them{}, or if they are "
               "lost for good, use `tine cluster remove --force`",
-              site_ ? "has been replaced" : is_first_era() ? "may have started over" : "has started over", NameNodes(awaited), site_ ? " on this same etcd" : "");
+              site_            ? "has been replaced"
+              : is_first_era() ? "may have started over"
+                               : "has started over",
+              NameNodes(awaited), site_ ? " on this same etcd" : "");
 }
 
 std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& current, etcd::Era now) {

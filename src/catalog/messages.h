@@ -63,7 +63,7 @@ struct Vouch {
     TINE_FIELDS(standing, generation, unheard)
   };
   NodeId asker{};
-  std::string nonce;  // The asker has put it into etcd. A node that does not find it there speaks of another etcd.
+  std::string nonce;       // The asker has put it into etcd. A node that does not find it there speaks of another etcd.
   bool has_proof = false;  // So a node that has none should ask now.
   TINE_FIELDS(asker, nonce, has_proof)
 };

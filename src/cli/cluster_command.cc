@@ -105,7 +105,8 @@ Result<> Recover(const Flags& flags) {
     return {};
   }
   std::cerr << fmt::format(
-      "{}. It takes new jobs unless the nodes that are away could go on with the old etcd. Runs that were under way are not run again: once "
+      "{}. It takes new jobs unless the nodes that are away could go on with the old etcd. Runs that were under way "
+      "are not run again: once "
       "every node is up or removed, each has its result put back, or is aborted\n"
       "start the nodes that are down, or use `tine cluster remove --force` or `replace` on them\n",
       TRY(ClientConfig::Load(flags.folder)).cluster.site_etcd

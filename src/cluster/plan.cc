@@ -149,7 +149,10 @@ Result<> ChangeOneSeat(ClusterConfig& cluster, const std::set<NodeId>& ready, st
     }
   }
   if (voting == seats.size()) TRY(fresh);
-  return Fail(ErrorKind::kUnavailable, "only {} of etcd's {} members are ready; start the others, or if they are lost, remove them all in one command", voting, seats.size());
+  return Fail(
+      ErrorKind::kUnavailable,
+      "only {} of etcd's {} members are ready; start the others, or if they are lost, remove them all in one command",
+      voting, seats.size());
 }
 
 }  // namespace tine

@@ -40,8 +40,8 @@ struct Charter {
   Phase phase = Phase::kEmpty;
   std::uint64_t nonce = 0;  // Drawn afresh each time it becomes empty, so that no founder can be a founder twice.
   Lineage lineage;
-  std::vector<Stamp> stamps;  // The latest that it knows of for each member, itself included.
-  Revision revision = 0;      // The latest that it is known to have applied. 0: it has not voted with this log.
+  std::vector<Stamp> stamps;      // The latest that it knows of for each member, itself included.
+  Revision revision = 0;          // The latest that it is known to have applied. 0: it has not voted with this log.
   bool lacks_two_voters = false;  // Of five, when it last counted them.
   TINE_FIELDS(phase, nonce, lineage, stamps, revision, lacks_two_voters)
   bool operator==(const Charter&) const = default;

@@ -158,8 +158,10 @@ Member::Wait Member::wait() const {
   }
   if (heard_.size() - emptied.size() >= QuorumOf(heard_.size()) || !CouncilLocked().AnyHasLog()) {
     if (!report_.cleared && LacksTwoVotersLocked()) {
-      return {"etcd cannot prove that it has forgotten nothing, since two of its members had no vote when it stopped; use `tine cluster recover`",
-              /*needs_recover=*/true};
+      return {
+          "etcd cannot prove that it has forgotten nothing, since two of its members had no vote when it stopped; use "
+          "`tine cluster recover`",
+          /*needs_recover=*/true};
     }
     if (!Passed(last_quorum_ + kLongWithoutQuorum)) return {};
     return {
@@ -530,7 +532,8 @@ Result<> Member::Attend() {
     if (changed && options_.generation > 0 && seat_->CountVoters().value_or(0) > options_.members.size())
       evicting_ = true;
     TendVacancies();
-    if (const Result<> noted = NoteVoters(); !noted) spdlog::debug("cannot count etcd's voters: {}", noted.error().message);
+    if (const Result<> noted = NoteVoters(); !noted)
+      spdlog::debug("cannot count etcd's voters: {}", noted.error().message);
   }
   if (!applied) voting_ = false;  // Now, since the stamp may wait for a slow disk.
   const Result<> stamped =
@@ -587,7 +590,8 @@ void Member::TendVacancies() {
 // Only `recover` or a change of the cluster takes the vote from a member that has its disk.
 Result<> Member::NoteVoters() {
   const std::size_t seats = options_.members.size();
-  const bool may_lack = seats >= kSeatsWithoutWitnesses && (options_.generation > 0 || charter_.lineage.restorations > 0);
+  const bool may_lack =
+      seats >= kSeatsWithoutWitnesses && (options_.generation > 0 || charter_.lineage.restorations > 0);
   Charter charter = charter_;
   charter.lacks_two_voters = may_lack && TRY(seat_->CountVoters()) + 2 <= seats;
   return charter == charter_ ? Result<>() : Adopt(charter);
@@ -757,7 +761,8 @@ bool Member::LacksTwoVotersLocked() const {
     return charter.lacks_two_voters && charter.lineage == charter_.lineage;
   };
   return heard_.size() >= kSeatsWithoutWitnesses &&
-         (says_so(charter_) || std::ranges::any_of(heard_, [&](const auto& one) { return one && says_so(one->charter); }));
+         (says_so(charter_) ||
+          std::ranges::any_of(heard_, [&](const auto& one) { return one && says_so(one->charter); }));
 }
 
 std::vector<LogReport> Member::ReportsLocked() const {

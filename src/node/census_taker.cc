@@ -16,8 +16,13 @@ constexpr std::chrono::milliseconds kAdmissionPollInterval = 200ms;
 
 }  // namespace
 
-CensusTaker::CensusTaker(const Catalog& catalog, etcd::EraStore& eras, const etcd::ProvedStore& proved, ConfigRelay& configs)
-    : catalog_(catalog), eras_(eras), proved_(proved), configs_(configs), thread_(std::bind_front(&CensusTaker::Run, this)) {}
+CensusTaker::CensusTaker(const Catalog& catalog, etcd::EraStore& eras, const etcd::ProvedStore& proved,
+                         ConfigRelay& configs)
+    : catalog_(catalog),
+      eras_(eras),
+      proved_(proved),
+      configs_(configs),
+      thread_(std::bind_front(&CensusTaker::Run, this)) {}
 
 void CensusTaker::Run(const std::stop_token& stop) {
   std::vector<NodeId> unheard;

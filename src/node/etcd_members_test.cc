@@ -269,7 +269,8 @@ TEST(EtcdMembers, ANodeThatLostItsSeatDuringAPauseDoesNotVouchForTwoOldDisks) {
   });
 }
 
-// The last two seats have no votes, and their nodes are down until `they_return`. So n0 and n1 commit by themselves, and then get old disks.
+// The last two seats have no votes, and their nodes are down until `they_return`. So n0 and n1 commit by themselves,
+// and then get old disks.
 void ForgetARunAmongThreeVoters(SimulatedCluster& cluster, Scenario& scenario, Time they_return) {
   const auto votes = [&](NodeId node) { return cluster.process(node) && cluster.process(node)->votes(); };
   scenario.Await("three vote", [&] { return votes(NodeId{0}) && votes(NodeId{1}) && votes(NodeId{2}); });
@@ -342,7 +343,9 @@ TEST(EtcdMembers, AProofOutlivesTheNodeThatFoundIt) {
     scenario.SaveRun();
     const std::vector<NodeId> nodes = cluster.config().AllNodes();
     for (const NodeId node : nodes) cluster.Crash(node, 1s + cluster.dice().Below(3000ms));
-    const auto is_proved = [&](NodeId node) { return cluster.roles(node) && cluster.roles(node)->proved_store().Check(); };
+    const auto is_proved = [&](NodeId node) {
+      return cluster.roles(node) && cluster.roles(node)->proved_store().Check();
+    };
     scenario.Await("one has a proof", [&] { return std::ranges::any_of(nodes, is_proved); });
     cluster.Destroy(*std::ranges::find_if(nodes, is_proved));
     scenario.SaveRun();

@@ -66,7 +66,7 @@ class Roles {
   const bool etcd_is_sites_;
   std::atomic<Deadline> orders_expire_at_;
   std::atomic<std::uint64_t> config_confirmed_at_ = 0;  // By the count of its connections' breaks.
-  ClusterConfig cluster_;  // These belong to those handlers.
+  ClusterConfig cluster_;                               // These belong to those handlers.
   etcd::LiveNodes registered_;
   etcd::HealthReports reports_;
   health::Verdicts verdicts_;

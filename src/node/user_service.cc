@@ -113,7 +113,8 @@ Result<> SecureRestored(const Catalog& catalog, const SeenRun& seen) {
   return {};
 }
 
-// Each node that is heard puts its runs back in the present era. So an answer of an earlier one may be on none of those.
+// Each node that is heard puts its runs back in the present era. So an answer of an earlier one may be on none of
+// those.
 Result<> CheckKeepNothingAlone(const Catalog& catalog, std::span<const NodeId> unheard) {
   const auto is_old_answer = [era = catalog.census.era()](const RunEntry& entry) {
     return entry.results() != nullptr && !IsOnlyProposed(entry) && IsAnswer(entry.status) && entry.era() < era;
@@ -137,11 +138,13 @@ Result<> CheckAreFewerThanCopies(const Census& census, const ClusterView& view, 
                                  std::size_t successors) {
   const auto is_old = [&](NodeId node) { return std::to_underlying(node) + successors < view.hosts.size(); };
   for (const NodeId node : census.unheard) {
-    if (view.live.contains(node)) return Fail(ErrorKind::kUnavailable, "{} has yet to say which runs it keeps", ToString(node));
+    if (view.live.contains(node))
+      return Fail(ErrorKind::kUnavailable, "{} has yet to say which runs it keeps", ToString(node));
   }
   if (unheard.size() + std::ranges::count_if(census.lost, is_old) < kCopies) return {};
   return Fail(ErrorKind::kUnavailable,
-              "{} may have the last copy of a run that etcd has forgotten; start them, or if they are lost for good, use `tine cluster remove --force`",
+              "{} may have the last copy of a run that etcd has forgotten; start them, or if they are lost for good, "
+              "use `tine cluster remove --force`",
               NameNodes(unheard));
 }
 

@@ -125,8 +125,9 @@ Result<> Witness::Introduce(Stretch stretch) {
   return {};
 }
 
-std::optional<std::vector<NodeId>> Witness::Canvass(Stretch stretch, const ClusterConfig& cluster, std::vector<NodeId> nodes,
-                                                    bool is_late, const std::stop_token& stop) {
+std::optional<std::vector<NodeId>> Witness::Canvass(Stretch stretch, const ClusterConfig& cluster,
+                                                    std::vector<NodeId> nodes, bool is_late,
+                                                    const std::stop_token& stop) {
   nodes = catalog_.peers.view()->LiveFirst(std::move(nodes));
   std::set<NodeId> unheard(nodes.begin(), nodes.end());
   std::vector<Vouch::Reply> seniors;
