@@ -9,58 +9,189 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [L1](L1-two-old-disks-of-three.md) | Two old disks of three gave a second answer | fixed |
 | [L2](L2-stale-node-vouched.md) | A node with an old configuration vouched for an old etcd | fixed |
 | [L3](L3-log-overwritten-in-place.md) | A member's log went back in place under a paused node | fixed |
+| [L4](L4-systemd-unit-keeps-the-first-configuration.md) | Under the systemd unit, one old disk in a grown cluster gave a second answer | fixed |
 | [L5](L5-restored-behind-a-proxy.md) | A site's etcd was restored behind a proxy, unnoticed | fixed |
 | [L6](L6-result-given-up-after-two-losses.md) | The manual's steps after two losses threw a result away | fixed |
 | [L7](L7-recover-undone.md) | One old disk, or pauses, undid `recover` | fixed |
 | [L8](L8-moving-to-another-etcd.md) | Moving to another etcd node by node denied runs | fixed |
+| [L9](L9-new-credentials-split-a-cluster.md) | New credentials split a cluster on a site's etcd | fixed |
+| [L10](L10-emptied-first-node-founds-a-cluster.md) | An emptied first node founded a cluster of its own | partly fixed |
+| [L11](L11-another-clusters-data-folder.md) | Another cluster's data folder purged every run, or redirected every node | fixed |
+| [L12](L12-twin-takes-copies.md) | A node that ran twice was credited with copies that it lacked | fixed |
 | [L13](L13-writes-after-failed-sync.md) | Writing went on after a failed sync | fixed |
 | [L14](L14-passing-read-error.md) | A passing read error deleted sound data | fixed |
 | [L15](L15-interrupted-salvage.md) | An interrupted salvage emptied TINE_HOME | fixed |
 | [L16](L16-wrong-byte-in-the-log.md) | One wrong byte in a vault's log dropped all later runs | fixed |
 | [L17](L17-small-file-on-a-rotten-copy.md) | A run was acknowledged on a small file that was already rotten | fixed |
+| [L18](L18-taken-id.md) | A job whose id was taken got the other run's answer | fixed |
 | [L19](L19-export-not-synced.md) | `export` was not synced, and one that failed destroyed the last | fixed |
 | [L20](L20-import-stores-nothing.md) | `import` succeeded, and the run could not be read or expired at once | fixed |
 | [L21](L21-one-slow-clock.md) | One slow clock expired new runs, or skipped the bin | fixed |
 | [L22](L22-repair-gives-up-a-sound-copy.md) | Repair gave up a sound copy, and `replicas` named a node with none | fixed |
 | [L23](L23-acknowledged-without-copies.md) | A run was called acknowledged though its copies were gone | fixed |
 | [L24](L24-cut-input-logs.md) | A result contradicted text that had been shown | fixed |
+| [L25](L25-holder-made-a-leads-write.md) | "a lead that had been replaced wrote to it", in the simulator | fixed |
 | [W1](W1-reaped-sandbox-loses-writes.md) | A sandbox that was killed for memory lost its task's writes | fixed |
 | [W2](W2-scan-overwrites-constants.md) | The scan overwrote constants among the code | fixed |
 | [W3](W3-rdtsc-after-data.md) | `rdtsc` after a few bytes of data ran natively | fixed |
+| [W4](W4-stores-lost-where-a-stream-was.md) | Stores were lost in memory that was taken for a library's bookkeeping | fixed |
 | [W5](W5-descriptor-numbers-collide.md) | Two tasks' descriptor numbers collided | fixed |
+| [W6](W6-only-of-a-view.md) | `only()` of a view or a column dropped every write | fixed |
+| [W7](W7-stores-blend.md) | Two stores to one place blended, with no conflict | fixed |
 | [W8](W8-peek-shows-a-namesake.md) | `peek` and `blame` answered about a namesake | fixed |
 | [W9](W9-replay-and-diff-miss-differences.md) | `replay` and `diff` succeeded though runs differed | fixed |
 | [W10](W10-relative-paths-are-lost.md) | A bench's log and waveform at relative paths were lost | fixed |
 | [W11](W11-seek-on-a-childs-stream.md) | A seek on a child's stream gave its parent the wrong data | fixed |
 | [W12](W12-mapped-file-reads-as-zeros.md) | A mapped file read as zeros after `madvise` or `mremap` | fixed |
+| [W13](W13-wrappers-call-another-function.md) | Wrappers changed what a program computes | fixed |
+| [W14](W14-old-constructors.md) | Constructors in `.ctors` never ran | fixed |
 | [W15](W15-readsome-reads-nothing.md) | `readsome` found nothing in a file | fixed |
 | [W16](W16-grandchilds-errors-are-lost.md) | A grandchild's stderr went to the wrong file | fixed |
 | [W17](W17-reader-torn-by-a-join.md) | A library's reader skipped and repeated lines after a child had used it | partly fixed |
+| [W18](W18-wild-loads.md) | A load from the marks or the monitor depends on the node | open, after a real attempt |
+| [W19](W19-writes-lost-in-silence.md) | A grown vector lost stores, a capture got two owners, and `rand` changed | partly fixed |
 | [W20](W20-small-silent-differences.md) | Six rare uses of the C library differed from a plain build | fixed |
 | [W21](W21-stale-result.md) | A failed `run` left an earlier `--result` | fixed |
+| [S1](S1-forged-excerpt.md) | Any user chose what gdb showed for another's run | fixed |
+| [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
+| [S4](S4-job-crashes-every-lead.md) | A job that crashed its lead was led by each node in turn | fixed |
+| [S5](S5-etcd-fills-for-good.md) | Jobs with long arguments filled etcd for good | partly fixed |
 | [S6](S6-local-accounts.md) | Any local account read a vault, and could keep a node from starting | fixed |
+| [S7](S7-planted-slurm-data-folder.md) | Under Slurm, another account had a node overwrite the owner's file | fixed |
+| [S8](S8-removed-node-still-uses-etcd.md) | A removed node could still read and rewrite etcd | partly fixed |
+| [S9](S9-other-sizes-stall-repair.md) | One job stalled the repair of another user's run | fixed |
+| [S10](S10-small-requests-swell-nodes.md) | Tiny requests swelled every node, and aborted others' jobs | fixed |
 | [S11](S11-scan-spins-after-removal.md) | Removed jobs kept every node spinning in the scan | fixed |
+| [S12](S12-long-names-end-ls.md) | Long names ended `ls` for everybody | fixed |
+| [S13](S13-strangers-fill-the-ports.md) | Silent connections shut everybody out, or swelled etcd | fixed |
+| [S14](S14-memory-beyond-the-budget.md) | A program took memory far beyond its node's budget | fixed |
+| [H1](H1-replaced-lead-retires.md) | A replaced lead retired its successor's memory | fixed |
+| [H2](H2-second-root-waits-for-the-first.md) | The root's second attempt waited for a lock that its first held | fixed |
+| [H3](H3-remakes-wait-for-a-second-try.md) | Remakes deadlocked behind a second try | fixed |
+| [H4](H4-new-root-starves-its-remake.md) | A new root kept the seat that its own remake needed | fixed |
+| [H5](H5-damaged-spill-file.md) | A damaged spill file hung or stalled a job | fixed |
+| [H6](H6-stopped-sandbox.md) | One stopped sandbox blocked every later join | fixed |
+| [H7](H7-nested-columns-are-refused.md) | A child that filled a matrix by nested columns was refused | fixed |
+| [H8](H8-many-files-never-acknowledged.md) | A run with many output files was never acknowledged on slow disks | fixed |
+| [H9](H9-job-that-fits-is-aborted.md) | A job that fits was aborted after one loss | fixed |
+| [H10](H10-hangs-past-max-ticks.md) | Hangs escaped `max_ticks` | partly fixed |
 | [H11](H11-peek-runs-out.md) | `peek` and `blame` failed on bulky reducers, or ran out of descriptors | fixed |
 | [H12](H12-large-packets.md) | A node that dropped large packets kept its runs, and stalled jobs | fixed |
+| [H13](H13-emptied-member-kept-out.md) | An emptied member could not rejoin beside a slow one | fixed |
+| [H14](H14-etcd-killed-thrice.md) | Etcd was killed three times, and was not started again | fixed |
+| [H15](H15-two-members-applied-nothing.md) | Two members that applied nothing stopped the cluster | fixed |
+| [H16](H16-power-cut-while-a-seat-is-dropped.md) | A power cut during a drain left no quorum | fixed |
+| [H17](H17-recover-undone-or-obeyed-late.md) | `recover` was undone, or an old one was obeyed | fixed |
 | [H18](H18-roster-froze-after-a-restore.md) | The list of live nodes froze after a site's etcd was restored | fixed |
+| [H19](H19-changes-that-never-end.md) | `replace`, `up`, `remove` and `drain` never succeeded after an interruption or a loss | fixed |
+| [H20](H20-wrong-byte-in-the-administrators-file.md) | One wrong byte in the administrator's file was spread | fixed |
+| [H21](H21-half-overwritten-section.md) | Reading a half-overwritten section restarted the root | fixed |
+| [H22](H22-out-of-threads.md) | A node that was out of threads hung for good | fixed |
 | [H23](H23-fst-waveforms-crash.md) | Verilator's `--trace-fst` crashed | fixed |
+| [H24](H24-uncaught-exceptions.md) | Commands died of uncaught exceptions, or hung for lack of threads | fixed |
+| [H25](H25-fetch-gave-up.md) | A fetch gave up after 6 s, just after one holder was cut off and another killed | partly fixed |
+| [H26](H26-crawling-worker.md) | A worker that hardly ran blocked its job | fixed |
+| [H27](H27-flaky-tests.md) | Three tests failed now and then | fixed |
+| [H28](H28-thousand-small-nodes.md) | A plain job was aborted for memory on 1,000 small nodes | partly fixed |
 | [B1](B1-long-output-name.md) | One long name withheld the other outputs | fixed |
 | [B2](B2-logs-calls-a-run-lost.md) | `logs` said that a sound run was lost | fixed |
 | [B3](B3-aborted-replay-is-a-mismatch.md) | An aborted replay was called a mismatch | fixed |
 | [B4](B4-bad-first-page.md) | Three wrong bytes shut every command out of TINE_HOME | fixed |
+| [B5](B5-large-outputs-ignore-timeout.md) | `--timeout` and `cancel` did not stop a run with large outputs | fixed |
+| [B6](B6-memory-outside-any-account.md) | Reruns, `--junit`, pipes and replays passed `--memory` | fixed |
+| [B7](B7-client-that-never-left.md) | A job was aborted for a client that never left | fixed |
+| [B8](B8-commands-at-once.md) | Two administrator's commands at once spoiled each other | fixed |
+| [B9](B9-bookkeeping-conflicts.md) | The libraries' bookkeeping gave false conflicts | fixed |
 | [B10](B10-getpwuid-fails-the-task.md) | `getpwuid` failed the task | fixed |
 | [B11](B11-readme-blame.md) | The README's `blame` example was refused | fixed |
 | [B12](B12-leaking-cuts.md) | The harness's cuts leaked | fixed |
+| [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
+| [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | open, not tried |
+| [ND1](ND1-last-label-of-a-computed-goto.md) | A program with a computed goto was refused as "may be data" | fixed |
+| [ND2](ND2-paced-reads-outlive-their-clients.md) | Reads that waited their turn outlived their clients | fixed |
+| [ND3](ND3-own-gzopen-with-zlib.md) | A program with its own `gzopen` does not link with `-lz` | open, not tried |
+| [NE1](NE1-rolling-restart-of-a-sites-etcd.md) | Restarting a site's members in turn stopped a cluster that had a node down | fixed |
+| [NG1](NG1-replaced-lead-told-once.md) | A replaced lead was told so only once | fixed |
+| [NG2](NG2-false-restart-of-a-new-root.md) | A child that was ahead of a new root restarted it | fixed |
+| [NG3](NG3-denials-counted-over-the-run.md) | Remakes that never ended counted against their task | fixed |
+| [NG4](NG4-new-root-taken-for-a-remake.md) | A node that led again took its root for a remake | fixed |
+| [NG5](NG5-dead-home.md) | Children waited for a home that had died | fixed |
+| [NG6](NG6-no-guard-against-a-stall.md) | Nothing ended a run that stood still | fixed |
+| [NG7](NG7-crawling-owner.md) | A node that hardly runs keeps the tasks that it has lent to itself | partly fixed |
+| [NH1](NH1-copies-of-a-log-that-differ.md) | A new lead held five times the input log, if its copies differed | fixed |
+| [NI1](NI1-new-cluster-over-old-data.md) | `up` made a new cluster over one that had lost its cluster.toml | fixed |
 | [NL1](NL1-lost-reply.md) | A reply that was lost in a cut kept its caller waiting for a minute | fixed |
+| [NL2](NL2-hog-leaves-holes.md) | A child that was never joined could still abort its job, by holes in the heap | fixed |
+| [NM1](NM1-unmarked-stores-where-a-stream-was.md) | A store without marks is lost where a stream was abandoned | open, after a real attempt |
+| [NQ1](NQ1-suspicions-of-the-security-review.md) | What the security review suspected | fixed |
 | [NR1](NR1-calls-that-pretended.md) | A dozen system calls pretended to succeed, or gave another answer than Linux | fixed |
 | [NR2](NR2-time-zone-is-silently-utc.md) | `TZ=Europe/Berlin` gave UTC | fixed |
 | [NS1](NS1-ldmxcsr-differs.md) | `ldmxcsr` had one answer on AMD and another on Intel | fixed |
+| [NS2](NS2-endless-configuration.md) | A configuration file that never ends hung the command | fixed |
+| [NS3](NS3-tiny-stack.md) | `tine run` crashed at `ulimit -s 64` | fixed |
+| [NS4](NS4-cancel-succeeds-too-soon.md) | `cancel` exited with 0 though the run had not stopped | fixed |
 | [NV1](NV1-unsynced-proposal-is-adopted.md) | A restarted node spoke for a manifest that it had never synced | fixed |
 | [NV2](NV2-unopened-host-file.md) | A live run was called aborted if its host file could not be opened | fixed |
 | [NV3](NV3-failed-import-keeps-its-space.md) | An import that fails before etcd has it is never abandoned by its holders | dismissed |
+| [NW1](NW1-variable-with-a-wrapped-name.md) | A program's variable called `quick_exit` or `tzset` read as machine code | fixed |
+| [NW2](NW2-long-map-stops-the-link.md) | A large program could not be linked | fixed |
+| [NW3](NW3-childs-stream-on-an-inherited-descriptor.md) | A stream that a child made with `fdopen` repeated its file | fixed |
+| [NW4](NW4-growth-with-another-allocator.md) | A `pmr::vector` or a short string that grew still lost a sibling's stores | fixed |
+| [NW5](NW5-mappings-across-joins.md) | Stores to a shared mapping that a child had made or grown missed the file | fixed |
+| [NW6](NW6-ticks-change-assembly.md) | Counting ticks changed what inline assembly meant | fixed |
+| [NW7](NW7-fortran-crashes-at-exit.md) | A program with libgfortran crashed as it ended | fixed |
+| [NW8](NW8-fread-taken-for-a-refill.md) | A large `fread` in a child and then its parent failed the task | fixed |
+| [NW9](NW9-zone-with-digits-is-utc.md) | The path of a missing time zone gave UTC if it had a digit | fixed |
+| [NW10](NW10-table-that-the-flow-reaches.md) | The scan still overwrote a table that the flow seemed to reach | partly fixed |
+| [NX1](NX1-missing-pack-is-deleted.md) | A pack that was missing for a while was deleted when it came back | fixed |
+| [NX2](NX2-unread-runs-lose-their-chunks.md) | Runs in an unread index lost their chunks | fixed |
+| [NX3](NX3-removed-run-comes-back.md) | A removed run came back from an unread index | fixed |
+| [NX4](NX4-ruined-end-of-the-log.md) | Damage to the last commit in TINE_HOME's log undid it in silence | partly fixed |
+| [NX5](NX5-growing-run-counts-newcomers.md) | A run with fewer than three holders counted newcomers that had no copy | fixed |
+| [NX6](NX6-settled-behind-the-census.md) | A holder settled a run after it had told the census otherwise | fixed |
+| [NX7](NX7-proposal-on-one-disk.md) | A job is aborted with the one disk that had its proposal | open, not tried |
+| [NX8](NX8-logs-shows-nothing.md) | `logs` printed nothing, and succeeded, while etcd was slow | fixed |
+| [NY1](NY1-sleeper-vouched.md) | A node that was drained during a pause vouched for two old disks | fixed |
+| [NY2](NY2-moving-back-to-an-etcd.md) | Moving back to an earlier etcd took jobs beside the later one | fixed |
+| [NY3](NY3-jobs-beside-the-old-members.md) | Two more ways to take jobs while the old members could go on | fixed |
+| [NY4](NY4-replace-removed-the-last-holder.md) | `replace` after `recover` removed the last holder of a run | fixed |
+| [NY5](NY5-etcd-could-not-read-its-list.md) | Etcd refused everybody if it might not look into its node | fixed |
+| [NY6](NY6-proof-died-with-its-finder.md) | The only proof of etcd died with the node that found it | fixed |
+| [NY7](NY7-five-seats-and-three-voters.md) | Five seats had three voters, and two old disks denied a run | fixed |
+| [NZ1](NZ1-crowd-of-readers-hung-up-on.md) | A crowd of honest readers was hung up on | fixed |
+| [NZ2](NZ2-audit-reads-all-of-etcd.md) | The audit of a member read all of etcd into its node | fixed |
+| [NZ3](NZ3-id-of-a-purged-run.md) | A job that drew the id of a purged run was refused | fixed |
+| [NZ4](NZ4-import-lengthens-ls.md) | An import could still end `ls` for everybody | fixed |
+| [NZ5](NZ5-large-runs-with-adjacent-ids.md) | Large runs with adjacent ids inflate one page of a listing | partly fixed |
+| [NZ6](NZ6-many-inputs-on-slow-disks.md) | Thousands of inputs on slow disks would never be accepted | fixed |
+| [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | partly fixed |
+| [K8](K8-replaced-leads-proposal.md) | A replaced lead's proposal may be adopted | dismissed |
+| [K11](K11-results-given-up.md) | Results were given up, and a client was told of one that was lost | fixed |
+| [K15](K15-wrong-byte-in-memory.md) | A byte that goes wrong in memory is believed | partly fixed |
+| [K16](K16-two-eras-with-one-number.md) | Two eras could have one number | partly fixed |
 | [K17](K17-purge-without-a-tombstone.md) | A full disk let a purged run go without its tombstone | fixed |
+| [K18](K18-vault-in-another-node.md) | A vault that was put into another node was trimmed, or not served | fixed |
 | [K19](K19-losses-while-repair-lags.md) | Runs were lost while repair lagged | dismissed |
 | [K20](K20-recorded-run-is-not-repaired.md) | A recorded run's parts are not repaired while all holders of one part are down | dismissed |
-| [K22](K22-late-write-of-a-submission.md) | A paused node can write a submission whose holders have let go | dismissed |
+| [K22](K22-late-write-of-a-submission.md) | A paused node can write a submission whose holders have let go | fixed |
+| [K23](K23-first-configuration-has-no-checksum.md) | A cluster.toml that no command has changed has no checksum | fixed |
+| [K24](K24-what-the-scan-cannot-see.md) | An undefined flag can reach a reader by a computed address | partly fixed |
+| [K28](K28-slurm-builds-a-cluster-round-old-disks.md) | A Slurm allocation built a new cluster round old disks | fixed |
+| [K29](K29-proofs-that-rest-on-time.md) | Two proofs rested on time | partly fixed |
+| [K32](K32-credentials-do-not-expire.md) | Credentials never expire | dismissed |
 | [K33](K33-libdw-in-the-node.md) | Libdw parsed a user's file inside the node | fixed |
+| [K34](K34-requests-outside-the-budget.md) | Large requests could take a node over its budget | partly fixed |
+| [K35](K35-taken-over-monitor.md) | A program that takes over its monitor uses memory that is not counted | partly fixed |
+| [K36](K36-import-under-any-id.md) | Any user could import a forged run under an id of their choice | fixed |
+| [K44](K44-jobs-that-never-finished.md) | Jobs that never finished in the simulator | partly fixed |
+| [K45](K45-seat-dropped-beside-a-late-member.md) | Etcd lost its quorum as a seat was dropped | open, not tried |
+| [K46](K46-repair-rewrites-for-ever.md) | Repair rewrote a run's entry for ever | fixed |
+| [K47](K47-half-working-nodes-not-judged.md) | Some half-working nodes are never judged | partly fixed |
+| [K51](K51-hog-that-is-never-joined.md) | A child that is never joined can still have its job aborted | open, not tried |
+| [K55](K55-log-on-restarted-replicas.md) | A job is aborted though two copies of its input log are whole | open, not tried |
+| [K57](K57-full-disk-is-not-freed.md) | A full disk may not be freed | open, not tried |
+| [K63](K63-undone-by-etcd.md) | A removal or a change of weight can be undone | open, not tried |
+| [K64](K64-wrong-key-in-a-lone-member.md) | One wrong key in a lone member aborts the runs under way | open, not tried |
+| [K65](K65-unreadable-runs-count-as-copied.md) | `cluster status` left out runs whose entries could not be read | fixed |
+| [K68](K68-xalloc-conflicts.md) | Children that each call `xalloc` conflict | open, not tried |
