@@ -286,3 +286,21 @@ One change of that reader's own, which another should read:
 | Change | Why it is as strict |
 |---|---|
 | `ARunWhosePurgeIsForgottenDoesNotCountAsCopied` lets the run count if every part is whole and pinned on three disks | It was wrong: it took the files to be gone after 60 s. In a quarter of its seeds a vault still has them, at 76cbc53 too, and repair makes true copies. A change elsewhere moved seed 1 there. A run that counts without its copies is a breach as before, and the seeds and timing are the same |
+
+## A last reader, up to 76b2526
+
+The reader wrote none of these, and built nothing: the tests were run, but no fix was taken out again. With this, every test file that has lost a line since 04c87ab has had a second reader.
+
+| Change | Verdict |
+|---|---|
+| `ARunWhosePurgeIsForgottenDoesNotCountAsCopied` | The old premise was wrong, and a run that counts without its copies is still a breach. But it is **weaker in what it reaches**: only seed 0 of its two still loses the files, and nothing demands that one does. With the copies there, any reply passes. Traced in seed 1: two vaults spare all that was put since the submission, until repair pins the files. That is `Holdings::Expect`, which waits 10 minutes for a file that was offered and not pinned. A wait of 11 minutes, where it has 60 s, should bring the old assertion back |
+| `ALeadThatHasNotHeardOfANewEra...`, replaced | As strict for the rule: the same faults and seeds, and it looks all through 5 s where it looked once. It excuses only a holder that has the run as settled once `AwaitPins` returns, which is what the census sees too. Like the old one, it does not demand that any word came late. It passes 40 seeds |
+| `test_a_long_task_on_a_lead_that_hardly_runs_is_backed_up` | **Weaker than it was**: the backup may take 300 s, where it had 30. It was then expected to fail, and is not a test of 04c87ab. The child takes 9 s of a processor here and is given about one, so it still needs a backup. On a much faster host it might not, and unlike its sibling it does not demand more attempts than tasks. It should |
+| `SurvivesForgedSymbolsAndDebugInformation`, tightened | Sound, and still **weaker than at 04c87ab**, where every forged file had to load. That is the cost of NW10. Only one refusal is excused, fewer than 15 times, and only if `.symtab` alone is its cause. The seed is the same, and 300 files must load as they were forged |
+| `short_run_counter_test.cc` | As strict: the same listing, inputs and demands |
+| `link_command_test.cc`, `forge.cc`, `model_task.h`, `simulated_node.*` | They follow an interface, or are only added to. No demand changed |
+| `damage_test.cc`'s `pread` | The old fault strikes as before. The new one needs a hole, which no old test makes |
+| `harness/command.py`, `harness/etcd.py`, `test_hostile_programs.py`, `test_peek.py`, `tests/promises` | New options with the old defaults, imports, and new tests. The checker's default kinds of job are the same, in the same order |
+| The harness's `is_running` | Stricter wherever a test waits for an end |
+| The simulator's breaks for a node with no seat, and its narrower excuses for proposals and for `recover` | Each is stricter than what it replaced |
+| Three planted bugs | All the patches apply. Two are the same bugs. `acknowledge_onto_a_broken_index` now leaves the alarm's check in, so it is harder to catch. We did not see whether they are still caught |
