@@ -93,6 +93,18 @@ def test_a_function_may_have_the_name_of_one_of_zlibs_though_that_is_linked(tine
     assert compare(tine, tmp_path, "main.o", "own.o", "-lz") == "2"
 
 
+@pytest.mark.xfail(reason="ND4: any archive named libc.a is taken for the system's", strict=False)
+@pytest.mark.parametrize("own, use", [("int quick_exit(int a) { return a + 1; }", "quick_exit(1)"), ("int on_exit = 2;", "on_exit")],
+                         ids=["function", "variable"])
+def test_a_namesake_may_be_in_an_archive_with_the_name_of_the_c_library(tine, tmp_path, own, use):
+    (tmp_path / "own.c").write_text(own)
+    (tmp_path / "main.c").write_text(
+        f'extern int printf(const char*, ...), quick_exit(int), on_exit;\nint main(void) {{ printf("%d", {use}); }}')
+    sh(tmp_path, "clang-19", "-w", "-c", "own.c", "main.c")
+    sh(tmp_path, "ar", "rc", "libc.a", "own.o")
+    assert compare(tine, tmp_path, "main.o", tmp_path / "libc.a") == "2"
+
+
 def test_a_program_with_a_long_map_is_linked(tine, tmp_path):
     names = [f"signal{n}_" + "x" * 4000 for n in range(9000)]
     (tmp_path / "signals.s").write_text(

@@ -8,7 +8,7 @@
 
 **Fix:** links that drop only large packets or bulk are [H12](H12-large-packets.md), and a slow processor is [H26](H26-crawling-worker.md). The rest was not tried.
 
-**Test:** none for the rest. Each is a delay and no failure, which a short test on a loaded host cannot tell from the load.
+**Test:** `tests/test_admitted_holes.py::test_a_disk_that_is_slow_only_for_real_work_is_found_out`, expected to fail. Lossy links and the late finding of a hung disk have none.
 
 **Cost:** none.
 

@@ -8,7 +8,7 @@
 
 **Fix:** none. Its log is on three disks and its blobs are shared by hash, so there is little to give back.
 
-**Test:** none. Whether the child gets its share before the rest of the job needs it is a race.
+**Test:** `tests/test_admitted_holes.py::test_children_that_are_never_joined_cannot_abort_a_job_that_nearly_fills_its_node`, expected to fail. It is a race, so it may pass.
 
 **Cost:** none.
 

@@ -8,7 +8,7 @@
 
 **Fix:** none. The abort was chosen over that.
 
-**Test:** none that is quick, since the abort comes after a wait of a minute.
+**Test:** `tests/test_admitted_holes.py::test_a_job_goes_on_from_two_restarted_replicas_of_its_input_log`, expected to fail. It takes a minute, and passes if the third replica is restarted too.
 
 **Cost:** none.
 

@@ -8,8 +8,8 @@
 
 **Fix:** none. Tombstones are meant to stay.
 
-**Test:** none, since it takes a file of many gigabytes.
+**Test:** `tests/test_admitted_holes.py::test_a_large_run_can_be_removed_from_a_full_disk`, expected to fail. Its run has 20,000 small outputs, which is enough. With 10 outputs, or one input of 512 MiB, `rm` works.
 
 **Cost:** none.
 
-**Known issue:** On a disk that is completely full, purging a run with a file of very many gigabytes may free nothing until a little room is made by hand. A node's `vault.damaged-*` folders are never read again, and may be deleted for that.
+**Known issue:** On a disk that is completely full, removing or purging a run with many thousands of outputs, or a file of very many gigabytes, may free nothing until a little room is made by hand. A node's `vault.damaged-*` folders are never read again, and may be deleted for that.

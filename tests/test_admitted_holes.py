@@ -1,0 +1,109 @@
+"""Faults and shortages that Tine does not yet get over. journal/bugs has a page for each."""
+
+import os
+import signal
+import subprocess
+import time
+
+import pytest
+
+from harness.build import REPO, TINE
+from harness.disks import can_mount
+from harness.etcd import SiteEtcd
+from harness.half_working import HalfWorkingCluster
+from harness.processes import is_running, wait_until
+
+WATCHES_THE_CLOCK = r"""
+#include <tine/tine.h>
+#include <cstdio>
+int main() {
+  const auto end = tine::io::now() + std::chrono::seconds(15);
+  tine::fork([] { puts("started"); }).join();
+  while (tine::io::now() < end) {
+    for (volatile int i = 0; i < 50'000'000; i = i + 1) continue;
+  }
+}
+"""
+
+NEARLY_FILLS_A_NODE = """
+#include <tine/tine.h>
+#include <cstdlib>
+#include <string>
+void Name(int count, char letter) {
+  for (int i = 0; i < count; ++i) tine::output(std::to_string(i) + std::string(200, letter), {});
+}
+int main(int, char** argv) {
+  const auto never_joined = tine::fork_each(atoi(argv[1]), [](std::size_t) { Name(100, 'x'); });
+  tine::fork([] {
+    for (const auto end = tine::io::now() + std::chrono::seconds(3); tine::io::now() < end;) {
+      for (volatile int i = 0; i < 10'000'000; i = i + 1) continue;
+    }
+  }).join();
+  Name(72'000, 'y');
+}
+"""
+
+MANY_OUTPUTS = """
+#include <tine/tine.h>
+#include <string>
+int main() {
+  for (long i = 0; i < 20'000; ++i) tine::output(std::to_string(i), std::as_bytes(std::span(&i, 1)));
+}
+"""
+
+
+@pytest.mark.xfail(reason="K47: only the probe is judged, until a real call takes 2 s", strict=False)
+def test_a_disk_that_is_slow_only_for_real_work_is_found_out(tmp_path, compile_program):
+    program = compile_program(REPO / "tests/faults/neighbours.cc")
+    with HalfWorkingCluster(tmp_path / "c") as cluster:
+        cluster.up(3, "--slots", 1, "--memory", "256M", bad_disks=["n2"])
+        node = cluster.dir / "nodes/n2"
+        (node / "bad-file").symlink_to(node / "data/input-logs")
+        cluster.set_disk("n2", sync_ms=1000, transfer_ms=1000)
+        deadline = time.monotonic() + 20
+        while cluster.health()["n2"] == "ok":
+            began = time.monotonic()
+            assert cluster.run(program, "--", 1, 2, 1, "clock", timeout_s=60).code == 0
+            now = time.monotonic()
+            assert now < deadline, f"n2 counts as healthy, though the last job took {now - began:.1f} s"
+
+
+@pytest.mark.xfail(reason="K55: replicas that have restarted cannot show that their copies are whole", strict=False)
+def test_a_job_goes_on_from_two_restarted_replicas_of_its_input_log(start_cluster, compile_program, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(6, "--slots", 1, "--memory", "256M", *site.flags)
+        running = cluster.start_run(compile_program(WATCHES_THE_CLOCK))
+        run = wait_until(running.run_id, "the run is accepted")
+        wait_until(lambda: "started" in running.text_so_far(), "the job has used the time")
+        replicas = {copy.parents[2].name for copy in cluster.dir.glob(f"nodes/*/data/input-logs/{run}*")}
+        lead = cluster.lead_of(run)
+        pids = {node["id"]: node["pid"] for node in cluster.nodes()}
+        stopped = [lead, *sorted(replicas - {lead})]
+        for node_id in stopped:
+            os.killpg(pids[node_id], signal.SIGKILL)
+        wait_until(lambda: not any(is_running(pids[node_id]) for node_id in stopped), "they have ended")
+        for node_id in stopped[:-1]:
+            cluster.restart(node_id)
+        outcome = cluster.wait(run, timeout_s=120)
+        assert outcome.code == 0, outcome.stderr
+
+
+@pytest.mark.xfail(reason="K51: what they took before they were held back stays taken", strict=False)
+def test_children_that_are_never_joined_cannot_abort_a_job_that_nearly_fills_its_node(tine, compile_program):
+    for children in 0, 4000, 4000, 4000:  # How much they take is a race.
+        outcome = tine("run", "--memory", "128M", "--slots", 2, compile_program(NEARLY_FILLS_A_NODE), "--", children)
+        assert outcome.code == 0, f"with {children} such children: {outcome.stderr}"
+
+
+@pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
+@pytest.mark.xfail(reason="K57: one transaction deletes it all, and needs more room than the reserve has", strict=False)
+def test_a_large_run_can_be_removed_from_a_full_disk(tine, compile_program):
+    script = """
+        mount -t tmpfs -o size=128m disk "$TINE_HOME" && run=$("$0" run "$1" 2>&1 | sed -n 's/^tine: run \\(.*\\): ok,.*/\\1/p')
+        cat /dev/zero >"$TINE_HOME/filler" 2>/dev/null
+        "$0" rm "${run:?}"
+    """
+    tine.home.mkdir()
+    done = subprocess.run(["unshare", "-rm" if os.geteuid() else "-m", "sh", "-c", script, TINE, compile_program(MANY_OUTPUTS)],
+                          env=tine.env, capture_output=True, text=True, timeout=120)
+    assert done.returncode == 0, done.stderr
