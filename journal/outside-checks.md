@@ -23,7 +23,7 @@ No check was loosened, and no procedure of the recorder had to change for the ne
 
 ## Runs
 
-Every run is here, each made once. About three ran at a time, on a host of 32 cores that other work kept at a load of 50 to 160, so times say little.
+Every run is here, each made once. About three ran at a time, on a host of 32 cores that other work kept at a load of 30 to 160, so times say little.
 Seeds 31, 10 and 21 have the arguments that broke promises at 04c87ab. Most runs that were not acknowledged were cancelled, never fetched, or references on one node.
 
 | Commit | Arguments | Faults | Runs acknowledged | Verdict | Notes |
@@ -54,6 +54,10 @@ Seeds 31, 10 and 21 have the arguments that broke promises at 04c87ab. Most runs
 | 46d7944 | `--seed 122 --nodes 3 --seconds 110 --faults old_disks_and_lagging_member,stale,errors,kill --taken-ids --writers 2` | 10 | 111 of 165 | Held (57 checks) |  |
 | 46d7944 | `--seed 123 --nodes 9 --seconds 110 --faults severe,disks,errors,replace --taken-ids --writers 3` | 7 | 187 of 252 | Held (55 checks) |  |
 | 46d7944 | `--seed 124 --nodes 5 --seconds 110 --faults errors,flip_vault,leads,brief --taken-ids --writers 3` | 13 | 321 of 392 | Held (57 checks) |  |
+| 76b2526 | `--seed 7341 --nodes 4 --seconds 170 --faults changes,severe,two_old_disks,admin --noise --taken-ids --writers 3` | 16 | 160 of 223 | Held (57 checks) |  |
+| 76b2526 | `--seed 7342 --nodes 9 --seconds 170 --faults severe,disks,log_back_in_place,replace --noise --taken-ids --writers 3` | 19 | 238 of 308 | Held (58 checks) |  |
+| 76b2526 | `--seed 7343 --nodes 3 --seconds 150 --faults old_disks_and_lagging_member,stale,errors,kill --taken-ids --writers 2` | 12 | 276 of 341 | Held (58 checks) |  |
+| 76b2526 | `--seed 7344 --nodes 5 --seconds 170 --faults engine,spill,leads --memory 96M --heavy --writers 2` | 32 | 192 of 241 | Held (58 checks) |  |
 | 04c87ab | `--seed 100 --nodes 5 --seconds 100 --faults log_back_in_place,stop_a_sandbox --taken-ids --writers 2` | 4 | 227 of 285 | **Broke P1 P2 P3 P4 P7 P10 P11 P12 P13 P14 P16 P17 P18 P20 P26 P35 P36 P37 P45 P46 P47 P53 P57 P62 P69 P77** | A control, on the old commit: the additions can fail. The wrong answers follow taken ids (L18), and the cluster stuck after a log went back. Not traced one by one |
 
-Without the control, that is 26 records, 50,607 commands, 5,370 acknowledged runs and 493 faults.
+Without the control, that is 30 records, 58,011 commands, 6,236 acknowledged runs and 572 faults.
