@@ -9,7 +9,7 @@ import pytest
 
 from harness.build import BUILD
 from harness.etcd import SiteEtcd
-from harness.forgetting import assert_cannot_tell, assert_kept, restart_together
+from harness.forgetting import assert_cannot_tell, assert_kept, back_up, restart_together
 from harness.processes import wait_until
 
 HELLO = BUILD / "examples/hello"
@@ -120,6 +120,25 @@ def test_replace_after_recover_does_not_remove_the_last_holder_of_a_run(start_cl
     replacing = cluster.start("cluster", "replace", "--node", "n2")
     said = lambda: replacing.text_so_far("stderr")
     wait_until(lambda: "n2 is removed" in said() or "may have the last copy" in said(), "it has decided", timeout_s=90)
+    cluster.restart("n2")
+    assert replacing.wait(90).code == 0
+    assert_kept(cluster, before)
+
+
+def test_replace_after_recover_spares_the_last_holder_beside_two_old_disks(start_cluster):
+    cluster = start_cluster(3, *SMALL)
+    cluster.run(HELLO)
+    put_back = back_up(cluster, ["n0", "n1"])
+    before = cluster.run(HELLO)
+    assert before.result["acknowledged"]
+    cluster.down()
+    put_back()
+    restart_together(cluster, "n0", "n1")
+    cluster.check("cluster", "recover")
+    replacing = cluster.start("cluster", "replace", "--node", "n2")
+    said = lambda: replacing.text_so_far("stderr")
+    wait_until(lambda: "n2 is removed" in said() or "may have the last copy" in said(), "it has decided", timeout_s=90)
+    assert "n2 is removed" not in said(), (said(), cluster("wait", before.result["run"]), cluster("ls"))
     cluster.restart("n2")
     assert replacing.wait(90).code == 0
     assert_kept(cluster, before)

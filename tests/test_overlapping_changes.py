@@ -4,6 +4,8 @@ import concurrent.futures
 import threading
 import tomllib
 
+import pytest
+
 from harness.build import BUILD
 from harness.forgetting import assert_kept, restart_together
 from harness.processes import wait_until
@@ -101,6 +103,21 @@ def test_a_waiting_removal_ends_when_its_node_is_resumed(start_cluster):
     assert cluster.node("n3")["state"] == "up"
 
 
+def test_replace_after_recover_ends_and_names_a_way_on_that_works(start_cluster):
+    cluster = start_cluster(5, *SMALL)
+    before = cluster.run(HELLO)
+    cluster.destroy("n4")
+    cluster.down()
+    restart_together(cluster, "n0", "n1", "n2", "n3")
+    cluster.check("cluster", "recover")
+    replaced = cluster("cluster", "replace", "--node", "n4")
+    assert replaced.code == 4 and "remove --force" in replaced.stderr.splitlines()[-1], replaced
+    cluster.check("cluster", "remove", "--force", "--node", "n4")
+    wait_until(lambda: before.result["run"] in cluster("ls").stdout, "the runs are listed")
+    assert_kept(cluster, before)
+
+
+@pytest.mark.xfail(reason="H19: it takes `remove --force`, since the node may be the last holder of a run", strict=True)
 def test_a_node_that_is_gone_is_replaced_after_recover(start_cluster):
     cluster = start_cluster(5, *SMALL)
     before = cluster.run(HELLO)

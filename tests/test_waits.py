@@ -189,7 +189,9 @@ def test_a_long_task_on_a_lead_that_hardly_runs_is_backed_up(start_cluster, comp
     running = cluster.start_run(compile_program(LONG_CHILDREN))
     lead = cluster.node(cluster.lead_of(wait_until(running.run_id, "the run is accepted")))
     hold_back(wait_until(lambda: busy_sandbox(lead["pid"]), "the lead has a child"), running, TIMEOUT_S)
-    assert running.wait(1).stdout == "done\n"
+    outcome = running.wait(1)
+    assert outcome.stdout == "done\n", outcome
+    assert outcome.result["stats"]["attempts"] > outcome.result["stats"]["tasks"]
 
 
 @pytest.mark.xfail(reason="NG7: the root has no backup", strict=False)

@@ -12,6 +12,8 @@
 
 **Cost:** none.
 
+**Known issue:** Three lesser things have no page or test of their own: two children that walk a captured pointer can fail their parent for nothing; a few stalls of about a minute were never traced; and a task that takes no fault cannot be made to give back its window of memory.
+
 | | What | Now |
 |---|---|---|
 | K1 | Two old disks of three give a second answer | The same as [L1](L1-two-old-disks-of-three.md) |

@@ -11,3 +11,5 @@
 **Test:** `tests/test_histories.py::test_replace_after_recover_does_not_remove_the_last_holder_of_a_run`, which fails at 247e310.
 
 **Cost:** such a `replace` needs the node, or `remove --force`.
+
+The wider rule of [NJ1](NJ1-replace-beside-old-disks.md) has since taken the place of these checks.

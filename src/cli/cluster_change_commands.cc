@@ -61,7 +61,7 @@ class Change {
 
   Result<> Replace() {
     TRY(administrator_.AwaitReady(TRY(AddNodes(nodes_.size()))));
-    return DrainAndRemove(Administrator::IfDownAndUnheard::kRemove);
+    return DrainAndRemove(Administrator::IfDownAndUnheard::kGiveUp);
   }
 
   Result<> Retain() {

@@ -108,7 +108,7 @@ Result<> Recover(const Flags& flags) {
       "{}. It takes new jobs unless the nodes that are away could go on with the old etcd. Runs that were under way "
       "are not run again: once "
       "every node is up or removed, each has its result put back, or is aborted\n"
-      "start the nodes that are down, or use `tine cluster remove --force` or `replace` on them\n",
+      "start the nodes that are down, or use `tine cluster remove --force` on them\n",
       TRY(ClientConfig::Load(flags.folder)).cluster.site_etcd
           ? "the cluster goes on as if etcd had gone back"
           : "etcd has started over from the log of " + ToString(*survivor));

@@ -210,20 +210,24 @@ Result<> Administrator::Drain(std::span<const NodeId> nodes) {
 Result<> Administrator::AwaitIdle(std::vector<NodeId> nodes, IfDownAndUnheard unheard) {
   // Some node may have been about to give them more, before it heard of the change.
   Deadline idle_enough = After(1s);
+  constexpr auto kPatienceWithUnheard = 45s;
+  std::optional<Deadline> give_up;
   return Persist([&]() -> Result<> {
     TRY(LockLatest());
     TRY(CheckAreDraining(cluster(), nodes));
     auto [led, held, awaited] =
-        TRY(ClusterLink(client_).Call(CountDuties{nodes, unheard == IfDownAndUnheard::kRemove}));
+        TRY(ClusterLink(client_).Call(CountDuties{nodes, unheard == IfDownAndUnheard::kGiveUp}));
     if (!awaited.empty()) {
       for (const NodeReport& report : Survey(folder_, client_, awaited)) {
         if (report.state != NodeReport::State::kUp) continue;
         return Fail(ErrorKind::kUnavailable, "{} is up, and has yet to say which runs it keeps", ToString(report.id));
       }
-      TRY(Remove(awaited));
-      std::erase_if(nodes, [&](NodeId node) { return cluster().state(node) == NodeState::kRemoved; });
-      if (nodes.empty()) return {};
-      return Fail(ErrorKind::kUnavailable, "{} has yet to be drained", ToString(nodes.front()));
+      // Any other disk may be an old one, so nothing can show that these are not the last holders of a run.
+      if (!give_up) give_up = After(kPatienceWithUnheard);
+      return Fail(Passed(*give_up) ? ErrorKind::kAbort : ErrorKind::kUnavailable,
+                  "{} may have the last copy of a run that etcd has forgotten; start it, or if it is lost for good, "
+                  "use `tine cluster remove --force`",
+                  ToString(awaited.front()));
     }
     if (led + held > 0) idle_enough = After(1s);
     if (Passed(idle_enough)) return {};

@@ -40,7 +40,7 @@ class Administrator {
   // They get nothing new from now on, and run no member of etcd once this returns.
   Result<> Drain(std::span<const NodeId> nodes);
   // After etcd has gone back, nobody can tell what a node holds until it has been heard or removed.
-  enum class IfDownAndUnheard : bool { kWait, kRemove };
+  enum class IfDownAndUnheard : bool { kWait, kGiveUp };
   // Until they lead and hold nothing.
   Result<> AwaitIdle(std::vector<NodeId> nodes, IfDownAndUnheard unheard = IfDownAndUnheard::kWait);
   // For nodes that are being drained.

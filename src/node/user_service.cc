@@ -113,41 +113,6 @@ Result<> SecureRestored(const Catalog& catalog, const SeenRun& seen) {
   return {};
 }
 
-// Each node that is heard puts its runs back in the present era. So an answer of an earlier one may be on none of
-// those.
-Result<> CheckKeepNothingAlone(const Catalog& catalog, std::span<const NodeId> unheard) {
-  const auto is_old_answer = [era = catalog.census.era()](const RunEntry& entry) {
-    return entry.results() != nullptr && !IsOnlyProposed(entry) && IsAnswer(entry.status) && entry.era() < era;
-  };
-  for (const auto& [entry, revision, checksum] : TRY(ListDespiteDamage(catalog, is_old_answer))) {
-    if (!is_old_answer(entry)) continue;
-    const std::vector<NodeId> holders = entry.Holders();
-    const auto holder = std::ranges::find_first_of(holders, unheard);
-    if (holder == holders.end()) continue;
-    return Fail(ErrorKind::kUnavailable,
-                "{} may have the last copy of run {}; start it, or if it is lost for good, use `tine cluster remove "
-                "--force`",
-                ToString(*holder), ToString(entry.id));
-  }
-  return {};
-}
-
-// Otherwise they and the lost disks may be all the holders of a run that etcd has forgotten. The latest `successors`
-// nodes are blank only because they are new.
-Result<> CheckAreFewerThanCopies(const Census& census, const ClusterView& view, std::span<const NodeId> unheard,
-                                 std::size_t successors) {
-  const auto is_old = [&](NodeId node) { return std::to_underlying(node) + successors < view.hosts.size(); };
-  for (const NodeId node : census.unheard) {
-    if (view.live.contains(node))
-      return Fail(ErrorKind::kUnavailable, "{} has yet to say which runs it keeps", ToString(node));
-  }
-  if (unheard.size() + std::ranges::count_if(census.lost, is_old) < kCopies) return {};
-  return Fail(ErrorKind::kUnavailable,
-              "{} may have the last copy of a run that etcd has forgotten; start them, or if they are lost for good, "
-              "use `tine cluster remove --force`",
-              NameNodes(unheard));
-}
-
 }  // namespace
 
 UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover,
@@ -462,11 +427,7 @@ Result<CountDuties::Reply> UserService::Serve(const std::string& /*user*/, Count
     const Census census = TRY(catalog_.census.ReadPresent());
     duties.awaited = census.unheard;
     std::erase_if(duties.awaited, [&](NodeId node) { return !is_named(node) || view->live.contains(node); });
-    if (!duties.awaited.empty()) {
-      TRY(CheckKeepNothingAlone(catalog_, duties.awaited));
-      TRY(CheckAreFewerThanCopies(census, *view, duties.awaited, request.nodes.size()));
-      return duties;
-    }
+    if (!duties.awaited.empty()) return duties;
   }
   // A node that is being drained may keep runs that etcd does not know of yet.
   TRY(catalog_.census.ReadComplete());
