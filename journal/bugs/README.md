@@ -84,7 +84,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [H16](H16-power-cut-while-a-seat-is-dropped.md) | A power cut during a drain left no quorum | fixed |
 | [H17](H17-recover-undone-or-obeyed-late.md) | `recover` was undone, or an old one was obeyed | fixed |
 | [H18](H18-roster-froze-after-a-restore.md) | The list of live nodes froze after a site's etcd was restored | fixed |
-| [H19](H19-changes-that-never-end.md) | `replace`, `up`, `remove` and `drain` never succeeded after an interruption or a loss | fixed |
+| [H19](H19-changes-that-never-end.md) | `replace`, `up`, `remove` and `drain` never succeeded after an interruption or a loss | partly fixed |
 | [H20](H20-wrong-byte-in-the-administrators-file.md) | One wrong byte in the administrator's file was spread | fixed |
 | [H21](H21-half-overwritten-section.md) | Reading a half-overwritten section restarted the root | fixed |
 | [H22](H22-out-of-threads.md) | A node that was out of threads hung for good | fixed |
@@ -111,6 +111,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [ND1](ND1-last-label-of-a-computed-goto.md) | A program with a computed goto was refused as "may be data" | fixed |
 | [ND2](ND2-paced-reads-outlive-their-clients.md) | Reads that waited their turn outlived their clients | fixed |
 | [ND3](ND3-own-gzopen-with-zlib.md) | A program with its own `gzopen` does not link with `-lz` | open, not tried |
+| [ND4](ND4-own-archive-named-libc.md) | A program's own `libc.a` is taken for the system's | open, not tried |
 | [NE1](NE1-rolling-restart-of-a-sites-etcd.md) | Restarting a site's members in turn stopped a cluster that had a node down | fixed |
 | [NG1](NG1-replaced-lead-told-once.md) | A replaced lead was told so only once | fixed |
 | [NG2](NG2-false-restart-of-a-new-root.md) | A child that was ahead of a new root restarted it | fixed |
@@ -121,6 +122,8 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NG7](NG7-crawling-owner.md) | A node that hardly runs keeps the tasks that it has lent to itself | partly fixed |
 | [NH1](NH1-copies-of-a-log-that-differ.md) | A new lead held five times the input log, if its copies differed | fixed |
 | [NI1](NI1-new-cluster-over-old-data.md) | `up` made a new cluster over one that had lost its cluster.toml | fixed |
+| [NJ1](NJ1-replace-beside-old-disks.md) | `replace` after `recover` removes the last holder of a run if the other disks are old | fixed |
+| [NJ2](NJ2-hopeless-repair-holds-space.md) | A repair that cannot succeed keeps vaults from freeing space | open, not tried |
 | [NL1](NL1-lost-reply.md) | A reply that was lost in a cut kept its caller waiting for a minute | fixed |
 | [NL2](NL2-hog-leaves-holes.md) | A child that was never joined could still abort its job, by holes in the heap | fixed |
 | [NM1](NM1-unmarked-stores-where-a-stream-was.md) | A store without marks is lost where a stream was abandoned | open, after a real attempt |
