@@ -293,7 +293,7 @@ The reader wrote none of these, and built nothing: the tests were run, but no fi
 
 | Change | Verdict |
 |---|---|
-| `ARunWhosePurgeIsForgottenDoesNotCountAsCopied` | The old premise was wrong, and a run that counts without its copies is still a breach. But it is **weaker in what it reaches**: only seed 0 of its two still loses the files, and nothing demands that one does. With the copies there, any reply passes. Traced in seed 1: two vaults spare all that was put since the submission, until repair pins the files. That is `Holdings::Expect`, which waits 10 minutes for a file that was offered and not pinned. A wait of 11 minutes, where it has 60 s, should bring the old assertion back |
+| `ARunWhosePurgeIsForgottenDoesNotCountAsCopied` | The old premise was wrong, and a run that counts without its copies is still a breach. But it is **weaker in what it reaches**: only seed 0 of its two still loses the files, and nothing demands that one does. With the copies there, any reply passes. Traced in seed 1: two vaults spare all that was put since the submission, until repair pins the files. That is `Holdings::Expect`, which waits 10 minutes for a file that was offered and not pinned. So `ARunWhosePurgeIsForgottenLongAfterwardsIsShortOfCopies` was added: it waits 12 minutes, and has the old assertion. It passes 12 seeds |
 | `ALeadThatHasNotHeardOfANewEra...`, replaced | As strict for the rule: the same faults and seeds, and it looks all through 5 s where it looked once. It excuses only a holder that has the run as settled once `AwaitPins` returns, which is what the census sees too. Like the old one, it does not demand that any word came late. It passes 40 seeds |
 | `test_a_long_task_on_a_lead_that_hardly_runs_is_backed_up` | **Weaker than it was**: the backup may take 300 s, where it had 30. It was then expected to fail, and is not a test of 04c87ab. The child takes 9 s of a processor here and is given about one, so it still needs a backup. On a much faster host it might not, and unlike its sibling it does not demand more attempts than tasks. It should |
 | `SurvivesForgedSymbolsAndDebugInformation`, tightened | Sound, and still **weaker than at 04c87ab**, where every forged file had to load. That is the cost of NW10. Only one refusal is excused, fewer than 15 times, and only if `.symtab` alone is its cause. The seed is the same, and 300 files must load as they were forged |

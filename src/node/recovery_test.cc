@@ -242,6 +242,24 @@ TEST(Recovery, ARunWhosePurgeIsForgottenDoesNotCountAsCopied) {
   });
 }
 
+// Long enough for every vault to have freed its files, even those that it was offered and never pinned.
+TEST(Recovery, ARunWhosePurgeIsForgottenLongAfterwardsIsShortOfCopies) {
+  CheckScenario(2, 4, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.SaveRun();
+    cluster.disk(cluster.etcd_host()).TakeCopy();
+    scenario.Finish("it is purged", [&] { client.Stop(/*remove=*/true), client.Purge(); });
+    cluster.RunFor(12min);
+    cluster.etcd().Kill(cluster.etcd_host());
+    cluster.disk(cluster.etcd_host()).RollBack();
+    scenario.RestoreSiteEtcd();
+    cluster.RunFor(60s);
+    scenario.Finish("the short runs are counted", [&] {
+      const Result<Bytes> reply = cluster.Ask(NodeId{0}, EncodeRequest(UserRequest(CountShortRuns())));
+      if (!reply || DecodeReply<std::uint64_t>(*reply) != 1U) cluster.Breach("it counts as copied");
+    });
+  });
+}
+
 TEST(Recovery, ARestoreReplacesAHolderThatIsDown) {
   CheckScenario(2, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient& client = scenario.SaveRun();
