@@ -304,3 +304,8 @@ The reader wrote none of these, and built nothing: the tests were run, but no fi
 | The harness's `is_running` | Stricter wherever a test waits for an end |
 | The simulator's breaks for a node with no seat, and its narrower excuses for proposals and for `recover` | Each is stricter than what it replaced |
 | Three planted bugs | All the patches apply. Two are the same bugs. `acknowledge_onto_a_broken_index` now leaves the alarm's check in, so it is harder to catch. We did not see whether they are still caught |
+
+## `replace` after `recover`
+
+`test_a_node_that_is_gone_is_replaced_after_recover` is unchanged, but expected to fail: NJ1 undid that part of H19, which is open again. The new test beside it is no replacement, and a second reader found it weaker;
+it has since been made to demand the successor. `test_a_long_task_on_a_lead_that_hardly_runs_is_backed_up` also demands a second attempt, which that reader found stricter.

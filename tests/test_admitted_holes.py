@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from harness.build import REPO, TINE
+from harness.build import BUILD, REPO, TINE
 from harness.disks import can_mount
 from harness.etcd import SiteEtcd
 from harness.half_working import HalfWorkingCluster
@@ -107,3 +107,10 @@ def test_a_large_run_can_be_removed_from_a_full_disk(tine, compile_program):
     done = subprocess.run(["unshare", "-rm" if os.geteuid() else "-m", "sh", "-c", script, TINE, compile_program(MANY_OUTPUTS)],
                           env=tine.env, capture_output=True, text=True, timeout=120)
     assert done.returncode == 0, done.stderr
+
+
+@pytest.mark.xfail(reason="NL3: jobs wait while the seats of the members that are cut off move", strict=False)
+@pytest.mark.parametrize("seed", [52700055, 52701176])
+def test_small_jobs_are_quick_after_recover_beside_a_lasting_cut(seed):
+    command = BUILD / "src/node/node_test", "--gtest_filter=WholeNodes.KeepThemUnderUncleanFaults"
+    subprocess.run(command, env=os.environ | {"TINE_FIRST_SEED": str(seed), "TINE_SEEDS": "1"}, check=True)

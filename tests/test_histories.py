@@ -9,7 +9,7 @@ import pytest
 
 from harness.build import BUILD
 from harness.etcd import SiteEtcd
-from harness.forgetting import assert_cannot_tell, assert_kept, back_up, restart_together
+from harness.forgetting import add_bystander, assert_cannot_tell, assert_kept, back_up, restart_together
 from harness.processes import wait_until
 
 HELLO = BUILD / "examples/hello"
@@ -142,3 +142,25 @@ def test_replace_after_recover_spares_the_last_holder_beside_two_old_disks(start
     cluster.restart("n2")
     assert replacing.wait(90).code == 0
     assert_kept(cluster, before)
+
+
+def test_replace_spares_the_last_holder_of_a_run_whose_entry_is_damaged(start_cluster, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, *SMALL, *site.flags)
+        before = cluster.run("--name", "a needle", HELLO)
+        assert before.result["acknowledged"]
+        add_bystander(cluster)
+        for node_id in "n0", "n1", "n2":
+            cluster.kill(node_id)
+        site.damage(0, b"a needle")
+        for node_id in "n0", "n1":
+            for folder in "vault", "input-logs":
+                shutil.rmtree(cluster.dir / "nodes" / node_id / "data" / folder)
+        restart_together(cluster, "n0", "n1")
+        replacing = cluster.start("cluster", "replace", "--node", "n2")
+        said = lambda: replacing.text_so_far("stderr")
+        wait_until(lambda: "n2 is removed" in said() or "is damaged" in said(), "it has decided", timeout_s=90)
+        assert "n2 is removed" not in said()
+        cluster.restart("n2")
+        assert replacing.wait(90).code == 0
+        assert_kept(cluster, before)

@@ -112,6 +112,7 @@ def test_replace_after_recover_ends_and_names_a_way_on_that_works(start_cluster)
     cluster.check("cluster", "recover")
     replaced = cluster("cluster", "replace", "--node", "n4")
     assert replaced.code == 4 and "remove --force" in replaced.stderr.splitlines()[-1], replaced
+    assert cluster.node("n5")["ready"]
     cluster.check("cluster", "remove", "--force", "--node", "n4")
     wait_until(lambda: before.result["run"] in cluster("ls").stdout, "the runs are listed")
     assert_kept(cluster, before)

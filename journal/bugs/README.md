@@ -106,6 +106,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [B10](B10-getpwuid-fails-the-task.md) | `getpwuid` failed the task | fixed |
 | [B11](B11-readme-blame.md) | The README's `blame` example was refused | fixed |
 | [B12](B12-leaking-cuts.md) | The harness's cuts leaked | fixed |
+| [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
 | [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | open, not tried |
 | [ND1](ND1-last-label-of-a-computed-goto.md) | A program with a computed goto was refused as "may be data" | fixed |
@@ -126,6 +127,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NJ2](NJ2-hopeless-repair-holds-space.md) | A repair that cannot succeed keeps vaults from freeing space | open, not tried |
 | [NL1](NL1-lost-reply.md) | A reply that was lost in a cut kept its caller waiting for a minute | fixed |
 | [NL2](NL2-hog-leaves-holes.md) | A child that was never joined could still abort its job, by holes in the heap | fixed |
+| [NL3](NL3-jobs-wait-after-recover-beside-a-cut.md) | After `recover` beside a lasting cut, new jobs wait for over half a minute | open, not tried |
 | [NM1](NM1-unmarked-stores-where-a-stream-was.md) | A store without marks is lost where a stream was abandoned | open, after a real attempt |
 | [NQ1](NQ1-suspicions-of-the-security-review.md) | What the security review suspected | fixed |
 | [NR1](NR1-calls-that-pretended.md) | A dozen system calls pretended to succeed, or gave another answer than Linux | fixed |

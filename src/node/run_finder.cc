@@ -155,7 +155,8 @@ Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted)
   return NoTraceOf(run, was_accepted, census, catalog.peers.self());
 }
 
-Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog, const RunTable::Filter& filter) {
+Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog, const RunTable::Filter& filter,
+                                                   std::span<const NodeId> leaving) {
   std::set<RunId> left_out;
   std::vector<RunId> listed;
   std::vector<StoredEntry> entries =
@@ -171,12 +172,19 @@ Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog, const
   const std::shared_ptr<const ClusterView> view = catalog.peers.view();
   const std::size_t expected = std::min(view->hosts.size() - view->inactive.size(), kNodesToRecallFrom);
   for (const RunId run : left_out) {
-    Recollection found = Ask(catalog, run, {}, EveryNode(catalog), kNodesToRecallFrom);
+    Recollection found = Ask(catalog, run, {leaving.begin(), leaving.end()}, EveryNode(catalog), kNodesToRecallFrom);
     // The holder may have missed its coming out of the bin.
     if (found.settled && found.settled->removed()) return BeingPutBack(run);
     if (found.settled) {
       spdlog::warn("run {}: its entry in etcd is damaged; listing it by a holder's copy", ToString(run));
       entries.push_back({*std::move(found.settled)});
+    } else if (!std::ranges::all_of(leaving,
+                                    [&](NodeId node) { return std::ranges::count(found.unaware, node) > 0; })) {
+      return Fail(
+          ErrorKind::kUnavailable,
+          "the entry of run {} in etcd is damaged, and a node that is leaving may have its last copy; start that "
+          "node, or if it is lost for good, use `tine cluster remove --force`",
+          ToString(run));
     } else if (std::ranges::count_if(found.unaware, [&](NodeId node) { return !view->inactive.contains(node); }) <
                static_cast<std::ptrdiff_t>(expected)) {
       return Fail(ErrorKind::kUnavailable,

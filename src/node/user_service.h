@@ -62,7 +62,7 @@ class UserService {
   const Describe describe_;
   const Admit admit_;
   CheckRoom check_room_;
-  ShortRunCounter short_runs_{std::bind_front(ListDespiteDamage, std::cref(catalog_))};
+  ShortRunCounter short_runs_{[this](const RunTable::Filter& filter) { return ListDespiteDamage(catalog_, filter); }};
   Mutex mutex_;
   std::map<etcd::Era, Deadline> first_era_waits_ GUARDED_BY(mutex_);
   WorkerPool workers_;

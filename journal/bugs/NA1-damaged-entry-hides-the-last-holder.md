@@ -1,0 +1,13 @@
+# NA1: a damaged entry hid a run from `replace` and `remove`, which removed its last holder
+
+**Status:** fixed
+
+**Showed:** on a site's etcd, a run's entry was damaged, two holders lost their vaults, and the third was merely down. `replace` removed it, and said that its data could be deleted.
+
+**Cause:** `ListDespiteDamage` left a run out once every active node said that it had none. The node that was being drained is not active.
+
+**Fix:** the nodes that are about to be removed must say so too. Until then the command waits, and names `remove --force`. Nobody but its author has attacked this fix.
+
+**Test:** `tests/test_histories.py::test_replace_spares_the_last_holder_of_a_run_whose_entry_is_damaged`, which fails at 29c6648.
+
+**Cost:** while an entry is damaged and no holder has the run, removing a node that is down takes `--force`.
