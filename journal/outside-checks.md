@@ -60,6 +60,7 @@ Seeds 31, 10 and 21 have the arguments that broke promises at 04c87ab. Most runs
 | 76b2526 | `--seed 7344 --nodes 5 --seconds 170 --faults engine,spill,leads --memory 96M --heavy --writers 2` | 32 | 192 of 241 | Held (58 checks) |  |
 | 29c6648 | `--seed 7411 --nodes 4 --seconds 110 --faults replace,recover,two_old_disks --taken-ids --writers 2` | 7 | 116 of 161 | Held (54 checks) |  |
 | 29c6648 | `--seed 7412 --nodes 5 --seconds 110 --faults replace,changes,kill --taken-ids --writers 2` | 14 | 313 of 384 | Held (56 checks) |  |
+| f9a9a26 | `--seed 7411 --nodes 4 --seconds 110 --faults replace,changes,two_old_disks,kill --taken-ids --writers 2` | 10 | 185 of 233 | Held (55 checks) |  |
 | 04c87ab | `--seed 100 --nodes 5 --seconds 100 --faults log_back_in_place,stop_a_sandbox --taken-ids --writers 2` | 4 | 227 of 285 | **Broke P1 P2 P3 P4 P7 P10 P11 P12 P13 P14 P16 P17 P18 P20 P26 P35 P36 P37 P45 P46 P47 P53 P57 P62 P69 P77** | A control, on the old commit: the additions can fail. The wrong answers follow taken ids (L18), and the cluster stuck after a log went back. Not traced one by one |
 
-Without the control, that is 32 records, 61,379 commands, 6,665 acknowledged runs and 593 faults.
+Without the control, that is 33 records, 62,680 commands, 6,850 acknowledged runs and 603 faults.

@@ -4,6 +4,8 @@ import contextlib
 import resource
 import select
 import shutil
+import subprocess
+import sys
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
@@ -146,6 +148,32 @@ def test_silent_strangers_shut_nobody_out(cluster, connections):
     silent = [connections.enter_context(wire.dial(mallory.address, tls=False)) for _ in range(2200)]
     wait_until(lambda: count_hung_up(silent) > 0, "the port is full")
     mallory.ask(wire.LIST_RUNS)
+
+
+KEEPS_DIALLING = """
+import resource, selectors, socket, sys, time
+resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+host, port = sys.argv[1].rsplit(":", 1)
+held, end = selectors.DefaultSelector(), time.monotonic() + 18
+while time.monotonic() < end:
+    while len(held.get_map()) < 2100:
+        held.register(socket.create_connection((host, int(port))), selectors.EVENT_READ)
+    time.sleep(0.02)
+    for closed, _ in held.select(0):
+        held.unregister(closed.fileobj).fileobj.close()
+"""
+
+
+@pytest.mark.xfail(reason="S13: a job can stand still for as long as strangers keep dialling", strict=False)
+def test_strangers_who_keep_dialling_hold_no_job_up(start_cluster, program):
+    cluster = start_cluster(3, "--slots", 1, "--memory", "128M")
+    cluster.run(program)
+    with contextlib.ExitStack() as stack:
+        for node in cluster.nodes():
+            stranger = stack.enter_context(subprocess.Popen([sys.executable, "-c", KEEPS_DIALLING, node["address"]]))
+            stack.callback(stranger.kill)
+        for _ in range(30):
+            assert cluster.run(program, timeout_s=10).code == 0
 
 
 def test_strangers_cannot_keep_many_connections_to_etcd(cluster, program, connections):

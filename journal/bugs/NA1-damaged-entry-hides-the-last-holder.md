@@ -6,8 +6,10 @@
 
 **Cause:** `ListDespiteDamage` left a run out once every active node said that it had none. The node that was being drained is not active.
 
-**Fix:** the nodes that are about to be removed must say so too. Until then the command waits, and names `remove --force`. Nobody but its author has attacked this fix.
+**Fix:** the nodes that are about to be removed must say so too. Until then the command waits, and names `remove --force`.
 
 **Test:** `tests/test_histories.py::test_replace_spares_the_last_holder_of_a_run_whose_entry_is_damaged`, which fails at 29c6648.
 
-**Cost:** while an entry is damaged and no holder has the run, removing a node that is down takes `--force`.
+**Cost:** while an entry is damaged and no holder has the run, removing a node that is down takes `--force`, and `drain` of it does not end. A damaged entry that nobody holds is never mended, so that lasts.
+
+A second reader suspects two older holes, and reproduced neither. A wrong byte in the prefix of a run's key, in a lone member, would hide the run from this count too. And with over 32 nodes, some of them inactive, such an entry may block `remove` and `ls` though every node is up.

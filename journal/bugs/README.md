@@ -64,7 +64,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [S10](S10-small-requests-swell-nodes.md) | Tiny requests swelled every node, and aborted others' jobs | fixed |
 | [S11](S11-scan-spins-after-removal.md) | Removed jobs kept every node spinning in the scan | fixed |
 | [S12](S12-long-names-end-ls.md) | Long names ended `ls` for everybody | fixed |
-| [S13](S13-strangers-fill-the-ports.md) | Silent connections shut everybody out, or swelled etcd | fixed |
+| [S13](S13-strangers-fill-the-ports.md) | Silent connections shut everybody out, or swelled etcd | partly fixed |
 | [S14](S14-memory-beyond-the-budget.md) | A program took memory far beyond its node's budget | fixed |
 | [H1](H1-replaced-lead-retires.md) | A replaced lead retired its successor's memory | fixed |
 | [H2](H2-second-root-waits-for-the-first.md) | The root's second attempt waited for a lock that its first held | fixed |
