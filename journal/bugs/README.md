@@ -3,6 +3,7 @@
 One page for each: how it showed, its cause, the fix, its test and what the fix cost. Independent testers found those of the first five
 kinds at 04c87ab. **L** is a lost, denied or twice answered run; **W** a wrong answer; **S** one user harming another; **H** a hang, crash or
 needless abort; **B** any other broken promise. **N** was found while mending those, and **K** had been admitted in this journal before.
+`scripts/index-bugs` writes this table, and the known issues in the main README, from the pages.
 
 | Id | What happened | Status |
 |---|---|---|
