@@ -85,7 +85,6 @@ def test_a_function_may_have_the_name_of_one_of_another_library(tine, tmp_path):
     assert compare(tine, tmp_path, "own.o") == "on 28.5 2"
 
 
-@pytest.mark.xfail(reason="ND3: wrapping zlib's readers draws them all out of its archive", strict=True)
 def test_a_function_may_have_the_name_of_one_of_zlibs_though_that_is_linked(tine, tmp_path):
     (tmp_path / "own.c").write_text("int gzopen(int a) { return a + 1; }")
     (tmp_path / "main.c").write_text('int printf(const char*, ...), gzopen(int);\nint main(void) { printf("%d", gzopen(1)); }')
@@ -93,7 +92,6 @@ def test_a_function_may_have_the_name_of_one_of_zlibs_though_that_is_linked(tine
     assert compare(tine, tmp_path, "main.o", "own.o", "-lz") == "2"
 
 
-@pytest.mark.xfail(reason="ND4: any archive named libc.a is taken for the system's", strict=False)
 @pytest.mark.parametrize("own, use", [("int quick_exit(int a) { return a + 1; }", "quick_exit(1)"), ("int on_exit = 2;", "on_exit")],
                          ids=["function", "variable"])
 def test_a_namesake_may_be_in_an_archive_with_the_name_of_the_c_library(tine, tmp_path, own, use):
@@ -103,6 +101,29 @@ def test_a_namesake_may_be_in_an_archive_with_the_name_of_the_c_library(tine, tm
     sh(tmp_path, "clang-19", "-w", "-c", "own.c", "main.c")
     sh(tmp_path, "ar", "rc", "libc.a", "own.o")
     assert compare(tine, tmp_path, "main.o", tmp_path / "libc.a") == "2"
+
+
+@pytest.mark.parametrize("own, use", [
+    ("int gzread = 2;", 'gzclose_w(gzopen("/dev/null", "w")) + gzread'),
+    ("int gzread = 1, gz_error = 1;", "gzread + gz_error"),
+], ids=["beside_zlib", "with_its_own_gz_error"])
+def test_one_of_zlibs_names_does_not_make_another_zlibs(tine, tmp_path, own, use):
+    (tmp_path / "main.c").write_text(
+        f'int printf(const char*, ...), gzclose_w(void*);\nvoid* gzopen(const char*, const char*);\n{own}\n'
+        f'int main(void) {{ printf("%d", {use}); }}')
+    sh(tmp_path, "clang-19", "-w", "-c", "main.c")
+    assert compare(tine, tmp_path, "main.o", "-lz") == "2"
+
+
+@pytest.mark.parametrize("name", ["gzread", "on_exit", "memmem"])
+@pytest.mark.parametrize("more", [[], ["-Wl,--no-gc-sections"]], ids=["usual", "all_sections"])
+def test_a_namesake_that_nothing_uses_stays_in_its_archive(tine, tmp_path, name, more):
+    (tmp_path / "own.c").write_text(
+        f'int puts(const char*), {name} = 1;\n__attribute__((constructor)) static void hook(void) {{ puts("linked"); }}')
+    (tmp_path / "main.cc").write_text('#include <cstdio>\nint main() { printf("main"); }')
+    sh(tmp_path, "clang-19", "-w", "-c", "own.c")
+    sh(tmp_path, "ar", "rc", "libown.a", "own.o")
+    assert compare(tine, tmp_path, "main.cc", "libown.a", *more) == "main"
 
 
 def test_a_program_with_a_long_map_is_linked(tine, tmp_path):

@@ -48,21 +48,14 @@ Result<int> Link(std::span<const char* const> arguments) {
     all.insert(all.end(), more.begin(), more.end());
     return RunLld(all, printed);
   };
-  const std::string map_flag = "-Map=" + map_file.string(), trace_file = scratch.path() / "trace";
-  Namesakes namesakes(usual_flags);
-  Arguments traced = namesakes.TraceFlags();
-  traced.push_back(map_flag);
-  const int first_exit_code = TRY(link(usual_flags, traced, trace_file));
+  Namesakes namesakes(toolchain, usual_flags);
+  const std::string trace_file = scratch.path() / "trace";
+  const Arguments quietly = {"--unresolved-symbols=ignore-all", "--no-warnings", "-o", scratch.path() / "trial"};
+  if (const int exit_code = TRY(link(namesakes.TrialFlags(), quietly, trace_file))) return exit_code;
   std::ifstream trace(trace_file);
-  for (std::string line; std::getline(trace, line);) {
-    if (!namesakes.Note(line)) std::puts(line.c_str());
-  }
-  std::fflush(stdout);
-  if (first_exit_code != 0) return first_exit_code;
+  for (std::string line; std::getline(trace, line);) namesakes.Note(line);
   const Arguments flags = namesakes.SparingFlags();
-  if (flags != usual_flags) {
-    if (const int exit_code = TRY(link(flags, {map_flag}))) return exit_code;
-  }
+  if (const int exit_code = TRY(link(flags, {"-Map=" + map_file.string()}))) return exit_code;
   // lld writes only the last map that it is asked for.
   if (std::ranges::any_of(given, AsksForMap)) {
     if (const int exit_code = TRY(link(flags, {}))) return exit_code;

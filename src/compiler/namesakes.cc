@@ -1,12 +1,17 @@
 #include "compiler/namesakes.h"
 
+#include <algorithm>
+#include <array>
 #include <utility>
 
 namespace tine {
 namespace {
 
 constexpr std::string_view kWrap = "--wrap=";
-constexpr std::string_view kOnlyZlibs = "gz_error";  // zlib may be built from source, so no file's name tells.
+
+// zlib may be built from source, so no path tells. Each of its two files is known by two more names that it defines.
+using Names = std::array<std::string_view, 2>;
+constexpr std::array kZlibsFiles = {Names{"gz_error", "gzoffset64"}, Names{"gzclose_r", "gzgetc_"}};
 
 // Empty for a reserved name: a program that defines one, such as operator delete's, means the library's function.
 std::string WrappedBy(const std::string& flag) {
@@ -15,42 +20,54 @@ std::string WrappedBy(const std::string& flag) {
 
 }  // namespace
 
-Namesakes::Namesakes(Arguments runtime_flags) : runtime_flags_(std::move(runtime_flags)) {
-  definers_.emplace(kOnlyZlibs, "");
-  for (const std::string& flag : runtime_flags_) definers_.emplace(WrappedBy(flag), "");
+Namesakes::Namesakes(Toolchain toolchain, Arguments runtime_flags)
+    : toolchain_(std::move(toolchain)), runtime_flags_(std::move(runtime_flags)) {
+  for (const Names& names : kZlibsFiles) {
+    for (const std::string_view name : names) definers_.emplace(name, Definer());
+  }
+  for (const std::string& flag : runtime_flags_) definers_.emplace(WrappedBy(flag), Definer());
   definers_.erase("");
 }
 
-Arguments Namesakes::TraceFlags() const {
-  Arguments flags;
-  for (const auto& [name, file] : definers_) flags.push_back("--trace-symbol=" + name);
+Arguments Namesakes::TrialFlags() const {
+  Arguments flags = runtime_flags_;
+  std::erase_if(flags, [](const std::string& flag) { return !WrappedBy(flag).empty(); });
+  for (const auto& [name, definer] : definers_) flags.push_back("--trace-symbol=" + name);
   return flags;
 }
 
 // As in "main.o: common definition of on_exit". Each definition that is printed replaces the last.
-bool Namesakes::Note(std::string_view line) {
+void Namesakes::Note(std::string_view line) {
   const std::size_t colon = line.rfind(": ");
   const auto definer = definers_.find(line.substr(line.rfind(' ') + 1));
-  if (colon == line.npos || definer == definers_.end()) return false;
+  if (colon == line.npos || definer == definers_.end()) return;
   const std::string_view event = line.substr(colon + 2);
-  if (event.starts_with("definition") || event.starts_with("common")) definer->second = line.substr(0, colon);
-  return true;
+  if (event.contains("definition of"))
+    definer->second = {std::string(line.substr(0, colon)), !event.starts_with("lazy")};
 }
 
 Arguments Namesakes::SparingFlags() const {
   Arguments flags = runtime_flags_;
   for (std::string& flag : flags) {
     const std::string name = WrappedBy(flag);
-    if (!name.empty() && IsThePrograms(name)) flag = "--defsym=__real_" + name + "=" + name;  // For other wrappers.
+    if (name.empty() || IsTheLibrarys(name)) continue;
+    // A wrapper may call another's function. Those are always linked: see the end of link_flags.txt.
+    flag = "--defsym=__real_" + name + "=" + (definers_.at(name).is_linked ? name : "0");
   }
   return flags;
 }
 
-bool Namesakes::IsThePrograms(std::string_view name) const {
-  const std::string& file = definers_.find(name)->second;
-  if (file.empty()) return false;
-  if (name.starts_with("gz")) return definers_.find(kOnlyZlibs)->second.empty();
-  return !file.contains("/libc.a(") && !file.contains("/lib/tine/libtine_");
+bool Namesakes::IsTheLibrarys(std::string_view name) const {
+  const Definer& definer = definers_.find(name)->second;
+  if (definer.file.empty()) return true;
+  if (name.starts_with("gz")) {
+    const auto is_beside = [&](std::string_view other) { return definers_.find(other)->second.file == definer.file; };
+    return definer.is_linked &&
+           std::ranges::any_of(kZlibsFiles, [&](const Names& names) { return std::ranges::all_of(names, is_beside); });
+  }
+  const std::array<std::string, 3> archives = {TINE_LIBC, toolchain_.SupportFile("libtine_guest.a"),
+                                               toolchain_.SupportFile("libtine_support.a")};
+  return std::ranges::any_of(archives, [&](const std::string& path) { return definer.file.starts_with(path + "("); });
 }
 
 }  // namespace tine

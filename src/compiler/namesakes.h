@@ -1,5 +1,6 @@
 // A program may give one of its own variables or functions a name that the runtime wraps, such as `on_exit`. --wrap
-// takes a name, whoever defines it, so such a program is linked again without that wrapper.
+// takes a name, whoever defines it, and draws its definition out of any archive. So a trial link without those wrappers
+// first finds whose each name is.
 #pragma once
 
 #include <map>
@@ -12,20 +13,26 @@ namespace tine {
 
 class Namesakes {
  public:
-  explicit Namesakes(Arguments runtime_flags);
+  Namesakes(Toolchain toolchain, Arguments runtime_flags);
 
-  // These make lld print who defines each name.
-  Arguments TraceFlags() const;
-  // Takes a line of what it printed. False if that is no answer to those flags.
-  bool Note(std::string_view line);
-  // The runtime's flags that are right for this program. Usually they are the same.
+  // The runtime's flags for the trial link. They make lld print who defines each name.
+  Arguments TrialFlags() const;
+  // Takes a line of what it printed.
+  void Note(std::string_view line);
+  // The runtime's flags that are right for this program.
   Arguments SparingFlags() const;
 
  private:
-  bool IsThePrograms(std::string_view name) const;
+  struct Definer {
+    std::string file;        // Empty if there is none.
+    bool is_linked = false;  // Otherwise it is a member of an archive that nothing has asked for.
+  };
 
+  bool IsTheLibrarys(std::string_view name) const;
+
+  Toolchain toolchain_;
   Arguments runtime_flags_;
-  std::map<std::string, std::string, std::less<>> definers_;  // By name. Empty if no file defines it.
+  std::map<std::string, Definer, std::less<>> definers_;  // By name.
 };
 
 }  // namespace tine
