@@ -34,8 +34,8 @@ listing, and a test with a restored backup lost a run: the listing had waited ou
 is the first to put the entry back, its old copy gets the highest version, and the other two accepted that: the run was in the bin again,
 and was purged. Versions cannot order copies across a putting back, so the bin goes by `restore_time`, which now only rises, and which a tombstone
 keeps. A holder never exchanges its own for an earlier one, and overrules a binned or purged entry that has an earlier one. The other option was to take every run that is put back out of
-the bin. That is simpler, but the loss of etcd would then bring back a week of removed runs. What is left: if the entry was damaged, and
-only the stale holder is up, the run is in the bin until another returns; and a restore that *no* holder heard of before etcd was lost is lost with it.
+the bin. That is simpler, but the loss of etcd would then bring back a week of removed runs. A damaged entry is mended from a binned copy
+only once [every node has been asked](bugs/NK3-two-old-disks-undid-a-restore.md). What is left: a restore that *no* holder heard of before etcd was lost is lost with it.
 
 **Two more ways in which one node could cost a run**, both reproduced. With a site's etcd, `cluster.toml` was accepted before its checksum was looked at, so
 a wrong `generation` brought an old retention back on every node. A file that no command has changed has no checksum, since it may be edited: there

@@ -320,3 +320,57 @@ def test_a_sites_etcd_that_is_restored_during_a_short_pause_is_not_believed(star
         for pid in paused:
             os.killpg(pid, signal.SIGCONT)
         assert_cannot_tell(cluster, [("wait", run), ("ls",)], naming="n0, n1, n2")
+
+
+def test_two_old_disks_do_not_mend_an_entry_as_it_was_in_the_bin(start_cluster, stamped, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        before = cluster.run("--name", "a needle", stamped, "--", 0)
+        add_bystander(cluster)
+        remove_and_await(cluster, run := before.result["run"], "n0", "n1")
+        put_back = back_up(cluster, ["n0", "n1"])
+        cluster.check("bin", "restore", run)
+        for node_id in ("n0", "n1", "n2"):
+            cluster.kill(node_id)
+        put_back()
+        site.damage(0, b"a needle")
+        restart_together(cluster, "n0", "n1")
+        assert [cluster(*command).code for command in (("wait", run), ("ls",))] == [4, 4]
+        assert "only n2 can say whether it is still in the bin" in cluster.node_logs()
+        cluster.restart("n2")
+        wait_until(lambda: cluster.wait(run).code != 4, "it has been mended")
+        assert_kept(cluster, before)
+
+
+def test_a_damaged_entry_is_not_left_out_of_the_list_while_its_last_holder_is_draining(start_cluster, stamped, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        before = cluster.run("--name", "a needle", stamped, "--", 0)
+        cluster.check("cluster", "add")
+        for node_id in ("n0", "n1", "n2"):
+            cluster.kill(node_id)
+        site.damage(0, b"a needle")
+        for node_id in ("n0", "n1"):
+            shutil.rmtree(data_of(cluster, node_id))
+        restart_together(cluster, "n0", "n1")
+        draining = cluster.start("cluster", "drain", "--node", "n2")
+        wait_until(lambda: "is damaged" in draining.text_so_far("stderr"), "it waits for n2")
+        for command in ("ls",), ("wait", before.result["run"][:8]):
+            outcome = cluster(*command)
+            assert outcome.code == 4 and "n2 may have its last copy" in outcome.stderr, outcome
+        cluster.restart("n2")
+        assert draining.wait().code == 0
+        assert_kept(cluster, before)
+
+
+def test_nodes_put_the_configuration_back_by_themselves(start_cluster, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        on_other_hosts(cluster, "n2")
+        cluster.kill("n2")
+        cluster.check("cluster", "add")
+        cluster.down()
+        empty(site)
+        restart_together(cluster, "n0", "n1", "n2", "n3")
+        # Not by `status`, which would put it back too.
+        wait_until(lambda: "node_count = 4" in (cluster.dir / "nodes/n2/given.toml").read_text(), "n2 has heard", timeout_s=60)

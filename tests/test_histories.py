@@ -10,6 +10,7 @@ import pytest
 from harness.build import BUILD
 from harness.etcd import SiteEtcd
 from harness.forgetting import add_bystander, assert_cannot_tell, assert_kept, back_up, restart_together
+from harness.half_working import HalfWorkingCluster, can_cut
 from harness.processes import wait_until
 
 HELLO = BUILD / "examples/hello"
@@ -164,3 +165,51 @@ def test_replace_spares_the_last_holder_of_a_run_whose_entry_is_damaged(start_cl
         cluster.restart("n2")
         assert replacing.wait(90).code == 0
         assert_kept(cluster, before)
+
+
+@pytest.mark.xfail(reason="NK1: the members that are waited for are counted against today's seats", strict=True)
+def test_no_job_is_taken_beside_two_old_members_of_three_however_etcd_has_grown(start_cluster):
+    cluster = start_cluster(3, *SMALL)
+    user = cluster.new_folder()
+    shutil.copy(cluster.dir / "cluster.toml", user)
+    shutil.copytree(cluster.dir / "credentials", user / "credentials")
+    cluster.run(HELLO)
+    send = sender(cluster)
+    send(signal.SIGSTOP, "n1", "n2")
+    cluster.check("cluster", "recover")
+    adding = cluster.start("cluster", "add", "--nodes", 4)
+    wait_until(lambda: "n6" in adding.text_so_far(), "the new nodes have been started")
+    adding.kill()
+    cluster.start("cluster", "drain", "--node", "n1,n2")
+    wait_until(lambda: sum(node["etcd"] and node["ready"] for node in cluster.nodes()) == 5, "etcd has five other members")
+    job = cluster.run(HELLO)
+    if job.code == 4:
+        assert "while n1, n2 could go on" in job.stderr, job
+        return
+    sender(cluster)(signal.SIGKILL, "n0", "n3", "n4", "n5", "n6")
+    send(signal.SIGCONT, "n1", "n2")
+    assert [cluster("wait", "--cluster", user, job.result["run"][:8]).code for _ in range(3)] == [4, 4, 4]
+
+
+@pytest.mark.skipif(not can_cut(), reason="needs root, and nftables")
+@pytest.mark.xfail(reason="NK6: a node is heard in the new history while its member still runs the old", strict=False)
+def test_a_member_that_still_runs_the_old_log_is_waited_for_though_its_node_is_heard(tmp_path):
+    with HalfWorkingCluster(tmp_path / "c", own_network=True) as cluster:
+        cluster.up(8, *SMALL)
+        cluster.run(HELLO)
+        send, third = sender(cluster), cluster.node("n2")["pid"]
+        send(signal.SIGSTOP, "n2", "n3", "n4")
+        cluster.isolate("n3")
+        cluster.isolate("n4")
+        cluster.cut(["n0", "n1"], ["n2"])  # It still reaches their etcd.
+        cluster.cut(["n2"], ["n0", "n1"])
+        wait_until(lambda: "has started over" in cluster("cluster", "recover").stderr, "etcd has started over")
+        send(signal.SIGCONT, "n2")
+        job = next((job for job in (cluster.run(HELLO) for _ in range(2)) if job.code == 0), None)
+        if job is None:
+            return
+        send(signal.SIGKILL, "n0", "n1", "n5", "n6", "n7")
+        os.kill(third, signal.SIGSTOP)  # Its member goes on.
+        cluster.mend_network()
+        send(signal.SIGCONT, "n3", "n4")
+        assert 2 not in [cluster("wait", job.result["run"][:8]).code for _ in range(2)]

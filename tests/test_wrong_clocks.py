@@ -1,12 +1,14 @@
 """One node whose time of day is wrong costs no run and no job."""
 
 import os
+import shutil
 import signal
 
 import pytest
 
 from harness.build import REPO, compile_tool
-from harness.forgetting import all_ready
+from harness.etcd import SiteEtcd
+from harness.forgetting import all_ready, back_up, data_of
 from harness.processes import wait_until
 
 DAY_S = 86400
@@ -105,3 +107,53 @@ def test_a_run_that_is_removed_by_a_slow_clock_alone_waits_in_the_bin(start_clus
     await_sweeps(cluster, compile_program)
     cluster.check("bin", "restore", before.result["run"])
     assert cluster.wait(before.result["run"]).answer == before.answer
+
+
+def test_a_run_that_is_put_back_does_not_expire_by_its_leads_slow_clock(start_cluster, compile_program, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster, clock = start_cluster(3, "--slots", 1, *site.flags), Clock(tmp_path / "clock", -30 * DAY_S)
+        cluster.check("cluster", "restart", "--node", "n0", env=clock.env)
+        quiet = compile_program("int main() {}")  # With no input log, its holders are not told to read its entry.
+        run = wait_until(lambda: cluster.lead_of(new := cluster.run(quiet, env=clock.env).result["run"]) == "n0" and new, "n0 leads one")
+        site.kill(0)
+        clock.set(0)
+        shutil.rmtree(site.data_dir(0))
+        site.start()
+        wait_until(lambda: cluster("ls").code == 0, "the runs have been put back")
+        cluster.check("cluster", "retain", "--days", 7, "--not-ok-days", 1 / DAY_S)
+        await_sweeps(cluster, compile_program)
+        assert cluster.wait(run).code == 0
+
+
+def test_two_old_disks_do_not_bring_back_a_shorter_retention(start_cluster, job, compile_program, tmp_path):
+    cluster, nodes = start_cluster(3, "--slots", 1), ("n0", "n1", "n2")
+    user = cluster.new_folder()
+    shutil.copy(cluster.dir / "cluster.toml", user)
+    shutil.copytree(cluster.dir / "credentials", user / "credentials")
+    cluster.down()
+    for node_id in nodes:  # As on real hosts, where the administrator's commands do not reach their files.
+        folder = cluster.dir / "nodes" / node_id
+        shutil.copy(folder / "cluster.toml", folder / "given.toml")
+        (folder / "node.toml").write_text((folder / "node.toml").read_text() + '\ncluster = "given.toml"\n')
+    cluster.up(3)
+
+    def retain(days, *node_ids):
+        cluster.check("cluster", "retain", "--days", days, "--not-ok-days", 1 / DAY_S)
+        copies = [data_of(cluster, node_id) / "cluster.toml" for node_id in node_ids]
+        latest = (cluster.dir / "cluster.toml").read_text()
+        wait_until(lambda: all(copy.exists() and copy.read_text() == latest for copy in copies), "they have saved it")
+
+    retain(1, *nodes)
+    run = cluster.run(*job).result["run"]
+    cluster.kill("n2")
+    put_back = back_up(cluster, ["n0", "n1"])
+    retain(30, "n0", "n1")
+    cluster.down()
+    put_back()
+    later = Clock(tmp_path / "clock", 2 * DAY_S)
+    for running in [cluster.start("cluster", "restart", "--node", node_id, env=later.env) for node_id in nodes]:
+        assert running.wait().code == 0
+    cluster.env["TINE_CLUSTER"] = str(user)
+    wait_until(lambda: cluster("ls").code == 0, "etcd has been proved")
+    await_sweeps(cluster, compile_program)
+    assert cluster.wait(run).code == 0

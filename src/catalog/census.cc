@@ -237,7 +237,7 @@ RunEntry Restored(const RunEntry& held, const RunEntry& current, etcd::Era now) 
   if (current.stage != RunStage::kRemoved) entry.LearnOfRestore(is_later ? held : current);
   entry.version = std::max({held.version, current.version, RunEntry::FirstVersionOf(now)}) + 1;
   entry.reason = held.reason;
-  if (held.stage == RunStage::kSettled) entry.MarkSettled(held.end_time);
+  if (held.stage == RunStage::kSettled) entry.MarkSettled(std::max(held.end_time, entry.end_time));
   entry.ForgetProofs();
   return entry;
 }

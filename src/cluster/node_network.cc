@@ -22,11 +22,13 @@ namespace {
 unsigned BulkThreads(unsigned slots) { return std::clamp(slots / 2, 1U, 4U); }
 
 // A node whose data folder is emptied or goes back starts from this file. If that were from before the cluster grew,
-// the first nodes would have a quorum of etcd among themselves.
+// the first nodes would have a quorum of etcd among themselves; and if from when runs were kept for less long, they
+// would expire.
 Result<> UpdateClusterFile(const NodeConfig& config, const ClusterConfig& later) {
   ClusterConfig given = TRY(ClusterConfig::Load(config.cluster_file));
   if (given.id != later.id) return Fail(ErrorKind::kBadInput, "it is now another cluster's");
-  if (given.generation >= later.generation || (given.nodes == later.nodes && given.etcd == later.etcd)) return {};
+  const bool is_as_good = given.nodes == later.nodes && given.etcd == later.etcd && given.retention == later.retention;
+  if (given.generation >= later.generation || is_as_good) return {};
   given.Adopt(later);
   // Under a name of its own, since the administrator or another node may be writing the same file.
   const std::string draft = fmt::format("{}.{}", config.cluster_file.native(), ToString(config.id));
@@ -113,7 +115,7 @@ void NodeNetwork::OnConfig(std::string_view value) {
   if (cluster) cluster->site_etcd = heard_.site_etcd;
   const std::uint64_t generation = cluster ? cluster->generation : 0;
   // etcd has been founded afresh, or restored from a member that lagged.
-  if (generation < heard_.generation) std::ignore = ConfigTable(*store_, {}).Write(heard_);
+  if (generation < heard_.generation) std::ignore = ConfigTable(*store_, heard_).Write(heard_);
   if (generation <= heard_.generation) return;
   heard_ = *std::move(cluster);
   transport_->SetNodes(heard_.nodes, Removed(heard_));

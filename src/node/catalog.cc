@@ -59,15 +59,45 @@ Result<> Catalog::Secure(RunEntry& entry, Sources from, const std::stop_token& s
 }
 
 Result<> Catalog::SecureAsSettled(RunEntry& entry, Sources from, const std::stop_token& stop) const {
-  entry = TRY(CarryOut(*this, Proposal::ForSettling(entry, WallClock()), from, stop));
-  // Its retention runs from now, and the client and the lead may share a clock that is behind. These have just
-  // answered.
-  const Part* results = entry.results();
-  for (const auto& clock :
-       Errand(peers, stop).AskAll(results ? NodesOf(results->holders) : entry.Holders(), ReadClock())) {
-    if (clock) entry.end_time = std::max(entry.end_time, clock->now);
-  }
+  // Its retention runs from now, and the client and the lead may share a clock that is behind. So others are asked, and
+  // beforehand: a holder's copy may be put back in place of etcd's.
+  std::chrono::milliseconds now = WallClock();
+  std::set<NodeId> heard;
+  const auto read_clocks = [&](std::vector<NodeId> nodes) {
+    std::erase_if(nodes, [&](NodeId node) { return heard.contains(node); });
+    if (nodes.empty()) return;
+    const auto clocks = Errand(peers, stop).AskAll(nodes, ReadClock());
+    for (std::size_t i = 0; i < nodes.size(); ++i) {
+      if (clocks[i]) now = std::max(now, clocks[i]->now), heard.insert(nodes[i]);
+    }
+  };
+  const auto holders = [&] { return entry.results() ? entry.results()->holders : std::vector<Member>(); };
+  read_clocks(NodesOf(Place(*peers.view(), KeyOf(entry.id), holders())));
+  entry = TRY(CarryOut(*this, Proposal::ForSettling(entry, now), from, stop));
+  read_clocks(NodesOf(holders()));  // Any that have just taken the place of another.
+  entry.end_time = now;
   return {};
+}
+
+Catalog::Copies Catalog::RecallFromAll(RunId run) const {
+  // Many more new connections at once would make their nodes seem silent.
+  constexpr std::size_t kNodesAskedAtOnce = 32;
+  const std::shared_ptr<const ClusterView> view = peers.view();
+  std::vector<NodeId> nodes;
+  for (std::uint32_t id = 0; id < view->hosts.size(); ++id) {
+    if (!view->removed.contains(NodeId{id})) nodes.push_back(NodeId{id});
+  }
+  Copies copies;
+  for (std::span<const NodeId> rest = nodes; !rest.empty();) {
+    const std::span<const NodeId> some = rest.first(std::min(rest.size(), kNodesAskedAtOnce));
+    rest = rest.subspan(some.size());
+    auto replies = Errand(peers).AskAll(some, RecallRun{run});
+    for (std::size_t i = 0; i < some.size(); ++i) {
+      if (replies[i]) copies.settled.push_back(*std::move(replies[i]));
+      if (!replies[i] && replies[i].error().kind != ErrorKind::kNotFound) copies.unheard.push_back(some[i]);
+    }
+  }
+  return copies;
 }
 
 void Catalog::AskForRepair() const { peers.Tell(Stewards(*peers.view()), RepairSoon()); }

@@ -31,6 +31,14 @@ struct Catalog {
   // Marks a recorded entry as settled, and secures that, by Proposal::ForSettling. If that fails, it is left as it was.
   Result<> SecureAsSettled(RunEntry& entry, Sources from, const std::stop_token& stop) const;
 
+  // For when etcd cannot say who holds a run. Any node that has not been removed may, draining or not, and however it
+  // ranks; and any two may have old disks. So nothing is known to be absent while one is `unheard`.
+  struct Copies {
+    std::vector<RunEntry> settled;
+    std::vector<NodeId> unheard;
+  };
+  Copies RecallFromAll(RunId run) const;
+
   // For a change that leaves runs short of copies, with no change of view to show it.
   void AskForRepair() const;
   // Sends the entry to the node that it names as lead.

@@ -25,25 +25,12 @@ std::vector<NodeId> LikelyHolders(const ClusterView& view, RunId run) {
   return nodes;
 }
 
-// A holder that was down may have missed the run's coming out of the bin. Most holders had saved that, so most are
-// asked; and so are the nodes to which their copies may have moved.
+// This copy may be from before the run came out of the bin. Three nodes saved that, but two may have old disks by now,
+// and the third may be one that it does not name.
 Result<> AskAboutRestores(const Catalog& catalog, RunEntry& held) {
-  const std::shared_ptr<const ClusterView> view = catalog.peers.view();
-  const std::vector<NodeId> holders = held.Holders();
-  const std::vector<NodeId> nodes = view->LiveFirst(holders, LikelyHolders(*view, held.id));
-  const auto replies = Errand(catalog.peers).AskAll(nodes, RecallRun{held.id});
-  std::size_t copies = 0;
-  std::vector<NodeId> unheard;
-  for (std::size_t i = 0; i < nodes.size(); ++i) {
-    if (replies[i]) held.LearnOfRestore(*replies[i]);
-    if (std::ranges::count(holders, nodes[i]) == 0) continue;
-    if (replies[i]) {
-      ++copies;
-    } else if (replies[i].error().kind != ErrorKind::kNotFound && !view->inactive.contains(nodes[i])) {
-      unheard.push_back(nodes[i]);
-    }
-  }
-  if (!held.binned || unheard.empty() || 2 * copies > holders.size()) return {};
+  const auto [copies, unheard] = catalog.RecallFromAll(held.id);
+  for (const RunEntry& copy : copies) held.LearnOfRestore(copy);
+  if (!held.binned || unheard.empty()) return {};
   return Fail(ErrorKind::kUnavailable, "only {} can say whether it is still in the bin; start them, or remove them",
               NameNodes(unheard));
 }

@@ -155,8 +155,7 @@ Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted)
   return NoTraceOf(run, was_accepted, census, catalog.peers.self());
 }
 
-Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog, const RunTable::Filter& filter,
-                                                   std::span<const NodeId> leaving) {
+Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog, const RunTable::Filter& filter) {
   std::set<RunId> left_out;
   std::vector<RunId> listed;
   std::vector<StoredEntry> entries =
@@ -169,29 +168,21 @@ Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog, const
   for (StoredEntry& stored : TRY(catalog.table.ListAll(RunTable::Scope::kUnsettled))) {
     if (left_out.erase(stored.entry.id) > 0) entries.push_back(std::move(stored));
   }
-  const std::shared_ptr<const ClusterView> view = catalog.peers.view();
-  const std::size_t expected = std::min(view->hosts.size() - view->inactive.size(), kNodesToRecallFrom);
   for (const RunId run : left_out) {
-    Recollection found = Ask(catalog, run, {leaving.begin(), leaving.end()}, EveryNode(catalog), kNodesToRecallFrom);
-    // The holder may have missed its coming out of the bin.
-    if (found.settled && found.settled->removed()) return BeingPutBack(run);
-    if (found.settled) {
-      spdlog::warn("run {}: its entry in etcd is damaged; listing it by a holder's copy", ToString(run));
-      entries.push_back({*std::move(found.settled)});
-    } else if (!std::ranges::all_of(leaving,
-                                    [&](NodeId node) { return std::ranges::count(found.unaware, node) > 0; })) {
-      return Fail(
-          ErrorKind::kUnavailable,
-          "the entry of run {} in etcd is damaged, and a node that is leaving may have its last copy; start that "
-          "node, or if it is lost for good, use `tine cluster remove --force`",
-          ToString(run));
-    } else if (std::ranges::count_if(found.unaware, [&](NodeId node) { return !view->inactive.contains(node); }) <
-               static_cast<std::ptrdiff_t>(expected)) {
+    const auto [copies, unheard] = catalog.RecallFromAll(run);
+    if (copies.empty() && unheard.empty()) continue;
+    if (copies.empty()) {
       return Fail(ErrorKind::kUnavailable,
-                  "an entry in etcd is damaged, and run {} may be on a node that does not answer; start that node, or "
-                  "remove it",
-                  ToString(run));
+                  "the entry of run {} in etcd is damaged, and {} may have its last copy; start them, or if they are "
+                  "lost for good, use `tine cluster remove --force`",
+                  ToString(run), NameNodes(unheard));
     }
+    const RunEntry* latest = &copies.front();
+    for (const RunEntry& copy : copies) latest = Supersedes(copy, *latest) ? &copy : latest;
+    // The holder may have missed its coming out of the bin.
+    if (latest->removed()) return BeingPutBack(run);
+    spdlog::warn("run {}: its entry in etcd is damaged; listing it by a holder's copy", ToString(run));
+    entries.push_back({*latest});
   }
   return entries;
 }

@@ -18,8 +18,7 @@ Result<std::vector<RunSummary>> ListSummaries(const Catalog& catalog);
 Result<StoredEntry> FindEntryToChange(const Catalog& catalog, RunId run);
 // Every entry, tombstones and all. One that etcd cannot give is taken from its second key or from a holder, with no
 // revision that could be written on, and whatever `filter` would say. It is left out only if every node says that it
-// has no such run. Nodes that are being drained need not, unless they are among `leaving`.
-Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog, const RunTable::Filter& filter,
-                                                   std::span<const NodeId> leaving = {});
+// has no such run.
+Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog, const RunTable::Filter& filter);
 
 }  // namespace tine

@@ -437,7 +437,7 @@ Result<CountDuties::Reply> UserService::Serve(const std::string& /*user*/, Count
     duties.runs_held += logs_there || std::ranges::any_of(entry.Holders(), is_named);
     return false;
   };
-  for (const StoredEntry& damaged : TRY(ListDespiteDamage(catalog_, count, request.nodes))) count(damaged.entry);
+  for (const StoredEntry& damaged : TRY(ListDespiteDamage(catalog_, count))) count(damaged.entry);
   return duties;
 }
 
