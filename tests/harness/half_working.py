@@ -83,6 +83,11 @@ class HalfWorkingCluster(Cluster):
         wait_until(lambda: all(node["ready"] for node in self.nodes()), "every node is ready")
         return self
 
+    def restart_with_bad_disk(self, node_id):
+        """Does not wait for it to be ready."""
+        shutil.rmtree(self.dir / "nodes" / node_id / "bin")
+        return self.start("cluster", "restart", "--node", node_id, env=self._watch_disk(node_id))
+
     def set_disk(self, node_id, sync_ms=0, transfer_ms=0):
         """Delays each sync, by the node or its etcd, and each read or write of the node's data. With no times, mends it."""
         link = self.dir / "nodes" / node_id / "disk-delay"

@@ -23,6 +23,7 @@ faults.FAMILIES |= {
     "admin": "replace grow_and_shrink change_with_a_node_down kill_all_amid_a_change kill_etcd_often".split(),
     "stale": """ancient_disk log_back_in_place old_disk_after_missed_change swapped_disks paused_members_outlive_recover
         restart_after_recover recover_twice""".split(),
+    "wandering": "wander wander_and_recover".split(),
 }
 
 
@@ -491,3 +492,76 @@ class Mishaps(faults.Faults):
             self.start_and_question(first)
             self._recover(second)
             self.start_and_question(second)
+
+    # No script at all.
+
+    def wander(self, may_recover=False):
+        """Thirty steps at random, none of which waits for the cluster. Only two nodes, chosen first, lose anything."""
+        nodes, doomed = list(self.farm.nodes), self.pick(2)
+        down, paused, cuts = [], [], contextlib.ExitStack()
+
+        def some(among):
+            return self.pick(self.rng.randint(1, len(among)), among) if among else []
+
+        def awake():
+            return [node for node in nodes if node not in down + paused]
+
+        def stop(chosen):
+            self.cut_power(chosen) if nodes[0].real_disk and self.rng.random() < 0.7 else self.stop(chosen)
+            paused[:] = [node for node in paused if node not in chosen]
+            down.extend(chosen)
+
+        def start(chosen):
+            self.start(chosen)
+            down[:] = [node for node in down if node not in chosen]
+
+        def pause(chosen):
+            self.signal(chosen, signal.SIGSTOP)
+            paused.extend(chosen)
+
+        def wake(chosen):
+            self.signal(chosen, signal.SIGCONT)
+            paused[:] = [node for node in paused if node not in chosen]
+
+        def lose(chosen):
+            stop([node for node in chosen if node not in down])
+            for node in chosen:
+                node.put_back_old_disk(keep=True) if self.rng.random() < 0.75 else node.empty_disk()
+            start(chosen)
+
+        def cut(chosen):
+            cuts.close()
+            if others := self.others(*chosen):
+                cuts.enter_context(self.rules(*self.rng.choice([both := both_ways(chosen, others), both, both[:1]])))
+
+        def few():
+            return some(awake())[:2]
+
+        steps = [
+            ("stop", 3, few, stop),
+            ("stop", 1, lambda: some(awake() + paused), stop),
+            ("start", 3, lambda: some(down), start),
+            ("start", 3, lambda: list(down), start),
+            ("pause", 2, few, pause),
+            ("wake", 4, lambda: some(paused), wake),
+            ("copy", 1, lambda: [node for node in some(doomed) if node not in paused], lambda c: [n.copy_disk() for n in c]),
+            ("lose", 2, lambda: some(doomed), lose),
+            ("cut", 1.5, lambda: some(nodes), cut),
+            ("heal", 3, list, lambda _: cuts.close()),
+            ("acknowledge", 4, list, lambda _: self.acknowledge_some(4, self.begin_some(2))),
+            ("question", 0.5, lambda: some(awake()), lambda chosen: chosen and self.question(chosen)),
+            ("recover", 1.5 * may_recover, list, lambda _: self.admin.tine("cluster", "recover", interrupt=(20, signal.SIGKILL), wandering=True)),
+        ]
+        self.copy_amid_jobs(doomed)
+        with self.fault("wander", nodes, doomed, went_back=True, recover=may_recover), cuts:
+            for name, _, choose, act in self.rng.choices(steps, [step[1] for step in steps], k=30):
+                chosen = choose()
+                self.recorder.write("step", name=name, nodes=[node.name for node in chosen])
+                act(chosen)
+                time.sleep(self.rng.choice([0, 0.2, 1, 3]) * self.rng.random())
+            wake(list(paused))
+            start(list(down))
+        self.may_need_recover |= may_recover  # The only members that it went on with may have lost their disks.
+
+    def wander_and_recover(self):
+        self.wander(may_recover=True)
