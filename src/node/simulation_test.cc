@@ -37,6 +37,10 @@ TEST(WholeNodes, KeepThemUnderUncleanFaults) {
   ForEachSeed(120, [](std::uint64_t seed) { Check(seed, NodesForUnclean(seed), RunUncleanOrdeal); });
 }
 
+TEST(WholeNodes, KeepThemUnderFurtherFaults) {
+  ForEachSeed(40, [](std::uint64_t seed) { Check(seed, NodesForUnclean(seed), RunFurtherOrdeal); });
+}
+
 // A minute, and 3 GB.
 TEST(WholeNodes, DISABLED_KeepThemOnAThousandNodes) {
   ForEachSeed(1, [](std::uint64_t seed) { Check(seed, 1000, RunOrdeal); });

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <fstream>
 #include <utility>
 
@@ -9,6 +10,8 @@ namespace tine::simulation {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::size_t kPageBytes = 4096;
 
 std::string Contents(const fs::path& file) {
   std::string contents(fs::file_size(file), '\0');
@@ -36,6 +39,7 @@ fs::path Disk::Mount() {
   WriteOut(current, folder_);
   const auto last_files = std::exchange(synced_files_, {});
   const auto last_folders = std::exchange(synced_folders_, {});
+  const auto last_dropped = std::exchange(dropped_pages_, {});
   if (std::exchange(replacement_, std::nullopt)) {
     for (const auto& [name, contents] : current) {
       const fs::path path = folder_ / name;
@@ -63,6 +67,7 @@ fs::path Disk::Mount() {
   }
   for (const auto& [before, now] : inodes) {
     if (last_files.contains(before)) synced_files_[now] = last_files.at(before);
+    if (last_dropped.contains(before)) dropped_pages_[now] = last_dropped.at(before);
   }
   return folder_;
 }
@@ -75,18 +80,72 @@ void Disk::WriteOut(const Files& files, const fs::path& folder) {
   }
 }
 
-void Disk::Sync(const fs::path& path) {
+Disk* Disk::Holding(const fs::path& path) {
   const auto mount = std::make_reverse_iterator(mounted_.upper_bound(path));
-  if (mount == mounted_.rend() || !path.native().starts_with(mount->first.native())) return;
-  Disk& disk = *mount->second;
+  return mount != mounted_.rend() && path.native().starts_with(mount->first.native()) ? mount->second : nullptr;
+}
+
+bool Disk::Sync(const fs::path& path) {
+  Disk* disk = Holding(path);
   struct stat status{};
-  if (stat(path.c_str(), &status) != 0) return;
-  if (S_ISREG(status.st_mode)) disk.synced_files_[status.st_ino] = Contents(path);
-  if (!S_ISDIR(status.st_mode)) return;
-  Listing& listing = disk.synced_folders_[status.st_ino] = {};
+  if (disk == nullptr || stat(path.c_str(), &status) != 0) return true;
+  if (S_ISREG(status.st_mode)) return disk->SyncFile(status.st_ino, Contents(path));
+  if (!S_ISDIR(status.st_mode)) return true;
+  Listing& listing = disk->synced_folders_[status.st_ino] = {};
   for (const fs::directory_entry& file : fs::directory_iterator(path)) {
     if (file.is_regular_file()) listing[file.path().filename()] = InodeOf(file);
   }
+  return true;
+}
+
+bool Disk::SyncFile(ino_t inode, std::string contents) {
+  ShowDroppedPages(inode, 0, contents);
+  std::string& synced = synced_files_[inode];
+  if (!fails_next_sync_ || contents == synced) {
+    synced = std::move(contents);
+    return true;
+  }
+  for (std::size_t at = 0; at < contents.size(); at += kPageBytes) {
+    if (at >= synced.size() || contents.compare(at, kPageBytes, synced, at, kPageBytes) != 0) {
+      dropped_pages_[inode].insert(at / kPageBytes);
+    }
+  }
+  fails_next_sync_ = false;
+  ++injuries_;
+  return false;
+}
+
+void Disk::ShowDroppedPages(ino_t inode, std::size_t offset, std::span<char> bytes) {
+  if (!dropped_pages_.contains(inode)) return;
+  const std::string& synced = synced_files_[inode];
+  for (const std::size_t page : dropped_pages_.at(inode)) {
+    const std::size_t end = std::min((page + 1) * kPageBytes, offset + bytes.size());
+    for (std::size_t at = std::max(page * kPageBytes, offset); at < end; ++at) {
+      bytes[at - offset] = at < synced.size() ? synced[at] : '\0';
+    }
+  }
+}
+
+std::pair<Disk*, ino_t> Disk::WithDroppedPages(int fd) {
+  for (const auto& [folder, disk] : mounted_) {
+    struct stat status{};
+    if (disk->dropped_pages_.empty() || fstat(fd, &status) != 0) continue;
+    if (disk->dropped_pages_.contains(status.st_ino)) return {disk, status.st_ino};
+  }
+  return {};
+}
+
+void Disk::OnWritten(int fd, std::size_t offset, std::size_t size) {
+  if (const auto [disk, inode] = WithDroppedPages(fd); disk != nullptr) {
+    std::erase_if(disk->dropped_pages_.at(inode),
+                  [&](std::size_t page) { return page >= offset / kPageBytes && page * kPageBytes < offset + size; });
+  }
+}
+
+void Disk::OnRead(int fd, std::size_t offset, std::span<char> bytes) {
+  const auto [disk, inode] = WithDroppedPages(fd);
+  if (disk == nullptr || (fcntl(fd, F_GETFL) & (O_DIRECT | kPastCacheFlag)) == 0) return;
+  disk->ShowDroppedPages(inode, offset, bytes);
 }
 
 Disk::Files Disk::Current() const {

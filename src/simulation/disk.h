@@ -1,11 +1,14 @@
 #pragma once
 
+#include <fcntl.h>
 #include <sys/types.h>
 
 #include <any>
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
+#include <span>
 #include <string>
 
 namespace tine::simulation {
@@ -22,7 +25,16 @@ class Disk {
   std::filesystem::path Mount();
   const std::filesystem::path& folder() const { return folder_; }
   // For fsync: makes a file's contents durable, or a folder's list of files. It does nothing outside a mounted disk.
-  static void Sync(const std::filesystem::path& path);
+  // False if it fails.
+  static bool Sync(const std::filesystem::path& path);
+  // The next sync of a file that has changed fails. As Linux does, it then takes the pages that it could not write for
+  // clean: they can be read from the cache, but no later sync writes them.
+  void FailNextSync(bool fails) { fails_next_sync_ = fails; }
+  bool fails_next_sync() const { return fails_next_sync_; }
+  // For pwrite and pread, to which only those pages matter. A read passes the cache with O_DIRECT, or with this flag.
+  static constexpr int kPastCacheFlag = O_NOATIME;
+  static void OnWritten(int fd, std::size_t offset, std::size_t size);
+  static void OnRead(int fd, std::size_t offset, std::span<char> bytes);
 
   Files Current() const;
   // What a power cut would leave.
@@ -35,7 +47,7 @@ class Disk {
   void FlipBit(const std::filesystem::path& file, std::size_t bit);
   // A file, or a folder with all that is in it. An empty path is the whole disk.
   void Erase(const std::filesystem::path& path);
-  // How often either of those has been done.
+  // How often either of those has been done, or a sync has failed.
   unsigned injuries() const { return injuries_; }
 
   // These three are for a node that is down.
@@ -49,7 +61,13 @@ class Disk {
   // What is synced goes by inode, so that it follows a file or a folder that is renamed.
   using Listing = std::map<std::filesystem::path, ino_t>;
 
+  static Disk* Holding(const std::filesystem::path& path);
+  // Null unless the file has pages that a sync has dropped.
+  static std::pair<Disk*, ino_t> WithDroppedPages(int fd);
   void AddDurable(const std::filesystem::path& folder, Files& files) const;
+  bool SyncFile(ino_t inode, std::string contents);
+  // Puts what the disk has in place of the dropped pages among `bytes`.
+  void ShowDroppedPages(ino_t inode, std::size_t offset, std::span<char> bytes);
 
   static inline std::map<std::filesystem::path, Disk*> mounted_;
 
@@ -57,6 +75,8 @@ class Disk {
   std::filesystem::path folder_;
   unsigned mounts_ = 0;
   unsigned injuries_ = 0;
+  bool fails_next_sync_ = false;
+  std::map<ino_t, std::set<std::size_t>> dropped_pages_;
   std::optional<Files> replacement_ = Files();  // What the next life finds, if not what the last one left.
   std::map<ino_t, std::string> synced_files_;
   std::map<ino_t, Listing> synced_folders_;

@@ -177,16 +177,25 @@ int fsync(int fd) {
   tine::simulation::Dice& dice = TheThreads().world().dice();
   TheThreads().Sleep(dice.Below(dice.OneIn(64) ? 300'000us : 3000us));
   if (!AwaitDisk(/*is_sync=*/true)) return -1;
-  Disk::Sync(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd)));
-  return 0;
+  if (Disk::Sync(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd)))) return 0;
+  errno = EIO;
+  return -1;
 }
 int fdatasync(int fd) { return fsync(fd); }
 
 ssize_t pread(int fd, void* bytes, size_t size, off_t offset) {
-  return AwaitDisk(/*is_sync=*/false) ? syscall(SYS_pread64, fd, bytes, size, offset) : -1;
+  const ssize_t count = AwaitDisk(/*is_sync=*/false) ? syscall(SYS_pread64, fd, bytes, size, offset) : -1;
+  if (count > 0) Disk::OnRead(fd, offset, std::span(static_cast<char*>(bytes), count));
+  return count;
 }
 ssize_t pwrite(int fd, const void* bytes, size_t size, off_t offset) {
-  return AwaitDisk(/*is_sync=*/false) ? syscall(SYS_pwrite64, fd, bytes, size, offset) : -1;
+  const ssize_t count = AwaitDisk(/*is_sync=*/false) ? syscall(SYS_pwrite64, fd, bytes, size, offset) : -1;
+  if (count > 0) Disk::OnWritten(fd, offset, count);
+  return count;
+}
+// This is how the cache is passed where /dev/shm refuses O_DIRECT. Only such descriptors are given that advice.
+int posix_fadvise(int fd, off_t /*offset*/, off_t /*size*/, int advice) noexcept {
+  return advice == POSIX_FADV_DONTNEED && fcntl(fd, F_SETFL, Disk::kPastCacheFlag) != 0 ? errno : 0;
 }
 ssize_t pread64(int fd, void* bytes, size_t size, off_t offset) { return pread(fd, bytes, size, offset); }
 ssize_t pwrite64(int fd, const void* bytes, size_t size, off_t offset) { return pwrite(fd, bytes, size, offset); }

@@ -89,12 +89,41 @@ void Administration::RemoveTheLost() {
   }
 }
 
-void Administration::ChangeTheCluster(std::size_t leaving) {
+void Administration::ChangeTheCluster(std::size_t leaving, std::size_t interruptions) {
   is_changing_ = true;
+  interruptions_ = interruptions;
+  if (budget_.is_small()) cluster_.threads().Start(cluster_.client_host(), [this] { WatchGrowth(); });
   cluster_.threads().Sleep(dice_.Below(5000ms));
-  if (cluster_.config().nodes.size() < cluster_.node_count()) administrator_.Add();
+  for (std::size_t id = cluster_.config().nodes.size(); id < cluster_.node_count(); ++id) {
+    Give([&] { administrator_.Add(NodeId(id)); });
+  }
   if (leaving > 0) Drain(leaving);
   is_changing_ = false;
+}
+
+void Administration::Give(const std::function<void()>& command) {
+  for (; interruptions_ > 0 && !dice_.OneIn(3); --interruptions_) {
+    cluster_.At(dice_.Below(20ms), [this] { injector_.KeepANodeFromAChange(); });
+    administrator_.InterruptAt(cluster_.now() + dice_.Below(dice_.OneIn(2) ? 50'000us : 4'000'000us));
+    command();
+    spdlog::info("the command has been killed, unless it had ended");
+    administrator_.InterruptAt(Time::max());
+    cluster_.threads().Sleep(20ms + dice_.Below(30s));
+  }
+  command();
+}
+
+void Administration::WatchGrowth() {
+  const auto knows = [&](NodeId node) {
+    return cluster_.process(node) != nullptr && cluster_.process(node)->cluster().nodes.size() >= kCopies;
+  };
+  while (!std::ranges::all_of(cluster_.config().AllNodes(), knows)) cluster_.threads().Sleep(300ms);
+  cluster_.OnGrown();
+  while (!cluster_.HaveEarlyRunsBeenCopied()) cluster_.threads().Sleep(300ms);
+  spdlog::info("the cluster can now lose nodes");
+  // No rule can help a first node that gets back a disk and a configuration from when it was the whole cluster (L10).
+  for (const NodeId node : cluster_.config().AllNodes()) cluster_.disk(node).TakeCopy();
+  budget_.OnGrown();
 }
 
 // Those that have a log go first. Once they are idle, nothing may depend on them, so their loss is outside the budget.
@@ -107,9 +136,9 @@ void Administration::Drain(std::size_t count) {
     });
   }
   nodes.resize(count);
-  administrator_.Drain(nodes);
+  Give([&] { administrator_.Drain(nodes); });
   administrator_.AwaitIdle(nodes);
-  if (dice_.OneIn(4)) return administrator_.Resume(nodes);
+  if (dice_.OneIn(4)) return Give([&] { administrator_.Resume(nodes); });
   if (dice_.OneIn(2)) administrator_.Remove(nodes);
   cluster_.At({}, [=, this] {
     spdlog::info("the drained nodes are stopped");

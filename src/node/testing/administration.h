@@ -8,14 +8,14 @@ namespace tine::simulation {
 // What the administrator does during an ordeal.
 class Administration {
  public:
-  Administration(SimulatedCluster& cluster, const FaultBudget& budget, FaultInjector& injector)
+  Administration(SimulatedCluster& cluster, FaultBudget& budget, FaultInjector& injector)
       : cluster_(cluster), dice_(cluster.dice()), budget_(budget), injector_(injector) {}
 
   // From now on, has etcd start over where it can never have a proof, and then removes the nodes that are lost. Any
   // other wait that lasts is still a breach. A hasty administrator does not wait for members that will return.
   void StandBy(bool is_hasty);
-  // Adds a spare, if there is one, and drains `leaving` nodes. For a thread of the client host.
-  void ChangeTheCluster(std::size_t leaving);
+  // Adds the spares, and drains `leaving` nodes. Up to `interruptions` commands are killed, and given again. For a thread of the client host.
+  void ChangeTheCluster(std::size_t leaving, std::size_t interruptions);
 
   bool is_changing() const { return is_changing_; }
   const std::string& obstacle() const { return administrator_.obstacle(); }
@@ -29,14 +29,17 @@ class Administration {
   void RecoverWhenStuck(bool is_hasty);
   void OverruleWhenStuck();
   void RemoveTheLost();
+  void Give(const std::function<void()>& command);
+  void WatchGrowth();
   void Drain(std::size_t count);
 
   SimulatedCluster& cluster_;
   Dice& dice_;
-  const FaultBudget& budget_;
+  FaultBudget& budget_;
   FaultInjector& injector_;
   ModelAdministrator administrator_{cluster_, budget_.broken()};
   std::set<NodeId> stopped_;
+  std::size_t interruptions_ = 0;
   bool is_changing_ = false;
   bool has_recovered_ = false;
 };

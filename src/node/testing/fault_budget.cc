@@ -12,7 +12,7 @@ std::set<NodeId> With(std::set<NodeId> nodes, NodeId node) {
 
 bool FaultBudget::Allows(const std::set<NodeId>& struck, const std::set<NodeId>& broken) const {
   const ClusterConfig& config = cluster_.config();
-  if (all_taken_ || struck.size() >= kCopies || config.nodes.size() < kCopies) return false;
+  if (all_taken_ || struck.size() >= kCopies || is_small_) return false;
   if (broken.empty()) return true;
   if (config.nodes.size() < kCopies + broken.size() + leaving_.value_or(0)) return false;
   if (cluster_.has_site_etcd()) return true;

@@ -19,6 +19,9 @@ class FaultBudget {
   bool TakeAll();
   // Every run has been seen to have its copies. What is on a broken node is still at risk.
   void OnRepaired();
+  // A cluster that began with fewer than three nodes can lose none until it has grown, and its runs have been copied.
+  bool is_small() const { return is_small_; }
+  void OnGrown() { is_small_ = false; }
 
   const std::set<NodeId>& broken() const { return broken_; }
   const std::set<NodeId>& useless() const { return useless_; }  // Those of them whose copies must not count.
@@ -37,6 +40,7 @@ class FaultBudget {
   std::set<NodeId> useless_;
   std::map<NodeId, Time> damaged_at_;
   bool all_taken_ = false;
+  bool is_small_ = cluster_.is_small();
 };
 
 }  // namespace tine::simulation

@@ -144,6 +144,19 @@ void FaultInjector::RestartALead() {
   }
 }
 
+void FaultInjector::KeepANodeFromAChange() {
+  const NodeId absent = cluster_.AnyNode();
+  const NodeId old = cluster_.AnyNode();
+  const Duration absence = 3s + dice_.Below(25s);
+  spdlog::info("{} is down for {} s of a change", ToString(absent), absence / 1s);
+  has_kept_away_ = true;
+  Crash(absent, absence);
+  start_job_();
+  if (dice_.OneIn(2)) return;
+  cluster_.disk(old).TakeCopy();
+  cluster_.At(dice_.Below(absence), [=, this] { LoseDisk(old, dice_.Below(2000ms), &Disk::RollBack); });
+}
+
 void FaultInjector::Inject(Fault fault) {
   spdlog::info("fault: {}", NameOf(fault));
   switch (fault) {
@@ -173,7 +186,12 @@ void FaultInjector::Inject(Fault fault) {
     case Fault::kNeverReturns:
       return Destroy(dice_.OneIn(2) ? AnyHolder() : AnyVictim());
     case Fault::kEtcdRestored:
-      return RestoreSiteEtcd();
+    case Fault::kEtcdRewound:
+      return RestoreSiteEtcd(/*keeps_id=*/fault == Fault::kEtcdRewound);
+    case Fault::kFailedSync:
+      return FailASync();
+    case Fault::kInterruptedChange:
+    case Fault::kGrowth:
     case Fault::kChanges:
     case Fault::kBin:
     case Fault::kCatastrophe:
@@ -239,8 +257,24 @@ void FaultInjector::ReturnOldToMinority() {
   }
 }
 
-// Under a new cluster id, as the operations guide asks.
-void FaultInjector::RestoreSiteEtcd() {
+// A job comes, so that there is something to sync, and another once the node is back.
+void FaultInjector::FailASync() {
+  const NodeId node = AnyHolder();
+  if (!budget_.Damage(node)) return;
+  Disk& disk = cluster_.disk(node);
+  start_job_();
+  cluster_.RunFor(dice_.Below(2000ms));
+  disk.FailNextSync(true);
+  const bool has_failed = cluster_.RunUntil([&] { return !disk.fails_next_sync(); }, 5s);
+  disk.FailNextSync(false);
+  if (!has_failed) return;
+  spdlog::info("a sync fails on {}", ToString(node));
+  budget_.Damage(node);
+  if (!dice_.OneIn(3)) Crash(node, dice_.Below(1000ms));
+  start_job_();
+}
+
+void FaultInjector::RestoreSiteEtcd(bool keeps_id) {
   if (!cluster_.has_site_etcd()) return;
   const NodeId host = cluster_.etcd_host();
   start_job_();
@@ -248,11 +282,12 @@ void FaultInjector::RestoreSiteEtcd() {
   cluster_.disk(host).TakeCopy();
   cluster_.RunFor(dice_.Below(8000ms));
   const bool is_emptied = dice_.OneIn(4);
-  spdlog::info("the site's etcd is {}", is_emptied ? "emptied" : "put back from a backup");
+  spdlog::info("the site's etcd is {}, under {} id", is_emptied ? "emptied" : "put back from a backup", keeps_id ? "the same" : "a new");
   has_restored_etcd_ = true;
   cluster_.etcd().Kill(host);
   cluster_.disk(host).RollBack();
-  is_emptied ? cluster_.etcd().Found(host, std::to_string(dice_.Roll()), {host}) : cluster_.etcd().Restore(host);
+  if (is_emptied) cluster_.etcd().Found(host, keeps_id ? SimulatedCluster::kSiteToken : std::to_string(dice_.Roll()), {host});
+  if (!is_emptied && !keeps_id) cluster_.etcd().Restore(host);
   cluster_.etcd().Start(host);
 }
 

@@ -20,6 +20,8 @@ class FaultInjector {
   // Empties the disk of a holder, or destroys it.
   void LoseAHolder();
   void RestartALead();
+  // For a change of the cluster that is about to be interrupted: one node misses it, and another may forget it.
+  void KeepANodeFromAChange();
 
   // When all that is not for good will have ended.
   Time calm_at() const { return calm_at_; }
@@ -44,7 +46,8 @@ class FaultInjector {
   void Vanish(NodeId node);
   void FlipInEtcd();
   void ReturnOldToMinority();
-  void RestoreSiteEtcd();
+  void FailASync();
+  void RestoreSiteEtcd(bool keeps_id);
   void Afflict(NodeId node, Fault fault);
   void CutPartly(NodeId node);
   void SplitForGood();

@@ -26,12 +26,19 @@ enum class Fault : std::uint8_t {
   kBin,           // Half of the runs are removed, and then purged, restored or left in the bin.
   kEtcdRestored,  // The site's etcd is put back from a backup, or emptied.
   kCatastrophe,   // In place of the ordeal: see catastrophe.h.
-  kLast = kCatastrophe,
+  // The further kinds.
+  kFailedSync,         // One sync fails and drops its pages. The node may die before it has seen to that.
+  kEtcdRewound,        // As kEtcdRestored, but under the same cluster id.
+  kInterruptedChange,  // With kChanges: a command is killed while a node is down, and is given again later.
+  kGrowth,             // With kChanges: the cluster begins with one to four nodes.
+  kLast = kGrowth,
 };
 
 // A few kinds, so that some seeds dwell on one and others mix several. TINE_FAULTS=NAME,NAME... chooses them instead;
 // `none` is no name but leaves the clean faults.
 std::set<Fault> ChooseFaults(Dice& dice);
+// One or two of the further kinds, and up to two of the others; or again TINE_FAULTS.
+std::set<Fault> ChooseFurtherFaults(Dice& dice);
 std::string_view NameOf(Fault fault);
 
 }  // namespace tine::simulation

@@ -20,11 +20,13 @@ std::vector<NodeId> NotRemoved(const ClusterConfig& cluster, std::vector<NodeId>
 template <class Request>
 Result<typename Request::Reply> ModelAdministrator::Call(NodeId node, Request request) {
   const Bytes bytes = EncodeRequest(UserRequest(std::move(request)));
-  return DecodeReply<typename Request::Reply>(TRY(cluster_.Ask(node, bytes, kAdministrator)));
+  const Bytes reply = TRY(cluster_.Ask(node, bytes, kAdministrator));
+  if (is_interrupted()) return Fail(ErrorKind::kCancelled, "the command was killed");
+  return DecodeReply<typename Request::Reply>(reply);
 }
 
 void ModelAdministrator::Persist(const std::function<Result<>()>& attempt) {
-  for (Result<> done; !(done = attempt()); cluster_.threads().Sleep(300ms)) obstacle_ = done.error().message;
+  for (Result<> done; !is_interrupted() && !(done = attempt()); cluster_.threads().Sleep(300ms)) obstacle_ = done.error().message;
 }
 
 Result<> ModelAdministrator::Change(const std::function<Result<>(ClusterConfig&)>& change) {
@@ -81,16 +83,15 @@ void ModelAdministrator::SeatEtcd() {
   });
 }
 
-void ModelAdministrator::Add() {
-  const auto node = NodeId(cluster_.config().nodes.size());
+void ModelAdministrator::Add(NodeId node) {
   spdlog::info("adding {}", ToString(node));
   Persist([&] {
     return Change([&](ClusterConfig& next) -> Result<> {
-      TRY(AddNode(next, SimulatedCluster::AddressOf(node)));
+      if (std::to_underlying(node) >= next.nodes.size()) TRY(AddNode(next, SimulatedCluster::AddressOf(node)));
       return {};
     });
   });
-  while (!IsReady(node) && !broken_.contains(node)) {
+  while (!is_interrupted() && !IsReady(node) && !broken_.contains(node)) {
     obstacle_ = ToString(node) + " is not ready yet";
     cluster_.threads().Sleep(300ms);
   }

@@ -11,8 +11,11 @@ class ModelAdministrator {
   // `broken` are the nodes that will never work again. Whenever it has to wait, it drains them too.
   ModelAdministrator(SimulatedCluster& cluster, const std::set<NodeId>& broken) : cluster_(cluster), broken_(broken) {}
 
-  // Adds the next spare.
-  void Add();
+  // At that time its command is killed: each call returns at once, having done some of its steps or none.
+  void InterruptAt(Time time) { interrupted_at_ = time; }
+  // Adds the next spare, or the one that an interrupted command was adding.
+  void Add(NodeId node);
+  void Add() { Add(NodeId(cluster_.config().nodes.size())); }
   void Drain(const std::vector<NodeId>& nodes);
   // When it returns, the command has said that they can be stopped at no risk.
   void AwaitIdle(const std::vector<NodeId>& nodes);
@@ -40,10 +43,12 @@ class ModelAdministrator {
   Result<> Change(const std::function<Result<>(ClusterConfig&)>& change);
   void SeatEtcd();
   bool IsReady(NodeId node);
+  bool is_interrupted() const { return cluster_.now() >= interrupted_at_; }
 
   SimulatedCluster& cluster_;
   const std::set<NodeId>& broken_;
   std::string obstacle_;
+  Time interrupted_at_ = Time::max();
 };
 
 }  // namespace tine::simulation

@@ -41,7 +41,10 @@ class Ordeal {
     const auto chance = [&](double most) { return dice_.OneIn(2) ? 0 : most * dice_.Below(4) / 3; };
     cluster_.SetWeather({chance(0.02), chance(0.1), chance(0.02), chance(0.003)});
     for (std::uint64_t jobs = 1 + dice_.Below(3); jobs > 0; --jobs) AddClient(AnyProgram());
-    if (faults_.contains(Fault::kChanges)) StartThread([this] { administration_.ChangeTheCluster(leaving_); });
+    if (faults_.contains(Fault::kChanges)) {
+const std::size_t interruptions = faults_.contains(Fault::kInterruptedChange) ? 1 + dice_.Below(3) : 0;
+StartThread([=, this] { administration_.ChangeTheCluster(leaving_, interruptions); });
+}
     InjectFaults();
     cluster_.SetWeather({});
     const Time last_fault = cluster_.now();
@@ -173,7 +176,7 @@ class Ordeal {
         cluster_.Breach("a job was aborted needlessly:" + DescribeRuns());
       return;
     }
-    if (cluster_.config().nodes.size() >= kCopies && !entry.acknowledged()) {
+    if (cluster_.CopiesDue(client.run()) == kCopies && !entry.acknowledged()) {
       cluster_.Breach("an answer was not acknowledged:" + DescribeRuns());
     }
     cluster_.threads().Start(cluster_.client_host(), [&] { client.KeepAsking(3s); });
@@ -246,22 +249,31 @@ class Ordeal {
   Result<> audit_;
 };
 
-}  // namespace
-
-void RunOrdeal(SimulatedCluster& cluster) { Ordeal(cluster, {}, std::nullopt).Run(); }
-
-void RunUncleanOrdeal(SimulatedCluster& cluster) {
+void RunWith(SimulatedCluster& cluster, std::set<Fault> faults) {
   Dice& dice = cluster.dice();
-  const std::set<Fault> faults = ChooseFaults(dice);
+  if (faults.contains(Fault::kInterruptedChange) || faults.contains(Fault::kGrowth)) faults.insert(Fault::kChanges);
   if (faults.contains(Fault::kCatastrophe)) return RunCatastrophe(cluster);
   const bool needs_members = faults.contains(Fault::kEtcdFlip) || faults.contains(Fault::kOldMinority);
-  if (needs_members || (!faults.contains(Fault::kEtcdRestored) && !dice.OneIn(3))) cluster.RunEtcdOnNodes();
+  const bool needs_site = faults.contains(Fault::kEtcdRestored) || faults.contains(Fault::kEtcdRewound);
+  if (needs_members || (!needs_site && !dice.OneIn(3))) cluster.RunEtcdOnNodes();
   std::optional<std::size_t> leaving;
   if (faults.contains(Fault::kChanges)) {
-    if (cluster.node_count() > kCopies && dice.OneIn(2)) cluster.KeepSpares(1);
+    if (faults.contains(Fault::kGrowth)) {
+      cluster.KeepSpares(cluster.node_count() - 1 - dice.Below(std::min(4U, cluster.node_count() - 1)));
+    } else if (cluster.node_count() > kCopies && dice.OneIn(2)) {
+      cluster.KeepSpares(1);
+    }
     leaving = std::min<std::size_t>(dice.Below(3), cluster.node_count() - kCopies);
   }
   Ordeal(cluster, faults, leaving).Run();
 }
+
+}  // namespace
+
+void RunOrdeal(SimulatedCluster& cluster) { Ordeal(cluster, {}, std::nullopt).Run(); }
+
+void RunUncleanOrdeal(SimulatedCluster& cluster) { RunWith(cluster, ChooseFaults(cluster.dice())); }
+
+void RunFurtherOrdeal(SimulatedCluster& cluster) { RunWith(cluster, ChooseFurtherFaults(cluster.dice())); }
 
 }  // namespace tine::simulation

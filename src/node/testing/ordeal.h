@@ -15,5 +15,7 @@ void RunOrdeal(SimulatedCluster& cluster);
 // The same, but mostly with etcd on the nodes, and with a few of the Faults as well. Some of them never end, and all
 // the above must hold while they last. Then new jobs must be quick, and two more nodes are lost and repaired around.
 void RunUncleanOrdeal(SimulatedCluster& cluster);
+// Likewise, with the further kinds of Fault.
+void RunFurtherOrdeal(SimulatedCluster& cluster);
 
 }  // namespace tine::simulation

@@ -84,12 +84,32 @@ SimulatedCluster::SimulatedCluster(std::uint64_t seed, std::uint32_t nodes, std:
   for (std::uint32_t id = 0; id < nodes; ++id) Boot(NodeId{id});
   At({}, [this] {
     if (!has_site_etcd_) return;
-    etcd_.Found(etcd_host(), "the site's", {etcd_host()});
+    etcd_.Found(etcd_host(), kSiteToken, {etcd_host()});
     etcd_.Start(etcd_host());
   });
 }
 
-void SimulatedCluster::KeepSpares(std::uint32_t count) { config_ = PlanFor(node_count() - count); }
+void SimulatedCluster::KeepSpares(std::uint32_t count) { 
+  config_ = PlanFor(node_count() - count);
+  fewest_nodes_ = config_.nodes.size();
+}
+
+void SimulatedCluster::Define(RunId run, schedule::testing::ModelProgram program) {
+  jobs_[run].program = std::move(program);
+  copies_due_[run] = std::min(kCopies, fewest_nodes_);
+}
+
+std::size_t SimulatedCluster::CopiesDue(RunId run) const {
+  return std::min(copies_due_.contains(run) ? copies_due_.at(run) : kCopies, config_.AllNodes().size());
+}
+
+bool SimulatedCluster::HaveEarlyRunsBeenCopied() const {
+  return std::ranges::all_of(entries_, [&](const auto& run) {
+    const RunEntry& entry = run.second;
+    if (CopiesDue(entry.id) == kCopies || entry.stage == RunStage::kRemoved) return true;
+    return entry.stage == RunStage::kSettled && (!IsAnswer(entry.status) || entry.acknowledged());
+  });
+}
 
 NodeId SimulatedCluster::AnyNode() {
   while (true) {
@@ -215,7 +235,7 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
   // What etcd has lost is put back by whoever has it. Of such a run, only what clients are told can be judged.
   if (!fault.empty() && !forgotten_.contains(entry.id)) Breach(fmt::format("run {}: {}", ToString(entry.id), fault));
   const auto is_short = [&](const Part& part) {
-    return part.holders.size() < std::min(kCopies, config_.AllNodes().size());
+    return part.holders.size() < CopiesDue(entry.id);
   };
   // One that was being aborted makes do with fewer, and is put back as open if etcd forgets it, only to be aborted
   // again.

@@ -10,6 +10,9 @@ namespace tine::simulation {
 // program. Like Threads, it is never destroyed.
 class SimulatedCluster : public schedule::testing::ComputeWorld {
  public:
+  // With which the site's etcd is founded.
+  static constexpr const char* kSiteToken = "the site's";
+
   SimulatedCluster(std::uint64_t seed, std::uint32_t nodes, std::uint32_t slots, const std::filesystem::path& folder);
 
   // Both are for before time begins. Without the first, the site runs etcd, on a host that never loses anything.
@@ -33,7 +36,14 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   std::filesystem::path ScratchFolder() { return folder_ / fmt::format("scratch-{}", scratch_folders_++); }
 
   // What the run's tasks do.
-  void Define(RunId run, schedule::testing::ModelProgram program) { jobs_[run].program = std::move(program); }
+  void Define(RunId run, schedule::testing::ModelProgram program);
+  // Whether the cluster has fewer than three nodes, or some node may think so.
+  bool is_small() const { return fewest_nodes_ < kCopies; }
+  // From the start. A run that began in a small cluster gets the rest by repair.
+  std::size_t CopiesDue(RunId run) const;
+  bool HaveEarlyRunsBeenCopied() const;
+  // Every node has taken up a configuration of three or more.
+  void OnGrown() { fewest_nodes_ = kCopies; }
   // A UserRequest and its reply, encoded. Like a real client, it waits for as long as the node shows signs of life.
   Result<Bytes> Ask(NodeId node, const Bytes& request, const std::string& user = "ann");
   // The administrator's copy, from which a node starts unless it has saved one of its own.
@@ -73,6 +83,8 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   Threads threads_{*this};
   SimulatedEtcd etcd_;
   ClusterConfig config_;
+  std::size_t fewest_nodes_ = node_count();
+  std::map<RunId, std::size_t> copies_due_;
   std::deque<Disk> disks_;
   std::vector<SimulatedProcess*> processes_;  // Null until it has started. One that crashes is left as it was.
   std::map<RunId, RunEntry> entries_;
