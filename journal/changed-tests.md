@@ -309,3 +309,12 @@ The reader wrote none of these, and built nothing: the tests were run, but no fi
 
 `test_a_node_that_is_gone_is_replaced_after_recover` is unchanged, but expected to fail: NJ1 undid that part of H19, which is open again. The new test beside it is no replacement, and a second reader found it weaker;
 it has since been made to demand the successor. `test_a_long_task_on_a_lead_that_hardly_runs_is_backed_up` also demands a second attempt, which that reader found stricter.
+
+## The vault, after cb8a028
+
+| Change | Verdict |
+|---|---|
+| `ARunWhosePurgeIsForgottenLongAfterwardsIsShortOfCopies`, by a second reader | As strict. Its seeds, nodes, faults and assertion are those of the test before ed48076, word for word. Only the wait before etcd forgets differs, 12 minutes for 60 s, which makes the old premise true. The old test also failed, by accident, if a purged run's files outlived 60 s. No document promises that, and the new one still fails if they outlive 12 minutes |
+| `ARuinedSaveAtTheEndOfAHomesLogIsNotTakenForATornOne` became `ASaveInAHomeOutlastsAnyDamageToTheEndOfTheLog` | Overtaken by NX4's fix: it ruined frames of a save, and the log now has none. It let the run be lost if that was said. The new one never does, goes further back, and also cuts the log short |
+| `test_a_log_that_is_cut_short_after_a_crash...`, `test_a_large_run_can_be_removed_from_a_full_disk` | Stricter: no longer expected to fail, the run must be kept, and the space must be freed |
+| `HoldingsTest` opens its vault as a node does | Its assertions are the same. Only nodes have `Holdings`. It opened the vault as TINE_HOME does, where the log is now emptied after each save, so that the next write syncs a new header |

@@ -96,12 +96,11 @@ def test_children_that_are_never_joined_cannot_abort_a_job_that_nearly_fills_its
 
 
 @pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
-@pytest.mark.xfail(reason="K57: one transaction deletes it all, and needs more room than the reserve has", strict=False)
 def test_a_large_run_can_be_removed_from_a_full_disk(tine, compile_program):
     script = """
         mount -t tmpfs -o size=128m disk "$TINE_HOME" && run=$("$0" run "$1" 2>&1 | sed -n 's/^tine: run \\(.*\\): ok,.*/\\1/p')
         cat /dev/zero >"$TINE_HOME/filler" 2>/dev/null
-        "$0" rm "${run:?}"
+        "$0" rm "${run:?}" && test "$(du -sk "$TINE_HOME/vault" | cut -f1)" -lt 1500
     """
     tine.home.mkdir()
     done = subprocess.run(["unshare", "-rm" if os.geteuid() else "-m", "sh", "-c", script, TINE, compile_program(MANY_OUTPUTS)],

@@ -79,10 +79,9 @@ def test_a_ruined_first_page_of_the_index_loses_nothing(tine, run):
     assert_kept(tine, run, [saved])
 
 
-@pytest.mark.xfail(reason="NX4: a log that has lost its whole end looks just as a crash leaves it", strict=False)
-def test_a_log_that_is_cut_short_after_a_crash_is_noticed(tine, run, compile_program):
+def test_a_log_that_is_cut_short_after_a_crash_loses_no_run(tine, run, compile_program):
     running = tine.start_run(compile_program("int main() { for (volatile bool spins = true; spins;) continue; }"))
-    wait_until(running.run_id, "it is submitted")  # It keeps the log from being moved into the index.
+    wait_until(running.run_id, "it is submitted")  # So no other command is the last to close the index.
     log = tine.home / "vault/index.db-wal"
     size = log.stat().st_size
     saved = run(1)
@@ -90,7 +89,7 @@ def test_a_log_that_is_cut_short_after_a_crash_is_noticed(tine, run, compile_pro
     running.wait()
     os.truncate(log, size)
     after = tine.wait(saved.result["run"])
-    assert after.code == 0 or "damaged" in after.stderr, after
+    assert after.code == 0 and after.files == saved.files, after
 
 
 def test_a_live_run_whose_host_file_cannot_be_opened_is_not_called_aborted(tine, compile_program):

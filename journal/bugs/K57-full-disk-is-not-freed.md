@@ -1,15 +1,14 @@
 # K57: a full disk may not be freed
 
-**Status:** open, not tried
+**Status:** fixed
 
-**Showed:** by reading [vault.md](../vault.md).
+**Showed:** On a full disk, `rm` failed for a run with 20,000 small outputs.
 
-**Cause:** a deletion must be logged first. The vault keeps 1 MiB in reserve for that, and to delete a file of 200 GB needs more. Nothing deletes the index of a vault that has failed, nor any tombstone.
+**Cause:** A deletion must be logged first. It was one transaction, however large, and the vault kept only 1 MiB in reserve for it.
 
-**Fix:** none. Tombstones are meant to stay.
+**Fix:** Collection deletes in steps, which get smaller until one fits, and then empties the log after each. If a run's pins do not fit, only its manifest goes at once. The reserve also covers the largest manifest, and what the index must grow by to empty the log.
+Tombstones are meant to stay, and so is the old index of a salvaged vault: `vault.damaged-*` may be deleted by hand.
 
-**Test:** `tests/test_admitted_holes.py::test_a_large_run_can_be_removed_from_a_full_disk`, expected to fail. Its run has 20,000 small outputs, which is enough. With 10 outputs, or one input of 512 MiB, `rm` works.
+**Test:** `tests/test_admitted_holes.py::test_a_large_run_can_be_removed_from_a_full_disk`, which fails at cb8a028. It now demands that the space is freed too.
 
-**Cost:** none.
-
-**Known issue:** On a disk that is completely full, removing or purging a run with many thousands of outputs, or a file of very many gigabytes, may free nothing until a little room is made by hand. A node's `vault.damaged-*` folders are never read again, and may be deleted for that.
+**Cost:** the reserve is larger, usually by less than 4 MiB. Each collection reads the table of pins once more, and one that frees a file reads that of manifests.

@@ -1,15 +1,13 @@
 # NJ2: a repair that cannot succeed keeps vaults from freeing space
 
-**Status:** open, not tried
+**Status:** fixed
 
-**Showed:** in seed 0 of `Recovery.ARunWhosePurgeIsForgottenDoesNotCountAsCopied`, all four vaults spared everything that was put since repair first missed a file. We watched that for 40 s; the rest is from reading.
+**Showed:** While a run had a file that was lost everywhere, its holders never freed the space of later runs.
 
-**Cause:** each try calls `Holdings::Expect`, which renews the file's 10 minutes but keeps the time of its first offer. Tries are at most 30 s apart, and `Holdings::Collect` spares every blob that was put since that time. A save that is refused ends it, so a full disk does clear it.
+**Cause:** Blobs that were put since a file was first expected are spared, as they may be parts of it. Each try of the repair renewed the wait, and kept the time of the first.
 
-**Fix:** none yet. A repair that has failed could stop expecting its files.
+**Fix:** A repair spares a blob only for as long as its files should take: 10 minutes, and a second for each MiB.
 
-**Test:** none yet.
+**Test:** `Recovery.ARepairThatCannotSucceedDoesNotKeepLaterRunsFromBeingFreed` in `src/node`, which fails without the fix.
 
-**Cost:** none.
-
-**Known issue:** While a run has a file that is lost on all its holders, the nodes that try to repair it do not free the space of later runs, until their disks fill or they restart. Purge that run.
+**Cost:** space is freed that much later while such a repair is tried. A repair that is held up for longer fetches its first chunks again.

@@ -8,6 +8,6 @@
 
 **Fix:** it says that the run has been told to stop and has not, and exits with 4, as it does without a cluster.
 
-**Test:** none: the two known ways to keep a run from stopping, H22 and B5, are bugs themselves.
+**Test:** `Cancel.FailsIfTheRunHasNotStopped` in `src/client`, which fails without the fix.
 
 **Cost:** none.

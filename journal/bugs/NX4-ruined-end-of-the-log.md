@@ -1,15 +1,15 @@
 # NX4: damage to the last commit in TINE_HOME's log undid it in silence
 
-**Status:** partly fixed
+**Status:** fixed
 
-**Showed:** After a crash, one bad sector in the last frame of the log dropped the run that had been saved last, without a word.
+**Showed:** After a crash, one bad sector in the last frame of the log dropped the run that had been saved last, without a word. So did a log that was cut short.
 
-**Cause:** That is just what a crash in the middle of a commit leaves (L16).
+**Cause:** That is just what a crash in the middle of a commit leaves (L16). Nothing in the log can tell.
 
-**Fix:** Two empty commits follow each synced one, and any whole commit after a ruin now calls for a salvage. So the damage is reported, and the run is kept unless its own bytes were hit. A log that has lost its whole end is the same, byte for byte, as one from an earlier crash, so nothing in it can tell.
+**Fix:** In TINE_HOME a save succeeds only once the log has been moved into `index.db`, and emptied, and both are synced. So no save that was reported rests on the log. The two empty commits of the first fix are gone.
+A node's vault is left as it was. One whose log lost its end while it was down is an old disk, which the promises allow for: it is asked for its copies after each start, and repair makes them again.
 
-**Test:** `VaultDamage.ARuinedSaveAtTheEndOfAHomesLogIsNotTakenForATornOne`, which fails without the fix. Expected to fail: `tests/test_damaged_home.py::test_a_log_that_is_cut_short_after_a_crash_is_noticed`.
+**Test:** `tests/test_damaged_home.py::test_a_log_that_is_cut_short_after_a_crash_loses_no_run`, which fails at cb8a028; `VaultDamage.ASaveInAHomeOutlastsAnyDamageToTheEndOfTheLog`.
+For a node, `Recovery.ACopyIsMadeAgainIfAVaultsLogLostItsEndWhileItsNodeWasDown`, which needed no fix.
 
-**Cost:** 8 KiB more, unsynced, for each save in TINE_HOME. A power cut can lead to a needless salvage: 56 of 715 did, with blocks of the unsynced end dropped at random, and none lost a run.
-
-**Known issue:** If a command dies, and the disk destroys the whole end of `vault/index.db-wal` before the next one, TINE_HOME loses its latest runs without saying so. It has one copy of each: keep runs that matter on a cluster, or export them.
+**Cost:** four more syncs for each save in TINE_HOME, less those that closing it took. A save waits for other commands that are in the middle of a read, and fails if one stays there for a minute or two.

@@ -224,6 +224,15 @@ void Holdings::Expect(const std::vector<FileRef>& files, Time now) {
   }
 }
 
+void Holdings::ExpectRepair(const std::vector<FileRef>& files, Time now) {
+  Expect(files, now);
+  const std::lock_guard lock(mutex_);
+  for (const FileRef& file : files) {
+    const auto found = expected_.find(file);
+    if (found != expected_.end()) found->second.since = std::max(found->second.since, now - (found->second.until - now));
+  }
+}
+
 Result<> Holdings::Collect(Time busy_since, Time now) {
   std::unique_lock lock(mutex_);
   std::erase_if(expected_, [&](const auto& file) { return file.second.until < now; });

@@ -24,7 +24,8 @@ class HoldingsTest : public testing::Test {
   Part PartOf(const Bytes& bytes) { return {.file = *WriteFile(*vault_, bytes), .holders = {{kSelf}}}; }
 
   const fs::path folder_ = fs::path(testing::TempDir()) / fmt::format("holdings-test-{}", getpid());
-  const std::unique_ptr<Vault> vault_ = Vault::Open(folder_).value();
+  std::string salvaged_;
+  const std::unique_ptr<Vault> vault_ = Vault::OpenWatched(folder_, salvaged_).value();
   Holdings holdings_{kSelf, *vault_};
 };
 

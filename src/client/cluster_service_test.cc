@@ -49,5 +49,18 @@ TEST_F(RecordedRunTest, ShowsItsStepsMeanwhileButNoAnswer) {
   EXPECT_FALSE(record.output_hash);
 }
 
+TEST(Cancel, FailsIfTheRunHasNotStopped) {
+  const auto door = [](ByteView bytes) {
+    const UserRequest request = *DecodeRequest<UserRequest>(bytes);
+    if (std::holds_alternative<StopRun>(request)) return EncodeReply(Result<Done>());
+    if (std::holds_alternative<Relay>(request)) return EncodeError({ErrorKind::kUnavailable, "no answer"});
+    return EncodeReply(Result<RunEntry>(AnsweredRun(RunStage::kOpen)));
+  };
+  const Result<> cancelled = ClusterFromInside(NodeId{0}, door)->Cancel(AnsweredRun(RunStage::kOpen).id);
+  ASSERT_FALSE(cancelled);
+  EXPECT_EQ(cancelled.error().kind, ErrorKind::kUnavailable);
+  EXPECT_TRUE(cancelled.error().message.contains("has been told to stop")) << cancelled.error().message;
+}
+
 }  // namespace
 }  // namespace tine

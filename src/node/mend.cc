@@ -102,7 +102,7 @@ class Mending {
     std::vector<WantedFile> wanted;
     std::map<FileRef, std::size_t> places;  // In `wanted`, where a file that runs share is only once.
     for (const auto& [run, stock] : open_) {
-      catalog_.holdings.Expect(stock.lacking, After(0s));
+      catalog_.holdings.ExpectRepair(stock.lacking, After(0s));
       for (const FileRef& file : stock.lacking) {
         const auto [place, is_new] = places.try_emplace(file, wanted.size());
         if (is_new) wanted.push_back({file});

@@ -260,6 +260,40 @@ TEST(Recovery, ARunWhosePurgeIsForgottenLongAfterwardsIsShortOfCopies) {
   });
 }
 
+TEST(Recovery, ARepairThatCannotSucceedDoesNotKeepLaterRunsFromBeingFreed) {
+  CheckScenario(1, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    scenario.SaveRun();
+    for (const NodeId node : cluster.config().AllNodes()) scenario.Empty(node);
+    cluster.RunFor(60s);
+    ModelClient& later = scenario.SaveRun();
+    const Hash record = scenario.EntryOf(later).results()->file.root;
+    scenario.Finish("it is purged", [&] { later.Stop(/*remove=*/true), later.Purge(); });
+    cluster.RunFor(12min);
+    scenario.Finish("the vaults are looked at", [&] {
+      for (const NodeId node : cluster.config().AllNodes()) {
+        if (cluster.roles(node)->vault().Contains(record) != false) cluster.Breach("its space has not been freed");
+      }
+    });
+  });
+}
+
+// To the node that is an old disk, and it cannot tell. But it is asked for its copies after each start.
+TEST(Recovery, ACopyIsMadeAgainIfAVaultsLogLostItsEndWhileItsNodeWasDown) {
+  CheckScenario(3, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    scenario.SaveRun();
+    const auto log = cluster.disk(NodeId{1}).folder() / "vault/index.db-wal";
+    const std::uintmax_t size = std::filesystem::file_size(log);
+    ModelClient& client = scenario.SaveRun();
+    cluster.Crash(NodeId{1}, 1s);
+    std::filesystem::resize_file(log, size);
+    cluster.RunFor(30s);
+    scenario.Finish("its copies are counted", [&] {
+      const Result<> sound = client.Audit(cluster.config().AllNodes(), {}, /*lead_may_not_know=*/false);
+      if (!sound) cluster.Breach(sound.error().message);
+    });
+  });
+}
+
 TEST(Recovery, ARestoreReplacesAHolderThatIsDown) {
   CheckScenario(2, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient& client = scenario.SaveRun();

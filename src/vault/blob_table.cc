@@ -5,6 +5,7 @@
 #include "memory/budget.h"
 #include "store/file.h"
 #include "vault/doubted_packs.h"
+#include "vault/manifest_table.h"
 
 namespace tine {
 namespace {
@@ -16,6 +17,10 @@ constexpr std::size_t kGroupBytes = 8 << 20;
 
 Result<bool> IsIndexed(Database& database, const Hash& hash) {
   return database.Any("SELECT 1 FROM blobs WHERE hash = ?", hash);
+}
+
+Result<bool> IsNamed(Database& database, std::uint64_t pack) {
+  return database.Any("SELECT 1 FROM blobs WHERE pack = ? LIMIT 1", pack);
 }
 
 // Never for less long than before, since a salvage may be keeping the blob for a run that it could not read.
@@ -239,10 +244,16 @@ Result<> BlobTable::Forget(std::uint64_t pack, std::span<const Hash> hashes) {
 
 Result<> BlobTable::TakeBack(std::uint64_t pack, std::span<const Hash> chunks) {
   return index_.Write(kSynced, [&](Database& database) -> Result<> {
+    // Such a file was salvaged without a part of its own index, which may be any of these.
+    const bool has_unlisted_file = TRY(database.Any(
+        "SELECT 1 FROM files JOIN pins ON pins.file = id WHERE NOT whole AND NOT EXISTS (SELECT 1 FROM contents WHERE contents.file = id) LIMIT 1"));
     for (std::size_t position = 0; position < chunks.size(); ++position) {
       const Hash& hash = chunks[position];
-      if (TRY(IsIndexed(database, hash)) || !TRY(database.Any("SELECT 1 FROM contents WHERE hash = ? LIMIT 1", hash)))
-        continue;
+      if (TRY(IsIndexed(database, hash))) continue;
+      if (!TRY(database.Any("SELECT 1 FROM contents WHERE hash = ? LIMIT 1", hash))) {
+        if (!has_unlisted_file) continue;
+        TRY(NotePut(database, hash, kUntilAllIsRead));
+      }
       // A salvage may have named what was there instead. To collect that would punch out this.
       const auto displaced =
           TRY(database.Rows<Bytes>("DELETE FROM blobs WHERE pack = ? AND position = ? RETURNING hash", pack, position));
@@ -254,40 +265,62 @@ Result<> BlobTable::TakeBack(std::uint64_t pack, std::span<const Hash> chunks) {
 }
 
 Result<> BlobTable::Collect(std::uint64_t cutoff_ms, const Unread& unread) {
-  std::vector<std::tuple<std::uint64_t, std::uint64_t>> freed;
-  // Synced before any space is given back, or a power cut could bring back rows that name holes.
-  std::unique_lock collecting(collect_mutex_);
-  TRY(index_.WriteToFreeSpace(kSynced, [&](Database& database) -> Result<> {
+  std::vector<std::tuple<std::uint64_t, std::uint64_t>> deleted;
+  const auto step = [&](Database& database, std::uint64_t most_rows) -> Result<bool> {
     for (const auto& [hash, ms] : reused_ms_) TRY(NotePut(database, hash, ms));
-    freed = TRY(database.Rows<std::uint64_t, std::uint64_t>(
-        "DELETE FROM blobs WHERE hash IN (SELECT hash FROM suspects WHERE put_ms <= ?) "
+    deleted = TRY(database.Rows<std::uint64_t, std::uint64_t>(
+        "DELETE FROM blobs WHERE hash IN (SELECT hash FROM suspects WHERE put_ms <= ? ORDER BY hash LIMIT ?) "
         "AND NOT EXISTS (SELECT 1 FROM contents WHERE contents.hash = blobs.hash) RETURNING pack, position",
-        cutoff_ms));
-    return database.Run("DELETE FROM suspects WHERE put_ms <= ?", cutoff_ms);
-  }));
-  reused_ms_.clear();
+        cutoff_ms, most_rows));
+    return most_rows == TRY(database.Change(
+        "DELETE FROM suspects WHERE hash IN (SELECT hash FROM suspects WHERE put_ms <= ? ORDER BY hash LIMIT ?)", cutoff_ms, most_rows));
+  };
+  std::vector<PackSlot> freed;
+  std::set<std::uint64_t> thinned;
+  std::unique_lock collecting(collect_mutex_);
+  // Synced before any space is given back, or a power cut could bring back rows that name holes.
+  const Result<> collected = index_.DeleteInSteps(kSynced, step, [&] {
+    reused_ms_.clear();
+    for (const auto& [pack, position] : deleted) {
+      if (pack != 0) freed.push_back({pack, position}), thinned.insert(pack);
+    }
+  });
   collecting.unlock();
 
-  std::vector<std::uint64_t> unnamed;
+  std::vector<std::uint64_t> garbage;
   TRY(index_.Write(kUnsynced, [&](Database& database) -> Result<> {
-    // Or they would be some other vault's.
-    TRY(packs_.CheckFolder());
-    if (!unread.old_indexes.empty()) return {};  // It may name a pack that was missing at the salvage.
-    std::set<std::uint64_t> doubted = TRY(ListDoubted(packs_.vault_folder()));
-    if (!doubted.empty() && !TRY(database.Any("SELECT 1 FROM files JOIN pins ON file = id WHERE NOT whole LIMIT 1"))) {
-      for (const std::uint64_t pack : std::exchange(doubted, {})) EndDoubt(packs_.vault_folder(), pack);
-    }
-    for (const std::uint64_t pack : TRY(packs_.List())) {
-      if (unread.packs.contains(pack) || doubted.contains(pack)) continue;
-      if (!TRY(database.Any("SELECT 1 FROM blobs WHERE pack = ? LIMIT 1", pack))) unnamed.push_back(pack);
-    }
+    garbage = TRY(FindGarbagePacks(database, unread, thinned));
     return {};
   }));
-  for (const std::uint64_t pack : unnamed) packs_.Remove(pack);
-  for (const auto& [pack, position] : freed) {
-    if (pack != 0) packs_.Free({pack, position});
+  for (const std::uint64_t pack : garbage) packs_.Remove(pack);
+  for (const PackSlot slot : freed) packs_.Free(slot);
+  return collected;
+}
+
+Result<std::vector<std::uint64_t>> BlobTable::FindGarbagePacks(Database& database, const Unread& unread,
+                                                               const std::set<std::uint64_t>& thinned) {
+  // Or they would be some other vault's.
+  TRY(packs_.CheckFolder());
+  if (!unread.old_indexes.empty()) return {};  // It may name a pack that was missing at the salvage.
+  const std::filesystem::path vault = packs_.vault_folder();
+  const std::set<std::uint64_t> doubted = TRY(ListDoubted(vault));
+  std::vector<std::uint64_t> unnamed;
+  for (const std::uint64_t pack : TRY(packs_.List())) {
+    if (!unread.packs.contains(pack) && !TRY(IsNamed(database, pack))) unnamed.push_back(pack);
   }
-  return {};
+  if (doubted.empty() && unnamed.empty()) return {};
+  if (!TRY(LacksAnything(database))) {
+    for (const std::uint64_t pack : doubted) EndDoubt(vault, pack);
+    return unnamed;
+  }
+  // One that we have not just emptied may have been away during a salvage that could not read its rows either.
+  std::vector<std::uint64_t> garbage;
+  for (const std::uint64_t pack : unnamed) {
+    if (doubted.contains(pack)) continue;
+    if (thinned.contains(pack)) garbage.push_back(pack);
+    if (!thinned.contains(pack)) std::ignore = NoteDoubted(vault, pack);
+  }
+  return garbage;
 }
 
 }  // namespace tine

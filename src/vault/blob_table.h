@@ -12,6 +12,9 @@
 
 namespace tine {
 
+// In place of the time when a blob was put. No run is known to need it, but what is unread or lacking may say otherwise.
+inline constexpr std::uint64_t kUntilAllIsRead = INT64_MAX;
+
 // A vault's blobs. New ones gather in memory and are written in groups: whole chunks to a pack, and the rest into the
 // index itself. A pack is synced before the index names it. Thread-safe.
 class BlobTable {
@@ -38,13 +41,13 @@ class BlobTable {
   // The last chunk of the pack with the highest number below `pack`, if there is one. 0 is above them all.
   Result<std::optional<PackSlot>> LastChunkBelow(std::uint64_t pack);
 
-  // Enters those of a pack's chunks that some file lacks, given what each was just found to hash to. Synced.
+  // Enters those of a pack's chunks that some file may lack, given what each was just found to hash to. Synced.
   Result<> TakeBack(std::uint64_t pack, std::span<const Hash> chunks);
 
   // Enters all that has been put in the index. After an error those blobs are gone.
   Result<> Flush();
   // Frees the blobs that belong to no file and were put no later than `cutoff_ms`, and the packs that no row names,
-  // unless they are unread or doubted.
+  // unless they are unread, or a run lacks something that they may have.
   Result<> Collect(std::uint64_t cutoff_ms, const Unread& unread);
 
  private:
@@ -58,6 +61,8 @@ class BlobTable {
   Result<Chunks> ChunksOf(std::uint64_t pack, std::uint64_t first_position);
   // Whether all are sound.
   Result<bool> ReadBack(std::uint64_t pack, Chunks chunks);
+  // `thinned` have just lost rows to a collection.
+  Result<std::vector<std::uint64_t>> FindGarbagePacks(Database& database, const Unread& unread, const std::set<std::uint64_t>& thinned);
   // Pack 0 is the index itself.
   Result<> Forget(std::uint64_t pack, std::span<const Hash> hashes);
 

@@ -591,24 +591,59 @@ TEST_F(UnreadIndex, ARunThatWasRemovedDoesNotComeBack) {
   EXPECT_TRUE(Gives(*vault, 2) && Gives(*vault, 3));
 }
 
-// Each sector of the last frames of the commit that saved a run, in turn. The run may be lost, but never in silence.
-TEST_F(VaultDamage, ARuinedSaveAtTheEndOfAHomesLogIsNotTakenForATornOne) {
+// A log that has lost its end looks just as a crash leaves one. So whatever is left of it, and whatever follows.
+TEST_F(VaultDamage, ASaveInAHomeOutlastsAnyDamageToTheEndOfTheLog) {
   constexpr std::size_t kSector = 512;
-  int kept = 0;
-  for (std::size_t back = kSector; back < 5 * kPage; back += kSector) {
-    OpenFilled();
-    {
-      const std::unique_ptr<Vault> vault = Vault::Open(folder_).value();
-      ASSERT_TRUE(SaveRun(*vault, 12));
-      vault->MarkFailed("so that it writes no more");
+  for (std::size_t back = 0; back < 12 * kPage; back += kSector) {
+    for (const bool is_cut : {false, true}) {
+      OpenFilled();
+      {
+        const std::unique_ptr<Vault> vault = Vault::Open(folder_).value();
+        ASSERT_TRUE(SaveRun(*vault, 12));
+        if (back % kPage != 0) ASSERT_TRUE(vault->HasFile(WriteFile(*vault, ProgramOf(13)).value()));
+        vault->MarkFailed("so that it writes no more");
+      }
+      Edit(folder_ / "index.db-wal", [&](std::string& log) {
+        const std::size_t at = log.size() - std::min(log.size(), back + kSector);
+        is_cut ? log.resize(at) : void(log.replace(at, kSector, kSector, 'x'));
+      });
+      EXPECT_TRUE(Gives(*OpenAs(/*is_node=*/false), 12)) << back << ", cut: " << is_cut;
     }
-    Edit(folder_ / "index.db-wal", [&](std::string& log) { std::fill_n(log.end() - back, kSector, 'x'); });
-    const bool is_noticed = Vault::IsDamaged(folder_);
-    const bool is_kept = Gives(*OpenAs(/*is_node=*/false), 12);
-    EXPECT_TRUE(is_kept || is_noticed) << back;
-    kept += is_kept && is_noticed;
   }
-  EXPECT_GT(kept, 0);
+}
+
+TEST_F(VaultDamage, APackThatWasAwayWhileItsRowsWereRuinedIsKept) {
+  ASSERT_TRUE(SaveRun(*Open(), 2));
+  const fs::path pack = AnyPack();
+  fs::rename(pack, top_ / "elsewhere");
+  // The page after the schema and the map of pages is the root of `blobs`.
+  Edit(folder_ / "index.db", [](std::string& file) { std::fill_n(&file[2 * kPage], kPage, 'x'); });
+  const std::unique_ptr<Vault> vault = Open();
+  ASSERT_TRUE(vault->LoadManifest(RunId{2})) << salvaged_;
+  fs::rename(top_ / "elsewhere", pack);
+  ASSERT_TRUE(vault->Collect(0s) && vault->Collect(0s));
+  EXPECT_TRUE(fs::exists(pack));
+}
+
+// A full index of a large file lies in a pack. Without it, nobody can tell which chunks are the file's.
+TEST_F(VaultDamage, ChunksAreKeptWhileThePackThatListsThemIsAway) {
+  const Bytes chunk(kChunkBytes, 7);
+  std::unique_ptr<Vault> vault = Open();
+  ASSERT_TRUE(vault->HasFile(WriteFile(*vault, chunk).value()));
+  const fs::path first_pack = AnyPack();
+  FileWriter writer(*vault);
+  for (int i = 0; i < 2048; ++i) ASSERT_TRUE(writer.Append(chunk));
+  const FileRef file = std::move(writer).Finish().value();
+  ASSERT_TRUE(vault->SaveManifest({.id = RunId{1}, .spec = {.job = {.program = file}}}));
+  fs::directory_iterator packs(folder_ / "packs");
+  const fs::path pack = *packs != first_pack ? *packs : *++packs;
+
+  fs::rename(pack, top_ / "elsewhere");
+  ASSERT_TRUE(vault->Recover({}));
+  ASSERT_TRUE(vault->Collect(-48h, -48h));
+  fs::rename(top_ / "elsewhere", pack);
+  ASSERT_TRUE(vault->Collect(0s));
+  EXPECT_TRUE(vault->HasFile(file).value());
 }
 
 TEST_F(VaultDamage, ASmallBlobIsProvedFromTheDiskItself) {

@@ -14,6 +14,12 @@ constexpr std::array kCodesOfCircumstance = {SQLITE_IOERR, SQLITE_CANTOPEN, SQLI
 
 }  // namespace
 
+std::unexpected<Error> DiskIsFull(const std::filesystem::path& folder) {
+  return Fail(ErrorKind::kUnavailable,
+        "{}: the disk is full; free some space, or remove runs with `tine rm` and, on a cluster, `tine bin purge`",
+        folder.native());
+}
+
 void Database::Closer::operator()(sqlite3* connection) const { sqlite3_close(connection); }
 void Database::Closer::operator()(sqlite3_stmt* statement) const { sqlite3_finalize(statement); }
 
@@ -108,10 +114,7 @@ std::unexpected<Error> Database::LastError() const {
   const bool is_cut_short = sqlite3_extended_errcode(connection_.get()) == SQLITE_IOERR_SHORT_READ;
   if (!is_cut_short && std::ranges::count(kCodesOfCircumstance, code) > 0) alarm_->NoteFailedRead();
   if (code == SQLITE_FULL || (code == SQLITE_IOERR && sqlite3_system_errno(connection_.get()) == ENOSPC)) {
-    return Fail(
-        ErrorKind::kUnavailable,
-        "{}: the disk is full; free some space, or remove runs with `tine rm` and, on a cluster, `tine bin purge`",
-        file_.parent_path().native());
+    return DiskIsFull(file_.parent_path());
   }
   const bool damaged = code == SQLITE_CORRUPT || code == SQLITE_NOTADB || is_cut_short;
   const std::string message = fmt::format("{}: {}", file_.native(), sqlite3_errmsg(connection_.get()));

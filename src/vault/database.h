@@ -16,6 +16,8 @@ struct sqlite3_stmt;
 
 namespace tine {
 
+std::unexpected<Error> DiskIsFull(const std::filesystem::path& folder);
+
 // One connection to an SQLite database whose pages are checked. Not thread-safe.
 // `sql` is always a literal, and is compiled once. Arguments are integers, bytes or Hashes; columns the first two.
 class Database {
@@ -58,6 +60,11 @@ class Database {
   Result<> Run(const char* sql, const auto&... arguments) {
     TRY(Rows(sql, arguments...));
     return {};
+  }
+  // Returns how many rows it changed.
+  Result<std::uint64_t> Change(const char* sql, const auto&... arguments) {
+    TRY(Rows(sql, arguments...));
+    return std::get<0>(TRY(Rows<std::uint64_t>("SELECT changes()")).at(0));
   }
 
   // Runs `body` while no other connection, in any process, can write. An error undoes its changes.

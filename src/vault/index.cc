@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <thread>
+
 #include "base/small_file.h"
 #include "vault/checked_pages.h"
 #include "vault/write_ahead_log.h"
@@ -15,6 +17,11 @@ namespace {
 constexpr std::uint64_t kFormatVersion = 4;
 constexpr char kReserveFile[] = "reserve";
 constexpr off_t kReserveBytes = 1 << 20;
+constexpr std::uint64_t kMostGrowthReserved = 64 << 20;
+constexpr std::uint64_t kStepDivisor = 16;
+constexpr std::uint64_t kMostRowsPerStep = kStepDivisor * kStepDivisor * kStepDivisor * kStepDivisor;
+constexpr std::chrono::seconds kPatienceWithCheckpoint{60};
+constexpr std::chrono::milliseconds kPauseForCheckpoint{2};
 constexpr std::size_t kScrubBytes = 64 * kIndexPageBytes;
 constexpr std::uint64_t kLockPageOffset = 1 << 30;  // SQLite never writes that page.
 
@@ -193,6 +200,18 @@ VaultIndex::~VaultIndex() {
 
 Result<> VaultIndex::Write(Durability durability, const std::function<Result<>(Database&)>& body) {
   const MutexLock lock(writer_mutex_);
+  std::uint64_t growth = 0;
+  TRY(Commit(durability, [&](Database& database) -> Result<> {
+    TRY(body(database));
+    growth = PendingGrowth(database);
+    return {};
+  }));
+  TRY(SecureCommit(durability));
+  if (growth > 0) Reserve(std::min(growth, kMostGrowthReserved));
+  return {};
+}
+
+Result<> VaultIndex::Commit(Durability durability, const std::function<Result<>(Database&)>& body) {
   TRY(alarm_->Check());
   TRY(TakeOverLog());
   Database& database = writer_;
@@ -202,18 +221,30 @@ Result<> VaultIndex::Write(Durability durability, const std::function<Result<>(D
   });
   TRY(alarm_->Check());
   if (!written || durability != Durability::kSynced) return written;
-  if (!alarm_->is_watched()) FollowCommit();
   return CheckCommitIsSafe();
 }
 
-// Damage to the last commit in the log looks like a crash, and would undo it in silence. A node has other copies, but
-// elsewhere two empty commits come after it: one bad sector cannot reach from it to the second.
-void VaultIndex::FollowCommit() {
-  Database& database = writer_;
-  const std::string no_change = fmt::format("PRAGMA user_version = {}", kFormatVersion);
-  for (int i = 0; i < 2; ++i) {
-    std::ignore = database.Transact(Durability::kUnsynced, [&] { return database.RunScript(no_change.c_str()); });
-  }
+Result<> VaultIndex::SecureCommit(Durability durability) {
+  if (durability != Durability::kSynced || alarm_->is_watched()) return {};
+  const Result<> moved = Checkpoint();
+  if (moved || !alarm_->Check() || PendingGrowth(writer_) == 0) return moved;
+  return MakeRoom();
+}
+
+std::uint64_t VaultIndex::PendingGrowth(Database& database) const {
+  const auto pages = database.Rows<std::uint64_t>("PRAGMA page_count");
+  const std::uint64_t bytes = pages ? std::get<0>(pages->at(0)) * kIndexPageBytes : 0;
+  std::error_code unknown;
+  return bytes - std::min<std::uint64_t>(bytes, std::filesystem::file_size(file_, unknown));
+}
+
+Result<> VaultIndex::MakeRoom() {
+  TRY(alarm_->Check());
+  unlink((file_.parent_path() / kReserveFile).c_str());  // Another process may have, just now.
+  // A checkpoint that fails would keep the room that it had taken.
+  std::error_code unknown;
+  if (PendingGrowth(writer_) > std::filesystem::space(file_, unknown).available) return DiskIsFull(file_.parent_path());
+  return Checkpoint();
 }
 
 // Through the page cache, since the log may have megabytes. What the disk itself has is for the scrubber.
@@ -236,10 +267,32 @@ Result<> VaultIndex::CheckCommitIsSafe() {
 }
 
 Result<> VaultIndex::WriteToFreeSpace(Durability durability, const std::function<Result<>(Database&)>& body) {
-  const Result<> written = Write(durability, body);
-  if (written || !alarm_->Check()) return written;
-  unlink((file_.parent_path() / kReserveFile).c_str());  // Another thread may have, just now.
-  return Write(durability, body);
+  const MutexLock lock(writer_mutex_);
+  if (!Commit(durability, body)) {
+    std::ignore = MakeRoom();
+    TRY(Commit(durability, body));
+  }
+  // At worst, damage to the log brings back what was deleted. Or the next step has less room.
+  std::ignore = SecureCommit(durability);
+  return alarm_->Check();
+}
+
+Result<> VaultIndex::DeleteInSteps(Durability durability, const Step& step, const std::function<void()>& on_committed) {
+  std::uint64_t most_rows = kMostRowsPerStep;
+  for (bool has_more = true; has_more;) {
+    const Result<> done = WriteToFreeSpace(durability, [&](Database& database) -> Result<> {
+      has_more = TRY(step(database, most_rows));
+      return {};
+    });
+    if (!done && (most_rows == 1 || !alarm_->Check())) return done;
+    if (done) on_committed();
+    if (!done) most_rows /= kStepDivisor, has_more = true;
+    if (most_rows == kMostRowsPerStep) continue;
+    // Now, since a step that fails leaves the log with all the room that there is.
+    const MutexLock lock(writer_mutex_);
+    std::ignore = MakeRoom();
+  }
+  return {};
 }
 
 Result<> VaultIndex::RecordDamage(const std::function<Result<>(Database&)>& body) {
@@ -248,9 +301,26 @@ Result<> VaultIndex::RecordDamage(const std::function<Result<>(Database&)>& body
   return alarm_->Raise("a chunk is damaged, and that cannot be recorded: " + written.error().message);
 }
 
-void VaultIndex::Reserve() const {
+void VaultIndex::Reserve(std::uint64_t more_bytes) const {
   const Result<Fd> file = Fd::Open(file_.parent_path() / kReserveFile, O_WRONLY | O_CREAT);
-  if (file) fallocate(file->get(), 0, 0, kReserveBytes);
+  struct stat status{};
+  if (!file || fstat(file->get(), &status) != 0) return;
+  for (const off_t bytes : {kReserveBytes, kReserveBytes + static_cast<off_t>(more_bytes)}) {
+    if (status.st_size < bytes) fallocate(file->get(), 0, 0, bytes);
+  }
+}
+
+void VaultIndex::FitReserve() {
+  const MutexLock lock(writer_mutex_);
+  const auto largest = writer_.Rows<std::uint64_t>("SELECT ifnull(max(length(manifest)), 0) FROM manifests");
+  if (!largest) return;
+  const std::uint64_t more_bytes = std::max(std::get<0>(largest->at(0)), PendingGrowth(writer_));
+  const std::filesystem::path reserve = file_.parent_path() / kReserveFile;
+  std::error_code error;
+  if (std::filesystem::file_size(reserve, error) > kReserveBytes + more_bytes && !error) {
+    std::filesystem::resize_file(reserve, kReserveBytes + more_bytes, error);
+  }
+  Reserve(more_bytes);
 }
 
 Result<> VaultIndex::EmptyLog() {
@@ -260,8 +330,20 @@ Result<> VaultIndex::EmptyLog() {
 
 Result<> VaultIndex::Checkpoint() {
   TRY(writer_.RunScript("PRAGMA synchronous = FULL"));
-  const auto [is_busy] = TRY(writer_.Rows<std::uint64_t>("PRAGMA wal_checkpoint(TRUNCATE)")).at(0);
-  if (is_busy != 0) return Fail(ErrorKind::kUnavailable, "{} is in use", file_.native());
+  // SQLite waits for readers and writers, but not for another process's checkpoint.
+  const auto give_up = std::chrono::steady_clock::now() + kPatienceWithCheckpoint;
+  while (std::get<0>(TRY(writer_.Rows<std::uint64_t>("PRAGMA wal_checkpoint(TRUNCATE)")).at(0)) != 0) {
+    if (std::chrono::steady_clock::now() > give_up) {
+      return Fail(ErrorKind::kUnavailable, "{} is in use by a process that does not go on; resume it or kill it", file_.native());
+    }
+    std::this_thread::sleep_for(kPauseForCheckpoint);
+  }
+  // Or a power cut could bring the old log back. If it were then cut short, older pages would replace newer ones.
+  const Result<Fd> log = Fd::Open(file_.native() + "-wal", O_RDONLY);
+  if (!log) return Noted(log.error());
+  if (const Result<> synced = log->SyncData(); !synced) {
+    return alarm_->Raise(fmt::format("{}: {}", file_.native(), synced.error().message));
+  }
   return alarm_->Check();
 }
 

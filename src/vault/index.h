@@ -12,7 +12,8 @@ namespace tine {
 //
 // Once `alarm` is raised, it writes nothing. If the alarm is watched, no other process can open it, and a synced write
 // succeeds only if a process that opened the files afresh would find it. Watched or not, it adds nothing to a log that
-// it has not found to be on the disk itself.
+// it has not found to be on the disk itself. If it is not watched, it is the only copy, and a log that has lost its end
+// looks just as a crash leaves one. So there a synced write succeeds only once the database's own file has it.
 class VaultIndex {
  public:
   static constexpr const char* kFileName = "index.db";
@@ -46,8 +47,14 @@ class VaultIndex {
   Result<> WriteToFreeSpace(Durability durability, const std::function<Result<>(Database&)>& body);
   // Likewise, unsynced. Damage that cannot be recorded would go on counting as a copy, so that raises a watched alarm.
   Result<> RecordDamage(const std::function<Result<>(Database&)>& body);
-  // Sets that room aside again, as far as the disk allows.
-  void Reserve() const;
+  // For more than that room may hold. Each call of `step` is a transaction that deletes at most so many rows, and says
+  // whether there may be more. They get smaller until they fit. `on_committed` follows each one that is.
+  using Step = std::function<Result<bool>(Database&, std::uint64_t most_rows)>;
+  Result<> DeleteInSteps(Durability durability, const Step& step, const std::function<void()>& on_committed = [] {});
+  // Sets that room aside again, as far as the disk allows. It also has enough to move the log into the database, and to
+  // delete the largest manifest: this many bytes more. Only FitReserve makes it smaller.
+  void Reserve(std::uint64_t more_bytes = 0) const;
+  void FitReserve();
 
   // Moves all that is in the log into the database's own file, and syncs that. Nobody may be reading.
   Result<> EmptyLog();
@@ -75,7 +82,12 @@ class VaultIndex {
   Result<> Checkpoint() REQUIRES(writer_mutex_);
   // Whether the page read at `offset` is the one that was last written there. It is unsealed.
   bool IsCurrent(std::uint64_t offset, MutableByteView page) const;
-  void FollowCommit() REQUIRES(writer_mutex_);
+  Result<> Commit(Durability durability, const std::function<Result<>(Database&)>& body) REQUIRES(writer_mutex_);
+  // By how many bytes a checkpoint would make the database's file grow.
+  std::uint64_t PendingGrowth(Database& database) const;
+  // Gives up the reserve, and empties the log if there is then room for that.
+  Result<> MakeRoom() REQUIRES(writer_mutex_);
+  Result<> SecureCommit(Durability durability) REQUIRES(writer_mutex_);
   Result<> CheckCommitIsSafe() REQUIRES(writer_mutex_);
   Result<> CheckLastPage();
   Result<> RecheckPage(std::uint64_t offset);

@@ -27,5 +27,15 @@ using ListedFiles = std::vector<std::pair<FileRef, std::vector<Hash>>>;
 Result<std::vector<FileRef>> EnterManifest(Database& database, const Manifest& manifest, const ListedFiles& files);
 
 Result<> DeleteManifest(Database& database, RunId run);
+// The same in little room. Its pins are left for DropStrayPins.
+Result<> DeleteManifestAlone(Database& database, RunId run);
+
+// Whether some file that a run pins is incomplete.
+Result<bool> LacksAnything(Database& database);
+
+// Steps for VaultIndex::DeleteInSteps. The second frees the files that no run pins, and that were last used by
+// `cutoff_ms`. It advances `first_id`, which starts at 0.
+Result<bool> DropStrayPins(Database& database, std::uint64_t most_rows);
+Result<bool> DropUnusedFiles(Database& database, std::uint64_t most_rows, std::uint64_t cutoff_ms, std::uint64_t& first_id);
 
 }  // namespace tine

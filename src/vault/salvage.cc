@@ -24,8 +24,6 @@ constexpr char kOldName[] = "index.old";
 constexpr char kUnreadMark[] = "unread";
 // A blob that no salvaged manifest pins may be of a run whose manifest was lost, and which repair has yet to copy.
 constexpr std::chrono::hours kOrphanTime{24};
-// In place of a time, while something is unread.
-constexpr std::uint64_t kUntilAllIsRead = INT64_MAX;
 constexpr std::size_t kRowsPerWrite = 256;
 
 void RemoveDatabase(const fs::path& file) {
@@ -189,7 +187,7 @@ class Draft {
       // A run that was not read may share any blob with one that was, and that is then removed.
       return database.Run(
           "REPLACE INTO suspects SELECT hash, ? FROM blobs WHERE ? OR hash NOT IN (SELECT hash FROM contents)",
-          is_all_read ? MillisecondsSince1970(-kOrphanTime) : kUntilAllIsRead, std::uint64_t{!are_indexes_read});
+          is_all_read && whole_runs == manifests_.size() ? MillisecondsSince1970(-kOrphanTime) : kUntilAllIsRead, std::uint64_t{!are_indexes_read});
     }));
     TRY(files_.index->EmptyLog());
     const auto [blobs] = TRY(files_.index->Read([](Database& database) {
@@ -342,6 +340,8 @@ Result<> FinishSalvage(const fs::path& folder) {
 }
 
 Result<> StartOrphansTime(Database& database) {
+  if (!TRY(database.Any("SELECT 1 FROM suspects WHERE put_ms = ? LIMIT 1", kUntilAllIsRead))) return {};
+  if (TRY(LacksAnything(database))) return {};
   TRY(database.Run("DELETE FROM suspects WHERE put_ms = ? AND hash IN (SELECT hash FROM contents)", kUntilAllIsRead));
   return database.Run("UPDATE suspects SET put_ms = ? WHERE put_ms = ?", MillisecondsSince1970(-kOrphanTime),
                       kUntilAllIsRead);

@@ -211,7 +211,8 @@ Result<std::uint64_t> Vault::CheckPackSizes(std::uint64_t place, std::size_t cou
 Result<std::vector<RunId>> Vault::ListDamagedRuns() {
   const auto rows = TRY(files()->index->Read([](Database& database) {
     return database.Rows<std::uint64_t>(
-        "SELECT DISTINCT run FROM pins WHERE file IN (SELECT id FROM files WHERE NOT whole)");
+        "SELECT DISTINCT run FROM pins WHERE file IN (SELECT id FROM files WHERE NOT whole) "
+        "AND run IN (SELECT run FROM manifests)");
   }));
   std::vector<RunId> runs;
   for (const auto& [run] : rows) runs.push_back(RunId{run});
@@ -337,23 +338,29 @@ Result<> Vault::RemoveManifest(RunId run, Durability durability) {
   const std::shared_ptr<VaultFiles> open = files();
   // A node needs no such note: it asks etcd about whatever comes back, and may have the last copy after all.
   const bool may_come_back = has_unread_ && !open->alarm->is_watched();
-  return open->index->WriteToFreeSpace(durability, [&](Database& database) -> Result<> {
-    if (may_come_back) TRY(NoteRemoved(folder_, run));
-    return DeleteManifest(database, run);
-  });
+  const auto remove_by = [&](const auto& deletion) {
+    return open->index->WriteToFreeSpace(durability, [&](Database& database) -> Result<> {
+      if (may_come_back) TRY(NoteRemoved(folder_, run));
+      return deletion(database, run);
+    });
+  };
+  return remove_by(DeleteManifest) ? Result<>() : remove_by(DeleteManifestAlone);
 }
 
 Result<> Vault::Collect(std::chrono::seconds grace, std::chrono::seconds put_grace) {
   const std::shared_ptr<VaultFiles> open = files();
-  const std::uint64_t cutoff_ms = MillisecondsSince1970(grace);
+  const std::uint64_t put_cutoff_ms = MillisecondsSince1970(std::max(grace, put_grace));
   const Unread unread = TRY(ListUnread(folder_));
   std::ignore = TakeBackChunks(folder_, *open);  // On a full disk that must not keep space from being freed.
-  TRY(open->index->WriteToFreeSpace(kUnsynced, [&](Database& database) -> Result<> {
-    if (unread.empty()) TRY(StartOrphansTime(database));
-    return database.Run("DELETE FROM files WHERE used_ms <= ? AND id NOT IN (SELECT file FROM pins)", cutoff_ms);
+  if (unread.empty()) std::ignore = open->index->Write(kUnsynced, StartOrphansTime);
+  TRY(open->index->DeleteInSteps(kUnsynced, DropStrayPins));
+  const std::uint64_t cutoff_ms = MillisecondsSince1970(grace);
+  std::uint64_t first_id = 0;
+  TRY(open->index->DeleteInSteps(kUnsynced, [&](Database& database, std::uint64_t most_rows) {
+    return DropUnusedFiles(database, most_rows, cutoff_ms, first_id);
   }));
-  TRY(open->blobs->Collect(MillisecondsSince1970(std::max(grace, put_grace)), unread));
-  open->index->Reserve();
+  TRY(open->blobs->Collect(put_cutoff_ms, unread));
+  first_id != 0 ? open->index->FitReserve() : open->index->Reserve();
   return {};
 }
 
