@@ -1,12 +1,9 @@
 """A node that is started again becomes ready by itself, once its disk works."""
 
-import pytest
-
 from harness.build import REPO, compile_tool
 from harness.processes import wait_until
 
 
-@pytest.mark.xfail(reason="NNB1: a node ends if one read of its vault's index fails as it starts", strict=True)
 def test_one_failed_read_at_its_start_does_not_end_a_node(start_cluster):
     cluster = start_cluster(3, "--slots", 1, "--memory", "256M")
     cluster.kill("n0")

@@ -229,7 +229,8 @@ void Holdings::ExpectRepair(const std::vector<FileRef>& files, Time now) {
   const std::lock_guard lock(mutex_);
   for (const FileRef& file : files) {
     const auto found = expected_.find(file);
-    if (found != expected_.end()) found->second.since = std::max(found->second.since, now - (found->second.until - now));
+    if (found != expected_.end())
+      found->second.since = std::max(found->second.since, now - (found->second.until - now));
   }
 }
 

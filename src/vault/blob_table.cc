@@ -245,8 +245,9 @@ Result<> BlobTable::Forget(std::uint64_t pack, std::span<const Hash> hashes) {
 Result<> BlobTable::TakeBack(std::uint64_t pack, std::span<const Hash> chunks) {
   return index_.Write(kSynced, [&](Database& database) -> Result<> {
     // Such a file was salvaged without a part of its own index, which may be any of these.
-    const bool has_unlisted_file = TRY(database.Any(
-        "SELECT 1 FROM files JOIN pins ON pins.file = id WHERE NOT whole AND NOT EXISTS (SELECT 1 FROM contents WHERE contents.file = id) LIMIT 1"));
+    const bool has_unlisted_file =
+        TRY(database.Any("SELECT 1 FROM files JOIN pins ON pins.file = id WHERE NOT whole AND NOT EXISTS (SELECT 1 "
+                         "FROM contents WHERE contents.file = id) LIMIT 1"));
     for (std::size_t position = 0; position < chunks.size(); ++position) {
       const Hash& hash = chunks[position];
       if (TRY(IsIndexed(database, hash))) continue;
@@ -272,8 +273,10 @@ Result<> BlobTable::Collect(std::uint64_t cutoff_ms, const Unread& unread) {
         "DELETE FROM blobs WHERE hash IN (SELECT hash FROM suspects WHERE put_ms <= ? ORDER BY hash LIMIT ?) "
         "AND NOT EXISTS (SELECT 1 FROM contents WHERE contents.hash = blobs.hash) RETURNING pack, position",
         cutoff_ms, most_rows));
-    return most_rows == TRY(database.Change(
-        "DELETE FROM suspects WHERE hash IN (SELECT hash FROM suspects WHERE put_ms <= ? ORDER BY hash LIMIT ?)", cutoff_ms, most_rows));
+    return most_rows ==
+           TRY(database.Change(
+               "DELETE FROM suspects WHERE hash IN (SELECT hash FROM suspects WHERE put_ms <= ? ORDER BY hash LIMIT ?)",
+               cutoff_ms, most_rows));
   };
   std::vector<PackSlot> freed;
   std::set<std::uint64_t> thinned;

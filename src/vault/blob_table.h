@@ -12,7 +12,8 @@
 
 namespace tine {
 
-// In place of the time when a blob was put. No run is known to need it, but what is unread or lacking may say otherwise.
+// In place of the time when a blob was put. No run is known to need it, but what is unread or lacking may say
+// otherwise.
 inline constexpr std::uint64_t kUntilAllIsRead = INT64_MAX;
 
 // A vault's blobs. New ones gather in memory and are written in groups: whole chunks to a pack, and the rest into the
@@ -62,7 +63,8 @@ class BlobTable {
   // Whether all are sound.
   Result<bool> ReadBack(std::uint64_t pack, Chunks chunks);
   // `thinned` have just lost rows to a collection.
-  Result<std::vector<std::uint64_t>> FindGarbagePacks(Database& database, const Unread& unread, const std::set<std::uint64_t>& thinned);
+  Result<std::vector<std::uint64_t>> FindGarbagePacks(Database& database, const Unread& unread,
+                                                      const std::set<std::uint64_t>& thinned);
   // Pack 0 is the index itself.
   Result<> Forget(std::uint64_t pack, std::span<const Hash> hashes);
 

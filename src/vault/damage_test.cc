@@ -18,11 +18,13 @@ namespace {
 struct Fault {
   std::string_view part_of_path;
   int times = 0;
+  int spared = 0;  // So many calls succeed first.
 
   bool Strikes(int fd) {
     if (times == 0) return false;
     if (!std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd)).native().contains(part_of_path))
       return false;
+    if (spared-- > 0) return false;
     --times;
     errno = EIO;
     return true;
@@ -399,6 +401,19 @@ TEST_F(VaultDamage, ADiskThatCannotBeReadForAWhileLosesNothing) {
   EXPECT_TRUE(Gives(*vault, 2));
   ASSERT_TRUE(vault->Recover({}));
   ExpectAllKept(*vault);
+}
+
+TEST_F(VaultDamage, NoOneFailedReadKeepsANodeFromOpeningItsVault) {
+  for (int spared = 0; !HasFailure(); ++spared) {
+    SCOPED_TRACE(spared);
+    OpenFilled();
+    read_fault = {"/index.db", 1, spared};
+    const Result<std::unique_ptr<Vault>> vault = Vault::OpenWatched(folder_, salvaged_);
+    if (std::exchange(read_fault, {}).times != 0) break;
+    ASSERT_TRUE(vault) << vault.error().message;
+    if (!ScrubAll(**vault)) ASSERT_TRUE((*vault)->Recover({}));
+    ExpectAllKept(**vault);
+  }
 }
 
 TEST_F(VaultDamage, ABadSectorCostsOnlyItsChunks) {

@@ -15,9 +15,10 @@ constexpr std::array kCodesOfCircumstance = {SQLITE_IOERR, SQLITE_CANTOPEN, SQLI
 }  // namespace
 
 std::unexpected<Error> DiskIsFull(const std::filesystem::path& folder) {
-  return Fail(ErrorKind::kUnavailable,
-        "{}: the disk is full; free some space, or remove runs with `tine rm` and, on a cluster, `tine bin purge`",
-        folder.native());
+  return Fail(
+      ErrorKind::kUnavailable,
+      "{}: the disk is full; free some space, or remove runs with `tine rm` and, on a cluster, `tine bin purge`",
+      folder.native());
 }
 
 void Database::Closer::operator()(sqlite3* connection) const { sqlite3_close(connection); }

@@ -90,7 +90,11 @@ Result<> VaultIndex::StartWatching() {
     named_files_.push_back({path, status.st_dev, status.st_ino});
   }
   uncached_ = {TRY(UncachedFile::Open(file_)), TRY(UncachedFile::Open(file_.native() + "-wal"))};
-  TRY(NoteAllPages());
+  // A bad sector fails the vault, as it would later. The cache may still have that page for the salvage.
+  if (const Result<> noted = NoteAllPages(); !noted) {
+    const std::unexpected<Error> failure = Noted(noted.error());
+    if (alarm_->Check()) return failure;
+  }
   writer_.Keep(ledgers_);
   reader_.Keep(ledgers_);
   const MutexLock lock(prover_mutex_);
@@ -334,7 +338,8 @@ Result<> VaultIndex::Checkpoint() {
   const auto give_up = std::chrono::steady_clock::now() + kPatienceWithCheckpoint;
   while (std::get<0>(TRY(writer_.Rows<std::uint64_t>("PRAGMA wal_checkpoint(TRUNCATE)")).at(0)) != 0) {
     if (std::chrono::steady_clock::now() > give_up) {
-      return Fail(ErrorKind::kUnavailable, "{} is in use by a process that does not go on; resume it or kill it", file_.native());
+      return Fail(ErrorKind::kUnavailable, "{} is in use by a process that does not go on; resume it or kill it",
+                  file_.native());
     }
     std::this_thread::sleep_for(kPauseForCheckpoint);
   }

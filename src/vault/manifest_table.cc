@@ -83,7 +83,8 @@ Result<bool> LacksAnything(Database& database) {
 
 Result<bool> DropStrayPins(Database& database, std::uint64_t most_rows) {
   const auto pins = TRY(database.Rows<std::uint64_t, std::uint64_t>(
-      "SELECT run, file FROM pins WHERE run IN (SELECT run FROM pins EXCEPT SELECT run FROM manifests) LIMIT ?", most_rows));
+      "SELECT run, file FROM pins WHERE run IN (SELECT run FROM pins EXCEPT SELECT run FROM manifests) LIMIT ?",
+      most_rows));
   for (const auto& [run, file] : pins) {
     TRY(database.Run("UPDATE files SET used_ms = ? WHERE id = ?", MillisecondsSince1970(), file));
     TRY(database.Run("DELETE FROM pins WHERE run = ? AND file = ?", run, file));
@@ -91,14 +92,16 @@ Result<bool> DropStrayPins(Database& database, std::uint64_t most_rows) {
   return pins.size() == most_rows;
 }
 
-Result<bool> DropUnusedFiles(Database& database, std::uint64_t most_rows, std::uint64_t cutoff_ms, std::uint64_t& first_id) {
+Result<bool> DropUnusedFiles(Database& database, std::uint64_t most_rows, std::uint64_t cutoff_ms,
+                             std::uint64_t& first_id) {
   const auto files = TRY(database.Rows<std::uint64_t>(
       "SELECT id FROM files WHERE id >= ? AND used_ms <= ? AND id NOT IN (SELECT file FROM pins) ORDER BY id LIMIT ?",
       first_id, cutoff_ms, most_rows));
   if (!files.empty()) first_id = std::get<0>(files.front());
   for (const auto& [id] : files) {
     most_rows -= TRY(database.Change(
-        "DELETE FROM contents WHERE file = ?1 AND hash IN (SELECT hash FROM contents WHERE file = ?1 LIMIT ?2)", id, most_rows));
+        "DELETE FROM contents WHERE file = ?1 AND hash IN (SELECT hash FROM contents WHERE file = ?1 LIMIT ?2)", id,
+        most_rows));
     if (most_rows == 0) {
       TRY(database.Run("UPDATE files SET whole = 0 WHERE id = ?", id));
       return true;

@@ -36,6 +36,7 @@ Result<bool> LacksAnything(Database& database);
 // Steps for VaultIndex::DeleteInSteps. The second frees the files that no run pins, and that were last used by
 // `cutoff_ms`. It advances `first_id`, which starts at 0.
 Result<bool> DropStrayPins(Database& database, std::uint64_t most_rows);
-Result<bool> DropUnusedFiles(Database& database, std::uint64_t most_rows, std::uint64_t cutoff_ms, std::uint64_t& first_id);
+Result<bool> DropUnusedFiles(Database& database, std::uint64_t most_rows, std::uint64_t cutoff_ms,
+                             std::uint64_t& first_id);
 
 }  // namespace tine

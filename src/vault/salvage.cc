@@ -187,7 +187,8 @@ class Draft {
       // A run that was not read may share any blob with one that was, and that is then removed.
       return database.Run(
           "REPLACE INTO suspects SELECT hash, ? FROM blobs WHERE ? OR hash NOT IN (SELECT hash FROM contents)",
-          is_all_read && whole_runs == manifests_.size() ? MillisecondsSince1970(-kOrphanTime) : kUntilAllIsRead, std::uint64_t{!are_indexes_read});
+          is_all_read && whole_runs == manifests_.size() ? MillisecondsSince1970(-kOrphanTime) : kUntilAllIsRead,
+          std::uint64_t{!are_indexes_read});
     }));
     TRY(files_.index->EmptyLog());
     const auto [blobs] = TRY(files_.index->Read([](Database& database) {

@@ -23,7 +23,8 @@ Result<std::string> Salvage(const std::filesystem::path& folder, VaultFiles* fai
 // If a crash came in the last step of Salvage, takes that step again.
 Result<> FinishSalvage(const std::filesystem::path& folder);
 
-// Blobs that a salvage found no use for are kept while anything is unread, or a run lacks anything; all its blobs, if an index was unread. For when nothing is unread, in a transaction.
+// Blobs that a salvage found no use for are kept while anything is unread, or a run lacks anything; all its blobs, if
+// an index was unread. For when nothing is unread, in a transaction.
 Result<> StartOrphansTime(Database& database);
 
 }  // namespace tine

@@ -76,9 +76,14 @@ Result<std::unique_ptr<Vault>> Vault::Open(const std::filesystem::path& folder) 
 }
 
 Result<std::unique_ptr<Vault>> Vault::OpenWatched(const std::filesystem::path& folder, std::string& salvaged) {
-  salvaged = TRY(SalvageIfDamaged(folder));
   std::unique_ptr<Vault> vault(new Vault(folder));
-  TRY(vault->OpenFiles(/*is_watched=*/true));
+  const auto open = [&]() -> Result<> {
+    salvaged += TRY(SalvageIfDamaged(folder));
+    return vault->OpenFiles(/*is_watched=*/true);
+  };
+  salvaged.clear();
+  // What the disk has just refused either passes, or calls for a salvage.
+  if (!open()) TRY(open());
   return vault;
 }
 

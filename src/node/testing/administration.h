@@ -14,7 +14,8 @@ class Administration {
   // From now on, has etcd start over where it can never have a proof, and then removes the nodes that are lost. Any
   // other wait that lasts is still a breach. A hasty administrator does not wait for members that will return.
   void StandBy(bool is_hasty);
-  // Adds the spares, and drains `leaving` nodes. Up to `interruptions` commands are killed, and given again. For a thread of the client host.
+  // Adds the spares, and drains `leaving` nodes. Up to `interruptions` commands are killed, and given again. For a
+  // thread of the client host.
   void ChangeTheCluster(std::size_t leaving, std::size_t interruptions);
 
   bool is_changing() const { return is_changing_; }

@@ -274,19 +274,39 @@ void FaultInjector::FailASync() {
   start_job_();
 }
 
+// It has missed a job, and so cannot see by itself that etcd lacks anything.
+void FaultInjector::LeaveOnlyANodeThatSlept() {
+  const NodeId sleeper = cluster_.AnyNode();
+  const Duration sleep = Until(5s + dice_.Below(15s));
+  spdlog::info("{} sleeps for {} s, and then the others are down", ToString(sleeper), sleep / 1s);
+  has_kept_away_ = true;
+  cluster_.Pause(sleeper, sleep);
+  start_job_();
+  cluster_.RunFor(sleep - 100ms);
+  for (const NodeId node : cluster_.config().AllNodes()) {
+    if (node != sleeper) Crash(node, 10s + dice_.Below(20s));
+  }
+}
+
 void FaultInjector::RestoreSiteEtcd(bool keeps_id) {
   if (!cluster_.has_site_etcd()) return;
   const NodeId host = cluster_.etcd_host();
   start_job_();
   cluster_.RunFor(dice_.Below(2000ms));
   cluster_.disk(host).TakeCopy();
-  cluster_.RunFor(dice_.Below(8000ms));
+  if (keeps_id && dice_.OneIn(2)) {
+    LeaveOnlyANodeThatSlept();
+  } else {
+    cluster_.RunFor(dice_.Below(8000ms));
+  }
   const bool is_emptied = dice_.OneIn(4);
-  spdlog::info("the site's etcd is {}, under {} id", is_emptied ? "emptied" : "put back from a backup", keeps_id ? "the same" : "a new");
+  spdlog::info("the site's etcd is {}, under {} id", is_emptied ? "emptied" : "put back from a backup",
+               keeps_id ? "the same" : "a new");
   has_restored_etcd_ = true;
   cluster_.etcd().Kill(host);
   cluster_.disk(host).RollBack();
-  if (is_emptied) cluster_.etcd().Found(host, keeps_id ? SimulatedCluster::kSiteToken : std::to_string(dice_.Roll()), {host});
+  if (is_emptied)
+    cluster_.etcd().Found(host, keeps_id ? SimulatedCluster::kSiteToken : std::to_string(dice_.Roll()), {host});
   if (!is_emptied && !keeps_id) cluster_.etcd().Restore(host);
   cluster_.etcd().Start(host);
 }

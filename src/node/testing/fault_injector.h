@@ -47,6 +47,7 @@ class FaultInjector {
   void FlipInEtcd();
   void ReturnOldToMinority();
   void FailASync();
+  void LeaveOnlyANodeThatSlept();
   void RestoreSiteEtcd(bool keeps_id);
   void Afflict(NodeId node, Fault fault);
   void CutPartly(NodeId node);

@@ -26,7 +26,8 @@ Result<typename Request::Reply> ModelAdministrator::Call(NodeId node, Request re
 }
 
 void ModelAdministrator::Persist(const std::function<Result<>()>& attempt) {
-  for (Result<> done; !is_interrupted() && !(done = attempt()); cluster_.threads().Sleep(300ms)) obstacle_ = done.error().message;
+  for (Result<> done; !is_interrupted() && !(done = attempt()); cluster_.threads().Sleep(300ms))
+    obstacle_ = done.error().message;
 }
 
 Result<> ModelAdministrator::Change(const std::function<Result<>(ClusterConfig&)>& change) {

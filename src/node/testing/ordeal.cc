@@ -42,9 +42,9 @@ class Ordeal {
     cluster_.SetWeather({chance(0.02), chance(0.1), chance(0.02), chance(0.003)});
     for (std::uint64_t jobs = 1 + dice_.Below(3); jobs > 0; --jobs) AddClient(AnyProgram());
     if (faults_.contains(Fault::kChanges)) {
-const std::size_t interruptions = faults_.contains(Fault::kInterruptedChange) ? 1 + dice_.Below(3) : 0;
-StartThread([=, this] { administration_.ChangeTheCluster(leaving_, interruptions); });
-}
+      const std::size_t interruptions = faults_.contains(Fault::kInterruptedChange) ? 1 + dice_.Below(3) : 0;
+      StartThread([=, this] { administration_.ChangeTheCluster(leaving_, interruptions); });
+    }
     InjectFaults();
     cluster_.SetWeather({});
     const Time last_fault = cluster_.now();

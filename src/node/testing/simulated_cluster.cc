@@ -89,7 +89,7 @@ SimulatedCluster::SimulatedCluster(std::uint64_t seed, std::uint32_t nodes, std:
   });
 }
 
-void SimulatedCluster::KeepSpares(std::uint32_t count) { 
+void SimulatedCluster::KeepSpares(std::uint32_t count) {
   config_ = PlanFor(node_count() - count);
   fewest_nodes_ = config_.nodes.size();
 }
@@ -234,9 +234,7 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
                                      : FaultOf(writer, before, entry, etcd_.has_flipped(put.key), may_seek_proof);
   // What etcd has lost is put back by whoever has it. Of such a run, only what clients are told can be judged.
   if (!fault.empty() && !forgotten_.contains(entry.id)) Breach(fmt::format("run {}: {}", ToString(entry.id), fault));
-  const auto is_short = [&](const Part& part) {
-    return part.holders.size() < CopiesDue(entry.id);
-  };
+  const auto is_short = [&](const Part& part) { return part.holders.size() < CopiesDue(entry.id); };
   // One that was being aborted makes do with fewer, and is put back as open if etcd forgets it, only to be aborted
   // again.
   const bool may_be_put_back = forgotten_.contains(entry.id) && entry.epoch > Epoch{} && is_in_doubt;
