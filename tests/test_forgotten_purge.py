@@ -1,0 +1,27 @@
+"""etcd may go back to before a run was purged, when its files are gone."""
+
+import json
+
+import pytest
+
+from harness.build import REPO
+from harness.etcd import SiteEtcd
+from harness.processes import wait_until
+
+
+@pytest.mark.xfail(reason="NNB3: the run comes back with no files, and is short of copies for good", strict=False)
+def test_a_purge_that_etcd_forgets_leaves_no_run_short_of_copies(start_cluster, compile_program, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        (tmp_path / "data").write_bytes(bytes(range(256)) * 1000)
+        run = cluster.run("--input", f"data={tmp_path / 'data'}", compile_program(REPO / "tests/faults/checksum.cc")).result["run"]
+        site.back_up()
+        cluster.check("rm", run)
+        cluster.check("bin", "purge", run)
+        wait_until(lambda: not list(cluster.dir.glob("nodes/*/data/vault/packs/*")), "its files are freed")
+        site.restore()
+
+        wait_until(lambda: "has gone back" in cluster.node_logs() and cluster("ls").code == 0, "the cluster has recovered")
+        wait_until(lambda: cluster.wait(run).code == 2, "the run is gone again")
+        short = lambda: json.loads(cluster.check("cluster", "status", "--json"))["runs_short_of_copies"]
+        wait_until(lambda: short() == 0, "no run is short of copies")
