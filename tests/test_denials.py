@@ -374,3 +374,13 @@ def test_nodes_put_the_configuration_back_by_themselves(start_cluster, tmp_path)
         restart_together(cluster, "n0", "n1", "n2", "n3")
         # Not by `status`, which would put it back too.
         wait_until(lambda: "node_count = 4" in (cluster.dir / "nodes/n2/given.toml").read_text(), "n2 has heard", timeout_s=60)
+
+
+def test_a_damaged_entry_is_not_left_out_of_the_bin(start_cluster, stamped, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        before = cluster.run("--name", "a needle", stamped, "--", 0)
+        remove_and_await(cluster, before.result["run"], "n0", "n1", "n2")
+        site.damage(0, b"a needle")
+        wait_until(lambda: cluster("bin", "restore", "--all").code == 0, "the bin has been emptied")
+        assert_kept(cluster, before)

@@ -213,3 +213,19 @@ def test_a_member_that_still_runs_the_old_log_is_waited_for_though_its_node_is_h
         cluster.mend_network()
         send(signal.SIGCONT, "n3", "n4")
         assert 2 not in [cluster("wait", job.result["run"][:8]).code for _ in range(2)]
+
+
+@pytest.mark.xfail(reason="NK10: a first era's census names its etcd as the home before any node is heard", strict=True)
+def test_an_empty_disk_does_not_make_another_etcd_of_the_sites_pass_for_the_same(start_cluster, tmp_path):
+    with SiteEtcd(tmp_path / "old") as old, SiteEtcd(tmp_path / "new") as new:
+        cluster = start_cluster(5, *SMALL, *old.flags)
+        cluster.run(HELLO)
+        cluster.down()  # They could as well be running on the old one, out of reach.
+        shutil.rmtree(cluster.dir / "nodes/n0/data")
+        for file in cluster.dir / "cluster.toml", cluster.dir / "nodes/n0/cluster.toml":
+            file.write_text(file.read_text().replace(old.urls[0], new.urls[0]))
+        cluster.restart("n0")
+        cluster.check("cluster", "recover")
+        cluster.check("cluster", "add", "--nodes", 2)
+        await_census(cluster, "n1, n2, n3, n4")
+        assert_refused(cluster, "submit", HELLO, naming="n1, n2, n3, n4")

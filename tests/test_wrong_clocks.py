@@ -157,3 +157,28 @@ def test_two_old_disks_do_not_bring_back_a_shorter_retention(start_cluster, job,
     wait_until(lambda: cluster("ls").code == 0, "etcd has been proved")
     await_sweeps(cluster, compile_program)
     assert cluster.wait(run).code == 0
+
+
+def test_a_run_that_is_restored_by_a_slow_clock_alone_does_not_expire_again(start_cluster, job, compile_program, tmp_path):
+    cluster = start_cluster(3, "--slots", 1)
+    slow, others = (Clock(tmp_path / name, -30 * DAY_S) for name in ("slow", "others"))
+    for node_id, clock in ("n0", slow), ("n1", others), ("n2", others):
+        cluster.check("cluster", "restart", "--node", node_id, env=clock.env)
+    run = cluster.run(*job, env=others.env).result["run"]
+    others.set(0)
+    cluster.check("rm", run)
+    silent = [cluster.node(node)["pid"] for node in ("n1", "n2")]
+    for pid in silent:
+        os.kill(pid, signal.SIGSTOP)  # Their members of etcd go on.
+    restoring = cluster.start("bin", "restore", run)
+    wait_until(lambda: "restored from the bin" in cluster.node_logs() or restoring.process.poll() is not None, "n0 has decided")
+    for pid in silent:
+        os.kill(pid, signal.SIGCONT)
+    has_succeeded = restoring.wait().code == 0
+    slow.set(0)
+    wait_until(lambda: all_ready(cluster), "the nodes are back")
+    if not has_succeeded:
+        cluster.check("bin", "restore", run)
+    cluster.check("cluster", "retain", "--days", 7, "--not-ok-days", 1 / DAY_S)
+    await_sweeps(cluster, compile_program)
+    assert cluster.wait(run).code == 0

@@ -41,33 +41,37 @@ std::vector<NodeId> Bin::Witnesses() const {
 
 Bin::Clocks Bin::ReadClocks() {
   Clocks clocks{WallClock()};
-  for (const auto& reply : Errand(peers_).AskAll(Witnesses(), ReadClock())) {
-    if (reply) clocks = {std::max(clocks.latest, reply->now), clocks.heard + 1};
+  const std::vector<NodeId> witnesses = Witnesses();
+  const auto replies = Errand(peers_).AskAll(witnesses, ReadClock());
+  for (std::size_t i = 0; i < witnesses.size(); ++i) {
+    if (!replies[i]) continue;
+    clocks = {std::max(clocks.latest, replies[i]->now), clocks.heard + 1,
+              clocks.has_others || witnesses[i] != peers_.self()};
   }
   return clocks;
 }
 
 std::chrono::milliseconds Bin::LatestClock() { return ReadClocks().latest; }
 
+Result<std::chrono::milliseconds> Bin::ConfirmedClock() {
+  const Clocks clocks = ReadClocks();
+  if (clocks.has_others || peers_.view()->copies() < kCopies) return clocks.latest;
+  return Fail(ErrorKind::kUnavailable, "no other node tells {} the time; start them, and try again",
+              ToString(peers_.self()));
+}
+
 Binning Bin::Removal() {
   const Clocks clocks = ReadClocks();
   return {.time = clocks.latest, .is_timed = clocks.heard >= peers_.view()->copies()};
 }
 
-Result<ListBin::Reply> Bin::List() {
-  ListBin::Reply items;
-  TRY(table_.ListAll(RunTable::Scope::kAll, nullptr, [&](const RunEntry& entry) {
-    if (entry.binned)
-      items.push_back(
-          {entry.Summary(), *entry.binned, PurgeTime(entry, retention()), BytesOf(entry), entry.restore_time});
-    return false;
-  }));
-  return items;
+ListBin::Item Bin::ItemOf(const RunEntry& entry) const {
+  return {entry.Summary(), *entry.binned, PurgeTime(entry, retention()), BytesOf(entry), entry.restore_time};
 }
 
 Result<> Bin::Restore(const SeenRun& seen) {
   const RunId run = seen.id;
-  const std::chrono::milliseconds now = LatestClock();
+  const std::chrono::milliseconds now = TRY(ConfirmedClock());
   const StoredEntry before = TRY(table_.Read(run));
   const StoredEntry after = TRY(table_.Update(before, [&](RunEntry& entry) -> Result<bool> {
     if (before.revision == 0 || entry.stage == RunStage::kRemoved) return NoSuchRun(ToString(run));

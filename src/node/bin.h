@@ -26,13 +26,15 @@ class Bin {
   void SetRetention(const Retention& retention);
   Retention retention() const;
 
-  // The time at which a run goes in or comes out. It is the latest of a few clocks: one that is behind would shorten
-  // the wait that follows.
+  // The latest of a few clocks: one that is behind would shorten the wait that follows.
   std::chrono::milliseconds LatestClock();
+  // The same, for a retention that starts again and rests on nothing else. kUnavailable if no other node answers.
+  Result<std::chrono::milliseconds> ConfirmedClock();
   // For a run that goes in now. If too few clocks can be read, its wait begins at the next Sweep.
   Binning Removal();
 
-  Result<ListBin::Reply> List();
+  // For a run that is in the bin.
+  ListBin::Item ItemOf(const RunEntry& entry) const;
   // It succeeds once etcd and three of the run's holders have saved that, or all if it has fewer.
   Result<> Restore(const SeenRun& seen);
   // See PurgeRuns.
@@ -48,6 +50,7 @@ class Bin {
   struct Clocks {
     std::chrono::milliseconds latest;
     std::size_t heard = 0;
+    bool has_others = false;
   };
 
   std::vector<NodeId> Witnesses() const;

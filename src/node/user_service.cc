@@ -93,7 +93,7 @@ Result<bool> ImportAgain(const Catalog& catalog, const SubmitRun& request, RunEn
       if (std::ranges::count(part.holders, node, &Member::node) == 0) part.holders.push_back({node, kUnproven});
     }
   }
-  entry.restore_time = std::max(entry.restore_time, catalog.bin.LatestClock());  // Its retention starts again.
+  entry.restore_time = std::max(entry.restore_time, TRY(catalog.bin.ConfirmedClock()));  // Its retention starts again.
   TRY(catalog.Secure(entry, Catalog::Sources::kHolders, {}));
   return true;
 }
@@ -365,7 +365,13 @@ Result<Done> UserService::Serve(const std::string& user, StopRun request) {
 Result<ListBin::Reply> UserService::Serve(const std::string& user, ListBin /*request*/) {
   TRY(CheckMayUseBin(user));
   TRY(catalog_.census.ReadComplete());
-  return catalog_.bin.List();
+  ListBin::Reply items;
+  // A damaged entry of which a holder has a binned copy makes this fail.
+  TRY(ListDespiteDamage(catalog_, [&](const RunEntry& entry) {
+    if (entry.binned) items.push_back(catalog_.bin.ItemOf(entry));
+    return false;
+  }));
+  return items;
 }
 
 Result<Done> UserService::Serve(const std::string& user, RestoreRun request) {
