@@ -1,5 +1,6 @@
 """Rule 19: the cluster says that there is no such run only if it knows, and no one fault stops it for good."""
 
+import itertools
 import os
 import shutil
 import signal
@@ -383,4 +384,35 @@ def test_a_damaged_entry_is_not_left_out_of_the_bin(start_cluster, stamped, tmp_
         remove_and_await(cluster, before.result["run"], "n0", "n1", "n2")
         site.damage(0, b"a needle")
         wait_until(lambda: cluster("bin", "restore", "--all").code == 0, "the bin has been emptied")
+        assert_kept(cluster, before)
+
+
+def test_an_entry_that_an_old_disk_mends_does_not_lose_the_runs_holders(start_cluster, stamped, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster, nodes = start_cluster(6, "--slots", 1, *site.flags), {f"n{i}" for i in range(6)}
+        cluster.run(stamped, "--", 0)
+        stored = lambda node_id: sum(pack.stat().st_size for pack in (data_of(cluster, node_id) / "vault/packs").rglob("*"))
+        with_program = {node_id for node_id in nodes if stored(node_id) > stamped.stat().st_size // 2}
+        for name in (f"needle {i}." for i in itertools.count()):
+            before = cluster.run("--name", name, stamped, "--", 0)
+            if len(with_program - (first := set(before.result["replicas"]))) == 1:
+                break
+        (stale,), run = with_program - first, before.result["run"]
+        put_back = back_up(cluster, [stale])
+        cluster.check("cluster", "drain", "--node", ",".join(first))
+        for _ in range(8):  # Each raises the entry's version.
+            cluster.check("rm", run)
+            cluster.check("bin", "restore", run)
+        for node_id in first:  # As they would be once they had freed their copies.
+            cluster.destroy(node_id)
+            cluster.restart(node_id)
+        cluster.check("cluster", "resume", "--node", ",".join(first))
+        for node_id in nodes - first:
+            cluster.kill(node_id)
+        put_back()
+        site.damage(0, name.encode())
+        cluster.restart(stale)
+        wait_until(lambda: "putting back the copy" in cluster.node_logs(), "the entry is mended")
+        restart_together(cluster, *nodes - first - {stale})
+        wait_until(lambda: cluster.wait(run).code == 0, "its results are found", timeout_s=40)
         assert_kept(cluster, before)

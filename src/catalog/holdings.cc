@@ -166,8 +166,10 @@ Result<Verdict> Holdings::Review(const StoredEntry& current) {
   const std::lock_guard lock(RunMutex(run));
   const Held held = TRY(Find(run));
   const Verdict verdict = Judge(self_, held.entry, current);
-  if (verdict != Verdict::kTrim && verdict != Verdict::kRelease) return verdict;
-  if (RunEntry offered = current.entry; OfferCopies(self_, held.pins, offered)) return Verdict::kOffer;
+  const bool lets_go = verdict == Verdict::kTrim || verdict == Verdict::kRelease;
+  const bool may_offer = lets_go || (verdict == Verdict::kLeave && current.entry.has_lost_part);
+  if (RunEntry offered = current.entry; may_offer && OfferCopies(self_, held.pins, offered)) return Verdict::kOffer;
+  if (!lets_go) return verdict;
   if (verdict == Verdict::kRelease) {
     TRY(vault_.RemoveManifest(run, Durability::kUnsynced));
     return verdict;

@@ -162,6 +162,9 @@ Verdict Judge(NodeId self, const RunEntry& held, const StoredEntry& current) {
   if (held.stage == RunStage::kSettled && forgotten) return Verdict::kRestore;
   // The last copies of an answer are never given up for another.
   if (Contradicts(entry, held)) return entry.stage == RunStage::kSettled ? Verdict::kLeave : Verdict::kRestore;
+  // No proposal is that far ahead. The entry was mended from an old copy, and may name none of the holders.
+  const bool is_same_answer = held.stage == RunStage::kSettled && IsAnswer(held.status) && entry.HasResultsOf(held);
+  if (is_same_answer && entry.stage == RunStage::kSettled && held.version > entry.version + 1) return Verdict::kRestore;
   // `held` was proposed as that version. Until etcd has reached it, the proposal may yet succeed.
   if (entry.stage != RunStage::kSettled || entry.version < held.version) return Verdict::kLeave;
   return std::ranges::count(entry.Keepers(), self) > 0 ? Verdict::kTrim : Verdict::kRelease;

@@ -25,12 +25,19 @@ std::vector<NodeId> LikelyHolders(const ClusterView& view, RunId run) {
   return nodes;
 }
 
-// This copy may be from before the run came out of the bin. Three nodes saved that, but two may have old disks by now,
-// and the third may be one that it does not name.
-Result<> AskAboutRestores(const Catalog& catalog, RunEntry& held) {
-  const auto [copies, unheard] = catalog.RecallFromAll(held.id);
-  for (const RunEntry& copy : copies) held.LearnOfRestore(copy);
-  if (!held.binned || unheard.empty()) return {};
+// This copy may be from before the run moved, or came out of the bin. Three nodes saved that, but two may have old
+// disks by now, and the third may be one that it does not name.
+Result<> BringUpToDate(const Catalog& catalog, RunEntry& held) {
+  auto [copies, unheard] = catalog.RecallFromAll(held.id);
+  for (RunEntry& copy : copies) {
+    if (copy.HasResultsOf(held) && copy.era() <= catalog.census.era() && Supersedes(copy, held)) std::swap(held, copy);
+    held.LearnOfRestore(copy);
+  }
+  if (unheard.empty()) return {};
+  if (!held.binned) {
+    held.end_time = std::max(held.end_time, catalog.bin.LatestClock());  // Its retention may have started again.
+    return {};
+  }
   return Fail(ErrorKind::kUnavailable, "only {} can say whether it is still in the bin; start them, or remove them",
               NameNodes(unheard));
 }
@@ -229,7 +236,8 @@ Result<> Collector::MendEntry(RunId run, bool tell_others) {
 
 Result<> Collector::Restore(const StoredEntry& current) {
   RunEntry held = TRY(catalog_.holdings.Find(current.entry.id)).entry;
-  if (held.binned) TRY(AskAboutRestores(catalog_, held));
+  const bool is_damaged = current.revision != 0 && current.entry.version == 0;
+  if (held.binned || is_damaged) TRY(BringUpToDate(catalog_, held));
   const StoredEntry restored = TRY(catalog_.table.Update(current, [&](RunEntry& entry) -> Result<bool> {
     if (entry.version != current.entry.version + 1) return false;
     entry = Restored(held, current.entry, catalog_.census.era());
