@@ -318,3 +318,10 @@ it has since been made to demand the successor. `test_a_long_task_on_a_lead_that
 | `ARuinedSaveAtTheEndOfAHomesLogIsNotTakenForATornOne` became `ASaveInAHomeOutlastsAnyDamageToTheEndOfTheLog` | Overtaken by NX4's fix: it ruined frames of a save, and the log now has none. It let the run be lost if that was said. The new one never does, goes further back, and also cuts the log short |
 | `test_a_log_that_is_cut_short_after_a_crash...`, `test_a_large_run_can_be_removed_from_a_full_disk` | Stricter: no longer expected to fail, the run must be kept, and the space must be freed |
 | `HoldingsTest` opens its vault as a node does | Its assertions are the same. Only nodes have `Holdings`. It opened the vault as TINE_HOME does, where the log is now emptied after each save, so that the next write syncs a new header |
+## The scan, and forged symbols
+
+| Test | Why it is as strict |
+|---|---|
+| `SurvivesForgedSymbolsAndDebugInformation` | It is again, word for word, as at 04c87ab. If the scan would refuse a file, it now first drops a symbol that cuts an instruction and that nothing refers to |
+| `test_a_table_that_reads_as_a_function_keeps_its_bytes_or_is_refused` | The same table and demand, in its old place and five more, and no longer expected to fail |
+| `held` in `test_wrong_bytes_in_memory.py` | It can be given another program. The default is the old one |

@@ -20,6 +20,8 @@ begins, and wherever an instruction or a word of data has its address:
   with the address and the remedy.
 - The flow can lead into a table: past a call that never returns, or from a label that is declared a function. It then soon meets an illegal instruction, with
   more nonsense behind it. That program is refused too.
+- A short table need have no nonsense in it. So in a function that the program has an address in, a patch also needs a *sure* way to it: a branch from elsewhere, a table of jumps,
+  16 likely instructions, or an entry in the unwinder's tables. The return from a call and a gap count only if nothing names them, and the function takes no address within itself. Otherwise the program is refused.
 
 The kernel traps `rdtsc` and `rdtscp` too (`PR_SET_TSC`), so those need no patch where there is doubt, and cannot run even from the middle of an instruction.
 Instructions that share bytes all trap if one must. Every step is linear, or is paid for from a budget that is, and the scan stops with its run.
@@ -28,4 +30,4 @@ Instructions that share bytes all trap if one must. Every step is linear, or is 
 None was refused. The one thing in a function that was left unpatched is a string in `RC4_options`. Stripping loses only functions that nothing calls.
 
 **Still not caught.** Code that is declared a variable and called through a pointer, or a few unnamed instructions outside any function that are reached by arithmetic alone,
-is taken for data, and runs unpatched. A table that the flow seems to reach, and that begins with no nonsense, is taken for code. So is a copy of a long run of real code.
+is taken for data, and runs unpatched. A short table that reads as code is taken for it if it has an unwinder's entry of its own, is a declared function that traps only for a flag, lies in a function that jumps indirectly, or is found only by arithmetic on an absolute address. So is a copy of a long run of real code.

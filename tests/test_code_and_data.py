@@ -84,6 +84,10 @@ LIKE_CODE = {
     "after_a_call": "lea 1f(%rip), %rax; test %rax, %rax; jz 2f; ret; 2: call abort; 1: BYTES",
     "found_by_arithmetic": "call 2f; 2: pop %rax; add $1f-2b, %rax; ret; 1: BYTES",
     "declared_a_function": "lea rows(%rip), %rax; ret; .type rows, @function; rows: BYTES",
+    "after_a_call_by_its_address": "mov $1f, %eax; test %rax, %rax; jz 2f; ret; 2: call abort; 1: BYTES",
+    "after_a_call_through_a_pointer": "mov 3f, %rax; test %rax, %rax; jz 2f; ret; 2: call 4f; 1: BYTES;"
+                                      ".type stop, @function; stop: 4: ud2; .pushsection .rodata; .balign 8; 3: .quad 1b; .popsection",
+    "declared_and_named_inside": "mov $rows+1, %eax; dec %eax; ret; .type rows, @function; rows: BYTES; .size rows, . - rows",
 }
 
 
@@ -94,11 +98,30 @@ def test_a_table_that_the_flow_seems_to_reach_keeps_its_bytes_or_is_refused(shap
     assert outcome.stdout == table.hex() or "may be data" in outcome.stderr, outcome
 
 
-@pytest.mark.xfail(reason="NW10: a table that is declared a function, and reads as one, is taken for code", strict=True)
-def test_a_table_that_reads_as_a_function_keeps_its_bytes_or_is_refused(tine, compile_program):
+@pytest.mark.parametrize("shape", LIKE_CODE)
+def test_a_table_that_reads_as_a_function_keeps_its_bytes_or_is_refused(shape, tine, compile_program):
     table = bytes.fromhex("0fa2c3")
-    outcome = read_table(tine, compile_program, LIKE_CODE["declared_a_function"], table)
+    outcome = read_table(tine, compile_program, LIKE_CODE[shape], table)
     assert outcome.stdout == table.hex() or "may be data" in outcome.stderr, outcome
+
+
+@pytest.mark.xfail(reason="NW10: bytes that are a function by every sign, and that are read, show its traps", strict=True)
+def test_a_table_that_is_a_function_to_the_unwinder_too_keeps_its_bytes_or_is_refused(tine, compile_program):
+    table = bytes.fromhex("0fa2c3")
+    outcome = read_table(tine, compile_program, "lea 1f(%rip), %rax; ret; .cfi_endproc; 1: .cfi_startproc; BYTES", table)
+    assert outcome.stdout == table.hex() or "may be data" in outcome.stderr, outcome
+
+
+@pytest.mark.parametrize("flags", [(), ("-fPIC",), ("-s",), ("-fno-exceptions", "-fno-asynchronous-unwind-tables")], ids=" ".join)
+def test_a_short_function_with_a_trap_can_be_called_through_a_pointer(flags, tine, compile_program):
+    source = """
+    #include <xmmintrin.h>
+    #include <cstdio>
+    void Round(unsigned mode) { puts(""), _mm_setcsr(mode); }
+    void (*volatile pointer)(unsigned) = Round;
+    int main() { return pointer(0x7f80), _mm_getcsr() != 0x7f80; }
+    """
+    assert tine.run(compile_program(source, *flags)).code == 0
 
 
 HIDDEN = {

@@ -7,15 +7,16 @@ declared `@function`.
 
 **Cause:** W2's fix takes each of those for code.
 
-**Fix:** An illegal instruction with more nonsense behind it shows that this was wrong, and the program is refused with the address and the
-remedy. Of 100 random tables in those places, 96 were refused, 3 kept their bytes, and 1 was still changed. No complete fix exists: a table
-that spells `cpuid; ret` at a function's label is, byte for byte, a function that must be patched.
+**Fix:** The burden of proof is turned round. Where the program has an address in a function, a byte is patched only if a sure way leads to it
+([code-and-data.md](../code-and-data.md)); otherwise the program is refused, with the address and the remedy. So those three places no longer depend on what the table spells, but for a declared function that reads as a whole one and would trap only for a flag.
+Not patching at all is impossible. Of what must trap, Linux traps only `rdtsc` everywhere; `cpuid` only on some processors, and `rdrand`, `rcpps` or AVX-512 on none. A page that can be run can be read, without
+protection keys. Refusing every patch in a function whose address is taken would refuse libc, and any `main` with a `cpuid`.
 
-**Test:** `tests/test_code_and_data.py::test_a_table_that_the_flow_seems_to_reach_keeps_its_bytes_or_is_refused`, which fails without the
-fix. `::test_a_table_that_reads_as_a_function_keeps_its_bytes_or_is_refused` is expected to fail.
+**Test:** `tests/test_code_and_data.py::test_a_table_that_reads_as_a_function_keeps_its_bytes_or_is_refused`, which fails at cb8a028.
+`::test_a_table_that_is_a_function_to_the_unwinder_too_keeps_its_bytes_or_is_refused` is expected to fail.
 
-**Cost:** Such a program is refused even if it never reads the table.
+**Cost:** Such a program is refused even if it never reads the table. So is one with a function of assembly that has under 16 instructions, one of which must trap, no `.cfi_startproc`, and is
+called only through a pointer. `-fno-asynchronous-unwind-tables` is ignored. None of 15 Debian archives was refused, whole, with or without symbols.
 
-**Known issue:** In hand-written assembly, a table among the code that is declared `@function`, follows a call, or lies inside a function
-with no instruction naming it, is rarely taken for code and has bytes changed. Put tables in `.rodata`, or outside functions with a `.type`
-of `@object`.
+**Known issue:** In hand-written assembly, a table among the code can still have bytes changed if it reads as valid instructions, and either is declared a function, lies in a function
+that jumps indirectly, or is found only by arithmetic on an absolute address. Put tables in `.rodata`, or outside functions with a `.type` of `@object`.

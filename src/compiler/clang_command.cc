@@ -20,6 +20,8 @@ constexpr std::string_view kIgnored[] = {
     "-mtune=native",  // The program file must not depend on who built it.
     "-mrecip",        // Estimates differ between processors.
     "-ffinite-loops",
+    "-fno-asynchronous-unwind-tables",  // They tell the scan what is a function.
+    "-fno-unwind-tables",
     "-pie",
     "-static-pie",
     "-rdynamic",

@@ -13,6 +13,7 @@ using Kind = Instruction::Kind;
 
 constexpr std::size_t kBytesPerThread = 128 << 10;
 constexpr std::size_t kMaxThreads = 8;
+constexpr std::uint8_t kBreakpoint = 0xcc;
 
 // Real programs need under one trial for each byte.
 constexpr std::int64_t kTrialsPerByte = 4;
@@ -78,6 +79,9 @@ CodeMap::CodeMap(ByteView code, const CodeClues& clues, std::stop_token stop)
   std::ranges::sort(data_, {}, &CodeClues::Data::address);
 
   ForEachCovered(clues.functions, base_, code.size(), [&](std::size_t at) { facts_[at] |= kInFunction; });
+  for (const abi::Address start : clues.vouched) {
+    if (start - base_ < code.size()) facts_[start - base_] |= kVouched;
+  }
   std::vector<abi::Range> variables = clues.variables;
   std::erase_if(variables, [&](const abi::Range& variable) {  // One that takes in a function is only a name for code.
     return variable.begin < base_ || variable.begin - base_ >= code.size() ||
@@ -127,10 +131,95 @@ bool CodeMap::BeginsNonsense(std::size_t at) const {
   return unlikely >= kUnlikelyInNonsense;
 }
 
+bool CodeMap::IsOnlyInferred(std::size_t at) {
+  const std::size_t stretch = StretchAt(at);
+  if (!stretches_[stretch].may_be_read) return false;
+  if (!std::exchange(stretches_[stretch].is_weighed, true)) FindSure(stretch);
+  if ((facts_[at] & kSure) != 0) return false;
+  // A whole function, declared so, whose only fault is how it uses a flag. It is to fail only if it runs.
+  const std::size_t begin = bounds_[stretch];
+  if ((facts_[begin] & (kStart | kSure)) != kStart || !InstructionAt(at).runs_natively()) return true;
+  const Sample sample = SampleFrom(begin);
+  return sample.unlikely > 0 || sample.goes_on;
+}
+
+std::optional<std::size_t> CodeMap::FalseStartAround(std::size_t at) const {
+  constexpr std::size_t kLongestInstruction = 15;
+  for (const std::size_t bound : std::span(bounds_).subspan(StretchAt(at), 2)) {
+    if ((facts_[bound] & (kVouched | kEntered | kNamed | kPointedAt)) != 0) continue;
+    for (std::size_t before = bound - std::min(bound, kLongestInstruction); before < bound; ++before) {
+      if (StartsInstruction(before) && before + Instruction::Decode(code_.subspan(before)).length > bound) return bound;
+    }
+  }
+  return std::nullopt;
+}
+
+void CodeMap::FindSure(std::size_t stretch) {
+  const std::size_t begin = bounds_[stretch], end = bounds_[stretch + 1];
+  std::vector<std::size_t> pending;
+  for (std::size_t at = begin; at < end && !stop_.stop_requested(); ++at) {
+    const bool is_way_in = at == begin || (facts_[at] & kExpected) != 0;
+    if ((facts_[at] & (kEntered | kCase)) != 0 || (is_way_in && IsTrustedWayIn(stretch, at, false))) {
+      pending.push_back(at);
+    }
+  }
+  while (!pending.empty() && !stop_.stop_requested()) {
+    const std::size_t at = pending.back();
+    pending.pop_back();
+    if (at < begin || at >= end || (facts_[at] & (kStart | kSure)) != kStart) continue;
+    facts_[at] |= kSure;
+    const Instruction instruction = InstructionAt(at);
+    const std::size_t next = at + instruction.length;
+    if (instruction.kind == Kind::kBranch && instruction.target_distance) {
+      pending.push_back(next + *instruction.target_distance);
+    }
+    if (!GoesOn(instruction) || next == end) continue;
+    if (instruction.flow != Flow::kCall || IsTrustedWayIn(stretch, next, NeverReturns(next, instruction))) {
+      pending.push_back(next);
+    }
+  }
+}
+
+// Compiled code must pass whatever numbers the program holds, and any number may look like an address in it.
+bool CodeMap::IsTrustedWayIn(std::size_t stretch, std::size_t at, bool after_last_call) const {
+  const Sample sample = SampleFrom(at);
+  if (sample.unlikely == 0 && sample.instructions >= kConvincingInstructions) return true;
+  if (sample.unlikely >= kUnlikelyInNonsense) return false;
+  if (at == bounds_[stretch]) return (facts_[at] & kVouched) != 0;
+  if (after_last_call && (facts_[at] & (kNamed | kPointedAt)) != 0) return false;
+  const Stretch& around = stretches_[stretch];
+  return around.jumps_indirectly || !(around.has_label || around.calls_within || (facts_[at] & kNamed) != 0);
+}
+
+bool CodeMap::NeverReturns(std::size_t next, const Instruction& call) const {
+  const std::size_t target = next + call.target_distance.value_or(0);
+  return call.target_distance && target < code_.size() && !stretches_[StretchAt(target)].may_return;
+}
+
+CodeMap::Sample CodeMap::SampleFrom(std::size_t at) const {
+  const std::size_t end = bounds_[StretchAt(at) + 1];
+  const std::uint16_t in_function = facts_[at] & kInFunction;
+  Sample sample;
+  for (; sample.instructions < 2 * kConvincingInstructions && at < end; ++sample.instructions) {
+    const bool begins_table = (facts_[at] & kCode) == 0 && (facts_[at] & (kNamed | kPointedAt | kData)) != 0;
+    if (begins_table || (facts_[at] & in_function) != in_function) break;
+    const Instruction instruction = InstructionAt(at);
+    sample.unlikely += instruction.is_unlikely ? 1 : 0;
+    if (!instruction.is_padding && code_[at] != kBreakpoint) sample.goes_on = GoesOn(instruction);
+    at += instruction.length;
+  }
+  return sample;
+}
+
 void CodeMap::NoteWhatMayBeRead() {
   for (std::size_t at = 0; at < code_.size(); ++at) {
-    if ((facts_[at] & (kNamed | kPointedAt | kData)) != 0) stretches_[StretchAt(at)].may_be_read = true;
+    if ((facts_[at] & (kNamed | kPointedAt | kData)) == 0) continue;
+    const std::size_t stretch = StretchAt(at);
+    stretches_[stretch].may_be_read = true;
+    stretches_[stretch].has_label |=
+        at != bounds_[stretch] && (facts_[at] & (kLabel | kData)) != 0 && (facts_[at] & kCode) != 0;
   }
+  for (Stretch& stretch : stretches_) stretch.may_be_read |= stretch.calls_within;
 }
 
 void CodeMap::FollowFunctions(const CodeClues& clues) {
@@ -160,11 +249,15 @@ void CodeMap::FollowWithin(std::size_t stretch, std::size_t from, bool is_guess,
       }
       const std::size_t target = next + instruction.target_distance.value_or(0);
       const bool branches = instruction.kind == Kind::kBranch && instruction.target_distance && target < code_.size();
-      if (branches) (begin <= target && target < end ? pending : findings.targets).push_back(target);
+      const bool leaves = branches && (target < begin || target >= end);
+      if (branches) (leaves ? findings.targets : pending).push_back(target);
+      if (leaves) findings.facts.emplace_back(target, kEntered);
+      stretches_[stretch].may_return |= instruction.flow == Flow::kReturn || instruction.flow == Flow::kIndirectJump ||
+                                        (leaves && instruction.flow != Flow::kCall);
       if (!GoesOn(instruction) || next == end) break;
 
       const bool is_call = instruction.flow == Flow::kCall;
-      stretches_[stretch].may_be_read |= is_call && branches && begin < target && target < end;
+      stretches_[stretch].calls_within |= is_call && branches && begin < target && target < end;
       if (is_call && branches && target != next && IsPop(target)) {  // It only takes the address of what follows.
         facts_[next] |= kNamed;
         break;
@@ -207,6 +300,7 @@ void CodeMap::NoteAddresses(std::size_t next, const Instruction& instruction, Fi
   };
   if (instruction.target_distance && instruction.kind != Kind::kBranch) {
     note(next + *instruction.target_distance, kNamed);
+    note(next + *instruction.target_distance, kLabel);
   }
   if (instruction.operand_distance) note(next + *instruction.operand_distance, kData);
   if (instruction.operand_address) note(*instruction.operand_address - base_, kData);
@@ -270,6 +364,7 @@ bool CodeMap::Judge(std::size_t at, bool gap_is_named, std::vector<std::size_t>&
   const bool may_be_a_case = in_function && stretches_[StretchAt(at)].jumps_indirectly;
   const bool is_expected = (facts & kFollows) != 0 || ((facts & kPointedAt) != 0 ? may_be_a_case : in_function);
   if (is_expected && !gap_is_named && BlockFits(at)) {
+    facts_[at] |= kExpected;
     Follow({.targets = {at}}, /*is_guess=*/false);
     return StartsInstruction(at);
   }
@@ -283,14 +378,15 @@ bool CodeMap::Judge(std::size_t at, bool gap_is_named, std::vector<std::size_t>&
   }
   Findings findings;
   for (std::size_t next = at; next < reading.end; next += InstructionAt(next).length) {
-    if (next == at || PaddingAt(next) == 0) findings.targets.push_back(next);
+    if (next != at && PaddingAt(next) != 0) continue;
+    findings.targets.push_back(next);
+    facts_[next] |= is_convincing ? kEntered : kExpected;
   }
   Follow(std::move(findings), /*is_guess=*/false);
   return StartsInstruction(at);
 }
 
 std::size_t CodeMap::PaddingAt(std::size_t at) const {
-  constexpr std::uint8_t kBreakpoint = 0xcc;
   if (code_[at] == kBreakpoint) return 1;
   const Instruction instruction = InstructionAt(at);
   return instruction.is_padding && Fits(at, instruction) ? instruction.length : 0;

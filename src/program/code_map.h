@@ -23,6 +23,7 @@ struct CodeClues {
 
   abi::Address base = 0;              // Of the segment's first byte.
   std::vector<abi::Range> functions;  // One whose size is not known is empty.
+  std::vector<abi::Address> vouched;  // Those of them that the unwinder's tables or the descriptor name too.
   std::vector<abi::Range> variables;
   std::vector<Data> data;  // Each word may be a pointer.
 };
@@ -48,6 +49,11 @@ class CodeMap {
   // The flow of control has then been followed into a table: past a call that never returns, say, or from a label that
   // is declared a function.
   bool BeginsNonsense(std::size_t at) const;
+  // Whether the program may read the instruction there, and every way to it is one that a table could have instead: a
+  // label that is merely declared a function, the return from a call, or a gap.
+  bool IsOnlyInferred(std::size_t at);
+  // Either bound of the stretch there, if it cuts an instruction, and only a symbol says that a function begins at it.
+  std::optional<std::size_t> FalseStartAround(std::size_t at) const;
 
  private:
   enum Fact : std::uint16_t {
@@ -61,6 +67,11 @@ class CodeMap {
     kFollows = 1 << 7,    // An instruction may go on to here: it depends on whether a call returns.
     kJudged = 1 << 8,
     kCase = 1 << 9,
+    kEntered = 1 << 10,   // Another stretch branches here, or it reads convincingly as code.
+    kExpected = 1 << 11,  // It begins a gap that was taken for code because of where it lies.
+    kVouched = 1 << 12,
+    kLabel = 1 << 13,  // Named by its distance, which no number does by chance.
+    kSure = 1 << 14,   // See FindSure.
     kCode = kStart | kInside,
   };
 
@@ -74,6 +85,10 @@ class CodeMap {
   struct Stretch {
     bool jumps_indirectly = false;
     bool may_be_read = false;  // The program has an address in it, or gets one by a call within it.
+    bool calls_within = false;
+    bool may_return = false;
+    bool has_label = false;  // Among its code, past its start.
+    bool is_weighed = false;
     std::size_t cases_read = 0;
   };
 
@@ -83,6 +98,13 @@ class CodeMap {
     std::size_t instructions = 0;  // Up to there, without padding.
     bool is_whole = false;         // What follows is accounted for.
     bool is_telling = false;       // It has an instruction that must trap, and that data seldom spells.
+  };
+
+  // The first instructions from some place on, whatever their flow, as far as the end of their function.
+  struct Sample {
+    std::size_t instructions = 0;
+    std::size_t unlikely = 0;
+    bool goes_on = true;  // Past the last that is not padding.
   };
 
   CodeMap(ByteView code, const CodeClues& clues, std::stop_token stop);
@@ -105,6 +127,12 @@ class CodeMap {
   bool Fits(std::size_t at, const Instruction& instruction) const;
   bool BlockFits(std::size_t at);
   Reading Read(std::size_t at);
+
+  // Marks the instructions of a stretch that are reached from a branch, a table of jumps or a trusted way in.
+  void FindSure(std::size_t stretch);
+  bool IsTrustedWayIn(std::size_t stretch, std::size_t at, bool after_last_call) const;
+  bool NeverReturns(std::size_t next, const Instruction& call) const;
+  Sample SampleFrom(std::size_t at) const;
 
   ByteView code_;
   abi::Address base_;

@@ -110,6 +110,7 @@ CodeClues CluesIn(const ElfFile& elf, const abi::Descriptor& descriptor) {
   for (const auto entry : {descriptor.start_root, descriptor.start_child, descriptor.on_syscall, descriptor.on_fault}) {
     clues.functions.push_back({entry, entry});
   }
+  for (const abi::Range& function : clues.functions) clues.vouched.push_back(function.begin);
   for (const ElfFile::Symbol& symbol : elf.symbols) {
     const std::uint64_t size = symbol.function ? symbol.size : std::max<std::uint64_t>(symbol.size, 1);
     (symbol.function ? clues.functions : clues.variables).push_back({symbol.address, symbol.address + size});
@@ -164,7 +165,7 @@ Result<> Program::BuildImage(const std::stop_token& stop) {
       TRY(MakeRoom(kScanBytesPerByte * original.size()));
       CodeClues clues = CluesIn(elf_, descriptor_);
       clues.base = header.p_vaddr;
-      TRY(PatchCode(original, bytes.subspan(lead_bytes), clues, stop));
+      TRY(PatchCode(original, bytes.subspan(lead_bytes), std::move(clues), stop));
     }
     segment.bytes = bytes;
   }

@@ -87,9 +87,8 @@ TEST(Program, OtherRulesAbortTheJob) {
 }
 
 TEST(Program, SurvivesForgedSymbolsAndDebugInformation) {
-  static Bytes forged;
-  for (int round = 0, refusals = 0; round - refusals < 300; ++round) {
-    auto program = Program::Load(SpecimenFile([](Bytes& file) {
+  for (int round = 0; round < 300; ++round) {
+    const auto program = Program::Load(SpecimenFile([](Bytes& file) {
       static std::mt19937_64 random(1);
       const std::uint64_t begin = OffsetOf(file, ".debug_info");
       const std::uint64_t end = reinterpret_cast<Elf64_Ehdr*>(file.data())->e_shoff;
@@ -98,18 +97,7 @@ TEST(Program, SurvivesForgedSymbolsAndDebugInformation) {
         const std::uint64_t at = begin + random() % (end - begin);
         if (at < names || at >= names + 256) file[at] = random();
       }
-      forged = file;
     }));
-    if (!program) {  // A function that is said to begin inside an instruction reads like a table.
-      ASSERT_THAT(program.error().message, HasSubstr("may be data"));
-      ASSERT_LT(++refusals, 15);
-      program = Program::Load(SpecimenFile([](Bytes& file) {
-        const Elf64_Shdr symbols = ElfFile::Parse(file).value().FindSection(".symtab")->header;
-        std::copy_n(&file[symbols.sh_offset], symbols.sh_size, &forged[symbols.sh_offset]);
-        file = forged;
-      }));
-      ASSERT_TRUE(program) << "only a forged symbol excuses a refusal: " << program.error().message;
-    }
     for (const char* function : {"Load", "_ZN6design5CountEi"}) {
       EXPECT_THAT(program.value()->DescribeCode(SpecimenAddress(function)), testing::MatchesRegex("[ -~]+"));
     }

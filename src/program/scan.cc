@@ -30,10 +30,10 @@ std::vector<std::size_t> FindTraps(ByteView code, const CodeMap& map, const std:
   return traps;
 }
 
-}  // namespace
-
-Result<> PatchCode(ByteView original, MutableByteView code, const CodeClues& clues, const std::stop_token& stop) {
-  const CodeMap map = TRY(CodeMap::Of(original, clues, stop));
+// A refusal sets `false_start`, if a wrong symbol may be its cause.
+Result<> TryToPatch(ByteView original, MutableByteView code, const CodeClues& clues, const std::stop_token& stop,
+                    std::optional<std::size_t>& false_start) {
+  CodeMap map = TRY(CodeMap::Of(original, clues, stop));
   const std::vector<std::size_t> traps = FindTraps(original, map, stop);
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "the scan of the program was stopped");
   abi::Range bytes;
@@ -45,20 +45,35 @@ Result<> PatchCode(ByteView original, MutableByteView code, const CodeClues& clu
       may_be_data = map.MayBeData(bytes);
       is_filled = false;
     }
-    may_be_data |= map.BeginsNonsense(at);
+    may_be_data |= map.BeginsNonsense(at) || map.IsOnlyInferred(at);
     const Instruction instruction = map.InstructionAt(at);
     const bool overlaps = bytes.size() > instruction.length;
     if (is_filled || (instruction.traps_unpatched && (overlaps || may_be_data))) continue;
     if (may_be_data) {
+      false_start = map.FalseStartAround(at);
       return Fail(ErrorKind::kBadInput,
                   "the bytes at {:#x} may be data, or the instruction {}, which must not run as it is; move data to "
-                  ".rodata, or give each label a `.type` of @object or @function, and do not strip the program",
+                  ".rodata, or give its label a `.type` of @object; give each function a `.type` of @function and "
+                  "`.cfi_startproc`; and do not strip the program",
                   clues.base + at, instruction.name());
     }
     std::ranges::fill(code.subspan(bytes.begin, bytes.size()), overlaps ? kOverlapTrapByte : kTrapByte);
     is_filled = true;
   }
   return {};
+}
+
+}  // namespace
+
+Result<> PatchCode(ByteView original, MutableByteView code, CodeClues clues, const std::stop_token& stop) {
+  constexpr int kMostFalseStarts = 3;
+  for (int dropped = 0;; ++dropped) {
+    std::optional<std::size_t> false_start;
+    const Result<> patched = TryToPatch(original, code, clues, stop, false_start);
+    if (!false_start || dropped == kMostFalseStarts) return patched;
+    std::erase_if(clues.functions, [&](abi::Range function) { return function.begin == clues.base + *false_start; });
+    std::ranges::copy(original, code.begin());
+  }
 }
 
 }  // namespace tine

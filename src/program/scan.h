@@ -20,6 +20,6 @@ inline constexpr std::uint64_t kScanBytesPerByte = 10;
 // `original`. kBadInput if bytes would have to be filled that may be either; kCancelled if it is stopped.
 //
 // An instruction also traps if it would let code read a flag that is undefined: see flag_flow.h.
-Result<> PatchCode(ByteView original, MutableByteView code, const CodeClues& clues, const std::stop_token& stop = {});
+Result<> PatchCode(ByteView original, MutableByteView code, CodeClues clues, const std::stop_token& stop = {});
 
 }  // namespace tine
