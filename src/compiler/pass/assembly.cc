@@ -94,4 +94,11 @@ void AddTicksToAssembly(llvm::Function& function) {
   }
 }
 
+void AddTicksToAssembly(llvm::Module& module) {
+  for (llvm::Function& function : module) AddTicksToAssembly(function);
+  // Nothing but its registers tells the syntax of what is outside any function.
+  if (!Matches(module.getModuleInlineAsm(), "%[re]([a-d]x|[sd]i|[sbi]p|[0-9])")) return;
+  module.setModuleInlineAsm(WithTicks(module.getModuleInlineAsm(), InlineAsm::AD_ATT));
+}
+
 }  // namespace tine

@@ -16,5 +16,6 @@ llvm::SmallVector<MemoryOutput, 1> MemoryOutputsOf(const llvm::Instruction& inst
 
 // Counts a tick before each jump backwards.
 void AddTicksToAssembly(llvm::Function& function);
+void AddTicksToAssembly(llvm::Module& module);
 
 }  // namespace tine

@@ -1,6 +1,6 @@
 // The library backtracks, or calls a function of the program's that has no loop; or the loop is in assembly.
 //
-// each: new_handler fopencookie getline fnmatch regexec assembly labelled
+// each: new_handler fopencookie getline fnmatch regexec assembly labelled outside
 // failure: max_ticks
 
 #include <fnmatch.h>
@@ -11,6 +11,9 @@
 #include <new>
 #include <string>
 #include <vector>
+
+asm(".text; .type Spin, @function; Spin: test %edi, %edi; jz Spin; ret");
+extern "C" void Spin(int);
 
 void Hang(const std::string& how) {
   const auto read = [](void*, char* to, size_t) -> ssize_t { return *to = ' ', 1; };
@@ -30,6 +33,7 @@ void Hang(const std::string& how) {
     regexec(&pattern, (std::string(201, 'a') + "b").c_str(), 0, nullptr, 0);
   }
   if (how == "assembly") asm volatile("1: pause; jmp 1b");
+  if (how == "outside") Spin(0);
   if (how == "labelled") asm volatile("again%=:\n\ttest %0, %0\n\tjz again%=" : : "c"(size));
 }
 
