@@ -45,5 +45,5 @@ Each was measured on a node of 64 or 128 MiB, on a busy host.
 
 - A job whose bookkeeping does not fit is aborted, where it used to overrun. Spilling it would be better.
 - The least budget is 64 MiB. The tests that force eviction used 16 MiB; with four slots, 64 MiB gives smaller windows still.
-- Requests are not admitted against the budget, and a task that never faults cannot be made to give up its own share of a window.
+- Requests are not admitted against the budget.
   What it reads beyond that [can be taken back](reading.md).

@@ -78,18 +78,31 @@ def test_a_wild_load_is_a_bad_access_whatever_is_mapped(target, tine, hostile):
     assert outcome.result["status"] != "ok", outcome
 
 
-@pytest.mark.parametrize("where", ["arena", "scratch", "private"])
+def test_a_wild_load_from_marks_that_were_evicted_gives_no_second_answer(tine, hostile):
+    runs = [tine.run("--slots", 1, "--memory", memory, hostile("load_from_old_marks")) for memory in ["64M", "2G"]]
+    assert len({run.result["output_hash"] for run in runs if run.code != 4}) <= 1, runs
+    assert "wild pointer" in runs[0].stderr, runs[0]
+
+
+@pytest.mark.parametrize("where", ["arena", "scratch", "private", "page_tables"])
 def test_memory_that_a_program_takes_through_its_monitor_counts_against_it(where, tine, hostile):
     outcome = tine.run("--memory", "128M", "--timeout", 20, hostile("help_oneself"), "--", where)
     assert outcome.code == 4 and "memory" in outcome.stderr, outcome
 
 
-@pytest.mark.xfail(reason="K35: up to 5 MiB that each sandbox takes through its monitor is not counted", strict=False)
 def test_a_little_memory_taken_in_each_of_many_sandboxes_counts_too(tine, hostile):
     running = tine.start("run", "--memory", "64M", "--timeout", 5, hostile("help_oneself"), "--", "a_little_in_each")
     with sampling(lambda: memory_bytes(running.pid)) as samples:
         outcome = running.wait()
     assert max(samples) <= 64 << 20, outcome
+
+
+@pytest.mark.xfail(reason="K35: what a sandbox takes through its monitor is measured only afterwards", strict=False)
+def test_a_program_cannot_take_memory_between_two_looks(tine, hostile):
+    running = tine.start("run", "--memory", "128M", "--timeout", 20, hostile("help_oneself"), "--", "private")
+    with sampling(lambda: memory_bytes(running.pid), period_s=0.001) as samples:
+        outcome = running.wait()
+    assert max(samples) <= 128 << 20, outcome
 
 
 def test_a_wrecked_monitor_costs_only_its_job(tine, hostile):

@@ -47,7 +47,6 @@ def test_a_store_to_a_buffer_that_a_sibling_moved_by_hand_conflicts(tine, compil
     assert tine.run(compile_program(MOVED_BY_HAND)).result["status"] == "conflict"
 
 
-@pytest.mark.xfail(reason="H10: each child of a recursion of forks has a whole cap of its own", strict=True)
 def test_max_ticks_stops_a_recursion_of_forks(tine, compile_program):
     assert tine.run("--slots", 1, "--timeout", 5, compile_program(RECURSION_OF_FORKS)).code == 0
 
@@ -60,3 +59,14 @@ def test_unmarked_stores_where_a_stream_was_abandoned_are_merged(tine, compile_p
 @pytest.mark.xfail(reason="K68: the counter is merged, since a child may keep its number", strict=True)
 def test_children_that_each_take_a_stream_index_and_keep_none_do_not_conflict(tine, compile_program):
     assert tine.run(compile_program(TAKES_AN_INDEX)).code == 0
+
+
+@pytest.mark.xfail(reason="H10: only the compiler's pass adds ticks, and a file of assembly does not go through it", strict=True)
+def test_max_ticks_stops_a_loop_in_a_file_of_assembly(tine, compile_program, tmp_path):
+    (tmp_path / "spin.s").write_text(".globl Spin; .type Spin, @function; Spin: pause; jmp Spin\n")
+    source = """
+    #include <tine/tine.h>
+    extern "C" void Spin();
+    int main() { return tine::fork_each(1, [](std::size_t) { Spin(); }, {.max_ticks = 1000}).join_all().size() != 1; }
+    """
+    assert tine.run("--timeout", 5, compile_program(source, tmp_path / "spin.s")).code == 0

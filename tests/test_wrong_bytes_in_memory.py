@@ -29,6 +29,18 @@ int main() {
 """
 
 
+SAID = b"words that were said"
+HOLDS_TEXT = r"""
+#include <cstdio>
+#include "gate.h"
+int main() {
+  std::puts("read: words that were said");
+  tine::parallel_for(1, [](std::size_t) {});
+  WaitAtGate(1);
+}
+"""
+
+
 def flip(pid, found, permissions):
     """Flips a bit of each copy of these bytes, in those of the process's mappings. Returns how many."""
     places = 0
@@ -42,14 +54,14 @@ def flip(pid, found, permissions):
 
 
 @pytest.fixture
-def held(start_cluster, compile_program, tmp_path):
+def held(request, start_cluster, compile_program, tmp_path):
     """The cluster, its lead's pid, and a function that lets the job end and gives its outcome."""
     if os.geteuid() != 0:
         pytest.skip("only root may write to a node's memory")
     cluster = start_cluster(3, "--slots", 1)
     (gate := tmp_path / "gate").write_text("0")
     (tmp_path / "value").write_bytes(LOGGED)
-    program = compile_program(HOLDS_A_VALUE, "-I", REPO / "tests/faults")
+    program = compile_program(getattr(request, "param", HOLDS_A_VALUE), "-I", REPO / "tests/faults")
     running = cluster.start_run("--live", f"gate={gate}", "--live", f"value={tmp_path / 'value'}", program)
     wait_until(lambda: "read" in running.text_so_far(), "the value has been logged")
 
@@ -85,6 +97,14 @@ def test_a_logged_value_that_changes_in_its_lead_is_not_given_to_the_next_attemp
             os.kill(sandbox, signal.SIGKILL)
     outcome = finish()
     assert outcome.stdout == f"read\n{sum(COMPUTED)}\n" or "has changed in memory" in outcome.stderr and outcome.code == 4, outcome
+
+
+@pytest.mark.parametrize("held", [HOLDS_TEXT], ids=["root"], indirect=True)
+def test_text_that_changes_in_its_lead_is_not_saved_as_the_answer(held):
+    cluster, lead, finish = held
+    assert flip(lead, SAID, "rw-p") > 0
+    outcome = finish()
+    assert outcome.code == 4 or cluster.check("logs", outcome.result["run"]) == "read: words that were said\n", outcome
 
 
 @pytest.mark.xfail(reason="K15: only computing everything twice would show it", strict=False)

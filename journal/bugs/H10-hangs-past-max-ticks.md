@@ -8,17 +8,19 @@
 **Cause:** The allocator trusted a header that the program had overwritten. The others counted no ticks.
 
 **Fix:** The allocator checks a span's header, and fails the task by name. A copy over its own terminator ends. A failed
-allocation, a refill from a cookie, each allocation of a backtracking search, and each jump backwards in inline assembly is a
-tick. A recursion of forks is not stopped. Charging descendants to their ancestors would change rule 12 and `ticks()`, by which a
-cap is on each task's own work, and would not be enough: siblings run at once, so each would still spend the whole cap. Dividing
-the cap among them would fail lopsided trees that are sound.
+allocation, a refill from a cookie, each allocation of a backtracking search, and each jump backwards in inline assembly, in a function or not, is a
+tick. A recursion of forks is counted apart from ticks, from the steps that each joined child brings, failed or not
+([limits.md](../../docs/limits.md#ticks-and-wild-addresses)). A task stops at the join that passes the bound, and so then does each capped
+ancestor, without waiting for other children. A bound on depth would not do: 255 levels are promised, and 60 never end.
+Prebuilt code has no room for a tick, a trap at each turn would be thousands of times slower, and a timer cannot give a repeatable failure.
+Rewriting files of assembly as they are built has not been tried.
 
 **Test:** `tests/programs/heap/store_past_a_block_fails_and_never_hangs.cc` and
 `ticks/hangs_in_searches_callbacks_and_assembly.cc`; their reproducers hang at 04c87ab.
-`tests/test_open_holes.py::test_max_ticks_stops_a_recursion_of_forks` is expected to fail.
+`tests/test_open_holes.py::test_max_ticks_stops_a_recursion_of_forks`, which fails at cb8a028, and
+`Children.ARecursionOfForksStopsAtTheSameJoinInAnyOrder`. `test_max_ticks_stops_a_loop_in_a_file_of_assembly` is expected to fail.
 
 **Cost:** A few comparisons in each small allocation, a `strlen` in each `strcpy`, and ten instructions in each turn of a loop in
-assembly.
+assembly. Rules version 10: a sound tree of forks under a cap now fails, if it has more than one inner task for each 64 ticks of the cap.
 
-**Known issue:** `max_ticks` is for each task, so it does not stop a recursion of forks, nor a loop in a prebuilt library or a
-file of assembly. Give such jobs a `--timeout`.
+**Known issue:** `max_ticks` does not stop a loop in a prebuilt library or a file of assembly. Give such jobs a `--timeout`.

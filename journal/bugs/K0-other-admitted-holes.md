@@ -12,7 +12,7 @@
 
 **Cost:** none.
 
-**Known issue:** Three lesser things have no page or test of their own: two children that walk a captured pointer can fail their parent for nothing; a few stalls of about a minute were never traced; and a task that takes no fault cannot be made to give back its window of memory.
+**Known issue:** Two lesser things have no page or test of their own: two children that walk a captured pointer can fail their parent for nothing; and a few stalls of about a minute were never traced.
 
 | | What | Now |
 |---|---|---|
@@ -75,7 +75,7 @@
 | K57 | A full disk is not freed | Its own page: [K57](K57-full-disk-is-not-freed.md) |
 | K58 | 1,000 nodes on one host need root | A documented limit: [performance.md](../../docs/performance.md) |
 | K59 | Stalls that were never traced | The aborted test is [H27](H27-flaky-tests.md). The stalls are open, not tried: no record of them is left |
-| K60 | A node passes `--memory` | The peak is [H27](H27-flaky-tests.md), and the pipe [B6](B6-memory-outside-any-account.md). That a task which never faults keeps its window is open, not tried |
+| K60 | A node passes `--memory` | The peak is [H27](H27-flaky-tests.md), and the pipe [B6](B6-memory-outside-any-account.md). The window of a task that never faults has its own page: [K60](K60-window-of-a-task-that-takes-no-fault.md) |
 | K61 | Children pass `heap_bytes` together | A documented limit: [Memory](../../docs/limits.md#memory). The join throws |
 | K62 | An abort for a client that never left | The same as [B7](B7-client-that-never-left.md) |
 | K63 | Removals and weights can be undone | Its own page: [K63](K63-undone-by-etcd.md) |

@@ -2,14 +2,15 @@
 
 **Status:** partly fixed
 
-**Showed:** by reading, and S14.
+**Showed:** by reading, and S14. Later, 31 sandboxes took 144 MiB of 64.
 
-**Cause:** see S14. Private pages were measured by a timer that the program could block.
+**Cause:** see S14. Each sandbox was allowed 5 MiB, in case the host gave it huge pages; one that waited soon after taking memory was never measured; and nor were page tables.
 
-**Fix:** the node measures them itself, with no help from the sandbox. The two uprobe calls pass seccomp only without syscall user dispatch, which every x86-64 kernel has had since 5.11 unless it is configured out; they harm only their caller, and nothing was changed there.
+**Fix:** the allowance is only what the monitor is charged for, and two huge pages where the host does give those. A sandbox is measured before its task waits, and its page tables count beyond a 256th of `--memory`.
+Measuring comes after the fact. To refuse a page takes a cgroup, which a node without root may not have: the filter cannot tell the program's `mmap` from the monitor's, and `RLIMIT_DATA` bounds what is mapped, of which an honest window touches little.
 
-**Test:** that of S14, in its case `private`. The rest is `tests/test_hostile_programs.py::test_a_little_memory_taken_in_each_of_many_sandboxes_counts_too`, expected to fail: 31 sandboxes took 144 MiB of 64.
+**Test:** `tests/test_hostile_programs.py::test_a_little_memory_taken_in_each_of_many_sandboxes_counts_too`, and the case `page_tables` of S14's test. `::test_a_program_cannot_take_memory_between_two_looks` is expected to fail.
 
-**Cost:** as S14.
+**Cost:** a read of `status` for each look. A fork or join also takes a look, if the task has run for 250 µs since the last. Not timed.
 
-**Known issue:** A malicious program can still hold about 5 MiB for each of its sandboxes, and page tables, that `--memory` does not count, and can pass the limit by what it takes in 10 ms. Run the node in a cgroup if programs may be malicious.
+**Known issue:** A malicious program can pass `--memory` by what it takes in 10 ms, or, mainly on Linux before 6.6, while it only pretends to wait for a child. Run the node in a cgroup if programs may be malicious.

@@ -87,10 +87,11 @@ struct Fork {
   std::uint64_t argument;
   Array<Range> keep;        // Sorted and disjoint. Writes elsewhere are not merged.
   Array<Reducer> reducers;  // Sorted and disjoint. The node fills them with the identity, and combines them at joins.
+  std::uint64_t max_ticks;  // Of the task that forks, or 0 for none. See MostNestedForks.
 };
 
 // Joins the next `count` children of a fork, in order. It stops early at a child that needs more heap, which is then
-// the last report and is not yet joined. It never returns from a conflict.
+// the last report and is not yet joined. It never returns from a conflict, nor from passing MostNestedForks.
 struct Join {
   std::uint64_t first_child;  // Names the fork.
   std::uint64_t count;

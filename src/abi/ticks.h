@@ -12,4 +12,11 @@ inline constexpr std::uint64_t kWorkPerTick = 64;
 // That a string function or a system call passes over.
 inline constexpr std::uint64_t kBytesPerWork = 64;
 
+// Each child has a whole cap of its own, so a recursion of forks is bounded apart. Among the tasks that a capped one
+// has joined, at any depth below its own children, only so many may have joined children of theirs.
+constexpr std::uint64_t MostNestedForks(std::uint64_t max_ticks) {
+  constexpr std::uint64_t kTicksForEach = 64, kLeast = 64;
+  return max_ticks / kTicksForEach > kLeast ? max_ticks / kTicksForEach : kLeast;
+}
+
 }  // namespace tine::abi

@@ -58,6 +58,7 @@ class Supervisor {
     manifest_.record = std::move(record);
     // After the record was made, so that the log has all that its steps rest on.
     if (!manifest_.spec.given_log) manifest_.input_log = TRY(node_.SaveLog());
+    TRY(RecordBuilder::CheckIntact(manifest_.record));
     return home_.vault().SaveManifest(manifest_);
   }
 

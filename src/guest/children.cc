@@ -78,7 +78,8 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   RememberClosure(planned);
   WatchReducedPlaces(planned);
   const Fork& fork = task.forks->emplace(first_child, std::move(planned)).first->second;
-  CallNode(Call::kFork, abi::Fork{first_child, count, AddressOf(&fork), ArrayOf(watched), ArrayOf(reducers)});
+  const std::uint64_t own_cap = task.tick_cap == kNoTickCap ? 0 : task.tick_cap;
+  CallNode(Call::kFork, abi::Fork{first_child, count, AddressOf(&fork), ArrayOf(watched), ArrayOf(reducers), own_cap});
 }
 
 void Retire(Fork& fork) {

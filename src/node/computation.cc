@@ -64,7 +64,9 @@ Result<FileRef> Computation::SaveResults(RunRecord& record, std::chrono::nanosec
   const Activity activity = run_->Observe();
   record.SetStats(wall_time, activity.progress.task_cpu, activity.progress.attempts,
                   TRY(WriteFile(vault_, Encode(activity.timeline))), activity.profile());
-  return SavedResults{record, TRY(log_->Save(vault_))}.Save(vault_);
+  const FileRef saved = TRY(SavedResults{record, TRY(log_->Save(vault_))}.Save(vault_));
+  TRY(RecordBuilder::CheckIntact(TRY(SavedResults::Load(vault_, saved)).record));
+  return saved;
 }
 
 }  // namespace tine

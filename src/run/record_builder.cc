@@ -24,6 +24,11 @@ RunStatus StatusOf(const TaskResult& root) {
   return root.outcome == Outcome::kOk && root.exit_code == 0 ? RunStatus::kOk : RunStatus::kFailed;
 }
 
+Hash OutputHashOf(const RunRecord& record) {
+  return HashValues("output 1", ToBytes(AsBytes(ToString(record.status))), record.exit_code, record.stdout_text,
+                    record.stderr_text, record.files, record.conflict);
+}
+
 bool IsExit(std::string_view reason) { return reason.starts_with("exit with status"); }
 
 Cause FindCause(std::string_view reason, const std::vector<Step>& steps) {
@@ -85,10 +90,14 @@ Result<RunRecord> RecordBuilder::ForAnswer(const TaskResult& root, BlobSource& b
   source.Prefetch(roots);
   for (const auto& [name, file] : root.files) record.files[name] = TRY(Copy(file, source, sink));
 
-  record.output_hash = HashValues("output 1", ToBytes(AsBytes(ToString(record.status))), record.exit_code,
-                                  record.stdout_text, record.stderr_text, record.files, record.conflict);
+  record.output_hash = OutputHashOf(record);
   record.steps_hash = HashValues("steps 1", builder.steps_chain_);
   return record;
+}
+
+Result<> RecordBuilder::CheckIntact(const RunRecord& record) {
+  if (record.output_hash ? *record.output_hash == OutputHashOf(record) : !IsAnswer(record.status)) return {};
+  return Fail(ErrorKind::kUnavailable, "the run's record has changed in memory; check that host's memory");
 }
 
 Result<> RecordBuilder::Add(const Transcript& addition, const TextVisitor& visit) {

@@ -17,6 +17,9 @@ class RecordBuilder {
   static Result<RunRecord> ForAnswer(const TaskResult& root, BlobSource& blobs, BlobSink& sink,
                                      const std::stop_token& stop = {});
 
+  // kUnavailable if its output hash is no longer that of its fields.
+  static Result<> CheckIntact(const RunRecord& record);
+
   // Adds what the root has published, and shows its text to `visit`, if there is one.
   Result<> Add(const Transcript& addition, const TextVisitor& visit = {});
   // All that has been added, for a run that is going on, aborted or refused. More can be added afterwards.

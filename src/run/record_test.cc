@@ -42,6 +42,13 @@ class RecordTest : public testing::Test {
   MemoryBlobs saved_;
 };
 
+TEST_F(RecordTest, AnAnswerThatChangesInMemoryIsNotIntact) {
+  RunRecord record = Answer({});
+  EXPECT_TRUE(RecordBuilder::CheckIntact(record));
+  record.exit_code ^= 1;
+  EXPECT_FALSE(RecordBuilder::CheckIntact(record));
+}
+
 TEST_F(RecordTest, OutputHashIgnoresHowTextWasCutWhoWroteItAndWhyTheRootFailed) {
   const std::string text(100'000, 'x');
   const TaskResult one = {.outcome = Outcome::kFailed,

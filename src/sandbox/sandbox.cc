@@ -1,6 +1,7 @@
 #include "sandbox/sandbox.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,7 +9,6 @@
 #include <csignal>
 #include <ranges>
 
-#include "base/allocated_bytes.h"
 #include "base/check.h"
 #include "profile/stopwatch.h"
 #include "sandbox/emulation.h"
@@ -208,7 +208,11 @@ Result<> Sandbox::AuditIfDue(bool is_settled) {
 }
 
 std::uint64_t Sandbox::MeasureBytes() const {
-  return AllocatedBytes(scratch_file_) + (private_pages_ ? private_pages_->ResidentBytes().value_or(0) : 0);
+  struct stat scratch{};
+  fstat(scratch_file_.get(), &scratch);
+  // A host may give it huge pages. The rest of the last in each half is none of the program's doing.
+  const std::int64_t scratch_bytes = std::max<std::int64_t>(scratch.st_blocks * S_BLKSIZE - 2 * scratch.st_blksize, 0);
+  return scratch_bytes + (private_pages_ ? private_pages_->ResidentBytes().value_or(0) : 0);
 }
 
 Result<Stop> Sandbox::Run(Order order) {

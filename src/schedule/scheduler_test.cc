@@ -127,6 +127,16 @@ TEST_F(Lead, TellsAWorkerWhichOfItsTasksAJoinIsWaitingFor) {
   EXPECT_TRUE(std::get<Lease>(reply_to(kOtherWorker, Pull{1})).awaited);
 }
 
+TEST_F(Lead, GivesNoResultOfAChildWhoseForkHasChangedInMemory) {
+  const auto fork = std::make_shared<ForkSpec>(TaskId::Root(), 0, 1);
+  scheduler_.Fork(root_, fork);
+  Await(0, 1);
+  const AttemptId child = Take<StartAttempt>().at(0).id;
+  fork->argument ^= 1;
+  scheduler_.Finish(child, AnswerOf("wrong"), {});
+  EXPECT_THAT(Await(0, 1), testing::Not(testing::Contains("wrong")));
+}
+
 TEST_F(Lead, HandsOverEachResultOnceInForkOrder) {
   Fork(3);
   for (const std::uint32_t index : {2, 1, 1, 0, 2}) ReportFrom(kWorker, index, AnswerOf(std::to_string(index)));

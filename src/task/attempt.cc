@@ -47,6 +47,7 @@ Result<TaskResult> Attempt::Run() && {
 
   if (result_.outcome != Outcome::kNeedsHeap) {
     TRY(std::move(files_).Finish(result_));
+    TRY(transcriber_.CheckPublished());
     result_.transcript = std::move(transcriber_).Finish();
   }
   TRY(host_.log().Commit());
@@ -67,6 +68,11 @@ Result<std::optional<Stop>> Attempt::Handle(const PageFault& fault) {
   const bool is_wild = fault.address >= abi::kMemoryLimit &&
                        !(program.IsCode(fault.instruction) && IsMark(program.OriginalAt(fault.instruction)));
   if (!is_wild && TRY(stage_.pager.Fault(fault.address, fault.write))) return Next(stage_.sandbox->Continue());
+  // With more memory it would not have faulted. So, as for a store that lands there, a failure must not be its answer.
+  if (is_wild && TRY(stage_.pager.IsAmongMarksInUse(fault.address))) {
+    return Fail(ErrorKind::kAbort, "task {} used a wild pointer into Tine's own memory {}", id_.ToString(),
+                program.DescribeCode(fault.instruction));
+  }
   return Dispatch(Crash{stage_.map.DescribeBadAccess(fault.address, fault.instruction, id_.depth()), SIGSEGV});
 }
 
@@ -227,6 +233,7 @@ Result<> Attempt::Fork(const abi::Fork& fork) {
     if (!reducer.place.empty()) spec.reducers.push_back(reducer);
   }
   if (!PlacesOf(spec.reducers).Valid()) throw TaskFault{"the places of two reducers overlap"};
+  children_.nested_forks().set_max_ticks(fork.max_ticks);
   return children_.Fork(std::move(spec));
 }
 
@@ -235,6 +242,8 @@ Result<std::uint64_t> Attempt::Join(const abi::Join& join) {
   if (joined.conflict) {
     result_ = {.outcome = Outcome::kConflict, .conflict = std::move(joined.conflict)};
     ended_ = true;
+  } else if (children_.nested_forks().are_too_many()) {
+    throw TaskFault{children_.nested_forks().Describe()};
   } else if (joined.reports.size() <= join.room.size) {
     TRY(guest_.Write(join.room.address, joined.reports));
   }

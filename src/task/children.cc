@@ -41,7 +41,8 @@ Result<> Children::Fork(ForkSpec fork) {
   fork.digest = memory_.digest();
 
   const auto spec = std::make_shared<const ForkSpec>(std::move(fork));
-  open_[spec->first_child] = {spec, memory_.history().OpenFork(own), PlacesOf(spec->reducers)};
+  const RangeSet reduced = PlacesOf(spec->reducers);
+  open_[spec->first_child] = {spec, memory_.history().OpenFork(own), reduced, HashValues("fork", spec, reduced)};
   memory_.Resume();
   TRY(host_.log().Commit());
   TRY(host_.Witness(event::Forked{spec}));
@@ -74,12 +75,16 @@ Result<Children::Joined> Children::Join(const abi::Join& join) {
   const auto end = static_cast<std::uint32_t>(fork.next + join.count);
   Joining joining{fork, fork.next, end, Totals(spec, memory_.workspace(), blobs_, host_),
                   PatchChecks(memory_.history(), blobs_)};
-  while (fork.next < end && !joining.stopped()) {
+  while (fork.next < end && !HasStopped(joining)) {
     TRY(joining.staged && joining.staged->first() == fork.next ? JoinStaged(joining) : JoinSome(joining));
   }
   DropStaged(joining);
   if (!joining.last_contributor.empty()) {
     TRY(memory_.MergeReduction(joining.last_contributor, fork.reduced, TRY(std::move(joining.totals).Finish())));
+  }
+  if (HashValues("fork", fork.spec, fork.reduced) != fork.checksum) {
+    return Fail(ErrorKind::kUnavailable, "a fork of task {} has changed in memory; check that host's memory",
+                blobs_.task().ToString());
   }
   if (fork.next == spec.count) Close(fork);
   TRY(MergeAhead(TRY(memory_.ShowPatches())));
@@ -106,7 +111,7 @@ Result<> Children::JoinSome(Joining& joining) {
     TRY(AwaitSome(joining));
     if (fork.handed_over.empty()) return MakeRoom();
   }
-  while (!fork.handed_over.empty() && fork.next < joining.end && !fork.second_try && !joining.stopped()) {
+  while (!fork.handed_over.empty() && fork.next < joining.end && !fork.second_try && !HasStopped(joining)) {
     const std::shared_ptr<const TaskResult> result = std::move(fork.handed_over.front());
     fork.handed_over.pop_front();
     TRY(picks_.Collide(result->picks, fork.spec->first_child) ? StartSecondTry(fork) : JoinOne(joining, result));
@@ -188,6 +193,7 @@ Result<> Children::Record(Joining& joining, const TaskId& child, const std::shar
   transcriber_.AddChildSteps(result.transcript,
                              {child, memory_.digest(),
                               failed ? std::optional(result.reason.substr(0, Step::kMostFailureBytes)) : std::nullopt});
+  nested_forks_.Add(result);
   ++joining.fork.next;
   if (superseded_) superseded_->OnJoin(result);
   return host_.Witness(event::Joined{child.number(), shared, conflict.has_value(), memory_.digest()});
@@ -240,7 +246,8 @@ void Children::Stage(Joining& joining, const Siblings& later) {
 Result<> Children::JoinStaged(Joining& joining) {
   const OpenFork& fork = joining.fork;
   StagedJoins& staged = *joining.staged;
-  if (staged.results().empty() || (!fork.reduced.ranges.empty() && !memory_.history().closed_patches().empty()) ||
+  if (staged.results().empty() || !nested_forks_.HaveRoomFor(staged.results()) ||
+      (!fork.reduced.ranges.empty() && !memory_.history().closed_patches().empty()) ||
       (joining.last_contributor.empty() && memory_.history().CheckReductions(fork.point, fork.reduced))) {
     DropStaged(joining);
     return {};

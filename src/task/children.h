@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "base/worker_pool.h"
+#include "task/nested_forks.h"
 #include "task/out_files.h"
 #include "task/patch_checks.h"
 #include "task/picks.h"
@@ -34,12 +35,15 @@ class Children {
   void Abandon(std::uint64_t first_child);
   // The task has taken these from the common heap.
   void NotePick(Range blocks);
+  // Once they are too many, nothing more is joined.
+  NestedForks& nested_forks() { return nested_forks_; }
 
  private:
   struct OpenFork {
     std::shared_ptr<const ForkSpec> spec;
     History::ForkPoint point;
     RangeSet reduced;
+    Hash checksum;           // Of `spec` and `reduced`, which may be kept for hours.
     std::uint32_t next = 0;  // The index to join next.
     bool next_needs_heap = false;
     std::optional<std::uint32_t> second_try;  // Of that child, if it is having one. It names a fork of its own.
@@ -58,10 +62,11 @@ class Children {
     Joined joined;
     std::unique_ptr<StagedJoins> staged;
     std::uint32_t no_staging_below = 0;  // Where the last that was dropped began.
-
-    bool stopped() const { return joined.conflict || fork.next_needs_heap; }
   };
 
+  bool HasStopped(const Joining& joining) const {
+    return joining.joined.conflict || joining.fork.next_needs_heap || nested_forks_.are_too_many();
+  }
   OpenFork& Find(std::uint64_t first_child);
   void Close(OpenFork& fork);
   void RetireSuperseded();
@@ -91,6 +96,7 @@ class Children {
   std::map<std::uint64_t, OpenFork> open_;  // By first child.
   std::uint64_t forked_ = 0;
   Picks picks_;
+  NestedForks nested_forks_;
   std::optional<Superseded> superseded_;  // The root's.
   WorkerPool sweeper_{/*max_threads=*/1,
                       /*max_queued=*/1};  // Frees what was staged, which takes longer than joining it.

@@ -258,6 +258,56 @@ class Parent {
   Bytes answers_;
 };
 
+// A root that has forked kChildren, each of whose grandchildren have forked this often.
+struct Ancestor {
+  Ancestor(std::optional<std::uint32_t> order, std::uint32_t nested_forks) : host(order) {
+    stage.blobs.Begin(root.id(), host);
+    memory.emplace(root, Ref(), stage.trees, stage.blobs, stage.pager, host);
+    children.emplace(*memory, stage.blobs, files, transcriber, stage.map, host);
+    EXPECT_TRUE(memory->Begin(Ref()));
+    EXPECT_TRUE(children->Fork({.parent = root.id(), .count = kChildren}));
+    for (std::uint32_t index = 0; index < kChildren; ++index) {
+      TaskResult result;
+      for (std::uint32_t i = 0; i < nested_forks; ++i) {
+        const TaskId grandchild = root.id().Child(index).Child(i);
+        result.transcript.steps.insert(result.transcript.steps.end(), {{grandchild.Child(0)}, {grandchild}});
+      }
+      host.results[index].push_back(std::make_shared<const TaskResult>(std::move(result)));
+    }
+  }
+
+  Cache cache{1 << 30, testing::TempDir()};
+  const std::unique_ptr<RunCache> run = cache.OpenRun().value();
+  const RunContext context{.program = Specimen(), .cache = *run};
+  Stage stage{context, AddressMap::Create(*context.program, context.job).value(),
+              Sandbox::Start(context.program, run->arena(), WritableBlocks::ScratchBytes(cache.budget()), 0).value()};
+  Host host;
+  const TaskSpec root;
+  OutFiles files{nullptr, stage.blobs};
+  Transcriber transcriber{stage.blobs, host};
+  std::optional<TaskMemory> memory;
+  std::optional<Children> children;
+};
+
+TEST(Children, ARecursionOfForksStopsAtTheSameJoinInAnyOrder) {
+  constexpr std::uint32_t kEach = 8, kJoined = kChildren - 20;
+  for (std::uint32_t order = 0; order < 10; ++order) {
+    Ancestor ancestor(order, kEach);
+    ancestor.children->nested_forks().set_max_ticks(64 * (kEach * kJoined - 1));
+    ASSERT_TRUE(ancestor.children->Join({.count = kChildren}));
+    EXPECT_TRUE(ancestor.children->nested_forks().are_too_many());
+    EXPECT_EQ(ancestor.host.published.steps.size(), kJoined * (2 * kEach + 1));
+  }
+}
+
+TEST(Children, AJoinFailsIfItsForkHasChangedInMemory) {
+  Ancestor ancestor(std::nullopt, 0);
+  for (const TaskEvent& event : ancestor.host.events) {
+    if (const auto* forked = std::get_if<event::Forked>(&event)) const_cast<ForkSpec&>(*forked->fork).argument ^= 1;
+  }
+  EXPECT_FALSE(ancestor.children->Join({.count = 1}));
+}
+
 TEST(Children, NothingDependsOnTheOrderInWhichTheyEnd) {
   Cache cache(1 << 30, testing::TempDir());
   const std::unique_ptr<RunCache> run = cache.OpenRun().value();

@@ -1,6 +1,7 @@
 #include "task/pager.h"
 
 #include <algorithm>
+#include <fstream>
 
 #include "base/check.h"
 #include "profile/stopwatch.h"
@@ -14,7 +15,10 @@ constexpr std::uint32_t kGroupBlocks = ReadableBlocks::kGroupBlocks;
 constexpr std::size_t kMostRecipesRemembered = 64;
 constexpr std::uint32_t kUsualSparseFaults = 8;  // Of a task: its stack, its heap and a few globals.
 constexpr std::size_t kMostUsualDepth = 3;
-constexpr std::uint64_t kMostHarmlessStrayBytes = 5 << 20;  // The monitor, and the rest of two huge pages.
+constexpr std::uint64_t kMonitorBytes = 256 << 10;  // Its Stage is charged for these.
+constexpr std::uint64_t kUsualPageTableBytes = 256 << 10;
+// In less processor time, a sandbox cannot touch much more than its monitor takes.
+constexpr std::chrono::microseconds kWorthAnAudit{250};
 
 std::vector<BlockIndex> KeysIn(const auto& blocks, Range range = {0, abi::kMemoryLimit}) {
   std::vector<BlockIndex> keys;
@@ -22,6 +26,20 @@ std::vector<BlockIndex> KeysIn(const auto& blocks, Range range = {0, abi::kMemor
     keys.push_back(at->first);
   }
   return keys;
+}
+
+std::uint64_t Excess(std::uint64_t bytes, std::uint64_t allowed_bytes) {
+  return bytes - std::min(bytes, allowed_bytes);
+}
+
+std::uint64_t PageTableBytes(const Sandbox& sandbox) {
+  if (sandbox.private_pages() == nullptr) return 0;  // Then /proc may not be ours.
+  constexpr std::string_view kName = "VmPTE:";
+  std::ifstream status(fmt::format("/proc/{}/status", sandbox.pid()));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with(kName)) return std::strtoull(line.c_str() + kName.size(), nullptr, 10) << 10;
+  }
+  return 0;
 }
 
 // Of blocks that are added in order.
@@ -55,10 +73,29 @@ Pager::Pager(Sandbox& sandbox, MemoryBudget& budget, AttemptBlobs& blobs, const 
 Result<> Pager::Audit(bool is_settled) {
   const std::uint64_t charged_bytes = 2 * kBlockBytes * writable_.share().size() + private_.bytes();
   granted_bytes_ = is_settled ? charged_bytes : std::max(granted_bytes_, charged_bytes);
-  const std::uint64_t allowed_bytes = granted_bytes_ + kMostHarmlessStrayBytes;
-  const std::uint64_t stray_bytes = std::max(sandbox_.MeasureBytes(), allowed_bytes) - allowed_bytes;
+  const std::uint64_t stray_bytes =
+      Excess(sandbox_.MeasureBytes(), granted_bytes_ + kMonitorBytes) +
+      Excess(PageTableBytes(sandbox_), std::max(kUsualPageTableBytes, budget_.limit_bytes() / 256));
   strays_.Resize(stray_bytes);
+  audited_cpu_time_ = stray_bytes > 0 ? -kWorthAnAudit : sandbox_.cpu_time();
+  // A task that takes no fault would keep its window.
+  if (!is_settled && MustShrink()) sandbox_.Interrupt();
   return blobs_.cache().ChargeForStrays() || stray_bytes > 0 ? MakeRoom() : Result<>();
+}
+
+Result<> Pager::AuditBeforeWaiting() {
+  if (sandbox_.cpu_time() - audited_cpu_time_ < kWorthAnAudit) return {};
+  TRY(sandbox_.Flush());
+  return Audit(/*is_settled=*/true);
+}
+
+bool Pager::MustShrink() const { return budget_.pressure() == MemoryBudget::Pressure::kTight && !IsWindowLeast(); }
+
+Result<> Pager::Shrink() {
+  TRY(EvictWritable(KeysIn(writable_.entries())));
+  TRY(EvictPrivate({0, abi::kMemoryLimit}));
+  ClearWindow();
+  return {};
 }
 
 Result<> Pager::Begin(const Workspace& workspace, const Ref& snapshot, std::size_t depth, bool is_only_child) {
@@ -135,11 +172,7 @@ Result<bool> Pager::Fault(Address address, Access access) {
   if (IsWritable(block) || (!write && IsMapped(block))) {
     return Fail(ErrorKind::kUnavailable, "the sandbox faulted on a block that it should have had");
   }
-  if (budget_.pressure() == MemoryBudget::Pressure::kTight && !IsWindowLeast()) {
-    TRY(EvictWritable(KeysIn(writable_.entries())));
-    TRY(EvictPrivate({0, abi::kMemoryLimit}));
-    ClearWindow();
-  }
+  if (MustShrink()) TRY(Shrink());
   TRY(MakeRoom());
   // Reading has what writing leaves. The last eighth is for blocks that are split, and for what this fault adds.
   readable_.SetMostMappings(MostMappings() / 8 * 7 - std::min(MappingsToWrite(), MostMappings() / 4 * 3));
@@ -151,8 +184,21 @@ Result<bool> Pager::Fault(Address address, Access access) {
   return true;
 }
 
+Result<bool> Pager::IsAmongMarksInUse(Address address) {
+  if (address < abi::kImage.begin + abi::kMarksOffset || address >= abi::kHeap.end + abi::kMarksOffset) return false;
+  const BlockIndex block = BlockOf(address - abi::kMarksOffset);
+  if (map_.KindOf(block, depth_) != Kind::kWorkspace) return false;
+  // Neighbours are mapped ahead of a fill, and with the rest of a group.
+  for (BlockIndex other = block - kGroupBlocks; other <= block + kGroupBlocks; ++other) {
+    if (map_.KindOf(other, depth_) != Kind::kWorkspace) continue;
+    if (IsWritable(other) || evicted_.contains(other) || TRY(workspace_->LeafOf(other)) != Leaf()) return true;
+  }
+  return false;
+}
+
 Result<> Pager::KeepWithinBudget() {
   if (readable_.is_recalled()) readable_.Clear();
+  if (MustShrink()) TRY(Shrink());
   if (!TRY(private_.Measure())) TRY(EvictPrivate({0, abi::kMemoryLimit}));
   return MakeRoom();
 }

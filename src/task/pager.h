@@ -31,6 +31,8 @@ class Pager final : private Prefetcher::Window {
 
   // Maps the block; false if the task may not make this access.
   Result<bool> Fault(Address address, bool write);
+  // Whether the address is among the marks of memory that the task uses, which another node may well have mapped.
+  Result<bool> IsAmongMarksInUse(Address address);
   // After a TimerExpired.
   Result<> KeepWithinBudget();
   // A block as the task sees it, until the next call. Null if the task may not make this access.
@@ -49,6 +51,8 @@ class Pager final : private Prefetcher::Window {
   Result<> Show(const StagedEdits& edits);
   // After Seal, for a task that may wait: it keeps its window only if the node can spare that.
   void Park();
+  // After Park. Nobody measures a sandbox while its task waits.
+  Result<> AuditBeforeWaiting();
   // These whole blocks are being zeroed in the workspace, and what the task wrote to them no longer counts.
   void Discard(Range range);
 
@@ -71,6 +75,8 @@ class Pager final : private Prefetcher::Window {
   Result<bool> Fault(Address address, Access access);
   // Charges the run for any memory that its sandbox has helped itself to, so that the budget's usual rule stops it.
   Result<> Audit(bool is_settled);
+  bool MustShrink() const;
+  Result<> Shrink();
   Result<> Revalidate();
   Result<> RevalidateReadable();
   Result<> FaultToRead(BlockIndex block);
@@ -148,6 +154,7 @@ class Pager final : private Prefetcher::Window {
   std::uint32_t usual_run_ = 0;      // How many blocks in a row the last task wrote, roughly.
   std::uint64_t granted_bytes_ = 0;  // The most that the sandbox may still hold, by the changes that it has made.
   ledger::Charge strays_{ledger::CurrentTag()};
+  std::chrono::nanoseconds audited_cpu_time_{};  // The sandbox's, when it was last found to have no strays.
   bool finished_ = true;
   bool masks_matter_ = true;
   BlockChanges changes_;  // Scratch space.

@@ -24,6 +24,7 @@ Result<> TaskMemory::Begin(const Ref& snapshot) {
 Result<> TaskMemory::Pause() {
   std::vector<OwnWrite> writes = TRY(pager_.Seal());
   pager_.Park();  // From here on the task may wait for long: at a join or, in a replay, at any event.
+  TRY(pager_.AuditBeforeWaiting());
   return Absorb(std::move(writes));
 }
 

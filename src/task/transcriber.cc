@@ -7,6 +7,11 @@ namespace {
 constexpr std::uint64_t kMostTextBytes = 1ULL << 30;
 constexpr std::size_t kMostPieces = 1 << 22;
 
+Hash Chain(Hash chain, const auto& items) {
+  for (const auto& item : items) chain = HashValues("published", chain, item);
+  return chain;
+}
+
 }  // namespace
 
 Result<> Transcriber::AddOwnText(abi::Stream stream, ByteView text) {
@@ -58,8 +63,19 @@ Result<> Transcriber::Publish() {
     return std::vector(first, all.end());
   };
   TRY(host_.log().Commit());
-  host_.Publish({take_new(transcript_.text, published_pieces_), take_new(transcript_.steps, published_steps_)});
+  Transcript addition{take_new(transcript_.text, published_pieces_), take_new(transcript_.steps, published_steps_)};
+  text_checksum_ = Chain(text_checksum_, addition.text);
+  steps_checksum_ = Chain(steps_checksum_, addition.steps);
+  host_.Publish(std::move(addition));
   return {};
+}
+
+Result<> Transcriber::CheckPublished() const {
+  if (Chain({}, std::span(transcript_.text).first(published_pieces_)) == text_checksum_ &&
+      Chain({}, std::span(transcript_.steps).first(published_steps_)) == steps_checksum_) {
+    return {};
+  }
+  return Fail(ErrorKind::kUnavailable, "the run's text or steps have changed in memory; check that host's memory");
 }
 
 }  // namespace tine

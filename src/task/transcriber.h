@@ -22,6 +22,8 @@ class Transcriber {
 
   // Does nothing, except in the root.
   Result<> Publish();
+  // That is kept until the run ends. kUnavailable if a byte of it has gone wrong since.
+  Result<> CheckPublished() const;
   Transcript Finish() && { return std::move(transcript_); }
 
  private:
@@ -36,6 +38,8 @@ class Transcriber {
   std::size_t own_pieces_ = 0;
   std::size_t published_pieces_ = 0;
   std::size_t published_steps_ = 0;
+  Hash text_checksum_;
+  Hash steps_checksum_;
 };
 
 }  // namespace tine

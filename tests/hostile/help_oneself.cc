@@ -33,10 +33,19 @@ void TakeALittle(int depth) {
   for (volatile bool hold = true; hold;) continue;
 }
 
+void TakePageTables() {
+  constexpr std::size_t kSizeBytes = 128UL << 30, kBytesPerTable = 2 << 20;
+  auto* const view = reinterpret_cast<volatile char*>(tine::abi::kMonitor.end + (1UL << 40));
+  system_call_site = SiteInMonitor();
+  if (Syscall(SYS_mmap, view, kSizeBytes, PROT_READ, MAP_FIXED | MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) < 0) abort();
+  for (std::size_t at = 0; at < kSizeBytes; at += kBytesPerTable) static_cast<void>(+view[at]);
+}
+
 int main(int, char** argv) {
   const std::string_view where = argv[1];
   if (where == "scratch") TakeScratch(12);
   if (where == "a_little_in_each") TakeALittle(30);
+  if (where == "page_tables") TakePageTables();
   if (where == "arena") Take(512 << 20, PROT_READ, MAP_SHARED, tine::monitor::kArenaFile);
   if (where == "private") Take(250 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1);
   for (volatile bool hold = true; hold;) continue;

@@ -1,0 +1,29 @@
+#include "task/nested_forks.h"
+
+#include "abi/ticks.h"
+
+namespace tine {
+
+bool NestedForks::HaveRoomFor(std::span<const std::shared_ptr<const TaskResult>> children) const {
+  std::uint64_t count = count_;
+  for (const auto& child : children) count += CountIn(*child);
+  return Allows(count);
+}
+
+std::string NestedForks::Describe() const {
+  return fmt::format("passed max_ticks ({}): over {} of its descendants forked, so a recursion of forks may never end",
+                     max_ticks_, abi::MostNestedForks(max_ticks_));
+}
+
+std::uint64_t NestedForks::CountIn(const TaskResult& child) const {
+  if (max_ticks_ == 0) return 0;
+  // A task's own joins come just before the join of that task.
+  const std::vector<Step>& steps = child.transcript.steps;
+  std::uint64_t count = 0;
+  for (std::size_t i = 1; i < steps.size(); ++i) count += steps[i - 1].task.depth() > steps[i].task.depth() ? 1 : 0;
+  return count;
+}
+
+bool NestedForks::Allows(std::uint64_t count) const { return count <= abi::MostNestedForks(max_ticks_); }
+
+}  // namespace tine
