@@ -229,3 +229,31 @@ def test_an_empty_disk_does_not_make_another_etcd_of_the_sites_pass_for_the_same
         cluster.check("cluster", "add", "--nodes", 2)
         await_census(cluster, "n1, n2, n3, n4")
         assert_refused(cluster, "submit", HELLO, naming="n1, n2, n3, n4")
+
+
+@pytest.mark.skipif(not can_cut(), reason="needs root, and nftables")
+@pytest.mark.xfail(reason="NK12: a census is complete while one member is a quorum by itself", strict=False)
+def test_a_member_that_is_still_the_only_voter_denies_no_run_of_a_second_recovery(tmp_path):
+    with HalfWorkingCluster(tmp_path / "c", own_network=True) as cluster:
+        cluster.up(5, *SMALL)
+        cluster.run(HELLO)
+        cluster.down()
+        others = "n1", "n2", "n3", "n4"
+        for node_id in others:
+            shutil.rmtree(cluster.dir / "nodes" / node_id / "data/etcd")
+        cluster.close_peer_port("n0")  # So that the others take long to rejoin.
+        restart_together(cluster, "n0", *others)
+        wait_until(lambda: "has started over" in cluster("cluster", "recover").stderr, "etcd has started over")
+        if all(cluster("ls").code != 0 for _ in range(3)):
+            return
+        send = sender(cluster)
+        send(signal.SIGSTOP, "n0")
+        cluster.isolate("n0")
+        wait_until(lambda: "has started over" in cluster("cluster", "recover").stderr, "it has started over again")
+        job = next((job for job in (cluster.run(HELLO) for _ in range(2)) if job.code == 0), None)
+        if job is None:
+            return
+        send(signal.SIGKILL, *others)
+        send(signal.SIGCONT, "n0")
+        cluster.mend_network()
+        assert 2 not in [cluster("wait", job.result["run"][:8]).code for _ in range(2)]

@@ -106,6 +106,11 @@ class HalfWorkingCluster(Cluster):
         """Nobody can dial the node, clients included, and what was dialled is cut. It can still dial out."""
         self._drop("", [self._ports[node_id]])
 
+    def close_peer_port(self, node_id):
+        """No other member of etcd can dial its member."""
+        seats = tomllib.loads((self.dir / "cluster.toml").read_text())["etcd"]
+        self._drop("", [seat["peer"].rpartition(":")[2] for seat in seats if seat["node"] == node_id])
+
     def cut(self, diallers, listeners):
         """None of the first can dial any of the second, and what they had dialled is cut. All still reach etcd."""
         groups = ", ".join(str(_group(node_id)) for node_id in diallers)
