@@ -39,7 +39,7 @@ that only `%gs` can reach. These are by argument:
 The risk is in proportion to the marks that are mapped, so a design with a bounded log of stores would bound it too.
 
 **One answer, if not the right one.** A load from marks that are mapped gives what the task has marked, on any node. The second answer was the failure on a node that had evicted them.
-So a wild fault in the marks of a block that is in use, or within 2 MiB of one, now aborts the job, as a store that lands does. Elsewhere it is a bad access, as before.
+So a wild fault in the marks of a block that is in use, or near blocks that the task is filling, now aborts the job, as a store that lands does. Elsewhere it is a bad access, as before.
 
 **A wrong turn.** A masked store cannot be volatile. Given the same address in `%gs`, the code generator took the mark for a
 later store to the same place, and deleted the program's own store. An existing test caught it. The address now passes through an

@@ -103,8 +103,8 @@ def test_a_logged_value_that_changes_in_its_lead_is_not_given_to_the_next_attemp
 def test_text_that_changes_in_its_lead_is_not_saved_as_the_answer(held):
     cluster, lead, finish = held
     assert flip(lead, SAID, "rw-p") > 0
-    outcome = finish()
-    assert outcome.code == 4 or cluster.check("logs", outcome.result["run"]) == "read: words that were said\n", outcome
+    saved = cluster("wait", re.search(r"run (\w+)", finish().stderr)[1])
+    assert saved.stdout == "read: words that were said\n" or saved.code == 4 and "aborted" in saved.stderr, saved
 
 
 @pytest.mark.xfail(reason="K15: only computing everything twice would show it", strict=False)

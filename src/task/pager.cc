@@ -188,12 +188,11 @@ Result<bool> Pager::IsAmongMarksInUse(Address address) {
   if (address < abi::kImage.begin + abi::kMarksOffset || address >= abi::kHeap.end + abi::kMarksOffset) return false;
   const BlockIndex block = BlockOf(address - abi::kMarksOffset);
   if (map_.KindOf(block, depth_) != Kind::kWorkspace) return false;
-  // Neighbours are mapped ahead of a fill, and with the rest of a group.
+  // Blocks are also mapped ahead of a fill, and with the rest of a private group.
   for (BlockIndex other = block - kGroupBlocks; other <= block + kGroupBlocks; ++other) {
-    if (map_.KindOf(other, depth_) != Kind::kWorkspace) continue;
-    if (IsWritable(other) || evicted_.contains(other) || TRY(workspace_->LeafOf(other)) != Leaf()) return true;
+    if (IsDense(other) || private_.Contains(other) || evicted_.contains(other)) return true;
   }
-  return false;
+  return IsWritable(block) || TRY(workspace_->LeafOf(block)) != Leaf();
 }
 
 Result<> Pager::KeepWithinBudget() {
