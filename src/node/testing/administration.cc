@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/testing/census.h"
+#include "run/run_id.h"
+
 namespace tine::simulation {
 namespace {
 
@@ -10,6 +13,23 @@ using namespace std::chrono_literals;
 // For how long etcd is let go without a quorum.
 constexpr auto kPatienceWithEtcd = 15s;
 constexpr auto kHasteWithEtcd = 5s;
+
+// While etcd is away, a client is told what a holder's own copy of the entry says.
+void CheckHoldersCountTrueCopies(SimulatedCluster& cluster) {
+  for (const auto& [run, entry] : std::map(cluster.entries())) {
+    if (entry.stage != RunStage::kSettled || entry.acknowledged() || entry.binned) continue;
+    for (const NodeId node : entry.Holders()) {
+      if (cluster.roles(node) == nullptr || cluster.paused(node)) continue;
+      const Result<Holdings::Held> held = cluster.roles(node)->holdings().Find(run);
+      if (!held || !held->entry.acknowledged() || cluster.entries().at(run).version != entry.version) continue;
+      const std::vector<NodeId> holders = NodesOf(held->entry.results()->holders);
+      Census census(cluster, holders);
+      const auto has_copy = [&](NodeId holder) { return census.CheckCopy(holder, run, *held->entry.results()).has_value(); };
+      if (std::cmp_greater_equal(std::ranges::count_if(holders, has_copy), kCopies)) continue;
+      cluster.Breach(fmt::format("run {}: a holder calls it acknowledged, and it has too few copies", ToString(run)));
+    }
+  }
+}
 
 }  // namespace
 
@@ -117,9 +137,10 @@ void Administration::WatchGrowth() {
   const auto knows = [&](NodeId node) {
     return cluster_.process(node) != nullptr && cluster_.process(node)->cluster().nodes.size() >= kCopies;
   };
-  while (!std::ranges::all_of(cluster_.config().AllNodes(), knows)) cluster_.threads().Sleep(300ms);
-  cluster_.OnGrown();
-  while (!cluster_.HaveEarlyRunsBeenCopied()) cluster_.threads().Sleep(300ms);
+  for (; cluster_.is_small() || !cluster_.HaveEarlyRunsBeenCopied(); cluster_.threads().Sleep(100ms)) {
+    if (std::ranges::all_of(cluster_.config().AllNodes(), knows)) cluster_.OnGrown();
+    CheckHoldersCountTrueCopies(cluster_);
+  }
   spdlog::info("the cluster can now lose nodes");
   // No rule can help a first node that gets back a disk and a configuration from when it was the whole cluster (L10).
   for (const NodeId node : cluster_.config().AllNodes()) cluster_.disk(node).TakeCopy();
