@@ -544,6 +544,42 @@ TEST(Recovery, NorOnThoseWhoHearOfItWhileTheyProveTheirCopies) {
   });
 }
 
+// It was still waiting for a silent witness when another of its threads opened an era. Leads make their own writes then.
+TEST(Recovery, ANodeThatHasGotItsProofMakesNoWriteThatWasOnlyProposedToIt) {
+  CheckScenario(8, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    RunEntry proposal = scenario.EntryOf(scenario.SaveRun());
+    const std::vector nodes = {NodeId{0}, NodeId{1}, NodeId{2}, NodeId{3}};
+    const auto has_proof = [&](NodeId node) { return cluster.roles(node)->proved_store().Check().has_value(); };
+    cluster.Pause(NodeId{4}, 20s);
+    cluster.etcd().Kill(cluster.etcd_host());
+    cluster.etcd().Start(cluster.etcd_host());
+    scenario.Finish("all have begun to seek proof", [&] {
+      std::ignore = std::ranges::count_if(nodes, has_proof);
+      cluster.threads().Sleep(200ms);
+    });
+    scenario.RestoreSiteEtcd();
+    NodeId opener{};
+    scenario.Finish("an era is opened", [&] {
+      while (std::ranges::none_of(nodes, has_proof)) cluster.threads().Sleep(1ms);
+      opener = *std::ranges::find_if(nodes, has_proof);
+    });
+    bool is_kept = false;
+    cluster.threads().Start(opener, [&] {
+      Roles& roles = *cluster.roles(opener);
+      while (roles.era() == proposal.era()) cluster.threads().Sleep(1ms);
+      proposal.id = RunId{1};
+      proposal.version = RunEntry::FirstVersionOf(roles.era());
+      proposal.stage = RunStage::kRecorded;
+      const FileRef results = SavedResults{{.status = RunStatus::kOk}}.Save(roles.vault()).value();
+      proposal.parts = {{results, /*is_results=*/true, {{opener}, {NodeId{4}}, {NodeId((std::to_underlying(opener) + 1) % 4)}}}};
+      is_kept = roles.holdings().Keep(proposal) == std::vector<FileRef>();
+    });
+    scenario.Await("the proposal is kept", [&] { return is_kept; });
+    cluster.RunFor(5s);
+    if (cluster.entries().contains(proposal.id)) cluster.Breach("a node that had its proof wrote a proposal to etcd");
+  });
+}
+
 TEST(Recovery, AReplacedLeadsResultDoesNotOutliveAPurgeThatEtcdForgets) {
   CheckScenario(4, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient client(cluster, schedule::testing::FlatProgram(4, 2000));
