@@ -124,6 +124,23 @@ ever finished a read with two nodes gone. A broken node was expected to tidy up.
 which was a bug of the system's. The simulator's table of waiting threads also never shrank. No check or fault changed. Now two fifths are the kernel's and a sixth is
 hashing. Huge pages for the heap were no faster.
 
+## Four further kinds
+
+Outside tests broke 04c87ab with faults that the simulator lacked. It had a disk that fails for long, but no single failed sync; a restore of etcd only under a new id; changes that
+always ran to their end; and at most one node added, to three or more. `scripts/sweep further` has these ([promises.md](../docs/promises.md)). It is a test of its own, so that the seeds of `unclean` keep their course.
+
+A failed sync is Linux's: the pages that differed stay readable, a read past the cache finds the old bytes, and no later sync writes them unless they are written again.
+
+| Kind | The planted bug that it catches | Of how many seeds |
+|---|---|---|
+| `failed-sync` | [L13](bugs/L13-writes-after-failed-sync.md) | 8 of 150 |
+| `etcd-rewound` | A restart of a site's etcd is no break, as in L5 | 40 of 150 |
+| `growth` | [NX5](bugs/NX5-growing-run-counts-newcomers.md) | 2 of 150 |
+| `interrupted-change` | Two earlier fixes undone together: asking other nodes for the configuration, and not counting on a vacant seat whose node may return | 2 of about 300 |
+
+**What they do not show.** With L2's checks of the configuration taken out, no seed failed for that: it takes two old disks of three at the right moment. The administrator is a model, so H19's waits in the commands are
+not run. No disk goes back to when its cluster had under three nodes, which is L10. Only a site's etcd is restored, and the model of its client sees every restart, so L5's proxy is left to `continuity_test.cc`.
+
 ## The sweeps
 
 On four machines of 8 cores, at 65 seeds a second at first and then 75 to 90. Each machine had its own quarter of the range, and all but the first sweep were stopped for a
@@ -154,7 +171,7 @@ No sweep of 100,000 has yet been clean. Of the 25, we did not read five jobs tha
 - Tasks are models. The joins that hand results over are shipped code; merging their bytes is not run here, nor are
   `src/engine`'s threads, the sandbox, TLS, the shipped client or `NodeNetwork`, whose wiring is copied.
 - etcd commits at once wherever it can reach, so no member has a tail that was never committed. Its client, and so the cross-check between members, is a model.
-  A flipped bit spoils what one member serves, not how it judges a transaction. A site's etcd is one host, and is restored only under a new id.
+  A flipped bit spoils what one member serves, not how it judges a transaction. A site's etcd is one host.
 - Threads are switched only where they lock, wait or sync, so this finds no data race.
 - A power cut loses all that was not synced: no torn or reordered writes. No disk is ever full, and no bit flips in a message or in memory.
 - It depends on glibc's and libstdc++'s insides, and is not built with the sanitizers.

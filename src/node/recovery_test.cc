@@ -544,7 +544,8 @@ TEST(Recovery, NorOnThoseWhoHearOfItWhileTheyProveTheirCopies) {
   });
 }
 
-// It was still waiting for a silent witness when another of its threads opened an era. Leads make their own writes then.
+// It was still waiting for a silent witness when another of its threads opened an era. Leads make their own writes
+// then.
 TEST(Recovery, ANodeThatHasGotItsProofMakesNoWriteThatWasOnlyProposedToIt) {
   CheckScenario(8, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     RunEntry proposal = scenario.EntryOf(scenario.SaveRun());
@@ -571,7 +572,8 @@ TEST(Recovery, ANodeThatHasGotItsProofMakesNoWriteThatWasOnlyProposedToIt) {
       proposal.version = RunEntry::FirstVersionOf(roles.era());
       proposal.stage = RunStage::kRecorded;
       const FileRef results = SavedResults{{.status = RunStatus::kOk}}.Save(roles.vault()).value();
-      proposal.parts = {{results, /*is_results=*/true, {{opener}, {NodeId{4}}, {NodeId((std::to_underlying(opener) + 1) % 4)}}}};
+      proposal.parts = {
+          {results, /*is_results=*/true, {{opener}, {NodeId{4}}, {NodeId((std::to_underlying(opener) + 1) % 4)}}}};
       is_kept = roles.holdings().Keep(proposal) == std::vector<FileRef>();
     });
     scenario.Await("the proposal is kept", [&] { return is_kept; });

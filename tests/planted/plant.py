@@ -15,6 +15,7 @@ from pathlib import Path
 FOLDER = Path(__file__).resolve().parent
 SIMULATOR = "build/src/node/node_test"
 CLEAN, UNCLEAN = "WholeNodes.KeepThePromisesUnderRandomFaults", "WholeNodes.KeepThemUnderUncleanFaults"
+FURTHER, FURTHER_FAULTS = "WholeNodes.KeepThemUnderFurtherFaults", {"failed-sync", "etcd-rewound", "interrupted-change", "growth"}
 
 
 def run(command, copy, check=False, **environment):
@@ -25,7 +26,8 @@ def run(command, copy, check=False, **environment):
 
 
 def simulate(copy, seeds, faults):
-    command = [SIMULATOR, f"--gtest_filter={UNCLEAN if faults else CLEAN}"]
+    test = FURTHER if FURTHER_FAULTS.intersection(faults.split(",")) else UNCLEAN if faults else CLEAN
+    command = [SIMULATOR, f"--gtest_filter={test}"]
     passed, output = run(command, copy, TINE_SEEDS=str(seeds), TINE_FAULTS=faults)
     if passed:
         return f"Missed, in {seeds} seeds"

@@ -24,7 +24,9 @@ void CheckHoldersCountTrueCopies(SimulatedCluster& cluster) {
       if (!held || !held->entry.acknowledged() || cluster.entries().at(run).version != entry.version) continue;
       const std::vector<NodeId> holders = NodesOf(held->entry.results()->holders);
       Census census(cluster, holders);
-      const auto has_copy = [&](NodeId holder) { return census.CheckCopy(holder, run, *held->entry.results()).has_value(); };
+      const auto has_copy = [&](NodeId holder) {
+        return census.CheckCopy(holder, run, *held->entry.results()).has_value();
+      };
       if (std::cmp_greater_equal(std::ranges::count_if(holders, has_copy), kCopies)) continue;
       cluster.Breach(fmt::format("run {}: a holder calls it acknowledged, and it has too few copies", ToString(run)));
     }
