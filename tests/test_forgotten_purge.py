@@ -22,6 +22,6 @@ def test_a_purge_that_etcd_forgets_leaves_no_run_short_of_copies(start_cluster, 
         site.restore()
 
         wait_until(lambda: "has gone back" in cluster.node_logs() and cluster("ls").code == 0, "the cluster has recovered")
-        wait_until(lambda: cluster.wait(run).code == 2, "the run is gone again")
+        wait_until(lambda: cluster.wait(run).code == 2, "the run is gone again", timeout_s=30)
         short = lambda: json.loads(cluster.check("cluster", "status", "--json"))["runs_short_of_copies"]
         wait_until(lambda: short() == 0, "no run is short of copies")
