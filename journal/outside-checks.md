@@ -1,12 +1,88 @@
 # The promises, checked from outside
 
-Someone who wrote none of the code ran an independent recorder against [the 82 promises](../docs/promise-list.md) while the [bugs of 04c87ab](bugs/README.md) were
-being fixed. It is not in this repository, and shares nothing with `tests/promises` but two shims that slow a disk. At 04c87ab it had broken 11 promises in 33 runs.
+People who wrote none of the code run an independent recorder against [the 82 promises](../docs/promise-list.md) while the [bugs of 04c87ab](bugs/README.md) are
+being fixed. It is in [tests/outside_check](../tests/outside_check/README.md), and shares nothing with `tests/promises` but a few shims. At 04c87ab it had broken 11 promises in 33 runs.
 
 Each node is a process in a network namespace of its own. Two users' clients use only the `tine` command, and each answer is compared with a model in Python.
-A run ends with an audit: runs are fetched again, then with two disks gone for good, and then from one survivor. A seed decides the jobs and the faults, but not the timing.
+A seed decides the jobs and the faults, but not the timing.
 
-## What was added to it
+## What has been changed in it
+
+Its first commit is the testers' own text, so `git log -p tests/outside_check` shows every change.
+
+- **New faults:** power cuts and failed syncs on a real ext4; EIO; a site's etcd, restarted, cut off and restored in four ways; wrong clocks; changes with a node down or amid a restart of all;
+  growth from one or two nodes; very old and swapped disks; mishaps after `recover`; sandboxes that are killed or stopped; and a random walk among kills, pauses, cuts, old disks and `recover`.
+- **New requests:** nested jobs that spill, ids that are drawn twice, runs that stay in the bin until the audit, and runs that are exported, purged and imported again. `home.py` cuts the power under TINE_HOME.
+- **New checks:** P32, P41 (three nodes, each cut off alone, give a run's results), P61 and P81. P39, P48, P57 and P59 demand more.
+- **One new step:** `tine node --found` for the first of one or two nodes, as operations.md says.
+
+No record of the testers' own faults is judged more mildly than before. These allowances are for the new faults only:
+
+| Check | Allows | Why |
+|---|---|---|
+| P25, P54 | A reading of the time may be off by just what a node's clock then was. P54 does not compare times while a clock is ahead | That is what was really there |
+| P64, P70 | An abort for "No space left", while fewer than three disks have room. Added after seed 8010 | operations.md at 04c87ab says that new jobs fail on full disks |
+| P67 | A node that is started while its disk gives EIO may exit with 2 or 4, and is started again. Added after seeds 8028 and 8035 | It is a refusal with a message, and no crash. But without systemd nothing starts it again |
+| P71, P69 | A `recover` in the random walk may fail, and after such a walk the recorder may run `recover` once more | It may find every node down, or go on with a disk that is then lost |
+| P72 | One try more, if it began while another fault lasted | The three that count come after that fault |
+
+## Runs since cb8a028
+
+Every run is here, each made once, with the verdict that it got then. Three ran at a time, on a host of 32 cores that other work kept at a load of 50 to 130.
+Most runs that were not acknowledged were cancelled, never fetched, or references on one node.
+
+| Commit | Arguments | Faults | Runs acknowledged | Verdict | Notes |
+|---|---|---|---|---|---|
+| cb8a028 | `--seed 8000 --nodes 3 --seconds 150 --faults old_disks_and_lagging_member,changes,severe,two_old_disks --noise --writers 2` | 19 | 60 of 95 | Held (54 checks) | The recorder as it came. |
+| cb8a028 | `--seed 8001 --nodes 5 --seconds 180 --faults all --noise --writers 3` | 16 | 149 of 211 | Held (60 checks) | The recorder as it came. |
+| cb8a028 | `--seed 8002 --nodes 9 --seconds 180 --faults severe,changes,disks --noise --writers 3` | 26 | 130 of 190 | Held (56 checks) | The recorder as it came. |
+| cb8a028 | `--seed 8003 --nodes 4 --seconds 180 --faults severe,changes,disks,leads --noise --writers 3` | 22 | 135 of 190 | Held (57 checks) | The recorder as it came. |
+| cb8a028 | `--seed 8004 --nodes 5 --seconds 150 --faults spill,leads,kill --memory 64M --heavy --writers 2` | 36 | 45 of 73 | **Broke P66** | The recorder as it came. A replay took 82 s across a flipped spill file. By the logs its lead was lost three times, and the last try took 41 s. Not filed |
+| cb8a028 | `--seed 8010 --nodes 3 --seconds 120 --faults power,dry --real-disks --writers 2` | 9 | 65 of 97 | **Broke P70** | **Checker at fault**: new jobs were aborted while one of three disks was full |
+| cb8a028 | `--seed 8011 --nodes 5 --seconds 150 --faults site,kill --site-etcd 3 --writers 2` | 14 | 84 of 133 | Held (55 checks) |  |
+| cb8a028 | `--seed 8012 --nodes 4 --seconds 120 --faults clocks,errors,engine --retain --nested --memory 128M --writers 2` | 13 | 61 of 95 | **Broke P77** | **Checker at fault**: users "changed" the retention to what it already was |
+| cb8a028 | `--seed 8013 --nodes 5 --seconds 180 --faults admin,ancient_disk --grow-from 1 --writers 2` | 19 | 104 of 160 | Held (59 checks) |  |
+| cb8a028 | `--seed 8014 --nodes 5 --seconds 200 --faults stale --writers 2` | 2 | 3 of 6 | **Broke P69 P71** | [NC1](bugs/NC1-restart-after-recover.md) |
+| cb8a028 | `--seed 8015 --nodes 5 --seconds 120 --faults dry_disks,power --real-disks --writers 3` | 12 | 126 of 178 | **Broke P67** | [NNB1](bugs/NNB1-one-failed-read-at-the-start.md) |
+| cb8a028 | `--seed 8016 --nodes 4 --seconds 180 --faults admin,power_cut_amid_a_change --real-disks --writers 2` | 20 | 181 of 237 | Held (59 checks) |  |
+| cb8a028 | `--seed 8017 --nodes 3 --seconds 180 --faults stale --grow-from 2 --writers 2` | 11 | 86 of 133 | **Broke P68 P69** | [NC1](bugs/NC1-restart-after-recover.md), with four nodes |
+| cb8a028 | `--seed 8018 --nodes 3 --seconds 150 --faults site,two_old_disks,kill_all --site-etcd 1 --writers 2` | 11 | 54 of 86 | Held (56 checks) |  |
+| cb8a028 | `--seed 8019 --nodes 9 --seconds 180 --faults stale,admin --writers 2` | 8 | 14 of 30 | **Broke P69 P71** | [NC1](bugs/NC1-restart-after-recover.md) |
+| cb8a028 | `--seed 8020 --nodes 5 --seconds 150 --faults errors,clocks,dry --real-disks --retain --writers 3` | 1 | 180 of 231 | **Broke P69** | [NNB2](bugs/NNB2-torn-log-hangs-etcd.md), by its signs |
+| 253518c | `--seed 8021 --nodes 5 --seconds 150 --faults engine,leads,spill --nested --heavy --memory 96M --writers 1` | 29 | 11 of 22 | **Broke P41 P66** | **Checker at fault** in P41: it asked each holder of the results for an export, though the program has three holders of its own. P66: a replay took 64 s amid 16 faults; not traced, and not filed |
+| 253518c | `--seed 8022 --nodes 9 --seconds 150 --faults site,replace,change_with_a_node_down,ancient_disk --site-etcd 3 --writers 2` | 4 | 96 of 136 | **Broke P40** | [NNB3](bugs/NNB3-forgotten-purge-is-short-for-good.md) |
+| 253518c | `--seed 8023 --nodes 5 --seconds 200 --faults ancient_disk,log_back_in_place,old_disk_after_missed_change,swapped_disks,recover_twice --writers 2` | 12 | 50 of 74 | **Broke P41** | P41 by that same check; not traced |
+| 253518c | `--seed 8024 --nodes 5 --seconds 180 --faults wandering --real-disks --writers 2` | 7 | 100 of 127 | Held (51 checks) |  |
+| 253518c | `--seed 8025 --nodes 3 --seconds 180 --faults wandering --writers 2` | 9 | 40 of 58 | Held (50 checks) |  |
+| 253518c | `--seed 8026 --nodes 4 --seconds 180 --faults wandering --real-disks --writers 2` | 8 | 37 of 56 | **Broke P41** | As 8023 |
+| 253518c | `--seed 8027 --nodes 9 --seconds 180 --faults wandering --writers 2` | 7 | 120 of 162 | Held (53 checks) |  |
+| 486d805 | `--seed 8028 --nodes 4 --seconds 150 --faults dry,errors --real-disks --writers 2` | 10 | 152 of 198 | **Broke P67** | Nodes refused to start while their disks gave EIO; see P67 above |
+| 253518c | `--seed 8029 --nodes 5 --seconds 120 --faults dry_disks_then_power_cut --real-disks --writers 2` | 6 | 79 of 110 | **Broke P41** | **Checker at fault** in P41: it asked each holder of the results for an export, though the program has three holders of its own. [NNB2](bugs/NNB2-torn-log-hangs-etcd.md) showed too: the hung etcd was ended by hand, for its stack |
+| 253518c | `--seed 8030 --nodes 5 --seconds 120 --faults dry_disks --real-disks --writers 2` | 2 | 84 of 128 | **Broke P69** | [NNB2](bugs/NNB2-torn-log-hangs-etcd.md), by its signs |
+| 253518c | `--seed 8031 --nodes 5 --seconds 30 --faults kill,pause --writers 3` | 9 | 41 of 65 | **Broke P41** | **Checker at fault** in P41: it asked each holder of the results for an export, though the program has three holders of its own. The vaults showed that |
+| 253518c | `--seed 8032 --nodes 5 --seconds 60 --faults dry_disks_then_power_cut --real-disks --writers 3` | 5 | 52 of 83 | **Broke P41** | As 8023 |
+| 486d805 | `--seed 8033 --nodes 5 --seconds 150 --faults site,clocks,kill --site-etcd 3 --retain --writers 3` | 15 | 156 of 227 | Held (59 checks) |  |
+| 486d805 | `--seed 8034 --nodes 4 --seconds 150 --faults engine,cut_lead_then_kill_it,kill --nested --memory 128M --writers 1` | 23 | 19 of 30 | Held (51 checks) |  |
+| 486d805 | `--seed 8035 --nodes 3 --seconds 150 --faults admin,errors --grow-from 1 --writers 2` | 18 | 65 of 106 | **Broke P67** | As 8028 |
+| 486d805 | `--seed 8036 --nodes 5 --seconds 150 --faults errors,clocks,power --real-disks --retain --writers 2` | 15 | 97 of 135 | Held (60 checks) |  |
+| 6336ea1 | `--seed 8037 --nodes 9 --seconds 150 --faults power,admin --real-disks --writers 2` | 18 | 93 of 125 | Held (58 checks) |  |
+| 6336ea1 | `--seed 8038 --nodes 5 --seconds 150 --faults wander,site_goes_back,site_goes_back_with_holders_down --site-etcd 3 --writers 2` | 11 | 95 of 137 | Held (58 checks) |  |
+| 6336ea1 | `--seed 8039 --nodes 3 --seconds 150 --faults brief,leads,disks,clocks --retain --writers 3` | 12 | 52 of 84 | Held (55 checks) |  |
+
+That is 35 records, 41,093 commands, 2,916 acknowledged runs and 459 faults.
+
+Besides:
+
+- `doctor.py` falsified one event for each check, in the records of seeds 8033, 8001, 8004, 8016, 8028, 8000 and 8003. All 65 checks complained.
+- `home.py 8040 100` at 486d805: 15 power cuts, 173 runs kept, and none of 2,026 trials failed.
+- Five nodes were upgraded from cb8a028 one at a time, by hand. To 486d805, a job in flight finished, and an old run was fetched and replayed. To 6336ea1, whose rules are of version 10,
+  the old run was fetched but its replay was refused, and the job in flight ended `refused`. While the cluster was half upgraded it refused programs of both versions.
+
+Still missing: forged requests, programs that use large libraries, other processors, and jobs of the brief's size.
+
+## Before cb8a028
+
+These additions were kept outside the repository, and are lost. Most have been written again.
 
 No check was loosened, and no procedure of the recorder had to change for the new rules.
 
@@ -20,8 +96,6 @@ No check was loosened, and no procedure of the recorder had to change for the ne
 | `--taken-ids` | Two users draw the same id for different jobs. P57 now also demands that they get different ids | L18 |
 
 `new` is the first four families. Still missing: power cuts, a site's etcd, clusters of one or two nodes, wrong clocks, forged requests, and programs that use large libraries.
-
-## Runs
 
 Every run is here, each made once. About three ran at a time, on a host of 32 cores that other work kept at a load of 30 to 160, so times say little.
 Seeds 31, 10 and 21 have the arguments that broke promises at 04c87ab. Most runs that were not acknowledged were cancelled, never fetched, or references on one node.
