@@ -225,3 +225,16 @@ def test_a_reserved_bit_of_mxcsr_fails_on_every_processor(tine, compile_program)
     assert tine.run(program, "--", 0x7f80).code == 0
     reasons = {tine.run(program, "--", 0x1f80 | 1 << bit).result["failure"]["reason"] for bit in [16, 17, 31]}
     assert len(reasons) == 1, reasons
+
+
+@pytest.mark.parametrize("step", [1, 20])
+def test_numbers_that_look_like_addresses_of_code_get_no_program_refused(step, tine, compile_program):
+    source = f"""
+    #include <cmath>
+    #include <iostream>
+    asm(".section .rodata; .balign 8; numbers: n = 0x400000; .rept 0x200000 / {step}; .quad n; n = n + {step}; .endr; .text");
+    extern "C" const long numbers[];
+    int main(int count, char**) {{ std::cout << numbers[count] << ' ' << sin(count) + pow(count, count) + fmodl(count, 1); }}
+    """
+    outcome = tine.run(compile_program(source))
+    assert outcome.code == 0 and outcome.stdout.startswith(f"{0x400000 + step} "), outcome

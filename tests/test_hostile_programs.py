@@ -1,5 +1,7 @@
 """No program, however hostile, crashes its node or touches the host. Standalone, `tine run` itself is the node."""
 
+import os
+import re
 import socket
 import subprocess
 import time
@@ -82,6 +84,28 @@ def test_a_wild_load_from_marks_that_were_evicted_gives_no_second_answer(tine, h
     runs = [tine.run("--slots", 1, "--memory", memory, hostile("load_from_old_marks")) for memory in ["64M", "2G"]]
     assert len({run.result["output_hash"] for run in runs if run.code != 4}) <= 1, runs
     assert "wild pointer" in runs[0].stderr, runs[0]
+
+
+def test_a_wild_load_from_the_monitor_does_not_tell_which_core_ran_the_task(tine, compile_program):
+    if tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 6):
+        pytest.skip("the doorbell needs to know")
+    program = compile_program("""
+        #include <cstdio>
+        #include "abi/layout.h"
+        int main() {
+          unsigned long sum = 0;
+          for (int at = 96 << 10; at < 160 << 10; ++at) sum = sum * 31 + *(volatile char*)(tine::abi::kMonitor.begin + at);
+          printf("%lx", sum);
+        }""", f"-I{REPO}/src")
+    cores = os.sched_getaffinity(0)
+    sums = set()
+    try:
+        for core in min(cores), max(cores):
+            os.sched_setaffinity(0, {core})
+            sums.add(tine.check("run", "--slots", 1, program))
+    finally:
+        os.sched_setaffinity(0, cores)
+    assert len(sums) == 1
 
 
 @pytest.mark.parametrize("where", ["arena", "scratch", "private", "page_tables"])

@@ -51,7 +51,12 @@ Result<CodeMap> CodeMap::Of(ByteView code, const CodeClues& clues, const std::st
   while (map.IsRunning()) {
     if (map.JudgeGaps(guesses)) continue;
     if (guesses.empty()) break;
-    map.Follow({.targets = std::exchange(guesses, {})}, /*is_guess=*/true);
+    std::ranges::sort(guesses);
+    for (const std::size_t at : std::exchange(guesses, {})) {
+      // A number that points into an instruction of a function is no way in, whichever of the two was seen first.
+      const bool is_chance = (map.facts_[at] & (kInside | kInFunction | kNamed | kFollows)) == (kInside | kInFunction);
+      if (!is_chance) map.Follow({.targets = {at}}, /*is_guess=*/true);
+    }
   }
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "the scan of the program was stopped");
   if (!map.IsRunning()) {
@@ -372,7 +377,8 @@ bool CodeMap::Judge(std::size_t at, bool gap_is_named, std::vector<std::size_t>&
   const Reading reading = Read(at);
   const bool is_convincing = reading.instructions >= (reading.is_whole ? 1 : 2) * kConvincingInstructions;
   if (!is_convincing && !(reading.is_whole && (may_be_a_case || (is_expected && (facts & kNamed) == 0)))) {
-    const bool may_be_reached = is_expected || (facts & (kNamed | kPointedAt)) != 0;
+    // Any number may seem to point at padding.
+    const bool may_be_reached = is_expected || ((facts & (kNamed | kPointedAt)) != 0 && !IsPaddingBeforeCode(at));
     if (may_be_reached && (reading.is_whole || reading.is_telling)) guesses.push_back(at);
     return false;
   }
@@ -390,6 +396,14 @@ std::size_t CodeMap::PaddingAt(std::size_t at) const {
   if (code_[at] == kBreakpoint) return 1;
   const Instruction instruction = InstructionAt(at);
   return instruction.is_padding && Fits(at, instruction) ? instruction.length : 0;
+}
+
+bool CodeMap::IsPaddingBeforeCode(std::size_t at) const {
+  constexpr std::size_t kMostBytes = 64;
+  const std::size_t end = std::min(at + kMostBytes, code_.size());
+  for (std::size_t padding = 1; padding > 0 && at < end && !StartsInstruction(at); at += padding)
+    padding = PaddingAt(at);
+  return StartsInstruction(at);
 }
 
 // Whether it agrees with what is known of its own bytes, and of where it leads.

@@ -124,6 +124,7 @@ class CodeMap {
   bool JudgeGaps(std::vector<std::size_t>& guesses);
   bool Judge(std::size_t at, bool gap_is_named, std::vector<std::size_t>& guesses);
   std::size_t PaddingAt(std::size_t at) const;
+  bool IsPaddingBeforeCode(std::size_t at) const;
   bool Fits(std::size_t at, const Instruction& instruction) const;
   bool BlockFits(std::size_t at);
   Reading Read(std::size_t at);

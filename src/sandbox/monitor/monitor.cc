@@ -148,6 +148,8 @@ void MakeChanges() {
       Quit(Exit::kCannotMap);
     }
   }
+  Clear(reinterpret_cast<abi::Address>(control.changes), count * sizeof(Change));
+  control.order.change_count = 0;
 }
 
 void ReportAndWait(Report::Event event) {
@@ -158,6 +160,9 @@ void ReportAndWait(Report::Event event) {
     MakeChanges();
     event = Report::Event::kWaiting;
   } while (order.action == Order::Action::kWait);
+  // A wild load can land here, so leave as little as possible that depends on the host or on earlier stops.
+  control.report = {};
+  if (control.hands_over) control.report_bell.ringer_cpu.store(0, std::memory_order_relaxed);
   SetThreadPointer(order.thread_pointer);
   if (order.action == Order::Action::kEnter) EnterProgram(order.values[0], order.values[1], order.target, order.stack);
 }
@@ -198,6 +203,7 @@ void OnSignal(int signal, siginfo_t* info, void* context) {
   ReportAndWait(Report::Event::kFault);
   CopyVectorState(machine.fpregs, &control.vector_state);
   CopyRegisters(registers, control.registers.values);
+  if (!control.traced) Clear(reinterpret_cast<abi::Address>(&control.registers), sizeof control.registers);
   if (const auto code = StandInFor(control.order.action)) {
     if (code != LoadMxcsr) machine.fpregs->swd &= ~kX87ConditionBits;
     stand_in = {control.order.target, static_cast<abi::Address>(registers[REG_RIP])};
