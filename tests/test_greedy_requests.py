@@ -6,6 +6,7 @@ import select
 import shutil
 import subprocess
 import sys
+import threading
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,6 +14,7 @@ import pytest
 
 from harness import intruder, wire
 from harness.cluster import Cluster
+from harness.command import TIMEOUT_S
 from harness.intruder import GET_BLOBS, OFFER_FILES, PUT_BLOBS, Intruder, Refused, counted, file_ref
 from harness.processes import peak_memory_bytes, wait_until
 from harness.wire import number
@@ -27,6 +29,13 @@ int main() {
   std::vector<long> numbers(2 << 20);
   std::iota(numbers.begin(), numbers.end(), 0);
   tine::output("numbers", std::as_bytes(std::span(numbers)));
+}
+"""
+READS_LIVE = """
+#include <tine/tine.h>
+#include <cstdlib>
+int main() {
+  tine::parallel_for(8, [](std::size_t) { if (tine::io::read("live", 0, 2 << 20).size() != 2 << 20) std::abort(); });
 }
 """
 
@@ -126,11 +135,34 @@ def test_a_crowd_of_clients_that_read_their_replies_is_not_hung_up_on(cluster, c
         assert [outcome for outcome in crowd.map(fetch, range(100)) if outcome.code != 0] == []
 
 
-@pytest.mark.xfail(reason="K34: a request is refused for its size only once all of it has been read", strict=False)
 def test_a_request_that_is_too_large_is_not_held(cluster):
     with contextlib.suppress(Refused, IndexError):  # The second, if it is hung up on.
         Intruder(cluster, "mallory").ask(wire.RELAY, TO_N0 + number(PUT_BLOBS) + counted([number(120 * MIB) + bytes(120 * MIB)]))
     assert peak_memory_bytes(cluster.node("n0")["pid"]) < 128 * MIB
+
+
+def test_many_large_requests_at_once_wait_their_turn(cluster, program):
+    mallory, everyone = Intruder(cluster, "mallory"), threading.Barrier(100)
+    request = wire.request(wire.RELAY, TO_N0 + number(PUT_BLOBS) + counted([number(1 << 16) + bytes(1 << 16)] * 60))
+
+    def ask(_):
+        with mallory.dial() as connection, connection.makefile("rb") as stream:
+            connection.sendall(wire.frame(wire.HELLO, b"tine 5"))
+            everyone.wait(TIMEOUT_S)
+            connection.sendall(request)
+            while (header := stream.read(10))[0] != wire.REPLY:
+                stream.read(int.from_bytes(header[2:6], "little"))
+
+    with ThreadPoolExecutor(100) as crowd:
+        list(crowd.map(ask, range(100)))
+    assert peak_memory_bytes(cluster.node("n0")["pid"]) < 128 * MIB
+    assert cluster.run(program).code == 0
+
+
+def test_tasks_read_more_of_a_live_file_at_once_than_one_request_holds(start_cluster, compile_program, tmp_path):
+    (tmp_path / "live").write_bytes(b"x" * 2 * MIB)
+    outcome = start_cluster(1, "--slots", 8, "--memory", "1G").run("--live", f"live={tmp_path / 'live'}", compile_program(READS_LIVE))
+    assert outcome.code == 0
 
 
 def test_requests_that_are_not_finished_do_not_pile_up(cluster, connections):
@@ -162,9 +194,28 @@ while time.monotonic() < end:
     for closed, _ in held.select(0):
         held.unregister(closed.fileobj).fileobj.close()
 """
+BEGINS_HANDSHAKES = """
+import contextlib, resource, select, socket, ssl, sys, time
+resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+host, port = sys.argv[1].rsplit(":", 1)
+with contextlib.suppress(ssl.SSLWantReadError):
+    ssl.create_default_context().wrap_bio(ssl.MemoryBIO(), sent := ssl.MemoryBIO(), server_hostname="n0").do_handshake()
+hello, held, ended = sent.read(), {}, select.poll()
+for turn in range(10_000):
+    while len(held) < 1800:
+        one = socket.create_connection((host, int(port)), source_address=(sys.argv[2], 0))
+        one.send(hello)
+        held[one.fileno()] = one
+        ended.register(one, select.POLLRDHUP)
+    if turn == 0:
+        print(flush=True)
+    time.sleep(0.02)
+    for closed, _ in ended.poll(0):
+        ended.unregister(closed)
+        held.pop(closed).close()
+"""
 
 
-@pytest.mark.xfail(reason="S13: a job can stand still for as long as strangers keep dialling", strict=False)
 def test_strangers_who_keep_dialling_hold_no_job_up(start_cluster, program):
     cluster = start_cluster(3, "--slots", 1, "--memory", "128M")
     cluster.run(program)
@@ -174,6 +225,20 @@ def test_strangers_who_keep_dialling_hold_no_job_up(start_cluster, program):
             stack.callback(stranger.kill)
         for _ in range(30):
             assert cluster.run(program, timeout_s=10).code == 0
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "127.0.0.2"], ids=["on_the_users_host", "elsewhere"])
+def test_strangers_who_begin_handshakes_shut_nobody_out(cluster, program, host):
+    node = cluster.node("n0")
+    with subprocess.Popen([sys.executable, "-c", BEGINS_HANDSHAKES, node["address"], host], stdout=subprocess.PIPE) as stranger:
+        try:
+            stranger.stdout.readline()
+            for _ in range(3):
+                assert cluster.run(program).code == 0
+            assert stranger.poll() is None
+        finally:
+            stranger.kill()
+    assert peak_memory_bytes(node["pid"]) < 80 * MIB
 
 
 def test_strangers_cannot_keep_many_connections_to_etcd(cluster, program, connections):

@@ -86,9 +86,9 @@ def test_a_user_cannot_speak_as_a_node(cluster):
 
 
 def test_a_request_cannot_swell_in_the_nodes_memory(cluster):
-    empty_blobs = 60 << 20
-    request = TO_N0 + PUT_BLOBS + wire.number(empty_blobs) + bytes(empty_blobs)
-    assert b"malformed" in ask_as(cluster, "alice", wire.request(wire.RELAY, request))
+    for empty_blobs, refusal in (60 << 20, b"passes 4 MiB"), (3 << 20, b"malformed"):
+        request = TO_N0 + PUT_BLOBS + wire.number(empty_blobs) + bytes(empty_blobs)
+        assert refusal in ask_as(cluster, "alice", wire.request(wire.RELAY, request))
     assert peak_memory_bytes(cluster.node("n0")["pid"]) < 1 << 30
 
 

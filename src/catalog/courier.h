@@ -15,12 +15,11 @@ inline constexpr std::uint8_t kCatalogProtocol = 5;
 Bytes EncodeRequest(const auto& request) { return Encode(kCatalogProtocol, request); }
 
 template <class AnyRequest>
-Result<AnyRequest> DecodeRequest(ByteView bytes) {
-  constexpr std::size_t kMostElementBytes = 64 << 20;
+Result<AnyRequest> DecodeRequest(ByteView bytes, std::size_t most_element_bytes = 64 << 20) {
   if (bytes.empty() || bytes[0] != kCatalogProtocol) {
     return Fail(ErrorKind::kBadInput, "the node speaks another protocol; use one version of Tine everywhere");
   }
-  return Decode<AnyRequest>(bytes.subspan(1), "request", kMostElementBytes);
+  return Decode<AnyRequest>(bytes.subspan(1), "request", most_element_bytes);
 }
 
 // A reply is a variant<T, Error>, so an error has the same bytes whatever was asked.

@@ -1,14 +1,16 @@
 #include "client/attendant.h"
 
 #include "base/threads.h"
+#include "net/tls_transport.h"
 
 namespace tine {
 namespace {
 
 using namespace std::chrono_literals;
 
-// An answer must fit in one message, with others beside it.
-constexpr std::size_t kMaxAnswerBytes = 32 << 20;
+// Tasks read no more at a time. Up to three times as much goes in one request; other questions will be asked again.
+constexpr std::size_t kMaxAnswerBytes = 1 << 20;
+static_assert(3 * kMaxAnswerBytes < kMaxRequestBytes);
 // If stdin has the bytes ready, they go with the very next request.
 constexpr auto kStdinPatience = 50ms;
 

@@ -73,6 +73,9 @@ Result<std::unique_ptr<NodeNetwork>> NodeNetwork::Open(const NodeConfig& config)
   options.greeting = cluster.Greeting();
   options.max_queued_bytes_per_connection = std::min(options.max_queued_bytes_per_connection, config.memory_bytes / 8);
   options.max_queued_bytes = std::min(options.max_queued_bytes, config.memory_bytes / 4);
+  options.max_handshakes = std::min(options.max_handshakes, config.memory_bytes / 8 / (256 << 10));
+  // A request is copied several times on its way.
+  options.max_request_bytes_at_once = std::min(options.max_request_bytes_at_once, config.memory_bytes / 16);
   network->transport_ = TRY(TlsTransport::Open(std::move(options), credentials));
   network->data_lock_ = TRY(OpenDataFolder(config));
   network->cluster_file_is_fixed_ = access(config.cluster_file.parent_path().c_str(), W_OK) != 0;

@@ -41,7 +41,7 @@ class ClientConnectionTest : public testing::Test {
   const TestNodes nodes_{1};
   const Credentials alice_ = nodes_.User("alice");
   std::promise<ClientRequest> held_;
-  const std::unique_ptr<TlsTransport> node_ = nodes_.Open(kNode);
+  const std::unique_ptr<TlsTransport> node_ = nodes_.Open(kNode, {.max_request_bytes = kMaxMessageBytes});
 };
 
 TEST_F(ClientConnectionTest, TheNodeLearnsTheUserFromTheCertificateAndCountsTheBytes) {

@@ -6,8 +6,6 @@
 namespace tine {
 namespace {
 
-constexpr std::size_t kReadAheadBytes = 96 << 10;
-
 std::unexpected<Error> Unusable(const std::filesystem::path& file) {
   return Fail(ErrorKind::kBadInput, "cannot use the credential {}: {}; copy it again from the cluster's folder",
               file.string(), TakeOpenSslError());
@@ -25,7 +23,6 @@ std::shared_ptr<SSL_CTX> NewContext() {
   // Both sides hold the authorities already, and parsing a certificate is much of what a handshake costs.
   SSL_CTX_set_mode(context.get(), SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_read_ahead(context.get(), 1);
-  SSL_CTX_set_default_read_buffer_len(context.get(), kReadAheadBytes);
   return context;
 }
 

@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::string_view kProtocol = "tine 5";
 constexpr std::size_t kGrowthBytes = 128 << 10;
+constexpr std::size_t kDroppedBytesAtOnce = 4 << 10;
 constexpr std::size_t kChecksumOffset = 6;
 
 // CRC-32C, which the processor does at several GB/s. It finds every error that lies within 32 bits.
@@ -49,6 +50,11 @@ Result<> CheckHello(const WireFrame& frame, std::string_view greeting) {
 
 MutableByteView FrameReader::Space() {
   if (header_filled_ < header_.size()) return MutableByteView(header_).subspan(header_filled_);
+  if (frame_.was_too_large) {
+    frame_.body.resize(std::min(body_bytes_ - body_filled_, kDroppedBytesAtOnce));
+    return frame_.body;
+  }
+  frame_.body.reserve(body_bytes_);
   if (body_filled_ == frame_.body.size()) frame_.body.resize(std::min(body_bytes_, body_filled_ + kGrowthBytes));
   return MutableByteView(frame_.body).subspan(body_filled_);
 }
@@ -62,10 +68,15 @@ Result<std::optional<WireFrame>> FrameReader::Filled(std::size_t size) {
     body_filled_ += size;
   }
   if (body_filled_ < body_bytes_) return std::nullopt;
-  if (frame_.header() != header_)
+  if (frame_.was_too_large) frame_.body.clear();
+  if (!frame_.was_too_large && frame_.header() != header_)
     return Fail(ErrorKind::kUnavailable, "a frame from it was damaged; check both hosts' memory");
   header_filled_ = body_filled_ = 0;
   return std::exchange(frame_, {});
+}
+
+std::size_t FrameReader::announced_bytes() const {
+  return header_filled_ == header_.size() && body_filled_ == 0 && !frame_.was_too_large ? body_bytes_ : 0;
 }
 
 Result<> FrameReader::ParseHeader() {
@@ -77,7 +88,7 @@ Result<> FrameReader::ParseHeader() {
     return Fail(ErrorKind::kUnavailable, "it sent a malformed frame");
   }
   body_bytes_ = size;
-  frame_.body.reserve(size);
+  frame_.was_too_large = size > most_kept_bytes_;
   return {};
 }
 

@@ -29,6 +29,7 @@ struct WireFrame {
   Channel channel{};  // Of a message. In a hello: the one for which the connection is made.
   Bytes body;
   std::optional<Header> sealed;
+  bool was_too_large = false;  // For its FrameReader, which has dropped the body.
 
   // It ends in a checksum of the whole frame. TLS would vouch for a byte that went wrong before it was encrypted.
   static Header HeaderOf(FrameKind kind, Channel channel, ByteView body);
@@ -45,17 +46,23 @@ Result<> CheckHello(const WireFrame& frame, std::string_view greeting = {});
 // Cuts a stream of untrusted bytes into frames. It touches memory only as the bytes arrive.
 class FrameReader {
  public:
+  // A larger body is read to its end, but not kept.
+  explicit FrameReader(std::size_t most_kept_bytes = kMaxMessageBytes) : most_kept_bytes_(most_kept_bytes) {}
+
   // Where the next bytes go. Never empty, and never reaches into the next frame.
   MutableByteView Space();
   // Takes note that the first `size` bytes of Space() were filled.
   Result<std::optional<WireFrame>> Filled(std::size_t size);
 
-  std::size_t filled_bytes() const { return body_filled_; }
+  bool is_too_large() const { return frame_.was_too_large; }
+  // Of a frame whose header has come, and whose body has not begun. Otherwise 0.
+  std::size_t announced_bytes() const;
   bool inside_frame() const { return header_filled_ != 0; }
 
  private:
   Result<> ParseHeader();
 
+  const std::size_t most_kept_bytes_;
   WireFrame::Header header_{};
   std::size_t header_filled_ = 0;
   WireFrame frame_;

@@ -57,7 +57,7 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
     while (stage_ == Stage::kHello) {
       const std::size_t size = TRY(stream_->Read(reader_.Space()));
       if (size == 0) break;
-      if (reader_.filled_bytes() > kMostHelloBytes) return Fail(ErrorKind::kBadInput, "its hello is too long");
+      if (reader_.is_too_large()) return Fail(ErrorKind::kBadInput, "its hello is too long");
       if (const std::optional<WireFrame> hello = TRY(reader_.Filled(size))) {
         TRY(stream_->Flush());  // Our own, so that the other side too can say what is wrong.
         if (dialled_ && CheckHello(*hello, Dismissal()))
@@ -103,7 +103,7 @@ class Handshaker : public std::enable_shared_from_this<Handshaker> {
   std::function<void(Result<Connection>)> done_;
   Stage stage_ = Stage::kTls;
   bool is_http_ = false;
-  FrameReader reader_;
+  FrameReader reader_{kMostHelloBytes};
 };
 
 }  // namespace

@@ -7,7 +7,8 @@ namespace {
 
 // How much a link reads or writes before the others on its loop get a turn.
 constexpr std::size_t kTurnBytes = 256 << 10;
-constexpr std::size_t kMostBytesNotHoarded = 32 << 10;
+// Each client may have a request or a reply of this size, uncounted.
+constexpr std::size_t kMostSmallBytes = 8 << 10;
 
 std::size_t QueuedSize(const WireFrame& frame) { return sizeof frame + frame.body.size(); }
 
@@ -31,7 +32,7 @@ Link::Hoard Link::hoard() const {
 void Link::SetHoard(std::size_t bytes) {
   {
     const std::lock_guard lock(mutex_);
-    if (ending_ || bytes <= kMostBytesNotHoarded) return void(hoard_ = {});
+    if (ending_ || bytes <= kMostSmallBytes) return void(hoard_ = {});
     hoard_ = {bytes, hoard_.bytes == 0 ? After(std::chrono::seconds(0)) : hoard_.since};
   }
   context_.on_hoard();
@@ -46,7 +47,7 @@ std::size_t Link::DropHoard() {
 }
 
 void Link::AwaitRoom(std::size_t reply_bytes, std::function<void()> begin) {
-  const auto take = [self = shared_from_this(), this, begin = std::move(begin)](ReplyPacer::Permit permit) {
+  const auto take = [self = shared_from_this(), this, begin = std::move(begin)](Pacer::Permit permit) {
     loop_.Post([self, this, begin, permit = std::move(permit)] {
       if (closed_) return;
       permit_ = permit;
@@ -54,7 +55,7 @@ void Link::AwaitRoom(std::size_t reply_bytes, std::function<void()> begin) {
       begin();
     });
   };
-  context_.pacer.Await(std::get<std::string>(peer_), reply_bytes, take, this);
+  context_.replies.Await(std::get<std::string>(peer_), reply_bytes, take, this);
 }
 
 void Link::Attach(std::unique_ptr<TlsStream> stream) {
@@ -97,7 +98,11 @@ void Link::Discard() {
   alarm_.Cancel();
   outgoing_.reset();
   permit_.reset();
-  if (const auto* user = std::get_if<std::string>(&peer_)) context_.pacer.Withdraw(*user, this);
+  request_permit_.reset();
+  if (const auto* user = std::get_if<std::string>(&peer_)) {
+    context_.replies.Withdraw(*user, this);
+    context_.requests->Withdraw(*user, this);
+  }
   const std::lock_guard lock(mutex_);
   ending_ = true;
   hoard_ = {};
@@ -116,6 +121,7 @@ void Link::Read() {
   const auto again = [self = shared_from_this()] { self->Read(); };
   for (std::size_t total = 0; !closed_ && !heard_goodbye_;) {
     if (total >= kTurnBytes) return loop_.Post(again);
+    if (!to_node() && !request_permit_ && reader_.announced_bytes() > kMostSmallBytes) return ReadWhenThereIsRoom();
     const Result<std::size_t> size = stream_->Read(reader_.Space());
     if (!size) return Close(std::unexpected(size.error()));
     if (*size == 0) return waiter_->WhenReadable(again);
@@ -129,7 +135,21 @@ void Link::Read() {
   }
 }
 
+void Link::ReadWhenThereIsRoom() {
+  awaits_request_permit_ = true;
+  const auto take = [self = shared_from_this(), this](Pacer::Permit permit) {
+    loop_.Post([self, this, permit = std::move(permit)]() mutable {
+      if (closed_) return;
+      request_permit_ = std::move(permit);
+      awaits_request_permit_ = false;
+      Read();
+    });
+  };
+  context_.requests->Await(std::get<std::string>(peer_), reader_.announced_bytes(), take, this);
+}
+
 Result<> Link::Receive(WireFrame frame) {
+  Pacer::Permit permit = std::move(request_permit_);
   if (frame.kind == FrameKind::kAlive) return {};
   const bool is_request = frame.kind == FrameKind::kRequest || frame.kind == FrameKind::kProbe;
   const bool expected = to_node() ? frame.kind == FrameKind::kMessage || frame.kind == FrameKind::kGoodbye
@@ -141,10 +161,9 @@ Result<> Link::Receive(WireFrame frame) {
     CloseIfBothSaidGoodbye();
     return {};
   }
-  if (is_request && std::exchange(beats_in_request_, 0) > 0) SetHoard(0);
   owes_answer_ = true;
   idle_beats_ = 0;
-  context_.on_frame(*this, std::move(frame));
+  context_.on_frame(*this, std::move(frame), std::move(permit));
   return {};
 }
 
@@ -156,6 +175,11 @@ void Link::Write() {
   const Result<bool> flushed = SendBatch();
   if (!flushed) return Close(std::unexpected(flushed.error()));
   if (!*flushed) return waiter_->WhenWritable(again);
+  if (std::exchange(has_sealed_reply_, false)) {
+    SetHoard(0);
+    permit_.reset();
+    serving_ = false;
+  }
   {
     const std::lock_guard lock(mutex_);
     writing_ = outgoing_ || !queue_.empty();
@@ -186,8 +210,7 @@ Result<bool> Link::SendBatch() {
 
     owes_answer_ = false;
     if (outgoing_->kind == FrameKind::kMessage) awaits_answer_ = true, idle_beats_ = 0;
-    if (outgoing_->kind == FrameKind::kReply) serving_ = part.size() < rest.size();
-    if (outgoing_->kind == FrameKind::kReply && !serving_) SetHoard(0), permit_.reset();
+    if (outgoing_->kind == FrameKind::kReply) has_sealed_reply_ = part.size() == rest.size();
     if (outgoing_->kind == FrameKind::kGoodbye) said_goodbye_ = true;
     if (part.size() == rest.size()) outgoing_.reset();
   }
@@ -205,8 +228,9 @@ void Link::Beat() {
     if (++idle_beats_ > context_.options.idle_beats) SayGoodbye();
   }
   if (++beats_without_progress_ > 2) permit_.reset();
-  if (!to_node() && reader_.inside_frame() && ++beats_in_request_ > 2) {
-    SetHoard(std::max(reader_.filled_bytes(), hoard().bytes));
+  if (!to_node() && reader_.inside_frame() && !awaits_request_permit_ &&
+      ++silent_beats_ > 2 * context_.options.silent_beats) {
+    return Close(Fail(ErrorKind::kUnavailable, "it fell silent in the middle of a request"));
   }
   if (!stalled && (owes_answer_ || serving_ || reader_.inside_frame())) {
     WireFrame alive{FrameKind::kAlive};

@@ -9,7 +9,7 @@
 
 #include "net/event_loop.h"
 #include "net/frame.h"
-#include "net/reply_pacer.h"
+#include "net/pacer.h"
 #include "net/tls_stream.h"
 #include "net/tls_transport.h"
 
@@ -20,10 +20,12 @@ class Link;
 // What all the links of a node share. The handlers run on the link's loop.
 struct LinkContext {
   const TransportOptions& options;
-  std::function<void(Link&, WireFrame)> on_frame;            // A node's message, or a client's request or probe.
+  // A node's message, or a client's request or probe. A large request comes with the permit under which it was read.
+  std::function<void(Link&, WireFrame, Pacer::Permit)> on_frame;
   std::function<void(Link&, const Result<>& how)> on_close;  // With an error if frames may have been lost.
   std::function<void()> on_hoard;                            // A client's link has a Hoard. On any thread.
-  ReplyPacer pacer;
+  Pacer replies;
+  std::shared_ptr<Pacer> requests;  // A request may be worked on after the transport has gone.
   std::atomic<std::size_t> queued_bytes = 0;
 };
 
@@ -42,8 +44,7 @@ class Link : public std::enable_shared_from_this<Link> {
   bool bulk() const { return bulk_; }
   bool ending() const;
 
-  // What a client makes the node keep for as long as it likes: a large reply that it has not read, or a large request
-  // that it is slow to finish.
+  // What a client makes the node keep for as long as it likes: a large reply that it has not read.
   struct Hoard {
     std::size_t bytes = 0;
     Deadline since;
@@ -69,6 +70,7 @@ class Link : public std::enable_shared_from_this<Link> {
   void SetHoard(std::size_t bytes);
 
   void Read();
+  void ReadWhenThereIsRoom();
   Result<> Receive(WireFrame frame);
   void Write();
   Result<bool> SendBatch();
@@ -92,19 +94,21 @@ class Link : public std::enable_shared_from_this<Link> {
   std::unique_ptr<TlsStream> stream_;  // Only while connected.
   std::optional<SocketWaiter> waiter_;
   Alarm alarm_;
-  FrameReader reader_;
+  FrameReader reader_{to_node() ? kMaxMessageBytes : context_.options.max_request_bytes};
   std::optional<WireFrame> outgoing_;  // Taken from the queue, and sealed up to `outgoing_sealed_`.
   std::size_t outgoing_sealed_ = 0;
   bool closed_ = false;
   bool said_goodbye_ = false;
   bool heard_goodbye_ = false;
 
-  bool serving_ = false;        // A client's request has no reply yet.
+  bool serving_ = false;        // The socket has yet to take all of the reply to a client's request.
+  bool has_sealed_reply_ = false;  // What is left of that is in `stream_`.
   bool owes_answer_ = false;    // We have received something, and sent nothing since.
   bool awaits_answer_ = false;  // The other way round.
-  ReplyPacer::Permit permit_;   // Until the reply has been sent, or has stood still for a second.
+  Pacer::Permit permit_;   // Until the reply has been sent, or has stood still for a second.
+  Pacer::Permit request_permit_;  // While a large one is being read.
+  bool awaits_request_permit_ = false;
   unsigned beats_without_progress_ = 0;
-  unsigned beats_in_request_ = 0;
   unsigned silent_beats_ = 0;
   unsigned idle_beats_ = 0;
 };

@@ -13,6 +13,9 @@ namespace tine {
 namespace {
 
 constexpr std::size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+constexpr std::size_t kReadAheadBytes = 96 << 10;
+// A chain of ours has two certificates. Parsed, one takes several times its size.
+constexpr long kMostChainBytes = 8 << 10;
 
 bool IsRejectionOfOurCertificate(int reason) {
   return reason == SSL_R_TLSV1_ALERT_UNKNOWN_CA || reason == SSL_R_SSLV3_ALERT_BAD_CERTIFICATE ||
@@ -37,6 +40,7 @@ TlsStream::TlsStream(Fd socket, const Credentials& credentials, std::optional<No
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_, bio, bio);
+  SSL_set_max_cert_list(ssl_, kMostChainBytes);
   server ? SSL_set_connect_state(ssl_) : SSL_set_accept_state(ssl_);
 }
 
@@ -74,6 +78,8 @@ Result<bool> TlsStream::Handshake() {
     return Fail(ErrorKind::kUnavailable, "{} answered in its place; check cluster.toml", CommonName(*peer));
   }
   peer_ = *std::move(peer);
+  // Not for users, who may keep thousands of connections with half a record in each.
+  if (std::holds_alternative<NodeId>(peer_)) SSL_set_default_read_buffer_len(ssl_, kReadAheadBytes);
   return true;
 }
 

@@ -1,6 +1,7 @@
 #include "net/tls_transport.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <map>
@@ -22,9 +23,16 @@ namespace {
 
 // So that whoever answers each hint of a loss by sending again does not spin.
 constexpr std::chrono::milliseconds kRedialPause{50};
-constexpr std::size_t kMaxIncomingHandshakes = 2048;
 constexpr std::size_t kFewConnections = 16;
 constexpr std::size_t kLeastHoardBytes = 64 << 20;  // Sixteen of the largest replies with blobs.
+
+// Strangers must leave most descriptors to the node.
+Lobby::Limits LobbyLimits(const TransportOptions& options) {
+  rlimit files{.rlim_cur = RLIM_INFINITY};
+  getrlimit(RLIMIT_NOFILE, &files);
+  const std::size_t waiting = std::clamp<std::size_t>(files.rlim_cur / 8, 64, 2048);
+  return {waiting, std::min(options.max_handshakes, waiting), (options.silent_beats + 1) * options.beat};
+}
 
 Result<Fd> ConnectTo(const Result<HostPort>& address) { return BeginConnect(TRY(address)); }
 
@@ -67,7 +75,7 @@ class LinkedTransport final : public TlsTransport {
  public:
   LinkedTransport(TransportOptions options, Credentials credentials, Fd listening_socket)
       : options_(std::move(options)), credentials_(std::move(credentials)), bulk_loops_(options_.bulk_threads) {
-    listener_.emplace(dial_loop_, std::move(listening_socket), [this](Fd socket) { OnSocket(std::move(socket)); });
+    listener_.emplace(dial_loop_, std::move(listening_socket), [this](Fd socket) { lobby_.Enter(std::move(socket)); });
   }
   ~LinkedTransport() override { Stop(); }
 
@@ -108,8 +116,10 @@ class LinkedTransport final : public TlsTransport {
     const std::lock_guard lock(mutex_);
     stopped_ = true;
     listener_.reset();
+    lobby_.Clear();
     routes_.clear();
-    context_.pacer.Clear();
+    context_.replies.Clear();
+    context_.requests->Clear();
     for (const auto& link : std::exchange(links_, {})) link->Discard();
   }
 
@@ -150,6 +160,10 @@ class LinkedTransport final : public TlsTransport {
 
  private:
   using RouteKey = std::pair<NodeId, bool>;  // The peer, and whether for bulk.
+  struct RequestRoom {
+    std::shared_ptr<Pacer> pacer;
+    Pacer::Permit permit;
+  };
   struct Route {
     std::shared_ptr<Link> link;
     Deadline made;
@@ -213,12 +227,11 @@ class LinkedTransport final : public TlsTransport {
               });
   }
 
-  void OnSocket(Fd socket) {
-    const Lobby::Ticket ticket = lobby_.Enter(socket);
+  void Greet(Fd socket, std::function<void()> leave) {
     Handshake(dial_loop_, options_,
               std::make_unique<TlsStream>(std::move(socket), credentials_, std::nullopt, &traffic_), std::nullopt,
-              std::bind_front(&LinkedTransport::Bans, this), [this, ticket](Result<Connection> made) {
-                lobby_.Leave(ticket);
+              std::bind_front(&LinkedTransport::Bans, this), [this, leave = std::move(leave)](Result<Connection> made) {
+                leave();
                 if (made) return made->is_http ? AdmitHttp(std::move(made->stream)) : Admit(*std::move(made));
                 spdlog::debug("turned a connection away: {}", made.error().message);
               });
@@ -251,13 +264,16 @@ class LinkedTransport final : public TlsTransport {
     }
   }
 
-  void OnFrame(Link& link, WireFrame frame) {
+  void OnFrame(Link& link, WireFrame frame, Pacer::Permit permit) {
     if (frame.kind == FrameKind::kMessage) {
       ++messages_received_;
       return Deliver(std::get<NodeId>(link.peer()), frame.channel, std::move(frame.body));
     }
     const std::weak_ptr<Link> client = link.weak_from_this();
-    const auto reply = [client](Bytes body) {
+    // The permit lasts as long as the request is worked on, though its client may have gone.
+    const auto room = std::make_shared<RequestRoom>(context_.requests, std::move(permit));
+    const auto reply = [client, room](Bytes body) {
+      room->permit.reset();
       WireFrame frame{.kind = FrameKind::kReply, .body = std::move(body)};
       if (const auto link = client.lock(); link && link->Enqueue(frame) == Link::Queued::kFull) {
         link->Abort({ErrorKind::kUnavailable, "no room for the reply"});
@@ -271,7 +287,8 @@ class LinkedTransport final : public TlsTransport {
     const auto await_room = [client](std::size_t reply_bytes, std::function<void()> begin) {
       if (const auto link = client.lock()) link->AwaitRoom(reply_bytes, std::move(begin));
     };
-    client_handler_({std::get<std::string>(link.peer()), std::move(frame.body), reply, connected, await_room});
+    client_handler_({std::get<std::string>(link.peer()), std::move(frame.body), reply, connected, await_room,
+ frame.was_too_large});
   }
 
   std::size_t MostHoardBytes() const { return std::max(options_.max_queued_bytes, kLeastHoardBytes); }
@@ -346,7 +363,7 @@ class LinkedTransport final : public TlsTransport {
   std::atomic<bool> is_banned_ = false;
   LinkContext context_{options_, std::bind_front(&LinkedTransport::OnFrame, this),
                        std::bind_front(&LinkedTransport::OnClose, this),
-                       std::bind_front(&LinkedTransport::LimitHoards, this), ReplyPacer(MostHoardBytes() / 2)};
+                       std::bind_front(&LinkedTransport::LimitHoards, this), Pacer(MostHoardBytes() / 2), std::make_shared<Pacer>(options_.max_request_bytes_at_once)};
 
   std::map<Channel, Handler> handlers_;
   std::vector<LossHandler> loss_handlers_;
@@ -361,7 +378,9 @@ class LinkedTransport final : public TlsTransport {
   EventLoop dial_loop_;
   Resolver resolver_{LookUpHost};
   std::optional<Listener> listener_;
-  Lobby lobby_{kMaxIncomingHandshakes};
+  Lobby lobby_{dial_loop_,
+               LobbyLimits(options_),
+               std::bind_front(&LinkedTransport::Greet, this)};
 
   std::mutex mutex_;
   std::vector<HostPort> nodes_ = options_.nodes;

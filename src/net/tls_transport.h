@@ -17,6 +17,8 @@ namespace tine {
 
 class BlockingStream;
 
+inline constexpr std::size_t kMaxRequestBytes = 4 << 20;
+
 // A request from a ClientConnection, which sends no other until this one is answered.
 struct ClientRequest {
   std::string user;  // From its certificate.
@@ -27,6 +29,7 @@ struct ClientRequest {
   // leave room for it; or never, if the client has gone by then.
   std::function<void(std::size_t reply_bytes, std::function<void()> begin)> await_room =
       [](std::size_t /*reply_bytes*/, const std::function<void()>& begin) { begin(); };
+  bool was_too_large = false;  // It passed `max_request_bytes`, so `bytes` were not kept.
 };
 
 struct TransportOptions {
@@ -39,6 +42,9 @@ struct TransportOptions {
   // Beyond this many, the connections to nodes that were used least recently are closed as soon as they are quiet.
   std::size_t max_node_connections = 2048;
   std::size_t max_client_connections = 2048;  // The last quarter are kept for users who have few.
+  std::size_t max_handshakes = 1024;  // At once, with those who dial. Each may take 256 KiB.
+  std::size_t max_request_bytes = kMaxRequestBytes;
+  std::size_t max_request_bytes_at_once = 256 << 20;  // Beyond this, large ones wait before they are read.
   std::size_t max_queued_bytes_per_connection = 256 << 20;
   std::size_t max_queued_bytes = 1 << 30;  // Beyond this in all, a bulk connection queues one message only.
 

@@ -13,8 +13,7 @@ namespace {
 
 constexpr std::size_t kThreads = 16;
 constexpr std::size_t kMaxQueued = 4096;
-// A request may wait for a thread, and a relayed one is copied for each node. Only a live file's reading is larger.
-constexpr std::size_t kMaxRequestBytes = 4 << 20;
+constexpr std::size_t kMostElementBytes = 16 << 20;  // Of a request, once it is decoded.
 // A thousand new connections at once take so long that all their nodes would seem silent.
 constexpr std::size_t kNodesSurveyedAtOnce = 32;
 constexpr std::chrono::hours kMostClockLead{24};  // Of a client's clock over this node's.
@@ -126,13 +125,12 @@ UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTab
       workers_(kThreads, kMaxQueued) {}
 
 void UserService::Handle(const ClientRequest& client) {
-  Result<UserRequest> any = DecodeRequest<UserRequest>(client.bytes);
-  if (!any) return client.reply(EncodeError(any.error()));
-  if (const Relay* relayed = std::get_if<Relay>(&*any);
-      client.bytes.size() > kMaxRequestBytes && !(relayed && std::holds_alternative<WatchRun>(relayed->request))) {
+  if (client.was_too_large) {
     return client.reply(
         EncodeError({ErrorKind::kBadInput, fmt::format("the request passes {} MiB", kMaxRequestBytes >> 20)}));
   }
+  Result<UserRequest> any = DecodeRequest<UserRequest>(client.bytes, kMostElementBytes);
+  if (!any) return client.reply(EncodeError(any.error()));
   Dispatch(*std::move(any), client.reply, [&]<class Request>(Request request, Respond<Request> respond) {
     if constexpr (std::is_same_v<Request, Relay>) {
       const auto* get = std::get_if<GetBlobs>(&request.request);

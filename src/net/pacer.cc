@@ -1,10 +1,10 @@
-#include "net/reply_pacer.h"
+#include "net/pacer.h"
 
 #include <algorithm>
 
 namespace tine {
 
-void ReplyPacer::Await(const std::string& user, std::size_t bytes, std::function<void(Permit)> begin,
+void Pacer::Await(const std::string& user, std::size_t bytes, std::function<void(Permit)> begin,
                        const void* asker) {
   {
     const MutexLock lock(mutex_);
@@ -13,7 +13,7 @@ void ReplyPacer::Await(const std::string& user, std::size_t bytes, std::function
   BeginThoseThatFit();
 }
 
-void ReplyPacer::Withdraw(const std::string& user, const void* asker) {
+void Pacer::Withdraw(const std::string& user, const void* asker) {
   Waiter gone;  // What it holds is freed outside the lock.
   {
     const MutexLock lock(mutex_);
@@ -28,12 +28,12 @@ void ReplyPacer::Withdraw(const std::string& user, const void* asker) {
   Release(user, 0);  // The next may be smaller.
 }
 
-void ReplyPacer::Clear() {
+void Pacer::Clear() {
   const MutexLock lock(mutex_);
   for (auto& [name, user] : users_) user.waiters.clear();
 }
 
-void ReplyPacer::BeginThoseThatFit() {
+void Pacer::BeginThoseThatFit() {
   while (true) {
     Waiter next;
     std::string name;
@@ -54,7 +54,7 @@ void ReplyPacer::BeginThoseThatFit() {
   }
 }
 
-void ReplyPacer::Release(const std::string& user, std::size_t bytes) {
+void Pacer::Release(const std::string& user, std::size_t bytes) {
   {
     const MutexLock lock(mutex_);
     bytes_ -= bytes;

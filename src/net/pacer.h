@@ -10,14 +10,14 @@
 
 namespace tine {
 
-// Makes requests for large replies wait until earlier ones have been sent. Otherwise a crowd of clients that all read
-// as fast as they can would pass the bound on unread replies, and be hung up on. Thread-safe.
-class ReplyPacer {
+// Makes clients' large requests, or those for large replies, wait until earlier ones are done with. So a crowd of them
+// keeps within a bound, and nobody is hung up on. Thread-safe.
+class Pacer {
  public:
   // Its bytes count until the last copy is gone.
   using Permit = std::shared_ptr<void>;
 
-  explicit ReplyPacer(std::size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+  explicit Pacer(std::size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
 
   // Calls `begin`, which must not block, now or when a Permit goes. The user who has least goes first, and one who has
   // none never waits.

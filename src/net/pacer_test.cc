@@ -1,4 +1,4 @@
-#include "net/reply_pacer.h"
+#include "net/pacer.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
@@ -8,18 +8,18 @@ namespace {
 
 using testing::ElementsAre;
 
-TEST(ReplyPacer, RequestsWaitForRoomButNoUserWaitsForAnothers) {
-  ReplyPacer pacer(/*capacity_bytes=*/20);
+TEST(Pacer, RequestsWaitForRoomButNoUserWaitsForAnothers) {
+  Pacer pacer(/*capacity_bytes=*/20);
   std::vector<std::string> begun;
-  std::deque<ReplyPacer::Permit> permits;
+  std::deque<Pacer::Permit> permits;
   const auto ask = [&](const std::string& user) {
-    pacer.Await(user, 10, [&, user](ReplyPacer::Permit permit) {
+    pacer.Await(user, 10, [&, user](Pacer::Permit permit) {
       begun.push_back(user);
       permits.push_back(std::move(permit));
     });
   };
   const auto finish_oldest = [&] {
-    const ReplyPacer::Permit oldest = std::move(permits.front());
+    const Pacer::Permit oldest = std::move(permits.front());
     permits.pop_front();
   };
   for (const char* user : {"ann", "ann", "ann", "ann", "bob"}) ask(user);
