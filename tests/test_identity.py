@@ -8,6 +8,7 @@ import shutil
 import ssl
 import subprocess
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -258,14 +259,17 @@ def test_etcd_serves_a_node_whose_descriptors_it_may_not_open(tmp_path):
                 running.kill()
 
 
-@pytest.mark.xfail(reason="S8: etcd checks a certificate only when a connection is made", strict=False)
 def test_etcd_hangs_up_on_a_node_that_has_been_removed(start_cluster):
     cluster = start_cluster(4, *SMALL)
-    with wire.dial(etcd_ports(cluster)[0], wire.identity_in(cluster.dir / "nodes/n3")) as connection:
-        assert is_served(connection)
-        cluster.check("cluster", "remove", "--node", "n3")
-        wait_until(lambda: not ports_open_to(cluster, "n3"), "every member has heard", timeout_s=30)
-        assert not is_served(connection)
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(1) as administrator:
+        kept = [stack.enter_context(wire.dial(port, wire.identity_in(cluster.dir / "nodes/n3"))) for port in etcd_ports(cluster)]
+        assert all(map(is_served, kept))
+        removal = administrator.submit(cluster.check, "cluster", "remove", "--node", "n3")
+        # All are asked each time, since etcd itself closes an idle connection to its peers' port.
+        wait_until(lambda: not any([is_served(one) for one in kept]), "every member has hung up")
+        removal.result()
+    assert not ports_open_to(cluster, "n3")
+    assert cluster.run(HELLO).code == 0
 
 
 @pytest.mark.xfail(reason="L10: a host that is put back whole knows only what it knew then", strict=True)

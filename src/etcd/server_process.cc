@@ -72,6 +72,11 @@ Fd BorrowWriter(const Process& process, const fs::path& file) {
   return {};
 }
 
+off_t SizeOf(int descriptor) {
+  struct stat status{};
+  return fstat(descriptor, &status) == 0 ? status.st_size : 0;
+}
+
 std::string InitialCluster(const Bootstrap& bootstrap) {
   std::vector<std::string> peers;
   peers.reserve(bootstrap.peer_urls.size());
@@ -120,6 +125,7 @@ Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
   std::error_code absent;
   const std::uintmax_t output_bytes = fs::file_size(output_file(), absent);
   earlier_output_bytes_ = absent ? 0 : output_bytes;
+  const off_t revoked_bytes = SizeOf(options_.revocation_list);
   running_ = std::make_unique<Running>(TRY(Process::Start({.arguments = Arguments(bootstrap),
                                                            .environment = std::vector<std::string>{"GOMAXPROCS=4"},
                                                            .log = output_file(),
@@ -135,10 +141,14 @@ Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
   });
   running_->space_keeper = StartThread([own = options_.own(), credentials = options_.credentials](
                                            const std::stop_token& stop) { KeepSpace(stop, own, credentials); });
-  running_->doorkeeper =
-      StartThread([&running = *running_, port = options_.own().client.port](const std::stop_token& stop) {
-        TurnStrangersAway(stop, running.process, port);
-      });
+  running_->doorkeeper = StartThread([&running = *running_, own = options_.own(), list = options_.revocation_list,
+                                      revoked_bytes](const std::stop_token& stop) {
+    off_t seen = revoked_bytes;
+    TurnStrangersAway(stop, running.process, own, [&] {
+      const off_t now = SizeOf(list);
+      return std::exchange(seen, now) < now;
+    });
+  });
   return {};
 }
 

@@ -26,7 +26,7 @@ struct MemberOptions {
   std::filesystem::path folder;
   Credentials credentials;
   std::uint64_t generation = 0;  // Of the configuration that lists `members`.
-  int revocation_list = -1;      // A descriptor. etcd refuses the certificates that it lists.
+  int revocation_list = -1;      // A descriptor. etcd refuses the certificates that it lists. It only grows.
 
   const MemberAddress& own() const { return members[self]; }
 };

@@ -7,6 +7,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstring>
+#include <set>
 
 #include "etcd/pause.h"
 
@@ -55,10 +57,44 @@ std::vector<int> ListDescriptors(const Process& etcd) {
   return descriptors;
 }
 
+// The address of one end of a connection, in binary. Empty for anything else.
+std::string EndOf(const Fd& socket, int (*get_name)(int, sockaddr*, socklen_t*)) {
+  sockaddr_in6 address{};
+  socklen_t size = sizeof address;
+  if (get_name(socket.get(), reinterpret_cast<sockaddr*>(&address), &size) != 0) return {};
+  if (address.sin6_family != AF_INET && address.sin6_family != AF_INET6) return {};
+  return {reinterpret_cast<const char*>(&address), size};
+}
+
+bool HasPort(const std::string& end, std::uint16_t port) {
+  const std::uint16_t wanted = htons(port);
+  return !end.empty() && std::memcmp(&end[offsetof(sockaddr_in6, sin6_port)], &wanted, sizeof wanted) == 0;
+}
+
+// But for the connection by which etcd's gateway reaches etcd itself.
+void HangUpOnAll(const Process& etcd, const MemberAddress& member) {
+  const std::vector<int> descriptors = ListDescriptors(etcd);
+  std::set<std::pair<std::string, std::string>> connections;
+  for (const int descriptor : descriptors) {
+    const Fd socket = Borrow(etcd, descriptor);
+    connections.emplace(EndOf(socket, getsockname), EndOf(socket, getpeername));
+  }
+  for (const int descriptor : descriptors) {
+    const Fd socket = Borrow(etcd, descriptor);
+    const std::string own = EndOf(socket, getsockname);
+    const std::string peer = EndOf(socket, getpeername);
+    const bool was_accepted = !peer.empty() && (HasPort(own, member.client.port) || HasPort(own, member.peer.port));
+    if (was_accepted && !connections.contains({peer, own})) shutdown(socket.get(), SHUT_RDWR);
+  }
+}
+
 }  // namespace
 
-void TurnStrangersAway(const std::stop_token& stop, const Process& etcd, std::uint16_t port) {
+void TurnStrangersAway(const std::stop_token& stop, const Process& etcd, const MemberAddress& member,
+                       const std::function<bool()>& has_revoked_more) {
+  const std::uint16_t port = member.client.port;
   while (PauseUntil(After(kInterval), stop)) {
+    if (has_revoked_more()) HangUpOnAll(etcd, member);
     const std::vector<int> descriptors = ListDescriptors(etcd);
     if (descriptors.size() <= kMostStrangers) continue;
     std::vector<Stranger> strangers;
