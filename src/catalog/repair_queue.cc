@@ -49,18 +49,58 @@ class RepairQueue::Batch {
   std::set<Hash> files_;
 };
 
+RepairQueue::Urgency RepairQueue::UrgencyOf(const RunEntry& entry, const ClusterView& view, Covered& covered) {
+  // If it is forgotten, one more run stands for each shared file.
+  constexpr std::size_t kMostCovered = 1 << 16;
+  if (covered.size() >= kMostCovered) covered.clear();
+  Urgency urgency;
+  for (const Part& part : entry.parts) {
+    const Copies copies = CopiesOf(part, view);
+    urgency.any = std::min(urgency.any, copies);
+    if (copies < Urgency().own && covered.insert(HashValues("copies", part.file.root, NodesOf(part.holders))).second) {
+      urgency.own = std::min(urgency.own, copies);
+    }
+  }
+  return urgency;
+}
+
+bool RepairQueue::IsPutOff(RunId run, Time now) const {
+  const auto failed = failed_.find(run);
+  return failed != failed_.end() && now < failed->second.not_before;
+}
+
+bool RepairQueue::Shortlist::Add(const RunEntry& entry) {
+  // An attempt holds several copies of the entry, each a few times as large as it is when encoded.
+  const std::uint64_t bytes = (2 << 10) + 12 * EncodeEntry(entry).size();
+  ++count_;
+  bytes_ += bytes;
+  if (!queue_.IsPutOff(entry.id, now_)) candidates_.push_back({UrgencyOf(entry, view_, covered_), entry.id, bytes});
+  return bytes_ <= memory_bytes_;
+}
+
+std::optional<std::vector<RunId>> RepairQueue::Shortlist::Choose() {
+  if (bytes_ <= memory_bytes_) return std::nullopt;
+  std::ranges::sort(candidates_);
+  std::vector<RunId> runs;
+  for (std::uint64_t bytes = 0; const Candidate& candidate : candidates_) {
+    if (bytes >= memory_bytes_) break;
+    bytes += candidate.bytes;
+    runs.push_back(candidate.run);
+  }
+  return runs;
+}
+
 std::size_t RepairQueue::Plan(std::span<const StoredEntry> runs, const ClusterView& view, const std::set<NodeId>& lost,
-                              Time now) {
+                              Time now, bool are_only_some) {
   std::map<RunId, Attempt> earlier = std::exchange(attempts_, {});
   std::vector<std::pair<Urgency, RunId>> ranking;
   std::set<RunId> needy;
-  std::set<std::pair<Hash, std::vector<NodeId>>> covered;
+  Covered covered;
   for (const StoredEntry& stored : runs) {
     const RunEntry& entry = stored.entry;
     if (!NeedsRepair(entry, view, lost)) continue;
     needy.insert(entry.id);
-    if (const auto failed = failed_.find(entry.id); failed != failed_.end() && now < failed->second.not_before)
-      continue;
+    if (IsPutOff(entry.id, now)) continue;
     if (auto kept = earlier.extract(entry.id); kept && kept.mapped().repair.before().revision == stored.revision) {
       attempts_.insert(std::move(kept));
     } else {
@@ -69,15 +109,9 @@ std::size_t RepairQueue::Plan(std::span<const StoredEntry> runs, const ClusterVi
     Attempt& attempt = attempts_.at(entry.id);
     attempt.bytes = BytesInDoubt(entry, view);
     attempt.repair.Step(view);
-    Urgency urgency;
-    for (const Part& part : entry.parts) {
-      const Copies copies = CopiesOf(part, view);
-      urgency.any = std::min(urgency.any, copies);
-      if (covered.emplace(part.file.root, NodesOf(part.holders)).second) urgency.own = std::min(urgency.own, copies);
-    }
-    ranking.emplace_back(urgency, entry.id);
+    ranking.emplace_back(UrgencyOf(entry, view, covered), entry.id);
   }
-  std::erase_if(failed_, [&](const auto& failed) { return !needy.contains(failed.first); });
+  if (!are_only_some) std::erase_if(failed_, [&](const auto& failed) { return !needy.contains(failed.first); });
   std::ranges::sort(ranking);
   order_.clear();
   for (const auto& [urgency, run] : ranking) order_.push_back(run);

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 #include <span>
+#include <unordered_set>
 
 #include "catalog/run_repair.h"
 #include "catalog/upkeep.h"
@@ -26,9 +27,13 @@ class RepairQueue {
     MendRuns request;
   };
 
+  // Sees a listing go by. If the runs that need repair are too many to hold, it chooses the most urgent.
+  class Shortlist;
+
   // Takes on those of `runs` that need repair, drops all others, and returns how many there are. That includes those
-  // that are put off.
-  std::size_t Plan(std::span<const StoredEntry> runs, const ClusterView& view, const std::set<NodeId>& lost, Time now);
+  // that are put off. If `runs` are only some, it remembers which of the others are put off.
+  std::size_t Plan(std::span<const StoredEntry> runs, const ClusterView& view, const std::set<NodeId>& lost, Time now,
+                   bool are_only_some = false);
   // Each is to end with OnReply.
   std::vector<Message> TakeMessages();
   void OnReply(MessageId message, const Result<MendRuns::Reply>& reply, const ClusterView& view);
@@ -47,6 +52,10 @@ class RepairQueue {
     Copies any{kCopies, kCopies};
     auto operator<=>(const Urgency&) const = default;
   };
+  using Covered = std::unordered_set<Hash>;  // Each stands for a file and its holders.
+  static Urgency UrgencyOf(const RunEntry& entry, const ClusterView& view, Covered& covered);
+  bool IsPutOff(RunId run, Time now) const;
+
   struct Attempt {
     RunRepair repair;
     std::uint64_t number;  // So that a reply to an attempt that was dropped is not taken for the next one's.
@@ -69,6 +78,35 @@ class RepairQueue {
   std::map<NodeId, std::size_t> unanswered_;
   std::map<RunId, Failed> failed_;
   std::uint64_t numbers_ = 0;
+};
+
+class RepairQueue::Shortlist {
+ public:
+  Shortlist(const RepairQueue& queue, const ClusterView& view, std::uint64_t memory_bytes, Time now)
+      : queue_(queue), view_(view), memory_bytes_(memory_bytes), now_(now) {}
+
+  // For a run that needs repair. Returns whether all so far fit.
+  bool Add(const RunEntry& entry);
+  std::size_t count() const { return count_; }
+  // Nothing if all fit. Otherwise as many as do, and at least one, of those that are not put off.
+  std::optional<std::vector<RunId>> Choose();
+
+ private:
+  struct Candidate {
+    Urgency urgency;
+    RunId run;
+    std::uint64_t bytes;
+    auto operator<=>(const Candidate&) const = default;
+  };
+
+  const RepairQueue& queue_;
+  const ClusterView& view_;
+  const std::uint64_t memory_bytes_;
+  const Time now_;
+  std::size_t count_ = 0;
+  std::uint64_t bytes_ = 0;
+  Covered covered_;
+  std::vector<Candidate> candidates_;
 };
 
 }  // namespace tine

@@ -202,5 +202,22 @@ TEST_F(RepairQueueTest, AReplyAboutAnEntryThatHasSinceChangedDoesNotCount) {
   EXPECT_THAT(Finished(), SizeIs(1));
 }
 
+TEST_F(RepairQueueTest, OfMoreRunsThanFitInMemoryTheMostUrgentAreChosenAndTheRestGetTheirTurn) {
+  for (std::uint64_t run = 0; run < 1000; ++run) Add(run, {0, 3, 4}, FileNamed(std::to_string(run)));
+  Add(1000, {0, 1, 3}, FileNamed("last copy"));
+  const auto choose = [&](std::uint64_t memory_bytes) {
+    RepairQueue::Shortlist list(queue_, view_, memory_bytes, {});
+    for (const StoredEntry& run : runs_) list.Add(run.entry);
+    EXPECT_EQ(list.count(), runs_.size());
+    return list.Choose();
+  };
+  EXPECT_EQ(choose(1 << 30), std::nullopt);
+  EXPECT_THAT(choose(1).value(), ElementsAre(RunId{1000}));
+  EXPECT_THAT(choose(256 << 10).value(), SizeIs(AllOf(testing::Gt(10), testing::Lt(128))));
+  queue_.PutOff(RunId{1000}, {});
+  queue_.Plan({}, view_, lost_, {}, /*are_only_some=*/true);
+  EXPECT_THAT(choose(1).value(), ElementsAre(RunId{0}));
+}
+
 }  // namespace
 }  // namespace tine

@@ -159,6 +159,15 @@ Result<std::vector<StoredEntry>> RunTable::Read(std::span<const RunId> runs) {
   return entries;
 }
 
+Result<> RunTable::ReadEach(std::span<const RunId> runs, const std::function<Result<bool>(const StoredEntry&)>& visit) {
+  for (std::size_t first = 0; first < runs.size(); first += kReadsPerTransaction) {
+    for (const StoredEntry& stored : TRY(Read(runs.subspan(first, std::min(kReadsPerTransaction, runs.size() - first))))) {
+      if (!TRY(visit(stored))) return {};
+    }
+  }
+  return {};
+}
+
 Result<std::vector<StoredEntry>> RunTable::List(std::span<const unsigned> shards, Scope scope,
                                                 std::set<RunId>* left_out, const Filter& filter) {
   std::vector<std::string> prefixes;

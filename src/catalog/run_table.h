@@ -40,6 +40,8 @@ class RunTable {
   Result<StoredEntry> Read(RunId run);
   // The same, in order, for those that can be read.
   Result<std::vector<StoredEntry>> Read(std::span<const RunId> runs);
+  // The same for any number, of which only a few are in memory at a time. It ends early if `visit` returns false.
+  Result<> ReadEach(std::span<const RunId> runs, const std::function<Result<bool>(const StoredEntry&)>& visit);
   // The runs whose entries may have been left out are added to `left_out`.
   Result<std::vector<StoredEntry>> List(std::span<const unsigned> shards, Scope scope,
                                         std::set<RunId>* left_out = nullptr, const Filter& filter = {});

@@ -126,16 +126,20 @@ Result<> Collector::ReviewDue() {
     for (const RunId run : TRY(catalog_.holdings.List())) runs.insert(run);
     for (const LogName& log : logs) runs.insert(log.run);
   }
-  for (const StoredEntry& current : TRY(catalog_.table.Read(std::vector(runs.begin(), runs.end())))) {
-    if (!census_taker_.has_reported()) {
-      lock.lock();
-      next_full_review_ = {};
-      return {};
-    }
+  bool is_too_early = false;
+  TRY(catalog_.table.ReadEach(std::vector(runs.begin(), runs.end()), [&](const StoredEntry& current) -> Result<bool> {
+    is_too_early = !census_taker_.has_reported();
+    if (is_too_early) return false;
     const Result<> reviewed = Review(current, logs);
     if (!reviewed && reviewed.error().kind != ErrorKind::kNotFound) {
       spdlog::warn("run {}: cannot review it: {}", ToString(current.entry.id), reviewed.error().message);
     }
+    return true;
+  }));
+  if (is_too_early) {
+    lock.lock();
+    next_full_review_ = {};
+    return {};
   }
   mend_entries();
   lock.lock();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "memory/budget.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -32,15 +33,6 @@ void Complain(RunTable& table, const RunRepair& repair) {
   if (!repair.file_lost()) return spdlog::debug("run {}: cannot repair it yet: {}", ToString(run), repair.trouble());
   const Result<StoredEntry> current = table.Read(run);
   if (current && current->revision == repair.before().revision) ReportLoss(run);
-}
-
-// Not those of a shard for which it only stands in, so that the nodes' counts add up to the cluster's.
-std::int64_t CountShort(std::span<const StoredEntry> runs, const ClusterView& view, NodeId self) {
-  const std::vector<unsigned> own = runs.empty() ? std::vector<unsigned>() : StewardedShards(view, self);
-  return std::ranges::count_if(runs, [&](const StoredEntry& run) {
-    return std::ranges::count(own, std::to_underlying(run.entry.id) % RunTable::kShards) > 0 &&
-           IsShortOfCopies(run.entry, view);
-  });
 }
 
 }  // namespace
@@ -93,15 +85,25 @@ std::chrono::nanoseconds Repairer::Survey() {
   const bool is_on_call = !seniors.empty() && !Passed(vigilant_until_);
   if (is_on_call) catalog_.peers.Tell(seniors, Ping());  // Which is how silence is found.
   Result<std::vector<StoredEntry>> runs;
+  if (changed) queue_.ForgetFailures();
+  // An eighth of --memory.
+  RepairQueue::Shortlist needy(queue_, *view, 32 * BufferBytes(32 << 20), After(0s));
+  // Not those of a shard for which it only stands in, so that the nodes' counts add up to the cluster's.
+  const std::vector<unsigned> own = shards.empty() ? shards : StewardedShards(*view, catalog_.peers.self());
+  std::int64_t short_runs = 0;
   const auto is_wanting = [&](const RunEntry& entry) {
-    return NeedsRepair(entry, *view, lost) || IsShortOfCopies(entry, *view);
+    short_runs += std::ranges::count(own, std::to_underlying(entry.id) % RunTable::kShards) > 0 &&
+                  IsShortOfCopies(entry, *view);
+    return NeedsRepair(entry, *view, lost) && needy.Add(entry);
   };
   if (!shards.empty()) runs = catalog_.table.List(shards, RunTable::Scope::kAll, nullptr, is_wanting);
+  const std::optional<std::vector<RunId>> chosen = runs ? needy.Choose() : std::nullopt;
+  if (chosen) runs = catalog_.table.Read(*chosen);
 
-  short_runs_ = runs ? CountShort(*runs, *view, catalog_.peers.self()) : -1;
-  if (changed) queue_.ForgetFailures();
+  short_runs_ = runs ? short_runs : -1;
   if (!runs) return kBusyInterval;
-  backlog_ = queue_.Plan(*runs, *view, lost, After(0s));
+  queue_.Plan(*runs, *view, lost, After(0s), /*are_only_some=*/chosen.has_value());
+  backlog_ = needy.count();
   if (shards.empty() && !is_on_call) return 1h;
   if (backlog_ > 0 || !Passed(vigilant_until_)) return kBusyInterval;
   return view->slow.empty() ? kQuietInterval : kSlownessGrace;

@@ -187,11 +187,14 @@ Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog, const
   return entries;
 }
 
-Result<std::vector<RunSummary>> ListSummaries(const Catalog& catalog) {
+Result<Bytes> EncodeSummaries(const Catalog& catalog) {
   const Census census = TRY(catalog.census.ReadComplete());
-  std::vector<RunSummary> runs;
+  Bytes runs;
+  std::size_t count = 0;
   const auto add = [&](const RunEntry& entry) {
-    if (!entry.removed() && !entry.spec.excerpt) runs.push_back(entry.Summary());
+    if (entry.removed() || entry.spec.excerpt) return;
+    Append(runs, Encode(entry.Summary()));
+    ++count;
   };
   const auto needs_closer_look = [&](const RunEntry& entry) {
     if (entry.stage == RunStage::kRecorded || catalog.census.IsInDoubt(entry)) return true;
@@ -203,6 +206,8 @@ Result<std::vector<RunSummary>> ListSummaries(const Catalog& catalog) {
     add(TRY(ConfirmRecorded(catalog, stored)));
   }
   if (catalog.census.era() != census.era) return Fail(ErrorKind::kUnavailable, "etcd has just gone back; try again");
+  const Bytes head = EncodeReply(Result<std::size_t>(count));  // A list is its length, and then its elements.
+  runs.insert(runs.begin(), head.begin(), head.end());
   return runs;
 }
 

@@ -137,6 +137,8 @@ void UserService::Handle(const ClientRequest& client) {
       if (get == nullptr) return PassOn(client.user, std::move(request), respond);
       client.await_room(get->hashes.size() * kChunkBytes,
                         [this, user = client.user, request, respond] { PassOn(user, request, respond); });
+    } else if constexpr (std::is_same_v<Request, ListRuns>) {
+      AwaitListing(client);
     } else {
       RespondFrom(workers_, std::move(respond),
                   [this, user = client.user, connected = client.connected,
@@ -292,8 +294,33 @@ Result<RunEntry> UserService::Serve(const std::string& /*user*/, FindRun request
   return entry;
 }
 
-Result<std::vector<RunSummary>> UserService::Serve(const std::string& /*user*/, ListRuns /*request*/) {
-  return ListSummaries(catalog_);
+// A listing grows with the number of runs, so there is one at a time. It serves all who had asked when it began.
+void UserService::AwaitListing(const ClientRequest& client) {
+  {
+    const MutexLock lock(mutex_);
+    if (awaiting_listing_.size() >= kMaxQueued) {
+      std::erase_if(awaiting_listing_, [](const ClientRequest& other) { return !other.connected(); });
+    }
+    awaiting_listing_.push_back(client);
+    if (awaiting_listing_.size() > 1) return;
+  }
+  lister_.Post([this] { List(); });
+}
+
+void UserService::List() {
+  std::vector<ClientRequest> clients;
+  {
+    const MutexLock lock(mutex_);
+    clients.swap(awaiting_listing_);
+  }
+  std::erase_if(clients, [](const ClientRequest& client) { return !client.connected(); });
+  if (clients.empty()) return;
+  Result<Bytes> runs = EncodeSummaries(catalog_);
+  if (!runs && runs.error().kind == ErrorKind::kCancelled) runs.error().kind = ErrorKind::kUnavailable;
+  const auto reply = std::make_shared<const Bytes>(runs ? *std::move(runs) : EncodeError(runs.error()));
+  for (const ClientRequest& client : clients) {
+    client.await_room(reply->size(), [reply, send = client.reply] { send(*reply); });
+  }
 }
 
 Result<etcd::Revision> UserService::Serve(const std::string& /*user*/, ReadWeightsRevision /*request*/) {

@@ -31,12 +31,13 @@ class UserService {
 
  private:
   void PassOn(const std::string& user, Relay relay, const Respond<Relay>& respond);
+  void AwaitListing(const ClientRequest& client);
+  void List();
 
   Result<std::vector<Member>> Serve(const std::string& user, const PlaceFile& request);
   Result<etcd::Era> Serve(const std::string& user, ReadEra request);
   Result<RunEntry> Serve(const std::string& user, SubmitRun request);
   Result<RunEntry> Serve(const std::string& user, FindRun request);
-  Result<std::vector<RunSummary>> Serve(const std::string& user, ListRuns request);
   Result<SurveyNodes::Reply> Serve(const std::string& user, SurveyNodes request);
   Result<Done> Serve(const std::string& user, StopRun request);
   Result<ListBin::Reply> Serve(const std::string& user, ListBin request);
@@ -65,7 +66,9 @@ class UserService {
   ShortRunCounter short_runs_{[this](const RunTable::Filter& filter) { return ListDespiteDamage(catalog_, filter); }};
   Mutex mutex_;
   std::map<etcd::Era, Deadline> first_era_waits_ GUARDED_BY(mutex_);
+  std::vector<ClientRequest> awaiting_listing_ GUARDED_BY(mutex_);
   WorkerPool workers_;
+  WorkerPool lister_{1};
 };
 
 }  // namespace tine

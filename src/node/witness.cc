@@ -189,25 +189,25 @@ Result<> Witness::CompareVaultWithEtcd() {
     if (held.stage != RunStage::kSettled) return false;
     return Judge(catalog_.peers.self(), held, current) == Verdict::kRestore || Contradicts(current.entry, held);
   };
-  for (const StoredEntry& read : TRY(unproved_table_.Read(TRY(catalog_.holdings.List())))) {
+  TRY(unproved_table_.ReadEach(TRY(catalog_.holdings.List()), [&](const StoredEntry& read) -> Result<bool> {
     // Another thread has opened an era meanwhile, so the leads are at work again, and make their own writes.
-    if (store_.Check()) break;
+    if (store_.Check()) return false;
     const Result<Holdings::Held> held = catalog_.holdings.Find(read.entry.id);
     if (!held && held.error().kind == ErrorKind::kUnavailable) return std::unexpected(held.error());
-    if (!held) continue;
+    if (!held) return true;
     if (held->entry.era() == era && IsNextWrite(catalog_.peers.self(), held->entry, read)) {
       // Nobody can tell whether etcd has forgotten this write or never had it, and either way it may be made now.
       RunEntry proposed = held->entry;
       proposed.ForgetProofs();  // The other holders may never have had the files.
       TRY(unproved_table_.Replace({{std::move(proposed), read.revision}}));
-      continue;
+      return true;
     }
     // It is read again, since it may have been settled only just now.
-    if (!is_missed(held->entry, read) || !is_missed(held->entry, TRY(unproved_table_.Read(read.entry.id)))) continue;
+    if (!is_missed(held->entry, read) || !is_missed(held->entry, TRY(unproved_table_.Read(read.entry.id)))) return true;
     spdlog::warn("run {}: its result is kept here, but etcd has forgotten that", ToString(read.entry.id));
     eras_.End(era);
-    break;
-  }
+    return false;
+  }));
   TRY(Touch());
   return {};
 }
