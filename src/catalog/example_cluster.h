@@ -28,7 +28,7 @@ inline RunEntry AnsweredRun(RunStage stage) {
   return {.id = RunId{7},
           .version = 3,
           .stage = stage,
-          .parts = {{FileNamed("program")}, {FileNamed("results"), true}},
+          .parts = {{FileNamed("program")}, {FileNamed("results"), PartRole::kResults}},
           .status = RunStatus::kOk};
 }
 

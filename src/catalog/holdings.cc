@@ -61,7 +61,7 @@ Result<std::vector<FileRef>> Holdings::ShareOf(const RunEntry& entry) {
   for (const Part& part : entry.parts) {
     if (std::ranges::count(part.holders, self_, &Member::node) == 0) continue;
     std::unique_lock lock(large_record_mutex_, std::defer_lock);
-    if (part.is_results && part.file.size > kMostSmallRecordBytes) lock.lock();
+    if (part.is_results() && part.file.size > kMostSmallRecordBytes) lock.lock();
     Result<std::vector<FileRef>> listed = ListFiles(part, vault_);
     if (const Result<> sound = vault_.state(); !sound) return Refusal(sound.error());
     if (!listed && listed.error().kind == ErrorKind::kNotFound) listed = std::vector{part.file};

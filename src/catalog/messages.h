@@ -312,7 +312,7 @@ struct SubmitRun {
     Part results;
     Gist gist;
     TINE_FIELDS(status, results, gist)
-    bool Valid() const { return IsFinished(status) && results.is_results; }
+    bool Valid() const { return IsFinished(status) && results.is_results(); }
   };
 
   RunId run{};

@@ -1,5 +1,7 @@
 #include "catalog/proposal.h"
 
+#include "catalog/job_parts.h"
+
 namespace tine {
 namespace {
 
@@ -8,7 +10,8 @@ namespace {
 constexpr unsigned kMaxCopiesPerNode = 8;
 
 PlacementKey KeyOfPart(const RunEntry& entry, const Part& part) {
-  return part.is_results ? KeyOf(entry.id) : KeyOf(part.file);
+  if (part.is_group()) return KeyOf(LandmarkOf(part.role));
+  return part.role == PartRole::kFile ? KeyOf(part.file) : KeyOf(entry.id);
 }
 
 bool IsAsGood(std::span<const Member> holders, std::span<const Member> than, const ClusterView& view) {

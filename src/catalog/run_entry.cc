@@ -24,7 +24,7 @@ Result<SavedResults> SavedResults::Load(BlobSource& source, const FileRef& file)
 Result<FileRef> SavedResults::Save(BlobSink& sink) const { return WriteFile(sink, Encode(kFormatVersion, *this)); }
 
 Result<Part> Part::OfResults(const FileRef& file, BlobSource& source) {
-  Part part{.file = file, .is_results = true};
+  Part part{.file = file, .role = PartRole::kResults};
   for (const FileRef& named : TRY(ListFiles(part, source))) part.named_bytes += named == file ? 0 : named.size;
   return part;
 }
@@ -47,7 +47,7 @@ bool RunEntry::acknowledged() const {
 std::vector<NodeId> RunEntry::Holders() const {
   std::vector<Part> sorted = parts;
   std::ranges::sort(sorted, std::greater(),
-                    [](const Part& part) { return std::tie(part.is_results, part.file.size, part.file.root); });
+                    [](const Part& part) { return std::tuple(part.is_results(), part.bytes(), part.file.root); });
   std::vector<NodeId> nodes;
   std::set<NodeId> seen;
   for (const Part& part : sorted) {
@@ -114,7 +114,12 @@ Bytes EncodeEntry(const RunEntry& entry) { return Encode(kFormatVersion, entry);
 Result<RunEntry> DecodeEntry(ByteView bytes) { return DecodeVersioned<RunEntry>(bytes, "a run's entry"); }
 
 Result<std::vector<FileRef>> ListFiles(const Part& part, BlobSource& source) {
-  if (!part.is_results) return std::vector{part.file};
+  if (part.is_group()) {
+    auto files = TRY(Decode<std::vector<FileRef>>(TRY(FileReader(source, part.file).ReadAll()), "a list of inputs"));
+    files.push_back(part.file);
+    return files;
+  }
+  if (!part.is_results()) return std::vector{part.file};
   SavedResults results = TRY(SavedResults::Load(source, part.file));
   std::vector<FileRef> files = Manifest{.record = std::move(results.record), .input_log = results.input_log}.Files();
   files.push_back(part.file);

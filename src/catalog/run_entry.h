@@ -22,18 +22,31 @@ enum class RunStage : std::uint8_t {
   kLast = kRemoved,
 };
 
-// Files that are kept together: the program, an input or a given log; or else the run's results.
+// What a part's file holds.
+enum class PartRole : std::uint8_t {
+  kFile,        // The program, an input or a given log.
+  kResults,     // A SavedResults. The part includes all that this names.
+  kJob,         // A JobSpec that is too large for the entry.
+  kFirstGroup,  // From here on: a list of inputs, which the part includes.
+  kLast = kFirstGroup + 63,
+};
+
+// Files that are kept together.
 struct Part {
   FileRef file;
-  bool is_results = false;  // `file` holds an encoded SavedResults, and the part includes all that this names.
+  PartRole role = PartRole::kFile;
   std::vector<Member> holders;
-  std::uint64_t named_bytes = 0;  // Of the other files of the results. It only sizes batches and time limits.
-  TINE_FIELDS(file, is_results, holders, named_bytes)
+  std::uint64_t named_bytes = 0;  // Of its other files. It only sizes batches and time limits.
+  TINE_FIELDS(file, role, holders, named_bytes)
   bool operator==(const Part&) const = default;
 
   // With no holders yet. `file` holds a SavedResults.
   static Result<Part> OfResults(const FileRef& file, BlobSource& source);
+  bool is_results() const { return role == PartRole::kResults; }
+  bool is_group() const { return role >= PartRole::kFirstGroup; }
   std::uint64_t bytes() const { return file.size + named_bytes; }
+  // A list takes a hash at least for each file that it names.
+  std::uint64_t most_files() const { return 1 + (is_results() || is_group() ? file.size / sizeof(Hash) : 0); }
   // False if some holder is only a place to look. No other node may then let go of its copy.
   bool is_proved() const { return std::ranges::count(holders, kUnproven, &Member::incarnation) == 0; }
 };
@@ -80,7 +93,7 @@ struct RunEntry {
   RunId id{};
   std::uint64_t version = 0;  // Rises with each write, and outlives the loss of etcd. Its top half is era().
   RunStage stage = RunStage::kOpen;
-  RunSpec spec;
+  RunSpec spec;  // See LoadJob.
   std::vector<Part> parts;
 
   Member lead;  // Who is to bring it to kSettled.
@@ -114,7 +127,7 @@ struct RunEntry {
   // Also if neither has any.
   bool HasResultsOf(const RunEntry& other) const;
   bool acknowledged() const;
-  // Each once: those of the results, then those of larger files before those of smaller ones.
+  // Each once: those of the results, then those of larger parts before those of smaller ones.
   std::vector<NodeId> Holders() const;
   // Those, and then the node that has the trail.
   std::vector<NodeId> Keepers() const;
@@ -149,7 +162,7 @@ struct StoredEntry {
 Bytes EncodeEntry(const RunEntry& entry);
 Result<RunEntry> DecodeEntry(ByteView bytes);
 
-// The files of a part. For the results, this reads `part.file`.
+// The files of a part. For the results or a group, this reads `part.file`.
 Result<std::vector<FileRef>> ListFiles(const Part& part, BlobSource& source);
 
 }  // namespace tine

@@ -105,7 +105,7 @@ bool NeedsRepair(const RunEntry& entry, const ClusterView& view, const std::set<
 
 bool GiveUpParts(RunEntry& entry) {
   if (entry.stage != RunStage::kSettled || IsAnswer(entry.status)) return false;
-  if (std::erase_if(entry.parts, [](const Part& part) { return !part.is_results; }) == 0) {
+  if (std::erase_if(entry.parts, [](const Part& part) { return !part.is_results(); }) == 0) {
     for (Part& results : entry.parts) results.holders.clear();
   }
   return true;
@@ -187,8 +187,9 @@ bool IsObsolete(const LogGeneration& generation, const StoredEntry& current) {
 
 std::chrono::seconds SubmitTime(const RunEntry& entry) {
   std::uint64_t bytes = 0;
-  for (const Part& part : entry.parts) bytes += part.bytes();
-  const std::chrono::seconds copying(bytes / kSlowestBytesPerSecond + entry.parts.size() / kSlowestFilesPerSecond);
+  std::uint64_t files = 0;
+  for (const Part& part : entry.parts) bytes += part.bytes(), files += part.most_files();
+  const std::chrono::seconds copying(bytes / kSlowestBytesPerSecond + files / kSlowestFilesPerSecond);
   return kLeastSubmitTime + std::min<std::chrono::seconds>(copying, kLongestCopying);
 }
 

@@ -163,7 +163,7 @@ TEST(Upkeep, OnlyARunWithNoAnswerGivesUpWhatIsLost) {
   EXPECT_FALSE(GiveUpParts(entry));
   entry.status = RunStatus::kAborted;
   EXPECT_TRUE(GiveUpParts(entry));
-  EXPECT_THAT(entry.parts, testing::ElementsAre(testing::Field(&Part::is_results, true)));
+  EXPECT_THAT(entry.parts, testing::ElementsAre(testing::Property(&Part::is_results, true)));
   EXPECT_TRUE(GiveUpParts(entry));
   EXPECT_FALSE(NeedsRepair(entry, ViewOf(3), {}));
 }

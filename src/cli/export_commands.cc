@@ -26,8 +26,14 @@ Result<ExitCode> Export(const Flags& flags) {
 // The run keeps its id, unless that is or was another's here.
 Result<RunId> AddRun(RunService& service, ExportFile& file) {
   Manifest manifest = file.manifest();
-  const Result<Manifest> present = service.Describe(manifest.id);
+  Result<Manifest> present = service.Describe(manifest.id);
   if (!present && present.error().kind == ErrorKind::kUnavailable) return std::unexpected(present.error());
+  if (present) {
+    // If it is lost, this import may bring it back. The service compares the two jobs in any case.
+    const Result<JobSpec> job = service.JobOf(*present);
+    if (!job && job.error().kind == ErrorKind::kUnavailable) return std::unexpected(job.error());
+    present->spec.job = job.value_or(manifest.spec.job);
+  }
   const auto essence = [](const Manifest& run) { return Encode(run.spec.job, run.record, run.input_log); };
   if (present && essence(*present) != essence(manifest)) manifest.id = service.NewId();
   Result<> added = service.Import(manifest, file);

@@ -97,7 +97,7 @@ Result<RunId> Job::Submit(RunService& service, bool attended) {
   if (!attended && !spec_.live_names.empty()) {
     return Fail(ErrorKind::kBadInput, "a --live file needs a client that stays to serve it; use `tine run`");
   }
-  for (const auto& [file, source] : files_) TRY(service.Store(file, *source));
+  for (const auto& [file, source] : files_) TRY(service.Store(spec_, file, *source));
   spec_.attended = attended;
   spec_.submit_time = WallClock();
   const RunId run = TRY(service.Submit(service.NewId(), spec_));

@@ -54,7 +54,7 @@ Result<Past> OpenExcerpt(SavedRun& saved, const std::string& cluster_folder) {
   const Manifest excerpt = TRY(cluster->Describe(*saved.excerpt()));
   // Anybody may have submitted it, and a trail is believed.
   const Manifest& run = saved.manifest();
-  if (Encode(excerpt.spec.job) != Encode(run.spec.job) || excerpt.spec.given_log != run.input_log) {
+  if (Encode(TRY(cluster->JobOf(excerpt))) != Encode(run.spec.job) || excerpt.spec.given_log != run.input_log) {
     return Fail(ErrorKind::kBadInput, "run {} is no rerun of this one", ToString(excerpt.id));
   }
   struct Source {

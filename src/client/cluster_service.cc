@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/small_file.h"
+#include "catalog/job_parts.h"
 #include "catalog/transfer.h"
 #include "client/attendant.h"
 #include "client/cluster_link.h"
@@ -27,9 +28,9 @@ constexpr auto kSettlingPatience = 3s;
 // time to come back.
 class RunBlobs : public BlobSource {
  public:
-  RunBlobs(ClusterLink& link, const RunEntry& entry)
+  RunBlobs(ClusterLink& link, const RunEntry& entry, std::span<const NodeId> likeliest = {})
       : link_(link), run_(entry.id), was_settled_(entry.stage == RunStage::kSettled) {
-    Locate(entry);
+    Locate(entry, likeliest);
   }
 
   Result<Blob> Get(const Ref& ref) override {
@@ -59,13 +60,14 @@ class RunBlobs : public BlobSource {
   void Prefetch(std::span<const Ref> refs) override { remote_->Prefetch(refs); }
 
  private:
-  void Locate(const RunEntry& entry) {
+  void Locate(const RunEntry& entry, std::span<const NodeId> likeliest = {}) {
     std::vector<NodeId> nodes = entry.Holders();
     if (entry.stage != RunStage::kSettled) nodes.insert(nodes.begin(), entry.lead.node);
     // The node that we are talking to is known to be alive.
     if (const auto here = std::ranges::find(nodes, link_.node()); here != nodes.end()) {
       std::rotate(nodes.begin(), here, here + 1);
     }
+    std::ranges::stable_partition(nodes, [&](NodeId node) { return std::ranges::count(likeliest, node) > 0; });
     remote_.emplace(link_, std::move(nodes));
   }
 
@@ -151,9 +153,11 @@ class ClusterService : public RunService {
     return refused_in_ ? MarkWithEra(NewRunId(), std::to_underlying(*refused_in_), cluster) : NewRunId(cluster);
   }
 
-  Result<> Store(const FileRef& file, BlobSource& source) override {
+  Result<> Store(const RunSpec& spec, const FileRef& file, BlobSource& source) override {
     if (file.size == 0) return {};
-    return Put(uploads_.emplace_back(Part{file}, std::vector{file}, &source));
+    const PartRole role = RoleOf(file, spec);
+    return Put(uploads_.emplace_back(Part{file}, std::vector{file}, &source,
+                                     role == PartRole::kFile ? file : LandmarkOf(role)));
   }
 
   Result<RunId> Submit(RunId run, const RunSpec& spec) override {
@@ -166,11 +170,11 @@ class ClusterService : public RunService {
   }
 
   Result<> Import(const Manifest& manifest, BlobSource& source) override {
-    for (const FileRef& file : manifest.spec.Files()) TRY(Store(file, source));
+    for (const FileRef& file : manifest.spec.Files()) TRY(Store(manifest.spec, file, source));
     Overlay blobs(source);
     const SavedResults saved{manifest.record, manifest.spec.given_log ? FileRef() : manifest.input_log};
     const Part results = TRY(Part::OfResults(TRY(saved.Save(blobs)), blobs));
-    TRY(Put(uploads_.emplace_back(results, TRY(ListFiles(results, blobs)), &blobs)));
+    TRY(Put(uploads_.emplace_back(results, TRY(ListFiles(results, blobs)), &blobs, results.file)));
     TRY(SubmitUploads({.run = manifest.id,
                        .spec = manifest.spec,
                        .imported = {{.status = manifest.record.status, .gist = manifest.record.gist()}}}));
@@ -197,6 +201,15 @@ class ClusterService : public RunService {
   Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) override {
     TRY(Recollect(manifest.id));
     return std::make_shared<RunBlobs>(link_, latest_);
+  }
+
+  Result<JobSpec> JobOf(const Manifest& manifest) override {
+    if (!manifest.spec.job.is_left_out()) return manifest.spec.job;
+    TRY(Recollect(manifest.id));
+    RunBlobs blobs(link_, latest_, JobHolders(latest_));
+    Result<JobSpec> job = LoadJob(latest_, blobs);
+    if (job || job.error().kind != ErrorKind::kNotFound) return job;
+    return Fail(ErrorKind::kAbort, "run {}: {}; run the job again", ToString(manifest.id), job.error().message);
   }
 
   Result<std::shared_ptr<BlobSource>> OpenTrail(const Manifest& manifest) override {
@@ -251,12 +264,13 @@ class ClusterService : public RunService {
     Part part;
     std::vector<FileRef> files;
     BlobSource* source;
+    FileRef landmark;  // They go where this file belongs.
   };
 
   Result<RunEntry> Find(RunId run) { return link_.Call(FindRun{run, identity_ && WasMadeFor(run, *identity_)}); }
 
   Result<> Put(Upload& upload) {
-    upload.part.holders = TRY(StoreTogether(upload.files, *upload.source));
+    upload.part.holders = TRY(StoreTogether(upload));
     return {};
   }
 
@@ -271,7 +285,7 @@ class ClusterService : public RunService {
     for (unsigned tries = 1;; ++tries) {
       request.stored.clear();
       for (const Upload& upload : uploads) {
-        (upload.part.is_results ? request.imported->results : request.stored.emplace_back()) = upload.part;
+        (upload.part.is_results() ? request.imported->results : request.stored.emplace_back()) = upload.part;
       }
       link_.BeginWait({});  // As long as a third node may take to restart.
       Result<RunEntry> accepted = link_.Call(request);
@@ -288,13 +302,12 @@ class ClusterService : public RunService {
     }
   }
 
-  // Puts files on the nodes that the last of them belongs on.
-  Result<std::vector<Member>> StoreTogether(const std::vector<FileRef>& files, BlobSource& source) {
+  Result<std::vector<Member>> StoreTogether(const Upload& upload) {
     Failures failures;
     Error last{ErrorKind::kUnavailable, "no node is alive"};
     for (unsigned placing = 0; placing < kMaxPlacings; ++placing) {
-      std::vector<Member> holders = TRY(link_.Call(PlaceFile{files.back(), failures}));
-      Failures fresh = TRY(PushFiles(link_, NodesOf(holders), files, source));
+      std::vector<Member> holders = TRY(link_.Call(PlaceFile{upload.landmark, failures}));
+      Failures fresh = TRY(PushFiles(link_, NodesOf(holders), upload.files, *upload.source));
       if (fresh.empty() && !holders.empty()) return holders;
       if (!fresh.empty()) last = fresh.begin()->second;
       failures.merge(fresh);

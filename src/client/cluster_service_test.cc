@@ -15,7 +15,7 @@ class RecordedRunTest : public testing::Test {
   RecordedRunTest() {
     const FileRef results =
         *SavedResults{{.status = RunStatus::kOk, .step_count = 7, .output_hash = Hash()}}.Save(blobs_);
-    entry_.parts = {{results, /*is_results=*/true, Place(ViewOf(3), KeyOf(entry_.id))}};
+    entry_.parts = {{results, PartRole::kResults, Place(ViewOf(3), KeyOf(entry_.id))}};
   }
 
   // etcd has it as settled from that look on.

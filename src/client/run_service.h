@@ -42,9 +42,9 @@ class RunService {
   // cluster that has no trace of such an id takes it for one that it has lost.
   virtual RunId NewId() const { return NewRunId(); }
 
-  // Makes sure that the service has a file that a run is about to name, getting from `source` only what it lacks.
+  // Makes sure that the service has one of `spec.Files()`, getting from `source` only what it lacks.
   // `source` may be read again until the next Submit returns.
-  virtual Result<> Store(const FileRef& file, BlobSource& source) = 0;
+  virtual Result<> Store(const RunSpec& spec, const FileRef& file, BlobSource& source) = 0;
   // `spec.Files()` have been stored. Returns the new run's id, which is `run` unless that is not free.
   virtual Result<RunId> Submit(RunId run, const RunSpec& spec) = 0;
 
@@ -58,6 +58,8 @@ class RunService {
   // The run as it is now. The record of one that is going on has the text and steps that it has reached, or else a
   // `reason` why they cannot be shown yet.
   virtual Result<Manifest> Describe(RunId run) = 0;
+  // A large job is left out of a cluster's manifests, so that an answer needs no file but its own.
+  virtual Result<JobSpec> JobOf(const Manifest& manifest) { return manifest.spec.job; }
   // Reads the files of a manifest that Wait or Describe gave, but for its trail. It must not outlive the service.
   virtual Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) = 0;
   // The same for the files of its trail. They have one holder, which is not waited for: they can be done without.

@@ -35,7 +35,7 @@ class StandaloneService : public RunService {
   StandaloneService(std::unique_ptr<Home> home, const NodeResources& limits)
       : home_(std::move(home)), limits_(limits) {}
 
-  Result<> Store(const FileRef& file, BlobSource& source) override {
+  Result<> Store(const RunSpec& /*spec*/, const FileRef& file, BlobSource& source) override {
     if (!TRY(vault().HasFile(file))) home_->NoteGarbage();  // If we are killed before a manifest pins it.
     return vault().CopyAndMendFile(file, source);
   }
@@ -57,7 +57,7 @@ class StandaloneService : public RunService {
   }
 
   Result<> Import(const Manifest& manifest, BlobSource& source) override {
-    for (const FileRef& file : manifest.Files()) TRY(Store(file, source));
+    for (const FileRef& file : manifest.Files()) TRY(Store(manifest.spec, file, source));
     return vault().SaveManifest(manifest);
   }
 

@@ -192,7 +192,7 @@ bool NodeNetwork::HasQuorumIfSeated() const {
   return !own || own->voting();
 }
 
-Result<> NodeNetwork::CheckRoomInEtcd(std::size_t entry_bytes) { return client_->CheckRoomFor(entry_bytes); }
+Result<> NodeNetwork::CheckRoomInEtcd() { return client_->CheckRoom(); }
 
 Result<NodeId> NodeNetwork::RecoverEtcd() {
   if (const std::shared_ptr<etcd::Member> own = member()) return own->Recover();

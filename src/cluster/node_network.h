@@ -51,8 +51,8 @@ class NodeNetwork {
   bool HasQuorumIfSeated() const;
   // See etcd::Member::Recover.
   Result<NodeId> RecoverEtcd();
-  // See etcd::Client::CheckRoomFor.
-  Result<> CheckRoomInEtcd(std::size_t entry_bytes);
+  // See etcd::Client::CheckRoom.
+  Result<> CheckRoomInEtcd();
   Result<etcd::Candidate> DescribeMember() const;
 
   void Start();

@@ -57,7 +57,7 @@ Result<Json> RunView(RunService& service, RunId run) {
   const std::shared_ptr<BlobSource> blobs = TRY(service.OpenBlobs(manifest));
   Json view = RunJson(manifest.Summary());
   view["result"] = ResultJson(manifest);
-  view["arguments"] = manifest.spec.job.arguments;
+  view["arguments"] = service.JobOf(manifest).value_or(JobSpec()).arguments;
   view["epoch"] = manifest.epoch;
   if (record.conflict) view["conflict"] = DescribeConflict(*record.conflict);
   if (record.status == RunStatus::kFailed) view["cause"] = record.cause.reason;

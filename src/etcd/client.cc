@@ -64,7 +64,7 @@ std::unique_ptr<Watch> Client::WatchPrefix(std::string prefix, std::function<voi
 
 std::uint64_t Client::CountBreaks() { return gateway_->CountBreaks(); }
 
-Result<> Client::CheckRoomFor(std::size_t entry_bytes) {
+Result<> Client::CheckRoom() {
   constexpr std::chrono::seconds kSpaceStands{1};
   if (gateway_->is_sites()) return {};
   const MutexLock lock(mutex_);
@@ -74,7 +74,7 @@ Result<> Client::CheckRoomFor(std::size_t entry_bytes) {
     if (space) space_ = std::make_unique<Space>(*space);
     space_stands_until_ = After(kSpaceStands);
   }
-  return space_ ? space_->CheckRoomFor(entry_bytes) : Result<>();
+  return space_ ? space_->CheckRoom() : Result<>();
 }
 
 void Client::TryLast(const std::set<NodeId>& nodes) { gateway_->TryLast(nodes); }

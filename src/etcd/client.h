@@ -35,8 +35,8 @@ class Client final : public KeyValueStore {
   std::unique_ptr<Watch> WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) override;
 
   void SetMembers(const std::vector<MemberAddress>& members);
-  // See Space::CheckRoomFor. It passes if no member says how full it is, and for a site's etcd.
-  Result<> CheckRoomFor(std::size_t entry_bytes);
+  // See Space::CheckRoom. It passes if no member says how full it is, and for a site's etcd.
+  Result<> CheckRoom();
   // See Continuity.
   std::uint64_t CountBreaks();
   // See Gateway::TryLast.

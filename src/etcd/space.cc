@@ -10,7 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kSmallEntryBytes = 16 << 10;
 // A database that is smaller than this is far from any quota.
 constexpr std::uint64_t kLeastWatchedBytes = 4 << 20;
 constexpr auto kRoundInterval = 2s;
@@ -45,7 +44,7 @@ class SpaceKeeper {
 
     // etcd counts pages as free only after its next write, and a lease is one that changes no key.
     if (std::exchange(has_compacted_, false)) std::ignore = Call(member, "lease/grant", {{"TTL", 1}}, kPatience);
-    // Near the bounds of CheckRoomFor, what has been purged must soon be seen to be free.
+    // Near the bound of CheckRoom, what has been purged must soon be seen to be free.
     const bool is_due = used > least_used_ + quota_ / 16 || (used > quota_ / 8 * 3 && Passed(next_compaction_));
     const bool leads = NumberField(status, "leader") == NumberField(Field(status, "header"), "member_id");
     // Up to the last round's revision, since a read may be being checked against a second member at a later one.
@@ -108,15 +107,11 @@ class SpaceKeeper {
 
 }  // namespace
 
-Result<> Space::CheckRoomFor(std::size_t entry_bytes) const {
-  const bool is_full = used_bytes > quota_bytes / 4 * 3;
-  if (!is_full && (entry_bytes <= kSmallEntryBytes || used_bytes <= quota_bytes / 2)) return {};
-  return Fail(
-      ErrorKind::kAbort, "etcd is {} ({} of {} MiB); `tine rm` runs, and have the administrator `tine bin purge` them",
-      is_full
-          ? "full"
-          : fmt::format("too full for a job whose arguments and list of inputs pass {} KiB", kSmallEntryBytes >> 10),
-      used_bytes >> 20, quota_bytes >> 20);
+Result<> Space::CheckRoom() const {
+  if (used_bytes <= quota_bytes / 4 * 3) return {};
+  return Fail(ErrorKind::kAbort,
+              "etcd is full ({} of {} MiB); `tine rm` runs, and have the administrator `tine bin purge` them",
+              used_bytes >> 20, quota_bytes >> 20);
 }
 
 Result<Space> ReadSpace(GatewayConnection& member) {

@@ -15,9 +15,9 @@ struct Space {
   std::uint64_t used_bytes = 0;
   std::uint64_t quota_bytes = kQuotaBytes;
 
-  // kAbort if a new run with an entry of this size must be refused. The last quarter is for the runs that are there to
-  // be finished, repaired and purged; and the quarter before it for small ones.
-  Result<> CheckRoomFor(std::size_t entry_bytes) const;
+  // kAbort if a new run must be refused. The last quarter is for the runs that are there to be finished, repaired and
+  // purged.
+  Result<> CheckRoom() const;
 };
 
 // As the member at the other end has it.

@@ -1,6 +1,7 @@
 #include "node/admission.h"
 
 #include "abi/layout.h"
+#include "catalog/job_parts.h"
 #include "memory/budget.h"
 #include "net/authority.h"
 #include "run/run_id.h"
@@ -8,7 +9,9 @@
 namespace tine {
 namespace {
 
-constexpr std::size_t kMaxStoredFiles = RunTable::kMaxEntryBytes / sizeof(Hash);
+constexpr std::size_t kMaxSpecBytes = 512 << 10;  // Every node that helps with the run is sent it.
+constexpr std::size_t kMaxStoredFiles = kMaxSpecBytes / sizeof(Hash);
+constexpr std::size_t kMaxLiveNamesBytes = 8 << 10;  // They are in the run's entry.
 
 // --memory, up to 64 GiB.
 std::uint64_t MemoryBytes() { return 256 * BufferBytes(32 * kMostBytesReadAtOnce / 256); }
@@ -20,11 +23,6 @@ std::uint64_t MaxImportedRecordBytes() {
   return std::max(kLeastBytes, MemoryBytes() / 32);
 }
 
-std::unexpected<Error> TooLarge() {
-  return Fail(ErrorKind::kBadInput, "the job's arguments and list of inputs pass {} KiB; pack them into one input",
-              RunTable::kMaxEntryBytes >> 10);
-}
-
 }  // namespace
 
 Result<> CheckBounds(const SubmitRun& request) {
@@ -32,7 +30,14 @@ Result<> CheckBounds(const SubmitRun& request) {
   if (spec.job.program.size == 0) return Fail(ErrorKind::kBadInput, "the program is empty");
   TRY(spec.CheckName());
   if (spec.submit_time.count() < 0) return Fail(ErrorKind::kBadInput, "the job's time is before 1970; set the clock");
-  if (Encode(spec).size() > RunTable::kMaxEntryBytes || request.stored.size() > kMaxStoredFiles) return TooLarge();
+  if (Encode(spec).size() > kMaxSpecBytes || request.stored.size() > kMaxStoredFiles) {
+    return Fail(ErrorKind::kBadInput, "the job's arguments and list of inputs pass {} KiB; pack them into one input",
+                kMaxSpecBytes >> 10);
+  }
+  if (Encode(spec.live_names).size() > kMaxLiveNamesBytes) {
+    return Fail(ErrorKind::kBadInput, "the names of the job's live files pass {} KiB; give some as inputs",
+                kMaxLiveNamesBytes >> 10);
+  }
   if (const std::uint64_t most_bytes = MemoryBytes();
       !request.imported && spec.given_log && spec.given_log->size > most_bytes) {
     return Fail(ErrorKind::kBadInput, "the input log, which its lead must hold, passes a node's {} MiB; raise --memory",
@@ -51,18 +56,15 @@ Result<> CheckBounds(const SubmitRun& request) {
               MaxImportedRecordBytes() >> 20);
 }
 
-Result<> CheckSize(const RunEntry& entry) {
-  return EncodeEntry(entry).size() <= RunTable::kMaxEntryBytes ? Result<>() : TooLarge();
-}
-
 bool IsSameRun(const RunEntry& entry, const SubmitRun& request) {
-  if (entry.stage == RunStage::kRemoved) return false;
+  if (entry.stage == RunStage::kRemoved || !HasJob(entry, request.spec.job)) return false;
   // Anybody may import it again: that can only bring back files that it names.
   if (const auto& imported = request.imported) {
-    return Encode(entry.spec.job) == Encode(request.spec.job) && entry.status == imported->status &&
+    return entry.status == imported->status &&
            (entry.results() == nullptr || entry.results()->file == imported->results.file);
   }
   RunSpec asked = request.spec;
+  asked.job = entry.spec.job;
   asked.weight = entry.spec.weight;
   asked.submit_time = std::min(asked.submit_time, entry.spec.submit_time);
   return Encode(asked) == Encode(entry.spec);

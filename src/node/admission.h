@@ -8,9 +8,6 @@ namespace tine {
 
 // kBadInput, naming the bound.
 Result<> CheckBounds(const SubmitRun& request);
-// Only a new entry is held to the limit, which leaves room for what is added later. No holder may keep one that is
-// over it, or it would have to put that back if etcd lost its runs.
-Result<> CheckSize(const RunEntry& entry);
 
 // The entry that an earlier try of this very request made; or, with revision 0, an empty one. IdNotFree() if the id is
 // another run's, or may be that of one which etcd has forgotten. `era` is what the new entry is to be of.

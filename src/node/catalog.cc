@@ -25,11 +25,14 @@ Result<> Perform(const Proposal::Copy& copy, Proposal& proposal, Courier& courie
   return {};
 }
 
-Result<RunEntry> CarryOut(const Catalog& catalog, Proposal proposal, Catalog::Sources from,
-                          const std::stop_token& stop) {
+BlobSource* FirstSource(const Catalog& catalog, Catalog::Sources from) {
+  return from == Catalog::Sources::kOwnVaultFirst ? &catalog.vault : nullptr;
+}
+
+Result<RunEntry> CarryOut(const Catalog& catalog, Proposal proposal, BlobSource* first_source,
+                          const std::stop_token& stop, std::span<const NodeId> more_sources = {}) {
   Errand errand(catalog.peers, stop);
   const std::vector<NodeId> first_holders = proposal.entry().Holders();
-  Vault* const own_vault = from == Catalog::Sources::kOwnVaultFirst ? &catalog.vault : nullptr;
   while (!stop.stop_requested()) {
     const Proposal::Step step = TRY(proposal.Next(*catalog.peers.view()));
     if (const auto* ask = std::get_if<Proposal::AskToKeep>(&step)) {
@@ -37,9 +40,10 @@ Result<RunEntry> CarryOut(const Catalog& catalog, Proposal proposal, Catalog::So
     } else if (const auto* copy = std::get_if<Proposal::Copy>(&step)) {
       const std::shared_ptr<const ClusterView> view = catalog.peers.view();
       std::vector<NodeId> sources = view->LiveFirst(first_holders, proposal.entry().Holders());
+      sources = view->LiveFirst(std::move(sources), more_sources);
       // Or a file that went with them would never be known to be lost.
       std::erase_if(sources, [&](NodeId node) { return view->removed.contains(node); });
-      RemoteBlobs source(errand, std::move(sources), own_vault);
+      RemoteBlobs source(errand, std::move(sources), first_source);
       TRY(Perform(*copy, proposal, errand, source));
     } else {
       return proposal.entry();
@@ -53,7 +57,13 @@ Result<RunEntry> CarryOut(const Catalog& catalog, Proposal proposal, Catalog::So
 Result<> Catalog::Secure(RunEntry& entry, Sources from, const std::stop_token& stop, const Failures& failures) const {
   Proposal proposal(entry);
   for (const auto& [node, error] : failures) proposal.OnFailure(node, error);
-  entry = TRY(CarryOut(*this, std::move(proposal), from, stop));
+  entry = TRY(CarryOut(*this, std::move(proposal), FirstSource(*this, from), stop));
+  entry.has_lost_part = false;
+  return {};
+}
+
+Result<> Catalog::SecureUploads(RunEntry& entry, BlobSource& lists, std::span<const NodeId> uploaded_to) const {
+  entry = TRY(CarryOut(*this, Proposal(entry), &lists, {}, uploaded_to));
   entry.has_lost_part = false;
   return {};
 }
@@ -73,7 +83,7 @@ Result<> Catalog::SecureAsSettled(RunEntry& entry, Sources from, const std::stop
   };
   const auto holders = [&] { return entry.results() ? entry.results()->holders : std::vector<Member>(); };
   read_clocks(NodesOf(Place(*peers.view(), KeyOf(entry.id), holders())));
-  entry = TRY(CarryOut(*this, Proposal::ForSettling(entry, now), from, stop));
+  entry = TRY(CarryOut(*this, Proposal::ForSettling(entry, now), FirstSource(*this, from), stop));
   read_clocks(NodesOf(holders()));  // Any that have just taken the place of another.
   entry.end_time = now;
   return {};

@@ -12,7 +12,9 @@ Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, 
                                                         const std::stop_token& stop) {
   // The log comes first: results that earlier epochs left may be used only with the entries that they rest on.
   std::unique_ptr<LeadLog> log = TRY(LeadLog::Open(catalog, entry, std::move(hooks), stop));
-  std::unique_ptr<LedRun> run = TRY(engine.Lead(TicketFor(entry, head_start)));
+  RunTicket ticket = TicketFor(entry, head_start);
+  ticket.job = TRY(FetchJob(catalog, entry, stop));
+  std::unique_ptr<LedRun> run = TRY(engine.Lead(std::move(ticket)));
   if (entry.spec.given_log) {
     const Account::Scope scope(run->account());
     TRY(log->LoadGiven(catalog, entry, stop));

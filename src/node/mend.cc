@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/job_parts.h"
 #include "node/pull.h"
 
 namespace tine {
@@ -23,12 +24,20 @@ RunEntry WithoutLeftParts(const MendRuns::Run& run) {
   return entry;
 }
 
-// Which part puts the file in the node's share.
-std::uint32_t PartWith(const FileRef& file, const RunEntry& entry, NodeId node) {
-  const auto found = std::ranges::find_if(entry.parts, [&](const Part& part) {
-    return part.file == file && std::ranges::count(part.holders, node, &Member::node) > 0;
-  });
-  return (found != entry.parts.end() ? &*found : entry.results()) - entry.parts.data();
+// Which part puts the file in the node's share. Its `vault` has the list that names it, if one does.
+std::uint32_t PartWith(const FileRef& file, const RunEntry& entry, NodeId node, Vault& vault) {
+  std::uint32_t suspect = 0;
+  for (std::uint32_t i = 0; i < entry.parts.size(); ++i) {
+    const Part& part = entry.parts[i];
+    if (std::ranges::count(part.holders, node, &Member::node) == 0) continue;
+    if (part.file == file) return i;
+    if (part.role == GroupOf(file)) {
+      const Result<std::vector<FileRef>> files = ListFiles(part, vault);
+      if (!files || std::ranges::count(*files, file) > 0) return i;
+    }
+    if (part.is_results()) suspect = i;
+  }
+  return suspect;
 }
 
 // The holders of the part come first.
@@ -107,7 +116,7 @@ class Mending {
         const auto [place, is_new] = places.try_emplace(file, wanted.size());
         if (is_new) wanted.push_back({file});
         std::vector<NodeId>& sources = wanted[place->second].sources;
-        sources = view->LiveFirst(std::move(sources), SourcesOf(PartWith(file, stock.entry, self_), runs_[run], *view));
+        sources = view->LiveFirst(std::move(sources), SourcesOf(PartWith(file, stock.entry, self_, catalog_.vault), runs_[run], *view));
         std::erase(sources, self_);
       }
     }
@@ -119,7 +128,7 @@ class Mending {
       for (const FileRef& file : stock.lacking) {
         if (!pulled) return pulled.error();
         const Result<>& outcome = (*pulled)[places.at(file)];
-        if (!outcome) return MendRuns::Unobtainable{PartWith(file, stock.entry, self_), outcome.error()};
+        if (!outcome) return MendRuns::Unobtainable{PartWith(file, stock.entry, self_, catalog_.vault), outcome.error()};
       }
       return std::nullopt;
     });

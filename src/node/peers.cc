@@ -35,15 +35,14 @@ std::chrono::seconds Patience(const PeerRequest& request) {
     return 3s;
   if (IsOneOf<Ping>(request)) return 4s;
   if (IsOneOf<GetBlobs, SealLog, ShowRun, ObserveRun, ReadChain, AppendChain, SampleWorld>(request)) return 15s;
-  // Each file is read by itself, however small. A record takes this much at least for each that it names.
+  // Each file is read by itself, however small.
   constexpr std::uint64_t kSlowestProofsPerSecond = 4;
-  constexpr std::uint64_t kLeastRecordBytesPerFile = sizeof(Hash);
   std::uint64_t bytes = 0;
   std::uint64_t files = 0;
   const auto add = [&](const RunEntry& entry) {
     for (const Part& part : entry.parts) {
       bytes += part.bytes();
-      files += part.is_results ? part.file.size / kLeastRecordBytesPerFile : 1;
+      files += part.most_files();
     }
   };
   if (const auto* offer = std::get_if<OfferFiles>(&request)) {

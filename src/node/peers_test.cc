@@ -13,7 +13,7 @@ TEST(Patience, LeavesASlowDiskTimeToReadEachOfManySmallFiles) {
   const FileRef output{.size = kChunkBytes + 1};
   SavedResults results;
   for (std::size_t i = 0; i < kFiles; ++i) results.record.files[std::to_string(i)] = output;
-  const Part part{.file = {Encode(results).size()}, .is_results = true, .named_bytes = kFiles * output.size};
+  const Part part{.file = {Encode(results).size()}, .role = PartRole::kResults, .named_bytes = kFiles * output.size};
   const RunEntry entry{.parts = {part}};
 
   EXPECT_GT(Patience(KeepRun{entry}), kFiles * kTwoSlowReads);

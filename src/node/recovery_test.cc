@@ -432,7 +432,7 @@ NodeId ProposeToOneHolder(SimulatedCluster& cluster, Scenario& scenario, ModelCl
     MemoryBlobs blobs;
     const FileRef results = SavedResults().Save(blobs).value();
     proposed.parts.push_back({results,
-                              /*is_results=*/true,
+                              PartRole::kResults,
                               {{holder}, {proposed.lead.node}, {NodeId((std::to_underlying(holder) + 1) % 9)}}});
     Holdings& holdings = cluster.roles(holder)->holdings();
     const bool is_put = holdings.Put({FileReader(blobs, results).ReadAll().value()}).has_value();
@@ -600,7 +600,7 @@ TEST(Recovery, AReplacedLeadsResultDoesNotOutliveAPurgeThatEtcdForgets) {
       loser.stage = RunStage::kRecorded;
       loser.status = RunStatus::kOk;
       const FileRef results = SavedResults{{.status = RunStatus::kOk}}.Save(vault).value();
-      loser.parts.push_back({results, /*is_results=*/true, {loser.lead, {keepers[0]}, {keepers[1]}}});
+      loser.parts.push_back({results, PartRole::kResults, {loser.lead, {keepers[0]}, {keepers[1]}}});
       is_kept = cluster.roles(replaced)->holdings().Keep(loser) == std::vector<FileRef>();
     });
     scenario.Await("the loser is kept", [&] { return is_kept; });

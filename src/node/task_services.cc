@@ -1,6 +1,7 @@
 #include "node/task_services.h"
 
 #include "base/wakeup.h"
+#include "catalog/job_parts.h"
 #include "catalog/transfer.h"
 #include "node/succession.h"
 #include "run/task_log.h"
@@ -100,6 +101,27 @@ RunTicket TicketFor(const RunEntry& entry, bool head_start) {
           .head_start = head_start || entry.epoch > Epoch{1},
           .job = entry.spec.job,
           .context = Encode(context)};
+}
+
+Result<JobSpec> FetchJob(const Catalog& catalog, const RunEntry& entry, const std::stop_token& stop) {
+  Errand errand(catalog.peers, stop);
+  const auto fetch = [&](const RunEntry& latest) {
+    RemoteBlobs source(errand, catalog.peers.view()->LiveFirst(JobHolders(latest), latest.Holders()));
+    return LoadJob(latest, source);
+  };
+  if (Result<JobSpec> job = fetch(entry)) return job;
+  // Repair may have moved the file since.
+  while (Sleep(kRetryPause, stop)) {
+    const Result<StoredEntry> current = catalog.table.Read(entry.id);
+    if (!current) continue;
+    if (current->revision == 0 || current->entry.stage != RunStage::kOpen) break;
+    Result<JobSpec> job = fetch(current->entry);
+    if (job) return job;
+    if (job.error().kind == ErrorKind::kNotFound) {
+      return Fail(ErrorKind::kAbort, "every copy of the job's arguments and list of inputs is lost; run the job again");
+    }
+  }
+  return Fail(ErrorKind::kCancelled, "stopped");
 }
 
 Result<Blob> TaskServices::FindSaved(const RunTicket& /*ticket*/, const Hash& hash) {

@@ -6,7 +6,10 @@
 namespace tine {
 
 // What a run's lead tells the engines of other nodes.
+// A large job is left out of it.
 RunTicket TicketFor(const RunEntry& entry, bool head_start);
+// All of the run's job. Like a task that reads an input, it waits for as long as some holder may have it.
+Result<JobSpec> FetchJob(const Catalog& catalog, const RunEntry& entry, const std::stop_token& stop);
 
 // Gives this node's engine the programs, inputs and input logs of the runs that it works on.
 class TaskServices : public RunServices {

@@ -1,6 +1,7 @@
 #include "node/user_service.h"
 
 #include "base/wakeup.h"
+#include "catalog/job_parts.h"
 #include "net/authority.h"
 #include "node/admission.h"
 #include "node/dispatch.h"
@@ -49,21 +50,34 @@ bool MayRelay(const Relay& relay) {
 
 // Where the client says it has put a file is only where to look first. That includes nodes that are not live in `view`,
 // which may be behind the one that the client was given.
-Part PartOf(const FileRef& file, std::span<const Part> stored, const ClusterView& view) {
-  const auto found = std::ranges::find(stored, file, &Part::file);
-  Part part = found == stored.end() ? Part{file} : *found;
+Part WithKnownHolders(Part part, const ClusterView& view) {
   std::erase_if(part.holders,
                 [&](const Member& holder) { return std::to_underlying(holder.node) >= view.hosts.size(); });
   part.holders.resize(std::min(part.holders.size(), kCopies));
   return part;
 }
 
+struct Uploads : JobParts {
+  std::vector<NodeId> nodes;  // The inputs of one group may have gone to different ones.
+};
+
+Result<Uploads> UploadsOf(const SubmitRun& request, const ClusterView& view) {
+  std::vector<Part> stored;
+  std::set<NodeId> nodes;
+  for (const Part& part : request.stored) {
+    for (const Member& holder : stored.emplace_back(WithKnownHolders(part, view)).holders) nodes.insert(holder.node);
+  }
+  Uploads uploads{TRY(JobParts::Of(request.spec, stored)), {nodes.begin(), nodes.end()}};
+  if (request.imported) uploads.parts.push_back(WithKnownHolders(request.imported->results, view));
+  return uploads;
+}
+
 // Also chooses its lead. If all that takes long, the first holders may have given up meanwhile. So they are all asked
 // again, until there is time to spare for the write to etcd.
-Result<> SecureSubmission(const Catalog& catalog, const ClusterView& view, RunEntry& entry) {
+Result<> SecureSubmission(const Catalog& catalog, const ClusterView& view, Uploads& uploads, RunEntry& entry) {
   while (true) {
     const Deadline in_time = After(SubmitTime(entry) / 2);
-    TRY(catalog.Secure(entry, Catalog::Sources::kHolders, {}));
+    TRY(catalog.SecureUploads(entry, uploads.lists, uploads.nodes));
     // Securing may have shown some node to be unfit.
     const std::shared_ptr<const ClusterView> later = catalog.peers.view();
     entry.lead = ChooseLead(catalog.peers, later->live.empty() ? view : *later, entry.id);
@@ -71,29 +85,19 @@ Result<> SecureSubmission(const Catalog& catalog, const ClusterView& view, RunEn
   }
 }
 
-std::vector<Part> PartsOf(const SubmitRun& request, const ClusterView& view) {
-  std::vector<Part> parts;
-  for (const FileRef& file : Manifest{.spec = request.spec}.Files()) {
-    parts.push_back({.file = file, .holders = PartOf(file, request.stored, view).holders});
-  }
-  if (const auto& imported = request.imported)
-    parts.push_back(PartOf(imported->results.file, {&imported->results, 1}, view));
-  return parts;
-}
-
 // The run is there, but its files may have been lost since. The client has just uploaded them, which pins nothing.
 Result<bool> ImportAgain(const Catalog& catalog, const SubmitRun& request, RunEntry& entry) {
   if (entry.stage != RunStage::kSettled || entry.removed()) return false;
-  const std::vector<Part> uploads = PartsOf(request, *catalog.peers.view());
+  Uploads uploads = TRY(UploadsOf(request, *catalog.peers.view()));
   for (Part& part : entry.parts) {
-    const auto upload = std::ranges::find(uploads, part.file, &Part::file);
-    if (upload == uploads.end()) continue;
+    const auto upload = std::ranges::find(uploads.parts, part.file, &Part::file);
+    if (upload == uploads.parts.end()) continue;
     for (const NodeId node : NodesOf(upload->holders)) {
       if (std::ranges::count(part.holders, node, &Member::node) == 0) part.holders.push_back({node, kUnproven});
     }
   }
   entry.restore_time = std::max(entry.restore_time, TRY(catalog.bin.ConfirmedClock()));  // Its retention starts again.
-  TRY(catalog.Secure(entry, Catalog::Sources::kHolders, {}));
+  TRY(catalog.SecureUploads(entry, uploads.lists, uploads.nodes));
   return true;
 }
 
@@ -220,7 +224,9 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
     if (auto& time = entry.spec.submit_time; time > WallClock() + kMostClockLead) {
       time = std::min(time, catalog_.bin.LatestClock());
     }
-    entry.parts = PartsOf(request, *view);
+    Uploads uploads = TRY(UploadsOf(request, *view));
+    entry.spec.job = uploads.job;
+    entry.parts = uploads.parts;
     if (const auto& imported = request.imported) {
       entry.stage = RunStage::kRecorded;
       entry.status = imported->status;
@@ -232,9 +238,8 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
       const Census census = TRY(catalog_.census.ReadComplete());
       if (census.may_have_lost_runs()) ResolveDoubt(entry, census);
     }
-    TRY(CheckSize(entry));
-    if (check_room_) TRY(check_room_(EncodeEntry(entry).size()));
-    TRY(SecureSubmission(catalog_, *view, entry));
+    if (check_room_) TRY(check_room_());
+    TRY(SecureSubmission(catalog_, *view, uploads, entry));
     return true;
   });
   if (!accepted && !request.imported) {
@@ -254,7 +259,7 @@ Result<> UserService::NameExcerpt(const SubmitRun& request) {
   const RunId excerpt = request.run;
   TRY(catalog_.table.Update(TRY(FindEntryToChange(catalog_, run)), [&](RunEntry& entry) -> Result<bool> {
     if (entry.stage != RunStage::kSettled || entry.binned || entry.spec.excerpt) return NoSuchRun(ToString(run));
-    if (Encode(entry.spec.job) != Encode(request.spec.job) || !request.spec.given_log) {
+    if (!HasJob(entry, request.spec.job) || !request.spec.given_log) {
       return Fail(ErrorKind::kBadInput, "an excerpt must have the job and the input log of run {}", ToString(run));
     }
     if (entry.excerpt == excerpt) return false;

@@ -22,8 +22,8 @@ class UserService {
   UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover, Describe describe,
               Admit admit);
 
-  // Call it before any request comes. `check` is given the size of each new run's entry.
-  using CheckRoom = std::function<Result<>(std::size_t)>;
+  // Call it before any request comes. `check` is asked before each new run is stored.
+  using CheckRoom = std::function<Result<>()>;
   void LimitSubmissions(CheckRoom check) { check_room_ = std::move(check); }
 
   // For TlsTransport::ServeClients.

@@ -38,7 +38,7 @@ Result<RunId> Submit(SavedRun& saved, RunService& service, std::uint64_t trail_b
                      .attended = true,
                      .trail_bytes = trail_bytes,
                      .excerpt = excerpt};
-  for (const FileRef& file : spec.Files()) TRY(saved.Explained(file, service.Store(file, saved)));
+  for (const FileRef& file : spec.Files()) TRY(saved.Explained(file, service.Store(spec, file, saved)));
   return service.Submit(service.NewId(), spec);
 }
 

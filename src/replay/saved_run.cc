@@ -18,6 +18,7 @@ Result<std::unique_ptr<SavedRun>> SavedRun::OpenWithoutSteps(RunService& service
     return Fail(ErrorKind::kBadInput, "run {0} is still going; `tine wait {0}` or `tine cancel {0}` first",
                 ToString(run));
   }
+  manifest.spec.job = TRY(service.JobOf(manifest));
   std::shared_ptr<BlobSource> files = TRY(service.OpenBlobs(manifest));
   std::shared_ptr<BlobSource> trail = TRY(service.OpenTrail(manifest));
   auto mutex = neighbour != nullptr ? neighbour->mutex_ : std::make_shared<std::mutex>();
