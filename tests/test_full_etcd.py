@@ -1,13 +1,16 @@
 """Jobs cannot fill etcd for good. Its quota is cut to 64 MiB here."""
 
+import json
 import os
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness import wire
 from harness.cluster import Cluster
 from harness.etcd import Member, key_of
-from harness.intruder import Intruder, spec
+from harness.intruder import Intruder, Refused, spec
 from harness.processes import peak_memory_bytes, wait_until
 
 LARGE = ["x" * 120_000] * 4
@@ -47,7 +50,8 @@ def test_an_etcd_that_is_nearly_full_says_so_and_a_purge_makes_room(cluster, com
         return outcome.code == 4 and why in outcome.stderr and "tine bin purge" in outcome.stderr
 
     fill(range(34))
-    wait_until(lambda: is_refused("etcd is too full", *LARGE), "large jobs are refused")
+    run = cluster.run(program, "--", *LARGE, "again").result["run"]
+    assert len(member.get(key_of(run))[1]) < 1000  # So it is no reason to refuse a job.
     wait_until(lambda: cluster("run", program).code == 0, "a small one runs")
     fill(range(34, 49))
     wait_until(lambda: is_refused("etcd is full", "x"), "all jobs are refused")
@@ -70,7 +74,6 @@ def test_no_node_reads_all_of_etcd_at_once_to_audit_its_member(tmp_path, compile
         assert peak_memory_bytes(cluster.node("n1")["pid"]) < 64 << 20
 
 
-@pytest.mark.xfail(reason="S5: the list of a run's inputs is in etcd, for as long as the run is kept", strict=True)
 def test_a_year_of_runs_with_a_thousand_inputs_fits_in_etcd(cluster, compile_program, tmp_path):
     inputs = []
     for place in range(1000):
@@ -81,7 +84,6 @@ def test_a_year_of_runs_with_a_thousand_inputs_fits_in_etcd(cluster, compile_pro
     assert 365 * 900 * len(entry) < 6 << 30
 
 
-@pytest.mark.xfail(reason="NZ5: etcd limits a page by its number of entries, and not by their size", strict=False)
 def test_large_runs_with_adjacent_ids_do_not_swell_a_node_that_lists_them(tmp_path, compile_program):
     with Cluster(tmp_path) as cluster:
         cluster.up(1, "--slots", 2, "--memory", "64M")
@@ -92,3 +94,23 @@ def test_large_runs_with_adjacent_ids_do_not_swell_a_node_that_lists_them(tmp_pa
             mallory.submit(spec(own.program, arguments), own.holders, run=f"{8 + 8 * place:012x}", results=own.results)
         cluster.check("ls")
         assert peak_memory_bytes(cluster.node("n0")["pid"]) < 64 << 20
+
+
+def test_more_runs_than_a_node_can_hold_at_once_are_all_listed(tmp_path, compile_program):
+    with Cluster(tmp_path) as cluster:
+        cluster.up(1, "--slots", 1, "--memory", "64M")
+        cluster.check("cluster", "add-user", "--cluster", cluster.dir, "--user", "mallory")
+        mallory = Intruder(cluster, "mallory")
+        first = cluster.run(compile_program("int main() {}")).result["run"]
+        own = mallory.find(first)
+
+        def add(_):  # With as long a line as there can be.
+            return mallory.submit(spec(own.program, name="x" * 256), own.holders, results=own.results, blamed_depth=255)
+
+        with ThreadPoolExecutor(8) as importers:
+            added = list(importers.map(add, range(2900)))
+        cluster.wait(added[-1])
+        with pytest.raises(Refused, match="too many runs for one reply"):
+            mallory.ask(wire.LIST_RUNS)
+        listed = [run["run"] for run in json.loads(cluster.check("ls", "--json"))]
+        assert sorted(listed) == sorted([first, *added])

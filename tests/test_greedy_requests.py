@@ -15,7 +15,7 @@ import pytest
 from harness import intruder, wire
 from harness.cluster import Cluster
 from harness.command import TIMEOUT_S
-from harness.intruder import GET_BLOBS, OFFER_FILES, PUT_BLOBS, Intruder, Refused, counted, file_ref
+from harness.intruder import GET_BLOBS, OFFER_FILES, PUT_BLOBS, WATCH_RUN, Intruder, Refused, counted, file_ref
 from harness.processes import peak_memory_bytes, wait_until
 from harness.wire import number
 
@@ -29,6 +29,15 @@ int main() {
   std::vector<long> numbers(2 << 20);
   std::iota(numbers.begin(), numbers.end(), 0);
   tine::output("numbers", std::as_bytes(std::span(numbers)));
+}
+"""
+PRINTS_AND_STAYS = """
+#include <tine/tine.h>
+#include <iostream>
+int main() {
+  const std::string text(1'900'000, 'x');
+  std::cout << text << std::flush, std::cerr << text;
+  tine::fork([] { for (volatile int i;;) i = 0; }).join();
 }
 """
 READS_LIVE = """
@@ -163,6 +172,32 @@ def test_tasks_read_more_of_a_live_file_at_once_than_one_request_holds(start_clu
     (tmp_path / "live").write_bytes(b"x" * 2 * MIB)
     outcome = start_cluster(1, "--slots", 8, "--memory", "1G").run("--live", f"live={tmp_path / 'live'}", compile_program(READS_LIVE))
     assert outcome.code == 0
+
+
+def test_offers_of_files_that_never_come_do_not_pile_up(cluster, program):
+    mallory = Intruder(cluster, "mallory")
+    for first in range(0, 1 << 20, 1 << 15):
+        files = [file_ref((1, place.to_bytes(32))) for place in range(first, first + (1 << 15))]
+        mallory.ask(wire.RELAY, TO_N0 + number(OFFER_FILES) + counted(files))
+    assert peak_memory_bytes(cluster.node("n0")["pid"]) < 80 * MIB
+    assert cluster.run(program).code == 0
+
+
+def test_a_crowd_that_watches_one_run_shares_its_text(cluster, compile_program, connections):
+    run, mallory = cluster.submit(compile_program(PRINTS_AND_STAYS)), Intruder(cluster, "mallory")
+    from_the_start = TO_N0 + number(WATCH_RUN) + number(int(run, 16)) + bytes(5)
+    wait_until(lambda: len(mallory.ask(wire.RELAY, from_the_start).read()) > 3 * MIB, "it has printed")
+    crowd = []
+    for _ in range(150):
+        crowd.append(connections.enter_context(mallory.dial()))
+        crowd[-1].sendall(wire.frame(wire.HELLO, b"tine 5"))
+    for connection in crowd:
+        connection.sendall(wire.request(wire.RELAY, from_the_start))
+    for connection in crowd:
+        with connection.makefile("rb") as stream:
+            while (header := stream.read(10))[0] != wire.REPLY:
+                stream.read(int.from_bytes(header[2:6], "little"))
+    assert peak_memory_bytes(cluster.node("n0")["pid"]) < 128 * MIB
 
 
 def test_requests_that_are_not_finished_do_not_pile_up(cluster, connections):

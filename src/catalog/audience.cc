@@ -6,10 +6,14 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kTailBytes = 1 << 20;
+// Any number of clients may watch. Those that are answered together share one tail's worth; any other gets this.
+constexpr std::size_t kLittleTextBytes = 4 << 10;
 constexpr std::size_t kMaxQuestionsAtOnce = 32;
 constexpr auto kQuestionHold = 2s;
 // Long enough for a client to give up on a paused node and find the run again.
 constexpr auto kClientPatience = 20s;
+
+std::size_t ShareOfText(std::size_t watchers) { return 2 * kTailBytes / std::max<std::size_t>(watchers, 1) + 1; }
 
 }  // namespace
 
@@ -31,7 +35,7 @@ void Audience::Watch(WatchRun request, Respond<WatchRun> respond, Time now) {
     }
   }
   Watcher watcher{std::move(request), std::move(respond), now};
-  if (outcome_ || !NewQuestions(watcher.request).empty()) return Answer(watcher);
+  if (outcome_ || !NewQuestions(watcher.request).empty()) return Answer(watcher, kLittleTextBytes);
   watchers_.push_back(std::move(watcher));
 }
 
@@ -43,7 +47,7 @@ void Audience::Sample(LogRequest request, Respond<SampleWorld> respond, Time now
   questions_.push_back({std::move(request), std::move(respond), now});
   std::erase_if(watchers_, [&](const Watcher& watcher) {
     if (NewQuestions(watcher.request).empty()) return false;
-    Answer(watcher);
+    Answer(watcher, kLittleTextBytes);
     return true;
   });
 }
@@ -69,12 +73,13 @@ void Audience::Release(const TextEnds& ends) {
 }
 
 Result<> Audience::Tick(const Progress& progress, Time now) {
+  const std::size_t text_bytes = ShareOfText(watchers_.size());
   const bool progressed = std::exchange(progress_, progress) != progress;
   std::erase_if(watchers_, [&](const Watcher& watcher) {
     // One that is pondering a question must ask again to give its answer.
     const bool due = progressed || HasTextFor(watcher.request) || !watcher.request.pondering.empty() ||
                      now - watcher.since >= WatchRun::kHold;
-    if (due) Answer(watcher);
+    if (due) Answer(watcher, text_bytes);
     return due;
   });
   if (!questions_.empty() && now - last_attended_ > kClientPatience) {
@@ -94,11 +99,13 @@ void Audience::Close(Result<RunEntry> outcome) {
   outcome_ = std::move(outcome);
   if (*outcome_) Release({stdout_.end(), stderr_.end()});
   for (const Question& question : std::exchange(questions_, {})) Sample(question.request, question.respond, {});
-  for (const Watcher& watcher : std::exchange(watchers_, {})) Answer(watcher);
+  const std::size_t text_bytes = ShareOfText(watchers_.size());
+  for (const Watcher& watcher : std::exchange(watchers_, {})) Answer(watcher, text_bytes);
 }
 
-Bytes Audience::Tail::From(std::uint64_t wanted) const {
-  return Has(wanted) ? ToBytes(ByteView(bytes).subspan(wanted - offset, released - wanted)) : Bytes();
+Bytes Audience::Tail::From(std::uint64_t wanted, std::size_t most_bytes) const {
+  return Has(wanted) ? ToBytes(ByteView(bytes).subspan(wanted - offset, std::min(released - wanted, most_bytes)))
+                     : Bytes();
 }
 
 bool Audience::HasTextFor(const WatchRun& request) const {
@@ -116,11 +123,11 @@ std::vector<LogRequest> Audience::NewQuestions(const WatchRun& request) const {
   return fresh;
 }
 
-void Audience::Answer(const Watcher& watcher) const {
+void Audience::Answer(const Watcher& watcher, std::size_t text_bytes) const {
   if (outcome_ && !*outcome_) return watcher.respond(std::unexpected(outcome_->error()));
   RunNews news{.progress = progress_,
-               .stdout_text = stdout_.From(watcher.request.stdout_offset),
-               .stderr_text = stderr_.From(watcher.request.stderr_offset),
+               .stdout_text = stdout_.From(watcher.request.stdout_offset, text_bytes),
+               .stderr_text = stderr_.From(watcher.request.stderr_offset, text_bytes),
                .questions = NewQuestions(watcher.request)};
   if (outcome_) news.settled = **outcome_;
   watcher.respond(std::move(news));

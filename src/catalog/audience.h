@@ -43,7 +43,7 @@ class Audience {
     std::uint64_t released = 0;  // Up to this offset.
     std::uint64_t end() const { return offset + bytes.size(); }
     bool Has(std::uint64_t wanted) const { return wanted >= offset && wanted < released; }
-    Bytes From(std::uint64_t wanted) const;
+    Bytes From(std::uint64_t wanted, std::size_t most_bytes) const;
   };
   struct Watcher {
     WatchRun request;
@@ -59,7 +59,8 @@ class Audience {
   bool Attends(const WatchRun& request) const { return request.attendant == user_; }
   std::vector<LogRequest> NewQuestions(const WatchRun& request) const;
   bool HasTextFor(const WatchRun& request) const;
-  void Answer(const Watcher& watcher) const;
+  // With at most so much of each stream.
+  void Answer(const Watcher& watcher, std::size_t text_bytes) const;
 
   const std::string user_;
   const bool attended_;

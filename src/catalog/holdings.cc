@@ -1,12 +1,13 @@
 #include "catalog/holdings.h"
 
+#include "memory/budget.h"
+
 namespace tine {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t kMaxHeardRuns = 1 << 14;      // One that is forgotten has its files read again.
-constexpr std::size_t kMaxExpectedFiles = 1 << 20;  // One that is left out may have to be sent again.
+constexpr std::size_t kMaxHeardRuns = 1 << 14;  // One that is forgotten has its files read again.
 constexpr std::uint64_t kMostSmallRecordBytes = 256 << 10;
 // A file is overdue after this long, and a second more for each so many bytes or files.
 constexpr auto kUploadTime = 10min;
@@ -14,6 +15,9 @@ constexpr std::uint64_t kSlowestBytesPerSecond = 1 << 20;
 constexpr std::uint64_t kSlowestFilesPerSecond = 2;
 
 std::pair<std::uint64_t, Hash> OrderOf(const FileRef& file) { return {file.size, file.root}; }
+
+// Anybody may offer any file. These take a sixteenth of --memory; one that is left out may have to be sent again.
+std::size_t MaxExpectedFiles() { return BufferBytes(8 << 20) / 8; }
 
 void SortAndDeduplicate(std::vector<FileRef>& files) {
   std::ranges::sort(files, {}, OrderOf);
@@ -221,7 +225,7 @@ void Holdings::Expect(const std::vector<FileRef>& files, Time now) {
       std::min<std::uint64_t>(bytes / kSlowestBytesPerSecond + files.size() / kSlowestFilesPerSecond, 24h / 1s));
   const std::lock_guard lock(mutex_);
   for (const FileRef& file : files) {
-    if (expected_.size() >= kMaxExpectedFiles && !expected_.contains(file)) continue;
+    if (expected_.size() >= MaxExpectedFiles() && !expected_.contains(file)) continue;
     expected_.try_emplace(file, now).first->second.until = now + kUploadTime + transfer;
   }
 }

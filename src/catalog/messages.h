@@ -332,9 +332,21 @@ struct FindRun {
   TINE_FIELDS(run, was_accepted)
 };
 
+// It fails if they are more than one ListRunsFrom gives.
 struct ListRuns {
   using Reply = std::vector<RunSummary>;
   TINE_FIELDS()
+};
+
+// As many runs as the node can hold at once, from an id on.
+struct ListRunsFrom {
+  struct Reply {
+    std::vector<RunSummary> runs;
+    std::optional<RunId> next;  // From which to ask again, if there are more.
+    TINE_FIELDS(runs, next)
+  };
+  RunId first{};
+  TINE_FIELDS(first)
 };
 
 // A run as the client found it. A node that is paused may serve a request long after the client has had it served by
@@ -455,6 +467,6 @@ struct CountShortRuns {
 
 using UserRequest = std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes,
                                  ReadConfig, WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun,
-                                 PurgeRuns, ShowCandidate, ReadEra, ReadWeightsRevision>;
+                                 PurgeRuns, ShowCandidate, ReadEra, ReadWeightsRevision, ListRunsFrom>;
 
 }  // namespace tine

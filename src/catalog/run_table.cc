@@ -161,7 +161,8 @@ Result<std::vector<StoredEntry>> RunTable::Read(std::span<const RunId> runs) {
 
 Result<> RunTable::ReadEach(std::span<const RunId> runs, const std::function<Result<bool>(const StoredEntry&)>& visit) {
   for (std::size_t first = 0; first < runs.size(); first += kReadsPerTransaction) {
-    for (const StoredEntry& stored : TRY(Read(runs.subspan(first, std::min(kReadsPerTransaction, runs.size() - first))))) {
+    for (const StoredEntry& stored :
+         TRY(Read(runs.subspan(first, std::min(kReadsPerTransaction, runs.size() - first))))) {
       if (!TRY(visit(stored))) return {};
     }
   }

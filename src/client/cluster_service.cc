@@ -204,7 +204,7 @@ class ClusterService : public RunService {
   }
 
   Result<JobSpec> JobOf(const Manifest& manifest) override {
-    if (!manifest.spec.job.is_left_out()) return manifest.spec.job;
+    if (!IsLeftOut(manifest.spec.job)) return manifest.spec.job;
     TRY(Recollect(manifest.id));
     RunBlobs blobs(link_, latest_, JobHolders(latest_));
     Result<JobSpec> job = LoadJob(latest_, blobs);
@@ -223,7 +223,15 @@ class ClusterService : public RunService {
     return latest_.excerpt;
   }
 
-  Result<std::vector<RunSummary>> List() override { return link_.Call(ListRuns()); }
+  Result<std::vector<RunSummary>> List() override {
+    std::vector<RunSummary> runs;
+    for (std::optional<RunId> next = RunId{}; next;) {
+      ListRunsFrom::Reply some = TRY(link_.Call(ListRunsFrom{*next}));
+      std::ranges::move(some.runs, std::back_inserter(runs));
+      next = some.next;
+    }
+    return runs;
+  }
 
   Result<Activity> Observe(RunId run) override {
     TRY(Recollect(run));

@@ -101,12 +101,12 @@ class Link : public std::enable_shared_from_this<Link> {
   bool said_goodbye_ = false;
   bool heard_goodbye_ = false;
 
-  bool serving_ = false;        // The socket has yet to take all of the reply to a client's request.
+  bool serving_ = false;           // The socket has yet to take all of the reply to a client's request.
   bool has_sealed_reply_ = false;  // What is left of that is in `stream_`.
-  bool owes_answer_ = false;    // We have received something, and sent nothing since.
-  bool awaits_answer_ = false;  // The other way round.
-  Pacer::Permit permit_;   // Until the reply has been sent, or has stood still for a second.
-  Pacer::Permit request_permit_;  // While a large one is being read.
+  bool owes_answer_ = false;       // We have received something, and sent nothing since.
+  bool awaits_answer_ = false;     // The other way round.
+  Pacer::Permit permit_;           // Until the reply has been sent, or has stood still for a second.
+  Pacer::Permit request_permit_;   // While a large one is being read.
   bool awaits_request_permit_ = false;
   unsigned beats_without_progress_ = 0;
   unsigned silent_beats_ = 0;

@@ -4,8 +4,7 @@
 
 namespace tine {
 
-void Pacer::Await(const std::string& user, std::size_t bytes, std::function<void(Permit)> begin,
-                       const void* asker) {
+void Pacer::Await(const std::string& user, std::size_t bytes, std::function<void(Permit)> begin, const void* asker) {
   {
     const MutexLock lock(mutex_);
     users_[user].waiters.push_back({bytes, std::move(begin), asker});

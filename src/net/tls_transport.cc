@@ -287,8 +287,8 @@ class LinkedTransport final : public TlsTransport {
     const auto await_room = [client](std::size_t reply_bytes, std::function<void()> begin) {
       if (const auto link = client.lock()) link->AwaitRoom(reply_bytes, std::move(begin));
     };
-    client_handler_({std::get<std::string>(link.peer()), std::move(frame.body), reply, connected, await_room,
- frame.was_too_large});
+    client_handler_(
+        {std::get<std::string>(link.peer()), std::move(frame.body), reply, connected, await_room, frame.was_too_large});
   }
 
   std::size_t MostHoardBytes() const { return std::max(options_.max_queued_bytes, kLeastHoardBytes); }
@@ -361,9 +361,12 @@ class LinkedTransport final : public TlsTransport {
   Traffic traffic_;
   std::atomic<std::uint64_t> messages_received_ = 0;
   std::atomic<bool> is_banned_ = false;
-  LinkContext context_{options_, std::bind_front(&LinkedTransport::OnFrame, this),
+  LinkContext context_{options_,
+                       std::bind_front(&LinkedTransport::OnFrame, this),
                        std::bind_front(&LinkedTransport::OnClose, this),
-                       std::bind_front(&LinkedTransport::LimitHoards, this), Pacer(MostHoardBytes() / 2), std::make_shared<Pacer>(options_.max_request_bytes_at_once)};
+                       std::bind_front(&LinkedTransport::LimitHoards, this),
+                       Pacer(MostHoardBytes() / 2),
+                       std::make_shared<Pacer>(options_.max_request_bytes_at_once)};
 
   std::map<Channel, Handler> handlers_;
   std::vector<LossHandler> loss_handlers_;
@@ -378,9 +381,7 @@ class LinkedTransport final : public TlsTransport {
   EventLoop dial_loop_;
   Resolver resolver_{LookUpHost};
   std::optional<Listener> listener_;
-  Lobby lobby_{dial_loop_,
-               LobbyLimits(options_),
-               std::bind_front(&LinkedTransport::Greet, this)};
+  Lobby lobby_{dial_loop_, LobbyLimits(options_), std::bind_front(&LinkedTransport::Greet, this)};
 
   std::mutex mutex_;
   std::vector<HostPort> nodes_ = options_.nodes;

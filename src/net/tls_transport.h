@@ -42,7 +42,7 @@ struct TransportOptions {
   // Beyond this many, the connections to nodes that were used least recently are closed as soon as they are quiet.
   std::size_t max_node_connections = 2048;
   std::size_t max_client_connections = 2048;  // The last quarter are kept for users who have few.
-  std::size_t max_handshakes = 1024;  // At once, with those who dial. Each may take 256 KiB.
+  std::size_t max_handshakes = 1024;          // At once, with those who dial. Each may take 256 KiB.
   std::size_t max_request_bytes = kMaxRequestBytes;
   std::size_t max_request_bytes_at_once = 256 << 20;  // Beyond this, large ones wait before they are read.
   std::size_t max_queued_bytes_per_connection = 256 << 20;

@@ -116,7 +116,8 @@ class Mending {
         const auto [place, is_new] = places.try_emplace(file, wanted.size());
         if (is_new) wanted.push_back({file});
         std::vector<NodeId>& sources = wanted[place->second].sources;
-        sources = view->LiveFirst(std::move(sources), SourcesOf(PartWith(file, stock.entry, self_, catalog_.vault), runs_[run], *view));
+        sources = view->LiveFirst(std::move(sources),
+                                  SourcesOf(PartWith(file, stock.entry, self_, catalog_.vault), runs_[run], *view));
         std::erase(sources, self_);
       }
     }
@@ -128,7 +129,8 @@ class Mending {
       for (const FileRef& file : stock.lacking) {
         if (!pulled) return pulled.error();
         const Result<>& outcome = (*pulled)[places.at(file)];
-        if (!outcome) return MendRuns::Unobtainable{PartWith(file, stock.entry, self_, catalog_.vault), outcome.error()};
+        if (!outcome)
+          return MendRuns::Unobtainable{PartWith(file, stock.entry, self_, catalog_.vault), outcome.error()};
       }
       return std::nullopt;
     });

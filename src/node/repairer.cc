@@ -92,8 +92,8 @@ std::chrono::nanoseconds Repairer::Survey() {
   const std::vector<unsigned> own = shards.empty() ? shards : StewardedShards(*view, catalog_.peers.self());
   std::int64_t short_runs = 0;
   const auto is_wanting = [&](const RunEntry& entry) {
-    short_runs += std::ranges::count(own, std::to_underlying(entry.id) % RunTable::kShards) > 0 &&
-                  IsShortOfCopies(entry, *view);
+    short_runs +=
+        std::ranges::count(own, std::to_underlying(entry.id) % RunTable::kShards) > 0 && IsShortOfCopies(entry, *view);
     return NeedsRepair(entry, *view, lost) && needy.Add(entry);
   };
   if (!shards.empty()) runs = catalog_.table.List(shards, RunTable::Scope::kAll, nullptr, is_wanting);

@@ -187,14 +187,22 @@ Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog, const
   return entries;
 }
 
-Result<Bytes> EncodeSummaries(const Catalog& catalog) {
+Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, RunId first, std::uint64_t memory_bytes) {
   const Census census = TRY(catalog.census.ReadComplete());
-  Bytes runs;
-  std::size_t count = 0;
+  ListRunsFrom::Reply reply;
+  std::vector<RunSummary>& runs = reply.runs;  // A heap, with the last id on top.
+  const auto size_of = [](const RunSummary& run) { return sizeof run + Encode(run).size(); };
+  std::uint64_t bytes = 0;
   const auto add = [&](const RunEntry& entry) {
-    if (entry.removed() || entry.spec.excerpt) return;
-    Append(runs, Encode(entry.Summary()));
-    ++count;
+    if (entry.removed() || entry.spec.excerpt || entry.id < first || (reply.next && entry.id >= *reply.next)) return;
+    bytes += size_of(runs.emplace_back(entry.Summary()));
+    std::ranges::push_heap(runs, {}, &RunSummary::id);
+    while (bytes > memory_bytes && runs.size() > 1) {
+      std::ranges::pop_heap(runs, {}, &RunSummary::id);
+      reply.next = runs.back().id;
+      bytes -= size_of(runs.back());
+      runs.pop_back();
+    }
   };
   const auto needs_closer_look = [&](const RunEntry& entry) {
     if (entry.stage == RunStage::kRecorded || catalog.census.IsInDoubt(entry)) return true;
@@ -206,9 +214,8 @@ Result<Bytes> EncodeSummaries(const Catalog& catalog) {
     add(TRY(ConfirmRecorded(catalog, stored)));
   }
   if (catalog.census.era() != census.era) return Fail(ErrorKind::kUnavailable, "etcd has just gone back; try again");
-  const Bytes head = EncodeReply(Result<std::size_t>(count));  // A list is its length, and then its elements.
-  runs.insert(runs.begin(), head.begin(), head.end());
-  return runs;
+  std::ranges::sort_heap(runs, {}, &RunSummary::id);
+  return reply;
 }
 
 Result<StoredEntry> FindEntryToChange(const Catalog& catalog, RunId run) {

@@ -2,6 +2,7 @@
 
 #include "base/wakeup.h"
 #include "catalog/job_parts.h"
+#include "memory/budget.h"
 #include "net/authority.h"
 #include "node/admission.h"
 #include "node/dispatch.h"
@@ -116,6 +117,18 @@ Result<> SecureRestored(const Catalog& catalog, const SeenRun& seen) {
   return {};
 }
 
+// The reply to a ListRunsFrom; or, with no `first`, to a ListRuns.
+Bytes EncodeListing(const Catalog& catalog, std::optional<RunId> first) {
+  const std::uint64_t memory_bytes = 16 * BufferBytes(4 << 20);  // A sixteenth of --memory.
+  Result<ListRunsFrom::Reply> some = ListSummaries(catalog, first.value_or(RunId{}), memory_bytes);
+  // This node is stopping. The client should ask another.
+  if (!some && some.error().kind == ErrorKind::kCancelled) some.error().kind = ErrorKind::kUnavailable;
+  if (!some || first) return EncodeReply(some);
+  if (some->next)
+    return EncodeError({ErrorKind::kBadInput, "there are too many runs for one reply; use a later `tine`"});
+  return EncodeReply(Result<ListRuns::Reply>(std::move(some->runs)));
+}
+
 }  // namespace
 
 UserService::UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover,
@@ -142,7 +155,9 @@ void UserService::Handle(const ClientRequest& client) {
       client.await_room(get->hashes.size() * kChunkBytes,
                         [this, user = client.user, request, respond] { PassOn(user, request, respond); });
     } else if constexpr (std::is_same_v<Request, ListRuns>) {
-      AwaitListing(client);
+      AwaitListing({client});
+    } else if constexpr (std::is_same_v<Request, ListRunsFrom>) {
+      AwaitListing({client, request.first});
     } else {
       RespondFrom(workers_, std::move(respond),
                   [this, user = client.user, connected = client.connected,
@@ -299,32 +314,38 @@ Result<RunEntry> UserService::Serve(const std::string& /*user*/, FindRun request
   return entry;
 }
 
-// A listing grows with the number of runs, so there is one at a time. It serves all who had asked when it began.
-void UserService::AwaitListing(const ClientRequest& client) {
+// A listing takes much memory, so there is one at a time. It serves all who had asked for the same when it began.
+void UserService::AwaitListing(Reader reader) {
   {
     const MutexLock lock(mutex_);
-    if (awaiting_listing_.size() >= kMaxQueued) {
-      std::erase_if(awaiting_listing_, [](const ClientRequest& other) { return !other.connected(); });
-    }
-    awaiting_listing_.push_back(client);
-    if (awaiting_listing_.size() > 1) return;
+    if (readers_.size() >= kMaxQueued)
+      std::erase_if(readers_, [](const Reader& one) { return !one.client.connected(); });
+    readers_.push_back(std::move(reader));
+    if (std::exchange(is_listing_, true)) return;
   }
   lister_.Post([this] { List(); });
 }
 
+// No user goes twice while another waits.
+std::vector<UserService::Reader> UserService::TakeReaders(const std::string& last_user) {
+  const MutexLock lock(mutex_);
+  std::erase_if(readers_, [](const Reader& one) { return !one.client.connected(); });
+  is_listing_ = !readers_.empty();
+  if (!is_listing_) return {};
+  const std::optional<RunId> first =
+      std::ranges::min_element(readers_, {}, [&](const Reader& one) { return one.client.user == last_user; })->first;
+  const auto same = std::ranges::stable_partition(readers_, [&](const Reader& one) { return one.first != first; });
+  std::vector<Reader> taken(same.begin(), same.end());
+  readers_.erase(same.begin(), same.end());
+  return taken;
+}
+
 void UserService::List() {
-  std::vector<ClientRequest> clients;
-  {
-    const MutexLock lock(mutex_);
-    clients.swap(awaiting_listing_);
-  }
-  std::erase_if(clients, [](const ClientRequest& client) { return !client.connected(); });
-  if (clients.empty()) return;
-  Result<Bytes> runs = EncodeSummaries(catalog_);
-  if (!runs && runs.error().kind == ErrorKind::kCancelled) runs.error().kind = ErrorKind::kUnavailable;
-  const auto reply = std::make_shared<const Bytes>(runs ? *std::move(runs) : EncodeError(runs.error()));
-  for (const ClientRequest& client : clients) {
-    client.await_room(reply->size(), [reply, send = client.reply] { send(*reply); });
+  for (std::vector<Reader> readers = TakeReaders(""); !readers.empty(); readers = TakeReaders(readers[0].client.user)) {
+    const auto reply = std::make_shared<const Bytes>(EncodeListing(catalog_, readers[0].first));
+    for (const auto& [client, first] : readers) {
+      client.await_room(reply->size(), [reply, send = client.reply] { send(*reply); });
+    }
   }
 }
 

@@ -30,8 +30,14 @@ class UserService {
   void Handle(const ClientRequest& client);
 
  private:
+  struct Reader {
+    ClientRequest client;
+    std::optional<RunId> first;  // Of a ListRunsFrom.
+  };
+
   void PassOn(const std::string& user, Relay relay, const Respond<Relay>& respond);
-  void AwaitListing(const ClientRequest& client);
+  void AwaitListing(Reader reader);
+  std::vector<Reader> TakeReaders(const std::string& last_user);
   void List();
 
   Result<std::vector<Member>> Serve(const std::string& user, const PlaceFile& request);
@@ -66,7 +72,8 @@ class UserService {
   ShortRunCounter short_runs_{[this](const RunTable::Filter& filter) { return ListDespiteDamage(catalog_, filter); }};
   Mutex mutex_;
   std::map<etcd::Era, Deadline> first_era_waits_ GUARDED_BY(mutex_);
-  std::vector<ClientRequest> awaiting_listing_ GUARDED_BY(mutex_);
+  std::vector<Reader> readers_ GUARDED_BY(mutex_);
+  bool is_listing_ GUARDED_BY(mutex_) = false;
   WorkerPool workers_;
   WorkerPool lister_{1};
 };

@@ -8,7 +8,7 @@ from harness import wire
 from harness.wire import number
 
 READ_ERA = 17
-OFFER_FILES, PUT_BLOBS, GET_BLOBS = 1, 3, 4  # What may be relayed.
+OFFER_FILES, PUT_BLOBS, GET_BLOBS, WATCH_RUN = 1, 3, 4, 15  # What may be relayed.
 OK = 2  # A RunStatus.
 
 
