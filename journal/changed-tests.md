@@ -325,3 +325,12 @@ it has since been made to demand the successor. `test_a_long_task_on_a_lead_that
 | `SurvivesForgedSymbolsAndDebugInformation` | It is again, word for word, as at 04c87ab. If the scan would refuse a file, it now first drops a symbol that cuts an instruction and that nothing refers to |
 | `test_a_table_that_reads_as_a_function_keeps_its_bytes_or_is_refused` | The same table and demand, in its old place and five more, and no longer expected to fail |
 | `held` in `test_wrong_bytes_in_memory.py` | It can be given another program. The default is the old one |
+## Bounds on requests and entries (K34, S5, S8)
+
+| Test | Change, and why it is as strict |
+|---|---|
+| `test_a_request_cannot_swell_in_the_nodes_memory` | Its 60 MiB are now refused for their size before they are decoded, and it demands that. A second request, of 3 MiB, must still be refused as malformed |
+| `ClientConnectionTest` | Its node is opened with the old bound on a request, since one test echoes 20 MB. No assertion changed |
+| `test_an_etcd_that_is_nearly_full_says_so_and_a_purge_makes_room` | It demanded that a job with 480 KB of arguments be refused once etcd is half full. That rule has gone with large entries. It now demands that the job runs, and takes under 1,000 bytes |
+| `test_etcd_hangs_up_on_a_node_that_has_been_removed` | It never passed. It now keeps a connection to both ports of every member, and waits for them to be closed, which follows the refusal of new ones by up to half a second |
+| Tests that use `RunTable::kPageEntries` | That is 250, and was 1,000. Their text is the same |

@@ -334,9 +334,10 @@ std::vector<UserService::Reader> UserService::TakeReaders(const std::string& las
   if (!is_listing_) return {};
   const std::optional<RunId> first =
       std::ranges::min_element(readers_, {}, [&](const Reader& one) { return one.client.user == last_user; })->first;
-  const auto same = std::ranges::stable_partition(readers_, [&](const Reader& one) { return one.first != first; });
-  std::vector<Reader> taken(same.begin(), same.end());
-  readers_.erase(same.begin(), same.end());
+  const auto asks_the_same = [&](const Reader& one) { return one.first == first; };
+  std::vector<Reader> taken;
+  std::ranges::copy_if(readers_, std::back_inserter(taken), asks_the_same);
+  std::erase_if(readers_, asks_the_same);
   return taken;
 }
 
