@@ -82,7 +82,7 @@ void ModelClient::Submit() {
     for (const FileRef& file : spec_.Files()) {
       Result<std::vector<Member>> holders;
       Persist([&] { return (holders = Store(file)) ? Result<>() : std::unexpected(holders.error()); });
-      submission.stored.emplace_back(file, false, *holders);
+      submission.stored.emplace_back(file, PartRole::kFile, *holders);
     }
     if (!era_) era_ = TRY(Call(ReadEra()));
     submission.era = *era_;
