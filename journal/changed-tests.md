@@ -333,4 +333,3 @@ it has since been made to demand the successor. `test_a_long_task_on_a_lead_that
 | `ClientConnectionTest` | Its node is opened with the old bound on a request, since one test echoes 20 MB. No assertion changed |
 | `test_an_etcd_that_is_nearly_full_says_so_and_a_purge_makes_room` | It demanded that a job with 480 KB of arguments be refused once etcd is half full. That rule has gone with large entries. It now demands that the job runs, and takes under 1,000 bytes |
 | `test_etcd_hangs_up_on_a_node_that_has_been_removed` | It never passed. It now keeps a connection to both ports of every member, and waits for them to be closed, which follows the refusal of new ones by up to half a second |
-| Tests that use `RunTable::kPageEntries` | That is 250, and was 1,000. Their text is the same |

@@ -2,6 +2,7 @@
 
 #include "etcd/era_store.h"
 #include "etcd/paging.h"
+#include "memory/budget.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -63,11 +64,16 @@ static_assert(RunTable::kPageEntries == etcd::kMostPageEntries);
 
 Result<> ReadInPages(etcd::KeyValueStore& store, std::span<const std::string> prefixes,
                      const std::function<void(etcd::Entry)>& visit) {
+  // Users can make a page's worth of entries lie together, with 18 KiB in each. This is all of it from 1 GiB of
+  // --memory.
+  const std::size_t most_entries = std::max<std::size_t>(BufferBytes(4 << 20) / 4096, 250);
   std::optional<etcd::Revision> first;
   for (const std::string& prefix : prefixes) {
     etcd::Get get{.key = prefix, .prefix = true, .limit = etcd::kSafePageEntries};
-    std::size_t wary_entries = 0;  // So many more are read in small pages.
+    std::size_t wary_entries = 0;   // So many more are read in small pages.
+    std::size_t stuck_entries = 0;  // Beyond the most, to get past damaged ones.
     for (bool is_last = false, is_sample = true; !is_last;) {
+      get.limit = std::min<std::size_t>(get.limit, most_entries + stuck_entries);
       Result<etcd::Outcome> read = store.Commit({.then = {get}});
       // Users choose ids, so large entries may lie together among small ones, and make a page that never comes in time.
       if (!read && read.error().kind == ErrorKind::kUnavailable && wary_entries == 0 &&
@@ -88,7 +94,7 @@ Result<> ReadInPages(etcd::KeyValueStore& store, std::span<const std::string> pr
       // A damaged entry's key may be wrong, so the next page starts after a sound one.
       while (!is_last && !page.entries.empty() && page.entries.back().damaged) page.entries.pop_back();
       if (page.entries.empty()) {
-        get.limit *= 2;
+        stuck_entries = get.limit *= 2;
       } else if (!is_last) {
         get.from = page.entries.back().key.substr(prefix.size()) + '\0';
         wary_entries -= std::min(wary_entries, page.entries.size());

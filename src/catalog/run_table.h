@@ -24,7 +24,7 @@ class RunTable {
   static constexpr std::size_t kMaxEntryBytes = 512 << 10;
   // A listing reads this many entries at a time, or fewer if they are large, and so is no snapshot. A member of etcd
   // that is late with an answer is taken for a failed one, so no request may grow with the number of runs.
-  static constexpr std::size_t kPageEntries = 250;
+  static constexpr std::size_t kPageEntries = 1000;
 
   enum class Scope : std::uint8_t { kAll, kUnsettled };
 

@@ -9,7 +9,7 @@ namespace tine::etcd {
 
 // etcd limits a page by its number of entries alone. This many are a small page, however large each is.
 inline constexpr std::size_t kSafePageEntries = 16;
-inline constexpr std::size_t kMostPageEntries = 250;  // Users can make that many lie together, with 17 KiB in each.
+inline constexpr std::size_t kMostPageEntries = 1000;
 
 // How many entries to ask for, if they are like these.
 inline std::size_t EntriesPerPage(std::span<const Entry> sample) {
