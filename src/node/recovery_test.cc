@@ -573,7 +573,7 @@ TEST(Recovery, ANodeThatHasGotItsProofMakesNoWriteThatWasOnlyProposedToIt) {
       proposal.stage = RunStage::kRecorded;
       const FileRef results = SavedResults{{.status = RunStatus::kOk}}.Save(roles.vault()).value();
       proposal.parts = {
-          {results, /*is_results=*/true, {{opener}, {NodeId{4}}, {NodeId((std::to_underlying(opener) + 1) % 4)}}}};
+          {results, PartRole::kResults, {{opener}, {NodeId{4}}, {NodeId((std::to_underlying(opener) + 1) % 4)}}}};
       is_kept = roles.holdings().Keep(proposal) == std::vector<FileRef>();
     });
     scenario.Await("the proposal is kept", [&] { return is_kept; });
