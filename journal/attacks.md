@@ -60,6 +60,21 @@ and slow or hung disks; its five stalls, and their fixes, are in [health.md](hea
 | 4 | Swapped, cut or old pages of an index left **copies that counted and were gone** | A checksum [travels with its page](misplaced-bytes.md), and small blobs were not scrubbed |
 | 4 | A job took **another job's input log**, and was acknowledged | Frames named no run |
 
+## An attack on the fixes for stale state
+
+A reader who had written none of it read the proofs at cb8a028, and staged each suspected hole on real nodes. Thirteen were real: NK1 to NK13 in [the list of bugs](bugs/README.md).
+None gave a second answer or destroyed a copy. Four took jobs beside an old history, five came of a damaged entry, three expired a run early, and one stopped the cluster.
+**A test that asks for `cluster status` puts the configuration back**, which had hidden that one. These held:
+
+- Three seats and five nodes, after an interrupted `add`. Two members got old disks while the third was cut off, and a paused node kept its connection to that one. Six tries, at several delays: its connection to a second member shows the break.
+- Nine nodes, with two members down and two old disks from while a job ran. The cluster waited for the fifth member, and the job kept its answer.
+- One node grew to five while a job ran, and then got its disk from before. It answered nothing alone, even to a user with the first folder.
+- A site's etcd went back to before all three holders of a run were replaced, and two of their successors were emptied. `ls` and `import` gave 4 until the third was up, and no run was lost.
+- A damaged entry was mended from an old disk while the run's true holders were the only active nodes. With others to choose from, that is [NK11](bugs/NK11-mended-from-an-old-copy.md).
+- Two members were cut off and a third's disk hung. No job was taken, but the one `recover` that was tried said that etcd had a quorum.
+
+Read and not staged: without etcd, a run is sought only on the 32 best ranked nodes, so in a cluster that has grown far beyond that it may give 4 though a holder is up. And `tine-slurm` forgets `cluster retain` with each allocation.
+
 ## Still open
 
 [The list of bugs](bugs/README.md) has every one, with its status. Of those that these passes left, the lead that dropped large packets is [fixed](bugs/H12-large-packets.md). These are not:

@@ -1,6 +1,7 @@
 """Rule 19: the cluster says that there is no such run only if it knows, and no one fault stops it for good."""
 
 import itertools
+import json
 import os
 import shutil
 import signal
@@ -415,4 +416,21 @@ def test_an_entry_that_an_old_disk_mends_does_not_lose_the_runs_holders(start_cl
         wait_until(lambda: "putting back the copy" in cluster.node_logs(), "the entry is mended")
         restart_together(cluster, *nodes - first - {stale})
         wait_until(lambda: cluster.wait(run).code == 0, "its results are found", timeout_s=40)
+        assert_kept(cluster, before)
+
+
+def test_a_wrong_byte_in_a_backup_does_not_hide_that_a_run_has_ended(start_cluster, stamped, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        cluster.lead_of(run := cluster.submit(stamped, "--", 4))
+        site.back_up()
+        before = cluster.wait(run)
+        cluster.down()
+        site.restore()
+        site.damage_value(key_of(run))
+        for node_id in ("n0", "n1", "n2"):
+            (data_of(cluster, node_id) / "era").unlink(missing_ok=True)  # It is saved only now and then.
+            cluster.start("cluster", "restart", "--node", node_id)
+        first_list = wait_until(lambda: cluster("ls", "--json").stdout, "there is a list")
+        assert [entry["status"] for entry in json.loads(first_list)] == ["ok"]
         assert_kept(cluster, before)

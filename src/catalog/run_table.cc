@@ -60,6 +60,16 @@ Result<bool> IsAnyHidden(etcd::KeyValueStore& store, std::span<const RunId> runs
   return !reads.then.empty() && !TRY(store.Commit(reads)).entries.empty();
 }
 
+// What the `first` is about to be mended to, if it is damaged and its run is unsettled. That may be stale, and a holder
+// must see so before it vouches for etcd.
+Result<std::optional<StoredEntry>> ReadSecondKey(etcd::KeyValueStore& store, RunId run,
+                                                 const std::optional<etcd::Entry>& first) {
+  if (!first || !first->damaged) return std::nullopt;
+  std::optional<RunEntry> second = Sound(TRY(store.Read(Key(kUnsettled, run))));
+  if (!second) return std::nullopt;
+  return StoredEntry::Checked(*std::move(second), first->modified);
+}
+
 static_assert(RunTable::kPageEntries == etcd::kMostPageEntries);
 
 Result<> ReadInPages(etcd::KeyValueStore& store, std::span<const std::string> prefixes,
@@ -134,7 +144,11 @@ Result<StoredEntry> RunTable::Parse(const etcd::Entry& found, std::optional<RunI
 
 Result<StoredEntry> RunTable::Read(RunId run) {
   const std::optional<etcd::Entry> found = TRY(store_.Read(Key(kAll, run)));
-  if (found) return Parse(*found, run);
+  if (found) {
+    Result<StoredEntry> entry = Parse(*found, run);
+    if (const auto second = TRY(ReadSecondKey(store_, run, found))) entry = *second;
+    return entry;
+  }
   // A member that restarts with a wrong byte in a key hides it. A run that is unsettled still has its second one.
   if (!Sound(TRY(store_.Read(Key(kUnsettled, run))))) return StoredEntry{{.id = run}};
   if (const std::optional<etcd::Entry> submitted = TRY(store_.Read(Key(kAll, run)))) return Parse(*submitted, run);
@@ -159,6 +173,7 @@ Result<std::vector<StoredEntry>> RunTable::Read(std::span<const RunId> runs) {
       // A damaged key does not say which of the reads found it.
       if (any_damaged && (!found || found->damaged)) found = TRY(store_.Read(Key(kAll, run)));
       Result<StoredEntry> entry = found ? Parse(*found, run) : any_hidden ? Read(run) : StoredEntry{{.id = run}};
+      if (const auto second = TRY(ReadSecondKey(store_, run, found))) entry = *second;
       if (entry) entries.push_back(*std::move(entry));
     }
   }

@@ -9,6 +9,7 @@ import shutil
 import ssl
 import subprocess
 import tomllib
+import urllib.request
 
 from harness.processes import wait_until
 
@@ -110,6 +111,14 @@ class SiteEtcd:
             while (at := stored.find(found, at + 1)) >= 0:
                 file.seek(at)
                 file.write(bytes([stored[at] ^ 1]))
+
+    def damage_value(self, key_end):
+        """Writes the value of the key that ends so again, with one bit flipped. Not with TLS."""
+        key = base64.b64encode(next(key for key in self.keys() if key.encode().endswith(key_end)).encode()).decode()
+        call = lambda method, **fields: json.load(urllib.request.urlopen(f"{self.urls[0]}/v3/kv/{method}", json.dumps(fields).encode()))
+        value = bytearray(base64.b64decode(call("range", key=key)["kvs"][0]["value"]))
+        value[len(value) // 2] ^= 1
+        call("put", key=key, value=base64.b64encode(value).decode())
 
     def back_up(self):
         """For an etcd of one member, as is `restore`."""
