@@ -324,6 +324,7 @@ it has since been made to demand the successor. `test_a_long_task_on_a_lead_that
 |---|---|
 | `SurvivesForgedSymbolsAndDebugInformation` | It is again, word for word, as at 04c87ab. If the scan would refuse a file, it now first drops a symbol that cuts an instruction and that nothing refers to |
 | `test_a_table_that_reads_as_a_function_keeps_its_bytes_or_is_refused` | The same table and demand, in its old place and five more, and no longer expected to fail |
+| `test_max_ticks_stops_a_recursion_of_forks` | Its `--timeout` of 5 s stood for never, while it was expected to fail. Starting 60 sandboxes can take that long on a loaded host, and once did. It now has 60 s, and bounds the work instead: under 400 steps, where a host of any speed takes 308 |
 | `held` in `test_wrong_bytes_in_memory.py` | It can be given another program. The default is the old one |
 ## Bounds on requests and entries (K34, S5, S8)
 

@@ -48,7 +48,8 @@ def test_a_store_to_a_buffer_that_a_sibling_moved_by_hand_conflicts(tine, compil
 
 
 def test_max_ticks_stops_a_recursion_of_forks(tine, compile_program):
-    assert tine.run("--slots", 1, "--timeout", 5, compile_program(RECURSION_OF_FORKS)).code == 0
+    outcome = tine.run("--slots", 1, "--timeout", 60, compile_program(RECURSION_OF_FORKS))
+    assert outcome.code == 0 and outcome.result["steps"] < 400, outcome
 
 
 @pytest.mark.xfail(reason="NM1: without marks, a store to an abandoned stream looks like the library's", strict=True)
