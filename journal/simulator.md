@@ -138,6 +138,8 @@ A failed sync is Linux's: the pages that differed stay readable, a read past the
 | `growth` | [NX5](bugs/NX5-growing-run-counts-newcomers.md) | 2 of 150 |
 | `interrupted-change` | Two earlier fixes undone together: asking other nodes for the configuration, and not counting on a vacant seat whose node may return | 2 of about 300 |
 
+The first sweep, of about 800 seeds, found [NT2](bugs/NT2-spare-copy-of-a-lost-run.md).
+
 **What they do not show.** With L2's checks of the configuration taken out, no seed failed for that: it takes two old disks of three at the right moment. The administrator is a model, so H19's waits in the commands are
 not run. No disk goes back to when its cluster had under three nodes, which is L10. Only a site's etcd is restored, and the model of its client sees every restart, so L5's proxy is left to `continuity_test.cc`.
 

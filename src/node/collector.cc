@@ -196,16 +196,17 @@ Result<> Collector::Review(const StoredEntry& current, std::span<const LogName> 
   return Restore(current);
 }
 
-// A repair that stopped being needed leaves its copy waiting for a version that nobody will write; and so does a
-// proposal that etcd has forgotten. Writing the entry as it is makes that proposal fail for certain, and so the copy
-// can go.
+// A repair that stopped being needed, or can do no more, leaves its copy waiting for a version that nobody will write;
+// and so does a proposal that etcd has forgotten. Writing the entry as it is makes that proposal fail for certain, and
+// so the copy can go.
 Result<> Collector::EndForsakenProposal(const StoredEntry& current) {
   const RunEntry& entry = current.entry;
   if (entry.stage != RunStage::kSettled || std::ranges::count(entry.Keepers(), catalog_.peers.self()) > 0) return {};
   const RunEntry held = TRY(catalog_.holdings.Find(entry.id)).entry;
   const std::vector<NodeId> holders = entry.Holders();
-  const bool was_not_needed = held.version == entry.version + 1 && held.HasResultsOf(entry) &&
-                              !NeedsRepair(entry, *catalog_.peers.view(), {holders.begin(), holders.end()});
+  const bool was_not_needed =
+      held.version == entry.version + 1 && held.HasResultsOf(entry) &&
+      (entry.has_lost_part || !NeedsRepair(entry, *catalog_.peers.view(), {holders.begin(), holders.end()}));
   const bool was_forgotten = held.version > entry.version && held.era() < catalog_.census.era() &&
                              !(held.stage == RunStage::kSettled && IsAnswer(held.status));
   if (!was_not_needed && !was_forgotten) return {};

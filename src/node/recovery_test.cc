@@ -1,4 +1,6 @@
 // Scenarios on whole nodes: what is put back after etcd has forgotten it. See journal/recover.md.
+#include <ranges>
+
 #include "node/testing/census.h"
 #include "node/testing/scenario.h"
 
@@ -399,6 +401,34 @@ TEST(Recovery, RepairWritesNothingWhileItCanDoNothing) {
     const std::uint64_t version = scenario.EntryOf(client).version;
     cluster.RunFor(3min);
     if (scenario.EntryOf(client).version != version) cluster.Breach("its entry is written over and over");
+  });
+}
+
+TEST(Recovery, ACopyThatWasProposedIsFreedThoughItsRunHasLostAPart) {
+  CheckScenario(3, 12, [](SimulatedCluster& cluster, Scenario& scenario) {
+    const ModelClient& client = scenario.SaveRun();
+    cluster.RunFor(1min);  // Its lead has the files too, until it collects them.
+    for (const NodeId node : NodesOf(scenario.EntryOf(client).results()->holders)) scenario.Empty(node);
+    scenario.Await("its results are lost", [&] { return scenario.EntryOf(client).has_lost_part; });
+    cluster.RunFor(1min);
+    RunEntry proposal = scenario.EntryOf(client);
+    const auto is_spare = [&](NodeId node) {
+      return std::ranges::count(scenario.EntryOf(client).Keepers(), node) == 0;
+    };
+    const std::vector<NodeId> nodes = cluster.config().AllNodes();
+    ++proposal.version;
+    for (const NodeId node : nodes | std::views::filter(is_spare)) {
+      cluster.threads().Start(node, [&, node] { std::ignore = cluster.roles(node)->holdings().Keep(proposal); });
+    }
+    cluster.RunFor(1min);
+    const std::uint64_t version = scenario.EntryOf(client).version;
+    cluster.RunFor(1min);
+    if (scenario.EntryOf(client).version != version) cluster.Breach("its entry is written over and over");
+    scenario.Finish("the vaults are looked at", [&] {
+      for (const NodeId node : nodes | std::views::filter(is_spare)) {
+        if (cluster.roles(node)->holdings().Find(client.run())) cluster.Breach("a spare copy is never freed");
+      }
+    });
   });
 }
 
