@@ -21,15 +21,15 @@ int main() {
 }
 """
 
-MOVED_BY_HAND = """
+MOVED_BY_A_LOOP_OF_CALLS = """
 #include <tine/tine.h>
-#include <algorithm>
 int* results = new int[4]();
+[[gnu::noinline]] int Get(int i) { return results[i]; }
 int main() {
   tine::parallel_for(2, [](std::size_t i) {
     if (i == 1) return void(results[2] = 7);
     int* larger = new int[8];
-    std::copy_n(results, 4, larger);
+    for (int k = 0; k < 4; ++k) larger[k] = Get(k);
     delete[] std::exchange(results, larger);
   });
 }
@@ -42,9 +42,9 @@ int main() { tine::parallel_for(2, [](std::size_t) { std::ios_base::xalloc(); })
 """
 
 
-@pytest.mark.xfail(reason="W19: a plain free writes only its first byte", strict=True)
-def test_a_store_to_a_buffer_that_a_sibling_moved_by_hand_conflicts(tine, compile_program):
-    assert tine.run(compile_program(MOVED_BY_HAND)).result["status"] == "conflict"
+@pytest.mark.xfail(reason="W19: loads leave no trace, so a copy that goes through calls is not seen", strict=True)
+def test_a_store_to_a_buffer_that_a_sibling_moved_through_calls_conflicts(tine, compile_program):
+    assert tine.run(compile_program(MOVED_BY_A_LOOP_OF_CALLS)).result["status"] == "conflict"
 
 
 def test_max_ticks_stops_a_recursion_of_forks(tine, compile_program):

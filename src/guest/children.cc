@@ -61,6 +61,7 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
     FailTask("forks are nested more than " + NumberText(abi::kMaxDepth - 1) + " deep");
   }
   FlushStreams();
+  if (!task.heap.has_children() && task.copied_own.made()) task.copied_own->Clear();
   const std::uint64_t first_child = std::exchange(task.children_forked, task.children_forked + count);
   Fork planned = {.first_child = first_child,
                   .count = count,

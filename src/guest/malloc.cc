@@ -59,14 +59,26 @@ void PassFreeUp(Address object) {
     task.freed_inherited->push_back(object);
 }
 
+// The bytes of a block that this task has copied elsewhere.
+PrivateVector<Range> TakeCopiedBytes(Address object, bool owned) {
+  Lazy<CopiedBytes>& copied = owned ? task.copied_own : task.copied_inherited;
+  return copied.made() ? copied->Take({object, object + AllocatedBytesAt(object)}) : PrivateVector<Range>();
+}
+
+void StoreZeros(Range bytes) { MARKED(memset)(reinterpret_cast<void*>(bytes.begin), 0, bytes.size()); }
+
 [[gnu::noinline]] void FreeShared(Address object) {
   if (AllocatedBytesAt(object) == 0) FailBadFree(object);
   NoteFreeOfPlaces(object);
   const bool owned = task.heap.Owns(object);
   if (task.heap.has_children() || task.Keeps(object)) {
     // Another task's store to a buffer that has moved would be lost, so it must conflict, wherever in it that is.
-    if (std::exchange(moving_buffer, 0) == object)
-      MARKED(memset)(reinterpret_cast<void*>(object), 0, AllocatedBytesAt(object));
+    const PrivateVector<Range> copied = TakeCopiedBytes(object, owned);
+    if (std::exchange(moving_buffer, 0) == object) {
+      StoreZeros({object, object + AllocatedBytesAt(object)});
+    } else {
+      std::ranges::for_each(copied, StoreZeros);
+    }
     StoreFirstByte(object);
   }
   if (!owned) return PassFreeUp(object);
@@ -90,6 +102,7 @@ std::uint64_t AllocatedBytesAt(Address object) { return kProgramHeap.Contains(ob
 void FreeForChild(Address object) {
   NoteFreeOfPlaces(object);
   if (!task.heap.Owns(object)) return PassFreeUp(object);
+  TakeCopiedBytes(object, /*owned=*/true);  // Its place may be used again.
   if (!task.heap.Free(object)) FailBadFree(object);
 }
 
@@ -118,6 +131,17 @@ void __tine_moving_buffer(const void* buffer, std::size_t moved_bytes) {
   }
   // An allocator may have pointers of another kind, which the pass misreads.
   if (moved_bytes - 1 < kProgramHeap.size()) StoreMovedBytes({object, object + moved_bytes});
+}
+
+// Called by the wrappers in marked/strings.cc, and by the code that compiler/pass/copies.h adds.
+void __tine_copied(const void* from, std::size_t size_bytes) {
+  const Range bytes = {AddressOf(from), AddressOf(from) + size_bytes};
+  if (!kProgramHeap.Contains(bytes.begin) || bytes.empty()) return;
+  if (task.heap.Owns(bytes.begin)) {
+    if (task.heap.has_children()) task.copied_own->Add(bytes);
+  } else if (task.heap.has_children() || (!task.is_root() && task.origin->keeps_heap)) {
+    task.copied_inherited->Add(bytes);
+  }
 }
 
 void* malloc(std::size_t size) noexcept { return PointerOrError(task.heap.Allocate(size)); }

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "guest/claims.h"
+#include "guest/copied_bytes.h"
 #include "guest/exit_handlers.h"
 #include "guest/heap/heap.h"
 #include "guest/private_memory.h"
@@ -65,6 +66,8 @@ struct ThisTask {
   std::uint64_t children_forked = 0;
   Lazy<PrivateMap<std::uint64_t, Fork>> forks;        // By Fork::first_child.
   Lazy<PrivateVector<Address>> freed_inherited;       // For the parent to free.
+  Lazy<CopiedBytes> copied_inherited;
+  Lazy<CopiedBytes> copied_own;  // Since it last had no children.
   Lazy<PrivateSet<Address>> used_handles;             // See claims.h.
   Lazy<PrivateSet<Address>> destroyed_streams;        // Each ios_base that it inherited and destroyed.
   Lazy<PrivateMap<Address, Address>> moved_captures;  // The beginning and end of each. See closures.h.

@@ -6,6 +6,7 @@
 #include <llvm/Support/CommandLine.h>
 
 #include "compiler/pass/assembly.h"
+#include "compiler/pass/copies.h"
 #include "compiler/pass/library_calls.h"
 #include "compiler/pass/library_reports.h"
 #include "compiler/pass/marks.h"
@@ -61,6 +62,7 @@ struct InstrumentPass : llvm::PassInfoMixin<InstrumentPass> {
     auto& function_analyses = analyses.getResult<llvm::FunctionAnalysisManagerModuleProxy>(module).getManager();
     // Planned first, because a volatile mark makes a loop harder to reason about, and a tick must not be marked.
     const TickPlan ticks = PlanTicks(module, function_analyses);
+    for (llvm::Function& function : module) ReportCopies(function);
     if (with_marks) {
       for (llvm::Function& function : module) AddMarks(function);
       RedirectLibraryCalls(module);

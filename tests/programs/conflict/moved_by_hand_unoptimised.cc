@@ -1,0 +1,7 @@
+// A free writes the bytes that its task has copied out of the block, since another task's store to them would be lost.
+//
+// flags: -O0
+// each: fixed loop widened swapped rehashed
+// conflict: task=0.1
+
+#include "moved_by_hand.h"
