@@ -56,7 +56,7 @@ std::uint16_t X87Control() {
 }
 
 void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOptions& options,
-                   std::span<const abi::Reducer> reducers) {
+                   std::span<const abi::Reducer> reducers, ClosureNotes notes) {
   if (task.depth + 1 >= abi::kMaxDepth) {
     FailTask("forks are nested more than " + NumberText(abi::kMaxDepth - 1) + " deep");
   }
@@ -76,7 +76,7 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   const Ranges watched = ChooseWhatIsKept(options, planned);  // It may allocate, so before any addresses are lent.
   planned.loan = task.heap.space().BeginFork(options.keep.all ? count : 0);
   for (const abi::Reducer& reducer : reducers) planned.reduced_places.push_back(reducer.place.begin);
-  RememberClosure(planned);
+  RememberClosure(planned, std::move(notes));
   WatchReducedPlaces(planned);
   const Fork& fork = task.forks->emplace(first_child, std::move(planned)).first->second;
   const std::uint64_t own_cap = task.tick_cap == kNoTickCap ? 0 : task.tick_cap;
@@ -180,11 +180,12 @@ using guest::task;
 
 Children::Children(std::size_t count, const Body& body, const ForkOptions& options)
     : name_{task.identity, task.children_forked, count} {
+  guest::ClosureNotes notes = guest::TakeClosureNotes();
   const auto reducers = guest::CheckOptions(body, options);
   if (count == 0) {
     guest::DestroyClosure(body);
   } else {
-    guest::StartChildren(count, body, options, reducers);
+    guest::StartChildren(count, body, options, reducers, std::move(notes));
   }
 }
 

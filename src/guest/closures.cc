@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cstring>
+#include <ranges>
+#include <utility>
 
 #include "guest/exit.h"
 #include "guest/heap/span.h"
@@ -56,6 +58,13 @@ bool Holds(const Fork& fork, Range object) {
   return offset < fork.closure_at_fork.size() && object.size() <= fork.closure_at_fork.size() - offset;
 }
 
+// A byte can say who owns something only if a move resets it.
+bool IsTaken(const Fork& fork, std::span<const char> closure, std::uint64_t offset) {
+  const std::span<const char> moved_from = fork.closure_notes.moved_from;
+  const char was = fork.closure_at_fork[offset];
+  return closure[offset] != was && (offset >= moved_from.size() || moved_from[offset] != was);
+}
+
 // Those of this task's own closure that it has not put back.
 PrivateVector<Release> TakenCaptures() {
   const Fork& fork = *task.origin;
@@ -64,7 +73,8 @@ PrivateVector<Release> TakenCaptures() {
   for (const auto [begin, end] : *task.moved_captures) {
     if (!Holds(fork, {begin, end})) continue;
     const std::uint64_t offset = begin - fork.body.unmerged.address;
-    if (std::memcmp(&fork.closure_at_fork[offset], &ClosureOf(fork)[offset], end - begin) != 0)
+    if (std::ranges::any_of(std::views::iota(offset, offset + (end - begin)),
+                            [&](std::uint64_t at) { return IsTaken(fork, ClosureOf(fork), at); }))
       taken.push_back({offset, 0, end - begin});
   }
   return taken;
@@ -74,7 +84,10 @@ PrivateVector<Release> TakenCaptures() {
 
 void NoteMovedFrom(Range object) {
   for (const Fork* fork = task.origin; fork != nullptr; fork = fork->above) {
-    if (Holds(*fork, object)) task.moved_captures->emplace(object.begin, object.end);
+    if (Holds(*fork, object)) {
+      Address& end = (*task.moved_captures)[object.begin];
+      end = std::max(end, object.end);
+    }
   }
 }
 
@@ -85,16 +98,38 @@ PrivateVector<Range> MovedCaptures() {
   return captures;
 }
 
-// Called by the code that compiler/pass/library_reports.h adds.
+// These three are called by the code that compiler/pass/library_reports.h and captures.h add.
 extern "C" void __tine_moved_from(Address object, std::uint64_t size_bytes) {
   NoteMovedFrom({object, object + size_bytes});
 }
 
-void RememberClosure(Fork& fork) {
+extern "C" void __tine_closure_moved(const char* source, std::uint64_t size_bytes) {
+  task.closure_notes->moved_from.assign(source, source + size_bytes);
+}
+
+extern "C" void __tine_plain_capture(Address capture, std::uint64_t size_bytes) {
+  task.closure_notes->plain_captures.push_back({capture, capture + size_bytes});
+}
+
+ClosureNotes TakeClosureNotes() { return task.closure_notes.made() ? std::exchange(*task.closure_notes, {}) : ClosureNotes(); }
+
+void RememberClosure(Fork& fork, ClosureNotes notes) {
   fork.above = task.origin;
   if (!fork.keeps_heap || fork.body.destroy == nullptr) return;
   const std::span<const char> closure = ClosureOf(fork);
   fork.closure_at_fork.assign(closure.begin(), closure.end());
+  fork.closure_notes = std::move(notes);
+}
+
+void RestorePlainCaptures() {
+  const Fork& fork = *task.origin;
+  for (const Range capture : fork.closure_notes.plain_captures) {
+    const std::uint64_t offset = capture.begin - fork.body.unmerged.address;
+    char* const now = &ClosureOf(fork)[offset];
+    if (Holds(fork, capture) && std::memcmp(now, &fork.closure_at_fork[offset], capture.size()) != 0) {
+      std::memcpy(now, &fork.closure_at_fork[offset], capture.size());
+    }
+  }
 }
 
 std::span<const char> ChangedClosure() {
@@ -120,11 +155,19 @@ PrivateVector<Release> ReleasesOfClosure() {
   return releases;
 }
 
-void CheckReleases(Fork& fork, std::span<const Release> releases) {
+void CheckReleases(Fork& fork, std::span<const char> bytes, std::span<const Release> releases) {
+  // One child may move a whole capture, and another release a member of it.
+  PrivateSet<std::uint64_t> taken;
+  for (const Release& release : releases) {
+    for (std::uint64_t at = release.offset; at < release.offset + release.moved_bytes; ++at) {
+      if (IsTaken(fork, bytes, at)) taken.insert(at);
+    }
+  }
+  fork.taken_bytes.merge(taken);  // It leaves those that it has already.
   for (const auto [offset, replacement, moved_bytes] : releases) {
     const auto [earlier, is_first] = fork.closure_releases.emplace(offset, replacement);
     // Two owners could have got the same object only from one place, and would have conflicted there.
-    if (is_first || (earlier->second == replacement && PointsOutOfClosure(fork, replacement))) continue;
+    if (taken.empty() && (is_first || (earlier->second == replacement && PointsOutOfClosure(fork, replacement)))) continue;
     FailTask(
         "two children each took or replaced the same capture of their closure, so both may own it: give each child "
         "its own element, or if it is a pointer that owns nothing, change a local copy");

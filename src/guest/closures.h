@@ -9,8 +9,12 @@
 
 namespace tine::guest {
 
-// In the parent, at the fork.
-void RememberClosure(Fork& fork);
+// In the parent, as soon as it has made a closure, and then at the fork.
+ClosureNotes TakeClosureNotes();
+void RememberClosure(Fork& fork, ClosureNotes notes);
+
+// In a child that is ending. What it did to captures that own nothing matters to nobody, so they go back to how they were.
+void RestorePlainCaptures();
 
 // In a child that is ending: its closure, if it may now own something else than it did. Otherwise nothing.
 std::span<const char> ChangedClosure();
@@ -33,7 +37,7 @@ PrivateVector<Release> ReleasesOfClosure();
 
 // In the parent. Fails the task if an earlier child released one of the same words: each may have moved that object to
 // somewhere that is merged, and nothing else would show that it has two owners.
-void CheckReleases(Fork& fork, std::span<const Release> releases);
+void CheckReleases(Fork& fork, std::span<const char> bytes, std::span<const Release> releases);
 
 // In the parent, which will destroy the closure as that child left it. Children that changed different pointers are
 // combined. Of two that changed the same, it takes the one that may have freed what it pointed to, and what the other

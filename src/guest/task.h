@@ -20,6 +20,12 @@ namespace tine::guest {
 
 inline constexpr std::int64_t kNoTickCap = INT64_MAX / abi::kWorkPerTick;
 
+// What the making of a closure showed. Either may be empty. See compiler/pass/captures.h.
+struct ClosureNotes {
+  PrivateVector<char> moved_from;       // The closure that it was moved from, as that was left.
+  PrivateVector<Range> plain_captures;  // The parts that own nothing.
+};
+
 // A fork with children still to be joined. They read it in their snapshot.
 struct Fork {
   std::uint64_t first_child;
@@ -39,6 +45,8 @@ struct Fork {
   PrivateVector<Address> reduced_places;                // Where each begins, in order.
   Address freed_place = 0;                              // One of those that the parent has freed since.
   PrivateVector<char> closure_at_fork;                  // Empty unless the closure owns something, yet is not merged.
+  ClosureNotes closure_notes;
+  PrivateSet<std::uint64_t> taken_bytes;  // Offsets in it: see CheckReleases.
   int closure_claim = 0;                                // See AdoptClosure.
   PrivateMap<std::uint64_t, Address> closure_releases;  // Those of the joined children: see CheckReleases.
 
@@ -71,6 +79,7 @@ struct ThisTask {
   Lazy<PrivateSet<Address>> used_handles;             // See claims.h.
   Lazy<PrivateSet<Address>> destroyed_streams;        // Each ios_base that it inherited and destroyed.
   Lazy<PrivateMap<Address, Address>> moved_captures;  // The beginning and end of each. See closures.h.
+  Lazy<ClosureNotes> closure_notes;  // Of the closure that it is about to fork with.
   Lazy<PrivateVector<FormerStream>> former_streams;
   Lazy<PrivateRangeSet> childrens_descriptors;                         // Those that its own joins have brought.
   Lazy<PrivateVector<Range>> unmapped_inherited;                       // For the parent to forget.

@@ -106,6 +106,7 @@ bool HasAnythingToLeave() {
 }  // namespace
 
 std::optional<WrittenWill> WriteWill(std::span<const char> value) {
+  RestorePlainCaptures();
   const LibraryChanges library = FindLibraryChanges();
   const FileChanges files = FindFileChanges();
   if (value.empty() && library.empty() && files.empty() && !HasAnythingToLeave()) return std::nullopt;
@@ -183,9 +184,10 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   for (const LeftMapping& mapping : Consume<LeftMapping>(message, header.mappings)) AdoptMapping(mapping, fork.moment);
   for (const Range capture : Consume<Range>(message, header.moved_captures)) NoteMovedFrom(capture);
   const auto releases = Consume<Release>(message, header.closure_releases);
-  CheckReleases(fork, releases);
-  if (header.closure_bytes != 0)
-    AdoptClosure(fork, Consume<char>(message, header.closure_bytes), !freed.empty(), releases);
+  if (const auto closure = Consume<char>(message, header.closure_bytes); !closure.empty()) {
+    CheckReleases(fork, closure, releases);
+    AdoptClosure(fork, closure, !freed.empty(), releases);
+  }
   for (const Address object : freed) borrowed.CheckNotIn(object);
   for (const Address object : freed) FreeForChild(object);
   return message;

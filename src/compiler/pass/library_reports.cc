@@ -39,18 +39,6 @@ bool IsPointer(const llvm::Function& function, unsigned argument) {
   return argument < function.arg_size() && function.getArg(argument)->getType()->isPointerTy();
 }
 
-// The runtime only notes the address, so the optimiser need assume nothing worse.
-void Report(llvm::IRBuilder<>& builder, llvm::StringRef name, llvm::ArrayRef<llvm::Value*> arguments) {
-  const auto types = llvm::map_to_vector(arguments, [](const llvm::Value* value) { return value->getType(); });
-  auto* type = llvm::FunctionType::get(builder.getVoidTy(), types, /*isVarArg=*/false);
-  llvm::CallInst* call =
-      builder.CreateCall(builder.GetInsertBlock()->getModule()->getOrInsertFunction(name, type), arguments);
-  call->setDoesNotThrow();
-  call->setOnlyAccessesInaccessibleMemory();
-  call->addFnAttr(llvm::Attribute::WillReturn);
-  call->addParamAttr(0, llvm::Attribute::NoCapture);
-}
-
 llvm::StringRef CalleeOf(const llvm::Instruction& instruction) {
   const auto* call = llvm::dyn_cast<llvm::CallBase>(&instruction);
   return call == nullptr || call->getCalledFunction() == nullptr ? "" : call->getCalledFunction()->getName();
@@ -105,6 +93,17 @@ bool ResetsANumber(const llvm::Instruction& instruction) {
 }
 
 }  // namespace
+
+void Report(llvm::IRBuilder<>& builder, llvm::StringRef name, llvm::ArrayRef<llvm::Value*> arguments) {
+  const auto types = llvm::map_to_vector(arguments, [](const llvm::Value* value) { return value->getType(); });
+  auto* type = llvm::FunctionType::get(builder.getVoidTy(), types, /*isVarArg=*/false);
+  llvm::CallInst* call =
+      builder.CreateCall(builder.GetInsertBlock()->getModule()->getOrInsertFunction(name, type), arguments);
+  call->setDoesNotThrow();
+  call->setOnlyAccessesInaccessibleMemory();
+  call->addFnAttr(llvm::Attribute::WillReturn);
+  call->addParamAttr(0, llvm::Attribute::NoCapture);
+}
 
 void ReportMoves(llvm::Function& function) {
   const llvm::StringRef name = function.getName();

@@ -1,8 +1,12 @@
 #pragma once
 
 #include <llvm/IR/Function.h>
+#include <llvm/IR/IRBuilder.h>
 
 namespace tine {
+
+// Adds a call of the runtime. That only notes the address, so the optimiser need assume nothing worse.
+void Report(llvm::IRBuilder<>& builder, llvm::StringRef name, llvm::ArrayRef<llvm::Value*> arguments);
 
 // These know functions by name, so call them before inlining.
 

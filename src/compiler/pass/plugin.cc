@@ -6,6 +6,7 @@
 #include <llvm/Support/CommandLine.h>
 
 #include "compiler/pass/assembly.h"
+#include "compiler/pass/captures.h"
 #include "compiler/pass/copies.h"
 #include "compiler/pass/library_calls.h"
 #include "compiler/pass/library_reports.h"
@@ -32,6 +33,8 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
       ReportStreamBufferUse(function);
       if (with_marks) ReportLibraryUse(function);
       ReportMoves(function);
+      ReportReleases(function);
+      ReportClosure(function);
     }
     return llvm::PreservedAnalyses::none();
   }

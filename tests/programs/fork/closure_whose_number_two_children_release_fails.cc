@@ -1,0 +1,25 @@
+// Two children that take one capture would both own it, though they do not move it.
+//
+// each: release exchange disown outside mixed deep
+// failure: two children each took or replaced the same capture
+
+#include <tine/tine.h>
+
+#include <optional>
+#include <string>
+
+#include "handle.h"
+
+int main(int, char** argv) {
+  const std::string how = argv[1];
+  int taken[2];
+  std::optional<Handle> moved;
+  tine::parallel_for(2, [&, handle = Handle(1)](size_t i) mutable {
+    if (how == "release") taken[i] = handle.Release();
+    if (how == "exchange") taken[i] = handle.Exchange();
+    if (how == "disown") taken[i] = handle.Disown();
+    if (how == "outside") taken[i] = std::exchange(handle.number, -1);
+    if (how == "mixed") i == 0 ? void(moved.emplace(std::move(handle))) : void(taken[i] = handle.Release());
+    if (how == "deep") tine::fork([&] { taken[i] = handle.Release(); }).join();
+  });
+}
