@@ -12,12 +12,12 @@ int main() { return tine::fork_each(1, [](std::size_t) { Split(60); }, {.max_tic
 
 STORE_WHERE_A_STREAM_WAS = """
 #include <tine/tine.h>
-#include <ostream>
-alignas(64) long arena[40];
+#include <fstream>
+alignas(64) long arena[80];
 int main() {
-  new (arena) std::ostream(nullptr);
-  tine::parallel_for(2, [](std::size_t i) { reinterpret_cast<int*>(arena)[4 + i] = 7; });
-  return arena[2] != 0x7'0000'0007;
+  new (arena) std::STREAM;
+  tine::parallel_for(2, [](std::size_t i) { reinterpret_cast<ELEMENT*>(&arena[WORD])[i] = 7; });
+  return arena[WORD] != (7L << 8 * sizeof(ELEMENT) | 7);
 }
 """
 
@@ -52,9 +52,17 @@ def test_max_ticks_stops_a_recursion_of_forks(tine, compile_program):
     assert outcome.code == 0 and outcome.result["steps"] < 400, outcome
 
 
-@pytest.mark.xfail(reason="NM1: without marks, a store to an abandoned stream looks like the library's", strict=True)
-def test_unmarked_stores_where_a_stream_was_abandoned_are_merged(tine, compile_program):
-    assert tine.run(compile_program(STORE_WHERE_A_STREAM_WAS, "-fno-tine-marks")).code == 0
+NM1 = pytest.mark.xfail(reason="NM1: without marks, a store to an abandoned stream looks like the library's", strict=True)
+
+
+@pytest.mark.parametrize("stream, word, element", [
+    ("ostream(nullptr)", 2, "int"),
+    pytest.param("ostream(nullptr)", 2, "char", marks=NM1),
+    pytest.param("ofstream", 32, "int", marks=NM1),
+])
+def test_unmarked_stores_where_a_stream_was_abandoned_are_merged(tine, compile_program, stream, word, element):
+    source = STORE_WHERE_A_STREAM_WAS.replace("STREAM", stream).replace("WORD", str(word)).replace("ELEMENT", element)
+    assert tine.run(compile_program(source, "-fno-tine-marks")).code == 0
 
 
 @pytest.mark.xfail(reason="K68: the counter is merged, since a child may keep its number", strict=True)

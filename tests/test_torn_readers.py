@@ -45,7 +45,13 @@ int main() {
 """
 
 
-@pytest.mark.xfail(reason="W17: this cannot be told from a reader that a child has refilled, so it fails", strict=True)
 def test_child_and_parent_read_into_one_array(tine, tmp_path):
     (tmp_path / "blocks.cc").write_text(READS_INTO_ONE_ARRAY)
+    assert tine.run(compile_program(tmp_path / "blocks.cc")).stdout == "ab"
+
+
+@pytest.mark.xfail(reason="W17: a count that is kept beside its array cannot be told from a reader's, so it fails", strict=True)
+def test_child_and_parent_read_into_one_array_and_keep_the_count(tine, tmp_path):
+    source = READS_INTO_ONE_ARRAY.replace("char block", "long count;\nchar block").replace("{ read(", "{ count = read(")
+    (tmp_path / "blocks.cc").write_text(source)
     assert tine.run(compile_program(tmp_path / "blocks.cc")).stdout == "ab"

@@ -46,6 +46,7 @@ enum class Call : std::uint64_t {
   kStoreZeros,  // A Range of whole blocks of the heap, at most kMostStoredZeros. As if marked code had zeroed them.
   kHasStored,   // An Array<Range> that its fork keeps. Returns 1 if it has stored there with marks, or merged such a
                 // store.
+  kHasWritten,  // An Array<Range>, sorted and disjoint. Returns 1 if its parent would get a write there, of any kind.
 };
 
 inline constexpr std::uint64_t kMostStoredZeros = 256 * kMiB;

@@ -72,6 +72,13 @@ void OnDestroyed(Address stream) {
   }
 }
 
+// The child's, unless it changed one half and the parent has only the other changed. Those are two fields, or two
+// numbers of a program that has reused the place. No finer split is safe: a count of 256 and one of 5 would give 261.
+std::uint64_t Combine(std::uint64_t at_fork, std::uint64_t parents, std::uint64_t childs) {
+  const auto halves = [&](std::uint64_t word) { return ((word ^ at_fork) << 32 != 0) + 2 * ((word ^ at_fork) >> 32 != 0); };
+  return (halves(parents) & halves(childs)) == 0 ? parents ^ childs ^ at_fork : childs;
+}
+
 constexpr ClaimKind kFormat = {
     .is_sound = [](Address stream) { return WasDestroyed(stream) || Constants().Contains(WordAt(stream)); },
     .forget = [](Address stream) { streams->erase(stream); }};
@@ -117,7 +124,7 @@ PrivateVector<FormatChange> ChangedFormats(std::span<const StreamFormat> at_fork
   return changes;
 }
 
-void AdoptFormat(const FormatChange& change, Moment forked) {
+void AdoptFormat(const FormatChange& change, std::span<const StreamFormat> at_fork, Moment forked) {
   const Address stream = change.format.stream;
   if (change.kind == FormatChange::kMade) {
     (*streams)[stream] = NextMoment();
@@ -125,8 +132,12 @@ void AdoptFormat(const FormatChange& change, Moment forked) {
   }
   if (!ExistsSince(stream, forked)) return;
   const auto places = PlacesOf(change.format);
+  const auto before = std::ranges::lower_bound(at_fork, stream, {}, &StreamFormat::stream);
   for (std::size_t i = 0; i < places.size(); ++i) {
-    if ((change.changed_words >> i & 1) != 0 && !places[i].empty()) WordAt(places[i].begin) = change.format.words[i];
+    if ((change.changed_words >> i & 1) == 0 || places[i].empty()) continue;
+    std::uint64_t& word = WordAt(places[i].begin);
+    const std::uint64_t childs = change.format.words[i];
+    word = change.kind == FormatChange::kChanged ? Combine(before->words[i], word, childs) : childs;
   }
   if (change.kind == FormatChange::kDestroyed) OnDestroyed(stream);
 }

@@ -33,6 +33,6 @@ PrivateVector<StreamFormat> RemoveFormats(RangeSet& kept, Claims& claims);
 
 // In a child that is ending, and then in its parent.
 PrivateVector<FormatChange> ChangedFormats(std::span<const StreamFormat> at_fork, Moment forked);
-void AdoptFormat(const FormatChange& change, Moment forked);
+void AdoptFormat(const FormatChange& change, std::span<const StreamFormat> at_fork, Moment forked);
 
 }  // namespace tine::guest

@@ -72,6 +72,7 @@ struct ThisTask {
   CommonHeap::Cursor common_cursor;
 
   std::uint64_t children_forked = 0;
+  bool has_written_beside_a_buffer = false;  // See linux/open_file.cc.
   Lazy<PrivateMap<std::uint64_t, Fork>> forks;        // By Fork::first_child.
   Lazy<PrivateVector<Address>> freed_inherited;       // For the parent to free.
   Lazy<CopiedBytes> copied_inherited;

@@ -125,6 +125,12 @@ Result<bool> TaskMemory::HasStored(std::span<const abi::Range> ranges) {
   return std::ranges::any_of(ranges, [&](abi::Range range) { return writes_->HasStored(range); });
 }
 
+Result<bool> TaskMemory::HasWritten(const RangeSet& ranges) {
+  if (!writes_) return false;
+  TRY(Absorb(TRY(pager_.Seal())));
+  return writes_->HasWritten(ranges);
+}
+
 Result<Delta> TaskMemory::Finish(const RangeSet& dropped) {
   const PhaseScope phase(Phase::kMerging);
   writes_->Drop(dropped);

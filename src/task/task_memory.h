@@ -37,6 +37,8 @@ class TaskMemory {
   Result<> Discard(Range range);
   // Whether the parent would get a marked store in one of these ranges.
   Result<bool> HasStored(std::span<const abi::Range> ranges);
+  // The same for any write, at any size.
+  Result<bool> HasWritten(const RangeSet& ranges);
   // The end of a task that is not the root. Writes in `dropped` are left out.
   Result<Delta> Finish(const RangeSet& dropped);
 

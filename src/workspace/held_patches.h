@@ -18,6 +18,7 @@ class HeldPatches {
   void LetGo(SectionIndex section);
   void LetGoUnlessWithin(const RangeSet& ranges);
 
+  bool empty() const { return sections_.empty(); }
   bool Touches(BlockIndex block) const;
   // For a block that it touches.
   Bitmap In(BlockIndex block) const { return sections_.at(SectionOf(block)).bytes.In(PositionOf(block)); }

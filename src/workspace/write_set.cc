@@ -86,6 +86,25 @@ bool WriteSet::HasStored(Range range) const {
   return found;
 }
 
+Result<bool> WriteSet::HasWritten(const RangeSet& ranges) const {
+  if (!held_.empty()) return true;
+  for (const auto& [block, written] : written_) {
+    if (!ranges.Touches(block)) continue;
+    Bitmap stored, changed;
+    AddAll(written.stored, stored);
+    AddAll(written.changed, changed);
+    const Bitmap wanted = ranges.In(block);
+    if (!(stored &= wanted).empty()) return true;
+    if ((changed &= wanted).empty()) continue;
+    // Whether a change that was undone is listed depends on when the block left the window.
+    Block start, now;
+    TRY(start_.Read(block, start));
+    TRY(workspace_.Read(block, now));
+    if (!(changed &= Bitmap::OfDifferences(start.data(), now.data())).empty()) return true;
+  }
+  return false;
+}
+
 void WriteSet::Drop(const RangeSet& ranges) {
   keep_ = keep_.Without(ranges);
   held_.LetGoUnlessWithin(keep_);

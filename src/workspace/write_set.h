@@ -42,6 +42,8 @@ class WriteSet {
 
   // Whether it holds a marked store there. Only the range's first two blocks are looked at.
   bool HasStored(Range range) const;
+  // Whether it holds a store or a net change there. Held patches count wherever they are.
+  Result<bool> HasWritten(const RangeSet& ranges) const;
 
   // The end of the task, in three steps. First the ranges that turned out not to be kept; then each block with changes
   // that the workspace has not seen; then the rest. A block gives the same edits by either way.

@@ -301,6 +301,7 @@ PrivateVector<Refill> RefilledBuffers() {
   PrivateVector<Refill> refills;
   if (!table.made()) return refills;
   for (const auto& [descriptor, entry] : table->entries) {
+    entry.open->ForgetRefillIfNoReader();
     const Range buffer = entry.open->RefilledBuffer();
     if (!buffer.empty()) refills.push_back({entry.open->opened(), buffer});
   }

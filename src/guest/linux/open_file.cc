@@ -25,6 +25,20 @@ constexpr std::size_t kLeastBufferBytes = 512;
 
 Range RangeOf(std::span<char> bytes) { return {AddressOf(bytes.data()), AddressOf(bytes.data()) + bytes.size()}; }
 
+// A reader must keep its place in its buffer somewhere. So the buffer is no reader's if marked code filled it, and
+// nothing else that the task inherited has been written.
+bool IsAllThatWasWritten(Range buffer) {
+  if (task.has_written_beside_a_buffer || task.children_forked != 0) return false;
+  RangeSet rest(PrivateMemory());
+  for (const Range range : task.origin->keep) rest.Add(range);
+  rest.Remove(buffer);
+  rest.Remove(task.heap.slice());
+  const Ranges others = rest.ToVector();
+  task.has_written_beside_a_buffer = CallNode(Call::kHasStored, ArrayOf(std::span(&buffer, 1))) == 0 ||
+                                     CallNode(Call::kHasWritten, ArrayOf(others)) != 0;
+  return !task.has_written_beside_a_buffer;
+}
+
 // One logged number is stretched over the whole read, or filling a stream's buffer would take a thousand calls.
 std::uint64_t FillRandomly(std::span<char> bytes) {
   SpendOnBytes(bytes.size());
@@ -71,6 +85,8 @@ std::uint64_t Fetch(const File& file, std::uint64_t offset, std::span<char> byte
 long OpenFile::Read(int descriptor, std::span<char> bytes) {
   CheckNotRefilled(RangeOf(bytes));
   const long result = ReadAt(position_, bytes);
+  // It has gone through to the end, and may now store its result. A reader that is still filling goes on further up.
+  if (result == 0 && !bytes.empty() && RefilledBuffer().begin == RangeOf(bytes).begin) ForgetRefillIfNoReader();
   if (result <= 0) return result;
   position_ += result;
   moved_at_depth_ = task.depth;
@@ -104,6 +120,10 @@ void OpenFile::NoteRefill(Range buffer) {
 }
 
 Range OpenFile::RefilledBuffer() const { return refilled_at_depth_ == task.depth ? refilled_ : Range{}; }
+
+void OpenFile::ForgetRefillIfNoReader() {
+  if (!RefilledBuffer().empty() && IsAllThatWasWritten(refilled_)) refilled_ = {};
+}
 
 void OpenFile::NoteChildsRefill(Range buffer) {
   refilled_by_child_ = buffer;

@@ -35,6 +35,8 @@ class OpenFile {
   long Read(int descriptor, std::span<char> bytes);
   // In a child: the inherited, merged buffer that it last read into. Empty if there is none.
   abi::Range RefilledBuffer() const;
+  // Keeps that unless it can be shown that no reader is using it.
+  void ForgetRefillIfNoReader();
   void NoteChildsRefill(abi::Range buffer);
 
   long ReadAt(std::uint64_t offset, std::span<char> bytes) const;

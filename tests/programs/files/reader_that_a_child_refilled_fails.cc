@@ -13,11 +13,12 @@
 #include <string>
 
 char buffer[4096];
+long filled;
 
 int main() {
   const int file = open("/tmp/pages", O_RDWR | O_CREAT, 0644);
   for (const char c : {'a', 'b', 'c'}) write(file, std::string(sizeof buffer, c).data(), sizeof buffer);
-  const auto refill = [=] { return read(file, buffer, sizeof buffer), buffer[0]; };
+  const auto refill = [=] { return filled = read(file, buffer, sizeof buffer), buffer[0]; };
   lseek(file, 0, SEEK_SET);
   assert(tine::fork(refill, {.keep = tine::only()}).join() == 'a' && refill() == 'a');
   char next = 0;
