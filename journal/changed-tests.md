@@ -11,6 +11,9 @@ All figures were taken at a load of 60 to 110 on 32 cores.
 | The model's `written()` | Overtaken: a `shared_ptr` count stays a net change at any depth. The old rule is now one of the wrong models that must be caught |
 | The model's `_nudged_at_a_step` | As strict, since it still names exactly one `other`. But it was fitted to the system after seed 322, where rule 4 can be read both ways. The contract now says which |
 | `xalloc` left a contract program | Overtaken, and a departure from "iostreams never conflict": two siblings would get one index. A program demands the conflict |
+| `siblings_that_take_one_number_conflict` became `siblings_get_different_numbers` | Wrong: it demanded the conflict that is K68, to show that no two tasks get one index. The new one demands that itself, of six tasks at three depths |
+| The reader of `reader_that_a_child_refilled_fails` keeps its count | It kept nothing, so it was the valid program that rule 8 promises to run (W17). It is now a reader; its assertions and failure are the same |
+| Three expected failures in `test_open_holes.py`: W19's, NM1's and K68's | Each program now passes: as `moved_by_hand_optimised/fixed`, as the first case of its test, and within `siblings_get_different_numbers`. Each mark went to a program that still shows the bug |
 | `hcreate` left another | Overtaken, but nothing demanded the conflict, and the contract was silent. **Both added** |
 | `Ticks.SpareALoopThatMustEnd` | Overtaken by rule 12. It is now bounded on both sides |
 | The unjoined `joins` hog | The system's threshold was lowered (`Attempt::IsRunShort`). The test's 64 MiB and 3 s are the same in every draft that we found |

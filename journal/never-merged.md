@@ -30,8 +30,8 @@ The question for each was whether merged memory can depend on its value. That fo
 | Ship copies with renamed sections | We would be distributing glibc, and its security fixes |
 | **Its full path under `/usr/lib`** | Chosen. lld matches paths as they were spelt, so `tine-ld` resolves them first. The script asserts that it found the two main libraries |
 
-The price is that two children which both call `xalloc` now conflict, though neither may keep the number. An index sizes an array,
-so there is no room to give each of 60,000 children a range of its own. The environment, the global locale and `rand` stay
+The price was that two children which both call `xalloc` conflicted, until each asked its parent for its index
+([K68](bugs/K68-xalloc-conflicts.md)). The environment, the global locale and `rand` stay
 private, since the contract lets every child set them.
 
 ## Streams

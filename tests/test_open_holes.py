@@ -35,10 +35,30 @@ int main() {
 }
 """
 
-TAKES_AN_INDEX = """
+CHANGES_A_CAPTURE = """
 #include <tine/tine.h>
-#include <ios>
-int main() { tine::parallel_for(2, [](std::size_t) { std::ios_base::xalloc(); }); }
+struct Handle {
+  Handle(int number, int* at) : number(number), at(at) {}
+  Handle(Handle&& other) : number(std::exchange(other.number, -1)), at(other.at) {}
+  ~Handle() {}
+  int number;
+  int* at;
+};
+int taken[2];
+int main() {
+  int* const places[] = {new int, new int, new int};
+  tine::parallel_for(2, [&, handle = Handle(1, places[2])](std::size_t i) mutable { CHANGE; });
+}
+"""
+
+TAKES_A_KEY = """
+#include <pthread.h>
+#include <tine/tine.h>
+pthread_key_t keys[2];
+int main() {
+  tine::parallel_for(2, [](std::size_t i) { pthread_key_create(&keys[i], nullptr); });
+  return keys[0] == keys[1];
+}
 """
 
 
@@ -65,11 +85,6 @@ def test_unmarked_stores_where_a_stream_was_abandoned_are_merged(tine, compile_p
     assert tine.run(compile_program(source, "-fno-tine-marks")).code == 0
 
 
-@pytest.mark.xfail(reason="K68: the counter is merged, since a child may keep its number", strict=True)
-def test_children_that_each_take_a_stream_index_and_keep_none_do_not_conflict(tine, compile_program):
-    assert tine.run(compile_program(TAKES_AN_INDEX)).code == 0
-
-
 @pytest.mark.xfail(reason="H10: only the compiler's pass adds ticks, and a file of assembly does not go through it", strict=True)
 def test_max_ticks_stops_a_loop_in_a_file_of_assembly(tine, compile_program, tmp_path):
     (tmp_path / "spin.s").write_text(".globl Spin; .type Spin, @function; Spin: pause; jmp Spin\n")
@@ -79,3 +94,19 @@ def test_max_ticks_stops_a_loop_in_a_file_of_assembly(tine, compile_program, tmp
     int main() { return tine::fork_each(1, [](std::size_t) { Spin(); }, {.max_ticks = 1000}).join_all().size() != 1; }
     """
     assert tine.run("--timeout", 5, compile_program(source, tmp_path / "spin.s")).code == 0
+
+
+@pytest.mark.xfail(reason="W19: a plain store to a capture is not known for a release", strict=True)
+def test_two_children_that_reset_a_capture_from_outside_fail(tine, compile_program):
+    source = CHANGES_A_CAPTURE.replace("CHANGE", "taken[i] = handle.number, handle.number = -1")
+    assert tine.run(compile_program(source)).result["status"] != "ok"
+
+
+@pytest.mark.xfail(reason="K26: a pointer in a class with a move of its own may be an owner", strict=True)
+def test_children_may_walk_a_pointer_in_a_class_with_a_destructor(tine, compile_program):
+    assert tine.run(compile_program(CHANGES_A_CAPTURE.replace("CHANGE", "handle.at = places[i]"))).code == 0
+
+
+@pytest.mark.xfail(reason="K68: the table of keys is merged, since a child may keep its key", strict=True)
+def test_children_that_each_keep_a_thread_key_do_not_conflict(tine, compile_program):
+    assert tine.run(compile_program(TAKES_A_KEY)).code == 0

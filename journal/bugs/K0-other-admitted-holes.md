@@ -12,7 +12,7 @@
 
 **Cost:** none.
 
-**Known issue:** Two lesser things have no page or test of their own: two children that walk a captured pointer can fail their parent for nothing; and a few stalls of about a minute were never traced.
+**Known issue:** One lesser thing has no page or test of its own: a few stalls of about a minute were never traced.
 
 | | What | Now |
 |---|---|---|
@@ -41,7 +41,7 @@
 | K23 | The first configuration has no checksum | Its own page: [K23](K23-first-configuration-has-no-checksum.md) |
 | K24 | What the scan cannot see | Its own page: [K24](K24-what-the-scan-cannot-see.md) |
 | K25 | Stores to a vector that a sibling grew | The same as [W19](W19-writes-lost-in-silence.md) |
-| K26 | A capture gets two owners | The same as [W19](W19-writes-lost-in-silence.md). That two children which walk a captured pointer fail their parent is a repeatable error: open, not tried |
+| K26 | A capture gets two owners | The same as [W19](W19-writes-lost-in-silence.md). That two children which walk a captured pointer fail their parent has its own page: [K26](K26-walked-pointer.md) |
 | K27 | Hand-made lists of library state | `initstate` is [W19](W19-writes-lost-in-silence.md). The rest is a documented limit: net change, by rule 4 |
 | K28 | Slurm builds a cluster round old disks | Its own page: [K28](K28-slurm-builds-a-cluster-round-old-disks.md) |
 | K29 | Proofs that rest on time | Its own page: [K29](K29-proofs-that-rest-on-time.md) |

@@ -1,15 +1,18 @@
 # K68: children that each call `xalloc` conflict
 
-**Status:** open, not tried
+**Status:** partly fixed
 
-**Showed:** two children that call `std::ios_base::xalloc` and keep nothing end their job with a conflict. Rule 4 once said that the libraries' bookkeeping never does.
+**Showed:** two children that called `std::ios_base::xalloc`, or were the first to use a kind of facet, ended their job with a conflict. Rule 4 once said that the libraries' bookkeeping never does.
 
-**Cause:** the counter is merged, since a child may keep its number. When it was private, one number was handed out twice, in silence: see [never-merged.md](../never-merged.md).
+**Cause:** the counters were merged, since a child may keep its number. When they were private, one number was handed out twice, in silence: see [never-merged.md](../never-merged.md).
 
-**Fix:** none. An index sizes an array, so children cannot each have a range of their own.
+**Fix:** a child asks its parent for indices, by the call that asks for more heap, and the parent answers in the order of its joins (`guest/stream_indices.h`). Each kind of facet that
+`tine c++` compiles gets its number as the program starts (`compiler/pass/facet_ids.h`).
 
-**Test:** `tests/test_open_holes.py::test_children_that_each_take_a_stream_index_and_keep_none_do_not_conflict`, expected to fail.
+`pthread_key_create` is left. Its table has only 1,024 keys, and children that each make a key and delete it do not conflict today. If each asked its parent, the 1,025th would get none, and all would wait for their joins.
 
-**Cost:** none.
+**Test:** `tests/programs/bookkeeping/siblings_get_different_numbers.cc`, which fails at cb8a028. `tests/test_open_holes.py::test_children_that_each_keep_a_thread_key_do_not_conflict` is expected to fail.
 
-**Known issue:** Two children that each call `xalloc` or `pthread_key_create`, or are the first to use a kind of facet, conflict even if they share nothing. Make the call once, before the fork.
+**Cost:** A child that calls `xalloc` waits for its turn to be joined, and may run again from its start, once for each doubling of the number that it has taken. One under `only(...)` does not.
+
+**Known issue:** Two children that each call `pthread_key_create` and keep the key, or are the first to use a kind of facet from a prebuilt library, conflict even if they share nothing. Make the call once, before the fork.

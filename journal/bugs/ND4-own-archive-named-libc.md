@@ -3,7 +3,7 @@
 **Status:** fixed
 
 **Showed:** a program whose own `quick_exit` was in an archive named `libc.a` ended at the call, with code 1. 04c87ab ran it rightly. A variable `on_exit` in such an archive
-read as a wrong value, as it did at 04c87ab. So did a variable `gzread` in a program that also had a `gz_error`, its own or zlib's.
+read as a wrong value, as it did at 04c87ab. And a program's `gzread` was taken for zlib's if any file had a `gz_error`.
 
 **Cause:** [NW1](NW1-variable-with-a-wrapped-name.md) took any file with `/libc.a(` in its name for the C library, and any `gz_error` for a sign that all such names were zlib's.
 

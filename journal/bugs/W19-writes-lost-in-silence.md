@@ -2,23 +2,32 @@
 
 **Status:** partly fixed
 
-**Showed:** Three programs ended `ok` with a value that no order of their children gives.
+**Showed:** Three programs ended `ok` with a value that no order of their children gives. So did one whose child moved an array by hand, and one whose children each called a
+capture's `release()`. If only one did, the closure's destructor closed the handle as well.
 
-**Cause:** A free writes only its first byte. Only pointers in a closure were watched. `initstate`'s array was merged, and the
+**Cause:** A free wrote only its first byte. Only pointers in a closure were watched. `initstate`'s array was merged, and the
 position in it was not.
 
 **Fix:** A `vector`, a `string` or `realloc` that moves to another block stores zeros over all of the old one, so any other task's
-store there conflicts. A move constructor or assignment of the program's that resets a number reports its source, and two children
-that take one capture so fail their parent. `initstate`'s array is claimed like a stream
-([W4](W4-stores-lost-where-a-stream-was.md)). We did not make every free write its whole block: rule 4 and its tests allow a store
-beside a free, which loses nothing, and a copy made by hand cannot be told from one that is never made.
+store there conflicts. Any other free does so over the bytes that its task has copied out of the block (`guest/copied_bytes.h`). The runtime hears of those from
+`memcpy`, `memmove`, `strcpy` and the wide `wmemcpy` and `wmemmove`, and from the loops of a function that, after inlining, both fills a new block from the old and frees the old (`compiler/pass/copies.h`).
+
+A capture counts as taken if a byte that its move resets was reset by a move, by `std::exchange` with a constant, or by a member function that returns a
+member and stores only constants (`compiler/pass/captures.h`). Two children that take one fail their parent. `initstate`'s array is claimed like a stream
+([W4](W4-stores-lost-where-a-stream-was.md)).
+
+What is left is what the rules describe, and it cannot all be caught within them. Rule 4 lets a store lie beside a free: `conflict/freeing_writes_nothing_else.cc` demands it.
+So a free may write more only if the block was read, and loads leave no trace. A child that gets each element from a function, and one that makes the same values up,
+make the same stores and the same free. Likewise rule 3 lets every child change its closure, and `handle.number = -1` is the same store as `model.state = -1`.
 
 **Test:** `tests/programs/conflict/growing_a_buffer_writes_all_of_it.cc`, `fork/closure_whose_number_two_children_take_fails.cc`,
-`fork/closure_that_owns_by_a_number.cc` and `bookkeeping/array_of_initstate_is_each_tasks_own.cc`, which fail at 04c87ab.
-`tests/test_open_holes.py::test_a_store_to_a_buffer_that_a_sibling_moved_by_hand_conflicts` is expected to fail.
+`fork/closure_that_owns_by_a_number.cc` and `bookkeeping/array_of_initstate_is_each_tasks_own.cc`, which fail at 04c87ab. `conflict/moved_by_hand_*.cc`,
+`fork/closure_whose_number_two_children_release_fails.cc` and `fork/closure_does_not_close_what_a_child_released.cc`, which fail at cb8a028.
+`tests/test_open_holes.py::test_a_store_to_a_buffer_that_a_sibling_moved_through_calls_conflicts` and `::test_two_children_that_reset_a_capture_from_outside_fail` are expected to fail.
 
-**Cost:** Growing an inherited buffer also zeroes the old one, which counts a tick for each 4 KiB of its capacity, used or not: `shrink_to_fit` of 1 GiB takes 262,144, and so can pass a `max_ticks` that it did not. Those move functions make a call.
+**Cost:** Growing an inherited buffer also zeroes the old one, which counts a tick for each 4 KiB of its capacity, used or not: `shrink_to_fit` of 1 GiB takes 262,144, and so can pass a `max_ticks` that it did not.
+Freeing a block that was copied counts as many ticks again as the copy. Each `memcpy` from a block that other tasks can see looks in a table, which takes up to 1% of the memory that was copied from. Those loops and move functions make a call.
 
-**Known issue:** If one child moves an array to a new block by its own code, and not by `vector`, `string` or `realloc`, a
+**Known issue:** If one child copies an array element by element through function calls, or in a prebuilt library, and then frees it, a
 sibling's stores to the old block are lost with no conflict. Give it its full size before the fork. Likewise, two children can
-both take a captured handle through a function of its own, such as `release()`, if it holds no pointer.
+both take a captured handle that holds no pointer, if they reset it by a plain store from outside its class. Move it, or give each child its own.

@@ -17,6 +17,7 @@
 #include "guest/linux/descriptors.h"
 #include "guest/numbers.h"
 #include "guest/options.h"
+#include "guest/stream_indices.h"
 #include "guest/streams.h"
 #include "guest/task.h"
 #include "guest/will.h"
@@ -158,7 +159,9 @@ std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::b
     for (const Report& report : reports) {
       if (report.kind == JoinReport::kFailed) AddFailure(failures, fork, report);
     }
-    if (stopped) grant = space.Grant(fork.loan, *reinterpret_cast<const std::uint64_t*>(reports.back().bytes.data()));
+    if (!stopped) continue;
+    const auto wanted = *reinterpret_cast<const std::uint64_t*>(reports.back().bytes.data());
+    grant = wanted >= kWantsIndices ? TakeStreamIndices(wanted - kWantsIndices) : space.Grant(fork.loan, wanted);
   }
   if (AfterJoiningText()) ForgetStandardPositions();
   if (end == fork.count) Retire(fork);

@@ -111,7 +111,9 @@ extern "C" void __tine_plain_capture(Address capture, std::uint64_t size_bytes) 
   task.closure_notes->plain_captures.push_back({capture, capture + size_bytes});
 }
 
-ClosureNotes TakeClosureNotes() { return task.closure_notes.made() ? std::exchange(*task.closure_notes, {}) : ClosureNotes(); }
+ClosureNotes TakeClosureNotes() {
+  return task.closure_notes.made() ? std::exchange(*task.closure_notes, {}) : ClosureNotes();
+}
 
 void RememberClosure(Fork& fork, ClosureNotes notes) {
   fork.above = task.origin;
@@ -167,7 +169,8 @@ void CheckReleases(Fork& fork, std::span<const char> bytes, std::span<const Rele
   for (const auto [offset, replacement, moved_bytes] : releases) {
     const auto [earlier, is_first] = fork.closure_releases.emplace(offset, replacement);
     // Two owners could have got the same object only from one place, and would have conflicted there.
-    if (taken.empty() && (is_first || (earlier->second == replacement && PointsOutOfClosure(fork, replacement)))) continue;
+    if (taken.empty() && (is_first || (earlier->second == replacement && PointsOutOfClosure(fork, replacement))))
+      continue;
     FailTask(
         "two children each took or replaced the same capture of their closure, so both may own it: give each child "
         "its own element, or if it is a pointer that owns nothing, change a local copy");

@@ -21,7 +21,8 @@ void ForEachWord(auto& chunk, Range units, auto visit) {
 void CopiedBytes::Add(Range bytes) {
   for (Range units = UnitsOf(bytes); !units.empty();) {
     const std::uint64_t number = units.begin / kUnitsInChunk, end = std::min(units.end, (number + 1) * kUnitsInChunk);
-    ForEachWord(chunks_[number], {units.begin, end}, [](std::uint64_t& word, std::uint64_t bits, auto) { word |= bits; });
+    ForEachWord(chunks_[number], {units.begin, end},
+                [](std::uint64_t& word, std::uint64_t bits, auto) { word |= bits; });
     units.begin = end;
   }
 }

@@ -75,7 +75,9 @@ void OnDestroyed(Address stream) {
 // The child's, unless it changed one half and the parent has only the other changed. Those are two fields, or two
 // numbers of a program that has reused the place. No finer split is safe: a count of 256 and one of 5 would give 261.
 std::uint64_t Combine(std::uint64_t at_fork, std::uint64_t parents, std::uint64_t childs) {
-  const auto halves = [&](std::uint64_t word) { return ((word ^ at_fork) << 32 != 0) + 2 * ((word ^ at_fork) >> 32 != 0); };
+  const auto halves = [&](std::uint64_t word) {
+    return ((word ^ at_fork) << 32 != 0) + 2 * ((word ^ at_fork) >> 32 != 0);
+  };
   return (halves(parents) & halves(childs)) == 0 ? parents ^ childs ^ at_fork : childs;
 }
 

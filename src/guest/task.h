@@ -42,11 +42,11 @@ struct Fork {
   std::uint16_t x87_control;
   Loan loan;
 
-  PrivateVector<Address> reduced_places;                // Where each begins, in order.
-  Address freed_place = 0;                              // One of those that the parent has freed since.
-  PrivateVector<char> closure_at_fork;                  // Empty unless the closure owns something, yet is not merged.
+  PrivateVector<Address> reduced_places;  // Where each begins, in order.
+  Address freed_place = 0;                // One of those that the parent has freed since.
+  PrivateVector<char> closure_at_fork;    // Empty unless the closure owns something, yet is not merged.
   ClosureNotes closure_notes;
-  PrivateSet<std::uint64_t> taken_bytes;  // Offsets in it: see CheckReleases.
+  PrivateSet<std::uint64_t> taken_bytes;                // Offsets in it: see CheckReleases.
   int closure_claim = 0;                                // See AdoptClosure.
   PrivateMap<std::uint64_t, Address> closure_releases;  // Those of the joined children: see CheckReleases.
 
@@ -71,16 +71,18 @@ struct ThisTask {
   Heap heap;
   CommonHeap::Cursor common_cursor;
 
+  Range spare_indices;  // See stream_indices.h.
+  std::uint64_t indices_granted = 0;
   std::uint64_t children_forked = 0;
-  bool has_written_beside_a_buffer = false;  // See linux/open_file.cc.
-  Lazy<PrivateMap<std::uint64_t, Fork>> forks;        // By Fork::first_child.
-  Lazy<PrivateVector<Address>> freed_inherited;       // For the parent to free.
+  bool has_written_beside_a_buffer = false;      // See linux/open_file.cc.
+  Lazy<PrivateMap<std::uint64_t, Fork>> forks;   // By Fork::first_child.
+  Lazy<PrivateVector<Address>> freed_inherited;  // For the parent to free.
   Lazy<CopiedBytes> copied_inherited;
-  Lazy<CopiedBytes> copied_own;  // Since it last had no children.
+  Lazy<CopiedBytes> copied_own;                       // Since it last had no children.
   Lazy<PrivateSet<Address>> used_handles;             // See claims.h.
   Lazy<PrivateSet<Address>> destroyed_streams;        // Each ios_base that it inherited and destroyed.
   Lazy<PrivateMap<Address, Address>> moved_captures;  // The beginning and end of each. See closures.h.
-  Lazy<ClosureNotes> closure_notes;  // Of the closure that it is about to fork with.
+  Lazy<ClosureNotes> closure_notes;                   // Of the closure that it is about to fork with.
   Lazy<PrivateVector<FormerStream>> former_streams;
   Lazy<PrivateRangeSet> childrens_descriptors;                         // Those that its own joins have brought.
   Lazy<PrivateVector<Range>> unmapped_inherited;                       // For the parent to forget.

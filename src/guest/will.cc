@@ -176,7 +176,8 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
     ReplaceStream(stream, Consume<char>(message, stream.size_bytes()));
   }
   for (const StreamFile& file : Consume<StreamFile>(message, header.files)) AdoptStream(file, fork.files, fork.moment);
-  for (const FormatChange& change : Consume<FormatChange>(message, header.formats)) AdoptFormat(change, fork.formats, fork.moment);
+  for (const FormatChange& change : Consume<FormatChange>(message, header.formats))
+    AdoptFormat(change, fork.formats, fork.moment);
   for (const Address locale : Consume<Address>(message, header.locales)) AdoptLocale(locale);
   for (const Range numbers : Consume<Range>(message, header.descriptors)) AdoptDescriptorsLeftOpen(numbers);
   for (const Refill& refill : Consume<Refill>(message, header.refills)) AdoptRefill(refill);

@@ -142,7 +142,8 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kHasStored:
       return TRY(memory_.HasStored(TRY(guest_.Read(TRY(guest_.Read<abi::Array<abi::Range>>(arguments)))))) ? 1 : 0;
     case kHasWritten:
-      return TRY(memory_.HasWritten(TRY(guest_.ReadRanges(TRY(guest_.Read<abi::Array<abi::Range>>(arguments)))))) ? 1 : 0;
+      return TRY(memory_.HasWritten(TRY(guest_.ReadRanges(TRY(guest_.Read<abi::Array<abi::Range>>(arguments)))))) ? 1
+                                                                                                                  : 0;
     case kWriteText:
       TRY(WriteText(TRY(guest_.Read<abi::WriteText>(arguments))));
       return 0;

@@ -62,9 +62,10 @@ class PlainBytes {
 
   void Visit(llvm::Function* function, std::uint64_t at, std::uint64_t size_bytes, int depth = 0) {
     const bool is_known = function != nullptr && !function->isDeclaration() && !function->isInterposable();
-    if (is_known && depth < kMostDepth && llvm::all_of(llvm::instructions(*function), [&](llvm::Instruction& step) {
-          return IsMemberwise(*function, step, at, depth);
-        }))
+    if (is_known && depth < kMostDepth &&
+        llvm::all_of(
+            llvm::instructions(*function),
+            [&](llvm::Instruction& step) { return IsMemberwise(*function, step, at, depth); }))
       return;
     Set(hidden_, at, size_bytes);
   }
@@ -116,13 +117,15 @@ bool ExchangesForAConstant(const llvm::CallBase& call) {
   const llvm::Function* callee = call.getCalledFunction();
   if (callee == nullptr || !callee->getName().starts_with("_ZSt8exchangeI") || call.arg_size() != 2) return false;
   const auto* variable = dyn_cast<llvm::GlobalVariable>(call.getArgOperand(1));
-  return variable != nullptr ? variable->isConstant() : llvm::isa_and_present<llvm::Constant>(OnlyValueOf(call.getArgOperand(1)));
+  return variable != nullptr ? variable->isConstant()
+                             : llvm::isa_and_present<llvm::Constant>(OnlyValueOf(call.getArgOperand(1)));
 }
 
 bool ReturnsAMember(llvm::Function& function) {
   return llvm::any_of(function, [&](llvm::BasicBlock& block) {
     const auto* end = dyn_cast<llvm::ReturnInst>(block.getTerminator());
-    auto* load = end && end->getReturnValue() ? dyn_cast<llvm::LoadInst>(WithoutLocals(end->getReturnValue())) : nullptr;
+    auto* load =
+        end && end->getReturnValue() ? dyn_cast<llvm::LoadInst>(WithoutLocals(end->getReturnValue())) : nullptr;
     return load != nullptr && OffsetIn(function, 0, load->getPointerOperand());
   });
 }

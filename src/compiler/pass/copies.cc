@@ -49,7 +49,8 @@ class Copies {
 
   // Without the optimiser each pointer goes through memory, and nothing can be ruled out.
   bool MayBeFreed(const Value* from) const {
-    return llvm::any_of(OriginsOf(from), [&](const Value* origin) { return !is_optimised_ || freed_.contains(origin); });
+    return llvm::any_of(OriginsOf(from),
+                        [&](const Value* origin) { return !is_optimised_ || freed_.contains(origin); });
   }
 
   bool MayBeNew(const Value* to) const {
@@ -95,7 +96,8 @@ void ReportCopies(llvm::Function& function) {
   for (llvm::Instruction* instruction : llvm::to_vector(llvm::make_pointer_range(llvm::instructions(function)))) {
     if (auto* load = dyn_cast<llvm::LoadInst>(instruction)) {
       if (!copies.MayBeFreed(load->getPointerOperand()) || !copies.IsStoredInNewBlock(*load)) continue;
-      Report(*load, load->getPointerOperand(), builder.getInt64(function.getDataLayout().getTypeStoreSize(load->getType())));
+      Report(*load, load->getPointerOperand(),
+             builder.getInt64(function.getDataLayout().getTypeStoreSize(load->getType())));
     } else if (auto* copy = dyn_cast<llvm::MemTransferInst>(instruction)) {
       if (copies.MayBeFreed(copy->getRawSource()) && copies.MayBeNew(copy->getRawDest())) {
         Report(*copy, copy->getRawSource(), copy->getLength());

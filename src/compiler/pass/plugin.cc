@@ -8,6 +8,7 @@
 #include "compiler/pass/assembly.h"
 #include "compiler/pass/captures.h"
 #include "compiler/pass/copies.h"
+#include "compiler/pass/facet_ids.h"
 #include "compiler/pass/library_calls.h"
 #include "compiler/pass/library_reports.h"
 #include "compiler/pass/marks.h"
@@ -28,6 +29,7 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
 
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& /*analyses*/) {
     if (with_marks) KeepLibraryCalls(module);
+    NumberFacetsAtStart(module);
     for (llvm::Function& function : module) {
       ExemptReferenceCounts(function);
       ReportStreamBufferUse(function);

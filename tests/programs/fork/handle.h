@@ -7,7 +7,9 @@ inline int closings[4];
 
 struct Handle {
   explicit Handle(int number) : number(number) {}
-  Handle(Handle&& other) : events(other.events), number(other.number), owns(std::exchange(other.owns, false)) { other.number = -1; }
+  Handle(Handle&& other) : events(other.events), number(other.number), owns(std::exchange(other.owns, false)) {
+    other.number = -1;
+  }
   ~Handle() {
     if (owns && number >= 0) ++closings[number];
   }

@@ -1,0 +1,31 @@
+#include "guest/stream_indices.h"
+
+#include <algorithm>
+
+#include "guest/gate.h"
+#include "guest/task.h"
+
+extern "C" [[gnu::weak]] int __real__ZNSt8ios_base6xallocEv();
+
+namespace tine::guest {
+
+Range TakeStreamIndices(std::uint64_t count) {
+  if (task.is_root() || !task.origin->keeps_heap) {
+    const std::uint64_t first = static_cast<unsigned>(__real__ZNSt8ios_base6xallocEv());
+    for (std::uint64_t taken = 1; taken < count; ++taken) __real__ZNSt8ios_base6xallocEv();
+    return {first, first + count};
+  }
+  if (task.spare_indices.size() < count) {
+    // Each request may start the task again, so each is for as many as it has had.
+    abi::GrowHeap request = {.size_bytes = kWantsIndices | std::max(count, task.indices_granted)};
+    CallNode(Call::kGrowHeap, request);
+    task.spare_indices = request.grant;
+    task.indices_granted += request.grant.size();
+  }
+  task.spare_indices.begin += count;
+  return {task.spare_indices.begin - count, task.spare_indices.begin};
+}
+
+extern "C" int __wrap__ZNSt8ios_base6xallocEv() { return static_cast<int>(TakeStreamIndices(1).begin); }
+
+}  // namespace tine::guest

@@ -1,0 +1,17 @@
+// The numbers of ios_base::xalloc. A child may keep one, so it must be nobody else's, and an index sizes an array, so
+// they must be small. So a child asks its parent for them, as it does for more heap, and never touches the counter.
+#pragma once
+
+#include <cstdint>
+
+#include "abi/layout.h"
+
+namespace tine::guest {
+
+// Set in a GrowHeap::size_bytes that is a count of indices. The node passes on the request and its reply unread.
+inline constexpr std::uint64_t kWantsIndices = 1ULL << 63;
+
+// That many in a row, which no task that can be merged with this one has.
+abi::Range TakeStreamIndices(std::uint64_t count);
+
+}  // namespace tine::guest
