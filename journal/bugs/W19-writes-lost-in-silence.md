@@ -12,7 +12,7 @@ position in it was not.
 store there conflicts. Any other free does so over the bytes that its task has copied out of the block (`guest/copied_bytes.h`). The runtime hears of those from
 `memcpy`, `memmove`, `strcpy` and the wide `wmemcpy` and `wmemmove`, and from the loops of a function that, after inlining, both fills a new block from the old and frees the old (`compiler/pass/copies.h`).
 
-A capture counts as taken if a byte that its move resets was reset by a move, by `std::exchange` with a constant, or by a member function that returns a
+A capture counts as taken if a byte that its move resets was reset by a move, by `std::exchange` of a member with a constant, or by a member function that returns a
 member and stores only constants (`compiler/pass/captures.h`). Two children that take one fail their parent. `initstate`'s array is claimed like a stream
 ([W4](W4-stores-lost-where-a-stream-was.md)).
 

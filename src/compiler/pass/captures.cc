@@ -180,7 +180,7 @@ void ReportReleases(llvm::Function& function) {
   if (name.starts_with("_ZNS") || name.starts_with("_ZNKS") || name.starts_with("_ZS")) return;  // The library's.
   for (llvm::Instruction& instruction : llvm::instructions(function)) {
     auto* call = dyn_cast<llvm::CallBase>(&instruction);
-    if (call != nullptr && ExchangesForAConstant(*call)) {
+    if (call != nullptr && ExchangesForAConstant(*call) && OffsetIn(function, 0, call->getArgOperand(0))) {
       ReportTaken(*call, call->getArgOperand(0), call->getParamDereferenceableBytes(0));
     }
   }
