@@ -337,3 +337,12 @@ it has since been made to demand the successor. `test_a_long_task_on_a_lead_that
 | `ClientConnectionTest` | Its node is opened with the old bound on a request, since one test echoes 20 MB. No assertion changed |
 | `test_an_etcd_that_is_nearly_full_says_so_and_a_purge_makes_room` | It demanded that a job with 480 KB of arguments be refused once etcd is half full. That rule has gone with large entries. It now demands that the job runs, and takes under 1,000 bytes |
 | `test_etcd_hangs_up_on_a_node_that_has_been_removed` | It never passed. It now keeps a connection to both ports of every member, and waits for them to be closed, which follows the refusal of new ones by up to half a second |
+
+## Starting over without `recover`
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| The simulator's ordeal | An etcd that starts over by itself, while two nodes are leaving, excuses an aborted job | In that state the members asked for `recover`, and the model administrator's order excused the same. Any other such start is a breach |
+| The simulator's check of writes | A damaged tombstone may no longer be written over | Stricter |
+| `AJobOutlastsTheOnlyDiskThatHadItsProposalWhenEtcdRestarted` | It is enabled, and the test that ran it as expected to fail has gone | The same scenario |
+| `ARunWhosePurgeIsForgottenDoesNotCountAsCopied` and `...LongAfterwardsIsShortOfCopies` | The nodes' tombstones are erased before etcd is restored | Otherwise the run now stays purged ([K63](bugs/K63-undone-by-etcd.md)), and there is nothing to count. The nodes have just what they had before, and the demands are the same |

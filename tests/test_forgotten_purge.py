@@ -2,14 +2,11 @@
 
 import json
 
-import pytest
-
 from harness.build import REPO
 from harness.etcd import SiteEtcd
 from harness.processes import wait_until
 
 
-@pytest.mark.xfail(reason="NNB3: the run comes back with no files, and is short of copies for good", strict=False)
 def test_a_purge_that_etcd_forgets_leaves_no_run_short_of_copies(start_cluster, compile_program, tmp_path):
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(3, "--slots", 1, *site.flags)

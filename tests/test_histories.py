@@ -1,15 +1,17 @@
 """Rule 19: while the cluster is being changed, too, no run is acknowledged in a history that another could deny."""
 
+import json
 import os
 import shutil
 import signal
 import subprocess
+import tomllib
 
 import pytest
 
 from harness.build import BUILD
-from harness.etcd import SiteEtcd
-from harness.forgetting import add_bystander, assert_cannot_tell, assert_kept, back_up, restart_together
+from harness.etcd import SiteEtcd, key_of
+from harness.forgetting import add_bystander, assert_cannot_tell, assert_kept, back_up, listed, restart_together
 from harness.half_working import HalfWorkingCluster, can_cut
 from harness.processes import wait_until
 
@@ -167,7 +169,6 @@ def test_replace_spares_the_last_holder_of_a_run_whose_entry_is_damaged(start_cl
         assert_kept(cluster, before)
 
 
-@pytest.mark.xfail(reason="NK1: the members that are waited for are counted against today's seats", strict=True)
 def test_no_job_is_taken_beside_two_old_members_of_three_however_etcd_has_grown(start_cluster):
     cluster = start_cluster(3, *SMALL)
     user = cluster.new_folder()
@@ -180,6 +181,7 @@ def test_no_job_is_taken_beside_two_old_members_of_three_however_etcd_has_grown(
     adding = cluster.start("cluster", "add", "--nodes", 4)
     wait_until(lambda: "n6" in adding.text_so_far(), "the new nodes have been started")
     adding.kill()
+    restart_together(cluster, "n3", "n4", "n5", "n6")  # Those that were not yet ready may have gone with it.
     cluster.start("cluster", "drain", "--node", "n1,n2")
     wait_until(lambda: sum(node["etcd"] and node["ready"] for node in cluster.nodes()) == 5, "etcd has five other members")
     job = cluster.run(HELLO)
@@ -192,7 +194,6 @@ def test_no_job_is_taken_beside_two_old_members_of_three_however_etcd_has_grown(
 
 
 @pytest.mark.skipif(not can_cut(), reason="needs root, and nftables")
-@pytest.mark.xfail(reason="NK6: a node is heard in the new history while its member still runs the old", strict=False)
 def test_a_member_that_still_runs_the_old_log_is_waited_for_though_its_node_is_heard(tmp_path):
     with HalfWorkingCluster(tmp_path / "c", own_network=True) as cluster:
         cluster.up(8, *SMALL)
@@ -215,7 +216,6 @@ def test_a_member_that_still_runs_the_old_log_is_waited_for_though_its_node_is_h
         assert 2 not in [cluster("wait", job.result["run"][:8]).code for _ in range(2)]
 
 
-@pytest.mark.xfail(reason="NK10: a first era's census names its etcd as the home before any node is heard", strict=True)
 def test_an_empty_disk_does_not_make_another_etcd_of_the_sites_pass_for_the_same(start_cluster, tmp_path):
     with SiteEtcd(tmp_path / "old") as old, SiteEtcd(tmp_path / "new") as new:
         cluster = start_cluster(5, *SMALL, *old.flags)
@@ -232,7 +232,6 @@ def test_an_empty_disk_does_not_make_another_etcd_of_the_sites_pass_for_the_same
 
 
 @pytest.mark.skipif(not can_cut(), reason="needs root, and nftables")
-@pytest.mark.xfail(reason="NK12: a census is complete while one member is a quorum by itself", strict=False)
 def test_a_member_that_is_still_the_only_voter_denies_no_run_of_a_second_recovery(tmp_path):
     with HalfWorkingCluster(tmp_path / "c", own_network=True) as cluster:
         cluster.up(5, *SMALL)
@@ -257,3 +256,96 @@ def test_a_member_that_is_still_the_only_voter_denies_no_run_of_a_second_recover
         send(signal.SIGCONT, "n0")
         cluster.mend_network()
         assert 2 not in [cluster("wait", job.result["run"][:8]).code for _ in range(2)]
+
+
+def test_a_key_that_is_wrong_in_its_prefix_hides_no_run_from_remove(start_cluster, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, *SMALL, *site.flags)
+        before = cluster.run(HELLO)
+        cluster.check("cluster", "add")
+        for node_id in "n0", "n1", "n2":
+            cluster.kill(node_id)
+        site.damage(0, key_of(before.result["run"]))
+        site.kill(0)
+        site.start()
+        for node_id in "n0", "n1":
+            shutil.rmtree(cluster.dir / "nodes" / node_id / "data/vault")
+        restart_together(cluster, "n0", "n1")
+        refused = cluster("cluster", "remove", "--node", "n2")
+        assert refused.code == 4 and "n2" in refused.stderr, refused
+        cluster.restart("n2")
+        wait_until(lambda: cluster("cluster", "remove", "--node", "n2").code == 0, "it is removed", timeout_s=90)
+        assert_kept(cluster, before)
+
+
+def test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next(start_cluster, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(4, *SMALL, *site.flags)
+        send, saved = sender(cluster), cluster.dir / "nodes/n3/data/cluster.toml"
+        send(signal.SIGKILL, "n0", "n1", "n2")
+        site.back_up()
+        in_the_way = cluster.dir / "users/nobody/cluster.toml"  # The command fails between etcd and its own folder.
+        in_the_way.mkdir(parents=True)
+        failed = cluster("cluster", "retain", "--days", 1)
+        assert failed.code != 0 and "nobody" in failed.stderr, failed
+        shutil.rmtree(in_the_way.parent)
+        wait_until(lambda: saved.exists() and "generation" in saved.read_text(), "n3 has the change")
+        cluster.kill("n3")
+        for node_id in "n0", "n1", "n2":
+            shutil.copy(cluster.dir / "cluster.toml", cluster.dir / "nodes" / node_id)
+        site.restore()
+        restart_together(cluster, "n0", "n1", "n2")
+        cluster.check("cluster", "recover")
+        on_its_host = (cluster.dir / "nodes/n3/cluster.toml").read_text()
+        cluster.check("cluster", "retain", "--days", 90)
+        (cluster.dir / "nodes/n3/cluster.toml").write_text(on_its_host)  # No command rewrites a file on another host.
+        cluster.restart("n3")
+        checksum = lambda file: tomllib.loads(file.read_text())["checksum"]
+        wait_until(lambda: checksum(saved) == checksum(cluster.dir / "cluster.toml"), "n3 has the later change", timeout_s=20)
+
+
+def test_blank_nodes_take_no_job_on_an_etcd_that_the_others_have_left(start_cluster, tmp_path):
+    with SiteEtcd(tmp_path / "old") as old, SiteEtcd(tmp_path / "new") as new:
+        cluster = start_cluster(6, *SMALL, *old.flags)
+        cluster.run(HELLO)
+        cluster.down()
+        files = [cluster.dir / "nodes" / f"n{number}" / "cluster.toml" for number in range(6)]
+        for file in files:
+            file.write_text(file.read_text().replace(old.urls[0], new.urls[0]))
+        restart_together(cluster, *(file.parent.name for file in files))
+        wait_until(lambda: cluster("ls").code == 0, "every node has moved")
+        cluster.down()
+        for file in files[:3]:
+            shutil.rmtree(file.parent / "data")
+            file.write_text(file.read_text().replace(new.urls[0], old.urls[0]))
+        restart_together(cluster, "n0", "n1", "n2")
+        cluster.check("cluster", "recover")
+        await_census(cluster, "n3, n4, n5")
+        assert_refused(cluster, "submit", HELLO, naming="n3, n4, n5")
+
+
+def test_a_purged_run_and_a_removed_one_stay_gone_when_etcd_is_restored(start_cluster, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, *SMALL, *site.flags)
+        purged, removed, kept = (cluster.run(HELLO).result["run"] for _ in range(3))
+        site.back_up()
+        cluster.check("rm", removed)
+        cluster.check("rm", purged)
+        cluster.check("bin", "purge", purged)
+        # The holders hear of the two in order, and a little later.
+        wait_until(lambda: len(list(cluster.dir.glob(f"nodes/*/data/tombstones/{purged}"))) == 3, "they have let go", timeout_s=20)
+        site.restore()
+        wait_until(lambda: cluster("ls").code == 0, "every node has been heard")
+        assert list(listed(cluster)) == [kept]
+        assert [run["run"] for run in json.loads(cluster.check("bin", "list", "--json"))] == [removed]
+
+
+@pytest.mark.xfail(reason="K63: a weight is kept only in etcd", strict=True)
+def test_a_weight_outlasts_a_restore_of_etcd(start_cluster, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(1, *SMALL, *site.flags)
+        site.back_up()
+        before = cluster.check("cluster", "weights", "--user", "bob", "--weight", 3)
+        site.restore()
+        wait_until(lambda: cluster("ls").code == 0, "the node has been heard")
+        assert cluster.check("cluster", "weights") == before

@@ -299,11 +299,6 @@ def test_logs_never_shows_text_that_the_result_contradicts(start_cluster, compil
     assert outcome.code == 4 and "cut short" in outcome.result["reason"], outcome
 
 
-@pytest.mark.xfail(reason="NX7: a result that one holder had is given up with that holder's disk, and the job aborted", strict=False)
-def test_a_job_outlasts_the_only_disk_that_had_its_proposal_when_etcd_restarted():
-    subprocess.run([BUILD / "src/node/node_test", "--gtest_also_run_disabled_tests", "--gtest_filter=*OutlastsTheOnlyDiskThatHadItsProposal*"], check=True)
-
-
 def test_logs_says_so_if_etcd_is_too_slow_for_its_text_to_be_shown(start_cluster, compile_program, tmp_path):
     with SiteEtcd(tmp_path / "etcd") as site, HidingProxy(site.urls[0]) as proxy:
         cluster = start_cluster(3, "--slots", 1, "--etcd", proxy.url)

@@ -1,12 +1,9 @@
 """The members that `recover` went on with restart before the others have rejoined."""
 
-import pytest
-
 from harness.forgetting import all_ready, restart_together
 from harness.processes import wait_until
 
 
-@pytest.mark.xfail(reason="NC1: members that never joined the recovered etcd count as its lost logs", strict=False)
 def test_a_power_cut_after_recover_needs_no_second_recover(start_cluster):
     cluster = start_cluster(5, "--slots", 1, "--memory", "256M")
     for node in "n0", "n1", "n2":

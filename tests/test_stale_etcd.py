@@ -76,10 +76,7 @@ def test_a_sites_etcd_that_is_restored_behind_a_proxy_is_not_believed(start_clus
         assert_kept(cluster, before, cluster.run(*job))
 
 
-PASSES_FOR_AN_ELECTION = pytest.mark.xfail(reason="K29: proxies that the members advertise as themselves hide a quick restore", strict=False)
-
-
-@pytest.mark.parametrize("advertised", [False, pytest.param(True, marks=PASSES_FOR_AN_ELECTION)])
+@pytest.mark.parametrize("advertised", [False, True])
 def test_a_restore_of_several_members_behind_proxies_is_not_believed(start_cluster, job, tmp_path, advertised):
     with contextlib.ExitStack() as running:
         site = SiteEtcd(tmp_path / "etcd", members=3)

@@ -2,8 +2,6 @@
 
 import struct
 
-import pytest
-
 from harness.half_working import HalfWorkingCluster
 from harness.processes import wait_until
 
@@ -19,7 +17,6 @@ def tear_last_record(data_dir):
         log.write(struct.pack("<Q", 4096) + b"\x08" * 2048)
 
 
-@pytest.mark.xfail(reason="NNB2: the node holds etcd's lock on its log, for which etcd's repair then waits", strict=False)
 def test_a_member_with_a_torn_log_comes_back(tmp_path):
     with HalfWorkingCluster(tmp_path / "c") as cluster:
         cluster.up(3, "--slots", 1, "--memory", "256M", bad_disks=["n0"])

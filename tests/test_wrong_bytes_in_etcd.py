@@ -125,7 +125,6 @@ def test_a_member_that_has_stopped_applying_its_log_is_rebuilt(start_cluster, jo
     assert member.get(key_of(run)) == Member(cluster, "n1").get(key_of(run))
 
 
-@pytest.mark.xfail(reason="K63: a weight is kept only in etcd, and only once", strict=True)
 def test_a_damaged_weight_is_mended(start_cluster):
     cluster = start_cluster(1, "--slots", 1)
     before = cluster.check("cluster", "weights", "--user", "bob", "--weight", 3)
@@ -135,7 +134,6 @@ def test_a_damaged_weight_is_mended(start_cluster):
     assert cluster.check("cluster", "weights") == before
 
 
-@pytest.mark.xfail(reason="K64: to a lone member, a settled run's key that is wrong is a run that was forgotten", strict=False)
 def test_a_lone_member_that_restarts_with_a_settled_runs_key_flipped_costs_no_other_job(start_cluster, compile_program, job):
     cluster = start_cluster(1, "--slots", 1)
     key = key_of(cluster.run(*job).result["run"])
@@ -147,3 +145,34 @@ def test_a_lone_member_that_restarts_with_a_settled_runs_key_flipped_costs_no_ot
     assert member.flip(key, len(key) - 1) > 0
     cluster.restart("n0")
     assert cluster.wait(run).code == 0
+
+
+@pytest.mark.parametrize("offset", [-1, 2], ids=["id", "prefix"])
+def test_a_lone_member_that_restarts_with_the_key_of_a_removal_flipped_does_not_undo_it(start_cluster, job, offset):
+    """Each version of an entry has its own copy of the key. With the last one wrong, etcd shows the one before."""
+    cluster = start_cluster(1, "--slots", 1)
+    run, member = cluster.run(*job).result["run"], Member(cluster, "n0")
+    manifests = cluster.dir / "nodes/n0/data/vault"
+    cluster.check("rm", run)
+    key, value = member.get(key_of(run))
+    wait_until(lambda: any(value[:-16] in file.read_bytes() for file in manifests.glob("index.db*")), "its holder has heard")
+    member.put(b"a marker", b"")
+    database = cluster.dir / "nodes/n0/data/etcd/data/member/snap/db"
+    wait_until(lambda: b"a marker" in database.read_bytes(), "all is in the database")
+    cluster.kill("n0")
+    for found in set(re.findall(b"(?s)" + re.escape(key) + b".{1,24}?" + re.escape(value), database.read_bytes())):
+        assert member.flip(found, offset % len(key)) > 0
+    cluster.restart("n0")
+    assert listed(cluster) == {}
+    assert member.get(key) == (key, value)
+
+
+def test_a_damaged_tombstone_is_mended(start_cluster, job):
+    cluster = start_cluster(3, "--slots", 1)
+    run, member = cluster.run(*job).result["run"], Member(cluster, "n0")
+    cluster.check("rm", run)
+    cluster.check("bin", "purge", run)
+    key, value = sound = member.get(key_of(run))
+    member.put(key, bytes([value[0] ^ 64]) + value[1:])
+    wait_until(lambda: cluster("wait", run).code == 2, "it is known to be gone", timeout_s=30)
+    assert member.get(key) == sound and listed(cluster) == {}

@@ -10,6 +10,7 @@
 
 **Test:** `tests/test_histories.py::test_replace_spares_the_last_holder_of_a_run_whose_entry_is_damaged`, which fails at 29c6648.
 
-**Cost:** while an entry is damaged and no holder has the run, removing a node that is down takes `--force`, and `drain` of it does not end. A damaged entry that nobody holds is never mended, so that lasts.
+**Cost:** while an entry is damaged and no holder has the run, removing a node that is down takes `--force`, and `drain` of it does not end. A tombstone with one wrong byte is [mended](K63-undone-by-etcd.md); with more, that lasts.
 
-A second reader suspects two older holes, and reproduced neither. A wrong byte in the prefix of a run's key, in a lone member, would hide the run from this count too. And with over 32 nodes, some of them inactive, such an entry may block `remove` and `ls` though every node is up.
+A wrong byte in the prefix of a run's key cannot hide the run from this count. A member that runs still finds the entry, as a damaged one. One that restarts is proved by every node, so the holder must be heard
+(`test_a_key_that_is_wrong_in_its_prefix_hides_no_run_from_remove`, which passes at cb8a028 too). That search found [NF4](NF4-wrong-key-shows-the-version-before.md).

@@ -1,15 +1,13 @@
 # NNB2: a member of etcd with a torn log hangs for good
 
-**Status:** open, not tried
+**Status:** fixed
 
 **Showed:** In [the outside check](../outside-checks.md), seeds 8020 and 8029, on a real ext4, after failed syncs and a power cut. A node never became ready, and logged nothing. In 8020 another member could not rejoin beside it, so two of five stayed out.
 
 **Cause:** `ServerProcess::FollowLog` copies etcd's descriptor of its log, and so shares its lock. As it starts, etcd opens the log, finds the last record torn, closes it, and waits for that lock in order to mend it. If the node took its copy in between, the wait never ends. A stack of the hung etcd shows `wal.Repair`. Nothing ends an etcd that never begins to serve. It came with the fix of [L3](L3-log-overwritten-in-place.md): the test passes at 04c87ab.
 
-**Fix:** none yet.
+**Fix:** if the log is not whole when etcd starts, the node borrows etcd's descriptor only once etcd has answered.
 
-**Test:** `tests/test_torn_etcd_log.py::test_a_member_with_a_torn_log_comes_back`, expected to fail.
+**Test:** `tests/test_torn_etcd_log.py::test_a_member_with_a_torn_log_comes_back`, which fails at cb8a028.
 
-**Cost:** none.
-
-**Known issue:** After a power cut, a node that runs a member of etcd may stay up and never become ready. If that happens to most members, the cluster waits. Restart those nodes.
+**Cost:** the node reads the log once more before each start of etcd.

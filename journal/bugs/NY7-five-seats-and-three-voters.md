@@ -10,4 +10,4 @@
 
 **Test:** `EtcdMembers.TwoOldDisksDenyNoRunWhileTwoSeatsHaveBeenVacantSinceARecovery` and `TwoOldDisksDenyNoRunAfterADrainOfTwoMembersWasInterrupted` in `src/node`, which fail without the fix.
 
-**Cost:** availability: a power cut while two of five members have no vote needs `recover`. The charter is in format 2. One more call to etcd each second, on members of a cluster that has been changed.
+**Cost:** availability: a power cut while two of five members have no vote aborts the jobs in flight. It needed `recover` until [NC1](NC1-restart-after-recover.md). The charter is in format 2. One more call to etcd each second, on members of a cluster that has been changed.

@@ -9,28 +9,14 @@ namespace tine {
 namespace {
 
 constexpr const char* kKey = "/tine/census";
-constexpr std::uint8_t kVersion = 3;
+constexpr std::uint8_t kVersion = 4;
 constexpr const char* kSeveralHomes = "several";
+constexpr std::uint32_t kMostAwayOfThreeVoters = 1;
 constexpr std::size_t kMostNodesNamed = 10;
 constexpr const char* kCannotTell =
     "etcd went back to an earlier state, and the cluster cannot tell how this run ended, if it did: no node that is "
     "left has its result; submit it again";
 constexpr const char* kOnlyProposed = "etcd went back to an earlier state, and a node has a result that was proposed";
-
-// Either list of holders may be the later one, so both are kept, as places to look. True if that adds any.
-bool AddHolders(RunEntry& entry, const RunEntry& other) {
-  bool added = false;
-  for (Part& part : entry.parts) {
-    const auto same = std::ranges::find(other.parts, part.file, &Part::file);
-    if (same == other.parts.end()) continue;
-    for (const Member& holder : same->holders) {
-      if (std::ranges::count(part.holders, holder.node, &Member::node) > 0) continue;
-      part.holders.push_back(holder);
-      added = true;
-    }
-  }
-  return added;
-}
 
 void NoteLoss(Census& census, NodeId node) {
   if (!census.has_lost_three() && std::ranges::count(census.lost, node) == 0) census.lost.push_back(node);
@@ -61,6 +47,8 @@ void Census::Follow(const ClusterConfig& cluster) {
     if (cluster.state(NodeId{listed}) != NodeState::kRemoved) unheard.push_back(NodeId{listed});
   }
   for (const etcd::MemberAddress& member : cluster.etcd) NoteSeat(*this, member.node);
+  // Three members are one more than may have old disks, and leave the others no quorum.
+  most_away = std::min<std::uint32_t>(most_away, cluster.etcd.size() - std::min(cluster.etcd.size(), kCopies));
   for (const NodeId node : cluster.NodesIn(NodeState::kRemoved)) {
     if (std::erase(unheard, node) == 0) continue;
     NoteLoss(*this, node);
@@ -70,6 +58,22 @@ void Census::Follow(const ClusterConfig& cluster) {
 
 void Census::Hear(NodeId node, bool disk_is_blank) {
   if (std::erase(unheard, node) > 0 && disk_is_blank) NoteLoss(*this, node);
+}
+
+bool Census::NeedsVoteOf(NodeId node, const ClusterConfig& cluster) const {
+  const auto is_heard = [&](const etcd::MemberAddress& seat) { return std::ranges::count(unheard, seat.node) == 0; };
+  const std::size_t heard = std::ranges::count_if(cluster.etcd, is_heard);
+  return cluster.etcd.size() > kCopies && cluster.EtcdPosition(node) && heard < kCopies;
+}
+
+bool Census::AwaitsMemberOf(NodeId node) const {
+  return !unheard.empty() && std::ranges::count(seated, node) > 0 && std::ranges::count(rejoined, node) == 0;
+}
+
+void Census::HearMemberOf(NodeId node, bool lacked_two_voters) {
+  if (!AwaitsMemberOf(node)) return;
+  rejoined.push_back(node);
+  if (lacked_two_voters) most_away = std::min(most_away, kMostAwayOfThreeVoters);
 }
 
 CensusTable::CensusTable(etcd::EraStore& store, std::optional<etcd::SiteEtcd> site, std::filesystem::path home_file)
@@ -99,10 +103,12 @@ Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::func
     const bool carries_over = before.may_have_lost_runs() || !before.unheard.empty();
     if (is_new) census = {.era = era(), .has_removed_unheard = before.has_removed_unheard, .home = before.home};
     if (is_new && carries_over) census.lost = before.lost;
-    if (is_new && !before.unheard.empty()) census.seated = before.seated;
-    // A node that is leaving may only just have lost its seat.
-    for (const NodeId node : cluster.NodesIn(NodeState::kDraining)) {
-      if (is_new) NoteSeat(census, node);
+    if (is_new && !before.unheard.empty()) census.seated = before.seated, census.most_away = before.most_away;
+    if (is_new) {
+      // A node that is leaving may only just have lost its seat, or its vote.
+      const std::vector<NodeId> leaving = cluster.NodesIn(NodeState::kDraining);
+      for (const NodeId node : leaving) NoteSeat(census, node);
+      if (leaving.size() >= 2) census.most_away = std::min(census.most_away, kMostAwayOfThreeVoters);
     }
     if (is_new || !census.unheard.empty()) census.Follow(cluster);
     change(census);
@@ -111,7 +117,7 @@ Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::func
       census = {.era = census.era, .listed = census.listed, .home = census.home};
     }
     const bool is_completed = census.unheard.empty() && (is_new || !before.unheard.empty());
-    if (is_completed || (is_new && store_.is_first_era())) census.home = Home();
+    if (is_completed) census.home = Home();
     if (!census.unheard.empty() && HasBeenElsewhere()) census.home = {};
     if (census == before) return census;
     const etcd::Put put{kKey, std::string(AsText(Encode(kVersion, census)))};
@@ -150,8 +156,13 @@ bool CensusTable::HasBeenElsewhere() const {
   return site_ && saved_home_.value_or(home) != home;
 }
 
+bool CensusTable::IsNewHere() const {
+  const MutexLock lock(mutex_);
+  return !saved_home_;
+}
+
 Result<> CensusTable::SaveHome(bool is_shared) {
-  if (!site_) return {};
+  if (!site_ || (IsNewHere() && !is_shared)) return {};
   const std::string home = HasBeenElsewhere() && !is_shared ? kSeveralHomes : Home().Hex();
   if (const MutexLock lock(mutex_); saved_home_ == home) return {};
   TRY(WriteSyncedFile(home_file_, home));
@@ -164,12 +175,16 @@ Result<> CensusTable::CheckAdmits(const ClusterConfig& cluster, const Census& ce
   std::vector<NodeId> awaited = census.unheard;
   if (site_) {
     // What went back in place has left nothing behind. Any other etcd may have its predecessor running beside it.
-    if (census.home == Home() || is_first_era()) awaited.clear();
+    if ((census.home == Home() && !IsNewHere()) || is_first_era()) awaited.clear();
   } else {
-    // Three members are one more than may have old disks, and leave the others no quorum. Even in a first era:
-    // that is what empty disks make of an etcd that has started over.
-    std::erase_if(awaited, [&](NodeId node) { return std::ranges::count(census.seated, node) == 0; });
-    if (awaited.size() + kCopies <= cluster.etcd.size()) awaited.clear();
+    // Even in a first era: that is what empty disks make of an etcd that has started over.
+    awaited = census.seated;
+    std::ranges::sort(awaited);
+    std::erase_if(awaited, [&](NodeId node) {
+      const bool is_heard = std::ranges::count(census.unheard, node) == 0 && !census.AwaitsMemberOf(node);
+      return is_heard || cluster.state(node) == NodeState::kRemoved;
+    });
+    if (awaited.size() <= census.most_away) awaited.clear();
   }
   if (awaited.empty()) return {};
   return Fail(ErrorKind::kUnavailable,
@@ -179,6 +194,20 @@ Result<> CensusTable::CheckAdmits(const ClusterConfig& cluster, const Census& ce
               : is_first_era() ? "may have started over"
                                : "has started over",
               NameNodes(awaited), site_ ? " on this same etcd" : "");
+}
+
+bool AddHolders(RunEntry& entry, const RunEntry& other) {
+  bool added = false;
+  for (Part& part : entry.parts) {
+    const auto same = std::ranges::find(other.parts, part.file, &Part::file);
+    if (same == other.parts.end()) continue;
+    for (const Member& holder : same->holders) {
+      if (std::ranges::count(part.holders, holder.node, &Member::node) > 0) continue;
+      part.holders.push_back(holder);
+      added = true;
+    }
+  }
+  return added;
 }
 
 std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& current, etcd::Era now) {

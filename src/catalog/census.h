@@ -19,13 +19,22 @@ struct Census {
   std::vector<NodeId> lost;  // Found to have lost runs, or removed unheard. Each once, and kCopies at most.
   bool has_removed_unheard = false;
   Hash home;  // Names the etcd that every node was last found to use, as of the latest census that was complete.
-  std::vector<NodeId> seated;  // They may have a seat in the history before, whatever has become of it since.
-  TINE_FIELDS(era, unheard, listed, lost, has_removed_unheard, home, seated)
+  std::vector<NodeId> seated;    // They may have a seat in the history before, whatever has become of it since.
+  std::vector<NodeId> rejoined;  // Of those, the ones whose members are known to have no log of that history any more.
+  std::uint32_t most_away = 2;   // So many of the others are no quorum there, whatever seats it had.
+  TINE_FIELDS(era, unheard, listed, lost, has_removed_unheard, home, seated, rejoined, most_away)
   bool operator==(const Census&) const = default;
 
   // Lists the nodes that it did not know of, and gives up on those that have been removed.
   void Follow(const ClusterConfig& cluster);
   void Hear(NodeId node, bool disk_is_blank);
+  // Whether `node` may be heard only once its member votes. So an etcd that has started over denies no run until it has
+  // three voters, and the next one knows for how many to wait.
+  bool NeedsVoteOf(NodeId node, const ClusterConfig& cluster) const;
+  // Whether `node` has yet to say that its member has left the history before.
+  bool AwaitsMemberOf(NodeId node) const;
+  // `lacked_two_voters`: that history did.
+  void HearMemberOf(NodeId node, bool lacked_two_voters);
   // Whether more disks are known to be lost than a result is promised to survive.
   bool has_lost_three() const { return lost.size() >= kCopies; }
   // Whether every copy of an acknowledged run may be gone. If one is on a node that was never heard, the other two may
@@ -46,6 +55,7 @@ class CensusTable {
   // As of this node's last call to etcd.
   etcd::Era era() const { return store_.era(); }
   bool is_first_era() const { return store_.is_first_era(); }
+  bool is_sites() const { return site_.has_value(); }
   // Whether the run was unfinished when etcd went back, and nobody has put it back since. A mere proposal is
   // in doubt even to a node that has not heard of the new era, which would take it for a result that etcd chose.
   bool IsInDoubt(const RunEntry& entry) const;
@@ -74,6 +84,8 @@ class CensusTable {
   Hash Home() const;
   // Whether this node has used another etcd since all were known to use this one.
   bool HasBeenElsewhere() const;
+  // Whether it has never known all to use one. Its endpoints may then be those of an etcd that the others have left.
+  bool IsNewHere() const;
 
   etcd::EraStore& store_;
   const std::optional<etcd::SiteEtcd> site_;
@@ -94,6 +106,9 @@ bool IsProposalKeptBy(NodeId self, const RunEntry& held);
 std::optional<RunEntry> PutBackProposal(NodeId self, const RunEntry& held, const StoredEntry& current, etcd::Era now);
 // Whether it came from that.
 bool IsOnlyProposed(const RunEntry& entry);
+
+// Either list of holders may be the later one, so both are kept, as places to look. True if that adds any.
+bool AddHolders(RunEntry& entry, const RunEntry& other);
 
 // What to put back in place of `current`. It is at the stage of `held`, in the present era, and names the holders of
 // both. None of their copies counts until repair has proved it.

@@ -32,12 +32,14 @@ std::optional<RunEntry> Sound(const std::optional<etcd::Entry>& found) {
   return entry ? std::optional(*std::move(entry)) : std::nullopt;
 }
 
-// A member that restarts with a wrong byte in a key keeps the value under that key for good. Once the run has a sound
-// entry again, there is nothing more to report.
-bool IsStray(const etcd::Entry& found, std::span<const RunId> sound) {
+// A member that restarts with a wrong byte in a key keeps the value under that key. Once the run has a sound entry that
+// is as late, there is nothing more to report. `sound` has the version of each.
+bool IsStray(const etcd::Entry& found, std::span<const std::pair<RunId, std::uint64_t>> sound) {
   if (!found.damaged) return false;
   const Result<RunEntry> unchecked = DecodeEntry(AsBytes(*found.damaged));
-  return unchecked && std::ranges::count(sound, unchecked->id) > 0;
+  return unchecked && std::ranges::any_of(sound, [&](const auto& one) {
+           return one.first == unchecked->id && one.second >= unchecked->version;
+         });
 }
 
 // The wrong byte is in the key or in the value, so one of the two still names the run.
@@ -204,12 +206,12 @@ Result<std::vector<StoredEntry>> RunTable::ListAll(Scope scope, std::set<RunId>*
 Result<std::vector<StoredEntry>> RunTable::ListUnder(std::span<const std::string> prefixes, std::set<RunId>* left_out,
                                                      const Filter& filter) {
   std::vector<StoredEntry> entries;
-  std::vector<RunId> sound;
+  std::vector<std::pair<RunId, std::uint64_t>> sound;
   std::vector<etcd::Entry> damaged;
   const auto take = [&](const etcd::Entry& found) {
     Result<StoredEntry> stored = Parse(found);
     if (!stored && left_out != nullptr) left_out->merge(SuspectsOf(found));
-    if (stored) sound.push_back(stored->entry.id);
+    if (stored) sound.emplace_back(stored->entry.id, stored->entry.version);
     if (stored && (!filter || filter(stored->entry))) entries.push_back(*std::move(stored));
   };
   TRY(ReadInPages(store_, prefixes,
@@ -304,6 +306,8 @@ std::set<RunId> RunTable::TakeUnreadable() {
   const MutexLock lock(mutex_);
   return std::exchange(unreadable_, {});
 }
+
+Result<bool> RunTable::Correct(RunId run) { return store_.Correct(Key(kAll, run), etcd::KeyValueStore::Strays::kSeek); }
 
 Result<std::optional<etcd::Revision>> RunTable::Mend(RunId run) {
   // In this order, so that a write between the two reads makes the one below fail.

@@ -20,9 +20,23 @@ Result<RunEntry> Unseal(std::string_view file) {
 
 }  // namespace
 
-Result<> Tombstones::Save(const RunEntry& tombstone) {
+std::optional<RunEntry> Tombstones::PutBack(const RunEntry& tombstone, const RunEntry& entry, bool is_in_doubt) {
+  // Just as it was, so that a holder which knows that the run has come back since still outranks it.
+  if (is_in_doubt) return tombstone;
+  if (entry.stage != RunStage::kSettled || entry.restore_time > tombstone.restore_time) return std::nullopt;
+  // In a later era, it is either from a holder that missed the purge, or else it was imported and had another lead.
+  if (entry.era() > tombstone.era() && entry.lead != tombstone.lead) return std::nullopt;
+  RunEntry next = tombstone;
+  next.version = std::max(tombstone.version, entry.version + 1);
+  return next;
+}
+
+Result<> Tombstones::Save(const RunEntry& tombstone, Durability durability) {
   CHECK(tombstone.stage == RunStage::kRemoved);
-  return WriteSyncedFile(folder_ / ToString(tombstone.id), AsText(Encode(Sealed{EncodeEntry(tombstone)})));
+  const std::filesystem::path file = folder_ / ToString(tombstone.id);
+  const Bytes sealed = Encode(Sealed{EncodeEntry(tombstone)});
+  return durability == Durability::kSynced ? WriteSyncedFile(file, AsText(sealed))
+                                           : WriteSmallFile(file, AsText(sealed));
 }
 
 Result<std::map<RunId, RunEntry>> Tombstones::Load() const {

@@ -1,12 +1,15 @@
-// A lead that was replaced may have left its own result on some node, as a proposal. If etcd then forgets that the run
-// was purged, that proposal is all that is left, and would be adopted: a second answer. So the holders of a run that
-// had several leads keep its tombstone, and put that back.
+// If etcd forgets that a run was purged, the run would come back, with no files. So the holders of its results keep its
+// tombstone, and put that back.
+//
+// A lead that was replaced may have left its own result on some node, as a proposal. That would be adopted: a second
+// answer. So the tombstone of a run that had several leads is *needed*: every holder keeps it, and syncs it first.
 #pragma once
 
 #include <filesystem>
 #include <map>
 
 #include "catalog/run_entry.h"
+#include "vault/durability.h"
 
 namespace tine {
 
@@ -18,7 +21,10 @@ class Tombstones {
   // Whether another result than that of `held` may have been proposed.
   static bool IsNeededFor(const RunEntry& held) { return held.results() != nullptr && held.epoch > Epoch{1}; }
 
-  Result<> Save(const RunEntry& tombstone);
+  // What to write in place of etcd's `entry`, in a new era.
+  static std::optional<RunEntry> PutBack(const RunEntry& tombstone, const RunEntry& entry, bool is_in_doubt);
+
+  Result<> Save(const RunEntry& tombstone, Durability durability);
   // Without those that are damaged, which are as lost as on an emptied disk.
   Result<std::map<RunId, RunEntry>> Load() const;
 

@@ -21,7 +21,11 @@ std::uint32_t Parse(const std::string& text) {
 }  // namespace
 
 Result<std::uint32_t> WeightTable::Of(const std::string& user) {
-  const std::optional<etcd::Entry> found = TRY(store_.Read(kPrefix + user));
+  std::optional<etcd::Entry> found = TRY(store_.Read(kPrefix + user));
+  if (found && found->damaged) {
+    TRY(store_.Correct(kPrefix + user, etcd::KeyValueStore::Strays::kIgnore));
+    found = TRY(store_.Read(kPrefix + user));
+  }
   if (found && found->damaged) spdlog::error("{}'s weight in etcd is damaged, and counts as 1; set it again", user);
   return found ? Parse(found->value) : kDefault;
 }
@@ -44,7 +48,10 @@ Result<Weights> WeightTable::Change(const Weights& changes, etcd::Revision seen)
   Weights weights;
   const etcd::Outcome all = TRY(store_.List(kPrefix));
   for (const etcd::Entry& found : all.entries) {
-    if (!found.damaged) weights[found.key.substr(kPrefix.size())] = Parse(found.value);
+    if (!found.key.starts_with(kPrefix)) continue;
+    const std::string user = found.key.substr(kPrefix.size());
+    const std::uint32_t weight = found.damaged ? TRY(Of(user)) : Parse(found.value);
+    if (weight != kDefault) weights[user] = weight;
   }
   for (const auto& [user, weight] : changes) {
     if (weight == (weights.contains(user) ? weights.at(user) : kDefault)) continue;

@@ -278,7 +278,17 @@ Result<> Administrator::Change(const std::function<Result<>(ClusterConfig&)>& ch
   ClusterConfig next = cluster();
   TRY(change(next));
   if (next == cluster()) return {};
-  ++next.generation;
+  // etcd may have forgotten that change. A node that has it would ignore any other of the same generation, so that
+  // generation is used up first.
+  if (folder_.has_unfinished_change()) TRY(WriteNext(cluster()));
+  TRY(folder_.BeginChange());
+  TRY(WriteNext(std::move(next)));
+  folder_.EndChange();
+  return {};
+}
+
+Result<> Administrator::WriteNext(ClusterConfig next) {
+  next.generation = cluster().generation + 1;
   TRY(ClusterLink(client_).Call(WriteConfig{next}));
   client_.cluster = std::move(next);
   return folder_.Update(cluster());

@@ -58,6 +58,8 @@ class Administrator {
   Result<Fd> LockLatest();
   // Applies `change` to the latest configuration.
   Result<> Change(const std::function<Result<>(ClusterConfig&)>& change);
+  // As the next generation, to etcd and then to the folder.
+  Result<> WriteNext(ClusterConfig next);
   Result<> CheckMayGrow() const;
   // Calls `attempt` until it gives anything but kUnavailable.
   Result<> Persist(const std::function<Result<>()>& attempt);

@@ -121,6 +121,7 @@ void NodeNetwork::OnConfig(std::string_view value) {
   if (generation < heard_.generation) std::ignore = ConfigTable(*store_, heard_).Write(heard_);
   if (generation <= heard_.generation) return;
   heard_ = *std::move(cluster);
+  latest_generation_ = generation;
   transport_->SetNodes(heard_.nodes, Removed(heard_));
   if (const Result<> listed = revoked_->Extend(Removed(heard_)); !listed) spdlog::error("{}", listed.error().message);
   if (!heard_.site_etcd) client_->SetMembers(heard_.etcd);
@@ -129,6 +130,8 @@ void NodeNetwork::OnConfig(std::string_view value) {
 }
 
 void NodeNetwork::Adopt(const ClusterConfig& cluster) {
+  // Or a node whose disk had hung would take seats that it has lost since, get a vote, and leave etcd short again.
+  if (cluster.generation < latest_generation_) return;
   const Result<> applied = Apply(cluster);
   if (applied) spdlog::info("the cluster's configuration is at generation {}", cluster.generation);
   if (!applied) spdlog::error("cannot run a member of etcd: {}", applied.error().message);
@@ -185,6 +188,11 @@ std::uint64_t NodeNetwork::CountEtcdBreaks() { return client_->CountBreaks(); }
 std::uint64_t NodeNetwork::CountLostQuorums() const {
   const std::shared_ptr<etcd::Member> own = member();
   return own ? own->lost_quorums() : 0;
+}
+
+etcd::Allegiance NodeNetwork::AllegianceOfMember() const {
+  const std::shared_ptr<etcd::Member> own = member();
+  return own ? own->allegiance() : etcd::Allegiance();
 }
 
 bool NodeNetwork::HasQuorumIfSeated() const {

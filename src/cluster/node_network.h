@@ -8,6 +8,7 @@
 #include "base/fd.h"
 #include "base/worker_pool.h"
 #include "cluster/config.h"
+#include "etcd/allegiance.h"
 #include "etcd/key_value_store.h"
 #include "etcd/membership.h"
 #include "etcd/survivor.h"
@@ -48,6 +49,7 @@ class NodeNetwork {
   std::uint64_t CountEtcdBreaks();
   // See etcd::Member::lost_quorums.
   std::uint64_t CountLostQuorums() const;
+  etcd::Allegiance AllegianceOfMember() const;
   bool HasQuorumIfSeated() const;
   // See etcd::Member::Recover.
   Result<NodeId> RecoverEtcd();
@@ -88,6 +90,7 @@ class NodeNetwork {
   std::jthread avoider_;
 
   // A handler that waited for a hung disk would leave the node acting for good on a view that has gone stale.
+  std::atomic<std::uint64_t> latest_generation_ = 0;  // That of `heard_`.
   WorkerPool adopter_{1};
 };
 

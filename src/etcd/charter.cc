@@ -48,6 +48,7 @@ Charter Council::Rejoined() const {
   Charter charter = own();
   charter.phase = Phase::kMember;
   charter.lineage = Elder()->lineage;
+  charter.lacks_two_voters = Elder()->lacks_two_voters;
   charter = WithKnownStamps(charter);
   charter.stamps[self_] = {.rejoinings = charter.stamps[self_].rejoinings + 1};
   return charter;
@@ -71,6 +72,7 @@ Charter Council::Restoring(std::uint64_t now_us) const {
     charter.lineage = Elder() != nullptr ? Elder()->lineage : Lineage{.founders = {charter.nonce}};
     charter = WithKnownStamps(charter);
   }
+  charter.lacks_two_voters = charters_.size() > 2;
   // Two that start over from one history must not get the same number, even if a clock that was ahead gave the last.
   constexpr std::uint64_t kSecondUs = 1'000'000;
   charter.lineage.restorations = std::max(charter.lineage.restorations + 1 + now_us % kSecondUs, now_us);

@@ -42,7 +42,7 @@ struct Charter {
   Lineage lineage;
   std::vector<Stamp> stamps;      // The latest that it knows of for each member, itself included.
   Revision revision = 0;          // The latest that it is known to have applied. 0: it has not voted with this log.
-  bool lacks_two_voters = false;  // Of five, when it last counted them.
+  bool lacks_two_voters = false;  // Two seats have no vote, or are about to lose it. Saved before that is so.
   TINE_FIELDS(phase, nonce, lineage, stamps, revision, lacks_two_voters)
   bool operator==(const Charter&) const = default;
 

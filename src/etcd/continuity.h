@@ -34,6 +34,9 @@ class Continuity {
   // It is taken for an election only if this node was in touch meanwhile, with several members and through no proxy.
   void OnTerm(std::uint64_t term, bool would_see_restart, Deadline now);
 
+  // The highest since the last break; 0 if there has been none.
+  std::uint64_t term() const { return term_; }
+
   // What a member says of itself.
   struct Progress {
     std::uint64_t member = 0;

@@ -196,6 +196,7 @@ void EraStore::Remember(Era era) {
 }
 
 Result<> EraStore::Save() {
+  const MutexLock saving(saving_);
   const Memory memory = known().memory;
   {
     const MutexLock lock(mutex_);

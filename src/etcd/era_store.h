@@ -18,7 +18,7 @@ bool AreOfOneEra(Revision a, Revision b);
 
 // A view of a store that checks, with every transaction, that it has not gone back. A revision that it gives out is
 // good only for comparing, and matches nothing in a later era. A write may fail with kUnavailable as the era changes.
-// Leases and watches pass through unchanged.
+// Leases, watches and corrections pass through unchanged.
 class EraStore final : public KeyValueStore {
  public:
   // What this node has seen of etcd is remembered in `file`. `on_open` is called when this node has opened an era,
@@ -31,6 +31,7 @@ class EraStore final : public KeyValueStore {
   std::unique_ptr<Watch> WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) override {
     return store_.WatchPrefix(std::move(prefix), std::move(handler));
   }
+  Result<bool> Correct(const std::string& key, Strays strays) override { return store_.Correct(key, strays); }
 
   // As of the last transaction.
   Era era() const;
@@ -44,7 +45,7 @@ class EraStore final : public KeyValueStore {
   // For a caller that finds something of `era`, which this node may have been in without ever saving that. If etcd's is
   // earlier, the next transaction opens one that is later than both.
   void Remember(Era era);
-  // Writes the file, if there is news. From one thread.
+  // Writes the file, if there is news.
   Result<> Save();
 
  private:
@@ -79,6 +80,7 @@ class EraStore final : public KeyValueStore {
   KeyValueStore& store_;
   const std::filesystem::path file_;
   const std::function<void()> on_open_;
+  Mutex saving_;  // Taken before the other.
   mutable Mutex mutex_;
   Known known_ GUARDED_BY(mutex_);
   Memory saved_ GUARDED_BY(mutex_);

@@ -32,6 +32,13 @@ std::uint64_t TermOf(const Json& response) {
   return NumberField(Field(response.contains("result") ? Field(response, "result") : response, "header"), "raft_term");
 }
 
+// When its process began, to a hundredth of a second.
+std::string ProcessOf(GatewayConnection& member) {
+  const std::string metrics = member.Get("/metrics", Gateway::kPatience).value_or("");
+  const std::size_t place = metrics.find("\nprocess_start_time_seconds ");
+  return place == metrics.npos ? "" : metrics.substr(place, metrics.find('\n', place + 1) - place);
+}
+
 std::vector<MemberAddress> Shuffled(std::vector<MemberAddress> members, std::size_t first) {
   std::swap(members.front(), members[first % members.size()]);
   std::shuffle(members.begin() + 1, members.end(), std::random_device());
@@ -49,12 +56,18 @@ Gateway::Gateway(std::vector<MemberAddress> members, std::size_t first, Access a
 void Gateway::KeepSpares(const std::stop_token& stop) {
   do {
     for (const MemberAddress& member : std::get<SiteEtcd>(access_).Members()) {
-      if (const std::lock_guard lock(spares_mutex_); spares_[member.node] && spares_[member.node]->Reusable()) continue;
+      if (const std::lock_guard lock(spares_mutex_);
+          spares_.contains(member.node) && spares_.at(member.node).connection->Reusable()) {
+        continue;
+      }
       auto spare = GatewayConnection::Open(member, access_, kPatience, stop);
-      // A server may drop one that never asks anything.
-      if (!spare || !(*spare)->Call("maintenance/status", Json::object(), kPatience, stop)) continue;
+      if (!spare) continue;
+      std::string process = ProcessOf(**spare);
+      if (!(*spare)->Reusable()) continue;
+      const Result<Json> status = (*spare)->Call("maintenance/status", Json::object(), kPatience, stop);
+      if (!status) continue;
       const std::lock_guard lock(spares_mutex_);
-      spares_[member.node] = *std::move(spare);
+      spares_[member.node] = {*std::move(spare), std::move(process), TermOf(*status)};
     }
   } while (PauseUntil(After(kSparesInterval + Jitter()), stop) && !cancelled());
 }
@@ -65,22 +78,57 @@ void Gateway::AskSparesIfInDoubt(Deadline opened, const std::stop_token& stop) {
     return continuity_.Doubts(opened, std::chrono::steady_clock::now());
   };
   if (!is_sites() || !doubts()) return;
-  const Json read = ToJson({.then = {Get{std::get<SiteEtcd>(access_).prefix + "any"}}});
   const std::lock_guard spares_lock(spares_mutex_);
   for (const auto& [member, spare] : spares_) {
-    if (!spare || !spare->Reusable() || !doubts()) continue;
-    if (const std::lock_guard lock(mutex_); !continuity_.Knows(spare->opened())) continue;
+    GatewayConnection& connection = *spare.connection;
+    if (!connection.Reusable() || !doubts()) continue;
+    if (const std::lock_guard lock(mutex_); !continuity_.Knows(connection.opened())) continue;
     const Deadline began = std::chrono::steady_clock::now();
-    const Result<Json> answer = spare->Call("kv/txn", read, kPatience / 2, stop);
-    if (!answer || ToRefusal(*answer)) continue;
+    const Result<std::uint64_t> term = ReadThrough(connection, stop);
+    if (!term) continue;
     const std::lock_guard lock(mutex_);
-    NoteAnswerLocked(spare->opened(), began, TermOf(*answer));
+    NoteAnswerLocked(connection.opened(), began, *term);
   }
+}
+
+void Gateway::SeekSurvivorIfNew(std::uint64_t term, NodeId answerer, const std::stop_token& stop) {
+  // 0 if there is nothing to seek.
+  const auto term_before = [&] {
+    const std::lock_guard lock(mutex_);
+    return term > std::max(continuity_.term(), survived_term_) ? continuity_.term() : 0;
+  };
+  if (!is_sites() || reach_ != Reach::kDirect || term_before() == 0) return;
+  const std::lock_guard spares_lock(spares_mutex_);
+  std::vector<NodeId> members = this->members();
+  std::ranges::partition(members, [&](NodeId member) { return member == answerer; });  // Another may be hung.
+  for (const NodeId member : members) {
+    const auto found = spares_.find(member);
+    if (found == spares_.end() || !found->second.connection->Reusable()) continue;
+    const Spare& spare = found->second;
+    if (spare.process.empty() || spare.term > term_before()) continue;
+    if (ReadThrough(*spare.connection, stop).value_or(0) < term) continue;
+    if (ProcessOf(*spare.connection) != spare.process) {
+      spares_.erase(found);
+      continue;
+    }
+    const std::lock_guard lock(mutex_);
+    survived_term_ = term;
+    return;
+  }
+}
+
+// Returns the term. Only a member that is part of a quorum answers.
+Result<std::uint64_t> Gateway::ReadThrough(GatewayConnection& spare, const std::stop_token& stop) {
+  const Json read = ToJson({.then = {Get{std::get<SiteEtcd>(access_).prefix + "any"}}});
+  const Json answer = TRY(spare.Call("kv/txn", read, kPatience / 2, stop));
+  if (const std::optional<Refusal> refusal = ToRefusal(answer)) return std::unexpected(refusal->error);
+  return TermOf(answer);
 }
 
 void Gateway::NoteAnswerLocked(Deadline opened, Deadline began, std::uint64_t term) {
   const Deadline now = std::chrono::steady_clock::now();
-  continuity_.OnTerm(term, members_.size() > 1 && (!is_sites() || reach_ == Reach::kDirect), now);
+  const bool is_survived = reach_ == Reach::kDirect && term <= std::max(continuity_.term(), survived_term_);
+  continuity_.OnTerm(term, members_.size() > 1 && (!is_sites() || is_survived), now);
   continuity_.OnAnswer(opened, began, now);
 }
 
@@ -129,6 +177,7 @@ Result<Gateway::Answer> Gateway::Ask(std::string_view method, const Json& reques
       const std::optional<Refusal> refused = response ? ToRefusal(*response) : Refusal{response.error()};
       if (!refused || refused->error.kind != ErrorKind::kUnavailable) {
         const NodeId member = line->member;
+        SeekSurvivorIfNew(TermOf(*response), member, stopped.token());
         AskSparesIfInDoubt(line->connection->opened(), stopped.token());
         Keep(*std::move(line), began, TermOf(*response));
         if (refused) return std::unexpected(refused->error);
@@ -223,6 +272,7 @@ std::uint64_t Gateway::CountBreaks() {
   const std::lock_guard lock(mutex_);
   const std::uint64_t breaks = continuity_.CountBreaks();
   if (std::exchange(breaks_, breaks) == breaks || !is_sites()) return breaks;
+  survived_term_ = 0;
   // A watch that a proxy has kept open may be following revisions that are gone.
   std::exchange(abandon_first_, {}).request_stop();
   if (reach_ == Reach::kIndirect) reach_ = Reach::kUnknown;  // A member that had never run had no URL yet.

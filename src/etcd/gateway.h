@@ -84,11 +84,21 @@ class Gateway {
  private:
   enum class Reach : std::uint8_t { kUnknown, kDirect, kIndirect };
 
+  struct Spare {
+    std::unique_ptr<GatewayConnection> connection;
+    std::string process;     // Tells this process of the member from any other. Empty if the member does not say.
+    std::uint64_t term = 0;  // In which it was running.
+  };
+
   Result<> FindReach();
   // An election can cost a client every connection that it was using, and with them all proof that some member of a
   // site's etcd has been running all along. So it keeps a spare one to each, and uses those only to dispel such doubt.
   void KeepSpares(const std::stop_token& stop);
   void AskSparesIfInDoubt(Deadline opened, const std::stop_token& stop);
+  // A member may advertise a proxy as itself. So a new term is an election only if some member is found to be the same
+  // process as before it.
+  void SeekSurvivorIfNew(std::uint64_t term, NodeId answerer, const std::stop_token& stop);
+  Result<std::uint64_t> ReadThrough(GatewayConnection& spare, const std::stop_token& stop);
   void NoteAnswerLocked(Deadline opened, Deadline began, std::uint64_t term);
   void Keep(Line line, Deadline began, std::uint64_t term);
   // A connection failed, of which the attempt that `began` then was `allowed` so long.
@@ -111,9 +121,10 @@ class Gateway {
   Continuity continuity_;
   std::uint64_t breaks_ = 0;  // As last counted.
   Deadline next_progress_check_;
+  std::uint64_t survived_term_ = 0;  // The last that SeekSurvivorIfNew found to be an election.
 
   std::mutex spares_mutex_;  // Taken before the other.
-  std::map<NodeId, std::unique_ptr<GatewayConnection>> spares_;
+  std::map<NodeId, Spare> spares_;
   std::jthread spares_keeper_;
 };
 

@@ -129,6 +129,13 @@ std::string Member::trouble() const {
   return trouble_;
 }
 
+Allegiance Member::allegiance() const {
+  const std::lock_guard lock(mutex_);
+  Allegiance allegiance = allegiance_;
+  allegiance.has_log = charter_.phase != Phase::kEmpty;
+  return allegiance;
+}
+
 bool Member::is_stalled() const { return Passed(stalled_at_); }
 
 Member::Wait Member::wait() const {
@@ -156,13 +163,15 @@ Member::Wait Member::wait() const {
                     "lost for good, use `tine cluster recover`",
                     fmt::join(missing, ", "))};
   }
+  const auto says_thin = [](const auto& one) { return one && one->charter.lacks_two_voters; };
+  if (MustStartOverLocked() || (!charter_.has_log() && std::ranges::any_of(heard_, says_thin))) {
+    if (!Passed(last_quorum_ + kLongWithoutQuorum)) return {};
+    return {
+        "etcd cannot prove that it has forgotten nothing, since two of its members had no vote when it stopped, and it "
+        "has not started over by itself; use `tine cluster recover`",
+        /*needs_recover=*/true};
+  }
   if (heard_.size() - emptied.size() >= QuorumOf(heard_.size()) || !CouncilLocked().AnyHasLog()) {
-    if (!report_.cleared && LacksTwoVotersLocked()) {
-      return {
-          "etcd cannot prove that it has forgotten nothing, since two of its members had no vote when it stopped; use "
-          "`tine cluster recover`",
-          /*needs_recover=*/true};
-    }
     if (!Passed(last_quorum_ + kLongWithoutQuorum)) return {};
     return {
         "etcd has no quorum, though all its nodes answer; check their disks and etcd's ports, and failing that use "
@@ -199,7 +208,7 @@ Result<NodeId> Member::Recover() {
   const std::lock_guard lock(mutex_);
   if (!Passed(starting_over_until_)) return options_.own().node;
   TRY(CheckMayRecoverLocked());
-  restore_ordered_ = true;
+  restore_ordered_ = "as the administrator has asked";
   starting_over_until_ = Deadline::max();
   news_.notify_one();
   return options_.own().node;
@@ -303,14 +312,15 @@ void Member::Report() {
 }
 
 Result<> Member::Step() {
-  if (std::unique_lock lock(mutex_); std::exchange(restore_ordered_, false)) {
+  if (std::unique_lock lock(mutex_); restore_ordered_) {
+    const std::string_view why = *std::exchange(restore_ordered_, std::nullopt);
     // It may have been stuck or paused since the order was given, and then its own deafness passes for an outage.
     lock.unlock();
     const bool has_listened = ListenAwake();
     lock.lock();
     Result<> restored = has_listened ? CheckMayRecoverLocked() : Fail(ErrorKind::kUnavailable, "this node was paused");
     lock.unlock();
-    if (restored) restored = Restore();
+    if (restored) restored = Restore(why);
     lock.lock();
     starting_over_until_ = restored && charter_.phase != Phase::kEmpty ? After(kTimeToStartOver) : Deadline();
     TRY(restored);
@@ -333,6 +343,7 @@ Result<> Member::Step() {
       return report_.cleared ? KeepRunning() : Result<>();
     case Council::Step::kRun:
       MakeWayIfStuck();
+      StartOverIfNothingElseCan();
       if (failures_with_log_ >= kFailuresBeforeRejoining && !report_.cleared && Passed(next_try_of_log_)) {
         failures_with_log_ = kFailuresBeforeRejoining - 1;
         SetCleared(false);  // So that all report again.
@@ -370,7 +381,7 @@ bool Member::SeekClearance() {
   const std::vector<LogReport> reports = ReportsLocked();
   const bool may_lack_a_voter = options_.generation > 0 && Passed(last_quorum_ + kTurn);
   const bool by_reports = options_.members.size() == 1 ||
-                          (IsClearedByReports(options_.self, reports) && !LacksTwoVotersLocked()) ||
+                          (IsClearedByReports(options_.self, reports) && !MustStartOverLocked()) ||
                           (may_lack_a_voter && MayAllThreeRun(options_.self, reports));
   const bool others_vote = OtherVotersLocked() > 0;
   lock.unlock();
@@ -390,6 +401,20 @@ void Member::MakeWayIfStuck() {
   ++turns_;
   server_.Kill();
   SetCleared(false);
+}
+
+// As `recover` would, and with more to go by: every member has reported, and is in touch with this one. The census that
+// follows hears every node.
+void Member::StartOverIfNothingElseCan() {
+  const std::lock_guard lock(mutex_);
+  if (!Passed(std::max(last_quorum_ + kMissedAfter, next_starting_over_)) || !MustStartOverLocked()) return;
+  for (std::size_t seat = 0; seat < heard_.size(); ++seat) {
+    if (seat != options_.self && !(heard_[seat] && heard_[seat]->IsDirectAndFresh())) return;
+  }
+  if (!IsFirstWithGreatestLog(options_.self, ReportsLocked()) || !CheckMayRecoverLocked()) return;
+  next_starting_over_ = After(kLongWithoutQuorum);
+  restore_ordered_ = "since it stopped while two of its members had no vote";
+  starting_over_until_ = Deadline::max();
 }
 
 void Member::SetCleared(bool cleared) {
@@ -435,7 +460,7 @@ Result<> Member::Rejoin() {
   // There is room for one learner. With a disk that fails, we would take that again and again, and keep the others out.
   if (!trouble().empty()) TRY(Adopt(Charter(charter_)));
   TRY(server_.SetLogAside());
-  Bootstrap bootstrap = TRY(seat_->Vacate());
+  Bootstrap bootstrap = TRY(seat_->Vacate({FewestVotersToLeave()}));
   const Council now = council();  // That may have taken seconds.
   if (!MayRejoin(now)) return {};
   TRY(Adopt(now.Rejoined()));
@@ -514,7 +539,7 @@ Result<> Member::Attend() {
     voting_ = false;
     return {};
   }
-  if (evicting_ && seat_->EvictStrangers()) {
+  if (evicting_ && seat_->EvictStrangers({FewestVotersToLeave()})) {
     const std::lock_guard lock(mutex_);
     evicting_ = new_seats_.has_value();
   }
@@ -524,16 +549,19 @@ Result<> Member::Attend() {
   if (applied) {
     vote_stale_at_ = After(kMissedAfter);
     revision_ = *applied;
+    server_.NoteServing();
     failures_ = failures_with_log_ = rejoinings_ = turns_ = 0;
     promotion_due_.reset();
     SetTrouble("");
-    if (const std::lock_guard lock(mutex_); report_.cleared) report_.has_voted = true;
+    {
+      const std::lock_guard lock(mutex_);
+      report_.has_voted |= report_.cleared;
+      allegiance_.cluster = seat_->cluster();
+    }
     // It may have stopped before the member of a seat that was dropped had been evicted.
     if (changed && options_.generation > 0 && seat_->CountVoters().value_or(0) > options_.members.size())
       evicting_ = true;
     TendVacancies();
-    if (const Result<> noted = NoteVoters(); !noted)
-      spdlog::debug("cannot count etcd's voters: {}", noted.error().message);
   }
   if (!applied) voting_ = false;  // Now, since the stamp may wait for a slow disk.
   const Result<> stamped =
@@ -575,6 +603,8 @@ void Member::TendVacancies() {
   }
   const std::size_t heard_voters = 1 + OtherVotersLocked();
   lock.unlock();
+  if (const Result<> noted = NoteVoters(staying.members); !noted)
+    spdlog::debug("cannot count etcd's voters: {}", noted.error().message);
 
   const bool any_absent = staying.members.size() < seats;
   const Result<std::size_t> voters = any_absent || charter_.lineage.restorations > 0 ? seat_->CountVoters() : seats;
@@ -584,17 +614,28 @@ void Member::TendVacancies() {
   vacant_seats_ = seats - std::min(*voters, seats) + (all_are_heard ? leaving_voters : 0);
   // Not in the first beat with a quorum, when the others have yet to say that they vote.
   if (!any_absent || *voters <= heard_voters || !voting_) return;
-  std::ignore = Seat(staying, stop_).EvictStrangers();  // If it fails, the next beat tries again.
+  std::ignore =
+      Seat(staying, stop_).EvictStrangers({FewestVotersToLeave()});  // If it fails, the next beat tries again.
 }
 
 // Only `recover` or a change of the cluster takes the vote from a member that has its disk.
-Result<> Member::NoteVoters() {
+Result<> Member::NoteVoters(const std::vector<MemberAddress>& staying) {
   const std::size_t seats = options_.members.size();
   const bool may_lack =
-      seats >= kSeatsWithoutWitnesses && (options_.generation > 0 || charter_.lineage.restorations > 0);
+      (seats >= kSeatsWithoutWitnesses && options_.generation > 0) || charter_.lineage.restorations > 0;
   Charter charter = charter_;
-  charter.lacks_two_voters = may_lack && TRY(seat_->CountVoters()) + 2 <= seats;
+  charter.lacks_two_voters = may_lack && TRY(seat_->CountVotersAt(staying)) + 2 <= seats;
   return charter == charter_ ? Result<>() : Adopt(charter);
+}
+
+// Five seats are left with three voters only once all three have saved that. So two old disks cannot hide it.
+std::size_t Member::FewestVotersToLeave() const {
+  const std::lock_guard lock(mutex_);
+  const auto has_saved = [&](const std::optional<Heard>& one) {
+    return one && one->voting && !Passed(one->at + kMissedAfter) && one->charter.lacks_two_voters;
+  };
+  const std::size_t saved = (charter_.lacks_two_voters ? 1 : 0) + std::ranges::count_if(heard_, has_saved);
+  return heard_.size() < kSeatsWithoutWitnesses || saved >= QuorumOf(heard_.size()) ? 0 : heard_.size() - 1;
 }
 
 Result<> Member::Audit() {
@@ -617,7 +658,7 @@ Result<> Member::Restamp(Phase phase) {
   return Adopt(charter);
 }
 
-Result<> Member::Restore() {
+Result<> Member::Restore(std::string_view why) {
   const std::uint64_t now_us = std::chrono::system_clock::now().time_since_epoch() / std::chrono::microseconds(1);
   if (charter_.has_log() && !server_.HasLog()) return Forget("it is gone");  // So that one which has a log is chosen.
   server_.Kill();
@@ -634,7 +675,7 @@ Result<> Member::Restore() {
     return Forget("etcd cannot start over from it");
   }
   TRY(prepared);
-  spdlog::warn("as the administrator has asked, etcd starts over from this node's log, which may lack the last writes");
+  spdlog::warn("{}, etcd starts over from this node's log, which may lack the last writes", why);
   // In this order, so that the new log, which is a quorum by itself, is never run under the old lineage.
   TRY(Adopt(restoring));
   TRY(server_.UseRestoredLog());
@@ -657,6 +698,12 @@ Result<> Member::Adopt(const Charter& charter) {
   if (!saved) return saved;
   {
     const std::lock_guard lock(mutex_);
+    if (charter.lineage != charter_.lineage) {
+      allegiance_.cluster = 0;
+      if (charter_.has_log()) allegiance_.earlier_log_lacked_two_voters = charter_.lacks_two_voters;
+    } else if (charter_.lacks_two_voters && !charter.lacks_two_voters) {
+      allegiance_.earlier_log_lacked_two_voters = false;  // The members that are left can make no quorum of it.
+    }
     charter_ = charter;
   }
   Announce(/*ask=*/false);
@@ -755,14 +802,26 @@ bool Member::MayReportsRevivePastLocked() const {
   return any_waits && heard_.size() - voted >= QuorumOf(heard_.size());
 }
 
-// Then two old disks may be most of the voters, so reports prove nothing; and with five seats no witness is asked.
 bool Member::LacksTwoVotersLocked() const {
   const auto says_so = [&](const Charter& charter) {
     return charter.lacks_two_voters && charter.lineage == charter_.lineage;
   };
-  return heard_.size() >= kSeatsWithoutWitnesses &&
-         (says_so(charter_) ||
-          std::ranges::any_of(heard_, [&](const auto& one) { return one && says_so(one->charter); }));
+  return says_so(charter_) ||
+         std::ranges::any_of(heard_, [&](const auto& one) { return one && says_so(one->charter); });
+}
+
+// Whether a log waits to be cleared, and reports never will, since two seats had no vote. With five seats, two old
+// disks may then be most of the voters, and no witness is asked. With fewer, the seats without a log may be most of
+// them.
+bool Member::MustStartOverLocked() const {
+  const auto waits = [&](const Charter& charter, const LogReport& report) {
+    return charter.has_log() && charter.lineage == charter_.lineage && !report.cleared;
+  };
+  const bool any_waits = waits(charter_, report_) || std::ranges::any_of(heard_, [&](const auto& one) {
+                           return one && waits(one->charter, one->report);
+                         });
+  return any_waits && LacksTwoVotersLocked() &&
+         (heard_.size() >= kSeatsWithoutWitnesses || AreMostLogsLost(ReportsLocked()));
 }
 
 std::vector<LogReport> Member::ReportsLocked() const {

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "etcd/allegiance.h"
 #include "etcd/charter.h"
 #include "etcd/restart_rule.h"
 #include "etcd/server_process.h"
@@ -60,6 +61,8 @@ class Member {
   // a quorum.
   std::uint64_t lost_quorums() const { return lost_quorums_; }
 
+  Allegiance allegiance() const;
+
   // For the administrator, who goes on without proof that nothing is forgotten. See survivor.h.
   Result<Candidate> Describe() const;
   // Starts etcd over from this member's log, or empty if it has none, and the others then rejoin. Returns this node.
@@ -90,6 +93,7 @@ class Member {
   bool IsSuperseded() const;
   bool SeekClearance();
   void MakeWayIfStuck();
+  void StartOverIfNothingElseCan();
   void SetCleared(bool cleared);
   Result<> Forget(std::string_view why);
   bool MayRejoin(const Council& council) const;
@@ -98,10 +102,11 @@ class Member {
   void NoteFailure();
   Result<> Attend();
   void TendVacancies();
-  Result<> NoteVoters();
+  Result<> NoteVoters(const std::vector<MemberAddress>& staying);
+  std::size_t FewestVotersToLeave() const;
   Result<> Audit();
   Result<> Restamp(Charter::Phase phase);
-  Result<> Restore();
+  Result<> Restore(std::string_view why);
   Result<> StartEmpty(std::uint64_t now_us);
 
   Result<> Adopt(const Charter& charter);
@@ -113,6 +118,7 @@ class Member {
   bool IsReportDueLocked() const;
   bool MayReportsRevivePastLocked() const;
   bool LacksTwoVotersLocked() const;
+  bool MustStartOverLocked() const;
   // All are empty if ours is out of date.
   std::vector<LogReport> ReportsLocked() const;
   std::size_t OtherVotersLocked() const;
@@ -138,6 +144,7 @@ class Member {
   Deadline next_try_of_log_;
   Result<> forgotten_;  // How the last try to give up the log went.
   Deadline next_forgetting_;
+  Deadline next_starting_over_;
   Deadline next_stamp_;
   Deadline next_audit_;
   Deadline earliest_audit_;
@@ -155,9 +162,9 @@ class Member {
   Charter charter_;        // As on the disk.
   Life life_;
   LogReport report_;
-  Deadline last_quorum_;   // When it last knew of one, or else started.
-  Deadline last_hopeful_;  // When it last voted, or started, or was cleared to run.
-  bool restore_ordered_ = false;
+  Deadline last_quorum_;                             // When it last knew of one, or else started.
+  Deadline last_hopeful_;                            // When it last voted, or started, or was cleared to run.
+  std::optional<std::string_view> restore_ordered_;  // And why.
   Deadline starting_over_until_;
   std::vector<NodeId> leaving_;
   Deadline leaving_set_at_;
@@ -165,6 +172,7 @@ class Member {
   std::uint64_t new_generation_ = 0;
   std::vector<std::optional<Heard>> heard_;
   std::string trouble_;
+  Allegiance allegiance_;  // But for `has_log`.
   std::jthread thread_;
 };
 

@@ -58,7 +58,7 @@ TEST_F(MemberTest, OneWithAnOldConfigurationEvictsNobodyWhoJoinedUnderALaterOne)
   const auto voters_after_evicting = [&](std::uint64_t generation) {
     const std::vector<MemberAddress> members = {etcd_.addresses()[0], etcd_.addresses()[1]};
     Seat seat({.members = members, .self = 1, .credentials = etcd_.ClientCredentials(), .generation = generation}, {});
-    EXPECT_TRUE(Eventually([&] { return seat.EvictStrangers().has_value(); }));
+    EXPECT_TRUE(Eventually([&] { return seat.EvictStrangers({}).has_value(); }));
     // Asked of the member that was told.
     return Seat({.members = members, .credentials = etcd_.ClientCredentials()}, {}).CountVoters();
   };

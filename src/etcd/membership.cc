@@ -90,6 +90,11 @@ std::optional<Registration> Membership::registration() const {
   return registration_is_outdated_ ? std::nullopt : registration_;
 }
 
+Result<bool> Membership::IsRegisteredAs(Incarnation incarnation) const {
+  const std::optional<Entry> found = TRY(store_.Read(RegistrationKey(options_.self)));
+  return found && found->modified == RevisionOf(incarnation);
+}
+
 void Membership::Suspend() {
   const std::lock_guard lock(mutex_);
   suspended_ = registration_is_outdated_ = true;

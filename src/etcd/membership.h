@@ -67,6 +67,8 @@ class Membership {
 
   LiveNodes live() const;  // Empty until etcd has answered.
   std::optional<Registration> registration() const;
+  // Asks etcd whether it has this node registered as `incarnation`.
+  Result<bool> IsRegisteredAs(Incarnation incarnation) const;
   // False once a lease's time has gone by with no renewal. Then the others may be doing without this node.
   bool is_renewed() const;
 

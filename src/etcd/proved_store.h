@@ -10,7 +10,7 @@
 namespace tine::etcd {
 
 // A view of a store whose transactions fail with kUnavailable while there is no proof. A write may have been made all
-// the same, if it was the first to cross a break. Leases and watches pass through.
+// the same, if it was the first to cross a break. Leases, watches and corrections pass through.
 class ProvedStore final : public KeyValueStore {
  public:
   // The time between two breaks, by how many came before it.
@@ -26,6 +26,7 @@ class ProvedStore final : public KeyValueStore {
   std::unique_ptr<Watch> WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) override {
     return store_.WatchPrefix(std::move(prefix), std::move(handler));
   }
+  Result<bool> Correct(const std::string& key, Strays strays) override { return store_.Correct(key, strays); }
 
   Stretch stretch() const { return stretch_(); }
   // The present stretch, if it has been proved. Otherwise the error says what is missing.

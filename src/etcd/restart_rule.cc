@@ -6,17 +6,29 @@
 namespace tine::etcd {
 namespace {
 
-// Nothing unless the reports prove that it has every commit.
-std::optional<LogPosition> GreatestLog(std::size_t self, std::span<const LogReport> reports) {
+bool HaveAllReported(std::size_t self, std::span<const LogReport> reports) {
   const std::vector<Life>& lives = reports[self].lives;
   const auto is_current = [&](const LogReport& report) { return report.lives == lives; };
-  if (lives.size() != reports.size() || !std::ranges::all_of(reports, is_current)) return std::nullopt;
-  const std::size_t lost = std::ranges::count_if(reports, [](const LogReport& report) { return !report.log; });
-  if (lost >= QuorumOf(reports.size())) return std::nullopt;
+  return lives.size() == reports.size() && std::ranges::all_of(reports, is_current);
+}
+
+// Nothing unless the reports prove that it has every commit.
+std::optional<LogPosition> GreatestLog(std::size_t self, std::span<const LogReport> reports) {
+  if (!HaveAllReported(self, reports) || AreMostLogsLost(reports)) return std::nullopt;
   return std::ranges::max(reports, {}, &LogReport::log).log;
 }
 
 }  // namespace
+
+bool AreMostLogsLost(std::span<const LogReport> reports) {
+  const std::size_t lost = std::ranges::count_if(reports, [](const LogReport& report) { return !report.log; });
+  return lost >= QuorumOf(reports.size());
+}
+
+bool IsFirstWithGreatestLog(std::size_t self, std::span<const LogReport> reports) {
+  return HaveAllReported(self, reports) && reports[self].log &&
+         &*std::ranges::max_element(reports, {}, &LogReport::log) == &reports[self];
+}
 
 bool IsClearedByReports(std::size_t self, std::span<const LogReport> reports) {
   const LogReport& own = reports[self];

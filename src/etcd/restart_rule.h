@@ -46,6 +46,13 @@ bool IsClearedByReports(std::size_t self, std::span<const LogReport> reports);
 // needs all three. That is no proof, so it is allowed only where every node is about to compare its vault with etcd.
 bool MayAllThreeRun(std::size_t self, std::span<const LogReport> reports);
 
+// Whether too many have reported that they have no log, for the rest to prove anything.
+bool AreMostLogsLost(std::span<const LogReport> reports);
+
+// Where reports can prove nothing, etcd can only start over. Once all have reported, this holds for one member at most:
+// the first that has the greatest log.
+bool IsFirstWithGreatestLog(std::size_t self, std::span<const LogReport> reports);
+
 // Whether `self` lags and is cleared, while another that lags is not. If those that run make no quorum, as across a
 // split, it should make way. That is as safe as a restart.
 bool KeepsAnotherOut(std::size_t self, std::span<const LogReport> reports);

@@ -8,13 +8,70 @@ namespace tine::etcd {
 namespace {
 
 constexpr std::size_t kChecksumBytes = 16;
+// Enough for a tombstone or a weight, which are kept nowhere else. The time grows with the square.
+constexpr std::size_t kMostCorrectedBytes = 160;
 
 std::string Checksum(std::string_view key, std::string_view value) {
   const Hash hash = HashValues("etcd", AsBytes(key), AsBytes(value));
   return {hash.bytes.begin(), hash.bytes.begin() + kChecksumBytes};
 }
 
+bool IsSealedFor(std::string_view key, std::string_view sealed) {
+  return sealed.size() >= kChecksumBytes &&
+         sealed.ends_with(Checksum(key, sealed.substr(0, sealed.size() - kChecksumBytes)));
+}
+
+// Those that differ from `text` in one byte.
+void ForEachNeighbour(std::string text, const std::function<void(const std::string&)>& visit) {
+  for (char& byte : text) {
+    for (const char right = byte++; byte != right; ++byte) visit(text);
+  }
+}
+
+std::optional<std::string> AsWritten(std::string_view key, const std::string& sealed) {
+  if (IsSealedFor(key, sealed)) return sealed;
+  std::optional<std::string> written;
+  if (sealed.size() > kMostCorrectedBytes) return written;
+  ForEachNeighbour(sealed, [&](const std::string& guess) {
+    if (!written && IsSealedFor(key, guess)) written = guess;
+  });
+  return written;
+}
+
 }  // namespace
+
+Result<bool> SealedStore::Correct(const std::string& key, Strays strays) {
+  const std::string whole = key_prefix_ + key;
+  const std::optional<Entry> found = TRY(store_.Read(whole));
+  const Unchanged as_found{whole, found ? found->modified : 0};
+  if (found && (found->key != whole || !IsSealedFor(whole, found->value))) {
+    const std::optional<std::string> written = AsWritten(whole, found->value);
+    return written && TRY(store_.Commit({{as_found}, {Put{whole, *written}}})).succeeded;
+  }
+  if (strays == Strays::kIgnore) return false;
+  const std::vector<Entry> all = TRY(FindStrays(whole));
+  if (all.empty()) return false;
+  const Entry& stray = *std::ranges::max_element(all, {}, &Entry::modified);
+  Transaction move{{as_found, {stray.key, stray.modified}}, {Delete{stray.key}}};
+  if (stray.modified > as_found.modified) move.then.emplace_back(Put{whole, stray.value});
+  return TRY(store_.Commit(move)).succeeded;
+}
+
+// The checksum proves under which key a value was written.
+Result<std::vector<Entry>> SealedStore::FindStrays(const std::string& key) {
+  std::vector<Transaction> reads(1);
+  ForEachNeighbour(key, [&](const std::string& neighbour) {
+    if (reads.back().then.size() == Transaction::kMaxOperations) reads.emplace_back();
+    reads.back().then.emplace_back(Get{neighbour});
+  });
+  std::vector<Entry> strays;
+  for (const Transaction& read : reads) {
+    for (Entry& entry : TRY(store_.Commit(read)).entries) {
+      if (IsSealedFor(key, entry.value)) strays.push_back(std::move(entry));
+    }
+  }
+  return strays;
+}
 
 Result<Outcome> SealedStore::Commit(const Transaction& transaction) {
   Transaction sealed = transaction;

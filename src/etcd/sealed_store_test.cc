@@ -25,6 +25,40 @@ TEST(SealedStore, NoFlippedBitInAKeyOrAValueGoesUnnoticed) {
   }
 }
 
+TEST(SealedStore, OneWrongByteInASmallValueIsPutRight) {
+  MemoryStore raw;
+  SealedStore store(raw, "/a/");
+  PutSurely(store, "key", "value");
+  const std::string sound = Must(raw.Read("/a/key"))->value;
+  for (std::size_t place = 0; place < sound.size(); ++place) {
+    std::string wrong = sound;
+    wrong[place] = static_cast<char>(wrong[place] + 1 + 11 * place);
+    PutSurely(raw, "/a/key", wrong);
+    EXPECT_TRUE(Must(store.Correct("key", KeyValueStore::Strays::kIgnore)));
+    EXPECT_EQ(Must(store.Read("key"))->value, "value");
+  }
+  PutSurely(raw, "/a/key", "VAlue" + sound.substr(5));
+  EXPECT_FALSE(Must(store.Correct("key", KeyValueStore::Strays::kSeek)));
+}
+
+TEST(SealedStore, AStrayGoesBackUnderItsKeyUnlessThatHasBeenWrittenSince) {
+  for (const char* stray : {"/a/kez", "/b/key"}) {
+    for (const bool is_written_since : {false, true}) {
+      MemoryStore raw;
+      SealedStore store(raw, "/a/");
+      PutSurely(store, "key", "second");
+      const std::string second = Must(raw.Read("/a/key"))->value;
+      PutSurely(store, "key", "first");
+      PutSurely(store, "kex", "another's");
+      PutSurely(raw, stray, second);
+      if (is_written_since) PutSurely(store, "key", "third");
+      EXPECT_TRUE(Must(store.Correct("key", KeyValueStore::Strays::kSeek)));
+      EXPECT_EQ(Must(store.Read("key"))->value, is_written_since ? "third" : "second");
+      EXPECT_THAT(Must(raw.List("")).entries, testing::SizeIs(2));
+    }
+  }
+}
+
 TEST(SealedStore, ClustersWithDifferentPrefixesSeeNothingOfEachOther) {
   MemoryStore raw;
   SealedStore ours(raw, "/a/"), theirs(raw, "/b/");

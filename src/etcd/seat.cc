@@ -50,7 +50,11 @@ Seat::Seat(const MemberOptions& options, const std::stop_token& stop)
       own_({options.own()}, 0, options.credentials),
       others_(Others(options), 0, options.credentials) {}
 
-Result<Revision> Seat::CheckVoting() { return ReadThroughQuorum(own_, Gateway::Repeat::kNever); }
+Result<Revision> Seat::CheckVoting() {
+  const Outcome read = TRY(ReadThroughQuorum(own_, Gateway::Repeat::kNever));
+  cluster_ = read.cluster;
+  return read.revision;
+}
 
 bool Seat::OthersHaveQuorum() {
   return options_.members.size() > 1 && ReadThroughQuorum(others_, Gateway::Repeat::kAlways).has_value();
@@ -64,6 +68,12 @@ bool Seat::OthersCommit() {
 Result<std::size_t> Seat::CountVoters() {
   const Json response = TRY(own_.Call("cluster/member/list", Json::object(), Gateway::Repeat::kNever, stop_));
   return std::ranges::count(ToListed(response), false, &Listed::learner);
+}
+
+Result<std::size_t> Seat::CountVotersAt(const std::vector<MemberAddress>& seats) {
+  const Json response = TRY(own_.Call("cluster/member/list", Json::object(), Gateway::Repeat::kNever, stop_));
+  return std::ranges::count_if(ToListed(response),
+                               [&](const Listed& member) { return !member.learner && !IsStranger(member, seats); });
 }
 
 // etcd skips the entries that its database says it has applied, so one wrong byte can stop it at a revision for good.
@@ -119,16 +129,20 @@ bool Seat::IsCorrupt(Revision revision) {
          std::ranges::none_of(votes, goes_first);
 }
 
-Result<> Seat::EvictStrangers() {
+Result<> Seat::EvictStrangers(Floor floor) {
   TRY(ReadThroughQuorum(others_, Gateway::Repeat::kAlways));  // So that the list is current.
-  for (const Listed& member : TRY(List())) {
-    if (IsStranger(member)) TRY(AskOthers("cluster/member/remove", {{"ID", member.id}}, Gateway::Repeat::kAlways));
+  std::vector<Listed> members = TRY(List());
+  const std::size_t voters = std::ranges::count(members, false, &Listed::learner);
+  std::erase_if(members, [&](const Listed& member) { return !IsStranger(member, options_.members); });
+  TRY(floor.Check(voters, voters - std::ranges::count(members, false, &Listed::learner)));
+  for (const Listed& member : members) {
+    TRY(AskOthers("cluster/member/remove", {{"ID", member.id}}, Gateway::Repeat::kAlways));
   }
   return {};
 }
 
-Result<Bootstrap> Seat::Vacate() {
-  TRY(EvictStrangers());
+Result<Bootstrap> Seat::Vacate(Floor floor) {
+  TRY(EvictStrangers(floor));
   bool blocked = false;
   for (const Listed& member : TRY(List())) {
     if (member.IsAt(options_.own()) || IsStuckLearner(member)) {
@@ -166,8 +180,8 @@ Result<Json> Seat::AskOthers(std::string_view method, const Json& request, Gatew
 }
 
 // Reads are linearizable, so one that succeeds was confirmed by a quorum. A learner refuses them.
-Result<Revision> Seat::ReadThroughQuorum(Gateway& gateway, Gateway::Repeat repeat) {
-  return RevisionOf(TRY(gateway.Call("kv/txn", ToJson({.then = {Get{"quorum"}}}), repeat, stop_)));
+Result<Outcome> Seat::ReadThroughQuorum(Gateway& gateway, Gateway::Repeat repeat) {
+  return ToOutcome(TRY(gateway.Call("kv/txn", ToJson({.then = {Get{"quorum"}}}), repeat, stop_)));
 }
 
 // In pages, since all of etcd may be far larger than this node's memory. Members that agree are asked for the same
@@ -205,9 +219,9 @@ Result<std::vector<Seat::Listed>> Seat::List() {
   return ToListed(TRY(AskOthers("cluster/member/list", Json::object(), Gateway::Repeat::kNever)));
 }
 
-bool Seat::IsStranger(const Listed& member) const {
+bool Seat::IsStranger(const Listed& member, const std::vector<MemberAddress>& seats) const {
   if (GenerationOf(member.peer_url) > options_.generation) return false;
-  return std::ranges::none_of(options_.members, [&](const MemberAddress& seated) { return member.IsAt(seated); });
+  return std::ranges::none_of(seats, [&](const MemberAddress& seated) { return member.IsAt(seated); });
 }
 
 bool Seat::IsStuckLearner(const Listed& member) {

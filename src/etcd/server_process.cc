@@ -122,6 +122,7 @@ Result<ServerProcess> ServerProcess::Prepare(const MemberOptions& options) {
 Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
   ForgetLogFile();
   TRY(CheckPorts());
+  may_mend_log_ = !FindEndOfWholeLog(data_folder() / kLogFolder);
   std::error_code absent;
   const std::uintmax_t output_bytes = fs::file_size(output_file(), absent);
   earlier_output_bytes_ = absent ? 0 : output_bytes;
@@ -154,7 +155,7 @@ Result<> ServerProcess::Start(const Bootstrap& bootstrap) {
 
 void ServerProcess::FollowLog() {
   const std::vector<fs::path> files = ListLogFiles(data_folder() / kLogFolder);
-  if (files.empty() || files.back() == log_path_ || !IsLogFileInPlace()) return;
+  if (may_mend_log_ || files.empty() || files.back() == log_path_ || !IsLogFileInPlace()) return;
   Fd newest = BorrowWriter(running_->process, files.back());
   if (!newest) return;
   log_path_ = files.back();

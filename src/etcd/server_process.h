@@ -64,6 +64,8 @@ class ServerProcess {
   bool Reap();
   // Whether that end came by SIGKILL, as for lack of memory, which says nothing against its log.
   bool was_killed() const { return was_killed_; }
+  // It has answered a request, so it has opened its log for good.
+  void NoteServing() { may_mend_log_ = false; }
   void Kill();
   // From any thread. Ends it within a second, if that is before `until`, which does not count as ending by itself.
   void StandDown(Deadline until) { *stands_down_until_ = until; }
@@ -118,6 +120,7 @@ class ServerProcess {
   // and outlasts etcd. So does its lock, so it is closed before etcd starts again.
   std::filesystem::path log_path_;
   Fd log_file_;
+  bool may_mend_log_ = false;  // Then etcd closes it and locks it again, which a copy of its descriptor would prevent.
   std::uintmax_t earlier_output_bytes_ = 0;
   bool was_killed_ = false;
   std::shared_ptr<std::atomic<Deadline>> stands_down_until_ = std::make_shared<std::atomic<Deadline>>();

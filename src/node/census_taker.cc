@@ -17,11 +17,12 @@ constexpr std::chrono::milliseconds kAdmissionPollInterval = 200ms;
 }  // namespace
 
 CensusTaker::CensusTaker(const Catalog& catalog, etcd::EraStore& eras, const etcd::ProvedStore& proved,
-                         ConfigRelay& configs)
+                         ConfigRelay& configs, AskMember ask_member)
     : catalog_(catalog),
       eras_(eras),
       proved_(proved),
       configs_(configs),
+      ask_member_(ask_member ? std::move(ask_member) : [] { return etcd::Allegiance(); }),
       thread_(std::bind_front(&CensusTaker::Run, this)) {}
 
 void CensusTaker::Run(const std::stop_token& stop) {
@@ -35,6 +36,8 @@ void CensusTaker::Run(const std::stop_token& stop) {
       if (!is_introduced()) pause /= 8;  // It is not ready until then.
       continue;
     }
+    // Others may be waiting for this node's member.
+    if (census->AwaitsMemberOf(catalog_.peers.self()) || put_back_in_ == census->era) pause = kAdmissionPollInterval;
     if (const Result<> saved = eras_.Save(); !saved) spdlog::debug("cannot save the era: {}", saved.error().message);
     if (std::exchange(unheard, census->unheard) == census->unheard || eras_.is_first_era()) continue;
     if (const Result<Census> complete = catalog_.census.ReadComplete(); !complete) {
@@ -47,16 +50,25 @@ void CensusTaker::Run(const std::stop_token& stop) {
 
 Result<Census> CensusTaker::Report(const ClusterConfig& cluster) {
   const NodeId self = catalog_.peers.self();
-  Census census = TRY(catalog_.census.Update(cluster, [](Census& /*census*/) {}));
+  Census census = TRY(catalog_.census.Update(cluster, [&](Census& latest) {
+    const etcd::Allegiance member = ask_member_();
+    if (!member.MayServeOtherThan(eras_.cluster())) latest.HearMemberOf(self, member.earlier_log_lacked_two_voters);
+  }));
   const etcd::Era era = census.era;
-  const bool is_shared = census.unheard.empty() && proved_.Check() && eras_.era() == era;
+  // In a first era nobody has overruled the witnesses, so a proof says as much.
+  const bool is_shared = (census.unheard.empty() || eras_.is_first_era()) && proved_.Check() && eras_.era() == era;
   if (const Result<> saved = catalog_.census.SaveHome(is_shared); !saved) {
     spdlog::debug("cannot save which etcd this is: {}", saved.error().message);
   }
   if (std::ranges::count(census.unheard, self) > 0) {
-    if (const Result<> done = PutBackAll(era); !done) {
+    if (const Result<> done = std::exchange(put_back_in_, {}) == era ? Result<>() : PutBackAll(era); !done) {
       spdlog::warn("cannot put back the runs kept here: {}", done.error().message);
       return std::unexpected(done.error());
+    }
+    if (!catalog_.census.is_sites() && census.NeedsVoteOf(self, cluster) &&
+        !ask_member_().HasVotedIn(eras_.cluster())) {
+      put_back_in_ = era;
+      return census;
     }
     // Asked afterwards, in case it was lost meanwhile.
     const bool has_kept_all = TRY(catalog_.vault.HasKeptAll());
@@ -101,18 +113,13 @@ Result<> CensusTaker::PutBackAll(etcd::Era era) {
   return {};
 }
 
-// Just as it was, so that a holder which knows that the run has come back since still outranks it.
 Result<> CensusTaker::PutBackTombstones() {
   const std::map<RunId, RunEntry> tombstones = TRY(catalog_.tombstones.Load());
   std::vector<RunId> runs;
   for (const auto& [run, tombstone] : tombstones) runs.push_back(run);
-  for (const StoredEntry& current : TRY(catalog_.table.Read(runs))) {
-    TRY(catalog_.table.Update(current, [&](RunEntry& entry) -> Result<bool> {
-      if (!catalog_.census.IsInDoubt(entry)) return false;
-      entry = tombstones.at(entry.id);
-      return true;
-    }));
-  }
+  TRY(catalog_.table.UpdateAll(std::move(runs), [&](const StoredEntry& read) -> Result<std::optional<RunEntry>> {
+    return Tombstones::PutBack(tombstones.at(read.entry.id), read.entry, catalog_.census.IsInDoubt(read.entry));
+  }));
   return {};
 }
 

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/wakeup.h"
+#include "etcd/allegiance.h"
 #include "etcd/proved_store.h"
 #include "node/catalog.h"
 #include "node/config_relay.h"
@@ -13,7 +14,10 @@ namespace tine {
 // This node's part in noticing that etcd has gone back, and in the census that follows. See catalog/census.h.
 class CensusTaker {
  public:
-  CensusTaker(const Catalog& catalog, etcd::EraStore& eras, const etcd::ProvedStore& proved, ConfigRelay& configs);
+  using AskMember = std::function<etcd::Allegiance()>;
+
+  CensusTaker(const Catalog& catalog, etcd::EraStore& eras, const etcd::ProvedStore& proved, ConfigRelay& configs,
+              AskMember ask_member);
 
   void CheckSoon() { wakeup_.Ring(); }
   // Whether this node has put back all that it keeps, in the present era. Until then it must let go of nothing.
@@ -39,10 +43,12 @@ class CensusTaker {
   etcd::EraStore& eras_;
   const etcd::ProvedStore& proved_;
   ConfigRelay& configs_;
+  const AskMember ask_member_;
   const bool started_blank_ = eras_.era() == etcd::Era::kUnknown;
   std::atomic<etcd::Era> reported_in_ = etcd::Era::kUnknown;
   std::atomic<etcd::Era> admits_in_ = etcd::Era::kUnknown;
-  bool is_enrolled_ = false;  // It belongs to `thread_`.
+  bool is_enrolled_ = false;                     // These belong to `thread_`.
+  etcd::Era put_back_in_ = etcd::Era::kUnknown;  // While it only waits for its member to vote.
   Wakeup wakeup_;
   std::jthread thread_;
 };

@@ -57,11 +57,19 @@ Result<> CheckHoldersHaveMisplacedCopy(const Catalog& catalog, const RunEntry& e
               NameNodes(held.Keepers()));
 }
 
-// Before the copy goes. On a full disk the copy has to stay, since it too outranks a replaced lead's proposal.
-Result<> KeepTombstoneIfNeeded(const Catalog& catalog, const RunEntry& held, const StoredEntry& current) {
-  if (current.entry.stage != RunStage::kRemoved || !Tombstones::IsNeededFor(held)) return {};
-  if (Judge(catalog.peers.self(), held, current) != Verdict::kRelease) return {};
-  const Result<> saved = catalog.tombstones.Save(current.entry);
+// Before the copy goes. If the disk is full and the tombstone is needed, the copy has to stay, since it too outranks a
+// replaced lead's proposal.
+Result<> KeepTombstone(const Catalog& catalog, const RunEntry& held, const StoredEntry& current) {
+  const NodeId self = catalog.peers.self();
+  if (current.entry.stage != RunStage::kRemoved || Judge(self, held, current) != Verdict::kRelease) return {};
+  if (!Tombstones::IsNeededFor(held)) {
+    // A run that never began has no results, and then any holder will do.
+    const bool is_ours =
+        held.results() == nullptr || std::ranges::count(held.results()->holders, self, &Member::node) > 0;
+    if (is_ours && !held.spec.excerpt) std::ignore = catalog.tombstones.Save(current.entry, Durability::kUnsynced);
+    return {};
+  }
+  const Result<> saved = catalog.tombstones.Save(current.entry, Durability::kSynced);
   if (saved) return {};
   return Fail(ErrorKind::kUnavailable, "its copy stays until there is room for its tombstone: {}",
               saved.error().message);
@@ -187,7 +195,7 @@ Result<> Collector::Review(const StoredEntry& current, std::span<const LogName> 
   TRY(CheckHoldersHaveMisplacedCopy(catalog_, current.entry));
   const RunEntry held = TRY(catalog_.holdings.Find(run)).entry;
   TRY(census_taker_.CheckEraOf(held));
-  TRY(KeepTombstoneIfNeeded(catalog_, held, current));
+  TRY(KeepTombstone(catalog_, held, current));
   const Verdict verdict = TRY(catalog_.holdings.Review(current));
   if (verdict == Verdict::kTrim || verdict == Verdict::kRelease) last_unpinned_ = After(0s);
   if (verdict == Verdict::kLeave) return EndForsakenProposal(current);
@@ -227,6 +235,8 @@ Result<> Collector::Offer(const StoredEntry& current) {
 }
 
 Result<> Collector::MendEntry(RunId run, bool tell_others) {
+  if (TRY(catalog_.table.Correct(run)))
+    spdlog::error("run {}: its entry in etcd is damaged; put it right", ToString(run));
   const std::optional<etcd::Revision> damaged = TRY(catalog_.table.Mend(run));
   if (!damaged) return {};
   if (const auto held = catalog_.holdings.Find(run); held && held->entry.stage == RunStage::kSettled) {

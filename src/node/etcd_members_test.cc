@@ -338,6 +338,133 @@ TEST(EtcdMembers, TwoOldDisksDenyNoRunAfterADrainOfTwoMembersWasInterrupted) {
   }
 }
 
+TEST(EtcdMembers, TwoOldDisksFromJustAsTwoMembersAreEvictedDenyNoRun) {
+  CheckScenario(4, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    const Time they_return = cluster.now() + 100s;
+    for (const NodeId node : {NodeId{3}, NodeId{4}}) {
+      cluster.Crash(node, 100s);
+      cluster.config().inactive[node] = NodeState::kDraining;
+    }
+    cluster.RunFor(10s);
+    ++cluster.config().generation;
+    cluster.threads().Start(cluster.client_host(), [&] {
+      std::ignore = cluster.Ask(NodeId{0}, EncodeRequest(UserRequest(WriteConfig{cluster.config()})), kAdministrator);
+    });
+    scenario.Await("they are evicted",
+                   [&] { return cluster.etcd().Seats(NodeId{0}).value_or(EtcdSeats()).size() == 3; });
+    for (const NodeId node : {NodeId{0}, NodeId{1}}) cluster.disk(node).TakeCopy();
+    cluster.Crash(NodeId{2}, they_return - cluster.now());
+    cluster.RunFor(15s);
+    ModelClient& client = scenario.SaveRun();
+    cluster.RunFor(they_return - 1s - cluster.now());
+    cluster.Crash(NodeId{5}, 40s);
+    for (const NodeId node : {NodeId{0}, NodeId{1}}) cluster.Crash(node, 500ms), cluster.disk(node).RollBack();
+    cluster.threads().Start(cluster.client_host(), [&] { client.KeepAsking(200ms); });
+    cluster.RunFor(50s);
+    scenario.Finish("it is served again", [&] {
+      while (!client.Verify()) cluster.threads().Sleep(1s);
+    });
+  });
+}
+
+TEST(EtcdMembers, APowerCutBeforeTheOthersHaveRejoinedNeedsNoSecondRecovery) {
+  for (const auto& [nodes, survivors] : {std::pair(3U, 1U), {4U, 1U}, {4U, 2U}, {5U, 1U}, {5U, 2U}, {7U, 3U}}) {
+    SCOPED_TRACE(fmt::format("{} of {}", survivors, nodes));
+    CheckScenario(2, nodes, [=](SimulatedCluster& cluster, Scenario& scenario) {
+      cluster.RunEtcdOnNodes();
+      ModelClient& client = scenario.SaveRun();
+      const Time they_return = cluster.now() + 60s;
+      for (std::uint32_t id = 0; id < nodes; ++id) cluster.Crash(NodeId{id}, id < survivors ? 1s : 60s);
+      cluster.RunFor(5s);
+      scenario.Recover();
+      scenario.Await("it has started over", [&] { return cluster.etcd().has_been_restored(); });
+      cluster.RunFor(cluster.dice().OneIn(2) ? 0s : 15s);
+      for (std::uint32_t id = 0; id < survivors; ++id) cluster.Crash(NodeId{id}, they_return - cluster.now());
+      scenario.Await("all vote", [&] {
+        return std::ranges::all_of(cluster.config().etcd, [&](const etcd::MemberAddress& seat) {
+          return cluster.process(seat.node) && cluster.process(seat.node)->votes();
+        });
+      });
+      scenario.Finish("it is served again", [&] {
+        while (!client.Verify()) cluster.threads().Sleep(1s);
+      });
+      scenario.SaveRun();
+    });
+  }
+}
+
+// Two of three voters are a quorum of the old etcd, though they have only two of its five seats.
+TEST(EtcdMembers, NoJobIsTakenBesideTwoOfThreeOldVoters) {
+  CheckScenario(2, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    const auto write_config = [&] {
+      ++cluster.config().generation;
+      scenario.Finish("the cluster is changed", [&] {
+        std::ignore = cluster.Ask(NodeId{0}, EncodeRequest(UserRequest(WriteConfig{cluster.config()})), kAdministrator);
+      });
+      cluster.RunFor(10s);
+    };
+    for (const NodeId node : {NodeId{3}, NodeId{4}}) {
+      cluster.Crash(node, 30s);
+      cluster.config().inactive[node] = NodeState::kDraining;
+    }
+    write_config();
+    cluster.config().inactive.clear();
+    write_config();
+    for (const NodeId node : {NodeId{0}, NodeId{1}}) cluster.Pause(node, 10min);
+    cluster.RunFor(20s);
+    scenario.Recover();
+    ModelClient& client = scenario.NewClient();
+    cluster.threads().Start(cluster.client_host(), [&] { client.Submit(); });
+    scenario.Await("three vote",
+                   [&] { return cluster.process(NodeId{3})->votes() && cluster.process(NodeId{4})->votes(); });
+    cluster.RunFor(1min);
+    if (cluster.entries().contains(client.run())) cluster.Breach("a job was taken");
+  });
+}
+
+// K45, which is open. tests/test_admitted_holes.py runs it, as expected to fail.
+TEST(EtcdMembers, DISABLED_ADiskThatIsLostWhileOneOfThreeSeatsMovesLeavesAQuorum) {
+  CheckScenario(1, 4, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    cluster.threads().Start(cluster.client_host(), [&] { scenario.administrator().Drain({NodeId{0}}); });
+    const auto is_voter = [](const auto& seat) { return !seat.second.learner; };
+    scenario.Await("two vote", [&] {
+      return std::ranges::count_if(cluster.etcd().Seats(NodeId{1}).value_or(EtcdSeats()), is_voter) == 2;
+    });
+    scenario.Empty(NodeId{2});
+    scenario.SaveRun();
+  });
+}
+
+TEST(EtcdMembers, ANodeWhoseDiskHasHungGoesStraightToTheLatestConfiguration) {
+  CheckScenario(2, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    constexpr NodeId kLate{5};
+    cluster.Afflict(kLate, {.until = cluster.now() + 30s, .delay = 30s});
+    ClusterConfig& config = cluster.config();
+    const etcd::MemberAddress last = config.etcd.back();
+    const HostPort address = config.address(kLate);
+    for (const etcd::MemberAddress& seat : {last, {kLate, {address.host, 1}, {address.host, 2}}, last}) {
+      config.etcd.back() = seat;
+      ++config.generation;
+      scenario.Finish("the cluster is changed", [&] {
+        std::ignore = cluster.Ask(NodeId{0}, EncodeRequest(UserRequest(WriteConfig{config})), kAdministrator);
+      });
+      cluster.RunFor(3s);
+    }
+    scenario.Await("it has caught up", [&] {
+      if (cluster.process(kLate)->cluster().EtcdPosition(kLate)) cluster.Breach("it took a seat that it had lost");
+      return cluster.process(kLate)->cluster().generation == config.generation;
+    });
+  });
+}
+
 TEST(EtcdMembers, AProofOutlivesTheNodeThatFoundIt) {
   CheckScenario(12, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
     scenario.SaveRun();

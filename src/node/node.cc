@@ -32,7 +32,8 @@ Result<std::unique_ptr<Node>> Node::Start(const NodeConfig& config, Web web) {
       {network->transport(), network->store(), network->membership(), Engine::Start, health::DiskProbe::ProcessUsage(),
        std::bind_front(&NodeNetwork::Avoid, network.get()), std::bind_front(&NodeNetwork::RecoverEtcd, network.get()),
        std::bind_front(&NodeNetwork::DescribeMember, network.get()), count_breaks, config.cluster.site_etcd.has_value(),
-       std::bind_front(&NodeNetwork::CountLostQuorums, network.get())}));
+       std::bind_front(&NodeNetwork::CountLostQuorums, network.get()),
+       std::bind_front(&NodeNetwork::AllegianceOfMember, network.get())}));
   roles->LimitSubmissions(std::bind_front(&NodeNetwork::CheckRoomInEtcd, network.get()));
   network->transport().ServeClients(std::bind_front(&Roles::Serve, roles.get()));
   network->transport().ServeProbes([&network = *network, &roles = *roles] {

@@ -37,7 +37,7 @@ void PassOn(Peers& peers, NodeId node, const Request& request, const Respond<Req
 
 PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector,
                          Repairer& repairer, const Gauge& gauge, const ConfigRelay& configs, Witness& witness,
-                         const etcd::Membership& membership)
+                         const etcd::Membership& membership, etcd::EraStore& eras)
     : catalog_(catalog),
       logs_(logs),
       leads_(leads),
@@ -47,6 +47,7 @@ PeerService::PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& 
       configs_(configs),
       witness_(witness),
       membership_(membership),
+      eras_(eras),
       reads_(4, kMaxQueued),
       writes_(8, kMaxQueued),
       long_proofs_(64, kMaxQueued),  // Most of them wait for a reading that they share.
@@ -110,7 +111,9 @@ void PeerService::Serve(KeepRun request, Respond<KeepRun> respond) {
   std::uint64_t bytes = 0;
   for (const Part& part : request.entry.parts) bytes += part.bytes();
   RespondFrom(PoolToProve(bytes), std::move(respond),
-              [this, entry = std::move(request.entry)]() -> Result<std::vector<FileRef>> {
+              [this, entry = std::move(request.entry),
+               credited = std::move(request.credited)]() -> Result<std::vector<FileRef>> {
+                TRY(EnterEraOf(entry, credited));
                 if (entry.stage == RunStage::kOpen) collector_.Renew(entry.id);
                 Result<std::vector<FileRef>> lacking =
                     catalog_.holdings.Keep(entry, [&] { return CheckIsNotSettledLate(catalog_, entry); });
@@ -123,8 +126,10 @@ void PeerService::Serve(MendRuns request, Respond<MendRuns> respond) {
   for (const MendRuns::Run& run : request.runs) {
     if (const Result<> own = CheckIsCredited(run.credited); !own) return respond(std::unexpected(own.error()));
   }
-  RespondFrom(repairs_, std::move(respond),
-              [this, request = std::move(request)] { return Mend(catalog_, request, {}); });
+  RespondFrom(repairs_, std::move(respond), [this, request = std::move(request)]() -> Result<MendRuns::Reply> {
+    for (const MendRuns::Run& run : request.runs) TRY(EnterEraOf(run.entry, run.credited));
+    return Mend(catalog_, request, {});
+  });
 }
 
 void PeerService::Serve(RecallRun request, Respond<RecallRun> respond) {
@@ -217,6 +222,22 @@ Result<> PeerService::CheckIsCredited(std::span<const Member> credited) const {
   const std::optional<etcd::Registration> own = membership_.registration();
   if (named == credited.end() || (own && own->incarnation == named->incarnation)) return {};
   return Fail(ErrorKind::kUnavailable, "{} has registered afresh, or is running twice", ToString(self));
+}
+
+Result<> PeerService::EnterEraOf(const RunEntry& entry, std::span<const Member> credited) {
+  const NodeId self = catalog_.peers.self();
+  const auto named = std::ranges::find(credited, self, &Member::node);
+  if (named == credited.end()) return {};
+  if (const MutexLock lock(mutex_); entered_.first == named->incarnation && entered_.second >= entry.era()) return {};
+  const bool has_read_era = eras_.Commit({}).has_value();
+  const etcd::Era era = eras_.era();
+  if (!has_read_era || !membership_.IsRegisteredAs(named->incarnation).value_or(false)) {
+    return Fail(ErrorKind::kUnavailable, "{} cannot find its registration in etcd", ToString(self));
+  }
+  std::ignore = eras_.Save();  // If the disk refuses this, it refuses the copy.
+  const MutexLock lock(mutex_);
+  entered_ = {named->incarnation, era};
+  return {};
 }
 
 WorkerPool& PeerService::PoolToProve(std::uint64_t bytes) {

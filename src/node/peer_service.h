@@ -15,7 +15,8 @@ namespace tine {
 class PeerService {
  public:
   PeerService(const Catalog& catalog, SharedLogReplica& logs, Leads& leads, Collector& collector, Repairer& repairer,
-              const Gauge& gauge, const ConfigRelay& configs, Witness& witness, const etcd::Membership& membership);
+              const Gauge& gauge, const ConfigRelay& configs, Witness& witness, const etcd::Membership& membership,
+              etcd::EraStore& eras);
 
   // A Peers::Handler.
   void Handle(PeerRequest request, Rpc::Reply reply);
@@ -51,6 +52,9 @@ class PeerService {
 
   // A node may be running twice, as on a cloned host. One process must not vouch for what is on the other's disk.
   Result<> CheckIsCredited(std::span<const Member> credited) const;
+  // Before this node is first credited with a copy in an era, it saves that era, so that no other can pass for it. And
+  // it finds its registration in etcd, so that no later one can have the same revision. That once, it blocks.
+  Result<> EnterEraOf(const RunEntry& entry, std::span<const Member> credited);
   // For a request that may have to read back this much.
   WorkerPool& PoolToProve(std::uint64_t bytes);
   Result<std::shared_ptr<Computation>> ComputationOf(RunId run) const;
@@ -64,7 +68,11 @@ class PeerService {
   const ConfigRelay& configs_;
   Witness& witness_;
   const etcd::Membership& membership_;
+  etcd::EraStore& eras_;
   Succession succession_{catalog_, leads_};
+
+  Mutex mutex_;
+  std::pair<etcd::Incarnation, etcd::Era> entered_ GUARDED_BY(mutex_);
 
   // Apart, so that a read or a log's commit never waits behind a large file, nor repair behind new work.
   WorkerPool reads_;

@@ -219,6 +219,11 @@ TEST(Recovery, ALateRequestUndoesNoLaterOne) {
   });
 }
 
+// Or else the run would stay purged.
+void LoseTheTombstones(SimulatedCluster& cluster) {
+  for (const NodeId node : cluster.config().AllNodes()) cluster.disk(node).Erase("tombstones");
+}
+
 TEST(Recovery, ARunWhosePurgeIsForgottenDoesNotCountAsCopied) {
   CheckScenario(2, 4, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient& client = scenario.SaveRun();
@@ -226,6 +231,7 @@ TEST(Recovery, ARunWhosePurgeIsForgottenDoesNotCountAsCopied) {
     cluster.disk(cluster.etcd_host()).TakeCopy();
     scenario.Finish("it is purged", [&] { client.Stop(/*remove=*/true), client.Purge(); });
     cluster.RunFor(60s);
+    LoseTheTombstones(cluster);
     cluster.etcd().Kill(cluster.etcd_host());
     cluster.disk(cluster.etcd_host()).RollBack();
     scenario.RestoreSiteEtcd();
@@ -251,6 +257,7 @@ TEST(Recovery, ARunWhosePurgeIsForgottenLongAfterwardsIsShortOfCopies) {
     cluster.disk(cluster.etcd_host()).TakeCopy();
     scenario.Finish("it is purged", [&] { client.Stop(/*remove=*/true), client.Purge(); });
     cluster.RunFor(12min);
+    LoseTheTombstones(cluster);
     cluster.etcd().Kill(cluster.etcd_host());
     cluster.disk(cluster.etcd_host()).RollBack();
     scenario.RestoreSiteEtcd();
@@ -489,8 +496,7 @@ TEST(Recovery, AProposalThatIsAdoptedWithoutItsResultsIsNeverAcknowledged) {
   });
 }
 
-// NX7, which is open. tests/test_jobs_in_flight.py runs it, as expected to fail.
-TEST(Recovery, DISABLED_AJobOutlastsTheOnlyDiskThatHadItsProposalWhenEtcdRestarted) {
+TEST(Recovery, AJobOutlastsTheOnlyDiskThatHadItsProposalWhenEtcdRestarted) {
   CheckScenario(1, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));
     const NodeId holder = ProposeToOneHolder(cluster, scenario, client);
@@ -669,6 +675,46 @@ TEST(Recovery, ACopyOfAPurgedRunGoesOnlyOnceItsTombstoneIsSaved) {
     std::filesystem::remove(in_the_way);
     cluster.RunFor(30s);
     if (is_kept()) cluster.Breach("the copy has stayed");
+  });
+}
+
+// Or it could take a later era of the same number for that one.
+TEST(Recovery, AHolderRemembersTheEraOfARunThroughAPowerCut) {
+  CheckScenario(8, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    scenario.SaveRun();
+    // So an era begins with the next request, and no connection breaks to tell the others.
+    const etcd::Transaction forget{.then = {etcd::Delete{"/tine/era"}, etcd::Delete{"/tine/last-write"}}};
+    if (!cluster.etcd().Commit(cluster.etcd_host(), NodeId{0}, forget)) cluster.Breach("etcd is away");
+    ModelClient& client = scenario.NewClient();
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    const RunEntry entry = scenario.EntryOf(client);
+    cluster.etcd().Kill(cluster.etcd_host());
+    for (const NodeId node : entry.Holders()) cluster.Crash(node, 500ms);
+    for (const NodeId node : entry.Holders()) {
+      scenario.Await("it is back", [&] { return cluster.roles(node) != nullptr; });
+      if (cluster.roles(node)->era() != entry.era()) cluster.Breach("a holder has forgotten the era");
+    }
+  });
+}
+
+// Its next life could register at the very revision that etcd has forgotten, and would then pass for it.
+TEST(Recovery, NoCopyIsCreditedToARegistrationThatEtcdHasForgotten) {
+  CheckScenario(3, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    RunEntry entry = scenario.EntryOf(scenario.SaveRun());
+    const Member holder = entry.results()->holders.front();
+    // So that it does not notice that its lease has gone.
+    cluster.Pause(holder.node, 1s);
+    scenario.EmptySiteEtcd();
+    cluster.CutOneWay(holder.node, cluster.etcd_host(), 1min);
+    const auto asker = NodeId((std::to_underlying(holder.node) + 1) % 5);
+    scenario.Await("an era begins", [&] { return cluster.roles(asker)->era() > entry.era(); });
+    entry.version = RunEntry::FirstVersionOf(cluster.roles(asker)->era()) + 1;
+    std::optional<bool> is_kept;
+    cluster.threads().Start(asker, [&] {
+      is_kept = Errand(cluster.roles(asker)->peers()).Ask(holder.node, KeepRun{entry, {holder}}).has_value();
+    });
+    scenario.Await("it answers", [&] { return is_kept.has_value(); });
+    if (is_kept == true) cluster.Breach("it was credited");
   });
 }
 

@@ -28,6 +28,7 @@ class Roles {
     EtcdBreaks::Counter count_etcd_breaks;      // Likewise. See etcd::Continuity.
     bool etcd_is_sites = false;
     EtcdBreaks::Counter count_lost_quorums;  // May be empty. See etcd::Member::lost_quorums.
+    CensusTaker::AskMember allegiance;       // Likewise.
   };
 
   static Result<std::unique_ptr<Roles>> Start(const NodeConfig& config, const Surroundings& surroundings);
@@ -96,7 +97,7 @@ class Roles {
   Leads leads_;
   Steward steward_{catalog_};
   Repairer repairer_{catalog_};
-  CensusTaker census_taker_{catalog_, eras_, proved_, config_relay_};
+  CensusTaker census_taker_;
   Witness witness_;
   Collector collector_{catalog_, logs_, leads_, census_taker_};
   DiskWatcher disk_watcher_;

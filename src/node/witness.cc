@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/threads.h"
 #include "cluster/config_table.h"
 #include "cluster/plan.h"
 #include "node/dispatch.h"
@@ -22,6 +23,8 @@ constexpr std::size_t kNodesAskedAtOnce = 8;
 // After etcd has restarted, every node needs a proof. Only the first few ask all the others, and the rest ask them.
 constexpr std::size_t kCanvassers = 3;
 constexpr auto kTimeToPassOn = 2s;
+constexpr auto kTimeToCopyProposals = 5s;           // For all of them together, since every node may be waiting.
+constexpr std::size_t kMostSearchesForStrays = 16;  // After a restore, thousands of runs may be behind.
 constexpr std::size_t kAnswerThreads = 4;
 constexpr std::size_t kMaxQueued = 1024;
 
@@ -41,6 +44,20 @@ bool IsAheadOf(const RunEntry& held, const RunEntry& entry) {
   if (held.version == RunEntry::FirstVersionOf(held.era())) return false;
   const bool could_be_next = entry.stage == RunStage::kOpen || entry.HasResultsOf(held);
   return held.version > entry.version + (could_be_next ? 1 : 0);
+}
+
+// The other holders may never have had the files, and a run that etcd has recorded is never computed again. So they get
+// them now, if there is time. None of their copies counts.
+RunEntry CopyProposal(const Catalog& catalog, RunEntry proposed, Deadline give_up) {
+  if (RunEntry copied = proposed; !Passed(give_up)) {
+    std::stop_source late;
+    const std::jthread timer = StartThread([&](const std::stop_token& stop) {
+      if (Sleep(std::chrono::ceil<std::chrono::milliseconds>(give_up - After(0s)), stop)) late.request_stop();
+    });
+    if (catalog.Secure(copied, Catalog::Sources::kOwnVaultFirst, late.get_token())) AddHolders(proposed, copied);
+  }
+  proposed.ForgetProofs();
+  return proposed;
 }
 
 }  // namespace
@@ -189,17 +206,28 @@ Result<> Witness::CompareVaultWithEtcd() {
     if (held.stage != RunStage::kSettled) return false;
     return Judge(catalog_.peers.self(), held, current) == Verdict::kRestore || Contradicts(current.entry, held);
   };
-  TRY(unproved_table_.ReadEach(TRY(catalog_.holdings.List()), [&](const StoredEntry& read) -> Result<bool> {
+  std::optional<Deadline> copy_until;
+  // Nobody outvotes a lone member's wrong key, for which it shows the value before the last, or none.
+  const ClusterConfig cluster = configs_.config();
+  const bool is_lone_member = (cluster.site_etcd ? cluster.site_etcd->Urls().size() : cluster.etcd.size()) == 1;
+  std::size_t searches_left = is_lone_member ? kMostSearchesForStrays : 0;
+  TRY(unproved_table_.ReadEach(TRY(catalog_.holdings.List()), [&](StoredEntry read) -> Result<bool> {
     // Another thread has opened an era meanwhile, so the leads are at work again, and make their own writes.
     if (store_.Check()) return false;
     const Result<Holdings::Held> held = catalog_.holdings.Find(read.entry.id);
     if (!held && held.error().kind == ErrorKind::kUnavailable) return std::unexpected(held.error());
     if (!held) return true;
+    if (searches_left > 0 && held->entry.stage == RunStage::kSettled && held->entry.version > read.entry.version) {
+      --searches_left;
+      if (TRY(unproved_table_.Correct(read.entry.id))) {
+        spdlog::error("run {}: its key in etcd is damaged; put it right", ToString(read.entry.id));
+      }
+      read = TRY(unproved_table_.Read(read.entry.id));
+    }
     if (held->entry.era() == era && IsNextWrite(catalog_.peers.self(), held->entry, read)) {
       // Nobody can tell whether etcd has forgotten this write or never had it, and either way it may be made now.
-      RunEntry proposed = held->entry;
-      proposed.ForgetProofs();  // The other holders may never have had the files.
-      TRY(unproved_table_.Replace({{std::move(proposed), read.revision}}));
+      if (!copy_until) copy_until = After(kTimeToCopyProposals);
+      TRY(unproved_table_.Replace({{CopyProposal(catalog_, held->entry, *copy_until), read.revision}}));
       return true;
     }
     // It is read again, since it may have been settled only just now.

@@ -20,8 +20,11 @@ class Administration {
 
   bool is_changing() const { return is_changing_; }
   const std::string& obstacle() const { return administrator_.obstacle(); }
-  // By `recover`, or from a backup.
-  bool has_started_over() const { return has_recovered_ || injector_.has_restored_etcd(); }
+  // By `recover`; from a backup; or by itself, which it may only do after `recover` or while two members are leaving.
+  bool has_started_over() const {
+    return has_recovered_ || injector_.has_restored_etcd() ||
+           (cluster_.config().inactive.size() >= 2 && cluster_.etcd().has_been_restored());
+  }
   // After they were drained.
   const std::set<NodeId>& stopped() const { return stopped_; }
   bool IsLost(NodeId node) const { return budget_.broken().contains(node) || stopped_.contains(node); }

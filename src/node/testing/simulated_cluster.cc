@@ -37,12 +37,10 @@ std::optional<RunEntry> EntryIn(const std::string& key, const std::string& value
 }
 
 // What is wrong with one write of a run's entry, if anything.
-std::string_view FaultOf(NodeId writer, const RunEntry& before, const RunEntry& after, bool may_be_damaged,
+std::string_view FaultOf(NodeId writer, const RunEntry& before, const RunEntry& after,
                          const std::function<bool()>& may_seek_proof) {
   // In a new era, a run that was unfinished is put back or given up, by whoever finds it.
   if (after.era() > before.era() && before.stage < RunStage::kSettled) return {};
-  // Nobody can know that a damaged entry was a tombstone.
-  if (before.stage == RunStage::kRemoved && after.stage == RunStage::kSettled && may_be_damaged) return {};
   if (after.stage < before.stage) return "its stage went back";
   if (after.stage == RunStage::kRemoved) return {};
   if (after.epoch < before.epoch) return "its epoch went back";
@@ -229,9 +227,8 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
   // etcd never chose that result, so it need not have had all its copies. Once it has had them, it must stay.
   const bool gives_up_proposal = only_proposed_.contains(entry.id) && IsUnconfirmed(before) && WasGivenUp(entry);
   const auto may_seek_proof = [&] { return roles(writer) == nullptr || !roles(writer)->proved_store().Check(); };
-  const std::string_view fault = puts_back_proposal || gives_up_proposal
-                                     ? ""
-                                     : FaultOf(writer, before, entry, etcd_.has_flipped(put.key), may_seek_proof);
+  const std::string_view fault =
+      puts_back_proposal || gives_up_proposal ? "" : FaultOf(writer, before, entry, may_seek_proof);
   // What etcd has lost is put back by whoever has it. Of such a run, only what clients are told can be judged.
   if (!fault.empty() && !forgotten_.contains(entry.id)) Breach(fmt::format("run {}: {}", ToString(entry.id), fault));
   const auto is_short = [&](const Part& part) { return part.holders.size() < CopiesDue(entry.id); };

@@ -75,6 +75,7 @@ LogPosition SimulatedEtcd::PositionOf(NodeId host) const {
 void SimulatedEtcd::Join(NodeId host, MemberId id) { hooks_.disk(host).model_state() = Log{learners_.at(id), id}; }
 
 void SimulatedEtcd::Restore(NodeId host) {
+  has_been_restored_ = true;
   Log& log = std::any_cast<Log&>(hooks_.disk(host).model_state());
   log.history = ++serial_;
   log.id = MemberId{++serial_};
@@ -313,7 +314,6 @@ Result<> SimulatedEtcd::Promote(NodeId host, MemberId id) {
 void SimulatedEtcd::FlipBit(NodeId host, const Entry& entry, std::size_t bit) {
   if (!IsRunning(host)) return;
   Server& server = servers_.at(host);
-  flipped_.insert(entry.key);
   Entry& served = server.log.flip.emplace(entry, entry).served;
   char& byte = bit / 8 < entry.value.size() ? served.value[bit / 8] : served.key[bit / 8 - entry.value.size()];
   byte = static_cast<char>(byte ^ (1 << bit % 8));

@@ -41,6 +41,7 @@ class SimulatedEtcd {
   // As a leader does just after it has been cut off.
   void AppendUncommitted(NodeId host);
   // Of any server.
+  bool has_been_restored() const { return has_been_restored_; }
   std::uint64_t starts() const { return starts_; }
   bool IsRunning(NodeId host) const;
 
@@ -60,7 +61,6 @@ class SimulatedEtcd {
   // the value, and then through the key.
   void FlipBit(NodeId host, const etcd::Entry& entry, std::size_t bit);
   std::vector<etcd::Entry> AsServedBy(NodeId host, std::vector<etcd::Entry> entries) const;
-  bool has_flipped(const std::string& key) const { return flipped_.contains(key); }
   bool IsCorrupt(NodeId host);
   // All that the latest leader has.
   std::vector<etcd::Entry> Contents();
@@ -112,8 +112,8 @@ class SimulatedEtcd {
   const EtcdLogEntry* latest_ = nullptr;        // The last that was committed anywhere.
   std::uint64_t serial_ = 0;                    // For terms, histories and ids.
   std::map<std::string, std::uint64_t> changes_;
-  std::set<std::string> flipped_;
   std::uint64_t starts_ = 0;
+  bool has_been_restored_ = false;
 };
 
 }  // namespace tine::simulation

@@ -42,6 +42,7 @@ Result<> SimulatedProcess::Open(schedule::testing::SimulatedNode& scheduler) {
   const auto avoid = [this](etcd::Unfit unfit) { unfit_ = std::move(unfit); };
   const auto count_breaks = [this] { return etcd_.starts(); };
   const auto count_lost_quorums = [this] { return member_ ? member_->lost_quorums() : 0; };
+  const auto allegiance = [this] { return member_ ? member_->allegiance() : etcd::Allegiance(); };
   roles_ = TRY(Roles::Start(config_, {wire_,
                                       store_,
                                       membership_,
@@ -52,7 +53,8 @@ Result<> SimulatedProcess::Open(schedule::testing::SimulatedNode& scheduler) {
                                       describe,
                                       count_breaks,
                                       site_etcd_.has_value(),
-                                      count_lost_quorums}));
+                                      count_lost_quorums,
+                                      allegiance}));
   return {};
 }
 
@@ -89,6 +91,7 @@ void SimulatedProcess::OnConfig(std::string_view value) {
 }
 
 void SimulatedProcess::Adopt(const ClusterConfig& next) {
+  if (next.generation < heard_.generation) return;
   std::ignore = WriteSyncedFile(config_.data_dir / kClusterFile, next.ToToml());
   const std::optional<std::size_t> position = next.EtcdPosition(config_.id);
   if (member_ && position == cluster().EtcdPosition(config_.id)) {

@@ -53,6 +53,16 @@ Result<> RemoveSeat(const MemberOptions& options, MemberId id) {
   return AskAnother<void>(options, [id](NodeId host) { return Etcd().RemoveSeat(host, id); });
 }
 
+std::size_t VotersOf(const EtcdSeats& seats) {
+  return std::ranges::count_if(seats, [](const auto& seat) { return !seat.second.learner; });
+}
+
+bool IsStrangerTo(const std::vector<MemberAddress>& seats, const MemberOptions& options,
+                  const EtcdSeats::value_type& listed) {
+  return listed.second.generation <= options.generation &&
+         std::ranges::count(seats, listed.second.node, &MemberAddress::node) == 0;
+}
+
 }  // namespace
 
 Bootstrap Bootstrap::Of(const std::vector<MemberAddress>& members) {
@@ -127,7 +137,8 @@ Result<Revision> Seat::CheckVoting() {
   const NodeId self = options_.own().node;
   const Result<Outcome> read = Etcd().Commit(self, self, {});
   if (!read) Etcd().threads().Sleep(kPatience);
-  return TRY(read).revision;
+  cluster_ = TRY(read).cluster;
+  return read->revision;
 }
 
 bool Seat::OthersHaveQuorum() { return options_.members.size() > 1 && ListSeats(options_).has_value(); }
@@ -139,29 +150,33 @@ bool Seat::OthersCommit() {
   return AskAnother<Outcome>(options_, write).has_value();
 }
 
-Result<std::size_t> Seat::CountVoters() {
-  return std::ranges::count_if(TRY(Etcd().Seats(options_.own().node)),
-                               [](const auto& seat) { return !seat.second.learner; });
+Result<std::size_t> Seat::CountVoters() { return VotersOf(TRY(Etcd().Seats(options_.own().node))); }
+
+Result<std::size_t> Seat::CountVotersAt(const std::vector<MemberAddress>& seats) {
+  EtcdSeats listed = TRY(Etcd().Seats(options_.own().node));
+  std::erase_if(listed, [&](const auto& seat) { return IsStrangerTo(seats, options_, seat); });
+  return VotersOf(listed);
 }
 
 bool Seat::IsCorrupt(Revision /*revision*/) { return Etcd().IsCorrupt(options_.own().node) && OthersHaveQuorum(); }
 
-Result<> Seat::EvictStrangers() {
-  for (const auto& [id, seat] : TRY(ListSeats(options_))) {
-    if (seat.generation > options_.generation) continue;
-    if (std::ranges::count(options_.members, seat.node, &MemberAddress::node) == 0) TRY(RemoveSeat(options_, id));
-  }
+Result<> Seat::EvictStrangers(Floor floor) {
+  EtcdSeats seats = TRY(ListSeats(options_));
+  const std::size_t voters = VotersOf(seats);
+  std::erase_if(seats, [&](const auto& seat) { return !IsStrangerTo(options_.members, options_, seat); });
+  TRY(floor.Check(voters, voters - VotersOf(seats)));
+  for (const auto& [id, seat] : seats) TRY(RemoveSeat(options_, id));
   return {};
 }
 
-Result<Bootstrap> Seat::Vacate() {
+Result<Bootstrap> Seat::Vacate(Floor floor) {
   const NodeId self = options_.own().node;
   const auto is_stuck = [&](MemberId learner) {
     const std::string id = std::to_string(std::to_underlying(learner));
     if (std::exchange(blocking_learner_, id) != id) evict_learner_at_ = After(kLearnerPatience);
     return Passed(evict_learner_at_);
   };
-  TRY(EvictStrangers());
+  TRY(EvictStrangers(floor));
   for (const auto& [id, seat] : TRY(ListSeats(options_))) {
     if (seat.node == self || (seat.learner && is_stuck(id))) TRY(RemoveSeat(options_, id));
   }
