@@ -68,8 +68,19 @@ Most runs that were not acknowledged were cancelled, never fetched, or reference
 | 6336ea1 | `--seed 8037 --nodes 9 --seconds 150 --faults power,admin --real-disks --writers 2` | 18 | 93 of 125 | Held (58 checks) |  |
 | 6336ea1 | `--seed 8038 --nodes 5 --seconds 150 --faults wander,site_goes_back,site_goes_back_with_holders_down --site-etcd 3 --writers 2` | 11 | 95 of 137 | Held (58 checks) |  |
 | 6336ea1 | `--seed 8039 --nodes 3 --seconds 150 --faults brief,leads,disks,clocks --retain --writers 3` | 12 | 52 of 84 | Held (55 checks) |  |
+| 6336ea1 | `--seed 8041 --nodes 5 --seconds 170 --faults lasting,crawl,stop_sandboxes --writers 2` | 8 | 120 of 163 | Held (58 checks) |  |
+| 6336ea1 | `--seed 8042 --nodes 5 --seconds 150 --faults severe,changes,disks,admin --noise --writers 3` | 23 | 64 of 99 | Held (57 checks) |  |
+| 6336ea1 | `--seed 8043 --nodes 4 --seconds 150 --faults ancient_disk,log_back_in_place,old_disk_after_missed_change,recover_twice,wander_and_recover --grow-from 1 --writers 2` | 13 | 48 of 83 | Held (59 checks) |  |
+| 1eed117 | `--seed 8044 --nodes 5 --seconds 130 --faults engine,leads,spill --nested --memory 128M --writers 2` | 23 | 61 of 104 | **Broke P30** | [NNB4](bugs/NNB4-holder-calls-a-run-unacknowledged.md) |
+| draft | `--seed 8045 --nodes 5 --seconds 150 --faults restart_after_recover,paused_members_outlive_recover,wander_and_recover,recover_twice --writers 2` | 6 | 0 of 62 | **Broke P55 P64 P65** | **Void**: a copy of a half-finished build, whose compiler and nodes had different rules, so every job was refused |
+| draft | `--seed 8046 --nodes 4 --seconds 150 --faults restart_after_recover,paused_members_outlive_recover,admin,old_disk_after_recover --writers 2` | 15 | 0 of 206 | **Broke P55 P64 P65 P70** | **Void**, as 8045 |
+| 1eed117 | `--seed 8047 --nodes 3 --seconds 130 --faults power,errors,two_old_disks --real-disks --writers 3` | 12 | 103 of 146 | Held (59 checks) |  |
+| 98980b9 | `--seed 8048 --nodes 5 --seconds 150 --faults restart_after_recover,paused_members_outlive_recover,wander_and_recover,recover_twice --writers 2` | 5 | 23 of 36 | **Broke P68 P69** | [NC1](bugs/NC1-restart-after-recover.md), by its signs |
+| 98980b9 | `--seed 8049 --nodes 4 --seconds 150 --faults restart_after_recover,paused_members_outlive_recover,admin,old_disk_after_recover --writers 2` | 5 | 36 of 59 | **Broke P68 P69** | [NC1](bugs/NC1-restart-after-recover.md), by its signs |
+| 98980b9 | `--seed 8050 --nodes 5 --seconds 120 --faults dry,power --real-disks --writers 2` | 13 | 132 of 169 | Held (58 checks) |  |
+| 98980b9 | `--seed 8051 --nodes 3 --seconds 130 --faults site,two_old_disks --site-etcd 3 --writers 2` | 12 | 71 of 108 | Held (59 checks) |  |
 
-That is 35 records, 41,093 commands, 2,916 acknowledged runs and 459 faults.
+That is 46 records, 53,331 commands, 3,574 acknowledged runs and 594 faults.
 
 Besides:
 
