@@ -2,6 +2,17 @@
 
 [docs/promises.md](../docs/promises.md) describes both, and [docs/promise-list.md](../docs/promise-list.md) has the latest verdicts.
 
+## Long jobs, with faults aimed at them
+
+The family `remaking` was added later. These runs had `--faults 1 --memory 128M --nodes 5 --clients 1 --jobs 10`, on 32 cores at a load of about 100.
+
+| Commit | `--only` | Jobs | Outcome |
+|---|---|---|---|
+| 04c87ab | `remaking` | 75 | **Broken**: the job of `cut_off_lead_as_it_overwrites` hung, as in [H1](bugs/H1-replaced-lead-retires.md). The spill file's node was taken by that fault, so no bit flipped |
+| 04c87ab | The other three | 83 | **Broken**: the job of `rot_spill_file` hung, as in [H5](bugs/H5-damaged-spill-file.md) |
+
+The two faults that are aimed at H2 and H3 caught nothing in either run. None is aimed at H4, which needs another job that never ends.
+
 ## Runs
 
 **The promises do not all hold yet.** Each of these was run once, on a machine of 8 cores; the long ones overloaded it, at a load of about 50. No job's answer differed in any.

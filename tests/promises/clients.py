@@ -123,10 +123,10 @@ class Clients:
             self._looks.put(job)
 
     @contextlib.contextmanager
-    def stage(self, kind, must_finish=False):
+    def stage(self, kind, must_finish=False, size_mib=0):
         """Starts one more job, and gives it. Leaving the block awaits it."""
         with self._lock:
-            job = Job(self._seed, FIRST_STAGED_JOB + len(self.staged_jobs), kind)
+            job = Job(self._seed, FIRST_STAGED_JOB + len(self.staged_jobs), kind, size_mib=size_mib)
             self.staged_jobs.append(job)
         with concurrent.futures.ThreadPoolExecutor(1) as pool:
             submitted = pool.submit(self._submit_and_wait, job)
@@ -232,7 +232,7 @@ class Clients:
             arguments = ["--name", f"job-{job.number}", "--seed", job.seed, *job.arguments(folder)]
             if job.is_attended:
                 last = self._command(job, "run", "run", "--live", f"live={self._live}", *arguments)
-            elif job.random.random() < 0.5 and not job.is_logged:
+            elif job.is_watched or (job.random.random() < 0.5 and not job.is_logged):
                 last = self._command(job, "run", "run", *arguments)
             else:
                 last = self._command(job, "submit", "submit", *arguments)

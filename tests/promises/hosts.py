@@ -61,6 +61,16 @@ class Host:
         self._process.wait()
         wait_until(lambda: not any(map(is_running, below)), f"{self.name} has ended")
 
+    def spill_files(self):
+        """They have no names, so they are reached through the node's descriptors."""
+        found = []
+        with contextlib.suppress(OSError):
+            for descriptor in Path(f"/proc/{self._process.pid}/fd").iterdir():
+                with contextlib.suppress(OSError):
+                    if "/spill-" in os.readlink(descriptor):
+                        found.append(descriptor)
+        return found
+
     def set_clock(self, offset_s):
         """Moves the node's time of day. Its etcd, which does not ask the C library, is unmoved."""
         _relink(self._clock, str(offset_s))
@@ -157,6 +167,7 @@ class Hosts(list):
     def __init__(self, folder, network, count, slots, memory="512M"):
         self.folder = Path(folder)
         self.resources = ["--slots", str(slots), "--memory", memory]
+        self.memory_mib = int(memory[:-1]) << {"M": 0, "G": 10}[memory[-1]]
         self._network = network
         self._attached = count
         places = [network.attach(index) for index in range(count)]

@@ -37,6 +37,7 @@ _TOOLS = {
 }
 _JOBS = {
     "workload": lambda: compile_program(SOURCES / "workload.cc"),
+    "exposed": lambda: compile_program(SOURCES / "exposed.cc"),
     "regression": lambda: EXAMPLES / "regression",
 }
 

@@ -1,7 +1,4 @@
 // The jobs of the promise checker: workload KIND. The run's seed decides each job's sizes and values.
-//
-// Every piece of work adds 1 to a sum, and the job's last line says how many were merged and how many should have been.
-// It also says how many values differed from those that the job worked out by itself, with no fork.
 
 #include <tine/tine.h>
 
@@ -16,24 +13,7 @@
 #include <utility>
 #include <vector>
 
-using Words = std::vector<std::uint64_t>;
-
-std::uint64_t merged;
-double inexact_sum;  // Differs if the joins come in another order.
-std::uint64_t wrong;
-
-tine::ForkOptions Counted() { return {.reduce = {tine::sum(merged), tine::sum(inexact_sum), tine::sum(wrong)}}; }
-
-std::size_t Between(std::size_t least, std::size_t most) { return least + tine::io::random() % (most - least + 1); }
-
-// Takes a few milliseconds, and now and then ten times that.
-std::uint64_t Work(std::uint64_t seed, std::uint64_t draws = 5'000'000) {
-  std::mt19937_64 random(seed);
-  random.discard(random() % 16 == 0 ? 10 * draws : draws);
-  ++merged;
-  inexact_sum += 1.0 / double(1 + random() % 1000);
-  return random();
-}
+#include "counted.h"
 
 void Save(std::string_view name, const Words& words) { tine::output(name, std::as_bytes(std::span(words))); }
 
@@ -397,6 +377,5 @@ int main(int, char** argv) {
       {"data", Data},       {"logged", Logged},         {"vigil", Vigil<20>},     {"totals", Totals},
       {"stripes", Stripes}, {"overwrites", Overwrites}, {"chain", Chain},         {"straggler", Straggler},
       {"rounds", Rounds},   {"late_clock", LateClock},  {"short_vigil", Vigil<2>}};
-  const std::size_t expected = kinds.at(argv[1])();
-  std::printf("merged %lu of %zu, %a, %lu wrong\n", merged, expected, inexact_sum, wrong);
+  Report(kinds.at(argv[1])());
 }
