@@ -19,7 +19,12 @@ struct Flags {
 Result<ExitCode> Export(const Flags& flags) {
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
   const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(*service, TRY(ResolveRun(*service, flags.run))));
-  TRY(WriteUserFile(flags.file, std::bind_front(WriteExport, std::ref(*saved), !flags.no_trail)));
+  Result<> written = WriteUserFile(flags.file, std::bind_front(WriteExport, std::ref(*saved), !flags.no_trail));
+  // The trail has one copy, whose node may fail at any moment. But what has gone into a pipe cannot be taken back.
+  if (std::error_code ignored; !written && saved->has_lost_trail() && !std::filesystem::is_other(flags.file, ignored)) {
+    written = WriteUserFile(flags.file, std::bind_front(WriteExport, std::ref(*saved), /*with_trail=*/false));
+  }
+  TRY(written);
   return ExitCode::kOk;
 }
 

@@ -2,8 +2,13 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+#include <future>
+
 #include "catalog/courier.h"
 #include "catalog/example_cluster.h"
+#include "cluster/config.h"
+#include "net/testing/test_nodes.h"
 #include "store/memory_blobs.h"
 
 namespace tine {
@@ -29,7 +34,6 @@ class RecordedRunTest : public testing::Test {
     return ClusterFromInside(NodeId{0}, door)->Describe(entry_.id).value().record;
   }
 
- private:
   Relay::Reply Answer(const Relay& relay) {
     const auto* get = std::get_if<GetBlobs>(&relay.request);
     if (get == nullptr) return {EncodeError({ErrorKind::kUnavailable, "no answer"})};
@@ -60,6 +64,37 @@ TEST(Cancel, FailsIfTheRunHasNotStopped) {
   ASSERT_FALSE(cancelled);
   EXPECT_EQ(cancelled.error().kind, ErrorKind::kUnavailable);
   EXPECT_TRUE(cancelled.error().message.contains("has been told to stop")) << cancelled.error().message;
+}
+
+// As when one holder has just been cut off and another killed, and etcd is electing a leader.
+TEST_F(RecordedRunTest, IsStillReadAfterALookupHasUsedUpTheClientsPatience) {
+  using namespace std::chrono_literals;
+  entry_.stage = RunStage::kSettled;
+  const TestNodes nodes(1);
+  const std::unique_ptr<TlsTransport> node = nodes.Open(NodeId{0});
+  unsigned lookups = 0;
+  std::future<void> slow_reply;
+  node->ServeProbes([] { return NodeStatus{.ready = true}; });
+  node->ServeClients([&](const ClientRequest& client) {
+    const UserRequest request = *DecodeRequest<UserRequest>(client.bytes);
+    if (const auto* relay = std::get_if<Relay>(&request)) {
+      const Relay::Reply silence = {EncodeError({ErrorKind::kUnavailable, "n1 does not answer"})};
+      return client.reply(EncodeReply(Result<Relay::Reply>(lookups < 3 ? silence : Answer(*relay))));
+    }
+    const auto reply = std::bind_front(client.reply, EncodeReply(Result<RunEntry>(entry_)));
+    if (++lookups != 2) return reply();
+    slow_reply = std::async(std::launch::async, [reply] { std::this_thread::sleep_for(7s), reply(); });
+  });
+  node->Start();
+
+  nodes.User("ann");
+  std::filesystem::rename(nodes.folder() / "users/ann", nodes.folder() / kCredentialsFolder);
+  const ClusterConfig config{.nodes = {nodes.Port(0)}, .etcd = {{NodeId{0}, nodes.Port(1), nodes.Port(2)}}};
+  std::ofstream(nodes.folder() / kClusterFile) << config.ToToml();
+  const Result<Manifest> manifest = Must(ConnectToCluster(nodes.folder()))->Describe(entry_.id);
+  node->Stop();
+  ASSERT_TRUE(manifest) << manifest.error().message;
+  EXPECT_EQ(manifest->record.step_count, 7);
 }
 
 }  // namespace

@@ -82,7 +82,9 @@ std::span<const TaskId> SavedRun::JoinsOf(const TaskId& task) const {
 
 Result<Blob> SavedRun::Source::Get(const Ref& ref) {
   const std::lock_guard lock(mutex_);
-  return blobs_->Get(ref);
+  Result<Blob> blob = blobs_->Get(ref);
+  if (!blob) has_failed_ = true;
+  return blob;
 }
 
 void SavedRun::Source::Prefetch(std::span<const Ref> refs) {

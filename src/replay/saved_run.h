@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <mutex>
 #include <unordered_map>
 
@@ -47,6 +48,7 @@ class SavedRun : public BlobSource {
   Result<Blob> Get(const Ref& ref) override { return files_.Get(ref); }
   void Prefetch(std::span<const Ref> refs) override { files_.Prefetch(refs); }
   BlobSource& trail() { return trail_; }
+  bool has_lost_trail() const { return trail_.has_failed(); }
   // An error names the file, and the first block of it that is damaged.
   Result<Bytes> Read(const FileRef& file);
   // Puts an error that came of reading the file in those terms.
@@ -63,8 +65,10 @@ class SavedRun : public BlobSource {
     Source(std::mutex& mutex, std::shared_ptr<BlobSource> blobs) : mutex_(mutex), blobs_(std::move(blobs)) {}
     Result<Blob> Get(const Ref& ref) override;
     void Prefetch(std::span<const Ref> refs) override;
+    bool has_failed() const { return has_failed_; }
 
    private:
+    std::atomic<bool> has_failed_ = false;
     std::mutex& mutex_;
     const std::shared_ptr<BlobSource> blobs_;
   };

@@ -1,0 +1,13 @@
+# NNA1: `export` failed if the node that had the trail went down
+
+**Status:** fixed
+
+**Showed:** Twice in about 50 exports beside random faults: "cannot read a saved file: n4 does not answer". The run had all its copies.
+
+**Cause:** A trail has one copy. `export` read it once to see whether it could, and again to write it, and only the first could fail without harm.
+
+**Fix:** The file is written again, without the trail. An export into a pipe cannot be, and still ends with that error.
+
+**Test:** `tests/test_fetching.py::test_an_export_outlasts_the_loss_of_the_node_that_has_the_trail`, which fails at cb8a028.
+
+**Cost:** None.
