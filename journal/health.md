@@ -73,7 +73,7 @@ A hundred idle nodes sent 1.2 messages a second each, and eight wide jobs on the
 - A slow processor is not judged. It would be a third `Resource`, and a second number in the probe's reply.
 - A link that loses only some packets, or only those over 10,000 bytes, or only on the connection for bulk, is not found.
 - A cut between nodes far apart in the ring is found only when a request crosses it. One that needs more than 256 complaints, or would leave fewer than three nodes, is not settled.
-- Real calls that are slow while the probe is quick are not seen until one takes 2 s. Listing a folder, and faults on mapped files, are not timed.
+- Real calls that are slow while the probe is quick are not seen until one takes 2 s, or three in a row take half a second each and 2 s in all. Listing a folder, and faults on mapped files, are not timed.
 - If a node fails just after it was given a seat in etcd, the command waits until it is mended or removed.
 
 ## A disk that stays slow

@@ -5,6 +5,7 @@ import contextlib
 import os
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -315,3 +316,21 @@ def test_leads_on_two_sides_of_a_cut_do_not_both_give_a_run_up(seven_behind_fire
     cluster.cut(*sides)
     cluster.cut(*reversed(sides))
     run_many(cluster, 100, first, nested)
+
+
+def test_a_disk_that_is_slow_only_for_real_work_is_found_out(tmp_path, compile_program):
+    program = compile_program(REPO / "tests/faults/neighbours.cc")
+    with HalfWorkingCluster(tmp_path / "c") as cluster:
+        cluster.up(3, "--slots", 1, "--memory", "256M", bad_disks=["n2"])
+        node = cluster.dir / "nodes/n2"
+        (node / "bad-file").symlink_to(node / "data/input-logs")
+        cluster.set_disk("n2", sync_ms=1000, transfer_ms=1000)
+        deadline = time.monotonic() + 20
+        while cluster.health()["n2"] == "ok":
+            began = time.monotonic()
+            assert cluster.run(program, "--", 1, 2, 1, "clock", timeout_s=60).code == 0
+            now = time.monotonic()
+            assert now < deadline, f"n2 counts as healthy, though the last job took {now - began:.1f} s"
+
+
+

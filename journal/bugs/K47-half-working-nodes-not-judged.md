@@ -4,12 +4,12 @@
 
 **Showed:** by reading [health.md](../health.md#what-it-does-not-do).
 
-**Cause:** health is judged by probes, and by calls to the disk that take over 2 s.
+**Cause:** health was judged by probes, and by calls to the disk that take over 2 s.
 
-**Fix:** links that drop only large packets or bulk are [H12](H12-large-packets.md), and a slow processor is [H26](H26-crawling-worker.md). The rest was not tried.
+**Fix:** links that drop only large packets or bulk are [H12](H12-large-packets.md), and a slow processor is [H26](H26-crawling-worker.md). A disk now also counts as slow after three real calls in a row have each taken half a second, beyond what the node's own traffic explains. The rest was not tried.
 
-**Test:** `tests/test_admitted_holes.py::test_a_disk_that_is_slow_only_for_real_work_is_found_out`, expected to fail. Lossy links and the late finding of a hung disk have none.
+**Test:** `tests/test_health.py::test_a_disk_that_is_slow_only_for_real_work_is_found_out`, which was expected to fail until now; `DiskProbe.CountsASpellOfSlowCallsUnlessItsOwnTrafficExplainsThem`. `tests/test_admitted_holes.py::test_a_link_that_loses_some_packets_is_found_out` is expected to fail. The late finding of a hung disk has none.
 
-**Cost:** none.
+**Cost:** one more reading of the clock for each call to the disk.
 
-**Known issue:** A node is not found unhealthy if its link loses only some packets, or if its disk is slow for real work but answers each call within 2 s; and a disk that hangs just after gigabytes were written is found up to 30 s late. Jobs are then slow, with the same answers. Drain that node.
+**Known issue:** A node is not found unhealthy if its link loses only a few packets, or if its disk is slow for real work but answers each call within half a second; and a disk that hangs just after gigabytes were written is found up to 30 s late. Jobs are then slow, with the same answers. Drain that node.

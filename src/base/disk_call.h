@@ -20,7 +20,16 @@ class DiskCall {
   // When the oldest of those in this process began. One that begins while hundreds are under way is not counted.
   static std::optional<Time> OldestStart();
 
+  // The latest calls that each took long, with little time between them. Calls that overlap count as one.
+  struct SlowSpell {
+    Time began;
+    Time ended;
+    unsigned calls = 0;
+  };
+  static SlowSpell LatestSlowSpell();
+
  private:
+  Time start_;
   std::atomic<Time>* slot_ = nullptr;
 };
 

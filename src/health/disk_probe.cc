@@ -9,7 +9,6 @@
 #include <cstring>
 #include <fstream>
 
-#include "base/disk_call.h"
 #include "base/fd.h"
 
 namespace tine::health {
@@ -26,6 +25,10 @@ constexpr Duration kLongestExcuse = 30s;
 constexpr Duration kLongestExcuseByReads = 1s;
 // Real calls differ too much in size to be compared between nodes. They count only once no size explains them.
 constexpr Duration kOverdue = 2s;
+// Or once several in a row have been slow. That can make the disk count as slow, but never as stalled.
+constexpr unsigned kCallsInSlowSpell = 3;
+constexpr Duration kWaitInSlowSpell = 500ms;
+constexpr Duration kSlowSpellRemembered = 5s;
 
 // The bytes by which a count has grown.
 Duration TimeToMove(std::uint64_t from, std::uint64_t to) {
@@ -55,7 +58,9 @@ DiskProbe::Traffic ProcessTraffic() {
 
 }  // namespace
 
-DiskProbe::Usage DiskProbe::ProcessUsage() { return {ProcessTraffic, DiskCall::OldestStart}; }
+DiskProbe::Usage DiskProbe::ProcessUsage() {
+  return {ProcessTraffic, DiskCall::OldestStart, DiskCall::LatestSlowSpell};
+}
 
 DiskProbe::DiskProbe(const std::filesystem::path& folder, Usage usage)
     : file_(folder / kProbeFile), usage_(std::move(usage)) {}
@@ -94,6 +99,12 @@ DiskProbe::Reading DiskProbe::Read() const {
   if (probing_) count(Since(starts_.back().time, now));
   if (const std::optional<Time> began = usage_.oldest_call(); began && now - *began >= kOverdue && !starts_.empty()) {
     if (const Reading call = Since(*began, now); call.unexplained >= kOverdue) count(call);
+  }
+  const DiskCall::SlowSpell spell = usage_.slow_spell();
+  if (spell.calls >= kCallsInSlowSpell && now - spell.ended < kSlowSpellRemembered && !starts_.empty() &&
+      Since(std::max(spell.began, spell.ended - kLongestExcuse), spell.ended).unexplained >= kOverdue) {
+    reading.is_slow_only_for_work = reading.wait < kWaitInSlowSpell / 2;
+    count({kWaitInSlowSpell, kWaitInSlowSpell});
   }
   return reading;
 }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "base/disk_call.h"
 #include "base/mutex.h"
 #include "base/worker_pool.h"
 #include "health/record.h"
@@ -13,7 +14,8 @@
 namespace tine::health {
 
 // Times a small piece of work on a node's disk, the same on every node: a page is written, synced and read back.
-// A fault may spare that page, so a reading also counts any of the node's real calls that is overdue.
+// A fault may spare that page, so a reading also counts any of the node's real calls that is overdue, and a spell of
+// slow ones.
 // Thread-safe; nothing here waits for the disk, but the destructor.
 class DiskProbe {
  public:
@@ -27,6 +29,7 @@ class DiskProbe {
     std::function<Traffic()> traffic = [] { return Traffic(); };
     // When the oldest of its calls that are under way began.
     std::function<std::optional<Time>()> oldest_call = [] { return std::optional<Time>(); };
+    std::function<DiskCall::SlowSpell()> slow_spell = [] { return DiskCall::SlowSpell(); };
   };
   static Usage ProcessUsage();
 
@@ -35,6 +38,7 @@ class DiskProbe {
     Duration
         unexplained{};    // The part of it that the node's own traffic does not explain. A busy disk is not a bad one.
     std::string failure;  // Why the last probe failed; or empty. A full disk has not failed.
+    bool is_slow_only_for_work = false;
   };
 
   DiskProbe(const std::filesystem::path& folder, Usage usage);

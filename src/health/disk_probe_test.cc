@@ -55,5 +55,18 @@ TEST(DiskProbe, CountsARealCallThatIsOverdueThoughItsOwnFileIsFine) {
   EXPECT_LT(probe.Read().unexplained, 1h);
 }
 
+TEST(DiskProbe, CountsASpellOfSlowCallsUnlessItsOwnTrafficExplainsThem) {
+  using namespace std::chrono_literals;
+  const TestNodes scratch(0);
+  for (const std::uint64_t bytes_per_look : {0ULL, 1ULL << 32}) {
+    std::atomic<std::uint64_t> traffic = 0;
+    DiskProbe probe(scratch.folder(),
+                    {.traffic = [&] { return DiskProbe::Traffic{.written = traffic += bytes_per_look}; },
+                     .slow_spell = [] { return DiskCall::SlowSpell{After(-4s), After(0s), 4}; }});
+    probe.Refresh({});
+    EXPECT_EQ(probe.Read().unexplained >= 500ms, bytes_per_look == 0);
+  }
+}
+
 }  // namespace
 }  // namespace tine::health

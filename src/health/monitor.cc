@@ -107,6 +107,7 @@ Verdict Monitor::own_verdict() const {
 Verdict Monitor::own_disk_verdict() const {
   const DiskProbe::Reading disk = disk_.Read();
   if (std::string failure = DiskFailure(disk); !failure.empty()) return {Standing::kFailed, std::move(failure)};
+  if (disk.is_slow_only_for_work) return {Standing::kSlow, "its disk is slow for some of its files; check the disk"};
   if (disk.unexplained < Judge::kDiskStall) return {};
   return {Standing::kSlow, fmt::format("its disk takes {} s or more to sync; check the disk", disk.wait / 1s)};
 }

@@ -129,6 +129,10 @@ class HalfWorkingCluster(Cluster):
         for match in f"meta skgid {_group(node_id)}", f"tcp dport {self._ports[node_id]}":
             self._nft(f"add rule ip faults out {match} meta length > {over_bytes} drop")
 
+    def lose_packets(self, node_id, percent):
+        for match in f"meta skgid {_group(node_id)}", f"tcp dport {self._ports[node_id]}":
+            self._nft(f"add rule ip faults out {match} numgen random mod 100 < {percent} drop")
+
     def drop_large_packets_to_etcd(self, node_id):
         seats = tomllib.loads((self.dir / "cluster.toml").read_text())["etcd"]
         ports = ", ".join(seat["client"].rpartition(":")[2] for seat in seats)
