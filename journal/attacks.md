@@ -81,7 +81,7 @@ Read and not staged: without etcd, a run is sought only on the 32 best ranked no
 
 - [A wild load](bugs/W18-wild-loads.md) that lands in mapped marks or in the monitor.
 - [A first node](bugs/L10-emptied-first-node-founds-a-cluster.md) that gets back both an old disk and its first `cluster.toml`.
-- [An input log on restarted replicas](bugs/K55-log-on-restarted-replicas.md), for which a job is aborted.
+- [An input log on restarted replicas](bugs/K55-log-on-restarted-replicas.md), for which a job was aborted. It now waits.
 - Tasks that are paused for memory count as fetching, so with more of them than slots a join's children run one at a time. That costs only time.
 - [Some seeds](sweeps.md#open) of the simulator.
 

@@ -346,3 +346,11 @@ it has since been made to demand the successor. `test_a_long_task_on_a_lead_that
 | The simulator's check of writes | A damaged tombstone may no longer be written over | Stricter |
 | `AJobOutlastsTheOnlyDiskThatHadItsProposalWhenEtcdRestarted` | It is enabled, and the test that ran it as expected to fail has gone | The same scenario |
 | `ARunWhosePurgeIsForgottenDoesNotCountAsCopied` and `...LongAfterwardsIsShortOfCopies` | The nodes' tombstones are erased before etcd is restored | Otherwise the run now stays purged ([K63](bugs/K63-undone-by-etcd.md)), and there is nothing to count. The nodes have just what they had before, and the demands are the same |
+## Crawling leads, and waiting for a log
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `test_a_long_task_on_a_lead_that_hardly_runs_is_backed_up`, and the same for a root | Another node must have begun the task within 27 s, and then finish it. At first the job had 30 s to end; then the child's had 300 | The task itself takes over 3 s on an idle host, and far more on a busy one, which says nothing of Tine |
+| `test_a_job_goes_on_from_two_restarted_replicas_of_its_input_log`, which was expected to fail | Replaced by `test_a_job_says_which_replica_of_its_input_log_it_waits_for` and two scenarios. The third replica returns, after ten minutes in one | It demanded what `TwoOldCopiesOfALogDoNotVouchForEachOther` forbids: a lead cannot tell the two cases apart. See K55 |
+| The simulator's ordeals | A job that has not ended in 300 s, and says that it waits for its input log, is cancelled, and must end in 300 s more | Only where its log can have been lost, in which case an abort was allowed already |
+| `make promises` | Six more faults in 300, of the family `remaking` | The drawn faults and the jobs are as they were. The other faults of no weight have other numbers, and so draw other victims |

@@ -1,7 +1,6 @@
 """Faults and shortages that Tine does not yet get over. journal/bugs has a page for each."""
 
 import os
-import signal
 import subprocess
 import time
 
@@ -9,21 +8,7 @@ import pytest
 
 from harness.build import BUILD, REPO, TINE
 from harness.disks import can_mount
-from harness.etcd import SiteEtcd
-from harness.half_working import HalfWorkingCluster
-from harness.processes import is_running, wait_until
-
-WATCHES_THE_CLOCK = r"""
-#include <tine/tine.h>
-#include <cstdio>
-int main() {
-  const auto end = tine::io::now() + std::chrono::seconds(15);
-  tine::fork([] { puts("started"); }).join();
-  while (tine::io::now() < end) {
-    for (volatile int i = 0; i < 50'000'000; i = i + 1) continue;
-  }
-}
-"""
+from harness.half_working import HalfWorkingCluster, can_cut
 
 NEARLY_FILLS_A_NODE = """
 #include <tine/tine.h>
@@ -52,40 +37,17 @@ int main() {
 """
 
 
-@pytest.mark.xfail(reason="K47: only the probe is judged, until a real call takes 2 s", strict=False)
-def test_a_disk_that_is_slow_only_for_real_work_is_found_out(tmp_path, compile_program):
+@pytest.mark.skipif(not can_cut(), reason="needs root, and nftables")
+@pytest.mark.xfail(reason="K47: most probes pass a link that loses only some packets", strict=False)
+def test_a_link_that_loses_some_packets_is_found_out(tmp_path, compile_program):
     program = compile_program(REPO / "tests/faults/neighbours.cc")
-    with HalfWorkingCluster(tmp_path / "c") as cluster:
-        cluster.up(3, "--slots", 1, "--memory", "256M", bad_disks=["n2"])
-        node = cluster.dir / "nodes/n2"
-        (node / "bad-file").symlink_to(node / "data/input-logs")
-        cluster.set_disk("n2", sync_ms=1000, transfer_ms=1000)
+    with HalfWorkingCluster(tmp_path / "c", own_network=True) as cluster:
+        cluster.up(5, "--slots", 1, "--memory", "256M")
+        cluster.lose_packets("n2", percent=2)
         deadline = time.monotonic() + 20
         while cluster.health()["n2"] == "ok":
-            began = time.monotonic()
-            assert cluster.run(program, "--", 1, 2, 1, "clock", timeout_s=60).code == 0
-            now = time.monotonic()
-            assert now < deadline, f"n2 counts as healthy, though the last job took {now - began:.1f} s"
-
-
-@pytest.mark.xfail(reason="K55: replicas that have restarted cannot show that their copies are whole", strict=False)
-def test_a_job_goes_on_from_two_restarted_replicas_of_its_input_log(start_cluster, compile_program, tmp_path):
-    with SiteEtcd(tmp_path / "etcd") as site:
-        cluster = start_cluster(6, "--slots", 1, "--memory", "256M", *site.flags)
-        running = cluster.start_run(compile_program(WATCHES_THE_CLOCK))
-        run = wait_until(running.run_id, "the run is accepted")
-        wait_until(lambda: "started" in running.text_so_far(), "the job has used the time")
-        replicas = {copy.parents[2].name for copy in cluster.dir.glob(f"nodes/*/data/input-logs/{run}*")}
-        lead = cluster.lead_of(run)
-        pids = {node["id"]: node["pid"] for node in cluster.nodes()}
-        stopped = [lead, *sorted(replicas - {lead})]
-        for node_id in stopped:
-            os.killpg(pids[node_id], signal.SIGKILL)
-        wait_until(lambda: not any(is_running(pids[node_id]) for node_id in stopped), "they have ended")
-        for node_id in stopped[:-1]:
-            cluster.restart(node_id)
-        outcome = cluster.wait(run, timeout_s=120)
-        assert outcome.code == 0, outcome.stderr
+            assert cluster.run(program, "--", 1, 2, 1, timeout_s=60).code == 0
+            assert time.monotonic() < deadline, "n2 counts as healthy"
 
 
 @pytest.mark.xfail(reason="K51: what they took before they were held back stays taken", strict=False)

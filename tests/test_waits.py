@@ -7,11 +7,13 @@ import re
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from harness.command import TIMEOUT_S
+from harness.etcd import SiteEtcd
 from harness.half_working import HalfWorkingCluster
 from harness.processes import descendants, is_running, send_signal, wait_until
 
@@ -172,6 +174,23 @@ def hold_back(sandbox, running, seconds):
         time.sleep(0.7)
 
 
+def finish_elsewhere(cluster, running, attempts_elsewhere):
+    """Holds back the lead's sandbox. The wait for another attempt is bounded; how long that takes is up to the host."""
+    lead = cluster.node(cluster.lead_of(wait_until(running.run_id, "the run is accepted")))
+    others = [node["id"] for node in cluster.nodes() if node["id"] != lead["id"]]
+
+    def begun():
+        return sum(cluster.metric(node, name) for name in ("tine_attempts_total", "tine_busy_slots") for node in others)
+
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(hold_back, wait_until(lambda: busy_sandbox(lead["pid"]), "the lead is busy"), running, TIMEOUT_S)
+        try:
+            wait_until(lambda: begun() >= attempts_elsewhere, "another node has begun it", 27)
+            return running.wait()
+        finally:
+            running.kill()
+
+
 def test_a_long_task_on_a_node_that_hardly_runs_is_backed_up(start_cluster, compile_program):
     cluster = start_cluster(3, "--slots", 1, "--memory", "256M")
     running = cluster.start_run(compile_program(LONG_CHILDREN))
@@ -184,23 +203,17 @@ def test_a_long_task_on_a_node_that_hardly_runs_is_backed_up(start_cluster, comp
     assert outcome.result["stats"]["attempts"] > outcome.result["stats"]["tasks"]
 
 
-def test_a_long_task_on_a_lead_that_hardly_runs_is_backed_up(start_cluster, compile_program):
-    cluster = start_cluster(3, "--slots", 1, "--memory", "256M")
-    running = cluster.start_run(compile_program(LONG_CHILDREN))
-    lead = cluster.node(cluster.lead_of(wait_until(running.run_id, "the run is accepted")))
-    hold_back(wait_until(lambda: busy_sandbox(lead["pid"]), "the lead has a child"), running, TIMEOUT_S)
-    outcome = running.wait(1)
+def test_a_long_task_on_a_lead_that_hardly_runs_is_backed_up(cluster, compile_program):
+    cluster.up(3, "--slots", 1, "--memory", "256M")
+    outcome = finish_elsewhere(cluster, cluster.start_run(compile_program(LONG_CHILDREN)), attempts_elsewhere=2)
     assert outcome.stdout == "done\n", outcome
     assert outcome.result["stats"]["attempts"] > outcome.result["stats"]["tasks"]
 
 
-@pytest.mark.xfail(reason="NG7: the root has no backup", strict=False)
-def test_a_long_root_on_a_lead_that_hardly_runs_is_moved(start_cluster, compile_program):
-    cluster = start_cluster(3, "--slots", 1, "--memory", "256M")
+def test_a_long_root_on_a_lead_that_hardly_runs_is_moved(cluster, compile_program):
+    cluster.up(3, "--slots", 1, "--memory", "256M")
     running = cluster.start_run(compile_program("int main() { for (volatile long i = 0; i < 4'000'000'000;) i = i + 1; }"))
-    lead = cluster.node(cluster.lead_of(wait_until(running.run_id, "the run is accepted")))
-    hold_back(wait_until(lambda: busy_sandbox(lead["pid"]), "the root runs"), running, 30)
-    assert running.wait(1).code == 0
+    assert finish_elsewhere(cluster, running, attempts_elsewhere=1).code == 0
 
 
 READS_STDIN = """
@@ -247,6 +260,41 @@ def test_a_new_lead_needs_no_more_memory_for_copies_of_the_log_that_differ(start
     assert (outcome.code, outcome.stdout) == (0, f"{size}\n"), outcome
     for node in cluster.nodes():
         assert int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1]) <= 256 << 10
+
+
+WATCHES_THE_CLOCK = r"""
+#include <tine/tine.h>
+#include <cstdio>
+int main() {
+  const auto end = tine::io::now() + std::chrono::seconds(15);
+  tine::fork([] { puts("started"); }).join();
+  while (tine::io::now() < end) {
+    for (volatile int i = 0; i < 50'000'000; i = i + 1) continue;
+  }
+}
+"""
+
+
+@pytest.mark.parametrize("way_on", ["restart", "cancel"])
+def test_a_job_says_which_replica_of_its_input_log_it_waits_for(start_cluster, compile_program, tmp_path, way_on):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(6, "--slots", 1, "--memory", "256M", *site.flags)
+        running = cluster.start_run(compile_program(WATCHES_THE_CLOCK))
+        run = wait_until(running.run_id, "the run is accepted")
+        wait_until(lambda: "started" in running.text_so_far(), "the job has used the time")
+        replicas = {copy.parents[2].name for copy in cluster.dir.glob(f"nodes/*/data/input-logs/{run}*")}
+        lead = cluster.lead_of(run)
+        pids = {node["id"]: node["pid"] for node in cluster.nodes()}
+        *restarted, late = stopped = [lead, *sorted(replicas - {lead})]
+        for node_id in stopped:
+            os.killpg(pids[node_id], signal.SIGKILL)
+        wait_until(lambda: not any(is_running(pids[node_id]) for node_id in stopped), "they have ended")
+        for node_id in restarted:
+            cluster.restart(node_id)
+        wait_until(lambda: f"input log on {late};" in cluster("logs", run).stderr, "it names the node", 50)
+        cluster.restart(late) if way_on == "restart" else cluster.check("cancel", run)
+        result = cluster.wait(run, timeout_s=120).result
+        assert (result["status"], result["reason"]) == {"restart": ("ok", None), "cancel": ("aborted", "cancelled")}[way_on]
 
 
 ROWS = """

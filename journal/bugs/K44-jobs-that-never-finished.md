@@ -1,17 +1,17 @@
 # K44: jobs that never finished in the simulator
 
-**Status:** partly fixed
+**Status:** fixed
 
-**Showed:** four seeds of d0088e6. We read their traces at that commit.
+**Showed:** four seeds of d0088e6, which we traced at that commit.
 
-**Cause:** 20571275 is no hang: a new lead waits four minutes for a replica of the input log whose disk hangs, and one run's wait began again with each lead, past the simulator's patience.
-In 20461189 two members ran on after their logs had vanished, which 00173d1 mended. In 20425930, of three members one had an old disk and the other two never ran together, which looks like
-[H16](H16-power-cut-while-a-seat-is-dropped.md). In 20057607 four disks of five hung, one for good; the third lead named a new log and then logged nothing more. We did not find out why.
+**Cause:** In 20057607 a task ran on two nodes: on one for the present root, and on the lead's own for an earlier one. The lead followed the chain of joins into its own attempt, so the borrower never heard that it was critical.
+Endless children held the borrower's slot, and the lead's attempt waited for a blob of its children. Those children also kept [the last guard](NG6-no-guard-against-a-stall.md) from seeing a stall. The hung disks only set that up.
 
-**Fix:** none of its own. A run that stands still is now [started again, and in the end aborted](NG6-no-guard-against-a-stall.md). We have not shown that this ends 20057607, or that H16's fix ends 20425930.
+20571275 is no hang: a new lead waits four minutes for a replica of the input log whose disk hangs, and one run's wait began again with each lead, past the simulator's patience.
+In 20461189 two members ran on after their logs had vanished, which 00173d1 mended. In 20425930, two members of three had lost their disks, and then one came back with an old one. Etcd had no quorum, said so, and named `tine cluster recover`, which the simulator never ran: a [documented wait](../../docs/operations.md#when-the-cluster-waits).
 
-**Test:** none, since a seed repeats only at its commit.
+**Fix:** The critical attempt is the one that has the loan, whatever else runs on the owner's node. With that rule switched on at d0088e6, 110 s into the stall, the job ended 4 s later.
+
+**Test:** `src/schedule/scheduler_test.cc`: `TellsTheBorrowerOfAChildThatItIsCriticalThoughAnotherAttemptRunsHere`; and `StuckNodes.AJobOutlastsHangsOfFourDisksOfFive`, which has the seed's faults but has never shown the bug.
 
 **Cost:** none.
-
-**Known issue:** Once in a million simulated runs, a job stood still for five minutes after most disks had hung, and the cause is not known. Give jobs a `--timeout`.

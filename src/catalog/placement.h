@@ -40,6 +40,7 @@ struct ClusterView {
   std::set<NodeId> slow;             // By the cluster's verdict. Likewise.
   std::set<NodeId> inactive;         // Those that are being drained, of which the same is true; or have been removed.
   std::set<NodeId> removed;
+  std::set<NodeId> failed;  // Registered, but not live.
 
   std::size_t copies() const { return std::min(kCopies, hosts.size() - inactive.size()); }
   bool IsWilling(NodeId node) const {

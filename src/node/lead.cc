@@ -140,9 +140,10 @@ Result<> Lead::Conduct() {
       const bool deserves_second_lead = known_.entry.handovers == 0 && schedule::IsOutOfAttempts(why);
       lock.unlock();
       if (over() || why.kind == ErrorKind::kCancelled) return answered;
-      const bool hands_over = (IsTroubleOnThisNode(why) && may_hand_over) || deserves_second_lead;
+      const bool crawls = schedule::IsRootCrawling(why);
+      const bool hands_over = (IsTroubleOnThisNode(why) && may_hand_over) || deserves_second_lead || crawls;
       spdlog::warn("run {}: {}{}", ToString(run_), why.message, hands_over ? "; another node will lead it" : "");
-      TRY(hands_over ? HandOver() : RecordAbort(why));
+      TRY(hands_over ? HandOver(/*counts=*/!crawls) : RecordAbort(why));
     }
   }
   return Settle();
@@ -170,6 +171,11 @@ Result<> Lead::ComputeAnswer(const RunEntry& claimed) {
                 std::to_underlying(kLastEpoch));
   }
   LeadLog::Hooks hooks{.abort = std::bind_front(&Lead::Abort, this)};
+  hooks.say_wait = [this](std::string what) {
+    const std::lock_guard lock(mutex_);
+    if (what != waiting_for_) spdlog::warn("run {} waits for {}", ToString(run_), what);
+    waiting_for_ = std::move(what);
+  };
   const auto write_open = [this](const std::function<void(RunEntry&)>& change) -> Result<> {
     TRY(Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
       change(entry);
@@ -187,6 +193,7 @@ Result<> Lead::ComputeAnswer(const RunEntry& claimed) {
   {
     const std::lock_guard lock(mutex_);
     computation_ = computation;
+    waiting_for_.reset();
   }
   std::uint64_t text_bytes = 0;
   const auto show = [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) -> Result<> {
@@ -245,9 +252,9 @@ Result<> Lead::RecordAbort(const Error& why) {
   });
 }
 
-Result<> Lead::HandOver() {
+Result<> Lead::HandOver(bool counts) {
   TRY(Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
-    const PlacementKey key{std::to_underlying(run_) + ++entry.handovers};
+    const PlacementKey key{std::to_underlying(run_) + (counts ? ++entry.handovers : ~std::to_underlying(entry.epoch))};
     entry.lead = PickOne(*catalog_.peers.view(), key, entry.lead.node).value_or(entry.lead);
     return {};
   }));
@@ -399,6 +406,23 @@ Result<std::shared_ptr<Computation>> Lead::computation() const {
   const std::lock_guard lock(mutex_);
   if (!computation_) return Fail(ErrorKind::kUnavailable, "the run is not being computed yet");
   return computation_;
+}
+
+Result<RunRecord> Lead::Show() const {
+  if (const std::optional<std::string> what = waiting_for()) {
+    return RunRecord{.status = RunStatus::kRunning, .reason = "it waits for " + *what};
+  }
+  return TRY(computation())->Show();
+}
+
+Result<Activity> Lead::Observe() const {
+  if (const std::optional<std::string> what = waiting_for()) return Activity{.waiting_for = *what};
+  return TRY(computation())->run().Observe();
+}
+
+std::optional<std::string> Lead::waiting_for() const {
+  const std::lock_guard lock(mutex_);
+  return waiting_for_;
 }
 
 StoredEntry Lead::known() const {

@@ -32,6 +32,8 @@ class Lead {
   void Sample(SampleWorld request, Respond<SampleWorld> respond);
   // kUnavailable until the run is being computed.
   Result<std::shared_ptr<Computation>> computation() const;
+  Result<RunRecord> Show() const;
+  Result<Activity> Observe() const;
 
  private:
   struct HeldText {
@@ -46,7 +48,7 @@ class Lead {
   Result<> ComputeAnswer(const RunEntry& claimed);
   Result<> Record(RunRecord record, const std::stop_token& stop);
   Result<> RecordAbort(const Error& why);
-  Result<> HandOver();
+  Result<> HandOver(bool counts);  // Towards the most that a run may have.
   Result<> Settle();
 
   // Changes the entry if it is still this lead's (or else kCancelled), and still at `stage`.
@@ -55,6 +57,7 @@ class Lead {
   // Stops the computing. The first reason counts.
   void Abort(Error why);
   StoredEntry known() const;
+  std::optional<std::string> waiting_for() const;
 
   const Catalog& catalog_;
   Engine& engine_;
@@ -76,6 +79,7 @@ class Lead {
   Deadline last_tick_ = After(std::chrono::seconds(0));
   std::optional<HeldText> held_text_;
   std::shared_ptr<Computation> computation_;
+  std::optional<std::string> waiting_for_;  // Before it can begin to compute.
 };
 
 }  // namespace tine

@@ -1,5 +1,6 @@
 #include "node/lead_log.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "base/threads.h"
@@ -19,6 +20,8 @@ constexpr auto kPauseBetweenNotes = 1s;
 constexpr auto kPatienceWithReplicas = 5s;
 // A replica whose disk hangs still has its copy, unlike one that has died. So it is worth a longer wait.
 constexpr auto kPatienceWithHungDisks = 4min;
+// After a power cut, one host may take much longer than the rest. Only its copy can show that theirs are whole.
+constexpr auto kPatienceWithStoppedNodes = 1h;
 constexpr std::size_t kGoBetweensAtOnce = 8;
 
 // A copy whose later pages cannot be read counts as no answer.
@@ -56,7 +59,23 @@ bool AnyAnswers(Courier& courier, std::span<const NodeId> nodes) {
   return std::ranges::any_of(courier.AskAll(nodes, ReadClock()), [](const auto& reply) { return reply.has_value(); });
 }
 
-Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& place, const std::stop_token& stop) {
+// Whether they are all down, and one may come back. If one is live, another lead might reach its copy.
+bool AwaitsOnlyAReturn(const ClusterView& view, Courier& courier, std::span<const NodeId> unread) {
+  const auto is_live = [&](NodeId node) { return view.live.contains(node); };
+  const auto is_expected = [&](NodeId node) { return !view.failed.contains(node) && !view.inactive.contains(node); };
+  return std::ranges::none_of(unread, is_live) && std::ranges::any_of(unread, is_expected) &&
+         !AnyAnswers(courier, unread);
+}
+
+std::string DescribeWait(std::span<const NodeId> unread) {
+  std::vector<std::string> names;
+  for (const NodeId node : unread) names.push_back(ToString(node));
+  return fmt::format("the copy of its input log on {}; start any of those that is down, or cancel the run",
+                     fmt::join(names, ", "));
+}
+
+Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& place, const LeadLog::Hooks& hooks,
+                                       const std::stop_token& stop) {
   const LogName name{run, place.generation};
   const Deadline start = After(0s);
   Errand errand(peers, stop);
@@ -64,6 +83,7 @@ Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& 
   std::vector<NodeId> replicas = NodesOf(place.replicas);
   std::erase_if(replicas, [view = peers.view()](NodeId node) { return !view->live.contains(node); });
   std::uint64_t rounds = 0;
+  Deadline last_seen_down = start;  // A node that comes back has as long to answer as one that was there at the start.
   do {
     std::vector<SealedCopy> copies;
     std::vector<NodeId> unread;
@@ -78,15 +98,18 @@ Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& 
       // One may be enough, and the disk of the next may hang.
       if (auto adopted = AdoptLog(name, place.replicas.size(), copies, 0s)) return adopted;
     }
-    auto adopted = AdoptLog(name, place.replicas.size(), copies, After(0s) - start);
+    if (AwaitsOnlyAReturn(*peers.view(), errand, unread) && !Passed(start + kPatienceWithStoppedNodes))
+      last_seen_down = After(0s);
+    auto adopted = AdoptLog(name, place.replicas.size(), copies, After(0s) - last_seen_down);
     if (adopted) return adopted;
+    if (!unread.empty()) hooks.say_wait(DescribeWait(unread));
     if (adopted.error().kind == ErrorKind::kAbort) {
       // This node may be the one that is cut off, so the run is worth handing over.
       for (const NodeId node : unread) {
         if (!peers.view()->live.contains(node)) continue;
         return Fail(ErrorKind::kUnavailable, "its lead cannot read the input log from {}", ToString(node));
       }
-      if (Passed(start + kPatienceWithHungDisks) || !AnyAnswers(errand, unread)) return adopted;
+      if (Passed(last_seen_down + kPatienceWithHungDisks) || !AnyAnswers(errand, unread)) return adopted;
     }
     replicas = peers.view()->LiveFirst(NodesOf(place.replicas));
   } while (Sleep(kRetryPause, stop));
@@ -115,7 +138,7 @@ LeadLog::LeadLog(Peers& peers, const RunEntry& entry, std::vector<LogAppend> ado
 Result<std::unique_ptr<LeadLog>> LeadLog::Open(const Catalog& catalog, const RunEntry& entry, Hooks hooks,
                                                const std::stop_token& stop) {
   std::vector<LogAppend> adopted;
-  if (entry.log) adopted = TRY(Recover(catalog.peers, entry.id, *entry.log, stop));
+  if (entry.log) adopted = TRY(Recover(catalog.peers, entry.id, *entry.log, hooks, stop));
   if (adopted.size() < entry.shown_appends) {
     return Fail(ErrorKind::kAbort,
                 "every copy of the run's input log is cut short, so it could not repeat the text that it has shown; "

@@ -19,6 +19,7 @@ class LeadLog {
     std::function<Result<>(const LogPlace&)> name;            // See LogWriter::Name.
     std::function<Result<>(LogWriter::Position)> note_shown;  // Raises RunEntry::shown_appends in etcd.
     std::function<void(const Error&)> abort;
+    std::function<void(std::string)> say_wait;  // What Open is waiting for, once that has taken some seconds.
   };
 
   // Seals and adopts what earlier leads left.

@@ -202,12 +202,12 @@ void PeerService::Serve(SampleWorld request, Respond<SampleWorld> respond) {
 
 void PeerService::Serve(ShowRun request, Respond<ShowRun> respond) {
   RespondFrom(writes_, std::move(respond),
-              [this, run = request.run]() -> Result<RunRecord> { return TRY(ComputationOf(run))->Show(); });
+              [this, run = request.run]() -> Result<RunRecord> { return TRY(leads_.Find(run))->Show(); });
 }
 
 void PeerService::Serve(ObserveRun request, Respond<ObserveRun> respond) {
   RespondFrom(reads_, std::move(respond),
-              [this, run = request.run]() -> Result<Activity> { return TRY(ComputationOf(run))->run().Observe(); });
+              [this, run = request.run]() -> Result<Activity> { return TRY(leads_.Find(run))->Observe(); });
 }
 
 void PeerService::Serve(WatchRun request, Respond<WatchRun> respond) {

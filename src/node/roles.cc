@@ -27,7 +27,7 @@ ClusterView ViewOf(const ClusterConfig& cluster, const etcd::LiveNodes& register
   for (const NodeId node : cluster.NodesIn(NodeState::kRemoved)) view.removed.insert(node);
   for (const auto& [node, verdict] : verdicts) {
     if (verdict.standing == health::Standing::kSlow) view.slow.insert(node);
-    if (verdict.standing == health::Standing::kFailed) view.live.erase(node);
+    if (verdict.standing == health::Standing::kFailed && view.live.erase(node) > 0) view.failed.insert(node);
   }
   return view;
 }

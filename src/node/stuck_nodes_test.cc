@@ -226,6 +226,80 @@ TEST(StuckNodes, AJobOutlastsAHangOfAllTheDisksThatHoldItsLog) {
   });
 }
 
+// Each hangs at its own moment, so that leads come and go. One disk hangs for good.
+TEST(StuckNodes, AJobOutlastsHangsOfFourDisksOfFive) {
+  CheckScenario(12, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.NewClient();
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    std::vector<NodeId> spared = cluster.config().AllNodes();
+    const std::uint64_t lasting = cluster.Below(4);
+    for (std::uint64_t hang = 0; hang < 4; ++hang) {
+      cluster.RunFor(cluster.dice().Below(cluster.dice().OneIn(3) ? 6000ms : 300ms));
+      const auto lead = std::ranges::find(spared, scenario.EntryOf(client).lead.node);
+      const auto victim =
+          lead != spared.end() && cluster.dice().OneIn(2) ? lead : spared.begin() + cluster.Below(spared.size());
+      const Duration time = hang == lasting ? kForever : cluster.dice().Below(60s);
+      cluster.Afflict(*victim,
+                      {.until = cluster.now() + time, .delay = kForever, .everywhere = cluster.dice().OneIn(2)});
+      spared.erase(victim);
+    }
+    cluster.RunFor(60s);
+    scenario.Finish("it ends", [&] {
+      if (!client.Wait().acknowledged()) cluster.Breach("it was aborted");
+    });
+  });
+}
+
+// `ls` asks the holders of each run that is just ending, one run at a time.
+TEST(StuckNodes, RunsAreListedSoonThoughManyAreEndingOnADiskThatHangs) {
+  CheckScenario(3, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    std::deque<ModelClient> clients;
+    while (clients.size() < 60) {
+      ModelClient& client = clients.emplace_back(cluster, schedule::testing::FlatProgram(1, 1));
+      cluster.threads().Start(cluster.client_host(), [&client] { client.Submit(); });
+    }
+    const auto is_ending = [](const auto& run) { return run.second.stage == RunStage::kRecorded; };
+    scenario.Await("one is ending", [&] { return std::ranges::any_of(cluster.entries(), is_ending); });
+    cluster.Afflict(NodeId{0}, {.until = kForever, .delay = kForever, .everywhere = true});
+    const Time hung = cluster.now();
+    scenario.Finish("they are listed", [&] {
+      while (!DecodeReply<ListRuns::Reply>(
+          cluster.Ask(NodeId{1}, EncodeRequest(UserRequest(ListRuns()))).value_or(Bytes()))) {
+        cluster.threads().Sleep(200ms);
+      }
+    });
+    if (cluster.now() - hung > 20s) cluster.Breach("`ls` was slow");
+  });
+}
+
+// Returns the replica of the job's log that stays down for that long, while the others restart at once.
+NodeId CutPowerUnderLog(SimulatedCluster& cluster, Scenario& scenario, ModelClient& client, Duration longest) {
+  const NodeId lead = StartLongJob(cluster, scenario, client);
+  scenario.Await("it has a log", [&] { return scenario.EntryOf(client).log.has_value(); });
+  const std::vector<NodeId> replicas = NodesOf(scenario.EntryOf(client).log->replicas);
+  for (const NodeId node : replicas) cluster.Crash(node, node == replicas.back() ? longest : 1s);
+  if (std::ranges::count(replicas, lead) == 0) cluster.Crash(lead, 1s);
+  return replicas.back();
+}
+
+TEST(StuckNodes, AJobWaitsForTheLastReplicaOfItsLogToStartAgain) {
+  CheckScenario(3, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, WithLoggedCalls(schedule::testing::FlatProgram(60, 3000)));
+    CutPowerUnderLog(cluster, scenario, client, 10min);
+    cluster.RunFor(10min);
+    scenario.Await("it is acknowledged", [&] { return IsAnswer(scenario.EntryOf(client).status); });
+  });
+}
+
+TEST(StuckNodes, AJobDoesNotWaitForEverForAReplicaOfItsLog) {
+  CheckScenario(1, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, WithLoggedCalls(schedule::testing::FlatProgram(60, 3000)));
+    CutPowerUnderLog(cluster, scenario, client, 10h);
+    cluster.RunFor(1h);
+    scenario.Await("it is aborted", [&] { return scenario.EntryOf(client).status == RunStatus::kAborted; });
+  });
+}
+
 TEST(StuckNodes, ALateFirstWriteOfALogMakesNoCopyOnADiskThatHasBeenEmptiedSince) {
   CheckScenario(2, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
     scenario.SaveRun();

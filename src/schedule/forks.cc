@@ -26,8 +26,10 @@ constexpr Duration kFirstRetryPause = 25ms;
 
 // What a result costs while it waits for its join. A small one's bytes are the least of that: it has a path, the node
 // of a map and two shared pointers, and the parent unpacks it to look ahead.
+constexpr std::uint64_t kBytesBesideAnswer = 512;
+constexpr std::uint64_t kLoansAlwaysAllowed = 4096;
+
 std::uint64_t SizeOf(const Ending& ending) {
-  constexpr std::uint64_t kBytesBesideAnswer = 512;
   const Answer* answer = std::get_if<Answer>(&ending);
   return sizeof(Ending) + (answer != nullptr ? kBytesBesideAnswer + answer->bytes->size() : 0);
 }
@@ -92,6 +94,13 @@ void Forks::Release(const TaskId& parent) {
     it->second.held = false;
     UpdateBacklog(it->second);
   }
+}
+
+// On a thousand nodes, half of a fork may be on loan at once. Any one child may be late, and all the rest pile up.
+bool Forks::MayLendToOthers() const {
+  const std::uint64_t most_bytes = link_.options().result_bytes;
+  return ready_bytes_ <= most_bytes &&
+         loans_.size() < std::max(most_bytes / kBytesBesideAnswer / 2, kLoansAlwaysAllowed);
 }
 
 std::vector<TaskId> Forks::Close(const TaskId& parent, std::uint32_t first, std::uint32_t last) {

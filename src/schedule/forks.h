@@ -102,6 +102,8 @@ class Forks {
   void ShowLoans(TimelineBuilder& timeline) const;
 
   bool empty() const { return open_.empty() && loans_.empty(); }
+  // Whether there is room for the results of more children than are ready or lent already.
+  bool MayLendToOthers() const;
   std::uint64_t ready_bytes() const { return ready_bytes_; }
 
  private:

@@ -17,6 +17,11 @@ inline constexpr std::string_view kOutOfAttempts = "could not be run in";
 
 inline bool IsOutOfAttempts(const Error& error) { return error.message.contains(kOutOfAttempts); }
 
+// The root has no backup, so it is the run that moves. That is never a reason to abort it.
+inline constexpr std::string_view kRootCrawls = "its root gets only a small share of a processor on its lead";
+
+inline bool IsRootCrawling(const Error& error) { return error.message == kRootCrawls; }
+
 inline bool IsLeadOutOfReach(const Error& error) { return error.message.contains(kLeadOutOfReach); }
 
 }  // namespace tine::schedule

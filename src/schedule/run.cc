@@ -10,6 +10,11 @@ constexpr Duration kBetweenLooksForStall = std::chrono::seconds(1);
 // Longer than any timeout or pause by which the run would recover by itself.
 constexpr std::chrono::seconds kLongestStall{90};
 constexpr std::uint32_t kMostStalls = 3;
+// One look at a sandbox covers 8 s, and holds for the next 8 s. So more than this takes two.
+constexpr Duration kTimeToNoticeCrawling = std::chrono::seconds(8);
+constexpr Duration kLongestGapInCrawling = std::chrono::seconds(1);
+// Every host may be overloaded, and then moving only wastes the root's work.
+constexpr Epoch kLastEpochToMoveRoot{3};
 
 }  // namespace
 
@@ -30,6 +35,12 @@ void Run::Adopt(const RunTicket& ticket) {
   if (link_.abort() && IsOutOfAttempts(*link_.abort())) link_.ForgetAbort();
   tasks_.ForgetFailures();
   crew_.OnNewEpoch();
+}
+
+void Run::Lead() {
+  leading_ = true;
+  leading_since_ = root_seen_crawling_ = link_.now();
+  root_crawled_ = {};
 }
 
 void Run::Resign(Error reason) {
@@ -77,6 +88,25 @@ void Run::Tick() {
   tasks_.Tick();
   fetches_.Tick();
   crew_.Tick(tasks_.working());
+}
+
+void Run::OnCrawling(const TaskId& task) {
+  // What was seen of one that now waits may be hours old.
+  if (tasks_.FindClaim(task)->phase != Claim::Phase::kRunning) return;
+  link_.NoteCrawling();
+  if (!task.is_root() || !leading_) return;
+  const Duration gap = link_.now() - std::exchange(root_seen_crawling_, link_.now());
+  if (gap < kLongestGapInCrawling) root_crawled_ += gap;
+  if (!IsRootWorthMoving()) return;
+  link_.Emit(RootEnded{link_.run(), ticket().epoch, Error{ErrorKind::kUnavailable, std::string(kRootCrawls)}});
+  tasks_.StopRoot();
+}
+
+// The next lead runs the root from its start. So this one first loses as much time as that could.
+bool Run::IsRootWorthMoving() const {
+  return root_crawled_ > kTimeToNoticeCrawling + kLongestGapInCrawling &&
+         2 * (root_crawled_ + kTimeToNoticeCrawling) > link_.now() - leading_since_ &&
+         ticket().epoch <= kLastEpochToMoveRoot && !link_.peers().Trusted().empty();
 }
 
 // The first telling may have been lost.

@@ -16,7 +16,7 @@ class Run {
   // Moves to the ticket's epoch if that is later, which fences this node if it was leading.
   void Adopt(const RunTicket& ticket);
 
-  void Lead() { leading_ = true; }
+  void Lead();
   void Resign(Error reason);
   bool leading() const { return leading_; }
   // Stops every attempt. A lead also tells the crew to.
@@ -24,6 +24,7 @@ class Run {
 
   void OnMessage(NodeId from, const Message& message);
   void Tick();
+  void OnCrawling(const TaskId& task);
   // It has work in hand, and so needs frequent ticks.
   bool busy() const { return tasks_.working() || tasks_.invited() || !fetches_.empty(); }
   // There is no reason left to keep it.
@@ -46,6 +47,7 @@ class Run {
   // from what they remember; and if that keeps happening it is aborted.
   void WatchForStall();
   void StartAgain();
+  bool IsRootWorthMoving() const;
 
   void On(NodeId from, const Report& report);
   void On(NodeId from, const Pulse& pulse);
@@ -60,6 +62,9 @@ class Run {
   Tasks tasks_{link_, crew_, fetches_};
   Directory directory_{link_, tasks_, fetches_};
   bool leading_ = false;
+  Time leading_since_{};
+  Duration root_crawled_{};  // Since then, not counting the time that it took to notice.
+  Time root_seen_crawling_{};
   std::map<NodeId, std::uint64_t> replaced_leads_;  // With the serial of the first attempt that knew better.
   Time replaced_leads_told_{};
   Time looked_for_stall_{};

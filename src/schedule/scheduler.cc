@@ -202,7 +202,7 @@ void Scheduler::BeginAwaitingClient(const AttemptId& id) {
 }
 
 void Scheduler::OnCrawling(const AttemptId& id) {
-  if (IsUnderWay(id)) Find(id.run)->link().NoteCrawling();
+  if (IsUnderWay(id)) Find(id.run)->OnCrawling(id.task);
 }
 
 void Scheduler::FailAttempt(const AttemptId& id, Error error) {

@@ -477,6 +477,59 @@ TEST_F(Lead, BacksUpItsOwnLongChildIfItCrawlsAndStopsItWithItsFork) {
   EXPECT_EQ(Take<StopAttempt>().at(0).serial, own.serial);
 }
 
+TEST_F(Lead, LendsNoMoreChildrenAtOnceThanItHasRoomForTheResultsOf) {
+  Fork(1'000'000);
+  std::size_t lent = 0;
+  for (std::uint32_t node = 1; node <= 1000; ++node) {
+    Take<Send>();
+    scheduler_.OnMessage(NodeId{node}, {kRun, kEpoch, Pull{200}});
+    const Message reply = Take<Send>().at(0).message;
+    if (const auto* lease = std::get_if<Lease>(&reply.body)) lent += lease->children.size();
+  }
+  EXPECT_GT(lent, 10'000);
+  EXPECT_LT(lent * 512, Options().result_bytes);
+}
+
+// As when the last lead's root had lent it to this node. The attempt here may be waiting for the borrower's children.
+TEST_F(Lead, TellsTheBorrowerOfAChildThatItIsCriticalThoughAnotherAttemptRunsHere) {
+  Fork(1);
+  ASSERT_THAT(PullFor(kWorker), ElementsAre(0));
+  Await(0, 1);
+  scheduler_.OnMessage(kOtherWorker, {kRun, kEpoch, Lease{fork_, {{0}}}});
+  ASSERT_EQ(Take<StartAttempt>().size(), 1);
+  Take<Send>();
+  scheduler_.OnMessage(kWorker, {kRun, kEpoch, Report{.holding = {fork_->ChildId(0)}}});
+  EXPECT_THAT(std::get<Receipt>(Take<Send>().at(0).message.body).critical, ElementsAre(fork_->ChildId(0)));
+}
+
+class CrawlingLead : public Lead {
+ protected:
+  // Returns whether it has given up the root.
+  bool Crawl(Duration time) {
+    for (const Time end = now_ + time; now_ < end; Pass(250ms)) scheduler_.OnCrawling(root_);
+    return std::ranges::any_of(Take<RootEnded>(),
+                               [](const RootEnded& ended) { return IsRootCrawling(std::get<Error>(ended.ending)); });
+  }
+};
+
+TEST_F(CrawlingLead, GivesUpItsRootOnceItHasLostAsMuchTimeAsThatCouldCost) {
+  scheduler_.SetPeers({kWorker});
+  Pass(100s);
+  EXPECT_FALSE(Crawl(70s));
+  EXPECT_TRUE(Crawl(30s));
+}
+
+TEST_F(CrawlingLead, KeepsItsRootIfItIsAlone) { EXPECT_FALSE(Crawl(100s)); }
+
+TEST_F(CrawlingLead, IsNotJudgedByARootThatHasSinceBegunToWait) {
+  scheduler_.SetPeers({kWorker});
+  Fork(1);
+  Await(0, 1);
+  Take<StartAttempt>();
+  EXPECT_FALSE(Crawl(60s));
+  EXPECT_THAT(PullFor(kWorker), IsEmpty());
+}
+
 TEST_F(Lead, StartsARunThatStandsStillAgainAndInTheEndSaysWhatItWaitedFor) {
   for (std::uint32_t stalls = 1; stalls <= 3; ++stalls) {
     scheduler_.SetFetching(root_, true);

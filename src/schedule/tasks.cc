@@ -167,7 +167,7 @@ void Tasks::On(NodeId from, const Keep& keep) {
 
 void Tasks::On(NodeId from, const Pull& pull) {
   std::optional<Forks::Lent> lent;
-  if (forks_.ready_bytes() <= link_.options().result_bytes) {
+  if (forks_.MayLendToOthers()) {
     lent = forks_.LendShallowest(from, pull.slots, recruiter_.accepted() + 1);
   }
   if (const std::vector<TaskId> kept = lent ? std::vector<TaskId>() : InNeedOfBackups(); !kept.empty()) {
@@ -281,7 +281,7 @@ void Tasks::Tick() {
   spares_.Tick();
   offers_.Tick();
   if (!crew_.enlisted()) offers_.LapseUnlessRenewed();
-  const bool can_lend = forks_.ready_bytes() <= link_.options().result_bytes;
+  const bool can_lend = forks_.MayLendToOthers();
   if (can_lend) recruiter_.Summon(forks_.Hosts());
   recruiter_.Tick((can_lend ? forks_.Backlog() : 0) + InNeedOfBackups().size(), forks_.BacklogTime());
 }
@@ -318,8 +318,8 @@ bool Tasks::HasAttemptBefore(std::uint64_t serial) const {
       claims_.all(), [&](const auto& entry) { return entry.second.serial != 0 && entry.second.serial < serial; });
 }
 
-bool Tasks::IsLeftToBackup(const TaskId& task) const {
-  const Forks::Loan* loan = backed_up_.contains(task) ? forks_.FindLoan(task) : nullptr;
+bool Tasks::IsLentToAnother(const TaskId& task) const {
+  const Forks::Loan* loan = forks_.FindLoan(task);
   return loan != nullptr && loan->node != link_.self();
 }
 
@@ -331,7 +331,7 @@ std::vector<TaskId> Tasks::CriticalEnds() const {
     while (claim != nullptr && claim->phase == Phase::kAwaiting) {
       const auto& [parent, last] = claims_.LastAwaiting(task);
       task = parent.Child(last.join.first_child + last.join.index);
-      claim = forks_.IsPending(task) || IsLeftToBackup(task) ? nullptr : FindClaim(task);
+      claim = forks_.IsPending(task) || IsLentToAnother(task) ? nullptr : FindClaim(task);
     }
     if (claim == nullptr || claim->phase == Phase::kQueued) ends.push_back(std::move(task));
   }
@@ -340,7 +340,8 @@ std::vector<TaskId> Tasks::CriticalEnds() const {
 
 std::optional<TaskId> Tasks::CriticalUnstarted() const {
   for (TaskId& task : CriticalEnds()) {
-    if ((FindClaim(task) != nullptr && !IsLeftToBackup(task)) || forks_.IsPending(task)) return std::move(task);
+    const Claim* claim = FindClaim(task);
+    if ((claim != nullptr && claim->phase == Phase::kQueued) || forks_.IsPending(task)) return std::move(task);
   }
   return std::nullopt;
 }

@@ -110,7 +110,7 @@ class Tasks {
   // The children that this node has lent to itself and is running, if it crawls. Each attempt gets one backup.
   std::vector<TaskId> InNeedOfBackups() const;
   // Those who want a task's blobs are sent where its loan is, so that attempt is the critical one, and not this node's.
-  bool IsLeftToBackup(const TaskId& task) const;
+  bool IsLentToAnother(const TaskId& task) const;
   void CloseForks(const TaskId& parent, std::uint32_t first, std::uint32_t last);
 
   Link& link_;

@@ -107,6 +107,11 @@ void ModelClient::Stop(bool remove) {
   });
 }
 
+bool ModelClient::SaysThatItWaitsForItsLog(NodeId lead) {
+  const Result<Activity> activity = Ask(lead, ObserveRun{run_});
+  return activity && activity->waiting_for.contains("input log");
+}
+
 void ModelClient::Purge() {
   may_be_purged_ = true;
   Administer(PurgeRuns{{SeenRun{run_}}});

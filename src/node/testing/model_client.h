@@ -42,6 +42,8 @@ class ModelClient : private Courier {
 
   RunId run() const { return run_; }
 
+  bool SaysThatItWaitsForItsLog(NodeId lead);
+
  private:
   std::unique_ptr<Courier> Clone() const override { return std::unique_ptr<Courier>(new ModelClient(*this)); }
   std::vector<Bytes> Exchange(std::span<const NodeId> nodes, PeerRequest request) override;

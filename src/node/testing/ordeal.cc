@@ -66,9 +66,28 @@ class Ordeal {
   }
 
  private:
-  void Demand(const std::function<bool()>& condition, const std::function<std::string()>& complaint) {
+  bool Reaches(const std::function<bool()>& condition) {
     const Duration limit = std::max(injector_.calm_at() - cluster_.now(), Duration()) * !faults_.empty() + kPatience;
-    if (!cluster_.RunUntil([&] { return cluster_.breach() || condition(); }, limit)) cluster_.Breach(complaint());
+    return cluster_.RunUntil([&] { return cluster_.breach() || condition(); }, limit);
+  }
+
+  void Demand(const std::function<bool()>& condition, const std::function<std::string()>& complaint) {
+    if (!Reaches(condition)) cluster_.Breach(complaint());
+  }
+
+  // Such a job would wait an hour for a node that stays away, and only then be aborted. Returns whether there was any.
+  bool CancelJobsThatWaitForALog() {
+    const auto found = std::make_shared<bool>();
+    for (ModelClient& client : clients_) {
+      const auto entry = cluster_.entries().find(client.run());
+      if (entry == cluster_.entries().end() || !injector_.may_abort()) continue;
+      cluster_.threads().Start(cluster_.client_host(), [&client, found, lead = entry->second.lead.node] {
+        if (!client.SaysThatItWaitsForItsLog(lead)) return;
+        *found = true;
+        client.Stop(/*remove=*/false);
+      });
+    }
+    return cluster_.RunUntil([&] { return *found; }, 30s);
   }
 
   void InjectFaults() {
@@ -85,14 +104,15 @@ class Ordeal {
   }
 
   void AwaitClients() {
-    Demand([&] { return busy_threads_ == 0; },
-           [&] {
-             const bool jobs_ended = std::ranges::all_of(
-                 cluster_.entries(), [](const auto& run) { return run.second.stage >= RunStage::kSettled; });
-             return administration_.is_changing() && jobs_ended
-                        ? "a change of the cluster never finished: " + administration_.obstacle()
-                        : "a job never finished:" + DescribeRuns();
-           });
+    const auto are_done = [&] { return busy_threads_ == 0; };
+    if (Reaches(are_done) || (CancelJobsThatWaitForALog() && Reaches(are_done))) return;
+    cluster_.Breach([&] {
+      const bool jobs_ended = std::ranges::all_of(
+          cluster_.entries(), [](const auto& run) { return run.second.stage >= RunStage::kSettled; });
+      return administration_.is_changing() && jobs_ended
+                 ? "a change of the cluster never finished: " + administration_.obstacle()
+                 : "a job never finished:" + DescribeRuns();
+    }());
   }
 
   void AwaitRepair() {
