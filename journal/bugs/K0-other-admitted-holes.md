@@ -1,6 +1,6 @@
 # K0: the other holes that had been admitted
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Showed:** testers collected 68 holes from this journal and the documents at 04c87ab. The table says where each one went. A page that it names has the present status, which may be open.
 
@@ -11,8 +11,6 @@
 **Test:** none of its own.
 
 **Cost:** none.
-
-**Known issue:** One lesser thing has no page or test of its own: a few stalls of about a minute were never traced.
 
 | | What | Now |
 |---|---|---|
@@ -74,7 +72,7 @@
 | K56 | One dead node stops a restarted cluster | A documented limit, and the price of [the rules](../stale-state.md). The cluster names the node |
 | K57 | A full disk is not freed | Its own page: [K57](K57-full-disk-is-not-freed.md) |
 | K58 | 1,000 nodes on one host need root | A documented limit: [performance.md](../../docs/performance.md) |
-| K59 | Stalls that were never traced | The aborted test is [H27](H27-flaky-tests.md). The stalls are open, not tried: no record of them is left |
+| K59 | Stalls that were never traced | The aborted test is [H27](H27-flaky-tests.md). The stalls have their own page: [K59](K59-stalls-that-were-never-traced.md) |
 | K60 | A node passes `--memory` | The peak is [H27](H27-flaky-tests.md), and the pipe [B6](B6-memory-outside-any-account.md). The window of a task that never faults has its own page: [K60](K60-window-of-a-task-that-takes-no-fault.md) |
 | K61 | Children pass `heap_bytes` together | A documented limit: [Memory](../../docs/limits.md#memory). The join throws |
 | K62 | An abort for a client that never left | The same as [B7](B7-client-that-never-left.md) |
