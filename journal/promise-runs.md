@@ -10,8 +10,13 @@ The family `remaking` was added later. These runs had `--faults 1 --memory 128M 
 |---|---|---|---|
 | 04c87ab | `remaking` | 75 | **Broken**: the job of `cut_off_lead_as_it_overwrites` hung, as in [H1](bugs/H1-replaced-lead-retires.md). The spill file's node was taken by that fault, so no bit flipped |
 | 04c87ab | The other three | 83 | **Broken**: the job of `rot_spill_file` hung, as in [H5](bugs/H5-damaged-spill-file.md) |
+| With the fixes up to K44's | `remaking` | 33 | All held. Each of the four faults found its moment; the slowest job took 79 s |
 
-The two faults that are aimed at H2 and H3 caught nothing in either run. None is aimed at H4, which needs another job that never ends.
+The two faults that are aimed at H2 and H3 caught nothing at 04c87ab. None is aimed at H4, which needs another job that never ends.
+
+**A separate attack**, whose scripts are not kept here, ran 192 jobs of 10 s or more on five or six nodes of 128 to 256 MiB, most at cb8a028. They mixed nested rounds, second tries, bulky text, clock readings and tables of up to 160 MiB.
+It had 444 faults, on one or two nodes at a time and half of them on the lead: kills, pauses, cuts, killed sandboxes and damaged spill files. No job hung, stood still or was aborted, but for seven that were cancelled, each within 3 s.
+184 were compared with a run on one node, and all had its answer. It found [NNA1](bugs/NNA1-export-loses-its-trail.md).
 
 ## Runs
 
