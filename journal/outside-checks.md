@@ -79,8 +79,13 @@ Most runs that were not acknowledged were cancelled, never fetched, or reference
 | 98980b9 | `--seed 8049 --nodes 4 --seconds 150 --faults restart_after_recover,paused_members_outlive_recover,admin,old_disk_after_recover --writers 2` | 5 | 36 of 59 | **Broke P68 P69** | [NC1](bugs/NC1-restart-after-recover.md), by its signs |
 | 98980b9 | `--seed 8050 --nodes 5 --seconds 120 --faults dry,power --real-disks --writers 2` | 13 | 132 of 169 | Held (58 checks) |  |
 | 98980b9 | `--seed 8051 --nodes 3 --seconds 130 --faults site,two_old_disks --site-etcd 3 --writers 2` | 12 | 71 of 108 | Held (59 checks) |  |
+| 98980b9 | `--seed 8052 --nodes 9 --seconds 120 --faults stale,severe --writers 2` | 2 | 3 of 10 | **Broke P68 P69** | [NC1](bugs/NC1-restart-after-recover.md), by its signs |
+| 5c6837c | `--seed 8053 --nodes 5 --seconds 110 --faults brief,leads,engine,disks --nested --memory 128M --writers 3` | 15 | 115 of 162 | Held (57 checks) |  |
+| 5c6837c | `--seed 8054 --nodes 3 --seconds 110 --faults stale,old_disks_and_lagging_member --writers 2` | 8 | 20 of 39 | Held (51 checks) |  |
+| 5c6837c | `--seed 8055 --nodes 5 --seconds 60 --faults restart_after_recover,paused_members_outlive_recover --writers 2` | 7 | 22 of 39 | Held (52 checks) | The fault of NC1, after its fix |
+| 5c6837c | `--seed 8056 --nodes 5 --seconds 60 --faults dry --real-disks --writers 2` | 6 | 55 of 78 | Held (53 checks) | The fault of NNB2, after its fix |
 
-That is 46 records, 53,331 commands, 3,574 acknowledged runs and 594 faults.
+That is 51 records, 57,258 commands, 3,789 acknowledged runs and 632 faults.
 
 Besides:
 
