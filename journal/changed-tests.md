@@ -354,3 +354,10 @@ it has since been made to demand the successor. `test_a_long_task_on_a_lead_that
 | `test_a_job_goes_on_from_two_restarted_replicas_of_its_input_log`, which was expected to fail | Replaced by `test_a_job_says_which_replica_of_its_input_log_it_waits_for` and two scenarios. The third replica returns, after ten minutes in one | It demanded what `TwoOldCopiesOfALogDoNotVouchForEachOther` forbids: a lead cannot tell the two cases apart. See K55 |
 | The simulator's ordeals | A job that has not ended in 300 s, and says that it waits for its input log, is cancelled, and must end in 300 s more | Only where its log can have been lost, in which case an abort was allowed already |
 | `make promises` | Six more faults in 300, of the family `remaking` | The drawn faults and the jobs are as they were. The other faults of no weight have other numbers, and so draw other victims |
+
+## A full disk that did not stay full
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `test_a_full_disk_is_no_reason_to_give_up_a_log` | While it waits for three failures, it fills the disk again, and writes again if etcd votes | Once in 32 tries etcd found room after its second failure, so the fault never came about. The demands and limits are the same |
+| `test_small_jobs_are_quick_after_recover_beside_a_lasting_cut` | Removed | It was expected to fail, with two seeds that no longer show anything. [NL3](bugs/NL3-jobs-wait-after-recover-beside-a-cut.md) is dismissed |

@@ -70,13 +70,6 @@ def test_a_large_run_can_be_removed_from_a_full_disk(tine, compile_program):
     assert done.returncode == 0, done.stderr
 
 
-@pytest.mark.xfail(reason="NL3: jobs wait while the seats of the members that are cut off move", strict=False)
-@pytest.mark.parametrize("seed", [52700055, 52701176])
-def test_small_jobs_are_quick_after_recover_beside_a_lasting_cut(seed):
-    command = BUILD / "src/node/node_test", "--gtest_filter=WholeNodes.KeepThemUnderUncleanFaults"
-    subprocess.run(command, env=os.environ | {"TINE_FIRST_SEED": str(seed), "TINE_SEEDS": "1"}, check=True)
-
-
 @pytest.mark.xfail(reason="K45: while one of three seats moves, etcd has two voters", strict=True)
 def test_a_disk_that_is_lost_while_a_seat_moves_leaves_a_quorum():
     subprocess.run([BUILD / "src/node/node_test", "--gtest_also_run_disabled_tests", "--gtest_filter=*WhileOneOfThreeSeatsMoves*"], check=True)

@@ -119,9 +119,15 @@ def test_a_full_disk_is_no_reason_to_give_up_a_log(small_disks):
     members = Members(small_disks)
     node = small_disks.node(members.last["node"])
     filler = fill(Path(f"/proc/{node['pid']}/root{node['data_dir']}"))
-    for _ in range(8):
-        members.ask(members.witness["client"], "/v3/kv/put", {"key": "AAAA", "value": "A" * 1_000_000})
-    wait_until(lambda: members.log_since(members.VOTES).count("etcd has ended") >= 3, "etcd fails three times running")
+
+    def has_failed_three_times():
+        fill(filler.parent)  # etcd and the vault give up space that they had reserved, and then etcd votes again.
+        failures = members.log_since(members.VOTES).count("etcd has ended")
+        for _ in range(8 if failures == 0 else 0):
+            members.ask(members.witness["client"], "/v3/kv/put", {"key": "AAAA", "value": "A" * 1_000_000})
+        return failures >= 3
+
+    wait_until(has_failed_three_times, "etcd fails three times running")
     filler.unlink()
     wait_until(lambda: members.VOTES in members.log_since("etcd has ended"), "it votes again")
     assert "giving up" not in small_disks.node_logs()

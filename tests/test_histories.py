@@ -290,7 +290,7 @@ def test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next(start_clus
         assert failed.code != 0 and "nobody" in failed.stderr, failed
         shutil.rmtree(in_the_way.parent)
         wait_until(lambda: saved.exists() and "generation" in saved.read_text(), "n3 has the change")
-        cluster.kill("n3")
+        send(signal.SIGKILL, "n3")  # `status` would bring the folder up to date.
         for node_id in "n0", "n1", "n2":
             shutil.copy(cluster.dir / "cluster.toml", cluster.dir / "nodes" / node_id)
         site.restore()

@@ -1,15 +1,13 @@
 # NL3: after `recover` beside a lasting cut, new jobs wait for over half a minute
 
-**Status:** open, not tried
+**Status:** dismissed
 
 **Showed:** of 3,000 fresh unclean seeds from 52700000, at 169d3c4, two failed: 52700055 and 52701176, "a small job was slow". So did 41000001 of 600, earlier. Nothing was lost or denied.
 
-**Cause:** in both traces, members are cut off for good, etcd waits for them, and the administrator uses `recover` and drains them. Seats then take over 20 s to move. We take it that jobs are refused meanwhile by the rules of [L7](L7-recover-undone.md) and [NY3](NY3-jobs-beside-the-old-members.md); the refusals themselves were not traced.
+**Cause:** after `recover`, jobs wait until the members that are cut off have been removed, as the documents say ([L7](L7-recover-undone.md)). The removal was slow only because the simulator's administrator sends each request to a node at random. One that is cut off from etcd takes 4.5 s to refuse, and both seeds drew such a node again and again. The shipped command passes over nodes that are not ready.
 
-**Fix:** none yet.
+**Fix:** none in Tine. At cb8a028, with that administrator made to ask a ready node after `recover`, both seeds pass, and the removal takes 2 s and 6 s. That change was not kept, since it reshuffles every seed. So a fresh sweep may still report such a seed, about once in 1,500.
 
-**Test:** `tests/test_admitted_holes.py::test_small_jobs_are_quick_after_recover_beside_a_lasting_cut`, which is expected to fail. Any change reshuffles a seed, so its passing would show nothing.
+**Test:** none. The two seeds have been reshuffled, and pass.
 
 **Cost:** none.
-
-**Known issue:** After `tine cluster recover` while members of etcd are still cut off, new jobs can be held up for a minute or so, until other nodes have taken their seats. Try again then.

@@ -55,9 +55,10 @@ Result<Census> CensusTaker::Report(const ClusterConfig& cluster) {
     if (!member.MayServeOtherThan(eras_.cluster())) latest.HearMemberOf(self, member.earlier_log_lacked_two_voters);
   }));
   const etcd::Era era = census.era;
-  // In a first era nobody has overruled the witnesses, so a proof says as much.
-  const bool is_shared = (census.unheard.empty() || eras_.is_first_era()) && proved_.Check() && eras_.era() == era;
-  if (const Result<> saved = catalog_.census.SaveHome(is_shared); !saved) {
+  const bool is_shared = census.unheard.empty() && proved_.Check() && eras_.era() == era;
+  // A founder need not wait for that. Its census names no home until all the others have come too.
+  const bool is_founder = eras_.is_first_era() && std::ranges::count(census.unheard, self) > 0;
+  if (const Result<> saved = catalog_.census.SaveHome(is_shared || is_founder); !saved) {
     spdlog::debug("cannot save which etcd this is: {}", saved.error().message);
   }
   if (std::ranges::count(census.unheard, self) > 0) {
