@@ -189,6 +189,26 @@ TEST_F(RepairQueueTest, NorDoesAHolderOfARunThatHadFewerThanThree) {
   EXPECT_THAT(Finished(), ElementsAre(Pair(RunId{1}, SizeIs(3))));
 }
 
+// Two holders are slow, and there is only one node to take a place. Each of the two leaves one part, and keeps the
+// other.
+TEST_F(RepairQueueTest, AHolderThatIsToLeaveOnePartStillListsThreeForIt) {
+  view_.slow = {NodeId{2}, NodeId{3}};
+  Add(1, {4, 2, 3});
+  std::vector<Part>& parts = runs_[0].entry.parts;
+  parts.push_back({.file = FileNamed("input"), .holders = parts[0].holders});
+  std::swap(parts[1].holders[1], parts[1].holders[2]);
+  Plan();
+  Send(0);
+  ASSERT_THAT(sent_, SizeIs(4));
+  for (const RepairQueue::Message& message : sent_) {
+    const MendRuns::Run& run = message.request.runs.at(0);
+    for (const Part& part : run.entry.parts) EXPECT_THAT(part.holders, SizeIs(testing::Ge(kCopies)));
+    // It is not to fetch what it is about to give up.
+    if (message.holder == NodeId{3}) EXPECT_THAT(run.left_parts, ElementsAre(0));
+    if (message.holder == NodeId{2}) EXPECT_THAT(run.left_parts, ElementsAre(1));
+  }
+}
+
 TEST_F(RepairQueueTest, AReplyAboutAnEntryThatHasSinceChangedDoesNotCount) {
   Add(1, {2, 3, 4});
   Plan();

@@ -14,24 +14,22 @@ RunEntry NextVersion(RunEntry entry) {
   return entry;
 }
 
+bool Lists(const Part& part, NodeId node) { return std::ranges::count(part.holders, node, &Member::node) > 0; }
+
 // What `node` is to keep until etcd has the entry. It may show that to a client, and the other newcomers may never get
 // their copies. So they come last, as places to look, after those that they would relieve.
 std::vector<Member> HoldersSoFar(const Part& before, const Part& proposed, NodeId node) {
-  const auto lists = [](const Part& part, NodeId one) {
-    return std::ranges::count(part.holders, one, &Member::node) > 0;
-  };
   std::vector<Member> holders;
   std::vector<Member> newcomers;
   for (const Member& holder : proposed.holders) {
-    if (holder.node == node || lists(before, holder.node)) {
+    if (holder.node == node || Lists(before, holder.node)) {
       holders.push_back(holder);
     } else {
       newcomers.push_back({holder.node, kUnproven});
     }
   }
   for (const Member& leaver : before.holders) {
-    const bool stands_in = holders.size() < proposed.holders.size() && leaver.node != node;
-    if (stands_in && !lists(proposed, leaver.node)) holders.push_back(leaver);
+    if (holders.size() < proposed.holders.size() && !Lists(proposed, leaver.node)) holders.push_back(leaver);
   }
   // Among the first three they would be taken for copies.
   if (holders.size() >= kCopies) holders.insert(holders.end(), newcomers.begin(), newcomers.end());
@@ -63,10 +61,14 @@ MendRuns::Run RunRepair::Ask(NodeId node) {
   CHECK(Wants(node));
   asked_[node] = choices_;
   RunEntry entry = proposal_.entry();
-  for (std::size_t i = 0; i < entry.parts.size(); ++i) {
-    entry.parts[i].holders = HoldersSoFar(before_.entry.parts[i], entry.parts[i], node);
+  std::vector<std::uint32_t> left_parts = proposal_.left_parts();
+  for (std::uint32_t i = 0; i < entry.parts.size(); ++i) {
+    const Part& proposed = proposal_.entry().parts[i];
+    entry.parts[i].holders = HoldersSoFar(before_.entry.parts[i], proposed, node);
+    // It may stand in for its own successor, but is not to fetch or prove what it is about to give up.
+    if (Lists(entry.parts[i], node) && !Lists(proposed, node)) left_parts.push_back(i);
   }
-  return {std::move(entry), before_.entry.Holders(), proposal_.MayDecline(node), proposal_.left_parts(), credited_};
+  return {std::move(entry), before_.entry.Holders(), proposal_.MayDecline(node), std::move(left_parts), credited_};
 }
 
 void RunRepair::OnReply(NodeId node, const MendRuns::Outcome& outcome) {

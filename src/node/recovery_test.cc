@@ -935,6 +935,26 @@ TEST(Recovery, ASettledEntryNamesNoReplacementThatLacksItsCopy) {
   });
 }
 
+// Two holders are drained, and only one node can take a place. So each is to leave some parts, and to keep others.
+TEST(Recovery, AHolderThatARepairWouldRelieveStillCallsTheRunAcknowledged) {
+  CheckScenario(8, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    scenario.SaveRun();  // The first start needs every node.
+    cluster.Crash(NodeId{3}, 30s);
+    cluster.Crash(NodeId{4}, kForever);
+    const ModelClient& client = scenario.SaveRun();
+    const std::vector<NodeId> drained = {NodeId{1}, NodeId{2}};
+    scenario.Finish("two are drained", [&] { scenario.administrator().Drain(drained); });
+    scenario.Finish("a repair is tried", [&] {
+      for (const Time end = cluster.now() + 40s; cluster.now() < end; cluster.threads().Sleep(10ms)) {
+        for (const NodeId node : drained) {
+          const Result<Holdings::Held> held = cluster.roles(node)->holdings().Find(client.run());
+          if (held && !held->entry.acknowledged()) cluster.Breach(ToString(node) + " lists too few holders");
+        }
+      }
+    });
+  });
+}
+
 // So it does no harm to adopt its proposal, once the disks that had the winner's are lost.
 TEST(Recovery, AReplacedLeadProposedTheSameAnswerAsItsSuccessor) {
   CheckScenario(8, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
