@@ -123,18 +123,10 @@ class Mishaps(faults.Faults):
             self.hold()
             if self.rng.random() < 0.4:
                 self.stop(nodes)
-                for node in nodes:
-                    node.may_end = True
                 self.start(nodes)
                 self.hold(1, 3)
             for node in nodes:
                 node.set_link("disk-errors", "none")
-            time.sleep(1)
-            for node in nodes:
-                if node.may_end and node.process.poll() in (2, 4):  # It may refuse to start while its disk fails, but not crash.
-                    node.kill()
-                    node.start()
-                node.may_end = False
 
     # A site's etcd.
 
