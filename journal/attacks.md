@@ -75,6 +75,17 @@ None gave a second answer or destroyed a copy. Four took jobs beside an old hist
 
 Read and not staged: without etcd, a run is sought only on the 32 best ranked nodes, so in a cluster that has grown far beyond that it may give 4 though a holder is up. And `tine-slurm` forgets `cluster retain` with each allocation.
 
+## An attack on the fixes for captures, copies, readers and indices
+
+It found three wrong answers ([NNF1](bugs/NNF1-index-twice-under-only.md), [NNF2](bugs/NNF2-moved-handle-released-twice.md), [NNF3](bugs/NNF3-drained-reader.md)), and valid programs that now
+conflicted or failed ([NNF4](bugs/NNF4-free-wrote-neighbours.md), [NNF5](bugs/NNF5-guessed-releases-failed-valid-programs.md)). All were repeatable. These held:
+
+- Children that wait for an `xalloc` index, with text, files, reducers, inputs and clocks, in second tries, failing or unjoined (`spread/children_wait_for_stream_indices.cc`). Also in `replay` and `debug`, with and without a trail, and with nodes killed.
+- One index asked for from 200 forks down, which starts each task again just once; and 3,000 children that each ask. 200 kinds of facet: the classic locale is made before they are numbered.
+- `kHasWritten`, after 200 MB of unmarked changes that were undone, or all but one, with and without `--memory 64M`. The table of copied bytes is in the task's own memory, so nothing outside can reach it.
+
+Rule 4 still departs from its first wording, in which a free wrote one byte. A store to the very bytes that a sibling copied and freed now conflicts, even if that copy is never used. At `-O0`, any load in a function that frees counts as a copy.
+
 ## Still open
 
 [The list of bugs](bugs/README.md) has every one, with its status. Of those that these passes left, the lead that dropped large packets is [fixed](bugs/H12-large-packets.md). These are not:

@@ -361,3 +361,11 @@ it has since been made to demand the successor. `test_a_long_task_on_a_lead_that
 |---|---|---|
 | `test_a_full_disk_is_no_reason_to_give_up_a_log` | While it waits for three failures, it fills the disk again, and writes again if etcd votes | Once in 32 tries etcd found room after its second failure, so the fault never came about. The demands and limits are the same |
 | `test_small_jobs_are_quick_after_recover_beside_a_lasting_cut` | Removed | It was expected to fail, with two seeds that no longer show anything. [NL3](bugs/NL3-jobs-wait-after-recover-beside-a-cut.md) is dismissed |
+## Captures, copies and indices, by a second reader
+
+| Change | Verdict |
+|---|---|
+| `siblings_that_take_one_number_conflict` became `siblings_get_different_numbers` | The old test was wrong, since it demanded a conflict in bookkeeping. The new one is as strict for tasks that are merged. It demands nothing of an index under `only(...)`, where [NNF1](bugs/NNF1-index-twice-under-only.md) was. `index_under_only_is_no_ancestors` now does |
+| The reader of `reader_that_a_child_refilled_fails` keeps its count | Weaker as it stood: the old program's parent had read ahead, and nothing else demanded a failure there if the child's writes do not show ([NNF3](bugs/NNF3-drained-reader.md)). `reader_that_a_child_drained_fails` now does, and the old program fails again as it demanded |
+| Three expected failures in `test_open_holes.py`: W19's, NM1's and K68's | As strict. W19's old program is the case `fixed`, and NM1's is its first case but for the array's size and the header. K68's, in which no index is kept, is implied by the test in which all are. Each new mark is strict |
+| `test_children_may_walk_a_pointer_in_a_class_with_a_destructor` | Stricter: the same program is no longer expected to fail. A new test has the mark |

@@ -47,7 +47,7 @@ Two children that each did `out[i] = std::move(owned)` wrote no byte in common, 
 | **Each child lists the words that stopped pointing to their object. The parent fails at the second for one word** | Chosen. Only a child that changed its closure pays |
 
 We cannot see which pointers own. One that stays within its object is taken for an iterator, and so is one that the children all leave at the same
-inherited object. Any other counts, unless the compiler has shown that the closure's move only copies it and no destructor sees it ([K26](bugs/K26-walked-pointer.md)).
+inherited object. Any other counts, unless the compiler has shown that no destructor reads it, and the closure's move left it as it was ([K26](bugs/K26-walked-pointer.md)).
 A closure's memory is zeroed first, or a stale pointer in the unused part of a short string could count. A capture that owns something by a number is seen by its move constructor or assignment, or its `release()` ([W19](bugs/W19-writes-lost-in-silence.md)).
 
 ## The rest

@@ -102,9 +102,14 @@ def test_two_children_that_reset_a_capture_from_outside_fail(tine, compile_progr
     assert tine.run(compile_program(source)).result["status"] != "ok"
 
 
-@pytest.mark.xfail(reason="K26: a pointer in a class with a move of its own may be an owner", strict=True)
 def test_children_may_walk_a_pointer_in_a_class_with_a_destructor(tine, compile_program):
     assert tine.run(compile_program(CHANGES_A_CAPTURE.replace("CHANGE", "handle.at = places[i]"))).code == 0
+
+
+@pytest.mark.xfail(reason="K26: a destructor that the compiler cannot see may free any pointer in its object", strict=True)
+def test_children_may_walk_a_pointer_in_a_class_whose_destructor_is_elsewhere(tine, compile_program):
+    source = CHANGES_A_CAPTURE.replace("~Handle() {}", "~Handle();") + "[[gnu::weak]] Handle::~Handle() {}"
+    assert tine.run(compile_program(source.replace("CHANGE", "handle.at = places[i]"))).code == 0
 
 
 @pytest.mark.xfail(reason="K68: the table of keys is merged, since a child may keep its key", strict=True)

@@ -13,6 +13,6 @@
 
 **Test:** `tests/programs/bookkeeping/siblings_get_different_numbers.cc`, which fails at cb8a028. `tests/test_open_holes.py::test_children_that_each_keep_a_thread_key_do_not_conflict` is expected to fail.
 
-**Cost:** A child that calls `xalloc` waits for its turn to be joined, and may run again from its start, once for each doubling of the number that it has taken. One under `only(...)` does not.
+**Cost:** A child that calls `xalloc` waits for its turn to be joined, and may run again from its start, once for each doubling of the number that it has taken. One under `only(...)` does not. One that is never joined gets no index, so `debug` cannot take it past that call, and says that it needs more heap.
 
 **Known issue:** Two children that each call `pthread_key_create` and keep the key, or are the first to use a kind of facet from a prebuilt library, conflict even if they share nothing. Make the call once, before the fork.

@@ -11,7 +11,7 @@
 an inherited buffer, and reading on into that buffer fails the task.
 
 That also failed tasks that only share an array. A reader must keep its place somewhere, so the note is now dropped if marked code filled the array, and the child had written
-nothing else that it inherited when it reached the end of the file, or ended. It must also have forked no child.
+nothing else that it inherited when it reached the end of the file, or ended. It must also have forked no child, and no ancestor may have read ahead ([NNF3](NNF3-drained-reader.md)).
 
 No complete fix exists. Take `count = read(fd, array, size)` in a child, with both global, and then the same in its parent. If `count` is a result, rule 8 promises the parent
 the same bytes again. If it is a reader's, the parent has used those bytes up and needs the next. The calls and stores are the same, and only loads differ, which leave no trace. So two cases are left:
@@ -32,5 +32,5 @@ child that is the first to read an inherited `gzFile`, and does not close it, le
 
 **Known issue:** If a child advances an inherited reader that reads ahead through a `FILE` or a `gzFile` (a flex scanner, say), or is the first to fill its buffer,
 the parent's copy can skip or repeat data after the join. Fork with `only(...)`, or give the child a reader of its own. And if a child, and then its
-parent or a later child, each `read` 512 bytes or more from one inherited descriptor into one inherited array, and the first also changed other inherited memory, the second can fail though it is valid:
+parent or a later child, each `read` 512 bytes or more from one inherited descriptor into one inherited array, and the first also changed other inherited memory or followed such a read of its parent's, the second can fail though it is valid:
 seek between them, or use `pread`.

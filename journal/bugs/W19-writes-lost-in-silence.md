@@ -10,9 +10,9 @@ position in it was not.
 
 **Fix:** A `vector`, a `string` or `realloc` that moves to another block stores zeros over all of the old one, so any other task's
 store there conflicts. Any other free does so over the bytes that its task has copied out of the block (`guest/copied_bytes.h`). The runtime hears of those from
-`memcpy`, `memmove`, `strcpy` and the wide `wmemcpy` and `wmemmove`, and from the loops of a function that, after inlining, both fills a new block from the old and frees the old (`compiler/pass/copies.h`).
+`memcpy`, `memmove`, `strcpy`, `stpcpy`, `strncpy` and the wide `wmemcpy` and `wmemmove`, and from the loops of a function that, after inlining, both fills a new block from the old and frees the old (`compiler/pass/copies.h`).
 
-A capture counts as taken if a byte that its move resets was reset by a move, by `std::exchange` of a member with a constant, or by a member function that returns a
+A capture counts as taken if it was moved from. So does a member that its move resets and its destructor may read, if it was reset by `std::exchange` of a member with a constant, or by a member function that returns a
 member and stores only constants (`compiler/pass/captures.h`). Two children that take one fail their parent. `initstate`'s array is claimed like a stream
 ([W4](W4-stores-lost-where-a-stream-was.md)).
 
@@ -26,8 +26,8 @@ make the same stores and the same free. Likewise rule 3 lets every child change 
 `tests/test_open_holes.py::test_a_store_to_a_buffer_that_a_sibling_moved_through_calls_conflicts` and `::test_two_children_that_reset_a_capture_from_outside_fail` are expected to fail.
 
 **Cost:** Growing an inherited buffer also zeroes the old one, which counts a tick for each 4 KiB of its capacity, used or not: `shrink_to_fit` of 1 GiB takes 262,144, and so can pass a `max_ticks` that it did not.
-Freeing a block that was copied counts as many ticks again as the copy. Each `memcpy` from a block that other tasks can see looks in a table, which takes up to 1% of the memory that was copied from. Those loops and move functions make a call.
+Freeing a block that was copied counts as many ticks again as the copy. Each `memcpy` from a block that other tasks can see looks in a table, which takes up to a sixth of the memory that was copied from in pieces under 3 KiB. Those loops and move functions make a call.
 
-**Known issue:** If one child copies an array element by element through function calls, or in a prebuilt library, and then frees it, a
+**Known issue:** If one child copies an array element by element through function calls, in a prebuilt library or in children of its own, and then frees it, a
 sibling's stores to the old block are lost with no conflict. Give it its full size before the fork. Likewise, two children can
-both take a captured handle that holds no pointer, if they reset it by a plain store from outside its class. Move it, or give each child its own.
+both take a captured handle that holds no pointer, if they reset it by a plain store from outside its class. If even one child of a `fork_each` does so, or resets a captured `optional` of such a handle, the parent's closure releases it again. Move it, or give each child its own.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <ranges>
 #include <utility>
 
 #include "guest/exit.h"
@@ -58,11 +57,31 @@ bool Holds(const Fork& fork, Range object) {
   return offset < fork.closure_at_fork.size() && object.size() <= fork.closure_at_fork.size() - offset;
 }
 
-// A byte can say who owns something only if a move resets it.
-bool IsTaken(const Fork& fork, std::span<const char> closure, std::uint64_t offset) {
+bool MoveKept(const Fork& fork, std::uint64_t offset, std::uint64_t size_bytes) {
   const std::span<const char> moved_from = fork.closure_notes.moved_from;
-  const char was = fork.closure_at_fork[offset];
-  return closure[offset] != was && (offset >= moved_from.size() || moved_from[offset] != was);
+  return offset + size_bytes > moved_from.size() ||
+         std::memcmp(&moved_from[offset], &fork.closure_at_fork[offset], size_bytes) == 0;
+}
+
+bool IsUnread(const Fork& fork, Range member) {
+  const auto unread = std::ranges::upper_bound(fork.closure_notes.unread, member.begin, {}, &Range::end);
+  return unread != fork.closure_notes.unread.end() && unread->begin <= member.begin && member.end <= unread->end;
+}
+
+// A member can say who owns something only if a move resets it, and the destructor looks at it.
+bool MaySayWhoOwns(const Fork& fork, Range member) {
+  return !IsUnread(fork, member) && !MoveKept(fork, member.begin - fork.body.unmerged.address, member.size());
+}
+
+// Whether this task has shown the destructor a way to another capture, which the compiler knew nothing of.
+bool HasLinkedCaptures(const Fork& fork) {
+  for (std::size_t at = 0; at + sizeof(Address) <= fork.closure_at_fork.size(); at += sizeof(Address)) {
+    const Address place = fork.body.unmerged.address + at, is = WordAt(ClosureOf(fork), at);
+    if (is != WordAt(fork.closure_at_fork, at) && Holds(fork, {is, is + 1}) &&
+        !IsUnread(fork, {place, place + sizeof(Address)}))
+      return true;
+  }
+  return false;
 }
 
 // Those of this task's own closure that it has not put back.
@@ -73,8 +92,7 @@ PrivateVector<Release> TakenCaptures() {
   for (const auto [begin, end] : *task.moved_captures) {
     if (!Holds(fork, {begin, end})) continue;
     const std::uint64_t offset = begin - fork.body.unmerged.address;
-    if (std::ranges::any_of(std::views::iota(offset, offset + (end - begin)),
-                            [&](std::uint64_t at) { return IsTaken(fork, ClosureOf(fork), at); }))
+    if (std::memcmp(&fork.closure_at_fork[offset], &ClosureOf(fork)[offset], end - begin) != 0)
       taken.push_back({offset, 0, end - begin});
   }
   return taken;
@@ -98,17 +116,24 @@ PrivateVector<Range> MovedCaptures() {
   return captures;
 }
 
-// These three are called by the code that compiler/pass/library_reports.h and captures.h add.
+// These four are called by the code that compiler/pass/library_reports.h and captures.h add.
 extern "C" void __tine_moved_from(Address object, std::uint64_t size_bytes) {
   NoteMovedFrom({object, object + size_bytes});
+}
+
+extern "C" void __tine_released(Address begin, std::uint64_t size_bytes) {
+  const Range member = {begin, begin + size_bytes};
+  for (const Fork* fork = task.origin; fork != nullptr; fork = fork->above) {
+    if (Holds(*fork, member) && MaySayWhoOwns(*fork, member)) return NoteMovedFrom(member);
+  }
 }
 
 extern "C" void __tine_closure_moved(const char* source, std::uint64_t size_bytes) {
   task.closure_notes->moved_from.assign(source, source + size_bytes);
 }
 
-extern "C" void __tine_plain_capture(Address capture, std::uint64_t size_bytes) {
-  task.closure_notes->plain_captures.push_back({capture, capture + size_bytes});
+extern "C" void __tine_unread_capture(Address capture, std::uint64_t size_bytes) {
+  task.closure_notes->unread.push_back({capture, capture + size_bytes});
 }
 
 ClosureNotes TakeClosureNotes() {
@@ -125,11 +150,15 @@ void RememberClosure(Fork& fork, ClosureNotes notes) {
 
 void RestorePlainCaptures() {
   const Fork& fork = *task.origin;
-  for (const Range capture : fork.closure_notes.plain_captures) {
-    const std::uint64_t offset = capture.begin - fork.body.unmerged.address;
-    char* const now = &ClosureOf(fork)[offset];
-    if (Holds(fork, capture) && std::memcmp(now, &fork.closure_at_fork[offset], capture.size()) != 0) {
-      std::memcpy(now, &fork.closure_at_fork[offset], capture.size());
+  if (HasLinkedCaptures(fork)) return;
+  for (const Range unread : fork.closure_notes.unread) {
+    for (Address at = unread.begin; Holds(fork, unread) && at < unread.end; at = RoundUp(at + 1, sizeof(Address))) {
+      const std::uint64_t offset = at - fork.body.unmerged.address;
+      const std::uint64_t size_bytes = std::min(unread.end, RoundUp(at + 1, sizeof(Address))) - at;
+      char* const now = &ClosureOf(fork)[offset];
+      if (std::memcmp(now, &fork.closure_at_fork[offset], size_bytes) != 0 && MoveKept(fork, offset, size_bytes)) {
+        std::memcpy(now, &fork.closure_at_fork[offset], size_bytes);
+      }
     }
   }
 }
@@ -162,7 +191,7 @@ void CheckReleases(Fork& fork, std::span<const char> bytes, std::span<const Rele
   PrivateSet<std::uint64_t> taken;
   for (const Release& release : releases) {
     for (std::uint64_t at = release.offset; at < release.offset + release.moved_bytes; ++at) {
-      if (IsTaken(fork, bytes, at)) taken.insert(at);
+      if (bytes[at] != fork.closure_at_fork[at]) taken.insert(at);
     }
   }
   fork.taken_bytes.merge(taken);  // It leaves those that it has already.

@@ -13,8 +13,8 @@ namespace tine::guest {
 ClosureNotes TakeClosureNotes();
 void RememberClosure(Fork& fork, ClosureNotes notes);
 
-// In a child that is ending. What it did to captures that own nothing matters to nobody, so they go back to how they
-// were.
+// In a child that is ending. A word that the closure's move kept, and that its destructor cannot read, owns nothing.
+// What the child did to those matters to nobody, so they go back to how they were.
 void RestorePlainCaptures();
 
 // In a child that is ending: its closure, if it may now own something else than it did. Otherwise nothing.

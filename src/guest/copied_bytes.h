@@ -11,19 +11,20 @@
 
 namespace tine::guest {
 
-// It has a bit for each kMinAlignment bytes, which no two blocks share. So it stays near 1% of what was copied from.
+// Exact to the byte, since a store beside the copied bytes must not conflict.
 class CopiedBytes {
  public:
   void Add(Range bytes);
-  // Forgets those of `block`, and returns them in order.
-  PrivateVector<Range> Take(Range block);
-  void Clear() { chunks_.clear(); }
+  // Forgets those of `block`, and gives each run of them to `visit`.
+  void Take(Range block, void (*visit)(Range));
+  void Clear();
 
  private:
-  using Chunk = std::array<std::uint64_t, 48>;  // With its node, it fits in 512 bytes.
-  static constexpr std::uint64_t kUnitsInChunk = 64 * std::tuple_size_v<Chunk>;
+  using Chunk = std::array<std::uint64_t, 48>;  // A bit for each byte. With its node, it fits in 512 bytes.
+  static constexpr std::uint64_t kChunkBytes = 64 * std::tuple_size_v<Chunk>;
 
-  PrivateMap<std::uint64_t, Chunk> chunks_;  // By number.
+  RangeSet long_runs_{PrivateMemory()};      // Each is as long as a chunk, or what is left of such a run.
+  PrivateMap<std::uint64_t, Chunk> chunks_;  // The rest, by number.
 };
 
 }  // namespace tine::guest

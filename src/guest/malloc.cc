@@ -60,9 +60,9 @@ void PassFreeUp(Address object) {
 }
 
 // The bytes of a block that this task has copied elsewhere.
-PrivateVector<Range> TakeCopiedBytes(Address object, bool owned) {
+void TakeCopiedBytes(Address object, bool owned, void (*visit)(Range) = [](Range) {}) {
   Lazy<CopiedBytes>& copied = owned ? task.copied_own : task.copied_inherited;
-  return copied.made() ? copied->Take({object, object + AllocatedBytesAt(object)}) : PrivateVector<Range>();
+  if (copied.made()) copied->Take({object, object + AllocatedBytesAt(object)}, visit);
 }
 
 void StoreZeros(Range bytes) { MARKED(memset)(reinterpret_cast<void*>(bytes.begin), 0, bytes.size()); }
@@ -73,11 +73,11 @@ void StoreZeros(Range bytes) { MARKED(memset)(reinterpret_cast<void*>(bytes.begi
   const bool owned = task.heap.Owns(object);
   if (task.heap.has_children() || task.Keeps(object)) {
     // Another task's store to a buffer that has moved would be lost, so it must conflict, wherever in it that is.
-    const PrivateVector<Range> copied = TakeCopiedBytes(object, owned);
     if (std::exchange(moving_buffer, 0) == object) {
+      TakeCopiedBytes(object, owned);
       StoreZeros({object, object + AllocatedBytesAt(object)});
     } else {
-      std::ranges::for_each(copied, StoreZeros);
+      TakeCopiedBytes(object, owned, StoreZeros);
     }
     StoreFirstByte(object);
   }

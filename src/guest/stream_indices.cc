@@ -8,11 +8,21 @@
 extern "C" [[gnu::weak]] int __real__ZNSt8ios_base6xallocEv();
 
 namespace tine::guest {
+namespace {
+
+// Above all that this task and its ancestors were granted. The library's counter, in a snapshot, knows nothing of
+// those.
+constinit std::uint64_t end_of_grants = 0;
+
+std::uint64_t CountOne() { return static_cast<unsigned>(__real__ZNSt8ios_base6xallocEv()); }
+
+}  // namespace
 
 Range TakeStreamIndices(std::uint64_t count) {
   if (task.is_root() || !task.origin->keeps_heap) {
-    const std::uint64_t first = static_cast<unsigned>(__real__ZNSt8ios_base6xallocEv());
-    for (std::uint64_t taken = 1; taken < count; ++taken) __real__ZNSt8ios_base6xallocEv();
+    std::uint64_t first = CountOne();
+    while (first < end_of_grants) first = CountOne();
+    for (std::uint64_t taken = 1; taken < count; ++taken) CountOne();
     return {first, first + count};
   }
   if (task.spare_indices.size() < count) {
@@ -20,6 +30,7 @@ Range TakeStreamIndices(std::uint64_t count) {
     abi::GrowHeap request = {.size_bytes = kWantsIndices | std::max(count, task.indices_granted)};
     CallNode(Call::kGrowHeap, request);
     task.spare_indices = request.grant;
+    end_of_grants = request.grant.end;
     task.indices_granted += request.grant.size();
   }
   task.spare_indices.begin += count;

@@ -22,8 +22,8 @@ inline constexpr std::int64_t kNoTickCap = INT64_MAX / abi::kWorkPerTick;
 
 // What the making of a closure showed. Either may be empty. See compiler/pass/captures.h.
 struct ClosureNotes {
-  PrivateVector<char> moved_from;       // The closure that it was moved from, as that was left.
-  PrivateVector<Range> plain_captures;  // The parts that own nothing.
+  PrivateVector<char> moved_from;  // The closure that it was moved from, as that was left.
+  PrivateVector<Range> unread;     // The parts that its destructor cannot read, in order.
 };
 
 // A fork with children still to be joined. They read it in their snapshot.

@@ -17,7 +17,9 @@ using llvm::isa;
 using llvm::Value;
 using Offset = std::optional<std::uint64_t>;
 
+constexpr llvm::StringLiteral kReleased = "__tine_released";
 constexpr int kMostDepth = 16;
+constexpr int kMostSteps = 100'000;
 constexpr std::uint64_t kMostClosureBytes = 1 << 24;
 
 // What a local is given, if that happens in just one place. Otherwise null.
@@ -55,61 +57,80 @@ std::uint64_t BytesOf(const llvm::StoreInst& store) {
   return store.getDataLayout().getTypeStoreSize(store.getValueOperand()->getType());
 }
 
-// Follows a closure's move and its destructor down through the classes that only pass those on to their members.
-class PlainBytes {
+// The bytes of a closure that its move is seen to fill, and its destructor cannot read. One whose address is given away
+// may be read.
+class UnreadBytes {
  public:
-  explicit PlainBytes(std::uint64_t size_bytes) : copied_(size_bytes), hidden_(size_bytes) {}
+  struct Object {
+    std::uint64_t at;
+    std::uint64_t size_bytes;
+  };
 
-  void Visit(llvm::Function* function, std::uint64_t at, std::uint64_t size_bytes, int depth = 0) {
+  explicit UnreadBytes(std::uint64_t size_bytes) : filled_(size_bytes), read_(size_bytes) {}
+
+  // The argument points to `at`, in `object`.
+  void Visit(llvm::Function* function, unsigned argument, std::uint64_t at, Object object, int depth = 0) {
     const bool is_known = function != nullptr && !function->isDeclaration() && !function->isInterposable();
-    if (is_known && depth < kMostDepth &&
-        llvm::all_of(
-            llvm::instructions(*function),
-            [&](llvm::Instruction& step) { return IsMemberwise(*function, step, at, depth); }))
-      return;
-    Set(hidden_, at, size_bytes);
+    if (!is_known || argument >= function->arg_size() || depth == kMostDepth) return Set(read_, object);
+    Follow(function->getArg(argument), at, object, depth);
   }
 
-  llvm::BitVector Result() { return copied_.reset(hidden_); }
+  llvm::BitVector Result() { return filled_.reset(read_); }
 
  private:
-  static void Set(llvm::BitVector& bytes, std::uint64_t at, std::uint64_t count) {
-    bytes.set(std::min<std::uint64_t>(at, bytes.size()), std::min<std::uint64_t>(at + count, bytes.size()));
+  static void Set(llvm::BitVector& bytes, Object object) {
+    const auto clamp = [&](std::uint64_t at) { return std::min<std::uint64_t>(at, bytes.size()); };
+    bytes.set(clamp(object.at), clamp(clamp(object.at) + clamp(object.size_bytes)));
   }
 
-  bool NoteCopy(llvm::Function& function, Value* to, Value* from, std::uint64_t at, std::uint64_t size_bytes) {
-    const Offset offset = OffsetIn(function, 0, to);
-    if (!offset || offset != OffsetIn(function, 1, from)) return false;
-    Set(copied_, at + *offset, size_bytes);
+  void Follow(Value* pointer, std::uint64_t at, Object object, int depth) {
+    // A virtual base lies past its object's end, and is reached by an offset that is not known here.
+    if (at - object.at >= object.size_bytes) return Set(read_, {std::min(at, object.at), read_.size()});
+    for (llvm::Use& use : pointer->uses()) {
+      if (++steps_ > kMostSteps || !IsUnderstood(use, at, object, depth)) Set(read_, object);
+    }
+  }
+
+  bool IsUnderstood(llvm::Use& use, std::uint64_t at, Object object, int depth) {
+    auto* user = llvm::cast<llvm::Instruction>(use.getUser());
+    if (isa<llvm::LoadInst>(user)) {
+      Set(read_, {at, user->getDataLayout().getTypeStoreSize(user->getType())});
+    } else if (auto* member = dyn_cast<llvm::GetElementPtrInst>(user)) {
+      llvm::APInt offset(64, 0);
+      if (!member->accumulateConstantOffset(user->getDataLayout(), offset)) return false;
+      Follow(member, at + offset.getSExtValue(), object, depth);
+    } else if (auto* store = dyn_cast<llvm::StoreInst>(user)) {
+      if (use.getOperandNo() != store->getPointerOperandIndex()) return FollowLocal(*store, at, object, depth);
+      Set(filled_, {at, BytesOf(*store)});
+    } else if (auto* fill = dyn_cast<llvm::MemIntrinsic>(user)) {
+      const auto* size = dyn_cast<llvm::ConstantInt>(fill->getLength());
+      if (size == nullptr) return false;
+      Set(&use == &fill->getRawDestUse() ? filled_ : read_, {at, size->getZExtValue()});
+    } else if (auto* call = dyn_cast<llvm::CallBase>(user); call != nullptr && call->isArgOperand(&use)) {
+      const std::uint64_t size_bytes = call->getParamDereferenceableBytes(use.getOperandNo());
+      Visit(call->getCalledFunction(), use.getOperandNo(), at, size_bytes == 0 ? object : Object{at, size_bytes},
+            depth + 1);
+    } else {
+      return isa<llvm::ICmpInst>(user);
+    }
     return true;
   }
 
-  bool IsMemberwise(llvm::Function& function, llvm::Instruction& step, std::uint64_t at, int depth) {
-    if (auto* load = dyn_cast<llvm::LoadInst>(&step)) {
-      return isa<llvm::AllocaInst>(load->getPointerOperand()) || OffsetIn(function, 1, load->getPointerOperand());
+  bool FollowLocal(llvm::StoreInst& store, std::uint64_t at, Object object, int depth) {
+    if (OnlyValueOf(store.getPointerOperand()) == nullptr) return false;
+    for (llvm::User* user : store.getPointerOperand()->users()) {
+      if (isa<llvm::LoadInst>(user)) {
+        Follow(user, at, object, depth);
+      } else if (user != &store && !isa<llvm::LifetimeIntrinsic>(user)) {
+        return false;
+      }
     }
-    if (auto* store = dyn_cast<llvm::StoreInst>(&step)) {
-      if (isa<llvm::AllocaInst>(store->getPointerOperand())) return true;
-      auto* load = dyn_cast<llvm::LoadInst>(store->getValueOperand());
-      return load != nullptr &&
-             NoteCopy(function, store->getPointerOperand(), load->getPointerOperand(), at, BytesOf(*store));
-    }
-    if (auto* copy = dyn_cast<llvm::MemCpyInst>(&step)) {
-      const auto* size = dyn_cast<llvm::ConstantInt>(copy->getLength());
-      return size != nullptr && NoteCopy(function, copy->getRawDest(), copy->getRawSource(), at, size->getZExtValue());
-    }
-    auto* call = dyn_cast<llvm::CallBase>(&step);
-    if (call == nullptr) return !step.mayReadOrWriteMemory();
-    if (call->doesNotReturn() || isa<llvm::DbgInfoIntrinsic>(call)) return true;
-    const Offset member = call->arg_empty() ? Offset() : OffsetIn(function, 0, call->getArgOperand(0));
-    if (!member || call->getParamDereferenceableBytes(0) == 0 || call->arg_size() > 2) return false;
-    if (call->arg_size() == 2 && member != OffsetIn(function, 1, call->getArgOperand(1))) return false;
-    Visit(call->getCalledFunction(), at + *member, call->getParamDereferenceableBytes(0), depth + 1);
     return true;
   }
 
-  llvm::BitVector copied_;
-  llvm::BitVector hidden_;  // From this analysis.
+  llvm::BitVector filled_;
+  llvm::BitVector read_;
+  int steps_ = 0;
 };
 
 // As in `std::exchange(descriptor, -1)`.
@@ -144,7 +165,7 @@ llvm::SmallVector<llvm::StoreInst*> ResetsIn(llvm::Function& function) {
 
 void ReportTaken(llvm::Instruction& before, Value* place, std::uint64_t size_bytes) {
   llvm::IRBuilder<> builder(&before);
-  Report(builder, "__tine_moved_from", {place, builder.getInt64(size_bytes)});
+  Report(builder, kReleased, {place, builder.getInt64(size_bytes)});
 }
 
 }  // namespace
@@ -164,15 +185,19 @@ void ReportClosure(llvm::Function& function) {
                                                                builder.getPtrTy(), builder.getInt64Ty());
   builder.CreateCall(moved, {function.getArg(1), builder.getInt64(size_bytes)})->setDoesNotThrow();
   if (destructor == nullptr || size_bytes > kMostClosureBytes) return;
-  PlainBytes analysis(size_bytes);
-  analysis.Visit(move->getCalledFunction(), 0, size_bytes);
-  analysis.Visit(destructor, 0, size_bytes);
-  const llvm::BitVector plain = analysis.Result();
-  for (int begin = plain.find_first(), end = 0; begin >= 0; begin = plain.find_next(end - 1)) {
-    for (end = begin; end < static_cast<int>(plain.size()) && plain[end];) ++end;
-    Report(builder, "__tine_plain_capture",
+  UnreadBytes analysis(size_bytes);
+  analysis.Visit(move->getCalledFunction(), 0, 0, {0, size_bytes});
+  analysis.Visit(destructor, 0, 0, {0, size_bytes});
+  const llvm::BitVector unread = analysis.Result();
+  for (int begin = unread.find_first(), end = 0; begin >= 0; begin = unread.find_next(end - 1)) {
+    for (end = begin; end < static_cast<int>(unread.size()) && unread[end];) ++end;
+    Report(builder, "__tine_unread_capture",
            {builder.CreateConstGEP1_64(builder.getInt8Ty(), function.getArg(0), begin), builder.getInt64(end - begin)});
   }
+}
+
+bool ReportsARelease(const llvm::CallBase& call) {
+  return call.getCalledFunction() != nullptr && call.getCalledFunction()->getName() == kReleased;
 }
 
 void ReportReleases(llvm::Function& function) {

@@ -2,16 +2,20 @@
 #pragma once
 
 #include <llvm/IR/Function.h>
+#include <llvm/IR/InstrTypes.h>
 
 namespace tine {
 
 // These read code as clang wrote it, so call them before the optimiser.
 
-// Makes the constructor of a kept closure show what its move left behind, and say which of its bytes own nothing: the
-// move only copies them, and no destructor is given them.
+// Makes the constructor of a kept closure show what its move left behind, and say which of its bytes its destructor
+// cannot read.
 void ReportClosure(llvm::Function& function);
 
 // Makes code that gives a member's value away and resets the object, as `release()` does, say what it resets.
 void ReportReleases(llvm::Function& function);
+
+// Such a call is none of the program's, so it must not change what a tick is.
+bool ReportsARelease(const llvm::CallBase& call);
 
 }  // namespace tine

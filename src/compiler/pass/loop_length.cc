@@ -8,6 +8,8 @@
 
 #include <optional>
 
+#include "compiler/pass/captures.h"
+
 namespace tine {
 namespace {
 
@@ -68,7 +70,8 @@ bool CallsNothing(const llvm::Loop& loop) {
   return llvm::all_of(loop.blocks(), [](const llvm::BasicBlock* block) {
     return llvm::none_of(*block, [](const llvm::Instruction& instruction) {
       const auto* call = dyn_cast<llvm::CallBase>(&instruction);
-      return call != nullptr && !llvm::isa<llvm::IntrinsicInst>(call) && !call->isInlineAsm();
+      return call != nullptr && !llvm::isa<llvm::IntrinsicInst>(call) && !call->isInlineAsm() &&
+             !ReportsARelease(*call);
     });
   });
 }

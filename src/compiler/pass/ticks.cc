@@ -17,6 +17,7 @@
 #include <llvm/Transforms/Utils/PromoteMemToReg.h>
 
 #include "abi/ticks.h"
+#include "compiler/pass/captures.h"
 #include "compiler/pass/loop_length.h"
 
 namespace tine {
@@ -106,7 +107,7 @@ using Functions = llvm::SmallPtrSet<const llvm::Function*, 4>;
 
 // Whether the call goes to code that this file cannot see, and that may call anything.
 bool IsOpaque(const llvm::CallBase& call, const llvm::TargetLibraryInfo& library) {
-  if (call.isInlineAsm() || llvm::isa<llvm::IntrinsicInst>(call)) return false;
+  if (call.isInlineAsm() || llvm::isa<llvm::IntrinsicInst>(call) || ReportsARelease(call)) return false;
   const llvm::Function* callee = call.getCalledFunction();
   if (callee == nullptr || callee->isInterposable()) return true;
   llvm::LibFunc known{};

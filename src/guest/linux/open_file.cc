@@ -90,10 +90,7 @@ long OpenFile::Read(int descriptor, std::span<char> bytes) {
   if (result <= 0) return result;
   position_ += result;
   moved_at_depth_ = task.depth;
-  if (file_.is_regular() && bytes.size() >= kLeastBufferBytes && IsMergedRefill(RangeOf(bytes)) &&
-      !HasStream(descriptor)) {
-    NoteRefill(RangeOf(bytes));
-  }
+  if (file_.is_regular() && bytes.size() >= kLeastBufferBytes && !HasStream(descriptor)) NoteRefill(RangeOf(bytes));
   return result;
 }
 
@@ -114,6 +111,7 @@ bool OpenFile::IsMergedRefill(Range buffer) const {
 }
 
 void OpenFile::NoteRefill(Range buffer) {
+  if (!first_filled_at_depth_) first_filled_at_depth_ = task.depth;
   if (!IsMergedRefill(buffer)) return;
   refilled_ = buffer;
   refilled_at_depth_ = task.depth;
@@ -122,7 +120,9 @@ void OpenFile::NoteRefill(Range buffer) {
 Range OpenFile::RefilledBuffer() const { return refilled_at_depth_ == task.depth ? refilled_ : Range{}; }
 
 void OpenFile::ForgetRefillIfNoReader() {
-  if (!RefilledBuffer().empty() && IsAllThatWasWritten(refilled_)) refilled_ = {};
+  // What an ancestor had read ahead is gone, even if the reader's place ends as it began, or is stored only later.
+  if (RefilledBuffer().empty() || first_filled_at_depth_ != task.depth) return;
+  if (IsAllThatWasWritten(refilled_)) refilled_ = {};
 }
 
 void OpenFile::NoteChildsRefill(Range buffer) {
@@ -159,6 +159,7 @@ long OpenFile::Seek(std::int64_t offset, int whence) {
   if (position < 0) return -EINVAL;
   if (std::cmp_not_equal(std::exchange(position_, position), position)) moved_at_depth_ = task.depth;
   if (whence != SEEK_CUR) refilled_by_child_ = {};
+  if (whence != SEEK_CUR && first_filled_at_depth_ == task.depth) first_filled_at_depth_.reset();
   return position;
 }
 

@@ -3,6 +3,7 @@
 #include <sys/file.h>
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <utility>
 
@@ -62,6 +63,7 @@ class OpenFile {
   abi::Range refilled_;
   std::uint32_t refilled_at_depth_ = 0;
   abi::Range refilled_by_child_;
+  std::optional<std::uint32_t> first_filled_at_depth_;  // Of the highest task that has filled a buffer since it sought.
 };
 
 }  // namespace tine::guest

@@ -128,8 +128,14 @@ char* MARKED(strcpy)(char* to, const char* from) {
   const size_t count = strlen(to) + 1;
   return Copied(Mark(to, count), from, count);
 }
-char* MARKED(stpcpy)(char* to, const char* from) { return MarkThrough(to, stpcpy(to, from)); }
-char* MARKED(strncpy)(char* to, const char* from, size_t size) { return Mark(strncpy(to, from, size), size); }
+char* MARKED(stpcpy)(char* to, const char* from) {
+  char* const end = MarkThrough(to, stpcpy(to, from));
+  return Copied(end, from, end + 1 - to);
+}
+char* MARKED(strncpy)(char* to, const char* from, size_t size) {
+  Mark(strncpy(to, from, size), size);
+  return Copied(to, from, std::min(strnlen(to, size) + 1, size));
+}
 char* MARKED(stpncpy)(char* to, const char* from, size_t size) {
   char* end = stpncpy(to, from, size);
   Mark(to, size);

@@ -52,6 +52,10 @@ inline void Move(const std::string& how) {
     delete[] std::exchange(results, half);
   } else if (how == "text") {
     std::free(std::exchange(text, std::strcpy(static_cast<char*>(std::malloc(100)), text)));
+  } else if (how == "bounded") {
+    std::free(std::exchange(text, std::strncpy(static_cast<char*>(std::malloc(100)), text, count)));
+  } else if (how == "to_its_end") {
+    std::free(std::exchange(text, stpcpy(static_cast<char*>(std::malloc(100)), text)));
   } else if (how == "swapped") {
     std::vector<int> copy = numbers;
     copy.push_back(1);
