@@ -172,6 +172,36 @@ def test_assembly_that_depends_on_its_own_text_is_left_alone(tine, tmp_path):
     assert compare(tine, tmp_path, "main.cc") == "30 40 50 go: jmp go"
 
 
+IMAGE = "mov $5, %ecx; 1: dec %ecx; jnz 1b; hlt"
+PRINT_IMAGE = 'for (unsigned char* at = image; at < image_end; ++at) std::printf("%02x", *at);'
+
+
+@pytest.mark.parametrize("outside, inside", [
+    (f'asm(".pushsection .rodata; .type image, @function; image: {IMAGE}; image_end: .popsection");', ""),
+    (f'asm(".text; image: {IMAGE}; image_end:");', ""),
+    ("", f'asm(".pushsection .data; image: {IMAGE}; image_end: .popsection");'),
+    ("", f'unsigned char *image, *image_end; asm("jmp 3f; 2: {IMAGE.replace("%", "%%")}; 3: lea 2b(%%rip), %0; lea 3b(%%rip), %1"'
+     ': "=r"(image), "=r"(image_end));'),
+], ids=["constants", "text", "inline_data", "inline_text"])
+def test_assembly_that_is_read_keeps_its_bytes(tine, tmp_path, outside, inside):
+    (tmp_path / "main.cc").write_text(
+        f'#include <cstdio>\nextern "C" unsigned char image[], image_end[];\n{outside}\nint main() {{ {inside} {PRINT_IMAGE} }}')
+    assert compare(tine, tmp_path, "main.cc") == "b905000000ffc975fcf4"
+
+
+@pytest.mark.parametrize("leave", ["mov %edi, %eax; ret", "jmp Same"])
+def test_stubs_of_assembly_keep_their_places(tine, tmp_path, leave):
+    stubs = "".join(f"mov ${n}, %edi; jmp common; .balign 16;" for n in (1, 2, 3))
+    (tmp_path / "main.cc").write_text(f"""
+        #include <cstdio>
+        asm(".text; .type common, @function; common: {leave}; .balign 16; stubs: {stubs}");
+        extern "C" char stubs[];
+        extern "C" int Same(int n) {{ return n; }}
+        int main() {{ for (int i = 0; i < 3; ++i) std::printf("%d", reinterpret_cast<int (*)()>(stubs + 16 * i)()); }}
+    """)
+    assert compare(tine, tmp_path, "main.cc") == "123"
+
+
 def test_strtok_has_one_position_in_marked_and_prebuilt_code(tine, tmp_path):
     (tmp_path / "next.cc").write_text('#include <cstring>\nchar* Next() { return std::strtok(nullptr, " "); }')
     (tmp_path / "main.cc").write_text("""
