@@ -83,6 +83,8 @@ def read_table(tine, compile_program, shape, table):
 LIKE_CODE = {
     "after_a_call": "lea 1f(%rip), %rax; test %rax, %rax; jz 2f; ret; 2: call abort; 1: BYTES",
     "found_by_arithmetic": "call 2f; 2: pop %rax; add $1f-2b, %rax; ret; 1: BYTES",
+    "after_a_local_call": "call 2f; BYTES; 2: mov (%rsp), %rax; add $8, %rsp; ret",
+    "after_a_local_call_that_pops_later": "call 2f; BYTES; 2: nop; pop %rax; push %rax; pop %rax; ret",
     "declared_a_function": "lea rows(%rip), %rax; ret; .type rows, @function; rows: BYTES",
     "after_a_call_by_its_address": "mov $1f, %eax; test %rax, %rax; jz 2f; ret; 2: call abort; 1: BYTES",
     "after_a_call_through_a_pointer": "mov 3f, %rax; test %rax, %rax; jz 2f; ret; 2: call 4f; 1: BYTES;"
@@ -122,6 +124,19 @@ def test_a_short_function_with_a_trap_can_be_called_through_a_pointer(flags, tin
     int main() { return pointer(0x7f80), _mm_getcsr() != 0x7f80; }
     """
     assert tine.run(compile_program(source, *flags)).code == 0
+
+
+@pytest.mark.parametrize("subroutine", ["inc %edi", "push %rbx; jmp 2f; ud2; 2: inc %edi; pop %rbx"], ids=["plain", "pushes"])
+def test_a_trap_can_follow_a_call_of_a_local_subroutine(subroutine, tine, compile_program):
+    """As in mbed TLS's schedule of keys."""
+    source = f"""
+    asm(".text; .type Count, @function; Count: .cfi_startproc; push %rbx; xor %edi, %edi; jmp 3f; 1: {subroutine}; ret;"
+        "3: call 1b; cpuid; call 1b; mov %edi, %eax; pop %rbx; ret; .cfi_endproc; .size Count, . - Count");
+    extern "C" int Count();
+    int main() {{ return Count() != 2; }}
+    """
+    outcome = tine.run(compile_program(source))
+    assert outcome.code == 0, outcome
 
 
 HIDDEN = {

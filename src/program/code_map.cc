@@ -179,7 +179,8 @@ void CodeMap::FindSure(std::size_t stretch) {
       pending.push_back(next + *instruction.target_distance);
     }
     if (!GoesOn(instruction) || next == end) continue;
-    if (instruction.flow != Flow::kCall || IsTrustedWayIn(stretch, next, NeverReturns(next, instruction))) {
+    if (instruction.flow != Flow::kCall || IsTrustedWayIn(stretch, next, NeverReturns(next, instruction)) ||
+        SurelyReturns(next, instruction)) {
       pending.push_back(next);
     }
   }
@@ -199,6 +200,23 @@ bool CodeMap::IsTrustedWayIn(std::size_t stretch, std::size_t at, bool after_las
 bool CodeMap::NeverReturns(std::size_t next, const Instruction& call) const {
   const std::size_t target = next + call.target_distance.value_or(0);
   return call.target_distance && target < code_.size() && !stretches_[StretchAt(target)].may_return;
+}
+
+bool CodeMap::SurelyReturns(std::size_t next, const Instruction& call) const {
+  constexpr int kMostInstructions = 128;
+  if (!call.target_distance) return false;
+  std::size_t at = next + *call.target_distance;
+  for (int count = 0, words = 0; count < kMostInstructions && words >= 0; ++count) {
+    if (at >= code_.size() || StretchAt(at) != StretchAt(next)) break;
+    const Instruction instruction = InstructionAt(at);
+    if (instruction.flow == Flow::kReturn) return words == 0;
+    const std::optional<int> pushed = WordsPushed(code_.subspan(at));
+    const bool jumps = instruction.flow == Flow::kJump && instruction.target_distance;
+    if (!pushed || !(jumps || GoesOn(instruction))) break;
+    words += *pushed;
+    at += instruction.length + (jumps ? *instruction.target_distance : 0);
+  }
+  return false;
 }
 
 CodeMap::Sample CodeMap::SampleFrom(std::size_t at) const {

@@ -133,6 +133,8 @@ class CodeMap {
   void FindSure(std::size_t stretch);
   bool IsTrustedWayIn(std::size_t stretch, std::size_t at, bool after_last_call) const;
   bool NeverReturns(std::size_t next, const Instruction& call) const;
+  // Whether it calls a subroutine of its own stretch that returns, and leaves its return address alone.
+  bool SurelyReturns(std::size_t next, const Instruction& call) const;
   Sample SampleFrom(std::size_t at) const;
 
   ByteView code_;

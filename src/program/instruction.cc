@@ -256,6 +256,21 @@ bool IsMark(ByteView code) {
          (decoded.attributes & ZYDIS_ATTRIB_HAS_SEGMENT_GS) != 0;
 }
 
+std::optional<int> WordsPushed(ByteView code) {
+  const ZydisDecoder decoder = MakeDecoder();
+  ZydisDecodedInstruction decoded;
+  ZydisDecodedOperand operands[ZYDIS_MAX_OPERAND_COUNT];
+  if (ZYAN_FAILED(ZydisDecoderDecodeFull(&decoder, code.data(), code.size(), &decoded, operands))) return std::nullopt;
+  const int words = decoded.mnemonic == ZYDIS_MNEMONIC_PUSH ? 1 : decoded.mnemonic == ZYDIS_MNEMONIC_POP ? -1 : 0;
+  for (const ZydisDecodedOperand& operand : std::span(operands, words == 0 ? decoded.operand_count : 1)) {
+    const ZydisRegister name = operand.type == ZYDIS_OPERAND_TYPE_MEMORY     ? operand.mem.base
+                               : operand.type == ZYDIS_OPERAND_TYPE_REGISTER ? operand.reg.value
+                                                                             : ZYDIS_REGISTER_NONE;
+    if (name == ZYDIS_REGISTER_RSP || name == ZYDIS_REGISTER_ESP) return std::nullopt;
+  }
+  return words;
+}
+
 std::optional<abi::Address> OperandAddress(ByteView code, const AddressRegisters& registers) {
   const ZydisDecoder decoder = MakeDecoder();
   ZydisDecodedInstruction decoded;

@@ -81,6 +81,9 @@ struct Instruction {
 // Whether the instruction at the start of `code` takes its address through %gs, as only marks do.
 bool IsMark(ByteView code);
 
+// How many words the instruction at the start of `code` pushes: -1 for a pop. Nothing if it has any other use for %rsp.
+std::optional<int> WordsPushed(ByteView code);
+
 // What an instruction can form an address from.
 struct AddressRegisters {
   std::array<std::uint64_t, 16> general;  // In the processor's order: rax, rcx, rdx, rbx, rsp, rbp, rsi, rdi, r8...
