@@ -327,7 +327,8 @@ it has since been made to demand the successor. `test_a_long_task_on_a_lead_that
 |---|---|
 | `SurvivesForgedSymbolsAndDebugInformation` | It is again, word for word, as at 04c87ab. If the scan would refuse a file, it now first drops a symbol that cuts an instruction and that nothing refers to |
 | `test_a_table_that_reads_as_a_function_keeps_its_bytes_or_is_refused` | The same table and demand, in its old place and five more, and no longer expected to fail |
-| `test_max_ticks_stops_a_recursion_of_forks` | Its `--timeout` of 5 s stood for never, while it was expected to fail. Starting 60 sandboxes can take that long on a loaded host, and once did. It now has 60 s, and bounds the work instead: under 400 steps, where a host of any speed takes 308 |
+| `test_max_ticks_stops_a_recursion_of_forks` | Its `--timeout` of 5 s stood for never, while it was expected to fail. Starting 60 sandboxes can take that long on a loaded host, and once did. It now has 60 s, and bounds the work instead: under 400 steps, where a host of any speed takes 308. A second reader agrees: without the fix it can never end, so no timeout lets it pass, and the bound on steps is new |
+| `ticks/a_recursion_of_forks_is_a_failure.cc` and `Children.ARecursionOfForksStopsAtTheSameJoinInAnyOrder` | Overtaken by [NNC2](bugs/NNC2-sound-trees-failed-under-a-cap.md). The first demanded that a sound tree of 12 levels fail; both its trees now hang from a chain, so that they reach below 32 levels. (A whole tree of 34 levels was tried, and is aborted for memory with 4 slots in 64 MiB.) The second's tasks now lie below 32 levels, and its cap is doubled with the rule's divisor. Both assert what they did |
 | `held` in `test_wrong_bytes_in_memory.py` | It can be given another program. The default is the old one |
 ## Bounds on requests and entries (K34, S5, S8)
 

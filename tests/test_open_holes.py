@@ -72,6 +72,16 @@ def test_max_ticks_stops_a_recursion_of_forks(tine, compile_program):
     assert outcome.code == 0 and outcome.result["steps"] < 400, outcome
 
 
+def test_max_ticks_lets_a_long_chain_of_forks_end(tine, compile_program):
+    source = """
+    #include <tine/tine.h>
+    int Chain(int left) { return left == 0 ? 0 : 1 + tine::fork([=] { return Chain(left - 1); }).join(); }
+    int main() { return tine::fork([] { return Chain(150); }, {.max_ticks = 1000}).join() != 150; }
+    """
+    outcome = tine.run("--slots", 1, "--memory", "1G", compile_program(source))
+    assert outcome.code == 0, outcome
+
+
 NM1 = pytest.mark.xfail(reason="NM1: without marks, a store to an abandoned stream looks like the library's", strict=True)
 
 

@@ -13,10 +13,16 @@ inline constexpr std::uint64_t kWorkPerTick = 64;
 inline constexpr std::uint64_t kBytesPerWork = 64;
 
 // Each child has a whole cap of its own, so a recursion of forks is bounded apart. Among the tasks that a capped one
-// has joined, at any depth below its own children, only so many may have joined children of theirs.
+// has joined, at any depth below its own children, only so many may be twigs: parents, but no grandparents. A chain has
+// just one, however long it is.
 constexpr std::uint64_t MostNestedForks(std::uint64_t max_ticks) {
-  constexpr std::uint64_t kTicksForEach = 64, kLeast = 64;
+  constexpr std::uint64_t kTicksForEach = 128, kLeast = 32;
   return max_ticks / kTicksForEach > kLeast ? max_ticks / kTicksForEach : kLeast;
 }
+
+// A recursion that has lost its way goes deep at once, and a sound tree seldom does. So a twig within the depth that
+// the contract promises counts for only a small part of one.
+inline constexpr std::uint64_t kUsualForkDepth = 32;
+inline constexpr std::uint64_t kUsualTwigsPerDeepOne = 1 << 15;
 
 }  // namespace tine::abi

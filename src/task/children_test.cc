@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "abi/ticks.h"
 #include "program/testing/specimen.h"
 #include "task/attempt.h"
 #include "workspace/patch_writer.h"
@@ -269,8 +270,9 @@ struct Ancestor {
     for (std::uint32_t index = 0; index < kChildren; ++index) {
       TaskResult result;
       for (std::uint32_t i = 0; i < nested_forks; ++i) {
-        const TaskId grandchild = root.id().Child(index).Child(i);
-        result.transcript.steps.insert(result.transcript.steps.end(), {{grandchild.Child(0)}, {grandchild}});
+        TaskId twig = root.id().Child(index).Child(i);
+        while (twig.depth() <= abi::kUsualForkDepth) twig = twig.Child(0);
+        result.transcript.steps.insert(result.transcript.steps.end(), {{twig.Child(0)}, {twig}});
       }
       host.results[index].push_back(std::make_shared<const TaskResult>(std::move(result)));
     }
@@ -293,7 +295,7 @@ TEST(Children, ARecursionOfForksStopsAtTheSameJoinInAnyOrder) {
   constexpr std::uint32_t kEach = 8, kJoined = kChildren - 20;
   for (std::uint32_t order = 0; order < 10; ++order) {
     Ancestor ancestor(order, kEach);
-    ancestor.children->nested_forks().set_max_ticks(64 * (kEach * kJoined - 1));
+    ancestor.children->nested_forks().set_max_ticks(128 * (kEach * kJoined - 1));
     ASSERT_TRUE(ancestor.children->Join({.count = kChildren}));
     EXPECT_TRUE(ancestor.children->nested_forks().are_too_many());
     EXPECT_EQ(ancestor.host.published.steps.size(), kJoined * (2 * kEach + 1));

@@ -25,7 +25,7 @@ class NestedForks {
   bool Allows(std::uint64_t count) const;
 
   std::uint64_t max_ticks_ = 0;
-  std::uint64_t count_ = 0;
+  std::uint64_t count_ = 0;  // In twigs of the usual depth.
 };
 
 }  // namespace tine
