@@ -21,7 +21,7 @@ begins, and wherever an instruction or a word of data has its address:
 - The flow can lead into a table: past a call that never returns, or from a label that is declared a function. It then soon meets an illegal instruction, with
   more nonsense behind it. That program is refused too.
 - A short table need have no nonsense in it. So in a function that the program has an address in, a patch also needs a *sure* way to it: a branch from elsewhere, a table of jumps,
-  16 likely instructions, or an entry in the unwinder's tables. The return from a call and a gap count only if nothing names them, and the function takes no address within itself; or if the call is to a subroutine within it that plainly returns. Otherwise the program is refused.
+  16 likely instructions, or an entry in the unwinder's tables. The return from a call and a gap count only if nothing names them, and the function takes no address within itself; or if the call is to a subroutine within it that plainly returns. A function that the compiler says holds no data is trusted throughout (`abi/only_code.h`). Otherwise the program is refused.
 
 The kernel traps `rdtsc` and `rdtscp` too (`PR_SET_TSC`), so those need no patch where there is doubt, and cannot run even from the middle of an instruction.
 Instructions that share bytes all trap if one must. Every step is linear, or is paid for from a budget that is, and the scan stops with its run.

@@ -139,6 +139,30 @@ def test_a_trap_can_follow_a_call_of_a_local_subroutine(subroutine, tine, compil
     assert outcome.code == 0, outcome
 
 
+@pytest.mark.parametrize("flags", [("-fPIC",), ("-fPIC", "-s"), ("-fPIC", "-mcmodel=large")], ids=" ".join)
+def test_a_compiled_function_may_take_the_address_of_its_own_label(flags, tine, compile_program):
+    source = """
+    #include <xmmintrin.h>
+    struct Rounding {
+      Rounding() { _mm_setcsr(0x7f80); }
+      ~Rounding() { _mm_setcsr(0x1f80); }
+    };
+    void* volatile place;
+    [[gnu::noinline]] void Throw(int code) { if (code != 0) throw code; }
+    [[gnu::noinline]] void Work(int code) {
+      const Rounding rounding;
+      here: place = &&here;
+      Throw(code);
+    }
+    int main(int count, char**) {
+      try { Work(count); } catch (int) {}
+      return _mm_getcsr() != 0x1f80;
+    }
+    """
+    outcome = tine.run(compile_program(source, *flags))
+    assert outcome.code == 0, outcome
+
+
 HIDDEN = {
     "after_a_tag": r'int main() { asm volatile("jmp 1f; .ascii \"tick\"; 1: BAD" ::: "rax", "rdx"); }',
     "in_a_case": r"""

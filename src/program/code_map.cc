@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cstring>
+#include <ranges>
 
+#include "abi/only_code.h"
 #include "base/worker_pool.h"
 
 namespace tine {
@@ -188,6 +190,9 @@ void CodeMap::FindSure(std::size_t stretch) {
 
 // Compiled code must pass whatever numbers the program holds, and any number may look like an address in it.
 bool CodeMap::IsTrustedWayIn(std::size_t stretch, std::size_t at, bool after_last_call) const {
+  const bool is_only_code = std::ranges::equal(
+      code_.subspan(bounds_[stretch]) | std::views::take(abi::kOnlyCodeFollows.size()), abi::kOnlyCodeFollows);
+  if (is_only_code && (facts_[at] & kInFunction) != 0) return true;
   const Sample sample = SampleFrom(at);
   if (sample.unlikely == 0 && sample.instructions >= kConvincingInstructions) return true;
   if (sample.unlikely >= kUnlikelyInNonsense) return false;

@@ -1,12 +1,15 @@
 #include "compiler/pass/assembly.h"
 
+#include <llvm/IR/Constants.h>
 #include <llvm/IR/InlineAsm.h>
 #include <llvm/IR/InstIterator.h>
+#include <llvm/IR/Intrinsics.h>
 #include <llvm/IR/Module.h>
 #include <llvm/Support/Regex.h>
 
 #include <string>
 
+#include "abi/only_code.h"
 #include "abi/ticks.h"
 
 namespace tine {
@@ -119,6 +122,22 @@ llvm::SmallVector<MemoryOutput, 1> MemoryOutputsOf(const llvm::Instruction& inst
     if (type->isSized()) outputs.push_back({address, instruction.getDataLayout().getTypeStoreSize(type)});
   }
   return outputs;
+}
+
+void VouchForCode(llvm::Function& function) {
+  if (function.isDeclaration() || function.hasPrologueData() || function.hasFnAttribute(llvm::Attribute::Naked)) return;
+  const llvm::Module& module = *function.getParent();
+  bool has_label = module.getCodeModel() == llvm::CodeModel::Large && module.getPICLevel() != llvm::PICLevel::NotPIC;
+  for (const llvm::Instruction& instruction : llvm::instructions(function)) {
+    has_label |= instruction.getParent()->hasAddressTaken();
+    const auto* call = dyn_cast<llvm::CallBase>(&instruction);
+    if (call == nullptr) continue;
+    has_label |= call->getIntrinsicID() == llvm::Intrinsic::eh_sjlj_setjmp;
+    const auto* assembly = dyn_cast<InlineAsm>(call->getCalledOperand());
+    if (assembly != nullptr && assembly->getAsmString().find('.') != std::string::npos)
+      return;  // A directive, perhaps.
+  }
+  if (has_label) function.setPrologueData(llvm::ConstantDataArray::get(function.getContext(), abi::kOnlyCodeFollows));
 }
 
 void AddTicksToAssembly(llvm::Function& function) {

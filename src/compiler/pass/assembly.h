@@ -14,6 +14,9 @@ struct MemoryOutput {
 // count if the text never names it, as in a barrier, or if it does atomic arithmetic.
 llvm::SmallVector<MemoryOutput, 1> MemoryOutputsOf(const llvm::Instruction& instruction);
 
+// Says that a function holds no data, if the scan might think so: see abi/only_code.h.
+void VouchForCode(llvm::Function& function);
+
 // Counts a tick before each jump backwards.
 void AddTicksToAssembly(llvm::Function& function);
 void AddTicksToAssembly(llvm::Module& module);
