@@ -1,7 +1,10 @@
 """Doubt about TINE_HOME's files never costs a run whose bytes are sound."""
 
+import contextlib
 import os
 import signal
+import sqlite3
+import subprocess
 
 import pytest
 
@@ -101,3 +104,31 @@ def test_a_live_run_whose_host_file_cannot_be_opened_is_not_called_aborted(tine,
     outcome = tine.wait(run)
     assert outcome.code != 0 and outcome.result is None and ".host" in outcome.stderr, outcome
     assert "aborted" not in tine("ls").stdout
+
+
+GOES_ON_WHEN_TOLD = """
+#include <tine/tine.h>
+#include <cstdio>
+int main() {
+  do tine::fork([] { puts("step"); }).join();
+  while (getchar() != EOF);
+}
+"""
+
+
+def test_a_command_that_stops_in_the_middle_of_a_read_costs_no_run(tine, compile_program):
+    """It takes a minute, which is how long a run's last save waits for such a command."""
+    program = compile_program(GOES_ON_WHEN_TOLD)
+    ending, going_on = runs = [tine.start_run(program, stdin=subprocess.PIPE) for _ in range(2)]
+    wait_until(lambda: all(running.text_so_far() for running in runs), "both have begun")
+    with contextlib.closing(sqlite3.connect(f"file:{tine.home}/vault/index.db?mode=ro", uri=True)) as reader:
+        reader.execute("BEGIN")
+        reader.execute("SELECT count(*) FROM manifests").fetchall()
+        os.write(going_on.process.stdin.fileno(), b".")
+        wait_until(lambda: going_on.text_so_far() == "step\n" * 2, "one has saved more text")
+        ending.process.stdin.close()
+        ended = ending.wait()
+        assert ended.code != 0 and "resume it or kill it" in ended.stderr, ended
+    going_on.process.stdin.close()
+    assert going_on.wait().code == 0, going_on.wait()
+    assert tine.wait(ending.run_id()).code == 0

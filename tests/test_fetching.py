@@ -49,3 +49,18 @@ def test_an_export_outlasts_the_loss_of_the_node_that_has_the_trail(start_cluste
     os.killpg(lead, signal.SIGKILL)
     assert export.wait().code == 0, export.wait()
     assert tine.check("import", folder / "exported")
+
+
+def test_an_export_into_a_pipe_outlasts_the_loss_of_the_trail(start_cluster, compile_program, tine, tmp_path):
+    cluster = start_cluster(4, "--slots", 1, "--memory", "512M")
+    result = cluster.run("--trail", "1G", compile_program(BULKY_SNAPSHOT)).result
+    lead = cluster.node(cluster.lead_of(result["run"]))["pid"]
+    os.mkfifo(tmp_path / "pipe")
+    export = cluster.start("export", result["run"], tmp_path / "pipe")
+    with open(tmp_path / "pipe", "rb") as pipe:
+        first = pipe.read(1)
+        os.killpg(lead, signal.SIGKILL)
+        (tmp_path / "exported").write_bytes(first + pipe.read())
+    assert export.wait().code == 0, export.wait()
+    assert (tmp_path / "exported").stat().st_size > result["stats"]["trail_bytes"] > 64 << 20
+    assert tine.check("import", tmp_path / "exported")

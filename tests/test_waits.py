@@ -183,10 +183,12 @@ def finish_elsewhere(cluster, running, attempts_elsewhere):
         return sum(cluster.metric(node, name) for name in ("tine_attempts_total", "tine_busy_slots") for node in others)
 
     with ThreadPoolExecutor(1) as pool:
-        pool.submit(hold_back, wait_until(lambda: busy_sandbox(lead["pid"]), "the lead is busy"), running, TIMEOUT_S)
+        sandbox = wait_until(lambda: busy_sandbox(lead["pid"]), "the lead is busy")
+        holding = pool.submit(hold_back, sandbox, running, TIMEOUT_S)
         try:
             wait_until(lambda: begun() >= attempts_elsewhere, "another node has begun it", 27)
-            return running.wait()
+            holding.result()
+            return running.wait(1)
         finally:
             running.kill()
 

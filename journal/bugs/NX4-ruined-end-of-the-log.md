@@ -12,4 +12,4 @@ A node's vault is left as it was. One whose log lost its end while it was down i
 **Test:** `tests/test_damaged_home.py::test_a_log_that_is_cut_short_after_a_crash_loses_no_run`, which fails at cb8a028; `VaultDamage.ASaveInAHomeOutlastsAnyDamageToTheEndOfTheLog`.
 For a node, `Recovery.ACopyIsMadeAgainIfAVaultsLogLostItsEndWhileItsNodeWasDown`, which needed no fix.
 
-**Cost:** four more syncs for each save in TINE_HOME, less those that closing it took. A save waits for other commands that are in the middle of a read, and fails if one stays there for a minute or two.
+**Cost:** four more syncs for each save in TINE_HOME, less those that closing it took. A save waits for other commands that are in the middle of a read, and fails if one stays there for a minute. At first that [aborted runs](NNH1-stopped-reader-aborts-runs.md).

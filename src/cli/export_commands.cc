@@ -19,11 +19,15 @@ struct Flags {
 Result<ExitCode> Export(const Flags& flags) {
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
   const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(*service, TRY(ResolveRun(*service, flags.run))));
-  Result<> written = WriteUserFile(flags.file, std::bind_front(WriteExport, std::ref(*saved), !flags.no_trail));
-  // The trail has one copy, whose node may fail at any moment. But what has gone into a pipe cannot be taken back.
-  if (std::error_code ignored; !written && saved->has_lost_trail() && !std::filesystem::is_other(flags.file, ignored)) {
-    written = WriteUserFile(flags.file, std::bind_front(WriteExport, std::ref(*saved), /*with_trail=*/false));
-  }
+  const auto write = [&](ExportedTrail trail) {
+    return WriteUserFile(flags.file, std::bind_front(WriteExport, std::ref(*saved), trail));
+  };
+  // What has gone into a pipe cannot be taken back.
+  std::error_code ignored;
+  const bool can_start_again = !std::filesystem::is_other(flags.file, ignored);
+  const ExportedTrail wanted = can_start_again ? ExportedTrail::kStreamed : ExportedTrail::kCopiedFirst;
+  Result<> written = write(flags.no_trail ? ExportedTrail::kNone : wanted);
+  if (!written && saved->has_lost_trail() && can_start_again) written = write(ExportedTrail::kNone);
   TRY(written);
   return ExitCode::kOk;
 }

@@ -6,6 +6,7 @@
 #include "client/lone_node.h"
 #include "cluster/config.h"
 #include "run/record_builder.h"
+#include "run/run_id.h"
 #include "trail/keeper.h"
 
 namespace tine {
@@ -59,7 +60,9 @@ class Supervisor {
     // After the record was made, so that the log has all that its steps rest on.
     if (!manifest_.spec.given_log) manifest_.input_log = TRY(node_.SaveLog());
     TRY(RecordBuilder::CheckIntact(manifest_.record));
-    return home_.vault().SaveManifest(manifest_);
+    // A synced save waits for every other command's reads. That is no reason to hold up a run, or to abort it.
+    const Durability durability = IsFinished(manifest_.record.status) ? Durability::kSynced : Durability::kUnsynced;
+    return home_.vault().SaveManifests({&manifest_, 1}, /*may_be_damaged=*/{}, durability);
   }
 
  private:
@@ -153,6 +156,12 @@ Result<> HostRun(Home& home, Manifest manifest, const NodeResources& limits, con
   // The run as it was last saved needs no new blobs, so this may succeed even on a full disk.
   home.NoteGarbage();
   manifest = TRY(home.vault().LoadManifest(manifest.id));
+  // A save can fail after its commit, and others may have seen that answer.
+  if (IsAnswer(manifest.record.status)) {
+    return Fail(ErrorKind::kUnavailable,
+                "run {} has ended, and `tine wait` has its answer, but a crash might lose it: {}",
+                ToString(manifest.id), saved.error().message);
+  }
   manifest.record.status = RunStatus::kAborted;
   manifest.record.reason = saved.error().message;
   if (home.vault().SaveManifest(manifest)) return {};

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <map>
+
 #include "base/quoted.h"
 #include "base/relative_name.h"
 #include "run/run_id.h"
@@ -26,6 +28,49 @@ bool CanRead(BlobSource& source, const FileRef& file) {
   return FileReader(source, file).ForEachChunk([](ByteView) { return Result<>(); }).has_value();
 }
 
+// Reads each blob of `source` only once, and keeps it in a temporary file that has no name.
+class Spool : public BlobSource {
+ public:
+  explicit Spool(BlobSource& source) : source_(source) {}
+
+  Result<Blob> Get(const Ref& ref) override {
+    const auto kept = extents_.find(ref.hash);
+    if (kept == extents_.end()) return Fetch(ref);
+    Bytes bytes(kept->second.size);
+    TRY(file_.ReadAt(kept->second.offset, bytes));
+    if (HashBytes(bytes) != ref.hash) return Fail(ErrorKind::kUnavailable, "a temporary file is damaged; check TMPDIR");
+    return Blob(std::move(bytes));
+  }
+
+  void Prefetch(std::span<const Ref> refs) override {
+    std::vector<Ref> wanted;
+    std::ranges::copy_if(refs, std::back_inserter(wanted),
+                         [&](const Ref& ref) { return !extents_.contains(ref.hash); });
+    if (!wanted.empty()) source_.Prefetch(wanted);
+  }
+
+ private:
+  struct Extent {
+    std::uint64_t offset = 0;
+    std::uint64_t size = 0;
+  };
+
+  Result<Blob> Fetch(const Ref& ref) {
+    std::error_code no_folder;
+    if (!file_) file_ = TRY(Fd::Open(std::filesystem::temp_directory_path(no_folder), O_TMPFILE | O_RDWR, 0600));
+    Blob blob = TRY(source_.Get(ref));
+    TRY(file_.WriteAt(end_, blob.bytes()));
+    extents_[ref.hash] = {end_, blob.bytes().size()};
+    end_ += blob.bytes().size();
+    return blob;
+  }
+
+  BlobSource& source_;
+  Fd file_;
+  std::uint64_t end_ = 0;
+  std::map<Hash, Extent> extents_;
+};
+
 // What no run that Tine made could have.
 Result<> CheckSense(const Manifest& manifest) {
   const RunSpec& spec = manifest.spec;
@@ -46,11 +91,14 @@ Result<> CheckSense(const Manifest& manifest) {
 
 }  // namespace
 
-Result<> WriteExport(SavedRun& saved, bool with_trail, std::ostream& out) {
+Result<> WriteExport(SavedRun& saved, ExportedTrail trail, std::ostream& out) {
   Manifest manifest = saved.manifest();
   manifest.acknowledged = false;
   manifest.replicas.clear();
-  if (!with_trail || !std::ranges::all_of(manifest.trail.Files(), std::bind_front(CanRead, std::ref(saved.trail())))) {
+  Spool spool(saved.trail());
+  BlobSource& trail_source = trail == ExportedTrail::kCopiedFirst ? spool : saved.trail();
+  if (trail == ExportedTrail::kNone ||
+      !std::ranges::all_of(manifest.trail.Files(), std::bind_front(CanRead, std::ref(trail_source)))) {
     manifest.trail = {};
   }
   const Bytes encoded = Encode(manifest);
@@ -58,7 +106,7 @@ Result<> WriteExport(SavedRun& saved, bool with_trail, std::ostream& out) {
   std::ranges::copy(kMagic, header.magic.begin());
   out << AsText(BytesOf(header)) << AsText(encoded);
   for (const FileRef& file : manifest.Files()) {
-    BlobSource& source = std::ranges::count(manifest.trail.Files(), file) > 0 ? saved.trail() : saved;
+    BlobSource& source = std::ranges::count(manifest.trail.Files(), file) > 0 ? trail_source : saved;
     TRY(saved.Explained(file, FileReader(source, file).ForEachChunk([&](ByteView chunk) -> Result<> {
       if (!(out << AsText(chunk))) return FailWithErrno("cannot write the file");
       return {};

@@ -13,8 +13,12 @@ namespace tine {
 
 inline constexpr std::uint64_t kExportVersion = 3;
 
-// The trail is left out if any of it cannot be read. The caller checks `out` for errors.
-Result<> WriteExport(SavedRun& saved, bool with_trail, std::ostream& out);
+// A trail has one copy, whose node may fail at any moment. Once the export has begun that is an error, unless the trail
+// was first copied to a temporary file.
+enum class ExportedTrail : std::uint8_t { kNone, kStreamed, kCopiedFirst };
+
+// The trail is left out if any of it cannot be read, or copied. The caller checks `out` for errors.
+Result<> WriteExport(SavedRun& saved, ExportedTrail trail, std::ostream& out);
 
 // An export file that has been checked to its last byte, as the source of the run's blobs. Nothing in it names a path.
 class ExportFile : public BlobSource {

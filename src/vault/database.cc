@@ -7,7 +7,6 @@
 namespace tine {
 namespace {
 
-constexpr int kBusyTimeoutMs = 60'000;
 // These say nothing about what is in the files.
 constexpr std::array kCodesOfCircumstance = {SQLITE_IOERR, SQLITE_CANTOPEN, SQLITE_PERM,    SQLITE_NOMEM,
                                              SQLITE_FULL,  SQLITE_BUSY,     SQLITE_READONLY};

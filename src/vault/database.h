@@ -22,6 +22,8 @@ std::unexpected<Error> DiskIsFull(const std::filesystem::path& folder);
 // `sql` is always a literal, and is compiled once. Arguments are integers, bytes or Hashes; columns the first two.
 class Database {
  public:
+  static constexpr int kBusyTimeoutMs = 60'000;
+
   // Damage, and failures of the disk, raise `alarm`.
   static Result<Database> Open(const std::filesystem::path& file,
                                std::shared_ptr<DiskAlarm> alarm = std::make_shared<DiskAlarm>(),

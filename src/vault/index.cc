@@ -21,7 +21,9 @@ constexpr std::uint64_t kMostGrowthReserved = 64 << 20;
 constexpr std::uint64_t kStepDivisor = 16;
 constexpr std::uint64_t kMostRowsPerStep = kStepDivisor * kStepDivisor * kStepDivisor * kStepDivisor;
 constexpr std::chrono::seconds kPatienceWithCheckpoint{60};
-constexpr std::chrono::milliseconds kPauseForCheckpoint{2};
+constexpr std::chrono::milliseconds kFirstPauseForCheckpoint{2};
+constexpr std::chrono::milliseconds kLongestTryAtCheckpoint{100};
+constexpr std::string_view kInUse = "is in use by a process that does not go on; resume it or kill it";
 constexpr std::size_t kScrubBytes = 64 * kIndexPageBytes;
 constexpr std::uint64_t kLockPageOffset = 1 << 30;  // SQLite never writes that page.
 
@@ -48,6 +50,17 @@ constexpr char kSchema[] = R"sql(
 
 Result<std::uint64_t> VersionOf(Database& database) {
   return std::get<0>(TRY(database.Rows<std::uint64_t>("PRAGMA user_version")).at(0));
+}
+
+// Whether it could. Nobody can write while SQLite waits for readers, so that wait is short.
+Result<bool> TryCheckpoint(Database& database) {
+  const auto wait_for = [&](std::uint64_t ms) {
+    return database.RunScript(fmt::format("PRAGMA busy_timeout = {}", ms).c_str());
+  };
+  TRY(wait_for(kLongestTryAtCheckpoint.count()));
+  const auto outcome = database.Rows<std::uint64_t>("PRAGMA wal_checkpoint(TRUNCATE)");
+  TRY(wait_for(Database::kBusyTimeoutMs));
+  return std::get<0>(TRY(outcome).at(0)) == 0;
 }
 
 }  // namespace
@@ -231,7 +244,7 @@ Result<> VaultIndex::Commit(Durability durability, const std::function<Result<>(
 Result<> VaultIndex::SecureCommit(Durability durability) {
   if (durability != Durability::kSynced || alarm_->is_watched()) return {};
   const Result<> moved = Checkpoint();
-  if (moved || !alarm_->Check() || PendingGrowth(writer_) == 0) return moved;
+  if (moved || !alarm_->Check() || moved.error().message.ends_with(kInUse) || PendingGrowth(writer_) == 0) return moved;
   return MakeRoom();
 }
 
@@ -334,14 +347,12 @@ Result<> VaultIndex::EmptyLog() {
 
 Result<> VaultIndex::Checkpoint() {
   TRY(writer_.RunScript("PRAGMA synchronous = FULL"));
-  // SQLite waits for readers and writers, but not for another process's checkpoint.
   const auto give_up = std::chrono::steady_clock::now() + kPatienceWithCheckpoint;
-  while (std::get<0>(TRY(writer_.Rows<std::uint64_t>("PRAGMA wal_checkpoint(TRUNCATE)")).at(0)) != 0) {
-    if (std::chrono::steady_clock::now() > give_up) {
-      return Fail(ErrorKind::kUnavailable, "{} is in use by a process that does not go on; resume it or kill it",
-                  file_.native());
-    }
-    std::this_thread::sleep_for(kPauseForCheckpoint);
+  for (auto pause = kFirstPauseForCheckpoint; !TRY(TryCheckpoint(writer_));
+       pause = std::min(2 * pause, 2 * kLongestTryAtCheckpoint)) {
+    if (std::chrono::steady_clock::now() > give_up)
+      return Fail(ErrorKind::kUnavailable, "{} {}", file_.native(), kInUse);
+    std::this_thread::sleep_for(pause);
   }
   // Or a power cut could bring the old log back. If it were then cut short, older pages would replace newer ones.
   const Result<Fd> log = Fd::Open(file_.native() + "-wal", O_RDONLY);

@@ -28,7 +28,8 @@ def faults_named(text):
     wanted = text.split(",")
     if unknown := set(wanted) - {name for fault in FAULTS for name in (fault.name, fault.family)}:
         raise argparse.ArgumentTypeError(f"there is no fault called {', '.join(unknown)}")
-    return [fault for fault in FAULTS if fault.name in wanted or (fault.is_default and fault.family in wanted)]
+    usual = {fault.family for fault in FAULTS if fault.is_default}
+    return [f for f in FAULTS if f.name in wanted or (f.family in wanted and (f.is_default or f.family not in usual))]
 
 
 def parse_arguments():

@@ -24,7 +24,7 @@ class Fault:
     forgets: bool = False  # Whether it lets the cluster lose what it had not acknowledged.
     needs_namespaces: bool = False
     needs_command: str = ""  # One that earlier releases lack.
-    is_default: bool = True  # Otherwise --only must name it.
+    is_default: bool = True  # Otherwise --only must name it, or its family if that has no other kind.
 
     @property
     def name(self):
@@ -83,10 +83,10 @@ FAULTS = [
     Fault(changes.drain_and_empty_disk, 2, is_change=True),
     Fault(changes.drain_a_log_and_lose_its_lead, 1, width=2, disks=2, is_change=True),
     Fault(changes.kill_holder_as_the_bin_is_used, 8),
-    Fault(remaking.cut_off_lead_as_it_overwrites, 0, every=130, needs_namespaces=True),
-    Fault(remaking.kill_lead_after_second_tries, 0, every=170),
-    Fault(remaking.kill_worker_that_holds_text, 0, every=230),
-    Fault(remaking.rot_spill_file, 0, every=270),
+    Fault(remaking.cut_off_lead_as_it_overwrites, 0, every=130, needs_namespaces=True, is_default=False),
+    Fault(remaking.kill_lead_after_second_tries, 0, every=170, is_default=False),
+    Fault(remaking.kill_worker_that_holds_text, 0, every=230, is_default=False),
+    Fault(remaking.rot_spill_file, 0, every=270, is_default=False),
     Fault(lasting.hang_disk, 0, disks=1, is_lasting=True),
     Fault(lasting.slow_disk, 0, is_lasting=True),
     Fault(lasting.close_port, 0, disks=1, is_lasting=True, needs_namespaces=True),

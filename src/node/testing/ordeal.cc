@@ -80,7 +80,9 @@ class Ordeal {
     const auto found = std::make_shared<bool>();
     for (ModelClient& client : clients_) {
       const auto entry = cluster_.entries().find(client.run());
-      if (entry == cluster_.entries().end() || !injector_.may_abort()) continue;
+      if (entry == cluster_.entries().end() || !injector_.may_abort() || !entry->second.log) continue;
+      const auto is_up = [&](const Member& replica) { return cluster_.process(replica.node) != nullptr; };
+      if (std::ranges::all_of(entry->second.log->replicas, is_up)) continue;
       cluster_.threads().Start(cluster_.client_host(), [&client, found, lead = entry->second.lead.node] {
         if (!client.SaysThatItWaitsForItsLog(lead)) return;
         *found = true;
