@@ -86,6 +86,19 @@ conflicted or failed ([NNF4](bugs/NNF4-free-wrote-neighbours.md), [NNF5](bugs/NN
 
 Rule 4 still departs from its first wording, in which a free wrote one byte. A store to the very bytes that a sibling copied and freed now conflicts, even if that copy is never used. At `-O0`, any load in a function that frees counts as a copy.
 
+## An attack on the fixes to the scan, ticks and link
+
+A reader who had written none of them compared programs with plain builds and with cb8a028. Five bugs were real, NNC1 to NNC5, and four came of fixes. Two gave wrong values: ticks in assembly that is read, and a vector of offsets.
+Three stopped valid programs: sound trees of forks under a cap, mbed TLS, and compiled code that takes a label's address. The last pass found NNC5, so **no pass was clean**. These held:
+
+- Lua, SQLite, GMP, MPFR, zstd, LZ4, xz, bzip2, libsodium, GSL, FFTW, CaDiCaL, Expat, ICU and parts of Boost gave a plain build's text across forks and joins. So did a Verilated model and Fortran's `random_number`. Children that each parse with yaml-cpp conflict, rightly, on its counter of nodes.
+- Over 50 Debian archives were scanned whole, 36 of them stripped too. Only mbed TLS was refused. Numbers that cover the code at every seventh byte, as data, immediates or displacements, got nothing refused.
+- 32 of 33 ways to link kept the wrappers of zlib and the C library. The other, a link to `libc.a` in another folder, is refused with a message, as it was.
+- Random stores, copies and atomics gave the same steps in 64 MiB, 88 MiB and 2 GiB. The closer count of memory aborted no sparse or deep job that cb8a028 ran.
+- Ten containers with allocators of odd sizes and alignments conflict when one child grows them and another stores.
+
+NW2, NW3, NW5, NW8, NW9 and ND2 were at most read, and so was W18's new abort.
+
 ## Still open
 
 [The list of bugs](bugs/README.md) has every one, with its status. Of those that these passes left, the lead that dropped large packets is [fixed](bugs/H12-large-packets.md). These are not:

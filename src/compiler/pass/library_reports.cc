@@ -44,6 +44,15 @@ llvm::StringRef CalleeOf(const llvm::Instruction& instruction) {
   return call == nullptr || call->getCalledFunction() == nullptr ? "" : call->getCalledFunction()->getName();
 }
 
+// Whether a vector's `_M_deallocate` is given Boost's kind of pointer, which holds its distance from what it points to.
+bool DeallocatesAnOffset(const llvm::Instruction& instruction) {
+  const auto* call = llvm::dyn_cast<llvm::CallBase>(&instruction);
+  const auto* copy =
+      call != nullptr && call->arg_size() == 3 ? llvm::dyn_cast<llvm::AllocaInst>(call->getArgOperand(1)) : nullptr;
+  const auto* type = copy == nullptr ? nullptr : llvm::dyn_cast<llvm::StructType>(copy->getAllocatedType());
+  return type != nullptr && type->hasName() && type->getName().starts_with("class.boost::interprocess::offset_ptr");
+}
+
 // Each of these containers has its allocator's state, if any, and then the pointer to its buffer. A string's length
 // follows that, or a vector's end. `has_moved` is false if the function may yet leave the buffer where it is.
 void ReportBufferOf(llvm::Function& member, llvm::Instruction& before, bool has_moved) {
@@ -54,9 +63,14 @@ void ReportBufferOf(llvm::Function& member, llvm::Instruction& before, bool has_
   const std::uint64_t size_bytes =
       std::max({usual_bytes, member.getParamDereferenceableBytes(0), member.getParamDereferenceableOrNullBytes(0)});
   llvm::IRBuilder<> builder(&before);
-  const auto load = [&](llvm::Type* type, std::uint64_t offset) {
-    return builder.CreateLoad(
-        type, builder.CreateConstGEP1_64(builder.getInt8Ty(), member.getArg(0), size_bytes - usual_bytes + offset));
+  const auto load = [&](llvm::Type* type, std::uint64_t offset) -> llvm::Value* {
+    llvm::Value* field =
+        builder.CreateConstGEP1_64(builder.getInt8Ty(), member.getArg(0), size_bytes - usual_bytes + offset);
+    if (!type->isPointerTy() || !has_moved || !DeallocatesAnOffset(before)) return builder.CreateLoad(type, field);
+    llvm::Value* distance = builder.CreateLoad(builder.getInt64Ty(), field);
+    llvm::Value* address = builder.CreateAdd(builder.CreatePtrToInt(field, builder.getInt64Ty()), distance);
+    llvm::Value* is_null = builder.CreateICmpEQ(distance, builder.getInt64(1));
+    return builder.CreateIntToPtr(builder.CreateSelect(is_null, builder.getInt64(0), address), type);
   };
   llvm::Value* buffer = load(builder.getPtrTy(), 0);
   llvm::Value* moved_bytes = builder.getInt64(0);
