@@ -1,7 +1,5 @@
 """A node that is started again becomes ready by itself, once its disk works."""
 
-import pytest
-
 from harness.build import REPO, compile_tool
 from harness.processes import wait_until
 
@@ -14,7 +12,6 @@ def test_one_failed_read_at_its_start_does_not_end_a_node(start_cluster):
     wait_until(lambda: cluster.node("n0")["ready"] and cluster.node("n0")["health"] != "failed", "n0 is back", timeout_s=60)
 
 
-@pytest.mark.xfail(reason="NNI1: it exits, and only systemd would start it again", strict=True)
 def test_a_node_that_starts_while_its_disk_gives_errors_joins_once_it_is_mended(start_cluster):
     cluster = start_cluster(3, "--slots", 1, "--memory", "256M")
     folder = cluster.kill("n0").parent

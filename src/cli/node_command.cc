@@ -2,6 +2,9 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
+#include <cerrno>
+#include <system_error>
+
 #include "base/out_of_threads.h"
 #include "base/wakeup.h"
 #include "cli/command_line.h"
@@ -21,6 +24,23 @@ struct Flags {
   bool found = false;
 };
 
+// As the kernel or SQLite words it. SQLite takes some failed reads for damage, and the next try salvages any real
+// damage.
+bool IsDiskError(const Error& error) {
+  return error.message.contains(std::generic_category().message(EIO)) || error.message.contains("disk I/O error") ||
+         error.message.contains("disk image is malformed");
+}
+
+// Waits for a disk that gives errors, as a running node does. Each try is a whole start, and holds nothing afterwards.
+Result<std::unique_ptr<Node>> StartOnceTheDiskWorks(const NodeConfig& config, const std::stop_token& stop) {
+  for (bool has_said_so = false;; has_said_so = true) {
+    Result<std::unique_ptr<Node>> node = Node::Start(config, NodeSite(config.id));
+    if (node || !IsDiskError(node.error())) return node;
+    if (!has_said_so) spdlog::error("cannot start ({}), and will keep trying; check the disk", node.error().message);
+    if (!Sleep(std::chrono::seconds(2), stop)) return node;
+  }
+}
+
 Result<ExitCode> RunNode(const Flags& flags) {
   SetGivingUpOnThreads(nullptr);
   const NodeConfig config = TRY(NodeConfig::Load(flags.config_file));
@@ -31,7 +51,7 @@ Result<ExitCode> RunNode(const Flags& flags) {
   const Interruption interruption;
   spdlog::set_default_logger(spdlog::create<LogSink>(ToString(config.id)));
   if (flags.log_format == "json") spdlog::set_formatter(std::make_unique<JsonLogFormatter>());
-  const std::unique_ptr<Node> node = TRY(Node::Start(config, NodeSite(config.id)));
+  const std::unique_ptr<Node> node = TRY(StartOnceTheDiskWorks(config, interruption.token()));
   spdlog::info("listening on {}, with {} slots", config.listen.ToString(), config.slots);
   // Each thread's heap would otherwise keep all that it ever had.
   while (!node->removed() && Sleep(std::chrono::seconds(2), interruption.token())) malloc_trim(0);
