@@ -89,15 +89,16 @@ Rule 4 still departs from its first wording, in which a free wrote one byte. A s
 ## An attack on the fixes to the scan, ticks and link
 
 A reader who had written none of them compared programs with plain builds and with cb8a028. Five bugs were real, NNC1 to NNC5, and four came of fixes. Two gave wrong values: ticks in assembly that is read, and a vector of offsets.
-Three stopped valid programs: sound trees of forks under a cap, mbed TLS, and compiled code that takes a label's address. The last pass found NNC5, so **no pass was clean**. These held:
+Three stopped valid programs: sound trees of forks under a cap, mbed TLS, and compiled code that takes a label's address. Only the last pass found nothing, and it was small: the last item below. These held:
 
 - Lua, SQLite, GMP, MPFR, zstd, LZ4, xz, bzip2, libsodium, GSL, FFTW, CaDiCaL, Expat, ICU and parts of Boost gave a plain build's text across forks and joins. So did a Verilated model and Fortran's `random_number`. Children that each parse with yaml-cpp conflict, rightly, on its counter of nodes.
 - Over 50 Debian archives were scanned whole, 36 of them stripped too. Only mbed TLS was refused. Numbers that cover the code at every seventh byte, as data, immediates or displacements, got nothing refused.
 - 32 of 33 ways to link kept the wrappers of zlib and the C library. The other, a link to `libc.a` in another folder, is refused with a message, as it was.
 - Random stores, copies and atomics gave the same steps in 64 MiB, 88 MiB and 2 GiB. The closer count of memory aborted no sparse or deep job that cb8a028 ran.
 - Ten containers with allocators of odd sizes and alignments conflict when one child grows them and another stores.
+- Ten uses of a child's stream or mapping, and seven time zones, gave what the manual says, or a clear failure. A capped recursion of forks had the same steps on one node and on three, and replayed.
 
-NW2, NW3, NW5, NW8, NW9 and ND2 were at most read, and so was W18's new abort.
+NW2, NW8 and ND2 were not attacked, and W18's new abort was only read. Nobody has attacked the fixes of NNC1 to NNC5.
 
 ## Still open
 
