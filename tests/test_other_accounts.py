@@ -56,3 +56,15 @@ def test_a_node_closes_its_data_folder_and_locks_nothing_that_is_open(start_clus
         cluster.check("cluster", "restart", "--node", "n0", timeout_s=60)
     finally:
         os.close(squatted)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can use a folder that its owner has closed")
+def test_root_keeps_nothing_in_a_folder_that_another_account_has_planted(tine, compile_program, tmp_path):
+    common = tmp_path / "common"
+    (common / "home/vault").mkdir(parents=True)
+    common.chmod(0o1777)
+    for planted in common / "home", common / "home/vault":
+        os.chown(planted, 65534, 65534)
+    outcome = tine.run(compile_program(ECHOES), "--", SECRET, env={"TINE_HOME": str(common / "home")})
+    assert outcome.code != 0 and "belongs to another account" in outcome.stderr, outcome
+    assert list((common / "home/vault").iterdir()) == []

@@ -26,6 +26,20 @@ Result<> Sync(const std::filesystem::path& path) {
   return {};
 }
 
+// Whether another account owns the folder, and could have made the way to it with nobody's leave. Root could close such
+// a folder, but not to its owner.
+bool WasPlanted(const std::filesystem::path& folder, uid_t owner) {
+  if (owner == geteuid() || owner == 0) return false;
+  std::error_code error;
+  for (auto path = absolute(folder, error); path.has_relative_path(); path = path.parent_path()) {
+    struct stat own{};
+    struct stat parent{};
+    if (lstat(path.c_str(), &own) != 0 || stat(path.parent_path().c_str(), &parent) != 0) continue;
+    if (own.st_uid == owner && (parent.st_mode & S_IWOTH) != 0) return true;
+  }
+  return false;
+}
+
 // Of a folder that all may write. It may be no more than the top of a new tmpfs, or one that root must not close.
 bool IsInCommonUse(const std::filesystem::path& folder, uid_t owner) {
   std::error_code error;
@@ -97,6 +111,10 @@ Result<> MakePrivateFolder(const std::filesystem::path& folder) {
   TRY(MakeFolder(folder, 0700));
   struct stat status{};
   if (stat(folder.c_str(), &status) != 0) return FailWithErrno(folder.native());
+  if (WasPlanted(folder, status.st_uid)) {
+    return Fail(ErrorKind::kBadInput, "{} belongs to another account, and any could have put it there; {}",
+                folder.native(), "run this as its owner, or name a folder of your own");
+  }
   if (!S_ISDIR(status.st_mode) || (status.st_mode & (S_IRWXG | S_IRWXO)) == 0) return {};
   if ((status.st_mode & S_ISVTX) != 0 && IsInCommonUse(folder, status.st_uid)) {
     return Fail(ErrorKind::kBadInput, "{} is for all accounts; name a folder inside it", folder.native());

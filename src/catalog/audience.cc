@@ -1,5 +1,7 @@
 #include "catalog/audience.h"
 
+#include "catalog/job_parts.h"
+
 namespace tine {
 namespace {
 
@@ -43,7 +45,8 @@ void Audience::Sample(LogRequest request, Respond<SampleWorld> respond, Time now
   if (outcome_) return respond(Fail(ErrorKind::kUnavailable, "the run's lead has finished"));
   const bool is_stdin = request.kind == LogRequest::Kind::kReadStdin;
   if (is_stdin && !attended_) return respond(LogValue{.bytes = Bytes()});
-  if (!is_stdin && std::ranges::count(live_names_, request.name) == 0) return respond(LogValue());
+  const auto may_be_it = [&](const std::string& name) { return name == request.name || name == kAnyLiveName; };
+  if (!is_stdin && std::ranges::none_of(live_names_, may_be_it)) return respond(LogValue());
   questions_.push_back({std::move(request), std::move(respond), now});
   std::erase_if(watchers_, [&](const Watcher& watcher) {
     if (NewQuestions(watcher.request).empty()) return false;

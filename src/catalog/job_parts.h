@@ -9,6 +9,9 @@ namespace tine {
 // A job with more inputs than this keeps them in as many groups.
 inline constexpr unsigned kInputGroups = 64;
 
+// An entry has this in place of very many names of live files. Only the client can then say which there are.
+inline constexpr const char* kAnyLiveName = "";
+
 // By the file's hash alone, and a group's place goes by its number alone. So runs that share an input share its copies.
 PartRole GroupOf(const FileRef& input);
 // The file whose place in the cluster the group has. There is no such file.

@@ -131,7 +131,7 @@ struct MendRuns {
     RunEntry entry;
     std::vector<NodeId> sources;  // Where to look, besides the entry's holders.
     bool may_decline = false;
-    std::vector<std::uint32_t> left_parts;  // Those that it is not to fetch or prove, though it may be listed for them.
+    std::vector<std::uint32_t> left_parts;  // It need not prove these. If it is listed for one, it keeps what it can.
     std::vector<Member> credited;           // As in KeepRun.
     TINE_FIELDS(entry, sources, may_decline, left_parts, credited)
   };

@@ -40,6 +40,23 @@ std::vector<Member> WithoutLeavers(std::vector<Member> holders, PlacementKey key
   return holders;
 }
 
+// For a part that cannot be had whole. Its other files are still to be on three live nodes, though none can prove it.
+std::vector<Member> WithStandIns(std::vector<Member> holders, PlacementKey key, const ClusterView& view,
+                                 const Failures& failures) {
+  const std::vector<NodeId> listed = NodesOf(holders);
+  if (std::ranges::none_of(listed, [&](NodeId node) { return view.live.contains(node); })) return holders;
+  std::size_t staying = std::ranges::count_if(
+      listed, [&](NodeId node) { return view.live.contains(node) && !view.inactive.contains(node); });
+  for (const NodeId node : NodesOf(Place(view, key, holders, failures))) {
+    // Among the first three they would be taken for copies.
+    if (staying >= view.copies() || holders.size() < kCopies) break;
+    if (!view.IsWilling(node) || std::ranges::count(listed, node) > 0) continue;
+    holders.push_back({node, kUnproven});
+    ++staying;
+  }
+  return holders;
+}
+
 }  // namespace
 
 Proposal Proposal::ForRepair(RunEntry entry) {
@@ -137,8 +154,10 @@ void Proposal::ChooseStage() {
 std::vector<Member> Proposal::HoldersInRepair(std::size_t part, const ClusterView& view) const {
   const PlacementKey key = KeyOfPart(entry_, entry_.parts[part]);
   const std::vector<Member>& before = (*before_repair_)[part].holders;
-  if (lost_parts_.contains(part)) return WithoutLeavers(before, key, view);
-  if (left_parts_.contains(part)) return before;
+  if (left_parts_.contains(part)) {
+    std::vector<Member> holders = lost_parts_.contains(part) ? WithoutLeavers(before, key, view) : before;
+    return entry_.parts[part].names_files() ? WithStandIns(std::move(holders), key, view, failures_) : holders;
+  }
   std::vector<Member> preferred = entry_.parts[part].holders;
   preferred.insert(left_parts_.empty() ? preferred.end() : preferred.begin(), before.begin(), before.end());
   std::vector<Member> holders = Place(view, key, preferred, failures_);

@@ -51,7 +51,7 @@ class Proposal {
   bool MayDecline(NodeId node) const;
   void OnDeclined(NodeId node);
   // In a repair, the node could not fetch that part. If the fault is the sources', the part is left as it was, so that
-  // the run's other parts need not wait for them.
+  // the run's other parts need not wait for them. If it has several files, three live nodes keep those that can be had.
   void OnUnobtainable(NodeId node, std::uint32_t part, Error error);
   std::vector<std::uint32_t> left_parts() const { return {left_parts_.begin(), left_parts_.end()}; }
 

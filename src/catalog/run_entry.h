@@ -44,9 +44,10 @@ struct Part {
   static Result<Part> OfResults(const FileRef& file, BlobSource& source);
   bool is_results() const { return role == PartRole::kResults; }
   bool is_group() const { return role >= PartRole::kFirstGroup; }
+  bool names_files() const { return is_results() || is_group(); }
   std::uint64_t bytes() const { return file.size + named_bytes; }
   // A list takes a hash at least for each file that it names.
-  std::uint64_t most_files() const { return 1 + (is_results() || is_group() ? file.size / sizeof(Hash) : 0); }
+  std::uint64_t most_files() const { return 1 + (names_files() ? file.size / sizeof(Hash) : 0); }
   // False if some holder is only a place to look. No other node may then let go of its copy.
   bool is_proved() const { return std::ranges::count(holders, kUnproven, &Member::incarnation) == 0; }
 };

@@ -8,6 +8,8 @@ namespace {
 
 // Each choice replaces a node that failed or declined. Without a limit, a run would try every full disk in the cluster.
 constexpr unsigned kMostChoices = 12;
+// It may take two nodes to show that a part must be left. Any number of parts may be, and the rest are still repaired.
+constexpr unsigned kChoicesPerLeftPart = 2;
 
 RunEntry NextVersion(RunEntry entry) {
   ++entry.version;
@@ -50,7 +52,7 @@ void RunRepair::Step(const ClusterView& view) {
   has_every_part_ =
       std::ranges::all_of(proposal_.entry().parts, [&](const Part& part) { return CopiesOf(part, view).proven > 0; });
   wanted_.clear();
-  if (!secured_ && choices_ <= kMostChoices) {
+  if (!secured_ && choices_ <= kMostChoices + kChoicesPerLeftPart * proposal_.left_parts().size()) {
     const auto& ask = std::get<Proposal::AskToKeep>(*step);
     wanted_.insert(ask.nodes.begin(), ask.nodes.end());
     credited_ = ask.credited;

@@ -47,6 +47,19 @@ TEST(RunTable, AnAcceptedRunWhoseKeyIsHiddenIsNotTakenForAbsent) {
   EXPECT_NE(table.Read(kRun)->revision, 0);
 }
 
+TEST(RunTable, ReadingInBatchesSkipsNoRun) {
+  etcd::MemoryStore store;
+  RunTable table(store);
+  std::vector<RunId> runs;
+  while (runs.size() < 250) {
+    const RunId run = runs.emplace_back(RunId{runs.size() + 1});
+    if (runs.size() % 7 != 0) ASSERT_TRUE(table.Update({{.id = run}}, MoveTo(RunStage::kOpen)));
+    std::vector<RunId> seen;
+    ASSERT_TRUE(table.ReadEach(runs, [&](const StoredEntry& read) { return seen.push_back(read.entry.id), true; }));
+    ASSERT_EQ(seen, runs);
+  }
+}
+
 TEST(RunTable, AStaleWriterIsShownTheCurrentEntry) {
   etcd::MemoryStore store;
   RunTable table(store);

@@ -11,7 +11,6 @@ namespace {
 
 constexpr std::size_t kMaxSpecBytes = 512 << 10;  // Every node that helps with the run is sent it.
 constexpr std::size_t kMaxStoredFiles = kMaxSpecBytes / sizeof(Hash);
-constexpr std::size_t kMaxLiveNamesBytes = 8 << 10;  // They are in the run's entry.
 
 // --memory, up to 64 GiB.
 std::uint64_t MemoryBytes() { return 256 * BufferBytes(32 * kMostBytesReadAtOnce / 256); }
@@ -34,10 +33,6 @@ Result<> CheckBounds(const SubmitRun& request) {
     return Fail(ErrorKind::kBadInput, "the job's arguments and list of inputs pass {} KiB; pack them into one input",
                 kMaxSpecBytes >> 10);
   }
-  if (Encode(spec.live_names).size() > kMaxLiveNamesBytes) {
-    return Fail(ErrorKind::kBadInput, "the names of the job's live files pass {} KiB; give some as inputs",
-                kMaxLiveNamesBytes >> 10);
-  }
   if (const std::uint64_t most_bytes = MemoryBytes();
       !request.imported && spec.given_log && spec.given_log->size > most_bytes) {
     return Fail(ErrorKind::kBadInput, "the input log, which its lead must hold, passes a node's {} MiB; raise --memory",
@@ -54,6 +49,11 @@ Result<> CheckBounds(const SubmitRun& request) {
   return Fail(ErrorKind::kBadInput,
               "the run's record, with its list of outputs, passes {} MiB; import it to nodes with more --memory",
               MaxImportedRecordBytes() >> 20);
+}
+
+void AbridgeLiveNames(RunSpec& spec) {
+  constexpr std::size_t kMostBytes = 8 << 10;
+  if (Encode(spec.live_names).size() > kMostBytes) spec.live_names = {kAnyLiveName};
 }
 
 bool IsSameRun(const RunEntry& entry, const SubmitRun& request) {

@@ -8,6 +8,8 @@ namespace tine {
 
 // kBadInput, naming the bound.
 Result<> CheckBounds(const SubmitRun& request);
+// They are in the run's entry, which must be small. The client knows them all.
+void AbridgeLiveNames(RunSpec& spec);
 
 // The entry that an earlier try of this very request made; or, with revision 0, an empty one. IdNotFree() if the id is
 // another run's, or may be that of one which etcd has forgotten. `era` is what the new entry is to be of.

@@ -33,6 +33,21 @@ bool Disown(RunEntry& entry, NodeId self, Vault& vault) {
   return changed;
 }
 
+// By etcd's entries, as far as they are `listed`. But mending does not need etcd.
+std::vector<MendRuns::Run> ToMend(std::span<const RunId> ids, const std::vector<StoredEntry>& listed,
+                                  Holdings& holdings) {
+  std::vector<MendRuns::Run> runs;
+  for (const RunId run : ids) {
+    const auto found = std::ranges::find(listed, run, [](const StoredEntry& stored) { return stored.entry.id; });
+    if (found != listed.end() && found->revision != 0) {
+      if (found->entry.stage != RunStage::kRemoved) runs.push_back({found->entry});
+    } else if (const Result<Holdings::Held> held = holdings.Find(run)) {
+      runs.push_back({held->entry});
+    }
+  }
+  return runs;
+}
+
 }  // namespace
 
 CopyMender::CopyMender(const Catalog& catalog, Collector& collector)
@@ -53,20 +68,13 @@ Result<> CopyMender::Round(const std::stop_token& stop) {
   if (std::exchange(damaged_blobs_, damaged_blobs) == damaged_blobs && !Passed(next_try_)) return {};
 
   // Each try disowns them again, since a repair that was under way may have listed them as proven.
-  std::vector<MendRuns::Run> runs;
-  const Result<std::map<RunId, RunEntry>> entries = DisownAll(stop);
-  if (!entries) spdlog::error("cannot tell etcd that copies here are damaged: {}", entries.error().message);
-  for (const RunId run : damaged_) {
-    if (entries && entries->contains(run)) {
-      collector_.Hint(run);  // The damaged file may no longer be this node's to keep.
-      if (entries->at(run).stage != RunStage::kRemoved) runs.push_back({entries->at(run)});
-    } else if (const Result<Holdings::Held> held = catalog_.holdings.Find(run)) {
-      runs.push_back({held->entry});  // Mending does not need etcd.
-    }
-    if (stop.stop_requested()) return {};
-  }
+  const Result<> disowned = DisownAll(stop);
+  if (!disowned) spdlog::error("cannot tell etcd that copies here are damaged: {}", disowned.error().message);
+  if (stop.stop_requested()) return {};
   if (!damaged_.empty()) catalog_.AskForRepair();
-  fetcher_.Post([this, runs = std::move(runs), stop] { Fetch(runs, stop); });
+  fetcher_.Post([this, runs = std::vector(damaged_.begin(), damaged_.end()), has_etcd = disowned.has_value(), stop] {
+    Fetch(runs, has_etcd, stop);
+  });
   next_try_ = After(kRetryInterval);
   return {};
 }
@@ -87,23 +95,26 @@ Result<> CopyMender::ListDamage() {
 }
 
 // Many at a time, since one damaged chunk of a program damages every run of it.
-Result<std::map<RunId, RunEntry>> CopyMender::DisownAll(const std::stop_token& stop) {
-  std::map<RunId, RunEntry> entries;
+Result<> CopyMender::DisownAll(const std::stop_token& stop) {
   const auto disown = [&](const StoredEntry& read) -> std::optional<RunEntry> {
-    if (read.revision == 0) return std::nullopt;
-    RunEntry& entry = entries[read.entry.id] = read.entry;
-    if (!Disown(entry, catalog_.peers.self(), catalog_.vault)) return std::nullopt;
+    RunEntry entry = read.entry;
+    if (read.revision == 0 || !Disown(entry, catalog_.peers.self(), catalog_.vault)) return std::nullopt;
     ++entry.version;
     return entry;
   };
   TRY(catalog_.table.UpdateAll({damaged_.begin(), damaged_.end()}, disown, stop));
-  return entries;
+  for (const RunId run : damaged_) collector_.Hint(run);  // The damaged file may no longer be this node's to keep.
+  return {};
 }
 
-void CopyMender::Fetch(std::span<const MendRuns::Run> runs, const std::stop_token& stop) const {
-  for (std::size_t first = 0; first < runs.size(); first += kRunsAtOnce) {
-    const auto some = runs.subspan(first, std::min(kRunsAtOnce, runs.size() - first));
-    const MendRuns::Reply outcomes = Mend(catalog_, {{some.begin(), some.end()}}, stop);
+void CopyMender::Fetch(std::span<const RunId> runs, bool has_etcd, const std::stop_token& stop) const {
+  for (std::size_t first = 0; first < runs.size() && !stop.stop_requested(); first += kRunsAtOnce) {
+    const auto ids = runs.subspan(first, std::min(kRunsAtOnce, runs.size() - first));
+    Result<std::vector<StoredEntry>> listed;
+    if (has_etcd) listed = catalog_.table.Read(ids);
+    has_etcd &= listed.has_value();
+    const std::vector<MendRuns::Run> some = ToMend(ids, listed.value_or(std::vector<StoredEntry>()), catalog_.holdings);
+    const MendRuns::Reply outcomes = Mend(catalog_, {some}, stop);
     for (std::size_t i = 0; i < outcomes.size() && !stop.stop_requested(); ++i) {
       const auto* unobtainable = std::get_if<MendRuns::Unobtainable>(&outcomes[i]);
       const Error* error = unobtainable != nullptr ? &unobtainable->error : std::get_if<Error>(&outcomes[i]);

@@ -24,10 +24,9 @@ class CopyMender {
   Result<> Round(const std::stop_token& stop);
   // Updates `damaged_`, and logs the changes.
   Result<> ListDamage();
-  // Marks as unproven, in etcd, each part of the damaged runs that this node is said to hold and does not. Returns
-  // the entries of those that etcd has.
-  Result<std::map<RunId, RunEntry>> DisownAll(const std::stop_token& stop);
-  void Fetch(std::span<const MendRuns::Run> runs, const std::stop_token& stop) const;
+  // Marks as unproven, in etcd, each part of the damaged runs that this node is said to hold and does not.
+  Result<> DisownAll(const std::stop_token& stop);
+  void Fetch(std::span<const RunId> runs, bool has_etcd, const std::stop_token& stop) const;
 
   const Catalog& catalog_;
   Collector& collector_;

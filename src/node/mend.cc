@@ -24,6 +24,15 @@ RunEntry WithoutLeftParts(const MendRuns::Run& run) {
   return entry;
 }
 
+// The entry as if only those parts had holders that are left, and have several files.
+RunEntry OnlyLeftLists(const MendRuns::Run& run) {
+  RunEntry entry = run.entry;
+  for (std::uint32_t i = 0; i < entry.parts.size(); ++i) {
+    if (!entry.parts[i].names_files() || std::ranges::count(run.left_parts, i) == 0) entry.parts[i].holders.clear();
+  }
+  return entry;
+}
+
 // Which part puts the file in the node's share. Its `vault` has the list that names it, if one does.
 std::uint32_t PartWith(const FileRef& file, const RunEntry& entry, NodeId node, Vault& vault) {
   std::uint32_t suspect = 0;
@@ -63,6 +72,7 @@ class Mending {
       if (stock.lacking.empty()) return std::nullopt;
       return Error{ErrorKind::kUnavailable, ToString(self_) + " does not keep what it fetches; check its disk"};
     });
+    SalvageLeftParts();
     std::vector<Holdings::Stock> whole;
     for (auto& [run, stock] : open_) whole.push_back({runs_[run].entry, std::move(stock.files)});
     if (const Result<> pinned = catalog_.holdings.Pin(whole); !pinned) {
@@ -106,11 +116,14 @@ class Mending {
     });
   }
 
-  void FetchLacking() {
+  using Stocks = std::map<std::size_t, Holdings::Stock>;  // By their places in `runs_`.
+
+  // Asks only those of their sources that `may_ask` allows. Returns how it went for each file that they lack.
+  Result<std::map<FileRef, Result<>>> Fetch(const Stocks& stocks, const std::function<bool(NodeId)>& may_ask) {
     const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
     std::vector<WantedFile> wanted;
     std::map<FileRef, std::size_t> places;  // In `wanted`, where a file that runs share is only once.
-    for (const auto& [run, stock] : open_) {
+    for (const auto& [run, stock] : stocks) {
       catalog_.holdings.ExpectRepair(stock.lacking, After(0s));
       for (const FileRef& file : stock.lacking) {
         const auto [place, is_new] = places.try_emplace(file, wanted.size());
@@ -118,22 +131,51 @@ class Mending {
         std::vector<NodeId>& sources = wanted[place->second].sources;
         sources = view->LiveFirst(std::move(sources),
                                   SourcesOf(PartWith(file, stock.entry, self_, catalog_.vault), runs_[run], *view));
-        std::erase(sources, self_);
+        std::erase_if(sources, [&](NodeId node) { return node == self_ || !may_ask(node); });
       }
     }
-    const Result<std::vector<Result<>>> pulled = PullFiles(errand_, wanted, catalog_.vault);
-    for (std::size_t i = 0; pulled && i < wanted.size(); ++i) {
-      if ((*pulled)[i]) ++fetched_files_, fetched_bytes_ += wanted[i].file.size;
+    const std::vector<Result<>> pulled = TRY(PullFiles(errand_, wanted, catalog_.vault));
+    std::map<FileRef, Result<>> outcomes;
+    for (std::size_t i = 0; i < wanted.size(); ++i) {
+      if (pulled[i]) ++fetched_files_, fetched_bytes_ += wanted[i].file.size;
+      outcomes.emplace(wanted[i].file, pulled[i]);
     }
+    return outcomes;
+  }
+
+  void FetchLacking() {
+    const auto pulled = Fetch(open_, [](NodeId /*source*/) { return true; });
     CloseIf([&](std::size_t /*run*/, const Holdings::Stock& stock) -> std::optional<MendRuns::Outcome> {
       for (const FileRef& file : stock.lacking) {
         if (!pulled) return pulled.error();
-        const Result<>& outcome = (*pulled)[places.at(file)];
+        const Result<>& outcome = pulled->at(file);
         if (!outcome)
           return MendRuns::Unobtainable{PartWith(file, stock.entry, self_, catalog_.vault), outcome.error()};
       }
       return std::nullopt;
     });
+  }
+
+  // One file that is lost must not take the others of its part with it. So each open run's stock gains all that can be
+  // had of the parts that are left, from sources for which nobody need wait.
+  void SalvageLeftParts() {
+    const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
+    const auto answers = [&](NodeId node) { return view->live.contains(node) && !view->silent.contains(node); };
+    Stocks left;
+    for (int round = 0;; ++round) {
+      for (const auto& [run, stock] : open_) {
+        if (runs_[run].left_parts.empty()) continue;
+        Result<Holdings::Stock> taken = catalog_.holdings.TakeStock(std::array{OnlyLeftLists(runs_[run])}).front();
+        if (taken) left[run] = *std::move(taken);
+      }
+      const std::size_t fetched_before = fetched_files_;
+      if (left.empty() || round == kFetchingRounds || !Fetch(left, answers) || fetched_files_ == fetched_before) break;
+    }
+    for (const auto& [run, stock] : left) {
+      const std::set<FileRef> lacking(stock.lacking.begin(), stock.lacking.end());
+      std::ranges::copy_if(stock.files, std::back_inserter(open_.at(run).files),
+                           [&](const FileRef& file) { return !lacking.contains(file); });
+    }
   }
 
   // Calls `judge` with each open run in order, and closes those to which it gives an outcome.
@@ -149,7 +191,7 @@ class Mending {
   const NodeId self_ = catalog_.peers.self();
   const std::span<const MendRuns::Run> runs_;
   Errand errand_;
-  std::map<std::size_t, Holdings::Stock> open_;  // By their places in `runs_`.
+  Stocks open_;
   MendRuns::Reply outcomes_;
   std::size_t fetched_files_ = 0;
   std::uint64_t fetched_bytes_ = 0;

@@ -41,6 +41,16 @@ TEST(WholeNodes, KeepThemUnderFurtherFaults) {
   ForEachSeed(40, [](std::uint64_t seed) { Check(seed, NodesForUnclean(seed), RunFurtherOrdeal); });
 }
 
+TEST(WholeNodes, KeepThemForLargeJobs) {
+  ForEachSeed(60, [](std::uint64_t seed) {
+    const bool is_unclean = seed % 10 == 0;
+    Check(seed, is_unclean ? NodesForUnclean(seed) : NodesFor(seed), [&](SimulatedCluster& cluster) {
+      cluster.MakeJobsLarge();
+      (!is_unclean ? RunOrdeal : seed % 20 == 0 ? RunUncleanOrdeal : RunFurtherOrdeal)(cluster);
+    });
+  });
+}
+
 // A minute, and 3 GB.
 TEST(WholeNodes, DISABLED_KeepThemOnAThousandNodes) {
   ForEachSeed(1, [](std::uint64_t seed) { Check(seed, 1000, RunOrdeal); });

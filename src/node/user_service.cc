@@ -222,6 +222,7 @@ Result<etcd::Era> UserService::Serve(const std::string& user, ReadEra /*request*
 
 Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) {
   request.spec.user = user;
+  AbridgeLiveNames(request.spec);
   TRY(CheckBounds(request));
   request.spec.weight = TRY(weights_.Of(user));
   const etcd::Era era = catalog_.census.era();  // As of reading the weight.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/job_parts.h"
 #include "catalog/transfer.h"
 #include "node/testing/census.h"
 #include "run/run_id.h"
@@ -21,6 +22,22 @@ ModelClient::ModelClient(SimulatedCluster& cluster, schedule::testing::ModelProg
   for (const auto& [hash, blob] : schedule::testing::SavedBlobs()) {
     spec_.job.inputs[hash.Hex()] = WriteFile(files_, blob).value();
   }
+  if (cluster.has_large_jobs()) Enlarge();
+}
+
+// Few files go by many names, and crowd into a few groups. Half of them are shared with other jobs.
+void ModelClient::Enlarge() {
+  const unsigned groups = cluster_.dice().OneIn(4) ? kInputGroups : 3;
+  std::vector<FileRef> inputs;
+  for (std::uint64_t number = 0; inputs.size() < 12; ++number) {
+    MemoryBlobs unused;
+    const Bytes text = inputs.size() % 2 == 0 ? Encode(number) : Encode(number, run_);
+    const PartRole group = GroupOf(WriteFile(unused, text).value());
+    if (std::to_underlying(group) - std::to_underlying(PartRole::kFirstGroup) >= static_cast<int>(groups)) continue;
+    inputs.push_back(WriteFile(files_, text).value());
+  }
+  for (unsigned i = 0; i <= kInputGroups; ++i) spec_.job.inputs[std::to_string(i)] = inputs[i % inputs.size()];
+  spec_.job.arguments.emplace_back(4 << 10, 'x');
 }
 
 template <class Request>
@@ -65,9 +82,10 @@ void ModelClient::Persist(const std::function<Result<>()>& attempt) {
 // As the shipped client does.
 Result<std::vector<Member>> ModelClient::Store(const FileRef& file) {
   constexpr int kMostPlacings = 8;
+  const PartRole role = RoleOf(file, spec_);
   Failures failures;
   for (int placing = 0; placing < kMostPlacings; ++placing) {
-    std::vector<Member> holders = TRY(Call(PlaceFile{file, failures}));
+    std::vector<Member> holders = TRY(Call(PlaceFile{role == PartRole::kFile ? file : LandmarkOf(role), failures}));
     Failures fresh = TRY(PushFiles(*this, NodesOf(holders), {file}, files_));
     if (fresh.empty() && !holders.empty()) return holders;
     failures.merge(fresh);
@@ -222,6 +240,7 @@ Result<> ModelClient::Verify() {
   const RunEntry entry = TRY(std::move(found));
   if (entry.results() == nullptr) return Fail(ErrorKind::kUnavailable, "it has no result any more");
   RemoteBlobs source(*this, entry.Holders());
+  if (Encode(TRY(LoadJob(entry, source))) != Encode(spec_.job)) Breach("it has another job");
   for (const FileRef& file : spec_.Files()) TRY(FileReader(source, file).ReadAll());
   return Replay(TRY(SavedResults::Load(source, entry.results()->file)), source);
 }

@@ -50,6 +50,7 @@ class ModelClient : private Courier {
 
   template <class Request>
   Result<typename Request::Reply> Call(Request request);
+  void Enlarge();
   NodeId ChooseNode();
   void Administer(const UserRequest& request);
   // For a request that is about to be made. Tells later whether its reply is bound by rule 19.

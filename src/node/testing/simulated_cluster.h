@@ -20,6 +20,10 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   // The last nodes are not in the configuration, and start when they are added to it.
   void KeepSpares(std::uint32_t count);
 
+  // From now on each ModelClient's job is kept as a file, and its inputs in groups.
+  void MakeJobsLarge() { has_large_jobs_ = true; }
+  bool has_large_jobs() const { return has_large_jobs_; }
+
   static HostPort AddressOf(NodeId node) { return {ToString(node), 7000}; }
   bool has_site_etcd() const { return has_site_etcd_; }
   SimulatedEtcd& etcd() { return etcd_; }
@@ -78,6 +82,7 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   const std::filesystem::path folder_;
   unsigned scratch_folders_ = 0;
   bool has_site_etcd_ = true;
+  bool has_large_jobs_ = false;
   std::set<RunId> forgotten_;      // Those of which etcd has lost a write.
   std::set<RunId> only_proposed_;  // Their results came to etcd from a holder, as proposals.
   Threads threads_{*this};
