@@ -369,7 +369,7 @@ struct StopRun {
   TINE_FIELDS(run, remove)
 };
 
-// These three are only for the administrator.
+// These four are only for the administrator. This one fails if the runs are more than one ListBinFrom gives.
 struct ListBin {
   struct Item {
     RunSummary run;
@@ -381,6 +381,17 @@ struct ListBin {
   };
   using Reply = std::vector<Item>;
   TINE_FIELDS()
+};
+
+// As ListRunsFrom.
+struct ListBinFrom {
+  struct Reply {
+    ListBin::Reply items;
+    std::optional<RunId> next;
+    TINE_FIELDS(items, next)
+  };
+  RunId first{};
+  TINE_FIELDS(first)
 };
 
 // It is no error if the run is already out of the bin.
@@ -467,6 +478,6 @@ struct CountShortRuns {
 
 using UserRequest = std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes,
                                  ReadConfig, WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun,
-                                 PurgeRuns, ShowCandidate, ReadEra, ReadWeightsRevision, ListRunsFrom>;
+                                 PurgeRuns, ShowCandidate, ReadEra, ReadWeightsRevision, ListRunsFrom, ListBinFrom>;
 
 }  // namespace tine

@@ -125,7 +125,12 @@ Result<ExitCode> Run(decltype(&List) act, const Flags& flags) {
     return Fail(ErrorKind::kBadInput, "only a cluster has a bin; give --cluster DIR. Without one, `tine rm` is final");
   }
   ClusterLink link(TRY(ClientConfig::Load(flags.cluster)));
-  ListBin::Reply items = TRY(link.Call(ListBin()));
+  ListBin::Reply items;
+  for (std::optional<RunId> next = RunId{}; next;) {
+    ListBinFrom::Reply some = TRY(link.Call(ListBinFrom{*next}));
+    std::ranges::move(some.items, std::back_inserter(items));
+    next = some.next;
+  }
   std::ranges::sort(items, {}, [](const ListBin::Item& item) { return std::pair(item.binned.time, item.run.id); });
   Console console;
   TRY(act(link, flags, items, console));

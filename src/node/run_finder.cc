@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/upkeep.h"
+#include "node/lowest_ids.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -187,22 +188,11 @@ Result<std::vector<StoredEntry>> ListDespiteDamage(const Catalog& catalog, const
   return entries;
 }
 
-Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, RunId first, std::uint64_t memory_bytes) {
+Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, RunId first) {
   const Census census = TRY(catalog.census.ReadComplete());
-  ListRunsFrom::Reply reply;
-  std::vector<RunSummary>& runs = reply.runs;  // A heap, with the last id on top.
-  const auto size_of = [](const RunSummary& run) { return sizeof run + Encode(run).size(); };
-  std::uint64_t bytes = 0;
+  LowestIds<RunSummary> runs(first);
   const auto add = [&](const RunEntry& entry) {
-    if (entry.removed() || entry.spec.excerpt || entry.id < first || (reply.next && entry.id >= *reply.next)) return;
-    bytes += size_of(runs.emplace_back(entry.Summary()));
-    std::ranges::push_heap(runs, {}, &RunSummary::id);
-    while (bytes > memory_bytes && runs.size() > 1) {
-      std::ranges::pop_heap(runs, {}, &RunSummary::id);
-      reply.next = runs.back().id;
-      bytes -= size_of(runs.back());
-      runs.pop_back();
-    }
+    if (!entry.removed() && !entry.spec.excerpt && runs.Wants(entry.id)) runs.Add(entry.id, entry.Summary());
   };
   const auto needs_closer_look = [&](const RunEntry& entry) {
     if (entry.stage == RunStage::kRecorded || catalog.census.IsInDoubt(entry)) return true;
@@ -214,8 +204,7 @@ Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, RunId first, s
     add(TRY(ConfirmRecorded(catalog, stored)));
   }
   if (catalog.census.era() != census.era) return Fail(ErrorKind::kUnavailable, "etcd has just gone back; try again");
-  std::ranges::sort_heap(runs, {}, &RunSummary::id);
-  return reply;
+  return ListRunsFrom::Reply{runs.Take(), runs.next()};
 }
 
 Result<StoredEntry> FindEntryToChange(const Catalog& catalog, RunId run) {

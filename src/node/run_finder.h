@@ -11,8 +11,8 @@ namespace tine {
 // that something has been forgotten, whatever this node believes.
 Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted = false);
 
-// The runs that a user may see, from `first` on, as far as they fit in `memory_bytes`.
-Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, RunId first, std::uint64_t memory_bytes);
+// The runs that a user may see, from `first` on, as far as LowestIds keeps them.
+Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, RunId first);
 
 // etcd's entry, for a caller that is to change it. kUnavailable while it has yet to be put back.
 Result<StoredEntry> FindEntryToChange(const Catalog& catalog, RunId run);

@@ -2,11 +2,11 @@
 
 #include "base/wakeup.h"
 #include "catalog/job_parts.h"
-#include "memory/budget.h"
 #include "net/authority.h"
 #include "node/admission.h"
 #include "node/dispatch.h"
 #include "node/lead_choice.h"
+#include "node/lowest_ids.h"
 #include "node/run_finder.h"
 #include "run/run_id.h"
 
@@ -119,8 +119,7 @@ Result<> SecureRestored(const Catalog& catalog, const SeenRun& seen) {
 
 // The reply to a ListRunsFrom; or, with no `first`, to a ListRuns.
 Bytes EncodeListing(const Catalog& catalog, std::optional<RunId> first) {
-  const std::uint64_t memory_bytes = 16 * BufferBytes(4 << 20);  // A sixteenth of --memory.
-  Result<ListRunsFrom::Reply> some = ListSummaries(catalog, first.value_or(RunId{}), memory_bytes);
+  Result<ListRunsFrom::Reply> some = ListSummaries(catalog, first.value_or(RunId{}));
   // This node is stopping. The client should ask another.
   if (!some && some.error().kind == ErrorKind::kCancelled) some.error().kind = ErrorKind::kUnavailable;
   if (!some || first) return EncodeReply(some);
@@ -416,15 +415,21 @@ Result<Done> UserService::Serve(const std::string& user, StopRun request) {
 }
 
 Result<ListBin::Reply> UserService::Serve(const std::string& user, ListBin /*request*/) {
+  ListBinFrom::Reply some = TRY(Serve(user, ListBinFrom()));
+  if (some.next) return Fail(ErrorKind::kBadInput, "there are too many runs for one reply; use a later `tine`");
+  return std::move(some.items);
+}
+
+Result<ListBinFrom::Reply> UserService::Serve(const std::string& user, ListBinFrom request) {
   TRY(CheckMayUseBin(user));
   TRY(catalog_.census.ReadComplete());
-  ListBin::Reply items;
+  LowestIds<ListBin::Item> items(request.first);
   // A damaged entry of which a holder has a binned copy makes this fail.
   TRY(ListDespiteDamage(catalog_, [&](const RunEntry& entry) {
-    if (entry.binned) items.push_back(catalog_.bin.ItemOf(entry));
+    if (entry.binned && items.Wants(entry.id)) items.Add(entry.id, catalog_.bin.ItemOf(entry));
     return false;
   }));
-  return items;
+  return ListBinFrom::Reply{items.Take(), items.next()};
 }
 
 Result<Done> UserService::Serve(const std::string& user, RestoreRun request) {

@@ -47,6 +47,7 @@ class UserService {
   Result<SurveyNodes::Reply> Serve(const std::string& user, SurveyNodes request);
   Result<Done> Serve(const std::string& user, StopRun request);
   Result<ListBin::Reply> Serve(const std::string& user, ListBin request);
+  Result<ListBinFrom::Reply> Serve(const std::string& user, ListBinFrom request);
   Result<Done> Serve(const std::string& user, RestoreRun request);
   Result<PurgeRuns::Reply> Serve(const std::string& user, const PurgeRuns& request);
   Result<etcd::Revision> Serve(const std::string& user, ReadWeightsRevision request);
