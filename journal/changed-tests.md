@@ -338,6 +338,16 @@ it has since been made to demand the successor. `test_a_long_task_on_a_lead_that
 | `ClientConnectionTest` | Its node is opened with the old bound on a request, since one test echoes 20 MB. No assertion changed |
 | `test_an_etcd_that_is_nearly_full_says_so_and_a_purge_makes_room` | It demanded that a job with 480 KB of arguments be refused once etcd is half full. That rule has gone with large entries. It now demands that the job runs, and takes under 1,000 bytes |
 | `test_etcd_hangs_up_on_a_node_that_has_been_removed` | It never passed. It now keeps a connection to both ports of every member, and waits for them to be closed, which follows the refusal of new ones by up to half a second |
+| `test_more_runs_than_a_node_can_hold_at_once_are_all_listed` | Its hand-written requests are repeated while the node says "unavailable", as a client's are. Any other refusal fails it as before. It now also lists the bin |
+
+A second reader checked the first four rows.
+
+| Test | Verdict |
+|---|---|
+| `test_a_request_cannot_swell_in_the_nodes_memory` | As strict. The 3 MiB reach the decoder, and would swell to 72; the bound on memory is the same |
+| `ClientConnectionTest` | As strict. The shipped bound has its own tests, in `test_greedy_requests.py` |
+| `test_an_etcd_that_is_nearly_full_says_so_and_a_purge_makes_room` | Overtaken, but it would have passed with an aborted job. **Mended:** the job must be ok |
+| `test_etcd_hangs_up_on_a_node_that_has_been_removed` | Weaker: a connection could live on for two minutes. **Mended:** 10 s from when new ones are refused |
 
 ## Starting over without `recover`
 

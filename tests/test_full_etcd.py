@@ -2,6 +2,7 @@
 
 import json
 import os
+import secrets
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,7 +11,7 @@ import pytest
 from harness import wire
 from harness.cluster import Cluster
 from harness.etcd import Member, key_of
-from harness.intruder import Intruder, Refused, spec
+from harness.intruder import LIST_BIN, Intruder, Refused, persist, spec
 from harness.processes import peak_memory_bytes, wait_until
 
 LARGE = ["x" * 120_000] * 4
@@ -50,8 +51,9 @@ def test_an_etcd_that_is_nearly_full_says_so_and_a_purge_makes_room(cluster, com
         return outcome.code == 4 and why in outcome.stderr and "tine bin purge" in outcome.stderr
 
     fill(range(34))
-    run = cluster.run(program, "--", *LARGE, "again").result["run"]
-    assert len(member.get(key_of(run))[1]) < 1000  # So it is no reason to refuse a job.
+    again = cluster.run(program, "--", *LARGE, "again")
+    assert again.code == 0, again
+    assert len(member.get(key_of(again.result["run"]))[1]) < 1000  # So it is no reason to refuse a job.
     wait_until(lambda: cluster("run", program).code == 0, "a small one runs")
     fill(range(34, 49))
     wait_until(lambda: is_refused("etcd is full", "x"), "all jobs are refused")
@@ -105,12 +107,22 @@ def test_more_runs_than_a_node_can_hold_at_once_are_all_listed(tmp_path, compile
         own = mallory.find(first)
 
         def add(_):  # With as long a line as there can be.
-            return mallory.submit(spec(own.program, name="x" * 256), own.holders, results=own.results, blamed_depth=255)
+            run, job = "f" + secrets.token_hex(7), spec(own.program, name="x" * 256)
+            return persist(lambda: mallory.submit(job, own.holders, run, results=own.results, blamed_depth=255))
 
         with ThreadPoolExecutor(8) as importers:
             added = list(importers.map(add, range(2900)))
         cluster.wait(added[-1])
         with pytest.raises(Refused, match="too many runs for one reply"):
-            mallory.ask(wire.LIST_RUNS)
+            persist(lambda: mallory.ask(wire.LIST_RUNS))
         listed = [run["run"] for run in json.loads(cluster.check("ls", "--json"))]
         assert sorted(listed) == sorted([first, *added])
+
+        def remove(run):
+            return persist(lambda: mallory.ask(wire.STOP_RUN, wire.number(int(run, 16)) + b"\0\1"))
+
+        with ThreadPoolExecutor(8) as removers:
+            list(removers.map(remove, added))
+        with pytest.raises(Refused, match="too many runs for one reply"):
+            persist(lambda: Intruder(cluster, "admin").ask(LIST_BIN))
+        assert sorted(run["run"] for run in json.loads(cluster.check("bin", "list", "--json"))) == sorted(added)

@@ -265,8 +265,12 @@ def test_etcd_hangs_up_on_a_node_that_has_been_removed(start_cluster):
         kept = [stack.enter_context(wire.dial(port, wire.identity_in(cluster.dir / "nodes/n3"))) for port in etcd_ports(cluster)]
         assert all(map(is_served, kept))
         removal = administrator.submit(cluster.check, "cluster", "remove", "--node", "n3")
-        # All are asked each time, since etcd itself closes an idle connection to its peers' port.
-        wait_until(lambda: not any([is_served(one) for one in kept]), "every member has hung up")
+
+        def is_any_served():  # All are asked each time, since etcd itself closes an idle connection to its peers' port.
+            return any([is_served(one) for one in kept])
+
+        wait_until(lambda: not is_any_served() or not ports_open_to(cluster, "n3"), "every member has heard")
+        wait_until(lambda: not is_any_served(), "every member has hung up", timeout_s=10)
         removal.result()
     assert not ports_open_to(cluster, "n3")
     assert cluster.run(HELLO).code == 0

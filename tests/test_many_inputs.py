@@ -1,9 +1,11 @@
 """A job whose arguments and inputs are too many for its entry in etcd is kept as safely as any other."""
 
+import contextlib
 import itertools
 import json
 import random
 import shutil
+import sqlite3
 
 import pytest
 
@@ -204,3 +206,19 @@ def test_a_job_may_have_thousands_of_live_files(start_cluster, tine, compile_pro
         outcome = where.run(*job)
         assert outcome.stdout == f"{3 << 20}\nno other\n", outcome
         where.check("replay", outcome.result["run"])
+
+
+def test_rotten_lists_of_inputs_are_mended(start_cluster, job):
+    cluster = start_cluster(4, *SMALL)
+    run, lists = cluster.run(*job).result["run"], set()
+    for node in "n0", "n1":
+        data = cluster.kill(node)
+        with VaultReader(data) as vault:
+            rotten = {file for file in vault.pinned(run) if file.size < CHUNK_BYTES} - set(input_files())
+        with contextlib.closing(sqlite3.connect(data / "vault/index.db")) as index, index:
+            index.executemany("UPDATE blobs SET bytes = zeroblob(length(bytes)) WHERE hash = ?", [[file.root] for file in rotten])
+        cluster.restart(node)
+        lists |= rotten
+    assert len(lists) > 32
+    await_copies(cluster, run, [*lists, *input_files()])
+    cluster.check("replay", run)

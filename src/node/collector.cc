@@ -226,7 +226,14 @@ Result<> Collector::EndForsakenProposal(const StoredEntry& current) {
 }
 
 Result<> Collector::Offer(const StoredEntry& current) {
-  const std::vector<FileRef> pins = TRY(catalog_.holdings.Find(current.entry.id)).pins;
+  std::vector<FileRef> pins = TRY(catalog_.holdings.Find(current.entry.id)).pins;
+  // Repair relieves a draining node of a part that is lost. If it offered its remains again, the drain would never end.
+  if (catalog_.peers.view()->inactive.contains(catalog_.peers.self())) {
+    for (const Part& part : current.entry.parts) {
+      const Result<std::vector<FileRef>> files = ListFiles(part, catalog_.vault);
+      if (!files || catalog_.vault.Lacking(*files) != std::vector<FileRef>()) std::erase(pins, part.file);
+    }
+  }
   TRY(catalog_.table.Update(current, [&](RunEntry& entry) -> Result<bool> {
     return entry.stage == RunStage::kSettled && OfferCopies(catalog_.peers.self(), pins, entry);
   }));

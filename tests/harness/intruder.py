@@ -1,19 +1,36 @@
 """A user who writes the requests of src/catalog/messages.h by hand, and so can say what `tine` would not."""
 
+import contextlib
 import io
 import secrets
 import time
 
 from harness import wire
+from harness.processes import wait_until
 from harness.wire import number
 
-READ_ERA = 17
+LIST_BIN, READ_ERA = 13, 17
 OFFER_FILES, PUT_BLOBS, GET_BLOBS, WATCH_RUN = 1, 3, 4, 15  # What may be relayed.
 OK = 2  # A RunStatus.
+UNAVAILABLE = 2  # An ErrorKind.
 
 
 class Refused(Exception):
     pass
+
+
+class Unavailable(Refused):
+    pass
+
+
+def persist(request):
+    """As `tine` does, it asks again while the node cannot answer just now."""
+
+    def once():
+        with contextlib.suppress(Unavailable):
+            return [request()]
+
+    return wait_until(once, "the node can answer")[0]
 
 
 def text(value):
@@ -80,7 +97,8 @@ class Entry:
 
 class Intruder:
     def __init__(self, cluster, user, node="n0"):
-        self.address, self.identity = cluster.node(node)["address"], wire.identity_in(cluster.dir / "users" / user)
+        folder = cluster.dir if user == "admin" else cluster.dir / "users" / user
+        self.address, self.identity = cluster.node(node)["address"], wire.identity_in(folder)
 
     def dial(self):
         return wire.dial(self.address, self.identity)
@@ -90,8 +108,7 @@ class Intruder:
             reply = Fields(wire.ask(connection, wire.request(kind, fields)))
         if reply.number() == 0:
             return reply
-        reply.number()
-        raise Refused(reply.text())
+        raise (Unavailable if reply.number() == UNAVAILABLE else Refused)(reply.text())
 
     def find(self, run):
         return Entry(self.ask(wire.FIND_RUN, number(int(run, 16)) + b"\0"))

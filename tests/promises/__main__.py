@@ -46,7 +46,7 @@ def parse_arguments():
     parser.add_argument("--lasting", type=float, default=LASTING_S, metavar="SECONDS", help="of a lasting fault")
     parser.add_argument("--programs", type=Path, help="a folder of the checker's programs; missing ones are built")
     parser.add_argument("--prepare", action="store_true", help="only build those programs")
-    parser.add_argument("--kinds", nargs="+", choices=sorted({*jobs.KINDS, *jobs.LONG_KINDS}), default=jobs.KINDS, help="of job")
+    parser.add_argument("--kinds", nargs="+", choices=sorted({*jobs.KINDS, *jobs.LONG_KINDS, *jobs.LARGE_KINDS}), default=jobs.KINDS, help="of job")
     parser.add_argument("--folder", type=Path, help="a new one, for the record and the nodes' logs")
     parser.add_argument("--cluster", type=Path, help="use this new one, and read its faults from stdin; see outside.py")
     parser.add_argument("--check", type=Path, metavar="RECORD", help="only check a record that was made earlier")

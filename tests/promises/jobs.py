@@ -8,6 +8,7 @@ from promises import programs
 SHORT_SELF_CHECKING = ["totals", "stripes", "overwrites", "chain", "straggler"]
 LONG_KINDS = ["rounds"]  # Only if they are asked for.
 EXPOSED_KINDS = ["sweep", "printers", "second_tries", "spiller"]  # Only the faults of remaking.py start these.
+LARGE_KINDS = ["large"]  # Likewise. It is "data" with a long argument and many more inputs, so it is kept in groups.
 SELF_CHECKING = [*SHORT_SELF_CHECKING, *LONG_KINDS, *EXPOSED_KINDS]
 KINDS = ["sums", "nested", "failures", "conflict", "data", "data", "logged", "logged", "regression", *SHORT_SELF_CHECKING]
 SHARED_INPUTS = 4  # Half of the jobs with an input use one of these, and the rest have their own.
@@ -27,17 +28,18 @@ class Job:
         self._input = self.random.choice([self.seed, self.random.randrange(SHARED_INPUTS)])
 
     def arguments(self, folder):
-        """Those of `tine run` that make the job what it is. Its input, if it has one, is written into `folder`."""
+        """Those of `tine run` that make the job what it is. Its inputs are written into `folder`."""
         if self.kind == "regression":
             flags = ["--tests", 40, "--length", 10, "--seed", self.seed, "--plant-bug"]
             return [self.program(), "--", *flags]
         if self.kind in EXPOSED_KINDS:
             return [self.program(), "--", self.kind, self._size_mib]
         inputs = []
-        if self.kind == "data":
-            (folder / "data").write_bytes(input_data(self._input))
-            inputs = ["--input", f"data={folder / 'data'}"]
-        return [*inputs, self.program(), "--", self.kind]
+        for place, data in enumerate(self.inputs()):
+            name = f"data{place or ''}"
+            (folder / name).write_bytes(data)
+            inputs += ["--input", f"{name}={folder / name}"]
+        return [*inputs, self.program(), "--", *(["data", "x" * 5000] if self.kind == "large" else [self.kind])]
 
     def program(self):
         if self.kind in EXPOSED_KINDS:
@@ -45,6 +47,8 @@ class Job:
         return programs.path("regression") if self.kind == "regression" else workload()
 
     def inputs(self):
+        if self.kind == "large":  # Half of the rest are shared.
+            return [input_data(self._input), *(f"input {place} {place % 2 * self.seed}".encode() for place in range(100))]
         return [input_data(self._input)] if self.kind == "data" else []
 
 

@@ -1,0 +1,13 @@
+# NND4: a node held the whole bin at once, and all its damaged runs
+
+**Status:** fixed
+
+**Showed:** By reading. `tine bin` had every run of the bin in one reply, so with very many neither `purge` nor `restore` would have worked. One damaged chunk of a program made a node hold the entries of all its runs, several times.
+
+**Cause:** NU1's fix left these out.
+
+**Fix:** The bin is listed in parts, as `ls` is. Damaged runs are read and mended 128 at a time.
+
+**Test:** `tests/test_full_etcd.py::test_more_runs_than_a_node_can_hold_at_once_are_all_listed`. No test measures the mending's memory.
+
+**Cost:** a damaged run's entry is read once more. A client of an earlier release cannot use a bin of more than one part, nor a new client an earlier node's bin.
