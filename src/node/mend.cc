@@ -24,11 +24,14 @@ RunEntry WithoutLeftParts(const MendRuns::Run& run) {
   return entry;
 }
 
-// The entry as if only those parts had holders that are left, and have several files.
-RunEntry OnlyLeftLists(const MendRuns::Run& run) {
+// The entry as if only those parts had holders that are left, have several files, and are not proved to be on `node`.
+RunEntry OnlyPartsToSalvage(const MendRuns::Run& run, NodeId node, const ClusterView& view) {
+  const auto is_proof = [&](const Member& holder) { return holder.node == node && view.IsLive(holder); };
   RunEntry entry = run.entry;
   for (std::uint32_t i = 0; i < entry.parts.size(); ++i) {
-    if (!entry.parts[i].names_files() || std::ranges::count(run.left_parts, i) == 0) entry.parts[i].holders.clear();
+    Part& part = entry.parts[i];
+    const bool is_left = std::ranges::count(run.left_parts, i) > 0;
+    if (!is_left || !part.names_files() || std::ranges::any_of(part.holders, is_proof)) part.holders.clear();
   }
   return entry;
 }
@@ -165,7 +168,8 @@ class Mending {
     for (int round = 0;; ++round) {
       for (const auto& [run, stock] : open_) {
         if (runs_[run].left_parts.empty()) continue;
-        Result<Holdings::Stock> taken = catalog_.holdings.TakeStock(std::array{OnlyLeftLists(runs_[run])}).front();
+        const RunEntry entry = OnlyPartsToSalvage(runs_[run], self_, *view);
+        Result<Holdings::Stock> taken = catalog_.holdings.TakeStock({&entry, 1}).front();
         if (taken) left[run] = *std::move(taken);
       }
       const std::size_t fetched_before = fetched_files_;
