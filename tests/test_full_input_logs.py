@@ -1,4 +1,4 @@
-"""One of three disks fills while a job makes logged calls."""
+"""One of three disks fills while a job makes logged calls, or ends."""
 
 import contextlib
 import os
@@ -22,7 +22,6 @@ int main() {
 """
 
 
-@pytest.mark.xfail(reason="NNI2: it is aborted at once", strict=False)
 def test_a_job_under_way_outlasts_a_disk_that_is_full_for_five_seconds(start_cluster, compile_program):
     cluster = start_cluster(3, "--slots", 1, "--memory", "256M")
     data_dir = cluster.kill("n0")
@@ -40,3 +39,31 @@ def test_a_job_under_way_outlasts_a_disk_that_is_full_for_five_seconds(start_clu
     client.process.stdin.close()
     outcome = client.wait()
     assert (outcome.code, outcome.stdout) == (0, "5\n20000\n"), outcome
+
+
+ENDS_LATER = """
+#include <tine/tine.h>
+#include <cstdio>
+#include <random>
+int main() {
+  tine::fork([] { puts("begun"); }).join();
+  tine::fork([] { for (volatile long i = 0; i < 2'000'000'000; i = i + 1) continue; }).join();
+  std::vector<std::uint64_t> words(1 << 20);
+  std::generate(words.begin(), words.end(), std::mt19937_64());
+  tine::output("words", std::as_bytes(std::span(words)));
+}
+"""
+
+
+def test_a_job_that_ends_while_a_disk_is_full_waits_for_room(start_cluster, compile_program):
+    cluster = start_cluster(3, "--slots", 1, "--memory", "256M")
+    data_dir = cluster.kill("n0")
+    script = 'mount -t tmpfs -o size=256m disk "$1" && exec "$0" cluster restart --node n0'
+    subprocess.run(["unshare", "-rm", "sh", "-c", script, TINE, data_dir], env=cluster.env, check=True)
+    client = cluster.start_run(compile_program(ENDS_LATER))
+    wait_until(client.text_so_far, "the job is under way")
+
+    filler = fill(Path(f"/proc/{cluster.node('n0')['pid']}/root{data_dir}"))
+    wait_until(lambda: "waits for room" in cluster.node_logs() or client.process.poll() is not None, "it has its answer")
+    filler.unlink()
+    assert client.wait().result["acknowledged"], client.wait()

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/transfer.h"
+#include "node/wait_for_room.h"
 #include "run/run_id.h"
 #include "schedule/lead_trouble.h"
 
@@ -220,7 +221,7 @@ Result<> Lead::Record(RunRecord record, const std::stop_token& stop) {
       TRY(PushFiles(errand, NodesOf(results.holders), TRY(ListFiles(results, catalog_.vault)), catalog_.vault));
 
   const Trail trail = TRY(computation())->trail();
-  TRY(Persist(run_, stop, TriesFor(status), [&] {
+  const auto write = [&] {
     return Write(RunStage::kOpen, [&](RunEntry& entry) {
       entry.stage = RunStage::kRecorded;
       entry.status = status;
@@ -229,7 +230,14 @@ Result<> Lead::Record(RunRecord record, const std::stop_token& stop) {
       if (trail.size_bytes() > 0) entry.trail = {trail, catalog_.peers.self()};
       return catalog_.Secure(entry, Catalog::Sources::kOwnVaultFirst, stop, std::exchange(failures, {}));
     });
-  }));
+  };
+  for (WaitForRoom room;;) {
+    const Result<> written = Persist(run_, stop, TriesFor(status), write);
+    if (written) break;
+    if (written.error().kind != ErrorKind::kAbort || !IsAnswer(status)) return written;
+    spdlog::warn("run {} waits for room: {}", ToString(run_), written.error().message);
+    if (!room.Pause(stop)) return written;
+  }
   // A holder has pinned its trail along with its share.
   if (const RunEntry entry = known().entry; entry.Keepers() != entry.Holders())
     std::ignore = catalog_.holdings.Keep(entry);

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/threads.h"
+#include "node/wait_for_room.h"
 #include "catalog/transfer.h"
 #include "memory/account.h"
 #include "run/run_id.h"
@@ -250,15 +251,19 @@ void LeadLog::KickLocked() {
 }
 
 void LeadLog::Replicate(const std::stop_token& stop) {
+  WaitForRoom room;
+  LogWriter::Position safe = 0;
   while (!stop.stop_requested()) {
     std::unique_lock lock(mutex_);
     while (!waiters_.empty() && waiters_.begin()->first <= writer_.safe()) {
       waiters_.extract(waiters_.begin()).mapped().wake(true);
     }
     const Result<LogWriter::Step> step = writer_.Next(*peers_.view());
+    if (std::exchange(safe, writer_.safe()) < writer_.safe()) room = {};
     lock.unlock();
     const Result<> done = step ? Perform(*step, stop) : std::unexpected(step.error());
     if (done) continue;
+    if (!step && step.error().kind == ErrorKind::kAbort && (room.Pause(stop) || stop.stop_requested())) continue;
     if (done.error().kind == ErrorKind::kAbort) return hooks_.abort(done.error());
     spdlog::debug("run {}: the input log waits: {}", ToString(run_), done.error().message);
     Sleep(kRetryPause, stop);
