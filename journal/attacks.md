@@ -112,6 +112,19 @@ Another such reader went through every user of a run's parts at 6025a77, for one
 
 Read and not staged: if all three copies of a group's list are lost, its inputs are not repaired until the run is imported again.
 
+## The later fixes to the vault and the engine
+
+A reader who had written none of them read each, and staged what looked weak. One was real: [a stopped reader aborted runs](bugs/NNH1-stopped-reader-aborts-runs.md). These held:
+
+- `rm` was killed some 70 times on a full disk, beside a run that shared thousands of files and chunks. That run stayed whole, and so did the removed one when it was run again.
+  The kills fell between the deletions of the manifest, the files and the blobs, but none left half a file. If the disk fills again just after such a kill, the reserve is gone, and `rm` says that the disk is full.
+- A run of 12,000 outputs was purged while one node's disk was full. Its space was free in 6 s, and a run that shared its files needed no repair.
+- Three nodes shared one core with nine busy loops. A job that read stdin and the clock changed its lead three times, lost a minute by that, and gave the right answer.
+- `tests/outside_check/home.py` cut the power five times after NNH1's fix, and lost nothing.
+
+Only read: NJ2's and NT2's changes free nothing that is pinned, or that an unproved part may need. But with NT2's, two slow newcomers to a run that has lost a part could keep ending each other's repair.
+K47's verdict is still a comparison between nodes, though a node's own line in `cluster status` is not. We found no fault in K44's rule, and staged nothing for it.
+
 ## Still open
 
 [The list of bugs](bugs/README.md) has every one, with its status. Of those that these passes left, the lead that dropped large packets is [fixed](bugs/H12-large-packets.md). These are not:

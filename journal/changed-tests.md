@@ -380,3 +380,18 @@ A second reader checked the first four rows.
 | The reader of `reader_that_a_child_refilled_fails` keeps its count | Weaker as it stood: the old program's parent had read ahead, and nothing else demanded a failure there if the child's writes do not show ([NNF3](bugs/NNF3-drained-reader.md)). `reader_that_a_child_drained_fails` now does, and the old program fails again as it demanded |
 | Three expected failures in `test_open_holes.py`: W19's, NM1's and K68's | As strict. W19's old program is the case `fixed`, and NM1's is its first case but for the array's size and the header. K68's, in which no index is kept, is implied by the test in which all are. Each new mark is strict |
 | `test_children_may_walk_a_pointer_in_a_class_with_a_destructor` | Stricter: the same program is no longer expected to fail. A new test has the mark |
+
+## A second reading of the vault's and the engine's changes
+
+The reader wrote none of them. Three were weaker, and have been mended.
+
+| Change | Verdict |
+|---|---|
+| `ASaveInAHomeOutlastsAnyDamageToTheEndOfTheLog` | Stricter. The old one needed frames of the save in the log, and let the run be lost if that was noticed. It tried 5 pages, and this tries 12, both ruined and cut |
+| NX4's and K57's tests that were expected to fail | Stricter, with the same faults |
+| `HoldingsTest` | As strict. `Holdings` only ever has a vault that is opened in this way |
+| NG7's two tests | The 30 s were wrong: they covered the task's own time, which is the host's affair. But the new wait outlasted the holding back, so a job that ignored its backup would have ended once its sandbox was let go. **Mended:** it again has 1 s after that |
+| K55's test | The old one was wrong, since it asked a lead to believe two copies that may both be old. The new one has the same fault, and demands that the job ends well once the third is back. What is lost is said in [limits.md](../docs/limits.md) |
+| The simulator's cancel after 300 s | **Weaker:** it also excused a job that waited for a replica whose node was up, which had been a breach. **Mended:** one of the log's nodes must be down. That wait is K55's fix. 450 unclean seeds passed |
+| `make promises`, with `remaking` | **Not allowed:** it changed an existing test's workload and victims. **Mended:** those faults fall only with `--only remaking`. For five seeds the default plan was compared with that of cb8a028, and is the same |
+| `test_a_full_disk_is_no_reason_to_give_up_a_log` | As strict. In two failures of the old one, etcd voted on the full disk and never failed again, so the test was wrong to wait for that. Its limits and demands are the same |

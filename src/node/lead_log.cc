@@ -4,9 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/threads.h"
-#include "node/wait_for_room.h"
 #include "catalog/transfer.h"
 #include "memory/account.h"
+#include "node/wait_for_room.h"
 #include "run/run_id.h"
 
 namespace tine {

@@ -44,7 +44,8 @@ Result<> WriteAndSync(const fs::path& path, std::uint64_t offset, ByteView bytes
 Result<> LogFolder::Write(const LogName& name, std::uint64_t offset, ByteView bytes) {
   Result<> written = WriteAndSync(folder_ / FileName(name), offset, bytes);
   if (written || IsDiskFault(errno)) return written;
-  if (errno == ENOSPC) written.error().message += "; free some space, or remove runs with `tine rm` and `tine bin purge`";
+  if (errno == ENOSPC)
+    written.error().message += "; free some space, or remove runs with `tine rm` and `tine bin purge`";
   written.error().kind = ErrorKind::kAbort;
   return written;
 }

@@ -13,7 +13,9 @@ namespace tine {
 class WaitForRoom {
  public:
   // False once it is time to give up, or to stop.
-  bool Pause(const std::stop_token& stop) { return pause_ <= kLastPause && Sleep(std::exchange(pause_, 2 * pause_), stop); }
+  bool Pause(const std::stop_token& stop) {
+    return pause_ <= kLastPause && Sleep(std::exchange(pause_, 2 * pause_), stop);
+  }
 
  private:
   static constexpr std::chrono::seconds kLastPause{32};
