@@ -5,8 +5,6 @@ import os
 import time
 from pathlib import Path
 
-import pytest
-
 from harness.build import REPO
 from harness.half_working import HalfWorkingCluster
 from harness.processes import wait_until
@@ -23,7 +21,6 @@ def cut_spill_files(pid):
     return lost
 
 
-@pytest.mark.xfail(reason="NNI3: a root that has retired blobs is asked for 12 s before it runs again", strict=False)
 def test_no_node_idles_for_long_after_the_leads_spill_file_is_cut(tmp_path, compile_program):
     with HalfWorkingCluster(tmp_path / "c") as cluster:
         cluster.up(5, "--slots", 1, "--memory", "64M")

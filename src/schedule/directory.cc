@@ -60,7 +60,9 @@ Hint Directory::AnswerForOwn(NodeId from, const Want& want) {
   if (claim == nullptr || want.via_ended || want.guess) return HintFor(want, Kind::kDenied);
   // A reader that an earlier attempt forked may be ahead of this one.
   if (want.reader && !tasks_.HasForked(want.via.Child(*want.reader))) return HintFor(want, Kind::kWait);
-  if (want.via.is_root() && retiring_ == Retiring::kBegun) {
+  const std::uint32_t faults = link_.options().spill_faults(link_.run());
+  const bool may_be_damaged = claim->forked > 0 && faults > spill_faults_[want.via];
+  if (want.via.is_root() && retiring_ == Retiring::kBegun && !may_be_damaged) {
     if (IsNeeded(from, want.ref.hash, *claim)) {
       retiring_ = Retiring::kNeverAgain;
       tasks_.FailAttempt(want.via, {ErrorKind::kUnavailable, "a blob of one of its old snapshots is needed again"});
@@ -71,8 +73,7 @@ Hint Directory::AnswerForOwn(NodeId from, const Want& want) {
   const bool first = !claim->assignment.again && !link_.ticket()->resumed;
   // A later one may have yet to make it, unless it has forked the reader. But after a fault of the spill file it may
   // have lost it, so it starts again, once.
-  const std::uint32_t faults = link_.options().spill_faults(link_.run());
-  if (claim->forked > 0 && (first || want.reader || faults > spill_faults_[want.via])) {
+  if (may_be_damaged || (claim->forked > 0 && (first || want.reader))) {
     spill_faults_[want.via] = faults;
     tasks_.FailAttempt(want.via, OwnBlobLost());
   }

@@ -265,6 +265,19 @@ TEST_F(Lead, ARootThatIsMissingABlobStartsAgainOnceForEachFaultOfTheSpillFile) {
   }
 }
 
+TEST_F(Lead, ARootThatRetiresBlobsStartsAgainAtOnceAfterAFaultOfTheSpillFile) {
+  Want want;
+  want.ref = {HashBytes({}), TaskId::Root()};
+  want.via = TaskId::Root();
+  Fork(1);
+  ASSERT_FALSE(scheduler_.BeginRetiring(kRun).empty());
+  scheduler_.OnMessage(kWorker, {kRun, kEpoch, want});
+  EXPECT_TRUE(Take<StopAttempt>().empty()) << "it may only have been retired";
+  ++spill_faults_;
+  scheduler_.OnMessage(kWorker, {kRun, kEpoch, want});
+  EXPECT_FALSE(Take<StopAttempt>().empty());
+}
+
 TEST_F(Lead, RunsALongChainOfRemakesAFewAtATime) {
   constexpr std::uint32_t kLength = 200;
   const auto chain = std::make_shared<const ForkSpec>(TaskId::Root().Child(0), 0, kLength);
