@@ -12,8 +12,8 @@ Its first commit is the testers' own text, so `git log -p tests/outside_check` s
 
 - **New faults:** power cuts and failed syncs on a real ext4; EIO; a site's etcd, restarted, cut off and restored in four ways; wrong clocks; changes with a node down or amid a restart of all;
   growth from one or two nodes; very old and swapped disks; mishaps after `recover`; sandboxes that are killed or stopped; and a random walk among kills, pauses, cuts, old disks and `recover`.
-- **New requests:** nested jobs that spill, ids that are drawn twice, runs that stay in the bin until the audit, and runs that are exported, purged and imported again. `home.py` cuts the power under TINE_HOME.
-- **New checks:** P32, P41 (three nodes, each cut off alone, give a run's results), P61 and P81. P39, P48, P57 and P59 demand more.
+- **New requests:** nested jobs that spill, ids that are drawn twice, runs that stay in the bin until the audit, runs that are exported, purged and imported again, and jobs with up to 700 inputs or 60 KB of arguments. `home.py` cuts the power under TINE_HOME.
+- **New checks:** P32, P41 (three nodes, each cut off alone, give a run's results; and it can be exported without etcd and any two nodes), P61 and P81. P39, P48, P57 and P59 demand more.
 - **One new step:** `tine node --found` for the first of one or two nodes, as operations.md says.
 
 No record of the testers' own faults is judged more mildly than before. These allowances are for the new faults only:
@@ -21,8 +21,7 @@ No record of the testers' own faults is judged more mildly than before. These al
 | Check | Allows | Why |
 |---|---|---|
 | P25, P54 | A reading of the time may be off by just what a node's clock then was. P54 does not compare times while a clock is ahead | That is what was really there |
-| P64, P70 | An abort for "No space left", while fewer than three disks have room. Added after seed 8010 | operations.md at 04c87ab says that new jobs fail on full disks |
-| P67 | A node that is started while its disk gives EIO may exit with 2 or 4, and is started again. Added after seeds 8028 and 8035 | It is a refusal with a message, and no crash. But without systemd nothing starts it again |
+| P64, P70 | An abort of a job that began while fewer than three disks had room, if its message names `tine bin purge` | operations.md at 04c87ab says just that. See [the second reading](#the-second-reading) |
 | P71, P69 | A `recover` in the random walk may fail, and after such a walk the recorder may run `recover` once more | It may find every node down, or go on with a disk that is then lost |
 | P72 | One try more, if it began while another fault lasted | The three that count come after that fault |
 
@@ -37,8 +36,8 @@ Most runs that were not acknowledged were cancelled, never fetched, or reference
 | cb8a028 | `--seed 8001 --nodes 5 --seconds 180 --faults all --noise --writers 3` | 16 | 149 of 211 | Held (60 checks) | The recorder as it came. |
 | cb8a028 | `--seed 8002 --nodes 9 --seconds 180 --faults severe,changes,disks --noise --writers 3` | 26 | 130 of 190 | Held (56 checks) | The recorder as it came. |
 | cb8a028 | `--seed 8003 --nodes 4 --seconds 180 --faults severe,changes,disks,leads --noise --writers 3` | 22 | 135 of 190 | Held (57 checks) | The recorder as it came. |
-| cb8a028 | `--seed 8004 --nodes 5 --seconds 150 --faults spill,leads,kill --memory 64M --heavy --writers 2` | 36 | 45 of 73 | **Broke P66** | The recorder as it came. A replay took 82 s across a flipped spill file. By the logs its lead was lost three times, and the last try took 41 s. Not filed |
-| cb8a028 | `--seed 8010 --nodes 3 --seconds 120 --faults power,dry --real-disks --writers 2` | 9 | 65 of 97 | **Broke P70** | **Checker at fault**: new jobs were aborted while one of three disks was full |
+| cb8a028 | `--seed 8004 --nodes 5 --seconds 150 --faults spill,leads,kill --memory 64M --heavy --writers 2` | 36 | 45 of 73 | **Broke P66** | The recorder as it came. A replay took 82 s across a flipped spill file. By the logs its lead was lost three times, and the last try took 41 s. See [below](#the-second-reading) |
+| cb8a028 | `--seed 8010 --nodes 3 --seconds 120 --faults power,dry --real-disks --writers 2` | 9 | 65 of 97 | **Broke P70** | New jobs were aborted while one of three disks was full, with a message that named no command: [NNI2](bugs/NNI2-a-full-disk-aborts-jobs-under-way.md) |
 | cb8a028 | `--seed 8011 --nodes 5 --seconds 150 --faults site,kill --site-etcd 3 --writers 2` | 14 | 84 of 133 | Held (55 checks) |  |
 | cb8a028 | `--seed 8012 --nodes 4 --seconds 120 --faults clocks,errors,engine --retain --nested --memory 128M --writers 2` | 13 | 61 of 95 | **Broke P77** | **Checker at fault**: users "changed" the retention to what it already was |
 | cb8a028 | `--seed 8013 --nodes 5 --seconds 180 --faults admin,ancient_disk --grow-from 1 --writers 2` | 19 | 104 of 160 | Held (59 checks) |  |
@@ -49,14 +48,14 @@ Most runs that were not acknowledged were cancelled, never fetched, or reference
 | cb8a028 | `--seed 8018 --nodes 3 --seconds 150 --faults site,two_old_disks,kill_all --site-etcd 1 --writers 2` | 11 | 54 of 86 | Held (56 checks) |  |
 | cb8a028 | `--seed 8019 --nodes 9 --seconds 180 --faults stale,admin --writers 2` | 8 | 14 of 30 | **Broke P69 P71** | [NC1](bugs/NC1-restart-after-recover.md) |
 | cb8a028 | `--seed 8020 --nodes 5 --seconds 150 --faults errors,clocks,dry --real-disks --retain --writers 3` | 1 | 180 of 231 | **Broke P69** | [NNB2](bugs/NNB2-torn-log-hangs-etcd.md), by its signs |
-| 253518c | `--seed 8021 --nodes 5 --seconds 150 --faults engine,leads,spill --nested --heavy --memory 96M --writers 1` | 29 | 11 of 22 | **Broke P41 P66** | **Checker at fault** in P41: it asked each holder of the results for an export, though the program has three holders of its own. P66: a replay took 64 s amid 16 faults; not traced, and not filed |
+| 253518c | `--seed 8021 --nodes 5 --seconds 150 --faults engine,leads,spill --nested --heavy --memory 96M --writers 1` | 29 | 11 of 22 | **Broke P41 P66** | **Checker at fault** in P41: it asked each holder of the results for an export, though the program has three holders of its own. P66: a replay took 64 s amid 16 faults. See [below](#the-second-reading) |
 | 253518c | `--seed 8022 --nodes 9 --seconds 150 --faults site,replace,change_with_a_node_down,ancient_disk --site-etcd 3 --writers 2` | 4 | 96 of 136 | **Broke P40** | [NNB3](bugs/NNB3-forgotten-purge-is-short-for-good.md) |
-| 253518c | `--seed 8023 --nodes 5 --seconds 200 --faults ancient_disk,log_back_in_place,old_disk_after_missed_change,swapped_disks,recover_twice --writers 2` | 12 | 50 of 74 | **Broke P41** | P41 by that same check; not traced |
+| 253518c | `--seed 8023 --nodes 5 --seconds 200 --faults ancient_disk,log_back_in_place,old_disk_after_missed_change,swapped_disks,recover_twice --writers 2` | 12 | 50 of 74 | **Broke P41** | P41 by that same check; traced [below](#the-second-reading) |
 | 253518c | `--seed 8024 --nodes 5 --seconds 180 --faults wandering --real-disks --writers 2` | 7 | 100 of 127 | Held (51 checks) |  |
 | 253518c | `--seed 8025 --nodes 3 --seconds 180 --faults wandering --writers 2` | 9 | 40 of 58 | Held (50 checks) |  |
 | 253518c | `--seed 8026 --nodes 4 --seconds 180 --faults wandering --real-disks --writers 2` | 8 | 37 of 56 | **Broke P41** | As 8023 |
 | 253518c | `--seed 8027 --nodes 9 --seconds 180 --faults wandering --writers 2` | 7 | 120 of 162 | Held (53 checks) |  |
-| 486d805 | `--seed 8028 --nodes 4 --seconds 150 --faults dry,errors --real-disks --writers 2` | 10 | 152 of 198 | **Broke P67** | Nodes refused to start while their disks gave EIO; see P67 above |
+| 486d805 | `--seed 8028 --nodes 4 --seconds 150 --faults dry,errors --real-disks --writers 2` | 10 | 152 of 198 | **Broke P67** | [NNI1](bugs/NNI1-a-node-that-starts-on-a-failing-disk-exits.md) |
 | 253518c | `--seed 8029 --nodes 5 --seconds 120 --faults dry_disks_then_power_cut --real-disks --writers 2` | 6 | 79 of 110 | **Broke P41** | **Checker at fault** in P41: it asked each holder of the results for an export, though the program has three holders of its own. [NNB2](bugs/NNB2-torn-log-hangs-etcd.md) showed too: the hung etcd was ended by hand, for its stack |
 | 253518c | `--seed 8030 --nodes 5 --seconds 120 --faults dry_disks --real-disks --writers 2` | 2 | 84 of 128 | **Broke P69** | [NNB2](bugs/NNB2-torn-log-hangs-etcd.md), by its signs |
 | 253518c | `--seed 8031 --nodes 5 --seconds 30 --faults kill,pause --writers 3` | 9 | 41 of 65 | **Broke P41** | **Checker at fault** in P41: it asked each holder of the results for an export, though the program has three holders of its own. The vaults showed that |
@@ -84,8 +83,31 @@ Most runs that were not acknowledged were cancelled, never fetched, or reference
 | 5c6837c | `--seed 8054 --nodes 3 --seconds 110 --faults stale,old_disks_and_lagging_member --writers 2` | 8 | 20 of 39 | Held (51 checks) |  |
 | 5c6837c | `--seed 8055 --nodes 5 --seconds 60 --faults restart_after_recover,paused_members_outlive_recover --writers 2` | 7 | 22 of 39 | Held (52 checks) | The fault of NC1, after its fix |
 | 5c6837c | `--seed 8056 --nodes 5 --seconds 60 --faults dry --real-disks --writers 2` | 6 | 55 of 78 | Held (53 checks) | The fault of NNB2, after its fix |
+| 874e370 | `--seed 8100 --nodes 9 --seconds 130 --faults site,replace,change_with_a_node_down,ancient_disk --site-etcd 3 --writers 2` | 11 | 52 of 74 | Held (58 checks) |  |
+| 874e370 | `--seed 8101 --nodes 5 --seconds 150 --faults wandering,restart_after_recover,paused_members_outlive_recover --real-disks --writers 2` | 8 | 48 of 78 | Held (51 checks) |  |
+| 874e370 | `--seed 8102 --nodes 3 --seconds 130 --faults site,two_old_disks,kill_all --site-etcd 1 --writers 2` | 12 | 46 of 71 | Held (52 checks) |  |
+| 874e370 | `--seed 8103 --nodes 4 --seconds 150 --faults wandering,restart_after_recover --writers 2` | 8 | 28 of 49 | Held (50 checks) |  |
+| 874e370 | `--seed 8104 --nodes 9 --seconds 150 --faults wandering,restart_after_recover,paused_members_outlive_recover --writers 2 --wide` | 7 | 45 of 66 | Held (50 checks) |  |
+| 874e370 | `--seed 8105 --nodes 5 --seconds 130 --faults site,wander --site-etcd 3 --writers 3 --wide` | 10 | 70 of 105 | Held (56 checks) |  |
+| 874e370 | `--seed 8106 --nodes 5 --seconds 150 --faults engine,leads,spill --nested --heavy --memory 96M --writers 1 --wide` | 27 | 7 of 14 | Held (43 checks) | The arguments of 8021 |
+| 874e370 | `--seed 8107 --nodes 3 --seconds 150 --faults wandering,stale --real-disks --writers 2 --wide` | 11 | 26 of 44 | Held (47 checks) |  |
+| 874e370 | `--seed 8109 --nodes 4 --seconds 130 --faults dry,errors,power --real-disks --writers 2 --wide` | 11 | 49 of 67 | Held (55 checks) |  |
+| 874e370 | `--seed 8110 --nodes 5 --seconds 130 --faults site,clocks --site-etcd 3 --retain --writers 2 --wide` | 11 | 59 of 91 | Held (56 checks) |  |
+| 874e370 | `--seed 8111 --nodes 4 --seconds 130 --faults admin,restart_after_recover,severe --writers 2 --wide` | 11 | 44 of 70 | Held (51 checks) |  |
+| e3ad430 | `--seed 8112 --nodes 9 --seconds 150 --faults site,wander --site-etcd 3 --writers 2 --wide` | 11 | 63 of 95 | **Broke P41** | **Checker at fault** in P41: it asked for exports while no node could reach another. The vaults had three copies of every file but trails |
+| e3ad430 | `--seed 8113 --nodes 5 --seconds 150 --faults wandering --writers 3 --wide` | 7 | 78 of 104 | **Broke P41 P68** | [NNI4](bugs/NNI4-an-export-crawls-amid-a-partition.md): one export had not ended after 240 s. That also counts against P41; the vaults had three copies of every file but trails |
+| e3ad430 | `--seed 8114 --nodes 3 --seconds 150 --faults site,wander --site-etcd 3 --writers 2 --wide` | 11 | 54 of 81 | Held (55 checks) |  |
+| e3ad430 | `--seed 8115 --nodes 5 --seconds 130 --faults disks,severe,changes --noise --writers 3 --wide` | 18 | 66 of 100 | Held (54 checks) |  |
+| e3ad430 | `--seed 8116 --nodes 9 --seconds 150 --faults wandering,stale --real-disks --writers 2 --wide` | 7 | 26 of 42 | **Broke P41** | As 8112 |
+| e3ad430 | `--seed 8117 --nodes 4 --seconds 150 --faults site,replace,kill_all --site-etcd 1 --writers 2 --wide` | 13 | 52 of 79 | Held (55 checks) |  |
+| e3ad430 | `--seed 8122 --nodes 9 --seconds 150 --faults site,change_with_a_node_down,ancient_disk --site-etcd 3 --writers 2 --wide` | 13 | 56 of 88 | **Broke P41** | As 8112 |
+| e3ad430 | `--seed 8124 --nodes 9 --seconds 60 --faults site,ancient_disk --site-etcd 3 --writers 2 --wide` | 7 | 36 of 56 | Held (51 checks) | The first with the check of exports as it is now |
+| a4e550c | `--seed 8035 --nodes 3 --seconds 150 --faults admin,errors --grow-from 1 --writers 2` | 18 | 49 of 82 | Held (58 checks) | The case of NNI1, after its fix |
+| a4e550c | `--seed 8118 --nodes 5 --seconds 130 --faults restart_after_recover,paused_members_outlive_recover,wander_and_recover,recover_twice --writers 2 --wide` | 6 | 18 of 35 | Held (48 checks) |  |
+| a4e550c | `--seed 8119 --nodes 9 --seconds 110 --faults engine,leads,brief --nested --memory 128M --writers 2 --wide` | 13 | 42 of 61 | Held (50 checks) |  |
+| a4e550c | `--seed 8125 --nodes 4 --seconds 110 --faults errors,dry --real-disks --writers 2 --wide` | 8 | 87 of 119 | Held (55 checks) | The faults of 8028, after the fix of NNI1 |
 
-That is 51 records, 57,258 commands, 3,789 acknowledged runs and 632 faults.
+That is 74 records, 78,635 commands, 4,890 acknowledged runs and 891 faults. From seed 8100 on, four to seven ran at a time, at a load of 140 to 220.
 
 Besides:
 
@@ -95,6 +117,27 @@ Besides:
   the old run was fetched but its replay was refused, and the job in flight ended `refused`. While the cluster was half upgraded it refused programs of both versions.
 
 Still missing: forged requests, programs that use large libraries, other processors, and jobs of the brief's size.
+
+## The second reading
+
+Someone who wrote neither Tine nor the recorder held its allowances, and the records that were blamed on it, against the promises and the documents of 04c87ab.
+
+| What | Finding |
+|---|---|
+| A node may exit if it starts on a disk that gives EIO (8028, 8035) | **Not allowed.** promises.md: "No node ends by itself". operations.md: "Mend the disk or the network; nothing else is needed". The allowance is out: [NNI1](bugs/NNI1-a-node-that-starts-on-a-failing-disk-exits.md) |
+| Jobs may abort while fewer than three disks have room (8010) | **Allowed only in part.** operations.md lets *new* jobs fail, "with a message that names the command". The allowance covered running jobs too, and the message named none. It is narrowed: [NNI2](bugs/NNI2-a-full-disk-aborts-jobs-under-way.md) |
+| Users "changed" the retention (8012) | **P77 held.** They asked for the value that it had, and were shown it. With another value they are refused |
+| A holder of a run's results could not export it alone (8021, 8023, 8026, 8029, 8031, 8032) | **P41 held.** The contract puts the program, inputs, log and results *each* on three disks, and not on the same three. In all 52 such exports the node could export no run at all, as when it lacks the program, or the job had an input or another run's log. The vaults of 8026, 8031 and 8032 have three whole copies of every file of the runs that were asked for, but for trails, which stay on their lead. 8023 kept no vaults: there just three nodes could export, and 24 of 24 exports worked with two disks gone |
+| The check that replaced that one | It no longer counted the copies of programs and inputs. So runs are now also exported with etcd away and two nodes cut off, for six pairs. Until 2ce0000 that step left every node alone, first by design and then by a wrong rule, and so asked for more than is promised |
+
+**The two slow replays.** P66 compares a node that half works with a dead one. The judge charges a damaged spill file with the whole time of each command that met it, whatever else fell.
+
+- In 8021 the replay had ten leads in 57 s, as nodes were killed or paused 12 times. The last took 8 s. None of the three damaged files was on the node that led it then, and the first went with a kill 5 s later.
+- In 8004 it had four leads. A bit was flipped in the spill file of the first, and of the last, which took 41 s beside another job of that size. Such a job took 19 to 26 s there. Kills account for the first 40 s. The logs do not say whether either bit was read.
+- So each fault was tried alone, twice, on that replay at 874e370. With none it took 11 and 12 s. With a bit flipped on the lead, 10 and 13 s; with a worker's file cut, 15 and 14 s; with a worker killed, 17 and 16 s; with the lead killed, 14 and 18 s.
+  With the lead's file cut it took 25 and 27 s. That is [NNI3](bugs/NNI3-a-leads-damaged-spill-stalls-its-job.md), and it may be part of 8004. After its fix, six jobs whose lead's file was cut took 8 to 10 s.
+
+The judge's limit stays. So a record with `spill`, `leads` and `--heavy` can still break P66 by its kills alone, on a loaded host.
 
 ## Before cb8a028
 
