@@ -73,7 +73,10 @@ None gave a second answer or destroyed a copy. Four took jobs beside an old hist
 - A damaged entry was mended from an old disk while the run's true holders were the only active nodes. With others to choose from, that is [NK11](bugs/NK11-mended-from-an-old-copy.md).
 - Two members were cut off and a third's disk hung. No job was taken, but the one `recover` that was tried said that etcd had a quorum.
 
-Read and not staged: without etcd, a run is sought only on the 32 best ranked nodes, so in a cluster that has grown far beyond that it may give 4 though a holder is up. And `tine-slurm` forgets `cluster retain` with each allocation.
+A second reader attacked the fixes for those, at 5c6837c, and staged what the first had left. Four were real: NNG1 to NNG4. One lost a run, and came of a new fix; none gave a second answer.
+
+- This held: a site's etcd of three members, with one node of four down. It had twelve kills, clean stops under TLS, or pauses, one member at a time, or twelve rounds of moving its leader. A job ran after each, and no election passed for a restore.
+- Read, and not staged: etcd's start-over by itself, the correction of wrong bytes, a holder's entry into an era, the copying of a proposal, and a change that etcd forgot. We found no hole in them.
 
 ## An attack on the fixes for captures, copies, readers and indices
 

@@ -357,6 +357,13 @@ A second reader checked the first four rows.
 | The simulator's check of writes | A damaged tombstone may no longer be written over | Stricter |
 | `AJobOutlastsTheOnlyDiskThatHadItsProposalWhenEtcdRestarted` | It is enabled, and the test that ran it as expected to fail has gone | The same scenario |
 | `ARunWhosePurgeIsForgottenDoesNotCountAsCopied` and `...LongAfterwardsIsShortOfCopies` | The nodes' tombstones are erased before etcd is restored | Otherwise the run now stays purged ([K63](bugs/K63-undone-by-etcd.md)), and there is nothing to count. The nodes have just what they had before, and the demands are the same |
+| `test_no_job_is_taken_beside_two_old_members_of_three_however_etcd_has_grown` | It restarts the four new nodes after it kills `add` | They could go with that command. The faults and the demand are the same |
+| `OneWithAnOldConfigurationEvictsNobodyWhoJoinedUnderALaterOne` | It passes the new floor of voters, as none | The same call as before |
+
+A second reader added the last two rows, and found all but the first as strict. The two tests of a forgotten purge still stage what they did. The other changes of that commit only take marks off, or add tests.
+**The first excuses a little more than it says.** It counts removed nodes as leaving, and not at the time when etcd started over. So once any two nodes have been removed, a needless start would excuse an aborted job, and a commit that etcd forgot.
+A lost, denied or changed answer is still a breach.
+
 ## Crawling leads, and waiting for a log
 
 | Test | Change | Why it is as strict |

@@ -3,7 +3,8 @@
 import json
 
 from harness.build import REPO
-from harness.etcd import SiteEtcd
+from harness.etcd import SiteEtcd, key_of
+from harness.forgetting import assert_kept
 from harness.processes import wait_until
 
 
@@ -22,3 +23,25 @@ def test_a_purge_that_etcd_forgets_leaves_no_run_short_of_copies(start_cluster, 
         wait_until(lambda: cluster.wait(run).code == 2, "the run is gone again", timeout_s=30)
         short = lambda: json.loads(cluster.check("cluster", "status", "--json"))["runs_short_of_copies"]
         wait_until(lambda: short() == 0, "no run is short of copies")
+
+
+def test_a_tombstone_that_is_put_back_spares_a_run_that_was_imported_since(start_cluster, compile_program, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        before = cluster.run(compile_program(REPO / "tests/faults/stamped.cc"), "--", 0)
+        run = before.result["run"]
+        cluster.check("export", run, tmp_path / "exported")
+        cluster.check("rm", run)
+        cluster.check("bin", "purge", run)
+        wait_until(lambda: len(list(cluster.dir.glob(f"nodes/*/data/tombstones/{run}"))) == 3, "the holders have let go")
+        site.compact()
+        site.damage(0, key_of(run))  # So that its id seems free.
+        site.kill(0)
+        site.start()
+        assert wait_until(lambda: cluster("import", tmp_path / "exported").stdout, "it is imported").strip() == run
+        assert_kept(cluster, before)
+        site.back_up()
+        cluster.check("cluster", "weights", "--user", "bob", "--weight", 3)
+        site.restore()
+        wait_until(lambda: cluster("ls").code == 0, "every node has been heard")
+        assert_kept(cluster, before)

@@ -70,3 +70,13 @@ def test_runs_on_the_hosts_own_disks_are_not_denied_by_other_hosts(slurm):
     for refused in allocate("h2", *local, "tine", "ls"), allocate("h1", "night", "tine", "ls"):
         assert refused.returncode == 2 and "scratch on 127.0.0.1," in refused.stderr, refused.stderr
     assert "hello" in allocate("h[1-2]", *local, "tine", "ls").stdout
+
+
+def test_a_later_allocation_keeps_runs_for_as_long_as_an_earlier_one_was_told_to(slurm):
+    def retain(*flags):
+        outcome = slurm("salloc", "--nodes", 3, "tine-slurm", "night", "tine", "cluster", "retain", *flags)
+        assert outcome.returncode == 0, outcome.stderr
+        return outcome.stdout
+
+    told = retain("--days", 365, "--bin-days", 0)
+    assert "365" in told and retain() == told and retain() == told

@@ -63,17 +63,18 @@ void Census::Hear(NodeId node, bool disk_is_blank) {
 bool Census::NeedsVoteOf(NodeId node, const ClusterConfig& cluster) const {
   const auto is_heard = [&](const etcd::MemberAddress& seat) { return std::ranges::count(unheard, seat.node) == 0; };
   const std::size_t heard = std::ranges::count_if(cluster.etcd, is_heard);
-  return cluster.etcd.size() > kCopies && cluster.EtcdPosition(node) && heard < kCopies;
+  return cluster.etcd.size() > kCopies && cluster.EtcdPosition(node) && heard + 1 < cluster.etcd.size();
 }
 
 bool Census::AwaitsMemberOf(NodeId node) const {
   return !unheard.empty() && std::ranges::count(seated, node) > 0 && std::ranges::count(rejoined, node) == 0;
 }
 
-void Census::HearMemberOf(NodeId node, bool lacked_two_voters) {
+void Census::HearMemberOf(NodeId node, const etcd::Allegiance& member) {
   if (!AwaitsMemberOf(node)) return;
   rejoined.push_back(node);
-  if (lacked_two_voters) most_away = std::min(most_away, kMostAwayOfThreeVoters);
+  informed += member.knows_earlier_voters;
+  if (member.earlier_log_lacked_two_voters) most_away = std::min(most_away, kMostAwayOfThreeVoters);
 }
 
 CensusTable::CensusTable(etcd::EraStore& store, std::optional<etcd::SiteEtcd> site, std::filesystem::path home_file)
@@ -184,7 +185,9 @@ Result<> CensusTable::CheckAdmits(const ClusterConfig& cluster, const Census& ce
       const bool is_heard = std::ranges::count(census.unheard, node) == 0 && !census.AwaitsMemberOf(node);
       return is_heard || cluster.state(node) == NodeState::kRemoved;
     });
-    if (awaited.size() <= census.most_away) awaited.clear();
+    const bool may_have_had_three_voters = census.informed < kCopies;
+    if (awaited.size() <= std::min(census.most_away, may_have_had_three_voters ? kMostAwayOfThreeVoters : UINT32_MAX))
+      awaited.clear();
   }
   if (awaited.empty()) return {};
   return Fail(ErrorKind::kUnavailable,

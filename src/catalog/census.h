@@ -8,6 +8,7 @@
 
 #include "catalog/run_entry.h"
 #include "cluster/config.h"
+#include "etcd/allegiance.h"
 #include "etcd/era_store.h"
 
 namespace tine {
@@ -22,19 +23,19 @@ struct Census {
   std::vector<NodeId> seated;    // They may have a seat in the history before, whatever has become of it since.
   std::vector<NodeId> rejoined;  // Of those, the ones whose members are known to have no log of that history any more.
   std::uint32_t most_away = 2;   // So many of the others are no quorum there, whatever seats it had.
-  TINE_FIELDS(era, unheard, listed, lost, has_removed_unheard, home, seated, rejoined, most_away)
+  std::uint32_t informed = 0;    // How many that rejoined would know if it had only three voters. It takes three.
+  TINE_FIELDS(era, unheard, listed, lost, has_removed_unheard, home, seated, rejoined, most_away, informed)
   bool operator==(const Census&) const = default;
 
   // Lists the nodes that it did not know of, and gives up on those that have been removed.
   void Follow(const ClusterConfig& cluster);
   void Hear(NodeId node, bool disk_is_blank);
   // Whether `node` may be heard only once its member votes. So an etcd that has started over denies no run until it has
-  // three voters, and the next one knows for how many to wait.
+  // had votes in all seats but one, and the next one knows for how many to wait.
   bool NeedsVoteOf(NodeId node, const ClusterConfig& cluster) const;
   // Whether `node` has yet to say that its member has left the history before.
   bool AwaitsMemberOf(NodeId node) const;
-  // `lacked_two_voters`: that history did.
-  void HearMemberOf(NodeId node, bool lacked_two_voters);
+  void HearMemberOf(NodeId node, const etcd::Allegiance& member);
   // Whether more disks are known to be lost than a result is promised to survive.
   bool has_lost_three() const { return lost.size() >= kCopies; }
   // Whether every copy of an acknowledged run may be gone. If one is on a node that was never heard, the other two may

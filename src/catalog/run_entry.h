@@ -112,7 +112,8 @@ struct RunEntry {
   std::optional<TrailPlace> trail;
   std::optional<RunId> excerpt;  // The latest that was submitted. It may since have been removed.
   std::optional<Binning> binned;
-  std::chrono::milliseconds restore_time{};  // When it last came out of the bin. Each such time is later than the last.
+  // When it was last imported, or came out of the bin. Each such time is later than the last.
+  std::chrono::milliseconds restore_time{};
   bool has_lost_part = false;  // Repair has heard from all who might have some part of its answer that they lack it.
   TINE_FIELDS(id, version, stage, spec, parts, lead, epoch, handovers, cancelled, start_time, end_time, log, status,
               reason, gist, trail, excerpt, binned, restore_time, shown_appends, has_lost_part)
@@ -124,6 +125,7 @@ struct RunEntry {
 
   // To a user, there is no such run.
   bool removed() const { return stage == RunStage::kRemoved || binned; }
+  bool has_been_restored() const { return restore_time.count() != 0 && restore_time != start_time; }
   const Part* results() const;
   // Also if neither has any.
   bool HasResultsOf(const RunEntry& other) const;

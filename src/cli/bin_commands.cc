@@ -99,7 +99,7 @@ Result<> Restore(ClusterLink& link, const Flags& flags, Items items, Console& co
     if (!run || std::ranges::count(candidates, *run, &SeenRun::id) > 0) continue;
     const Result<RunEntry> entry = link.Call(FindRun{*run});
     if (!entry && entry.error().kind != ErrorKind::kNotFound) return std::unexpected(entry.error());
-    if (entry && entry->restore_time.count() != 0) candidates.push_back(SeenRun::Of(*entry));
+    if (entry && entry->has_been_restored()) candidates.push_back(SeenRun::Of(*entry));
   }
   const std::vector<SeenRun> runs = TRY(Chosen(flags, candidates));
   for (const SeenRun& run : runs) TRY(link.Call(RestoreRun{run}));

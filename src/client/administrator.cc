@@ -236,6 +236,11 @@ Result<> Administrator::AwaitIdle(std::vector<NodeId> nodes, IfDownAndUnheard un
 }
 
 Result<> Administrator::Resume(std::span<const NodeId> nodes) {
+  // Two members that are down may have been evicted. A later `recover` can be sure to tell that only while they drain.
+  std::vector<NodeId> leaving = cluster().NodesIn(NodeState::kDraining);
+  std::erase_if(leaving, [&](NodeId node) { return !cluster().EtcdPosition(node); });
+  const bool may_lack_two = leaving.size() >= 2 && WitnessesOf(cluster()).empty();
+  if (may_lack_two && TRY(Ready(leaving)).size() + 2 <= leaving.size()) TRY(SeatEtcd());
   TRY(Change([&](ClusterConfig& next) -> Result<> {
     for (const NodeId node : nodes) {
       TRY(next.CheckHas(node));

@@ -74,6 +74,8 @@ bool MayBeLearner(const Charter& charter, std::size_t seat) {
   return charter.stamps[seat].rejoinings > 0 && charter.revision == 0;
 }
 
+bool HasVotedAmongEnough(const Charter& charter) { return charter.revision > 0 && !charter.lacks_two_voters; }
+
 Life NewLife() {
   std::random_device entropy;
   return Life{std::uniform_int_distribution<std::uint64_t>(1)(entropy)};
@@ -115,6 +117,7 @@ Result<std::unique_ptr<Member>> Member::Open(const MemberOptions& options, Trans
   std::unique_ptr<Member> member(new Member(options, transport, TRY(ServerProcess::Prepare(options))));
   member->charter_ = TRY(LoadCharter(options, member->server_.HasLog()));
   member->revision_ = member->charter_.revision;
+  member->allegiance_.knows_earlier_voters = HasVotedAmongEnough(member->charter_);
   return member;
 }
 
@@ -698,16 +701,31 @@ Result<> Member::Adopt(const Charter& charter) {
   if (!saved) return saved;
   {
     const std::lock_guard lock(mutex_);
-    if (charter.lineage != charter_.lineage) {
-      allegiance_.cluster = 0;
-      if (charter_.has_log()) allegiance_.earlier_log_lacked_two_voters = charter_.lacks_two_voters;
-    } else if (charter_.lacks_two_voters && !charter.lacks_two_voters) {
-      allegiance_.earlier_log_lacked_two_voters = false;  // The members that are left can make no quorum of it.
-    }
+    NoteAllegianceLocked(charter);
     charter_ = charter;
   }
   Announce(/*ask=*/false);
   return {};
+}
+
+void Member::NoteAllegianceLocked(const Charter& next) {
+  if (next.lineage == charter_.lineage) {
+    // The members that are left can make no quorum of the earlier log.
+    if (charter_.lacks_two_voters && !next.lacks_two_voters) allegiance_.earlier_log_lacked_two_voters = false;
+    if (HasVotedAmongEnough(next)) allegiance_.knows_earlier_voters = true;
+    return;
+  }
+  allegiance_.cluster = 0;
+  // The first etcd of all has none before it.
+  if (next.phase == Phase::kFounding && next.lineage.restorations == 0) allegiance_.knows_earlier_voters = true;
+  if (!charter_.has_log()) return;
+  const auto is_later = [&](const Charter& other) {
+    return other.lineage.restorations > charter_.lineage.restorations;
+  };
+  const bool has_ended =
+      is_later(next) || std::ranges::any_of(heard_, [&](const auto& one) { return one && is_later(one->charter); });
+  allegiance_.earlier_log_lacked_two_voters = charter_.lacks_two_voters;
+  allegiance_.knows_earlier_voters = has_ended && charter_.revision > 0;
 }
 
 void Member::SetTrouble(std::string trouble) {

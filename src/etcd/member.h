@@ -110,6 +110,7 @@ class Member {
   Result<> StartEmpty(std::uint64_t now_us);
 
   Result<> Adopt(const Charter& charter);
+  void NoteAllegianceLocked(const Charter& next);
   void SetTrouble(std::string trouble);
   void StandDownIfLaggingLocked();
   void Announce(bool ask);

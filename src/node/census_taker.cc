@@ -52,7 +52,7 @@ Result<Census> CensusTaker::Report(const ClusterConfig& cluster) {
   const NodeId self = catalog_.peers.self();
   Census census = TRY(catalog_.census.Update(cluster, [&](Census& latest) {
     const etcd::Allegiance member = ask_member_();
-    if (!member.MayServeOtherThan(eras_.cluster())) latest.HearMemberOf(self, member.earlier_log_lacked_two_voters);
+    if (!member.MayServeOtherThan(eras_.cluster())) latest.HearMemberOf(self, member);
   }));
   const etcd::Era era = census.era;
   const bool is_shared = census.unheard.empty() && proved_.Check() && eras_.era() == era;

@@ -732,6 +732,30 @@ TEST(Recovery, ARunIsNotCalledAcknowledgedWhileItsResultsAreLost) {
   });
 }
 
+TEST(Recovery, OneHolderAnswersWithoutEtcdAfterTheClusterHasGrown) {
+  constexpr std::uint32_t kNodes = 64;
+  CheckScenario(1, kNodes, [](SimulatedCluster& cluster, Scenario& scenario) {
+    // So the runs are placed as if there were only the first three.
+    for (std::uint32_t id = 3; id < kNodes; ++id) cluster.config().inactive[NodeId{id}] = NodeState::kDraining;
+    ++cluster.config().generation;
+    cluster.RunFor(10s);
+    scenario.Finish("the cluster is changed", [&] {
+      std::ignore = cluster.Ask(NodeId{0}, EncodeRequest(UserRequest(WriteConfig{cluster.config()})), kAdministrator);
+    });
+    cluster.RunFor(5s);
+    std::vector<RunId> runs(8);
+    for (RunId& run : runs) run = scenario.SaveRun().run();
+    cluster.etcd().Kill(cluster.etcd_host());
+    for (const NodeId node : {NodeId{1}, NodeId{2}}) cluster.Crash(node, 10min);
+    for (const RunId run : runs) {
+      scenario.Finish("it is sought", [&] {
+        const Result<Bytes> reply = cluster.Ask(NodeId{3}, EncodeRequest(UserRequest(FindRun{run})));
+        if (!reply || !DecodeReply<RunEntry>(*reply)) cluster.Breach("its holder was not asked");
+      });
+    }
+  });
+}
+
 // As by a node that was paused for ten minutes between its holders' last answer and its write.
 TEST(Recovery, AJobThatIsWrittenAfterItsHoldersHaveLetGoIsAbortedOrAnsweredOnThreeDisks) {
   CheckScenario(3, 5, [](SimulatedCluster& cluster, Scenario& scenario) {

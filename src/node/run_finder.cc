@@ -48,8 +48,20 @@ std::vector<NodeId> EveryNode(const Catalog& catalog) {
   return nodes;
 }
 
+// A run stays where it is as the cluster grows. These were among the best ranked when they were added: 30 or so of 400.
+std::vector<NodeId> OnceBestRanked(const Catalog& catalog, RunId run) {
+  const std::shared_ptr<const ClusterView> view = catalog.peers.view();
+  std::vector<NodeId> nodes;
+  for (const NodeId node : Rank(KeyOf(run), EveryNode(catalog))) {
+    const std::size_t seniors = std::ranges::count_if(nodes, [&](NodeId better) { return better < node; });
+    if (seniors < kLikelyReplacements && !view->removed.contains(node)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 std::optional<RunEntry> Recall(const Catalog& catalog, const RunEntry& known) {
-  Recollection found = Ask(catalog, known.id, known.Holders(), EveryNode(catalog), kNodesToRecallFrom);
+  std::vector<NodeId> holders = catalog.peers.view()->LiveFirst(known.Holders(), OnceBestRanked(catalog, known.id));
+  Recollection found = Ask(catalog, known.id, std::move(holders), EveryNode(catalog), kNodesToRecallFrom);
   if (!found.settled) return std::nullopt;
   // Only an answer outranks what etcd has settled. To spread anything else would give back copies that were let go.
   if (known.stage == RunStage::kSettled && !IsAnswer(found.settled->status)) return std::nullopt;

@@ -248,6 +248,7 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
       entry.gist = imported->gist;
       // It was submitted long ago, so its retention would otherwise run from its lead's clock alone.
       entry.start_time = catalog_.bin.LatestClock();
+      entry.restore_time = entry.start_time;  // It outranks a tombstone of the same id that etcd has lost.
     } else if (request.era != era) {
       // An earlier try may have led to an answer. If a holder puts that back, this write fails.
       const Census census = TRY(catalog_.census.ReadComplete());
