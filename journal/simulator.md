@@ -138,9 +138,8 @@ A failed sync is Linux's: the pages that differed stay readable, a read past the
 | `growth` | [NX5](bugs/NX5-growing-run-counts-newcomers.md) | 2 of 150 |
 | `interrupted-change` | Two earlier fixes undone together: asking other nodes for the configuration, and not counting on a vacant seat whose node may return | 2 of about 300 |
 
-The first sweep, of about 800 seeds, found [NT2](bugs/NT2-spare-copy-of-a-lost-run.md). The next, of about as many, had one failure, which is **not fully traced**: seed 5992, just before 4f1490d, "it was written with too few copies".
-A site's etcd was rewound three times. After the last, a holder put back a run that was still open, with under three holders for a part, and the run was then aborted. No client was told a result.
-The check excuses that only for a run that has had a lead. We believe that the holder's copy came from a repair that was never written, but have not shown why it names too few.
+The first sweep, of about 800 seeds, found [NT2](bugs/NT2-spare-copy-of-a-lost-run.md). The next, of about as many, had one failure: seed 5992, "it was written with too few copies". That was [NNB4](bugs/NNB4-holder-calls-a-run-unacknowledged.md).
+[sweeps.md](sweeps.md#after-the-fixes-for-04c87abs-bugs) has its trace, and the later sweeps.
 
 **What they do not show.** With L2's checks of the configuration taken out, no seed failed for that: it takes two old disks of three at the right moment. The administrator is a model, so H19's waits in the commands are
 not run. No disk goes back to when its cluster had under three nodes, which is L10. Only a site's etcd is restored, and the model of its client sees every restart, so L5's proxy is left to `continuity_test.cc`.

@@ -125,3 +125,29 @@ These are the rest of that million, all of d0088e6. [The list of bugs](bugs/READ
 | 20024243, 20606733, 20642639, 20422260 | A proposal that a holder had written for its lead was given up; or a client was told of it when its files were lost | No acknowledged run was lost in the first three, and the last is mended: [K11](bugs/K11-results-given-up.md). The abort is **open**: [NX7](bugs/NX7-proposal-on-one-disk.md) |
 | 20168815 | Repair rewrote an entry for ever | Mended: [K46](bugs/K46-repair-rewrites-for-ever.md) |
 | 20201259, 20868422, 20838926 | Two old disks of three gave a second answer, and one undid `recover` | Mended by [four rules](stale-state.md) |
+
+## After the fixes for 04c87ab's bugs
+
+Two seeds failed with "it was written with too few copies". Both are [NNB4](bugs/NNB4-holder-calls-a-run-unacknowledged.md), which 270ad27 fixes. Each was run again on the code that failed, under a debugger that printed the lists
+of holders which each repair sent.
+
+| Seed | What a repair had a holder keep | Then |
+|---|---|---|
+| `unclean` 61001261, on a tree from before 31c384f | n4 was to leave three parts, and listed two holders for each | A site's etcd was restored, and n4 put the settled run back with those lists |
+| `further` 5992, on a tree from shortly before 4f1490d | n3 was to leave one part, and listed only n5 and n1 for it | A site's etcd was emptied, and n3 put the open run back with that list |
+
+Then we swept fresh seeds, on a shared host at a load of 60 to 210. Most sweeps were stopped for a later commit, and only whole batches are counted.
+
+| Commit | `unclean`: first seed | Run | `further`: first seed | Run | Failed |
+|---|---|---|---|---|---|
+| 31c384f | 70,000,000 | 2,000 | 71,000,000 | 1,000 | 0 |
+| 5c6837c | 70,100,000 | 2,400 | 71,100,000 | 1,850 | 0 |
+| 270ad27 | 70,200,000 | 1,175 | 71,200,000 | 775 | 0 |
+| 270ad27, only `catastrophe` | 72,000,000 | 600 | | | 0 |
+| 270ad27, only `etcd-rewound,etcd-restored,bin` | | | 72,100,000 | 600 | 0 |
+| 270ad27, only `old-minority,interrupted-change,vanish` | | | 72,200,000 | 600 | 0 |
+| 3a7d0f0 | 70,300,000 | 600 | 71,300,000 | 350 | 0 |
+| a4e550c | 70,400,000 | 600 | 71,400,000 | 400 | 0 |
+| f690c34 | 70,500,000 | 1,100 | 71,500,000 | 650 | 0 |
+
+That is 14,700 seeds over six commits, and far from 100,000 at one. The first two commits still had NNB4, and 7,250 seeds did not show it. So a bug as rare as that may well be left.
