@@ -128,6 +128,12 @@ A reader who had written none of them read each, and staged what looked weak. On
 Only read: NJ2's and NT2's changes free nothing that is pinned, or that an unproved part may need. But with NT2's, two slow newcomers to a run that has lost a part could keep ending each other's repair.
 K47's verdict is still a comparison between nodes, though a node's own line in `cluster status` is not. We found no fault in K44's rule, and staged nothing for it.
 
+## Closures, again
+
+34 ways to change a capture of a closure that cannot be copied, each at `-O0` and `-O2`, and compared with cb8a028. No valid one that worked there failed. These held: `string`, `vector`, `deque`, maps, `unique_ptr`, `shared_ptr`, `weak_ptr`,
+`function`, `any`, iterators, `span`, string streams, and a `variant` of a `string` or a `shared_ptr`. An `optional` was destroyed twice, even of a `shared_ptr` ([W19](bugs/W19-writes-lost-in-silence.md)), and so is a handle that a child closes ([NNK3](bugs/NNK3-closed-capture-closed-again.md)).
+Reading the analysis found [NNK1](bugs/NNK1-owner-reached-through-a-base.md). The table of copied bytes was only read, and file streams were not tried.
+
 ## Still open
 
 [The list of bugs](bugs/README.md) has every one, with its status. Of those that these passes left, the lead that dropped large packets is [fixed](bugs/H12-large-packets.md). These are not:

@@ -402,3 +402,8 @@ The reader wrote none of them. Three were weaker, and have been mended.
 | The simulator's cancel after 300 s | **Weaker:** it also excused a job that waited for a replica whose node was up, which had been a breach. **Mended:** one of the log's nodes must be down. That wait is K55's fix. 450 unclean seeds passed |
 | `make promises`, with `remaking` | **Not allowed:** it changed an existing test's workload and victims. **Mended:** those faults fall only with `--only remaking`. For five seeds the default plan was compared with that of cb8a028, and is the same |
 | `test_a_full_disk_is_no_reason_to_give_up_a_log` | As strict. In two failures of the old one, etcd voted on the full disk and never failed again, so the test was wrong to wait for that. Its limits and demands are the same |
+## K26's expected failure, by a second reader
+
+| Change | Verdict |
+|---|---|
+| c0a4489 took the mark off `test_children_may_walk_a_pointer_in_a_class_with_a_destructor`, and added `..._whose_destructor_is_elsewhere` | Stricter. The first has the same program and demand, and must now pass. The second is strict, and differs only in a weak destructor, which the compiler treats as it does one in another file |

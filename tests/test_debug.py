@@ -46,6 +46,25 @@ def test_the_root_stops_in_main_and_runs_through_its_joins(tine, optimise):
     assert_in_order(text, line("main"), "Breakpoint 1", "{1, 4, 9, 16, 25, 0, 0, 0}", "value 26", "exited normally")
 
 
+UNJOINED_TAKES_INDICES = """#include <tine/tine.h>
+#include <cstdio>
+#include <ios>
+int main() {
+  const int inherited = std::ios_base::xalloc();
+  const auto never_joined = tine::fork([=] {
+    const int first = std::ios_base::xalloc();
+    const int second = tine::fork([] { return std::ios_base::xalloc(); }).join();
+    std::printf("apart %d\\n", inherited < first && first < second);
+  });
+}
+"""
+
+
+def test_a_child_that_is_never_joined_runs_past_xalloc(tine):
+    run = tine.run(compile_program(UNJOINED_TAKES_INDICES, "-O0")).result["run"]
+    assert_in_order(gdb(tine, run, "0.0", "continue"), "apart 1", "exited normally")
+
+
 WRAPPED = """#include <tine/tine.h>
 #include <functional>
 int size;

@@ -51,6 +51,24 @@ int main() {
 }
 """
 
+CLOSES_A_CAPTURE = """
+#include <tine/tine.h>
+#include <variant>
+int closings[3];
+struct Handle {
+  Handle(int number) : number(number) {}
+  Handle(Handle&& other) : number(std::exchange(other.number, 0)) {}
+  void operator=(Handle&& other) { Close(), number = std::exchange(other.number, 0); }
+  ~Handle() { Close(); }
+  void Close() { ++closings[number], number = 0; }
+  int number;
+};
+int main() {
+  tine::parallel_for(1, [handle = CAPTURE(Handle(1))](std::size_t) mutable { CHANGE; });
+  return closings[1] != 1;
+}
+"""
+
 TAKES_A_KEY = """
 #include <pthread.h>
 #include <tine/tine.h>
@@ -65,6 +83,23 @@ int main() {
 @pytest.mark.xfail(reason="W19: loads leave no trace, so a copy that goes through calls is not seen", strict=True)
 def test_a_store_to_a_buffer_that_a_sibling_moved_through_calls_conflicts(tine, compile_program):
     assert tine.run(compile_program(MOVED_BY_A_LOOP_OF_CALLS)).result["status"] == "conflict"
+
+
+@pytest.mark.xfail(reason="W19: a child does not tell its parent which bytes it copied", strict=True)
+def test_a_store_to_a_buffer_that_a_siblings_child_copied_conflicts(tine, compile_program):
+    source = MOVED_BY_A_LOOP_OF_CALLS.replace("for (int k = 0; k < 4; ++k) larger[k] = Get(k)",
+                                              "tine::fork([&] { std::copy_n(results, 4 + i, larger); }).join()")
+    assert tine.run(compile_program(source)).result["status"] == "conflict"
+
+
+@pytest.mark.xfail(reason="NNK3: a child's change to a handle without a pointer is dropped, unless it is a release", strict=True)
+@pytest.mark.parametrize("capture, change", [
+    ("Handle", "handle.Close()"),
+    ("Handle", "handle = Handle(2)"),
+    ("std::variant<Handle, char>", "handle.emplace<char>()"),
+])
+def test_a_capture_that_a_child_closed_is_not_closed_again(tine, compile_program, capture, change):
+    assert tine.run(compile_program(CLOSES_A_CAPTURE.replace("CAPTURE", capture).replace("CHANGE", change))).code == 0
 
 
 def test_max_ticks_stops_a_recursion_of_forks(tine, compile_program):

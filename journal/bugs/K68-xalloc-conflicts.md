@@ -11,8 +11,10 @@
 
 `pthread_key_create` is left. Its table has only 1,024 keys, and children that each make a key and delete it do not conflict today. If each asked its parent, the 1,025th would get none, and all would wait for their joins.
 
+Two ideas are untried: deriving a thread key from the task's name, so that no child need ask; and wrapping `locale::id::_M_id`, so that a prebuilt library's facets are numbered as `xalloc`'s indices are.
+
 **Test:** `tests/programs/bookkeeping/siblings_get_different_numbers.cc`, which fails at cb8a028. `tests/test_open_holes.py::test_children_that_each_keep_a_thread_key_do_not_conflict` is expected to fail.
 
-**Cost:** A child that calls `xalloc` waits for its turn to be joined, and may run again from its start, once for each doubling of the number that it has taken. One under `only(...)` does not. One that is never joined gets no index, so `debug` cannot take it past that call, and says that it needs more heap.
+**Cost:** A child that calls `xalloc` waits for its turn to be joined, and may run again from its start, once for each doubling of the number that it has taken. One under `only(...)` does not. One that is never joined gets no index, except [under `debug`](NNK2-debug-stopped-at-xalloc.md).
 
 **Known issue:** Two children that each call `pthread_key_create` and keep the key, or are the first to use a kind of facet from a prebuilt library, conflict even if they share nothing. Make the call once, before the fork.

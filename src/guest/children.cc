@@ -27,6 +27,7 @@ namespace tine::guest {
 namespace {
 
 using abi::JoinReport;
+using abi::kWantsIndices;
 
 void DestroyClosure(const detail::Body& body) {
   if (body.destroy != nullptr) body.destroy(body.closure);

@@ -116,7 +116,7 @@ PrivateVector<Range> MovedCaptures() {
   return captures;
 }
 
-// These four are called by the code that compiler/pass/library_reports.h and captures.h add.
+// These five are called by the code that compiler/pass/library_reports.h and captures.h add.
 extern "C" void __tine_moved_from(Address object, std::uint64_t size_bytes) {
   NoteMovedFrom({object, object + size_bytes});
 }
@@ -125,6 +125,15 @@ extern "C" void __tine_released(Address begin, std::uint64_t size_bytes) {
   const Range member = {begin, begin + size_bytes};
   for (const Fork* fork = task.origin; fork != nullptr; fork = fork->above) {
     if (Holds(*fork, member) && MaySayWhoOwns(*fork, member)) return NoteMovedFrom(member);
+  }
+}
+
+// An optional that was empty at the fork holds only what this task put there.
+extern "C" void __tine_emptied(Address begin, std::uint64_t value_bytes) {
+  const Address flag = begin + value_bytes;
+  for (const Fork* fork = task.origin; fork != nullptr; fork = fork->above) {
+    if (Holds(*fork, {begin, flag + 1}) && fork->closure_at_fork[flag - fork->body.unmerged.address] != 0)
+      return NoteMovedFrom({begin, flag + 1});
   }
 }
 

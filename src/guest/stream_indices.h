@@ -5,11 +5,9 @@
 #include <cstdint>
 
 #include "abi/layout.h"
+#include "abi/stream_indices.h"
 
 namespace tine::guest {
-
-// Set in a GrowHeap::size_bytes that is a count of indices. The node passes on the request and its reply unread.
-inline constexpr std::uint64_t kWantsIndices = 1ULL << 63;
 
 // That many in a row, which no task that can be merged with this one has.
 abi::Range TakeStreamIndices(std::uint64_t count);

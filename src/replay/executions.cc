@@ -1,5 +1,6 @@
 #include "replay/executions.h"
 
+#include "abi/stream_indices.h"
 #include "cluster/config.h"
 
 namespace tine {
@@ -68,9 +69,13 @@ Result<Range> Executions::GrantTo(const TaskId& task, std::size_t grants, std::u
   Task& asking = tasks_[task];
   if (asking.results.size() == grants) asking.results.push_back(NeedsHeap(wanted_bytes));
   asking.changed.notify_all();
-  TRY(Pursue(
+  const Result<> granted = Pursue(
       lock, task.Parent(), [&] { return asking.grants.size() > grants; }, caller,
-      fmt::format("never joins task {}, which needs more heap", task.ToString())));
+      fmt::format("never joins task {}, which needs more heap", task.ToString()));
+  // No other task gets the indices of one that is never joined, so it may choose its own.
+  const auto& parent_ended = tasks_[task.Parent()].ended;
+  if (!granted && wanted_bytes >= abi::kWantsIndices && parent_ended && *parent_ended) return Range{};
+  TRY(granted);
   return asking.grants[grants];
 }
 

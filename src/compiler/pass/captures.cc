@@ -18,6 +18,7 @@ using llvm::Value;
 using Offset = std::optional<std::uint64_t>;
 
 constexpr llvm::StringLiteral kReleased = "__tine_released";
+constexpr llvm::StringLiteral kEmptied = "__tine_emptied";
 constexpr int kMostDepth = 16;
 constexpr int kMostSteps = 100'000;
 constexpr std::uint64_t kMostClosureBytes = 1 << 24;
@@ -55,6 +56,12 @@ Offset OffsetIn(llvm::Function& function, unsigned argument, Value* pointer) {
 
 std::uint64_t BytesOf(const llvm::StoreInst& store) {
   return store.getDataLayout().getTypeStoreSize(store.getValueOperand()->getType());
+}
+
+// Not a base class, from which a cast or a virtual call leads to all of its object.
+bool IsAMember(const Value* pointer) {
+  const auto* step = dyn_cast<llvm::GetElementPtrInst>(pointer);
+  return step != nullptr && step->getSourceElementType()->isStructTy();
 }
 
 // The bytes of a closure that its move is seen to fill, and its destructor cannot read. One whose address is given away
@@ -107,7 +114,8 @@ class UnreadBytes {
       if (size == nullptr) return false;
       Set(&use == &fill->getRawDestUse() ? filled_ : read_, {at, size->getZExtValue()});
     } else if (auto* call = dyn_cast<llvm::CallBase>(user); call != nullptr && call->isArgOperand(&use)) {
-      const std::uint64_t size_bytes = call->getParamDereferenceableBytes(use.getOperandNo());
+      if (ReportsARelease(*call)) return true;
+      const std::uint64_t size_bytes = IsAMember(use) ? call->getParamDereferenceableBytes(use.getOperandNo()) : 0;
       Visit(call->getCalledFunction(), use.getOperandNo(), at, size_bytes == 0 ? object : Object{at, size_bytes},
             depth + 1);
     } else {
@@ -168,6 +176,25 @@ void ReportTaken(llvm::Instruction& before, Value* place, std::uint64_t size_byt
   Report(builder, kReleased, {place, builder.getInt64(size_bytes)});
 }
 
+// A string or a vector owns only by a pointer, which is watched anyway.
+bool DestroysAnOwner(const llvm::Instruction& instruction) {
+  const auto* call = dyn_cast<llvm::CallBase>(&instruction);
+  const llvm::StringRef name = call && call->getCalledFunction() ? call->getCalledFunction()->getName() : "";
+  return (call != nullptr && call->isIndirectCall()) ||
+         ((name.ends_with("D1Ev") || name.ends_with("D2Ev")) && !name.starts_with("_ZNSt7__cxx1112basic_stringI") &&
+          !name.starts_with("_ZNSt6vectorI"));
+}
+
+// The function clears an optional's flag, which follows its value, and destroys that value.
+void ReportEmptying(llvm::Function& function) {
+  if (llvm::none_of(llvm::instructions(function), DestroysAnOwner)) return;
+  for (llvm::StoreInst* flag : ResetsIn(function)) {
+    llvm::IRBuilder<> builder(flag);
+    Report(builder, kEmptied,
+           {function.getArg(0), builder.getInt64(*OffsetIn(function, 0, flag->getPointerOperand()))});
+  }
+}
+
 }  // namespace
 
 void ReportClosure(llvm::Function& function) {
@@ -197,11 +224,14 @@ void ReportClosure(llvm::Function& function) {
 }
 
 bool ReportsARelease(const llvm::CallBase& call) {
-  return call.getCalledFunction() != nullptr && call.getCalledFunction()->getName() == kReleased;
+  const llvm::Function* callee = call.getCalledFunction();
+  return callee != nullptr && (callee->getName() == kReleased || callee->getName() == kEmptied);
 }
 
 void ReportReleases(llvm::Function& function) {
   const llvm::StringRef name = function.getName();
+  if (name.starts_with("_ZNSt22_Optional_payload_baseI") && name.ends_with("10_M_destroyEv"))
+    return ReportEmptying(function);
   if (name.starts_with("_ZNS") || name.starts_with("_ZNKS") || name.starts_with("_ZS")) return;  // The library's.
   for (llvm::Instruction& instruction : llvm::instructions(function)) {
     auto* call = dyn_cast<llvm::CallBase>(&instruction);

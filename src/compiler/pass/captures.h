@@ -13,6 +13,7 @@ namespace tine {
 void ReportClosure(llvm::Function& function);
 
 // Makes code that gives a member's value away and resets the object, as `release()` does, say what it resets.
+// So does an `optional` that destroys its value.
 void ReportReleases(llvm::Function& function);
 
 // Such a call is none of the program's, so it must not change what a tick is.

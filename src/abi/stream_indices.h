@@ -1,0 +1,12 @@
+// How a child asks its parent for the indices of ios_base::xalloc: by the call that asks for more heap.
+#pragma once
+
+#include <cstdint>
+
+namespace tine::abi {
+
+// Set in a GrowHeap::size_bytes that is a count of indices. A node passes on the request and its reply unread. Only a
+// replay refuses one, to a task that is never joined.
+inline constexpr std::uint64_t kWantsIndices = 1ULL << 63;
+
+}  // namespace tine::abi
