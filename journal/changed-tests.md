@@ -407,3 +407,4 @@ The reader wrote none of them. Three were weaker, and have been mended.
 | Change | Verdict |
 |---|---|
 | c0a4489 took the mark off `test_children_may_walk_a_pointer_in_a_class_with_a_destructor`, and added `..._whose_destructor_is_elsewhere` | Stricter. The first has the same program and demand, and must now pass. The second is strict, and differs only in a weak destructor, which the compiler treats as it does one in another file |
+| `test_a_lone_member_that_restarts_with_the_key_of_a_removal_flipped_does_not_undo_it` | It failed once: the key was put right, and the repair that follows a restart rewrote the entry before the test read it. It now allows a later version, and also demands that the run is in the bin |

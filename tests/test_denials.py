@@ -5,6 +5,7 @@ import json
 import os
 import shutil
 import signal
+import time
 import tomllib
 
 import pytest
@@ -268,9 +269,8 @@ def test_a_damaged_record_of_the_era_is_replaced(start_cluster, stamped):
     assert_kept(cluster, before, cluster.run(stamped, "--", 0))
 
 
-def test_recover_passes_over_a_member_whose_database_is_broken(start_cluster, stamped):
-    cluster = start_cluster(3, "--slots", 1)
-    before = cluster.run(stamped, "--", 0)
+def break_the_best_database(cluster):
+    """Leaves n0 and n1 running, and n1 with the only log that is of any use."""
     cluster.kill("n1")
     charter = data_of(cluster, "n0") / "etcd/charter"
     for _ in range(2):
@@ -281,10 +281,29 @@ def test_recover_passes_over_a_member_whose_database_is_broken(start_cluster, st
     with open(data_of(cluster, "n0") / "etcd/data/member/snap/db", "r+b") as database:
         database.write(bytes(8192))
     restart_together(cluster, "n0", "n1")
+
+
+def test_recover_passes_over_a_member_whose_database_is_broken(start_cluster, stamped):
+    cluster = start_cluster(3, "--slots", 1)
+    before = cluster.run(stamped, "--", 0)
+    break_the_best_database(cluster)
     assert "from the log of n1" in cluster("cluster", "recover").stderr
     cluster.restart("n2")
     wait_until(lambda: all_ready(cluster), "all are ready")
     assert_kept(cluster, before, cluster.run(stamped, "--", 0))
+
+
+def test_recover_does_not_order_a_member_again_as_it_gives_up_its_broken_database(start_cluster):
+    cluster = start_cluster(3, "--slots", 1)
+    break_the_best_database(cluster)
+    recover = cluster.start("cluster", "recover")
+    # While the command crawls, what n0 has said of itself goes stale.
+    while "cannot start over from it" not in cluster.node_logs() and recover.process.poll() is None:
+        recover.process.send_signal(signal.SIGSTOP)
+        time.sleep(0.05)
+        recover.process.send_signal(signal.SIGCONT)
+        time.sleep(0.0005)
+    assert "from the log of n1" in recover.wait().stderr
 
 
 def test_a_wrong_key_in_a_sites_etcd_does_not_hide_a_run_of_an_earlier_era(start_cluster, stamped, tmp_path):

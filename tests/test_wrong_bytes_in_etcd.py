@@ -23,6 +23,12 @@ def listed(cluster):
     return {entry["run"]: entry["acknowledged"] for entry in json.loads(cluster.check("ls", "--json"))}
 
 
+def version_of(entry):
+    """It is a varint, after the format and the id."""
+    digits = re.match(rb"(?s).[\x80-\xff]*[\0-\x7f]([\x80-\xff]*[\0-\x7f])", entry)[1]
+    return sum((digit & 0x7F) << 7 * place for place, digit in enumerate(digits))
+
+
 @pytest.mark.parametrize("where", ["stage", "key"])
 def test_a_flipped_bit_in_a_running_member_is_outvoted_and_the_member_rebuilt(start_cluster, job, where):
     cluster = start_cluster(3, "--slots", 1)
@@ -164,7 +170,10 @@ def test_a_lone_member_that_restarts_with_the_key_of_a_removal_flipped_does_not_
         assert member.flip(found, offset % len(key)) > 0
     cluster.restart("n0")
     assert listed(cluster) == {}
-    assert member.get(key) == (key, value)
+    # The restart calls for a repair, which may have written a later version since.
+    found_key, found = member.get(key)
+    assert found_key == key and (found == value or version_of(found) > version_of(value))
+    assert [entry["run"] for entry in json.loads(cluster.check("bin", "list", "--json"))] == [run]
 
 
 def test_a_damaged_tombstone_is_mended(start_cluster, job):

@@ -109,6 +109,9 @@ Result<std::optional<NodeId>> RecoverCluster(const ClusterFolder& folder) {
     if (best.state == etcd::Candidate::State::kVoting) {
       if (!ordered) return std::nullopt;
       if (is_ready(*std::ranges::find(reports, best.node, &NodeReport::id))) return *ordered;
+    } else if (best.state == etcd::Candidate::State::kStartingOver) {
+      // A second order could come just after it has given up a broken log. It would start empty, beside a sound one.
+      ordered = best.node;
     } else if (Result<NodeId> taken = Ask(client, best.node, RecoverEtcd()); taken || !ordered) {
       ordered = std::move(taken);
     }
