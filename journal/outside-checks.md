@@ -91,6 +91,7 @@ Most runs that were not acknowledged were cancelled, never fetched, or reference
 | 874e370 | `--seed 8105 --nodes 5 --seconds 130 --faults site,wander --site-etcd 3 --writers 3 --wide` | 10 | 70 of 105 | Held (56 checks) |  |
 | 874e370 | `--seed 8106 --nodes 5 --seconds 150 --faults engine,leads,spill --nested --heavy --memory 96M --writers 1 --wide` | 27 | 7 of 14 | Held (43 checks) | The arguments of 8021 |
 | 874e370 | `--seed 8107 --nodes 3 --seconds 150 --faults wandering,stale --real-disks --writers 2 --wide` | 11 | 26 of 44 | Held (47 checks) |  |
+| 874e370 | `--seed 8108 --nodes 9 --seconds 130 --faults stale,severe --writers 2 --wide` | 9 | 28 of 48 | **Broke P41 P68** | **Checker at fault** in P41: it asked for exports while no node could reach another. The vaults had three copies of every file. P68: [NNI4](bugs/NNI4-an-export-crawls-amid-a-partition.md), with 90 inputs |
 | 874e370 | `--seed 8109 --nodes 4 --seconds 130 --faults dry,errors,power --real-disks --writers 2 --wide` | 11 | 49 of 67 | Held (55 checks) |  |
 | 874e370 | `--seed 8110 --nodes 5 --seconds 130 --faults site,clocks --site-etcd 3 --retain --writers 2 --wide` | 11 | 59 of 91 | Held (56 checks) |  |
 | 874e370 | `--seed 8111 --nodes 4 --seconds 130 --faults admin,restart_after_recover,severe --writers 2 --wide` | 11 | 44 of 70 | Held (51 checks) |  |
@@ -105,12 +106,22 @@ Most runs that were not acknowledged were cancelled, never fetched, or reference
 | a4e550c | `--seed 8035 --nodes 3 --seconds 150 --faults admin,errors --grow-from 1 --writers 2` | 18 | 49 of 82 | Held (58 checks) | The case of NNI1, after its fix |
 | a4e550c | `--seed 8118 --nodes 5 --seconds 130 --faults restart_after_recover,paused_members_outlive_recover,wander_and_recover,recover_twice --writers 2 --wide` | 6 | 18 of 35 | Held (48 checks) |  |
 | a4e550c | `--seed 8119 --nodes 9 --seconds 110 --faults engine,leads,brief --nested --memory 128M --writers 2 --wide` | 13 | 42 of 61 | Held (50 checks) |  |
+| a4e550c | `--seed 8120 --nodes 3 --seconds 130 --faults stale,admin --grow-from 2 --writers 2 --wide` | 15 | 62 of 102 | Held (56 checks) |  |
+| a4e550c | `--seed 8121 --nodes 5 --seconds 130 --faults spill --memory 64M --heavy --writers 2` | 91 | 50 of 80 | **Broke P66** | The sizes of 8004, with no kills of leads. One job took 82 s amid 63 damaged spill files, five of them cuts on its lead: [NNI3](bugs/NNI3-a-leads-damaged-spill-stalls-its-job.md), by its signs |
+| a4e550c | `--seed 8123 --nodes 4 --seconds 130 --faults wandering --real-disks --writers 2 --wide` | 6 | 25 of 44 | Held (48 checks) |  |
 | a4e550c | `--seed 8125 --nodes 4 --seconds 110 --faults errors,dry --real-disks --writers 2 --wide` | 8 | 87 of 119 | Held (55 checks) | The faults of 8028, after the fix of NNI1 |
+| c401c62 | `--seed 8010 --nodes 3 --seconds 120 --faults power,dry --real-disks --writers 2` | 10 | 67 of 96 | Held (58 checks) | The case of NNI2, after its fix |
+| c401c62 | `--seed 8121 --nodes 5 --seconds 130 --faults spill --memory 64M --heavy --writers 2` | 77 | 68 of 106 | Held (54 checks) | The same again, after the fix of NNI3 |
+| c401c62 | `--seed 8126 --nodes 9 --seconds 110 --faults site,wander --site-etcd 3 --writers 2 --wide` | 10 | 84 of 117 | Held (58 checks) |  |
+| c401c62 | `--seed 8127 --nodes 5 --seconds 110 --faults wandering,restart_after_recover --writers 2 --wide` | 6 | 27 of 42 | **Broke P39 P58** | P58: [NNI5](bugs/NNI5-a-lone-holder-serves-a-removed-run.md). **Checker at fault** in P39: it asked the survivor for two runs that had since moved to other nodes, as `wait` had said 7 s before. It now asks anew who holds what; nobody else has checked that change |
+| c401c62 | `--seed 8129 --nodes 5 --seconds 100 --faults severe,disks,leads --writers 2 --wide` | 11 | 93 of 132 | Held (55 checks) |  |
+| c401c62 | `--seed 8130 --nodes 4 --seconds 100 --faults site,kill_all --site-etcd 1 --writers 3 --wide` | 11 | 87 of 126 | Held (54 checks) |  |
 
-That is 74 records, 78,635 commands, 4,890 acknowledged runs and 891 faults. From seed 8100 on, four to seven ran at a time, at a load of 140 to 220.
+That is 84 records, 89,491 commands, 5,481 acknowledged runs and 1137 faults. From seed 8100 on, four to seven ran at a time, at a load of 140 to 220.
 
 Besides:
 
+- Seed 8128 at c401c62 (`--nodes 4 --faults site,two_old_disks,recover --site-etcd 1`) is **void**: the recorder failed, since `recover` cannot be used with a site's etcd.
 - `doctor.py` falsified one event for each check, in the records of seeds 8033, 8001, 8004, 8016, 8028, 8000 and 8003. All 65 checks complained.
 - `home.py 8040 100` at 486d805: 15 power cuts, 173 runs kept, and none of 2,026 trials failed.
 - Five nodes were upgraded from cb8a028 one at a time, by hand. To 486d805, a job in flight finished, and an old run was fetched and replayed. To 6336ea1, whose rules are of version 10,

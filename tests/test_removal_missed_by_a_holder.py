@@ -1,0 +1,19 @@
+"""After `rm`, a run is gone for users."""
+
+import pytest
+
+from harness.processes import wait_until
+
+
+@pytest.mark.xfail(reason="NNI5: without etcd, a holder that missed the removal serves the run", strict=False)
+def test_a_holder_that_missed_a_removal_does_not_serve_the_run(start_cluster, compile_program):
+    cluster = start_cluster(5, "--slots", 1, "--memory", "256M")
+    result = cluster.run(compile_program("int main() {}")).result
+    holder = result["replicas"][0]
+    cluster.kill(holder)
+    cluster.check("rm", result["run"])
+    cluster.down()
+    starts = cluster.node_logs().count("listening on")
+    cluster.start("cluster", "restart", "--node", holder)
+    wait_until(lambda: cluster.node_logs().count("listening on") > starts, "the holder is back")
+    assert cluster.wait(result["run"]).code in (2, 4)
