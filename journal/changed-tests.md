@@ -362,7 +362,7 @@ A second reader checked the first four rows.
 
 A second reader added the last two rows, and found all but the first as strict. The two tests of a forgotten purge still stage what they did. The other changes of that commit only take marks off, or add tests.
 **The first excuses a little more than it says.** It counts removed nodes as leaving, and not at the time when etcd started over. So once any two nodes have been removed, a needless start would excuse an aborted job, and a commit that etcd forgot.
-A lost, denied or changed answer is still a breach.
+A lost, denied or changed answer is still a breach. It has since been narrowed: see below.
 
 ## Crawling leads, and waiting for a log
 
@@ -408,3 +408,20 @@ The reader wrote none of them. Three were weaker, and have been mended.
 |---|---|
 | c0a4489 took the mark off `test_children_may_walk_a_pointer_in_a_class_with_a_destructor`, and added `..._whose_destructor_is_elsewhere` | Stricter. The first has the same program and demand, and must now pass. The second is strict, and differs only in a weak destructor, which the compiler treats as it does one in another file |
 | `test_a_lone_member_that_restarts_with_the_key_of_a_removal_flipped_does_not_undo_it` | It failed once: the key was put right, and the repair that follows a restart rewrote the entry before the test read it. It now allows a later version, and also demands that the run is in the bin |
+
+## A site's etcd from its files, and a second reading of 15ce3a9
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `test_a_restore_of_several_members_behind_proxies_is_not_believed` | The databases are copied before the logs. The two members that were copied last start first | The members are copied at different moments. If the first two chose a leader, the third could have committed more, and never served. With etcd alone under writes, that happened in 2 tries of 3, and now in none of 12. The nodes are paused or dead until all three serve, and the demand is the same |
+| The simulator's administrator | After `recover`, it passes over two nodes at most that have refused it and are not ready | The shipped command passes over those, without asking them first. No limit has changed. See [NL3](bugs/NL3-jobs-wait-after-recover-beside-a-cut.md) |
+| The simulator's ordeal | A start without `recover` is an excuse only if two nodes were draining at that moment | Stricter. It had counted removed nodes too, at any later time |
+
+| Change | Verdict |
+|---|---|
+| The ordeal's excuse for an etcd that starts over by itself | Weaker than its row said. It has been narrowed, as above |
+| The two `PurgeIsForgotten` scenarios | As strict. They still reach the state whose count they check. `tests/test_forgotten_purge.py` has the case in which the tombstones are kept |
+| `test_a_full_disk_is_no_reason_to_give_up_a_log` | As strict. The fault lasts longer, and the demands are the same |
+| NL3's test was removed | The seeds showed nothing any more. But the simulator was left to report a false breach. Its administrator is now mended, and the dismissal stands |
+| `test_no_job_is_taken_beside_two_old_members_of_three...` restarts the new nodes | It hides no hang. The harness kills a command with all its descendants, and those nodes are the children of `add`. It still fails at cb8a028, at the denial |
+| `test_a_change_that_etcd_forgot...` kills n3 by a signal | As strict. The harness's own `kill` asks for the status, which mended the folder and so undid the fault |

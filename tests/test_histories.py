@@ -278,7 +278,11 @@ def test_a_key_that_is_wrong_in_its_prefix_hides_no_run_from_remove(start_cluste
         assert_kept(cluster, before)
 
 
-def test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next(start_cluster, tmp_path):
+NF2 = pytest.mark.xfail(reason="NF2: another copy of the administrator's folder lacks the mark", strict=True)
+
+
+@pytest.mark.parametrize("folder", ["same", pytest.param("another", marks=NF2)])
+def test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next(start_cluster, tmp_path, folder):
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(4, *SMALL, *site.flags)
         send, saved = sender(cluster), cluster.dir / "nodes/n3/data/cluster.toml"
@@ -289,6 +293,8 @@ def test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next(start_clus
         failed = cluster("cluster", "retain", "--days", 1)
         assert failed.code != 0 and "nobody" in failed.stderr, failed
         shutil.rmtree(in_the_way.parent)
+        if folder == "another":
+            (cluster.dir / "unfinished-change").unlink()
         wait_until(lambda: saved.exists() and "generation" in saved.read_text(), "n3 has the change")
         send(signal.SIGKILL, "n3")  # `status` would bring the folder up to date.
         for node_id in "n0", "n1", "n2":
@@ -322,6 +328,35 @@ def test_blank_nodes_take_no_job_on_an_etcd_that_the_others_have_left(start_clus
         cluster.check("cluster", "recover")
         await_census(cluster, "n3, n4, n5")
         assert_refused(cluster, "submit", HELLO, naming="n3, n4, n5")
+
+
+def test_a_blank_node_takes_no_job_on_an_etcd_that_the_others_left_before_it_first_came(start_cluster, tmp_path):
+    with SiteEtcd(tmp_path / "old") as old, SiteEtcd(tmp_path / "new") as new:
+        cluster = start_cluster(4, *SMALL, *new.flags)
+        cluster.down()
+        folders = [cluster.dir / "nodes" / f"n{number}" for number in range(4)]
+
+        def move(source, target, *moved):
+            for file in (folder / "cluster.toml" for folder in (cluster.dir, *moved)):
+                file.write_text(file.read_text().replace(source.urls[0], target.urls[0]))
+
+        for folder in folders:  # So the cluster is new on the old one.
+            shutil.rmtree(folder / "data")
+        move(new, old, *folders)
+        restart_together(cluster, "n1", "n2", "n3")
+        await_census(cluster, "n0")
+        cluster.down()
+        move(old, new, *folders)
+        restart_together(cluster, "n0", "n1", "n2", "n3")
+        wait_until(lambda: cluster("ls").code == 0, "every node has moved")
+        cluster.down()
+        shutil.rmtree(folders[0] / "data")
+        move(new, old, folders[0])
+        cluster.restart("n0")
+        cluster.check("cluster", "recover")
+        cluster.check("cluster", "add", "--nodes", 2)
+        await_census(cluster, "n1, n2, n3")
+        assert_refused(cluster, "submit", HELLO, naming="n1, n2, n3")
 
 
 def test_a_purged_run_and_a_removed_one_stay_gone_when_etcd_is_restored(start_cluster, tmp_path):

@@ -87,15 +87,31 @@ def test_a_restore_of_several_members_behind_proxies_is_not_believed(start_clust
         cluster.run(*job)
         send = sender(cluster)
         send(signal.SIGSTOP, "n3", "n4", "n5")
-        for member in range(3):
-            subprocess.run(["cp", "-a", site.data_dir(member), tmp_path / f"files{member}"], check=True)
+        site.copy_files()
         before = cluster.run(*job)
         send(signal.SIGKILL, "n0", "n1", "n2")
-        for member in range(3):
-            site.kill(member)
-            shutil.rmtree(site.data_dir(member))
-            (tmp_path / f"files{member}").rename(site.data_dir(member))
-        site.start()
+        site.put_files_back()
+        send(signal.SIGCONT, "n3", "n4", "n5")
+        assert_cannot_tell(cluster, [("ls",), ("wait", before.result["run"][:8])], naming="n0, n1, n2")
+
+
+@pytest.mark.xfail(reason="K29: the election after the restore ends in a term that the nodes have seen", strict=False)
+def test_a_restore_to_a_term_that_was_seen_is_not_believed(start_cluster, job, tmp_path):
+    with contextlib.ExitStack() as running:
+        site = SiteEtcd(tmp_path / "etcd", members=3)
+        site.advertised_urls = [running.enter_context(HidingProxy(url)).url for url in site.urls]
+        running.enter_context(site)
+        cluster = start_cluster(6, *SMALL, "--etcd", ",".join(site.advertised_urls))
+        cluster.check("ls")
+        send = sender(cluster)
+        site.copy_files()
+        site.hand_over()
+        for _ in range(20):  # So that every node hears of the new term.
+            cluster.check("ls")
+        send(signal.SIGSTOP, "n3", "n4", "n5")
+        before = cluster.run(*job)
+        send(signal.SIGKILL, "n0", "n1", "n2")
+        site.put_files_back()
         send(signal.SIGCONT, "n3", "n4", "n5")
         assert_cannot_tell(cluster, [("ls",), ("wait", before.result["run"][:8])], naming="n0, n1, n2")
 

@@ -1,6 +1,6 @@
 # K29: two proofs rested on time
 
-**Status:** fixed
+**Status:** partly fixed
 
 **Showed:** by reading, and as [L5](L5-restored-behind-a-proxy.md).
 
@@ -10,6 +10,8 @@
 
 A restore could also bring back a term that a node has already seen. That takes an election between the backup and the restore, and goes unnoticed only if the node saw no write after the backup.
 
-**Test:** `tests/test_stale_etcd.py::test_a_restore_of_several_members_behind_proxies_is_not_believed`, whose case `[True]` fails at cb8a028.
+**Test:** `tests/test_stale_etcd.py::test_a_restore_of_several_members_behind_proxies_is_not_believed`, whose case `[True]` fails at cb8a028. `test_a_restore_to_a_term_that_was_seen_is_not_believed`, there too, is expected to fail: `ls` succeeds without an acknowledged run.
 
 **Cost:** see L5. Each node also reads `/metrics` of each member once, and of one member after each election. If the members do not serve that, or all have restarted behind proxies since the last election, an election counts as a restart.
+
+**Known issue:** If a site's etcd of several members is restored from its files within seconds, behind proxies that keep connections open, and had an election just after the backup, nodes that heard of no later write may not notice. While the holders of a later run are all down, they leave it out of `ls`. Restart the proxies or the nodes after a restore.

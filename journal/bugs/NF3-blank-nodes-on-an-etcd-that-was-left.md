@@ -6,7 +6,7 @@
 
 **Cause:** the old etcd still named itself as the home, and only a node that has been elsewhere strikes that out ([NY2](NY2-moving-back-to-an-etcd.md)). A blank node had been nowhere.
 
-**Fix:** a node takes an etcd for the cluster's home only if it has itself known all nodes to use it, or has founded the cluster on it.
+**Fix:** a node takes an etcd for the cluster's home only if it has itself known all nodes to use it, or has founded the cluster on it (see [NNJ1](NNJ1-a-late-founder-on-an-etcd-that-was-left.md)).
 
 **Test:** `tests/test_histories.py::test_blank_nodes_take_no_job_on_an_etcd_that_the_others_have_left`, which fails at cb8a028.
 

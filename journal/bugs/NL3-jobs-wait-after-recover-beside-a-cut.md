@@ -6,8 +6,8 @@
 
 **Cause:** after `recover`, jobs wait until the members that are cut off have been removed, as the documents say ([L7](L7-recover-undone.md)). The removal was slow only because the simulator's administrator sends each request to a node at random. One that is cut off from etcd takes 4.5 s to refuse, and both seeds drew such a node again and again. The shipped command passes over nodes that are not ready.
 
-**Fix:** none in Tine. At cb8a028, with that administrator made to ask a ready node after `recover`, both seeds pass, and the removal takes 2 s and 6 s. That change was not kept, since it reshuffles every seed. So a fresh sweep may still report such a seed, about once in 1,500.
+**Fix:** none in Tine. After `recover`, the simulator's administrator now passes over a node that has refused it and is still not ready; two at most, as the shipped command does. With just that change at cb8a028, both seeds pass. They keep their course until it first passes one over, and the limits are the same.
 
-**Test:** none. The two seeds have been reshuffled, and pass.
+**Test:** `WholeNodes.KeepThemUnderUncleanFaults` demands it still. Later changes have reshuffled the two seeds.
 
 **Cost:** none.

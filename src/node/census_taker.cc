@@ -50,12 +50,14 @@ void CensusTaker::Run(const std::stop_token& stop) {
 
 Result<Census> CensusTaker::Report(const ClusterConfig& cluster) {
   const NodeId self = catalog_.peers.self();
+  // Taken first, so that a proof which came of opening an era is not held for one of the era before.
+  const Result<etcd::ProvedStore::Stretch> proved = proved_.Check();
   Census census = TRY(catalog_.census.Update(cluster, [&](Census& latest) {
     const etcd::Allegiance member = ask_member_();
     if (!member.MayServeOtherThan(eras_.cluster())) latest.HearMemberOf(self, member);
   }));
   const etcd::Era era = census.era;
-  const bool is_shared = census.unheard.empty() && proved_.Check() && eras_.era() == era;
+  const bool is_shared = census.unheard.empty() && proved && proved_.Check() && eras_.era() == era;
   // A founder need not wait for that. Its census names no home until all the others have come too.
   const bool is_founder = eras_.is_first_era() && std::ranges::count(census.unheard, self) > 0;
   if (const Result<> saved = catalog_.census.SaveHome(is_shared || is_founder); !saved) {
@@ -73,9 +75,12 @@ Result<Census> CensusTaker::Report(const ClusterConfig& cluster) {
     }
     // Asked afterwards, in case it was lost meanwhile.
     const bool has_kept_all = TRY(catalog_.vault.HasKeptAll());
+    // The last founder has the census name its home. Only a proof shows that the others have not left since they came.
+    const bool may_be_last = proved || !is_founder || !catalog_.census.is_sites();
     census = TRY(catalog_.census.Update(cluster, [&](Census& latest) {
-      if (latest.era == era) latest.Hear(self, !has_kept_all);
+      if (latest.era == era && (may_be_last || latest.unheard.size() > 1)) latest.Hear(self, !has_kept_all);
     }));
+    if (std::ranges::count(census.unheard, self) > 0) TRY(proved);
     is_enrolled_ = census.era == era && Enrol(era, /*was_counted=*/true);
   } else if (!is_enrolled_) {
     is_enrolled_ = Enrol(era, /*was_counted=*/false).has_value();

@@ -369,6 +369,39 @@ TEST(EtcdMembers, TwoOldDisksFromJustAsTwoMembersAreEvictedDenyNoRun) {
   });
 }
 
+// NF1, which is open. tests/test_admitted_holes.py runs it, as expected to fail.
+TEST(EtcdMembers, DISABLED_TwoOldDisksFromJustAsEachEvictedAnotherMemberDenyNoRun) {
+  CheckScenario(10, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    const Time they_return = cluster.now() + 100s;
+    for (const NodeId node : {NodeId{3}, NodeId{4}}) cluster.config().inactive[node] = NodeState::kDraining;
+    cluster.CutOneWay(NodeId{3}, NodeId{0}, 20s);
+    cluster.CutOneWay(NodeId{4}, NodeId{1}, 20s);
+    cluster.RunFor(10s);
+    for (const NodeId node : {NodeId{0}, NodeId{1}}) cluster.Pause(node, 1200ms);  // So that they beat together.
+    cluster.RunFor(2500ms);
+    ++cluster.config().generation;
+    cluster.threads().Start(cluster.client_host(), [&] {
+      std::ignore = cluster.Ask(NodeId{2}, EncodeRequest(UserRequest(WriteConfig{cluster.config()})), kAdministrator);
+    });
+    if (!cluster.RunUntil([&] { return cluster.etcd().Seats(NodeId{0}).value_or(EtcdSeats()).size() == 3; }, 5s))
+      return;
+    for (const NodeId node : {NodeId{0}, NodeId{1}}) cluster.disk(node).TakeCopy();
+    for (const NodeId node : {NodeId{2}, NodeId{3}, NodeId{4}}) cluster.Crash(node, they_return - cluster.now());
+    cluster.RunFor(15s);
+    ModelClient& client = scenario.SaveRun();
+    cluster.RunFor(they_return - 1s - cluster.now());
+    cluster.Crash(NodeId{5}, 40s);
+    for (const NodeId node : {NodeId{0}, NodeId{1}}) cluster.Crash(node, 500ms), cluster.disk(node).RollBack();
+    cluster.threads().Start(cluster.client_host(), [&] { client.KeepAsking(200ms); });
+    cluster.RunFor(50s);
+    scenario.Finish("it is served again", [&] {
+      while (!client.Verify()) cluster.threads().Sleep(1s);
+    });
+  });
+}
+
 TEST(EtcdMembers, APowerCutBeforeTheOthersHaveRejoinedNeedsNoSecondRecovery) {
   for (const auto& [nodes, survivors] : {std::pair(3U, 1U), {4U, 1U}, {4U, 2U}, {5U, 1U}, {5U, 2U}, {7U, 3U}}) {
     SCOPED_TRACE(fmt::format("{} of {}", survivors, nodes));

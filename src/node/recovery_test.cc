@@ -511,6 +511,25 @@ TEST(Recovery, AJobOutlastsTheOnlyDiskThatHadItsProposalWhenEtcdRestarted) {
   });
 }
 
+// NX7, which is open. tests/test_admitted_holes.py runs it, as expected to fail.
+TEST(Recovery, DISABLED_AJobOutlastsTheOnlyDiskThatHadAProposalWhichIsSlowToCopy) {
+  CheckScenario(1, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));
+    const NodeId holder = ProposeToOneHolder(cluster, scenario, client);
+    cluster.Crash(scenario.EntryOf(client).lead.node, 20s);
+    cluster.etcd().Kill(cluster.etcd_host());
+    cluster.etcd().Start(cluster.etcd_host());
+    for (const NodeId node : cluster.config().AllNodes()) {
+      if (node != holder) cluster.Afflict(node, {.until = cluster.now() + 1min, .delay = 6s});
+    }
+    scenario.Await("the holder writes it", [&] { return scenario.EntryOf(client).stage != RunStage::kOpen; });
+    scenario.Empty(holder);
+    scenario.Finish("it ends", [&] {
+      if (!client.Wait().acknowledged()) cluster.Breach("a job was aborted needlessly");
+    });
+  });
+}
+
 // Returns once the run's lead is about to tell the other holders that it is settled.
 RunEntry RecordARun(SimulatedCluster& cluster, Scenario& scenario) {
   ModelClient& client = scenario.NewClient();

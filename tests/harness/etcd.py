@@ -82,17 +82,18 @@ class SiteEtcd:
             self.kill(member)
         shutil.rmtree(self._folder)
 
-    def start(self):
-        """Those that are not running."""
+    def start(self, *members):
+        """Those that are not running, of `members` if any are given."""
+        members = members or range(len(self.urls))
         founders = ",".join(f"m{i}={peer}" for i, peer in enumerate(self._peers))
         tls = "--cert-file server.pem --key-file server.key --trusted-ca-file ca.pem --client-cert-auth"
-        for i in set(range(len(self.urls))) - set(self._processes):
+        for i in set(members) - set(self._processes):
             flags = f"""--name m{i} --listen-client-urls {self.urls[i]} --advertise-client-urls {self.advertised_urls[i]}
                 --listen-peer-urls {self._peers[i]} --initial-advertise-peer-urls {self._peers[i]}
                 --initial-cluster {founders} {tls if self._tls_files else ""}"""
             with open(self._folder / f"m{i}.log", "a") as log:
                 self._processes[i] = subprocess.Popen(["etcd", *flags.split()], cwd=self._folder, stdout=log, stderr=log)
-        wait_until(lambda: self._control("endpoint", "health").returncode == 0, "the site's etcd is up")
+        wait_until(lambda: self._control("endpoint", "health", members=members).returncode == 0, "the site's etcd is up")
 
     def kill(self, member):
         self._processes[member].kill()
@@ -132,6 +133,29 @@ class SiteEtcd:
         assert restored.returncode == 0, restored
         self.start()
 
+    def copy_files(self):
+        """Of three members, as they run: a pause could cause an election. No database is later than any log."""
+        for part in "snap", "wal":
+            for member in range(3):
+                copy = self._folder / f"copy{member}/member"
+                copy.mkdir(parents=True, exist_ok=True)
+                subprocess.run(["cp", "-a", self.data_dir(member) / "member" / part, copy], check=True)
+
+    def put_files_back(self):
+        for member in range(3):
+            self.kill(member)
+            shutil.rmtree(self.data_dir(member))
+            (self._folder / f"copy{member}").rename(self.data_dir(member))
+        # A leader that the first two chose could lack what the third has committed, and the third would never follow it.
+        self.start(1, 2)
+        self.start()
+
+    def hand_over(self):
+        """Has another member lead, in the next term."""
+        statuses = [member["Status"] for member in json.loads(self._control("endpoint", "status", "-w", "json").stdout)]
+        follower = next(one["header"]["member_id"] for one in statuses if one["header"]["member_id"] != one["leader"])
+        assert self._control("move-leader", f"{follower:x}").returncode == 0
+
     def compact(self):
         """Leaves one version of each key in its database."""
         revision = json.loads(self._control("get", "any", "-w", "json").stdout)["header"]["revision"]
@@ -144,9 +168,10 @@ class SiteEtcd:
     def keys(self):
         return self._control("get", "", "--prefix", "--keys-only").stdout.split()
 
-    def _control(self, *words):
+    def _control(self, *words, members=()):
+        urls = [self.urls[member] for member in members] or self.urls
         files = (f"--{name}={file}" for name, file in self._tls_files.items())
-        return subprocess.run(["etcdctl", "--endpoints", ",".join(self.urls), *files, *words], capture_output=True, text=True)
+        return subprocess.run(["etcdctl", "--endpoints", ",".join(urls), *files, *words], capture_output=True, text=True)
 
     def _certify(self, name, *flags):
         command = f"openssl req -x509 -newkey rsa:2048 -nodes -subj /O={name} -keyout {name}.key -out {name}.pem"

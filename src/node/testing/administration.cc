@@ -101,6 +101,7 @@ void Administration::RemoveTheLost() {
     // etcd may have forgotten that they were removed. The message then says to remove them again.
     if (lost.empty() && std::ranges::any_of(stopped_, is_awaited)) std::ignore = administrator.Refresh();
     if (lost.empty() || !(has_started_over() || std::ranges::any_of(lost, is_awaited))) continue;
+    if (has_recovered_) administrator.PassOverRefusers();  // New jobs may be waiting for this.
     administrator.Drain(lost);
     administrator.Remove(lost);
     // A removed node is shunned by all, and ends when it hears so.

@@ -22,8 +22,7 @@ class Administration {
   const std::string& obstacle() const { return administrator_.obstacle(); }
   // By `recover`; from a backup; or by itself, which it may only do after `recover` or while two members are leaving.
   bool has_started_over() const {
-    return has_recovered_ || injector_.has_restored_etcd() ||
-           (cluster_.config().inactive.size() >= 2 && cluster_.etcd().has_been_restored());
+    return has_recovered_ || injector_.has_restored_etcd() || cluster_.was_restored_while_two_were_leaving();
   }
   // After they were drained.
   const std::set<NodeId>& stopped() const { return stopped_; }

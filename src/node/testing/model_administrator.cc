@@ -25,6 +25,19 @@ Result<typename Request::Reply> ModelAdministrator::Call(NodeId node, Request re
   return DecodeReply<typename Request::Reply>(reply);
 }
 
+NodeId ModelAdministrator::ChooseNode() {
+  constexpr int kMostDetours = 2;
+  const auto is_ready = [&](NodeId node) {
+    return cluster_.process(node) != nullptr && cluster_.process(node)->ready();
+  };
+  std::vector<NodeId> nodes = cluster_.config().AllNodes();
+  std::ranges::rotate(nodes, std::ranges::find(nodes, cluster_.AnyNode()));
+  for (int detours = 0; detours < kMostDetours && refusers_.contains(nodes[0]) && !is_ready(nodes[0]); ++detours) {
+    std::ranges::rotate(nodes, nodes.begin() + 1);
+  }
+  return nodes[0];
+}
+
 void ModelAdministrator::Persist(const std::function<Result<>()>& attempt) {
   for (Result<> done; !is_interrupted() && !(done = attempt()); cluster_.threads().Sleep(300ms))
     obstacle_ = done.error().message;

@@ -13,6 +13,9 @@ class ModelAdministrator {
 
   // At that time its command is killed: each call returns at once, having done some of its steps or none.
   void InterruptAt(Time time) { interrupted_at_ = time; }
+  // From now on it asks no node again that has refused it and is still not ready. As the shipped command does, it
+  // passes over two such nodes at most.
+  void PassOverRefusers() { passes_over_ = true; }
   // Adds the next spare, or the one that an interrupted command was adding.
   void Add(NodeId node);
   void Add() { Add(NodeId(cluster_.config().nodes.size())); }
@@ -37,8 +40,12 @@ class ModelAdministrator {
   Result<typename Request::Reply> Call(NodeId node, Request request);
   template <class Request>
   Result<typename Request::Reply> Call(Request request) {
-    return Call(cluster_.AnyNode(), std::move(request));
+    const NodeId node = ChooseNode();
+    Result<typename Request::Reply> reply = Call(node, std::move(request));
+    if (!reply && passes_over_) refusers_.insert(node);
+    return reply;
   }
+  NodeId ChooseNode();
   void Persist(const std::function<Result<>()>& attempt);
   Result<> Change(const std::function<Result<>(ClusterConfig&)>& change);
   void SeatEtcd();
@@ -48,6 +55,8 @@ class ModelAdministrator {
   SimulatedCluster& cluster_;
   const std::set<NodeId>& broken_;
   std::string obstacle_;
+  bool passes_over_ = false;
+  std::set<NodeId> refusers_;
   Time interrupted_at_ = Time::max();
 };
 

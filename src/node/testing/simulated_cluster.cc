@@ -75,7 +75,8 @@ SimulatedCluster::SimulatedCluster(std::uint64_t seed, std::uint32_t nodes, std:
       folder_(folder),
       etcd_(threads_,
             {std::bind_front(&SimulatedCluster::disk, this), std::bind_front(&SimulatedCluster::CheckWrite, this),
-             std::bind_front(&SimulatedCluster::OnForgotten, this)}),
+             std::bind_front(&SimulatedCluster::OnForgotten, this),
+             std::bind_front(&SimulatedCluster::OnRestored, this)}),
       config_(PlanFor(nodes)),
       processes_(nodes) {
   for (std::uint32_t id = 0; id <= nodes; ++id) disks_.emplace_back(folder / std::to_string(id));
@@ -137,6 +138,15 @@ Result<Bytes> SimulatedCluster::Ask(NodeId node, const Bytes& request, const std
 
 void SimulatedCluster::Breach(std::string what) {
   if (!breach_) breach_ = fmt::format("at {:.3f} s, {}", now() / 1.0s, what.substr(0, 2000));
+}
+
+// The nodes may know of a change whose reply the administrator never got.
+void SimulatedCluster::OnRestored() {
+  const ClusterConfig* latest = &config_;
+  for (const SimulatedProcess* process : processes_) {
+    if (process != nullptr && process->cluster().generation > latest->generation) latest = &process->cluster();
+  }
+  was_restored_while_two_were_leaving_ |= latest->NodesIn(NodeState::kDraining).size() >= 2;
 }
 
 void SimulatedCluster::OnCrash(NodeId node) {

@@ -56,6 +56,7 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   const std::map<RunId, RunEntry>& entries() const { return entries_; }
   // Whether etcd has ever lost a write to one of those.
   bool has_forgotten() const { return !forgotten_.empty(); }
+  bool was_restored_while_two_were_leaving() const { return was_restored_while_two_were_leaving_; }
   // Whether the census that was last written waits for it.
   bool IsAwaited(NodeId node) const { return !census_ || std::ranges::count(census_->unheard, node) > 0; }
 
@@ -78,11 +79,13 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   void WithEngine(NodeId node, std::function<void(ModelEngine&)> use);
   void CheckWrite(NodeId writer, const etcd::Put& put);
   void OnForgotten(const std::vector<etcd::Entry>& left);
+  void OnRestored();
 
   const std::filesystem::path folder_;
   unsigned scratch_folders_ = 0;
   bool has_site_etcd_ = true;
   bool has_large_jobs_ = false;
+  bool was_restored_while_two_were_leaving_ = false;
   std::set<RunId> forgotten_;      // Those of which etcd has lost a write.
   std::set<RunId> only_proposed_;  // Their results came to etcd from a holder, as proposals.
   Threads threads_{*this};

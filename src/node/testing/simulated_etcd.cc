@@ -76,6 +76,7 @@ void SimulatedEtcd::Join(NodeId host, MemberId id) { hooks_.disk(host).model_sta
 
 void SimulatedEtcd::Restore(NodeId host) {
   has_been_restored_ = true;
+  hooks_.on_restored();
   Log& log = std::any_cast<Log&>(hooks_.disk(host).model_state());
   log.history = ++serial_;
   log.id = MemberId{++serial_};

@@ -19,6 +19,7 @@ class SimulatedEtcd {
     std::function<void(NodeId writer, const etcd::Put& put)> on_write;
     // A leader has been elected that lacks some of those writes. This is all that it has.
     std::function<void(const std::vector<etcd::Entry>& left)> on_forgotten;
+    std::function<void()> on_restored;
   };
 
   SimulatedEtcd(Threads& threads, Hooks hooks);
@@ -40,8 +41,8 @@ class SimulatedEtcd {
   void HandOver(NodeId host, NodeId successor);
   // As a leader does just after it has been cut off.
   void AppendUncommitted(NodeId host);
-  // Of any server.
   bool has_been_restored() const { return has_been_restored_; }
+  // Of any server.
   std::uint64_t starts() const { return starts_; }
   bool IsRunning(NodeId host) const;
 
