@@ -116,8 +116,9 @@ Most runs that were not acknowledged were cancelled, never fetched, or reference
 | c401c62 | `--seed 8127 --nodes 5 --seconds 110 --faults wandering,restart_after_recover --writers 2 --wide` | 6 | 27 of 42 | **Broke P39 P58** | P58: [NNI5](bugs/NNI5-a-lone-holder-serves-a-removed-run.md). **Checker at fault** in P39: it asked the survivor for two runs that had since moved to other nodes, as `wait` had said 7 s before. It now asks anew who holds what; nobody else has checked that change |
 | c401c62 | `--seed 8129 --nodes 5 --seconds 100 --faults severe,disks,leads --writers 2 --wide` | 11 | 93 of 132 | Held (55 checks) |  |
 | c401c62 | `--seed 8130 --nodes 4 --seconds 100 --faults site,kill_all --site-etcd 1 --writers 3 --wide` | 11 | 87 of 126 | Held (54 checks) |  |
+| c401c62 | `--seed 8131 --nodes 5 --seconds 20 --faults leads,disks --writers 2 --wide` | 4 | 21 of 34 | Held (44 checks) | A short trial of that change |
 
-That is 84 records, 89,491 commands, 5,481 acknowledged runs and 1137 faults. From seed 8100 on, four to seven ran at a time, at a load of 140 to 220.
+That is 85 records, 90,063 commands, 5,502 acknowledged runs and 1141 faults. From seed 8100 on, four to seven ran at a time, at a load of 140 to 220.
 
 Besides:
 
