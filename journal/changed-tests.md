@@ -425,3 +425,11 @@ The reader wrote none of them. Three were weaker, and have been mended.
 | NL3's test was removed | The seeds showed nothing any more. But the simulator was left to report a false breach. Its administrator is now mended, and the dismissal stands |
 | `test_no_job_is_taken_beside_two_old_members_of_three...` restarts the new nodes | It hides no hang. The harness kills a command with all its descendants, and those nodes are the children of `add`. It still fails at cb8a028, at the denial |
 | `test_a_change_that_etcd_forgot...` kills n3 by a signal | As strict. The harness's own `kill` asks for the status, which mended the folder and so undid the fault |
+
+## Three more, by a second reader
+
+| Change | Verdict |
+|---|---|
+| `test_a_lone_member_that_restarts_with_the_key_of_a_removal_flipped...` allows a later version | As strict. An earlier version, or another of the same number, still fails. A later one must keep the run out of the list, and now in the bin too |
+| `ticks/a_recursion_of_forks_is_a_failure.cc` and `Children.ARecursionOfForksStopsAtTheSameJoinInAnyOrder` | They follow NNC2's looser rule, since the old program was sound. Under it they are as strict: the second still demands the very join |
+| The crawling lead's `running.wait(1)` in `test_waits.py`; `remaking` is no default family of `make promises` | The first is stricter. The second takes out only faults that were added after cb8a028 |
