@@ -49,7 +49,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [W15](W15-readsome-reads-nothing.md) | `readsome` found nothing in a file | fixed |
 | [W16](W16-grandchilds-errors-are-lost.md) | A grandchild's stderr went to the wrong file | fixed |
 | [W17](W17-reader-torn-by-a-join.md) | A library's reader skipped and repeated lines after a child had used it | partly fixed |
-| [W18](W18-wild-loads.md) | A load from the marks or the monitor depends on the node | open, after a real attempt |
+| [W18](W18-wild-loads.md) | A load from the marks or the monitor depends on the node | partly fixed |
 | [W19](W19-writes-lost-in-silence.md) | A grown vector lost stores, a capture got two owners, and `rand` changed | partly fixed |
 | [W20](W20-small-silent-differences.md) | Six rare uses of the C library differed from a plain build | fixed |
 | [W21](W21-stale-result.md) | A failed `run` left an earlier `--result` | fixed |
@@ -57,15 +57,15 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [S2](S2-chosen-ids-replace-results.md) | After a loss of etcd, any user could replace another's result | fixed |
 | [S3](S3-line-table-swells-the-node.md) | A small program file made libdw, inside the node, ask for 64 GiB | fixed |
 | [S4](S4-job-crashes-every-lead.md) | A job that crashed its lead was led by each node in turn | fixed |
-| [S5](S5-etcd-fills-for-good.md) | Jobs with long arguments filled etcd for good | partly fixed |
+| [S5](S5-etcd-fills-for-good.md) | Jobs with long arguments filled etcd for good | fixed |
 | [S6](S6-local-accounts.md) | Any local account read a vault, and could keep a node from starting | fixed |
 | [S7](S7-planted-slurm-data-folder.md) | Under Slurm, another account had a node overwrite the owner's file | fixed |
-| [S8](S8-removed-node-still-uses-etcd.md) | A removed node could still read and rewrite etcd | partly fixed |
+| [S8](S8-removed-node-still-uses-etcd.md) | A removed node could still read and rewrite etcd | fixed |
 | [S9](S9-other-sizes-stall-repair.md) | One job stalled the repair of another user's run | fixed |
 | [S10](S10-small-requests-swell-nodes.md) | Tiny requests swelled every node, and aborted others' jobs | fixed |
 | [S11](S11-scan-spins-after-removal.md) | Removed jobs kept every node spinning in the scan | fixed |
 | [S12](S12-long-names-end-ls.md) | Long names ended `ls` for everybody | fixed |
-| [S13](S13-strangers-fill-the-ports.md) | Silent connections shut everybody out, or swelled etcd | partly fixed |
+| [S13](S13-strangers-fill-the-ports.md) | Silent connections shut everybody out, or swelled etcd | fixed |
 | [S14](S14-memory-beyond-the-budget.md) | A program took memory far beyond its node's budget | fixed |
 | [H1](H1-replaced-lead-retires.md) | A replaced lead retired its successor's memory | fixed |
 | [H2](H2-second-root-waits-for-the-first.md) | The root's second attempt waited for a lock that its first held | fixed |
@@ -91,7 +91,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [H22](H22-out-of-threads.md) | A node that was out of threads hung for good | fixed |
 | [H23](H23-fst-waveforms-crash.md) | Verilator's `--trace-fst` crashed | fixed |
 | [H24](H24-uncaught-exceptions.md) | Commands died of uncaught exceptions, or hung for lack of threads | fixed |
-| [H25](H25-fetch-gave-up.md) | A fetch gave up after 6 s, just after one holder was cut off and another killed | partly fixed |
+| [H25](H25-fetch-gave-up.md) | A fetch gave up after 6 s, just after one holder was cut off and another killed | fixed |
 | [H26](H26-crawling-worker.md) | A worker that hardly ran blocked its job | fixed |
 | [H27](H27-flaky-tests.md) | Three tests failed now and then | fixed |
 | [H28](H28-thousand-small-nodes.md) | A plain job was aborted for memory on 1,000 small nodes | partly fixed |
@@ -109,27 +109,46 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [B12](B12-leaking-cuts.md) | The harness's cuts leaked | fixed |
 | [NA1](NA1-damaged-entry-hides-the-last-holder.md) | A damaged entry hid a run from `replace` and `remove`, which removed its last holder | fixed |
 | [NB1](NB1-blocked-stdout.md) | A job was aborted if its client's stdout was not being read | fixed |
-| [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | open, not tried |
+| [NC1](NC1-restart-after-recover.md) | A restart soon after `recover` stops the cluster until a second one | fixed |
 | [ND1](ND1-last-label-of-a-computed-goto.md) | A program with a computed goto was refused as "may be data" | fixed |
 | [ND2](ND2-paced-reads-outlive-their-clients.md) | Reads that waited their turn outlived their clients | fixed |
-| [ND3](ND3-own-gzopen-with-zlib.md) | A program with its own `gzopen` does not link with `-lz` | open, not tried |
-| [ND4](ND4-own-archive-named-libc.md) | A program's own `libc.a` is taken for the system's | open, not tried |
+| [ND3](ND3-own-gzopen-with-zlib.md) | A program with its own `gzopen` does not link with `-lz` | fixed |
+| [ND4](ND4-own-archive-named-libc.md) | A program's own `libc.a` is taken for the system's | fixed |
 | [NE1](NE1-rolling-restart-of-a-sites-etcd.md) | Restarting a site's members in turn stopped a cluster that had a node down | fixed |
+| [NF1](NF1-two-voters-lacked-a-second-late.md) | That two seats had no vote was saved a second late | partly fixed |
+| [NF2](NF2-two-changes-with-one-generation.md) | Two changes of the cluster could have one generation | partly fixed |
+| [NF3](NF3-blank-nodes-on-an-etcd-that-was-left.md) | Blank nodes took jobs on an etcd that the cluster had left | fixed |
+| [NF4](NF4-wrong-key-shows-the-version-before.md) | A wrong key in a lone member showed the version before the last | fixed |
 | [NG1](NG1-replaced-lead-told-once.md) | A replaced lead was told so only once | fixed |
 | [NG2](NG2-false-restart-of-a-new-root.md) | A child that was ahead of a new root restarted it | fixed |
 | [NG3](NG3-denials-counted-over-the-run.md) | Remakes that never ended counted against their task | fixed |
 | [NG4](NG4-new-root-taken-for-a-remake.md) | A node that led again took its root for a remake | fixed |
 | [NG5](NG5-dead-home.md) | Children waited for a home that had died | fixed |
 | [NG6](NG6-no-guard-against-a-stall.md) | Nothing ended a run that stood still | fixed |
-| [NG7](NG7-crawling-owner.md) | A node that hardly runs keeps the tasks that it has lent to itself | partly fixed |
+| [NG7](NG7-crawling-owner.md) | A node that hardly runs keeps the tasks that it has lent to itself | fixed |
 | [NH1](NH1-copies-of-a-log-that-differ.md) | A new lead held five times the input log, if its copies differed | fixed |
 | [NI1](NI1-new-cluster-over-old-data.md) | `up` made a new cluster over one that had lost its cluster.toml | fixed |
 | [NJ1](NJ1-replace-beside-old-disks.md) | `replace` after `recover` removes the last holder of a run if the other disks are old | fixed |
-| [NJ2](NJ2-hopeless-repair-holds-space.md) | A repair that cannot succeed keeps vaults from freeing space | open, not tried |
+| [NJ2](NJ2-hopeless-repair-holds-space.md) | A repair that cannot succeed keeps vaults from freeing space | fixed |
+| [NK1](NK1-jobs-beside-two-old-members-of-three.md) | After `recover` and growth, jobs are taken while two old members of three can go on | fixed |
+| [NK2](NK2-damaged-entry-and-a-draining-holder.md) | `ls` left out a run whose entry was damaged, while its last holder was draining | fixed |
+| [NK3](NK3-two-old-disks-undid-a-restore.md) | Two old disks put a restored run back in the bin | fixed |
+| [NK4](NK4-put-back-with-a-slow-clocks-end.md) | A run that was put back expired by its lead's slow clock | fixed |
+| [NK5](NK5-two-old-disks-shortened-retention.md) | Two old disks brought back a shorter retention | fixed |
+| [NK6](NK6-a-heard-node-whose-member-runs-the-old-log.md) | A node is heard after `recover` while its member still runs the old log | fixed |
+| [NK7](NK7-the-configuration-was-not-put-back.md) | Nodes never put the configuration back into etcd | fixed |
+| [NK8](NK8-restored-by-a-slow-clock.md) | A run that one slow clock restored expired again at once | fixed |
+| [NK9](NK9-the-bin-left-out-a-damaged-entry.md) | The bin's list left out a run whose entry was damaged | fixed |
+| [NK10](NK10-an-empty-disk-vouches-for-another-etcd.md) | An empty disk makes another etcd of the site's pass for the same | fixed |
+| [NK11](NK11-mended-from-an-old-copy.md) | An entry that an old disk mended lost the run's holders | fixed |
+| [NK12](NK12-a-lone-voter-with-a-complete-census.md) | A member that is the only voter after `recover` denies the runs of a second one | fixed |
+| [NK13](NK13-a-damaged-entry-escaped-the-proof.md) | A damaged entry escaped the proof of a restored etcd | fixed |
 | [NL1](NL1-lost-reply.md) | A reply that was lost in a cut kept its caller waiting for a minute | fixed |
 | [NL2](NL2-hog-leaves-holes.md) | A child that was never joined could still abort its job, by holes in the heap | fixed |
-| [NL3](NL3-jobs-wait-after-recover-beside-a-cut.md) | After `recover` beside a lasting cut, new jobs wait for over half a minute | open, not tried |
-| [NM1](NM1-unmarked-stores-where-a-stream-was.md) | A store without marks is lost where a stream was abandoned | open, after a real attempt |
+| [NL3](NL3-jobs-wait-after-recover-beside-a-cut.md) | After `recover` beside a lasting cut, new jobs wait for over half a minute | dismissed |
+| [NM1](NM1-unmarked-stores-where-a-stream-was.md) | A store without marks is lost where a stream was abandoned | partly fixed |
+| [NP1](NP1-numbers-that-point-at-padding.md) | A table of numbers got an ordinary program refused | fixed |
+| [NP2](NP2-text-that-changes-in-its-lead.md) | A wrong byte in the text that a lead held was acknowledged | fixed |
 | [NQ1](NQ1-suspicions-of-the-security-review.md) | What the security review suspected | fixed |
 | [NR1](NR1-calls-that-pretended.md) | A dozen system calls pretended to succeed, or gave another answer than Linux | fixed |
 | [NR2](NR2-time-zone-is-silently-utc.md) | `TZ=Europe/Berlin` gave UTC | fixed |
@@ -137,6 +156,11 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NS2](NS2-endless-configuration.md) | A configuration file that never ends hung the command | fixed |
 | [NS3](NS3-tiny-stack.md) | `tine run` crashed at `ulimit -s 64` | fixed |
 | [NS4](NS4-cancel-succeeds-too-soon.md) | `cancel` exited with 0 though the run had not stopped | fixed |
+| [NT1](NT1-large-file-stays-lost.md) | A large file stayed lost when its pack came back after a salvage | fixed |
+| [NT2](NT2-spare-copy-of-a-lost-run.md) | A spare copy of a run that had lost a part was never freed | fixed |
+| [NU1](NU1-all-runs-at-once.md) | A node held all its runs at once to review, repair or list them | fixed |
+| [NU2](NU2-watchers-multiply-text.md) | A crowd that watched one run took a gigabyte | fixed |
+| [NU3](NU3-offers-pile-up.md) | Offers of files that never came filled a node's memory | fixed |
 | [NV1](NV1-unsynced-proposal-is-adopted.md) | A restarted node spoke for a manifest that it had never synced | fixed |
 | [NV2](NV2-unopened-host-file.md) | A live run was called aborted if its host file could not be opened | fixed |
 | [NV3](NV3-failed-import-keeps-its-space.md) | An import that fails before etcd has it is never abandoned by its holders | dismissed |
@@ -153,10 +177,10 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NX1](NX1-missing-pack-is-deleted.md) | A pack that was missing for a while was deleted when it came back | fixed |
 | [NX2](NX2-unread-runs-lose-their-chunks.md) | Runs in an unread index lost their chunks | fixed |
 | [NX3](NX3-removed-run-comes-back.md) | A removed run came back from an unread index | fixed |
-| [NX4](NX4-ruined-end-of-the-log.md) | Damage to the last commit in TINE_HOME's log undid it in silence | partly fixed |
+| [NX4](NX4-ruined-end-of-the-log.md) | Damage to the last commit in TINE_HOME's log undid it in silence | fixed |
 | [NX5](NX5-growing-run-counts-newcomers.md) | A run with fewer than three holders counted newcomers that had no copy | fixed |
 | [NX6](NX6-settled-behind-the-census.md) | A holder settled a run after it had told the census otherwise | fixed |
-| [NX7](NX7-proposal-on-one-disk.md) | A job is aborted with the one disk that had its proposal | open, not tried |
+| [NX7](NX7-proposal-on-one-disk.md) | A job is aborted with the one disk that had its proposal | partly fixed |
 | [NX8](NX8-logs-shows-nothing.md) | `logs` printed nothing, and succeeded, while etcd was slow | fixed |
 | [NY1](NY1-sleeper-vouched.md) | A node that was drained during a pause vouched for two old disks | fixed |
 | [NY2](NY2-moving-back-to-an-etcd.md) | Moving back to an earlier etcd took jobs beside the later one | fixed |
@@ -169,13 +193,50 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NZ2](NZ2-audit-reads-all-of-etcd.md) | The audit of a member read all of etcd into its node | fixed |
 | [NZ3](NZ3-id-of-a-purged-run.md) | A job that drew the id of a purged run was refused | fixed |
 | [NZ4](NZ4-import-lengthens-ls.md) | An import could still end `ls` for everybody | fixed |
-| [NZ5](NZ5-large-runs-with-adjacent-ids.md) | Large runs with adjacent ids inflate one page of a listing | partly fixed |
+| [NZ5](NZ5-large-runs-with-adjacent-ids.md) | Large runs with adjacent ids inflate one page of a listing | fixed |
 | [NZ6](NZ6-many-inputs-on-slow-disks.md) | Thousands of inputs on slow disks would never be accepted | fixed |
-| [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | partly fixed |
+| [NNA1](NNA1-export-loses-its-trail.md) | `export` failed if the node that had the trail went down | fixed |
+| [NNA2](NNA2-waiting-task-still-crawls.md) | A node counted as crawling for as long as one of its tasks waited | fixed |
+| [NNB1](NNB1-one-failed-read-at-the-start.md) | One failed read ends a node as it starts | fixed |
+| [NNB2](NNB2-torn-log-hangs-etcd.md) | A member of etcd with a torn log hangs for good | fixed |
+| [NNB3](NNB3-forgotten-purge-is-short-for-good.md) | A purge that etcd forgets leaves a run that is short of copies for good | fixed |
+| [NNB4](NNB4-holder-calls-a-run-unacknowledged.md) | A holder that is asked alone calls an acknowledged run unacknowledged | fixed |
+| [NNC1](NNC1-ticks-moved-assembly.md) | Counting ticks changed assembly that is read, or found by arithmetic | fixed |
+| [NNC2](NNC2-sound-trees-failed-under-a-cap.md) | Sound trees of forks failed under `max_ticks` | fixed |
+| [NNC3](NNC3-mbed-tls-was-refused.md) | A program with mbed TLS's AES was refused | fixed |
+| [NNC4](NNC4-compiled-labels-were-refused.md) | Compiled code that took the address of its own label was refused | fixed |
+| [NNC5](NNC5-vector-of-offsets-lost-stores.md) | A vector with Boost's `offset_ptr` that grew still lost a sibling's stores | fixed |
+| [NND1](NND1-one-lost-file-takes-others.md) | One lost file let the sound files of its part decay | fixed |
+| [NND2](NND2-many-lost-parts-stop-repair.md) | A run that had lost a dozen parts was not repaired at all | fixed |
+| [NND3](NND3-many-live-files-refused.md) | A job with a few hundred live files was refused | fixed |
+| [NND4](NND4-whole-bin-at-once.md) | A node held the whole bin at once, and all its damaged runs | fixed |
+| [NND5](NND5-planted-folder.md) | Root kept its runs in a folder that another account had planted | fixed |
+| [NND6](NND6-drain-of-a-damaged-copy.md) | A node that had a damaged copy of a lost file could never be drained | fixed |
+| [NNF1](NNF1-index-twice-under-only.md) | A task under `only(...)` got its parent's `xalloc` index | fixed |
+| [NNF2](NNF2-moved-handle-released-twice.md) | A handle that a child moved out of its closure was released twice | fixed |
+| [NNF3](NNF3-drained-reader.md) | A reader that a child had drained skipped data in silence | fixed |
+| [NNF4](NNF4-free-wrote-neighbours.md) | A store beside the bytes that a sibling copied and freed conflicted | fixed |
+| [NNF5](NNF5-guessed-releases-failed-valid-programs.md) | A function that looked like `release()` failed valid programs | fixed |
+| [NNG1](NNG1-a-tombstone-purges-an-import.md) | A tombstone that is put back purges a run that was imported since | fixed |
+| [NNG2](NNG2-three-voters-that-nobody-remembers.md) | `recover` takes jobs beside two of three voters, if nobody remembers that there were three | fixed |
+| [NNG3](NNG3-slurm-forgets-the-retention.md) | `tine-slurm` forgets how long to keep runs | fixed |
+| [NNG4](NNG4-holders-far-down-the-ranking.md) | Without etcd, a holder is not found in a cluster that has grown | fixed |
+| [NNH1](NNH1-stopped-reader-aborts-runs.md) | A command that was stopped in the middle of a read aborted the runs in TINE_HOME | fixed |
+| [NNI1](NNI1-a-node-that-starts-on-a-failing-disk-exits.md) | A node that is started while its disk gives errors exits | fixed |
+| [NNI2](NNI2-a-full-disk-aborts-jobs-under-way.md) | One of three disks that is full for a moment aborts jobs under way | fixed |
+| [NNI3](NNI3-a-leads-damaged-spill-stalls-its-job.md) | A lead's damaged spill file stalls its job for 12 s | fixed |
+| [NNI4](NNI4-an-export-crawls-amid-a-partition.md) | An export of many inputs neither ends nor gives up while the nodes are cut off from each other | open, not tried |
+| [NNI5](NNI5-a-lone-holder-serves-a-removed-run.md) | Without etcd, a holder that missed an `rm` serves the run | open, not tried |
+| [NNJ1](NNJ1-a-late-founder-on-an-etcd-that-was-left.md) | A blank node completed the founding of an etcd that the others had left | fixed |
+| [NNK1](NNK1-owner-reached-through-a-base.md) | A handle that its destructor reached through a base class was released twice | fixed |
+| [NNK2](NNK2-debug-stopped-at-xalloc.md) | `debug` could not take an unjoined child past `xalloc` | fixed |
+| [NNK3](NNK3-closed-capture-closed-again.md) | A captured handle that a child closed is closed again | open, not tried |
+| [NNL1](NNL1-recover-starts-empty-beside-a-sound-log.md) | `recover` started etcd empty beside a sound log | fixed |
+| [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |
 | [K8](K8-replaced-leads-proposal.md) | A replaced lead's proposal may be adopted | dismissed |
 | [K11](K11-results-given-up.md) | Results were given up, and a client was told of one that was lost | fixed |
 | [K15](K15-wrong-byte-in-memory.md) | A byte that goes wrong in memory is believed | partly fixed |
-| [K16](K16-two-eras-with-one-number.md) | Two eras could have one number | partly fixed |
+| [K16](K16-two-eras-with-one-number.md) | Two eras could have one number | fixed |
 | [K17](K17-purge-without-a-tombstone.md) | A full disk let a purged run go without its tombstone | fixed |
 | [K18](K18-vault-in-another-node.md) | A vault that was put into another node was trimmed, or not served | fixed |
 | [K19](K19-losses-while-repair-lags.md) | Runs were lost while repair lagged | dismissed |
@@ -183,21 +244,24 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [K22](K22-late-write-of-a-submission.md) | A paused node can write a submission whose holders have let go | fixed |
 | [K23](K23-first-configuration-has-no-checksum.md) | A cluster.toml that no command has changed has no checksum | fixed |
 | [K24](K24-what-the-scan-cannot-see.md) | An undefined flag can reach a reader by a computed address | partly fixed |
+| [K26](K26-walked-pointer.md) | Two children that walk a captured pointer failed their parent | partly fixed |
 | [K28](K28-slurm-builds-a-cluster-round-old-disks.md) | A Slurm allocation built a new cluster round old disks | fixed |
 | [K29](K29-proofs-that-rest-on-time.md) | Two proofs rested on time | partly fixed |
 | [K32](K32-credentials-do-not-expire.md) | Credentials never expire | dismissed |
 | [K33](K33-libdw-in-the-node.md) | Libdw parsed a user's file inside the node | fixed |
-| [K34](K34-requests-outside-the-budget.md) | Large requests could take a node over its budget | partly fixed |
+| [K34](K34-requests-outside-the-budget.md) | Large requests could take a node over its budget | fixed |
 | [K35](K35-taken-over-monitor.md) | A program that takes over its monitor uses memory that is not counted | partly fixed |
 | [K36](K36-import-under-any-id.md) | Any user could import a forged run under an id of their choice | fixed |
-| [K44](K44-jobs-that-never-finished.md) | Jobs that never finished in the simulator | partly fixed |
-| [K45](K45-seat-dropped-beside-a-late-member.md) | Etcd lost its quorum as a seat was dropped | open, not tried |
+| [K44](K44-jobs-that-never-finished.md) | Jobs that never finished in the simulator | fixed |
+| [K45](K45-seat-dropped-beside-a-late-member.md) | Etcd lost its quorum as a seat was dropped | partly fixed |
 | [K46](K46-repair-rewrites-for-ever.md) | Repair rewrote a run's entry for ever | fixed |
 | [K47](K47-half-working-nodes-not-judged.md) | Some half-working nodes are never judged | partly fixed |
-| [K51](K51-hog-that-is-never-joined.md) | A child that is never joined can still have its job aborted | open, not tried |
-| [K55](K55-log-on-restarted-replicas.md) | A job is aborted though two copies of its input log are whole | open, not tried |
-| [K57](K57-full-disk-is-not-freed.md) | A full disk may not be freed | open, not tried |
-| [K63](K63-undone-by-etcd.md) | A removal or a change of weight can be undone | open, not tried |
-| [K64](K64-wrong-key-in-a-lone-member.md) | One wrong key in a lone member aborts the runs under way | open, not tried |
+| [K51](K51-hog-that-is-never-joined.md) | A child that is never joined can still have its job aborted | open, after a real attempt |
+| [K55](K55-log-on-restarted-replicas.md) | A job is aborted though two copies of its input log are whole | fixed |
+| [K57](K57-full-disk-is-not-freed.md) | A full disk may not be freed | fixed |
+| [K59](K59-stalls-that-were-never-traced.md) | Stalls that were never traced | dismissed |
+| [K60](K60-window-of-a-task-that-takes-no-fault.md) | A task that took no fault kept its window | fixed |
+| [K63](K63-undone-by-etcd.md) | A removal or a change of weight can be undone | partly fixed |
+| [K64](K64-wrong-key-in-a-lone-member.md) | One wrong key in a lone member aborts the runs under way | fixed |
 | [K65](K65-unreadable-runs-count-as-copied.md) | `cluster status` left out runs whose entries could not be read | fixed |
-| [K68](K68-xalloc-conflicts.md) | Children that each call `xalloc` conflict | open, not tried |
+| [K68](K68-xalloc-conflicts.md) | Children that each call `xalloc` conflict | partly fixed |
