@@ -11,13 +11,13 @@ from harness.etcd import Member
 from harness.forgetting import back_up, restart_together
 from harness.half_working import HalfWorkingCluster, can_cut
 from harness.processes import wait_until
-from test_histories import SMALL, sender
+from test_histories import SMALL, assert_refused, sender
 
 HELLO = BUILD / "examples/hello"
 
 
-def count_voters(cluster):
-    members = Member(cluster, "n1").call("cluster/member/list")["members"]
+def count_voters(cluster, asked="n1"):
+    members = Member(cluster, asked).call("cluster/member/list")["members"]
     return sum(not member.get("isLearner") for member in members)
 
 
@@ -110,3 +110,43 @@ def test_two_voters_deny_no_run_when_the_third_gets_a_disk_from_before_a_drain_t
     restart_together(cluster, "n0", "n3", "n4")
     recover(cluster)
     assert_that_n1_and_n2_deny_no_run(cluster, lambda: send(signal.SIGCONT, "n1", "n2"))
+
+
+@pytest.mark.xfail(strict=False, reason="NNM1: a second `recover` forgets that the first etcd may have had three voters")
+def test_two_voters_deny_no_run_after_a_seat_has_moved_and_etcd_has_started_over_again(start_cluster):
+    cluster = start_cluster(7, *SMALL)
+    user = cluster.new_folder()
+    shutil.copy(cluster.dir / "cluster.toml", user)
+    shutil.copytree(cluster.dir / "credentials", user / "credentials")
+    cluster.run(HELLO)
+    send = sender(cluster)
+    for node_id in "n3", "n4":
+        cluster.destroy(node_id)
+    env, gate = slow_etcd(cluster.new_folder())
+    for node_id in "n3", "n4":
+        cluster.start("cluster", "restart", "--node", node_id, env=env)
+    wait_until(lambda: count_voters(cluster) == 3, "neither has a vote")
+    send(signal.SIGSTOP, "n1", "n2")
+    gate.unlink()
+    recover(cluster)
+    wait_until(lambda: "while n1, n2 could go on" in cluster.run(HELLO).stderr, "jobs are refused", timeout_s=90)
+    draining = cluster.start("cluster", "drain", "--node", "n1")
+    wait_until(lambda: "n5 now runs a member" in draining.text_so_far("stderr"), "its seat has moved", timeout_s=90)
+    wait_until(lambda: count_voters(cluster, "n0") >= 4, "four vote", timeout_s=90)
+    draining.kill()
+    assert_refused(cluster, "submit", HELLO, naming="n1, n2")
+    again = sender(cluster)
+    again(signal.SIGSTOP, "n4", "n5")
+    recover(cluster)
+    again(signal.SIGCONT, "n4", "n5")
+
+    def is_decided():
+        job = cluster.run(HELLO)
+        return job if job.code == 0 or "while n1, n2 could go on" in job.stderr else None
+
+    job = wait_until(is_decided, "a job is taken, or refused for them", timeout_s=90)
+    if job.code == 0:
+        for node_id in "n0", "n3", "n4", "n5", "n6":
+            cluster.kill(node_id)
+        send(signal.SIGCONT, "n1", "n2")
+        assert 2 not in [cluster("wait", "--cluster", user, job.result["run"][:8]).code for _ in range(3)]
