@@ -384,3 +384,14 @@ def test_a_weight_outlasts_a_restore_of_etcd(start_cluster, tmp_path):
         site.restore()
         wait_until(lambda: cluster("ls").code == 0, "the node has been heard")
         assert cluster.check("cluster", "weights") == before
+
+
+@pytest.mark.xfail(strict=False, reason="NNM2: a new seat is given the ports of a member that is only paused")
+def test_two_paused_members_on_one_host_can_both_lose_their_seats(start_cluster):
+    cluster = start_cluster(7, *SMALL)
+    sender(cluster)(signal.SIGSTOP, "n1", "n2")
+    draining = cluster.start("cluster", "drain", "--node", "n1,n2")
+    is_in_use = lambda: "the port is in use" in cluster.node_logs()
+    have_moved = lambda: draining.text_so_far("stderr").count("now runs a member") == 2
+    wait_until(lambda: is_in_use() or have_moved(), "their seats have moved", timeout_s=90)
+    assert not is_in_use()
