@@ -112,7 +112,6 @@ def test_two_voters_deny_no_run_when_the_third_gets_a_disk_from_before_a_drain_t
     assert_that_n1_and_n2_deny_no_run(cluster, lambda: send(signal.SIGCONT, "n1", "n2"))
 
 
-@pytest.mark.xfail(strict=False, reason="NNM1: a second `recover` forgets that the first etcd may have had three voters")
 def test_two_voters_deny_no_run_after_a_seat_has_moved_and_etcd_has_started_over_again(start_cluster):
     cluster = start_cluster(7, *SMALL)
     user = cluster.new_folder()

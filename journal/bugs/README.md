@@ -220,7 +220,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NNG1](NNG1-a-tombstone-purges-an-import.md) | A tombstone that is put back purges a run that was imported since | fixed |
 | [NNG2](NNG2-three-voters-that-nobody-remembers.md) | `recover` takes jobs beside two of three voters, if nobody remembers that there were three | fixed |
 | [NNG3](NNG3-slurm-forgets-the-retention.md) | `tine-slurm` forgets how long to keep runs | fixed |
-| [NNG4](NNG4-holders-far-down-the-ranking.md) | Without etcd, a holder is not found in a cluster that has grown | fixed |
+| [NNG4](NNG4-holders-far-down-the-ranking.md) | Without etcd, a holder is not found in a cluster that has grown | partly fixed |
 | [NNH1](NNH1-stopped-reader-aborts-runs.md) | A command that was stopped in the middle of a read aborted the runs in TINE_HOME | fixed |
 | [NNI1](NNI1-a-node-that-starts-on-a-failing-disk-exits.md) | A node that is started while its disk gives errors exits | fixed |
 | [NNI2](NNI2-a-full-disk-aborts-jobs-under-way.md) | One of three disks that is full for a moment aborts jobs under way | fixed |
@@ -232,6 +232,8 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NNK2](NNK2-debug-stopped-at-xalloc.md) | `debug` could not take an unjoined child past `xalloc` | fixed |
 | [NNK3](NNK3-closed-capture-closed-again.md) | A captured handle that a child closed is closed again | open, not tried |
 | [NNL1](NNL1-recover-starts-empty-beside-a-sound-log.md) | `recover` started etcd empty beside a sound log | fixed |
+| [NNM1](NNM1-a-second-recover-forgets-three-voters.md) | A second `recover` forgets that the first etcd may have had three voters | fixed |
+| [NNM2](NNM2-a-seat-gets-a-paused-members-ports.md) | On one host, a new seat gets the ports of a member that is only paused | open, not tried |
 | [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |
 | [K8](K8-replaced-leads-proposal.md) | A replaced lead's proposal may be adopted | dismissed |
 | [K11](K11-results-given-up.md) | Results were given up, and a client was told of one that was lost | fixed |

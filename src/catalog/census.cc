@@ -104,7 +104,11 @@ Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::func
     const bool carries_over = before.may_have_lost_runs() || !before.unheard.empty();
     if (is_new) census = {.era = era(), .has_removed_unheard = before.has_removed_unheard, .home = before.home};
     if (is_new && carries_over) census.lost = before.lost;
-    if (is_new && !before.unheard.empty()) census.seated = before.seated, census.most_away = before.most_away;
+    if (is_new && !before.unheard.empty()) {
+      census.seated = before.seated;
+      // Members will speak of the latest history from now on. What is not yet known of the one before never will be.
+      census.most_away = std::min(before.most_away, before.informed < kCopies ? kMostAwayOfThreeVoters : UINT32_MAX);
+    }
     if (is_new) {
       // A node that is leaving may only just have lost its seat, or its vote.
       const std::vector<NodeId> leaving = cluster.NodesIn(NodeState::kDraining);
