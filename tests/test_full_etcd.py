@@ -3,6 +3,7 @@
 import json
 import os
 import secrets
+import time
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -118,8 +119,12 @@ def test_more_runs_than_a_node_can_hold_at_once_are_all_listed(tmp_path, compile
         listed = [run["run"] for run in json.loads(cluster.check("ls", "--json"))]
         assert sorted(listed) == sorted([first, *added])
 
+        def remove(run):
+            seen = wire.number(int(run, 16)) + wire.number(2 * int(time.time() * 1000))  # As it is now, since its import.
+            return persist(lambda: mallory.ask(wire.STOP_RUN, seen + b"\1"))
+
         with ThreadPoolExecutor(8) as removers:
-            list(removers.map(lambda share: cluster.check("rm", *added[share::8]), range(8)))
+            list(removers.map(remove, added))
         with pytest.raises(Refused, match="too many runs for one reply"):
             persist(lambda: Intruder(cluster, "admin").ask(LIST_BIN))
         assert sorted(run["run"] for run in json.loads(cluster.check("bin", "list", "--json"))) == sorted(added)
