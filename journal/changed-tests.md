@@ -434,3 +434,9 @@ The reader wrote none of them. Three were weaker, and have been mended.
 | `ticks/a_recursion_of_forks_is_a_failure.cc` and `Children.ARecursionOfForksStopsAtTheSameJoinInAnyOrder` | They follow NNC2's looser rule, since the old program was sound. Under it they are as strict: the second still demands the very join |
 | The crawling lead's `running.wait(1)` in `test_waits.py`; `remaking` is no default family of `make promises` | The first is stricter. The second takes out only faults that were added after cb8a028 |
 | `test_more_runs_than_a_node_can_hold_at_once_are_all_listed` | It wrote its removals by hand, and said in them that the runs had never been restored. Since NNG1 an import has such a time, so they were rightly refused. They now give the present time, and it demands the same. A second reader confirmed the cause, and found its assertions and its earlier retries as strict, but read a draft that used `tine rm` |
+
+## A test that depended on its path
+
+| Change | Verdict |
+|---|---|
+| `Program.SurvivesForgedSymbolsAndDebugInformation` lets the scan refuse a false symbol ([NNU1](bugs/NNU1-test-depended-on-the-path-of-the-build.md)) | Not yet read |

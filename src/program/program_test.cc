@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include <random>
+#include <span>
+#include <utility>
 
 #include "program/testing/specimen.h"
 
@@ -20,6 +22,11 @@ Elf64_Phdr& LoadOf(Bytes& file, int index) {
 
 std::uint64_t OffsetOf(const Bytes& file, std::string_view section) {
   return ElfFile::Parse(file).value().FindSection(section)->header.sh_offset;
+}
+
+std::span<Elf64_Sym> SymbolsOf(Bytes& file) {
+  const Elf64_Shdr table = ElfFile::Parse(file).value().FindSection(".symtab")->header;
+  return {reinterpret_cast<Elf64_Sym*>(&file[table.sh_offset]), table.sh_size / sizeof(Elf64_Sym)};
 }
 
 abi::Descriptor& DescriptorOf(Bytes& file) {
@@ -86,9 +93,12 @@ TEST(Program, OtherRulesAbortTheJob) {
               HasSubstr("rules"));
 }
 
+// Symbols tell the scan which bytes are code, so a false one can leave it in doubt, and then it must refuse the
+// program. Which rounds those are depends on the path of the build, which is in the debug information.
 TEST(Program, SurvivesForgedSymbolsAndDebugInformation) {
+  static Bytes forged;
   for (int round = 0; round < 300; ++round) {
-    const auto program = Program::Load(SpecimenFile([](Bytes& file) {
+    auto program = Program::Load(SpecimenFile([](Bytes& file) {
       static std::mt19937_64 random(1);
       const std::uint64_t begin = OffsetOf(file, ".debug_info");
       const std::uint64_t end = reinterpret_cast<Elf64_Ehdr*>(file.data())->e_shoff;
@@ -97,7 +107,23 @@ TEST(Program, SurvivesForgedSymbolsAndDebugInformation) {
         const std::uint64_t at = begin + random() % (end - begin);
         if (at < names || at >= names + 256) file[at] = random();
       }
+      forged = file;
     }));
+    if (!program) {
+      EXPECT_EQ(program.error().kind, ErrorKind::kBadInput);
+      EXPECT_THAT(program.error().message, HasSubstr("may be data, or the instruction"));
+      program = Program::Load(SpecimenFile([](Bytes& file) {
+        Bytes sound = std::exchange(file, forged);
+        const std::span<Elf64_Sym> truths = SymbolsOf(sound);
+        for (std::size_t i = 0; Elf64_Sym & symbol : SymbolsOf(file)) {
+          const Elf64_Sym& truth = truths[i++];
+          symbol.st_info = truth.st_info;
+          symbol.st_value = truth.st_value;
+          symbol.st_size = truth.st_size;
+        }
+      }));
+    }
+    ASSERT_TRUE(program) << "round " << round << ": " << program.error().message;
     for (const char* function : {"Load", "_ZN6design5CountEi"}) {
       EXPECT_THAT(program.value()->DescribeCode(SpecimenAddress(function)), testing::MatchesRegex("[ -~]+"));
     }
