@@ -50,6 +50,20 @@ We cannot see which pointers own. One that stays within its object is taken for 
 inherited object. Any other counts, unless the compiler has shown that no destructor reads it, and the closure's move left it as it was ([K26](bugs/K26-walked-pointer.md)).
 A closure's memory is zeroed first, or a stale pointer in the unused part of a short string could count. A capture that owns something by a number is seen by its move constructor or assignment, or its `release()` ([W19](bugs/W19-writes-lost-in-silence.md)).
 
+## Handles
+
+A descriptor or a slot of a pool owns something without a pointer. We first listed the ways to give one up, and each list missed some
+([NNK3](bugs/NNK3-closed-capture-closed-again.md)). Now the type says what a handle is, and any change counts (`src/guest/captured_handles.h`).
+The compiler lists the closure's members, and the runtime compares the source of its move before and after.
+
+| A member that the move reset, and the destructor may read | One child changes it | Two do |
+|---|---|---|
+| A handle | The parent takes that child's version of the object that it is in | The parent fails if either left it empty. Otherwise it takes the first's |
+| A number beside a pointer to the heap that was also reset, or the tag of a union that holds a handle | The same, unless another child changed that object's pointers | It takes the first's |
+| One of the library's containers or streams | Only its pointers count | |
+
+The rest of the closure is not taken with it, so a counter in another capture is still never merged.
+
 ## The rest
 
 Keeping the closure until the join also keeps a captured `shared_ptr`'s count level in every child.

@@ -92,7 +92,6 @@ def test_a_store_to_a_buffer_that_a_siblings_child_copied_conflicts(tine, compil
     assert tine.run(compile_program(source)).result["status"] == "conflict"
 
 
-@pytest.mark.xfail(reason="NNK3: a child's change to a handle without a pointer is dropped, unless it is a release", strict=True)
 @pytest.mark.parametrize("capture, change", [
     ("Handle", "handle.Close()"),
     ("Handle", "handle = Handle(2)"),
@@ -141,7 +140,7 @@ def test_max_ticks_stops_a_loop_in_a_file_of_assembly(tine, compile_program, tmp
     assert tine.run("--timeout", 5, compile_program(source, tmp_path / "spin.s")).code == 0
 
 
-@pytest.mark.xfail(reason="W19: a plain store to a capture is not known for a release", strict=True)
+@pytest.mark.xfail(reason="W19: a member that no destructor reads is not known for a handle", strict=True)
 def test_two_children_that_reset_a_capture_from_outside_fail(tine, compile_program):
     source = CHANGES_A_CAPTURE.replace("CHANGE", "taken[i] = handle.number, handle.number = -1")
     assert tine.run(compile_program(source)).result["status"] != "ok"

@@ -89,6 +89,7 @@ void Retire(Fork& fork) {
   const detail::Body body = fork.body;
   const ForkNumber number = fork.loan.fork;
   UnwatchReducedPlaces(fork);
+  SettleClosure(fork);
   task.forks->erase(std::uint64_t{fork.first_child});
   task.heap.space().EndFork(number);
   DestroyClosure(body);

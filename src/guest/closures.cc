@@ -63,14 +63,10 @@ bool MoveKept(const Fork& fork, std::uint64_t offset, std::uint64_t size_bytes) 
          std::memcmp(&moved_from[offset], &fork.closure_at_fork[offset], size_bytes) == 0;
 }
 
-bool IsUnread(const Fork& fork, Range member) {
-  const auto unread = std::ranges::upper_bound(fork.closure_notes.unread, member.begin, {}, &Range::end);
-  return unread != fork.closure_notes.unread.end() && unread->begin <= member.begin && member.end <= unread->end;
-}
-
 // A member can say who owns something only if a move resets it, and the destructor looks at it.
 bool MaySayWhoOwns(const Fork& fork, Range member) {
-  return !IsUnread(fork, member) && !MoveKept(fork, member.begin - fork.body.unmerged.address, member.size());
+  return !fork.closure_notes.IsUnread(member) &&
+         !MoveKept(fork, member.begin - fork.body.unmerged.address, member.size());
 }
 
 // Whether this task has shown the destructor a way to another capture, which the compiler knew nothing of.
@@ -78,7 +74,7 @@ bool HasLinkedCaptures(const Fork& fork) {
   for (std::size_t at = 0; at + sizeof(Address) <= fork.closure_at_fork.size(); at += sizeof(Address)) {
     const Address place = fork.body.unmerged.address + at, is = WordAt(ClosureOf(fork), at);
     if (is != WordAt(fork.closure_at_fork, at) && Holds(fork, {is, is + 1}) &&
-        !IsUnread(fork, {place, place + sizeof(Address)}))
+        !fork.closure_notes.IsUnread({place, place + sizeof(Address)}))
       return true;
   }
   return false;
@@ -98,103 +94,14 @@ PrivateVector<Release> TakenCaptures() {
   return taken;
 }
 
-}  // namespace
-
-void NoteMovedFrom(Range object) {
-  for (const Fork* fork = task.origin; fork != nullptr; fork = fork->above) {
-    if (Holds(*fork, object)) {
-      Address& end = (*task.moved_captures)[object.begin];
-      end = std::max(end, object.end);
-    }
-  }
+[[noreturn]] void FailTwoOwners() {
+  FailTask(
+      "two children each took or replaced the same capture of their closure, so both may own it: give each child "
+      "its own element, or if it is a pointer that owns nothing, change a local copy");
 }
 
-PrivateVector<Range> MovedCaptures() {
-  PrivateVector<Range> captures;
-  if (!task.origin->keeps_heap || !task.moved_captures.made()) return captures;
-  for (const auto [begin, end] : *task.moved_captures) captures.push_back({begin, end});
-  return captures;
-}
-
-// These five are called by the code that compiler/pass/library_reports.h and captures.h add.
-extern "C" void __tine_moved_from(Address object, std::uint64_t size_bytes) {
-  NoteMovedFrom({object, object + size_bytes});
-}
-
-extern "C" void __tine_released(Address begin, std::uint64_t size_bytes) {
-  const Range member = {begin, begin + size_bytes};
-  for (const Fork* fork = task.origin; fork != nullptr; fork = fork->above) {
-    if (Holds(*fork, member) && MaySayWhoOwns(*fork, member)) return NoteMovedFrom(member);
-  }
-}
-
-// An optional that was empty at the fork holds only what this task put there.
-extern "C" void __tine_emptied(Address begin, std::uint64_t value_bytes) {
-  const Address flag = begin + value_bytes;
-  for (const Fork* fork = task.origin; fork != nullptr; fork = fork->above) {
-    if (Holds(*fork, {begin, flag + 1}) && fork->closure_at_fork[flag - fork->body.unmerged.address] != 0)
-      return NoteMovedFrom({begin, flag + 1});
-  }
-}
-
-extern "C" void __tine_closure_moved(const char* source, std::uint64_t size_bytes) {
-  task.closure_notes->moved_from.assign(source, source + size_bytes);
-}
-
-extern "C" void __tine_unread_capture(Address capture, std::uint64_t size_bytes) {
-  task.closure_notes->unread.push_back({capture, capture + size_bytes});
-}
-
-ClosureNotes TakeClosureNotes() {
-  return task.closure_notes.made() ? std::exchange(*task.closure_notes, {}) : ClosureNotes();
-}
-
-void RememberClosure(Fork& fork, ClosureNotes notes) {
-  fork.above = task.origin;
-  if (!fork.keeps_heap || fork.body.destroy == nullptr) return;
-  const std::span<const char> closure = ClosureOf(fork);
-  fork.closure_at_fork.assign(closure.begin(), closure.end());
-  fork.closure_notes = std::move(notes);
-}
-
-void RestorePlainCaptures() {
-  const Fork& fork = *task.origin;
-  if (HasLinkedCaptures(fork)) return;
-  for (const Range unread : fork.closure_notes.unread) {
-    for (Address at = unread.begin; Holds(fork, unread) && at < unread.end; at = RoundUp(at + 1, sizeof(Address))) {
-      const std::uint64_t offset = at - fork.body.unmerged.address;
-      const std::uint64_t size_bytes = std::min(unread.end, RoundUp(at + 1, sizeof(Address))) - at;
-      char* const now = &ClosureOf(fork)[offset];
-      if (std::memcmp(now, &fork.closure_at_fork[offset], size_bytes) != 0 && MoveKept(fork, offset, size_bytes)) {
-        std::memcpy(now, &fork.closure_at_fork[offset], size_bytes);
-      }
-    }
-  }
-}
-
-std::span<const char> ChangedClosure() {
-  const std::span<const char> before = task.origin->closure_at_fork;
-  const std::span<const char> after = ClosureOf(*task.origin);
-  if (before.empty() || std::ranges::equal(before, after)) return {};
-  // A counter or a random engine may change in every child, and the closure still owns what it did.
-  const bool may_own_other =
-      task.freed_inherited.made() || ChangesAPointerToTheHeap(before, after) || !TakenCaptures().empty();
-  return may_own_other ? after : std::span<const char>();
-}
-
-PrivateVector<Release> ReleasesOfClosure() {
-  const Fork& fork = *task.origin;
-  PrivateVector<Release> releases;
-  for (std::size_t at = 0; at + sizeof(Address) <= fork.closure_at_fork.size(); at += sizeof(Address)) {
-    const Address was = WordAt(fork.closure_at_fork, at), is = WordAt(ClosureOf(fork), at);
-    if (was != is && PointsOutOfClosure(fork, was) && !MovedWithinOneObject(was, is)) releases.push_back({at, is});
-  }
-  for (const Release& taken : TakenCaptures()) {
-    if (std::ranges::find(releases, taken.offset, &Release::offset) == releases.end()) releases.push_back(taken);
-  }
-  return releases;
-}
-
+// Fails the task if an earlier child released one of the same words: each may have moved that object to somewhere that
+// is merged, and nothing else would show that it has two owners.
 void CheckReleases(Fork& fork, std::span<const char> bytes, std::span<const Release> releases) {
   // One child may move a whole capture, and another release a member of it.
   PrivateSet<std::uint64_t> taken;
@@ -209,12 +116,13 @@ void CheckReleases(Fork& fork, std::span<const char> bytes, std::span<const Rele
     // Two owners could have got the same object only from one place, and would have conflicted there.
     if (taken.empty() && (is_first || (earlier->second == replacement && PointsOutOfClosure(fork, replacement))))
       continue;
-    FailTask(
-        "two children each took or replaced the same capture of their closure, so both may own it: give each child "
-        "its own element, or if it is a pointer that owns nothing, change a local copy");
+    FailTwoOwners();
   }
 }
 
+// Children that changed different pointers are combined. Of two that changed the same, it takes the one that may have
+// freed what it pointed to, and what the other allocated is lost. If neither version is safe to destroy, the task
+// fails.
 void AdoptClosure(Fork& fork, std::span<const char> bytes, bool child_freed_memory, std::span<const Release> releases) {
   const std::span<const char> before = fork.closure_at_fork;
   const std::span<char> held = ClosureOf(fork);
@@ -246,5 +154,124 @@ void AdoptClosure(Fork& fork, std::span<const char> bytes, bool child_freed_memo
   }
   fork.closure_claim = std::max(fork.closure_claim, claim);
 }
+
+}  // namespace
+
+void NoteMovedFrom(Range object) {
+  for (const Fork* fork = task.origin; fork != nullptr; fork = fork->above) {
+    if (Holds(*fork, object)) {
+      Address& end = (*task.moved_captures)[object.begin];
+      end = std::max(end, object.end);
+    }
+  }
+}
+
+PrivateVector<Range> MovedCaptures() {
+  PrivateVector<Range> captures;
+  if (!task.origin->keeps_heap || !task.moved_captures.made()) return captures;
+  for (const auto [begin, end] : *task.moved_captures) captures.push_back({begin, end});
+  return captures;
+}
+
+// These are called by the code that compiler/pass/library_reports.h and captures.h add.
+extern "C" void __tine_moved_from(Address object, std::uint64_t size_bytes) {
+  NoteMovedFrom({object, object + size_bytes});
+}
+
+extern "C" void __tine_released(Address begin, std::uint64_t size_bytes) {
+  const Range member = {begin, begin + size_bytes};
+  for (const Fork* fork = task.origin; fork != nullptr; fork = fork->above) {
+    if (Holds(*fork, member) && MaySayWhoOwns(*fork, member)) return NoteMovedFrom(member);
+  }
+}
+
+// An optional that was empty at the fork holds only what this task put there.
+extern "C" void __tine_emptied(Address begin, std::uint64_t value_bytes) {
+  const Address flag = begin + value_bytes;
+  for (const Fork* fork = task.origin; fork != nullptr; fork = fork->above) {
+    if (Holds(*fork, {begin, flag + 1}) && fork->closure_at_fork[flag - fork->body.unmerged.address] != 0)
+      return NoteMovedFrom({begin, flag + 1});
+  }
+}
+
+extern "C" void __tine_closure_moving(const char* source, std::uint64_t size_bytes) {
+  task.closure_notes->source = reinterpret_cast<Address>(source);
+  task.closure_notes->before_move.assign(source, source + size_bytes);
+}
+
+extern "C" void __tine_closure_parts(const abi::ClosurePart* parts, std::uint64_t count) {
+  task.closure_notes->parts = {parts, count};
+}
+
+extern "C" void __tine_closure_moved(const char* source, std::uint64_t size_bytes) {
+  task.closure_notes->moved_from.assign(source, source + size_bytes);
+}
+
+extern "C" void __tine_unread_capture(Address capture, std::uint64_t size_bytes) {
+  task.closure_notes->unread.push_back({capture, capture + size_bytes});
+}
+
+ClosureNotes TakeClosureNotes() {
+  return task.closure_notes.made() ? std::exchange(*task.closure_notes, {}) : ClosureNotes();
+}
+
+void RememberClosure(Fork& fork, ClosureNotes notes) {
+  fork.above = task.origin;
+  if (!fork.keeps_heap || fork.body.destroy == nullptr) return;
+  const std::span<const char> closure = ClosureOf(fork);
+  fork.closure_at_fork.assign(closure.begin(), closure.end());
+  fork.handles = CapturedHandles(closure, notes);
+  notes.before_move = PrivateVector<char>();
+  fork.closure_notes = std::move(notes);
+}
+
+void RestorePlainCaptures() {
+  const Fork& fork = *task.origin;
+  if (HasLinkedCaptures(fork)) return;
+  for (const Range unread : fork.closure_notes.unread) {
+    for (Address at = unread.begin; Holds(fork, unread) && at < unread.end; at = RoundUp(at + 1, sizeof(Address))) {
+      const std::uint64_t offset = at - fork.body.unmerged.address;
+      const std::uint64_t size_bytes = std::min(unread.end, RoundUp(at + 1, sizeof(Address))) - at;
+      char* const now = &ClosureOf(fork)[offset];
+      if (std::memcmp(now, &fork.closure_at_fork[offset], size_bytes) != 0 && MoveKept(fork, offset, size_bytes)) {
+        std::memcpy(now, &fork.closure_at_fork[offset], size_bytes);
+      }
+    }
+  }
+}
+
+std::span<const char> ChangedClosure() {
+  const std::span<const char> before = task.origin->closure_at_fork;
+  const std::span<const char> after = ClosureOf(*task.origin);
+  if (before.empty() || std::ranges::equal(before, after)) return {};
+  // A counter or a random engine may change in every child, and the closure still owns what it did.
+  const bool may_own_other = task.freed_inherited.made() || ChangesAPointerToTheHeap(before, after) ||
+                             !TakenCaptures().empty() || task.origin->handles.AnyChanged(before, after);
+  return may_own_other ? after : std::span<const char>();
+}
+
+PrivateVector<Release> ReleasesOfClosure() {
+  const Fork& fork = *task.origin;
+  PrivateVector<Release> releases;
+  for (std::size_t at = 0; at + sizeof(Address) <= fork.closure_at_fork.size(); at += sizeof(Address)) {
+    const Address was = WordAt(fork.closure_at_fork, at), is = WordAt(ClosureOf(fork), at);
+    if (was != is && PointsOutOfClosure(fork, was) && !MovedWithinOneObject(was, is)) releases.push_back({at, is});
+  }
+  for (const Release& taken : TakenCaptures()) {
+    if (std::ranges::find(releases, taken.offset, &Release::offset) == releases.end()) releases.push_back(taken);
+  }
+  return releases;
+}
+
+void JoinClosure(Fork& fork, std::span<const char> bytes, bool child_freed_memory, std::span<const Release> releases) {
+  const bool only_handles =
+      !child_freed_memory && releases.empty() && !ChangesAPointerToTheHeap(fork.closure_at_fork, bytes);
+  if (!fork.handles.Join(fork.closure_at_fork, bytes, only_handles)) FailTwoOwners();
+  if (only_handles) return;
+  CheckReleases(fork, bytes, releases);
+  AdoptClosure(fork, bytes, child_freed_memory, releases);
+}
+
+void SettleClosure(const Fork& fork) { fork.handles.Apply(fork.closure_at_fork, ClosureOf(fork)); }
 
 }  // namespace tine::guest

@@ -36,13 +36,11 @@ PrivateVector<Range> MovedCaptures();
 // In a child that is ending, if it has a ChangedClosure.
 PrivateVector<Release> ReleasesOfClosure();
 
-// In the parent. Fails the task if an earlier child released one of the same words: each may have moved that object to
-// somewhere that is merged, and nothing else would show that it has two owners.
-void CheckReleases(Fork& fork, std::span<const char> bytes, std::span<const Release> releases);
+// In the parent, which will destroy the closure as that child left it. Fails the task if an earlier child took the same
+// capture, or if their versions cannot be combined.
+void JoinClosure(Fork& fork, std::span<const char> bytes, bool child_freed_memory, std::span<const Release> releases);
 
-// In the parent, which will destroy the closure as that child left it. Children that changed different pointers are
-// combined. Of two that changed the same, it takes the one that may have freed what it pointed to, and what the other
-// allocated is lost. If neither version is safe to destroy, the task fails.
-void AdoptClosure(Fork& fork, std::span<const char> bytes, bool child_freed_memory, std::span<const Release> releases);
+// In the parent, just before it destroys the closure.
+void SettleClosure(const Fork& fork);
 
 }  // namespace tine::guest

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <span>
 
+#include "guest/captured_handles.h"
 #include "guest/claims.h"
 #include "guest/copied_bytes.h"
 #include "guest/exit_handlers.h"
@@ -19,12 +20,6 @@
 namespace tine::guest {
 
 inline constexpr std::int64_t kNoTickCap = INT64_MAX / abi::kWorkPerTick;
-
-// What the making of a closure showed. Either may be empty. See compiler/pass/captures.h.
-struct ClosureNotes {
-  PrivateVector<char> moved_from;  // The closure that it was moved from, as that was left.
-  PrivateVector<Range> unread;     // The parts that its destructor cannot read, in order.
-};
 
 // A fork with children still to be joined. They read it in their snapshot.
 struct Fork {
@@ -46,6 +41,7 @@ struct Fork {
   Address freed_place = 0;                // One of those that the parent has freed since.
   PrivateVector<char> closure_at_fork;    // Empty unless the closure owns something, yet is not merged.
   ClosureNotes closure_notes;
+  CapturedHandles handles;
   PrivateSet<std::uint64_t> taken_bytes;                // Offsets in it: see CheckReleases.
   int closure_claim = 0;                                // See AdoptClosure.
   PrivateMap<std::uint64_t, Address> closure_releases;  // Those of the joined children: see CheckReleases.

@@ -186,8 +186,7 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   for (const Range capture : Consume<Range>(message, header.moved_captures)) NoteMovedFrom(capture);
   const auto releases = Consume<Release>(message, header.closure_releases);
   if (const auto closure = Consume<char>(message, header.closure_bytes); !closure.empty()) {
-    CheckReleases(fork, closure, releases);
-    AdoptClosure(fork, closure, !freed.empty(), releases);
+    JoinClosure(fork, closure, !freed.empty(), releases);
   }
   for (const Address object : freed) borrowed.CheckNotIn(object);
   for (const Address object : freed) FreeForChild(object);

@@ -7,6 +7,7 @@
 
 #include <optional>
 
+#include "compiler/pass/closure_parts.h"
 #include "compiler/pass/library_reports.h"
 
 namespace tine {
@@ -195,6 +196,18 @@ void ReportEmptying(llvm::Function& function) {
   }
 }
 
+void ReportParts(llvm::IRBuilder<>& builder, llvm::Type* closure) {
+  llvm::Module& module = *builder.GetInsertBlock()->getModule();
+  const std::vector<abi::ClosurePart> parts = PartsOfClosure(closure, module.getDataLayout());
+  if (parts.empty()) return;
+  const llvm::StringRef bytes(reinterpret_cast<const char*>(parts.data()), parts.size() * sizeof(parts[0]));
+  llvm::GlobalVariable* table = builder.CreateGlobalString(bytes, "__tine_parts", 0, &module, /*AddNull=*/false);
+  table->setAlignment(llvm::Align::Of<abi::ClosurePart>());
+  const auto report =
+      module.getOrInsertFunction("__tine_closure_parts", builder.getVoidTy(), builder.getPtrTy(), builder.getInt64Ty());
+  builder.CreateCall(report, {table, builder.getInt64(parts.size())})->setDoesNotThrow();
+}
+
 }  // namespace
 
 void ReportClosure(llvm::Function& function) {
@@ -207,11 +220,19 @@ void ReportClosure(llvm::Function& function) {
   if (function.size() != 1 || move == nullptr || move->arg_size() != 2 ||
       OffsetIn(function, 0, move->getArgOperand(0)) != 0)
     return;
-  llvm::IRBuilder<> builder(move->getNextNode());
-  const auto moved = function.getParent()->getOrInsertFunction("__tine_closure_moved", builder.getVoidTy(),
-                                                               builder.getPtrTy(), builder.getInt64Ty());
-  builder.CreateCall(moved, {function.getArg(1), builder.getInt64(size_bytes)})->setDoesNotThrow();
-  if (destructor == nullptr || size_bytes > kMostClosureBytes) return;
+  llvm::IRBuilder<> builder(move);
+  const auto show_source = [&](llvm::StringRef callee) {
+    const auto show = function.getParent()->getOrInsertFunction(callee, builder.getVoidTy(), builder.getPtrTy(),
+                                                                builder.getInt64Ty());
+    builder.CreateCall(show, {function.getArg(1), builder.getInt64(size_bytes)})->setDoesNotThrow();
+  };
+  if (destructor != nullptr) show_source("__tine_closure_moving");
+  builder.SetInsertPoint(move->getNextNode());
+  show_source("__tine_closure_moved");
+  if (destructor == nullptr) return;
+  if (const auto* member = dyn_cast<llvm::GetElementPtrInst>(move->getArgOperand(0)))
+    ReportParts(builder, member->getSourceElementType());
+  if (size_bytes > kMostClosureBytes) return;
   UnreadBytes analysis(size_bytes);
   analysis.Visit(move->getCalledFunction(), 0, 0, {0, size_bytes});
   analysis.Visit(destructor, 0, 0, {0, size_bytes});

@@ -8,8 +8,8 @@ namespace tine {
 
 // These read code as clang wrote it, so call them before the optimiser.
 
-// Makes the constructor of a kept closure show what its move left behind, and say which of its bytes its destructor
-// cannot read.
+// Makes the constructor of a kept closure show what its move did to the source, and say what members it has, and which
+// of its bytes its destructor cannot read.
 void ReportClosure(llvm::Function& function);
 
 // Makes code that gives a member's value away and resets the object, as `release()` does, say what it resets.

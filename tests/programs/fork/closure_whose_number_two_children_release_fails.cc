@@ -1,6 +1,6 @@
 // Two children that take one capture would both own it, though they do not move it.
 //
-// each: release exchange disown outside mixed deep
+// each: release exchange disown outside mixed deep stored stored_and_replaced
 // failure: two children each took or replaced the same capture
 
 #include <tine/tine.h>
@@ -19,6 +19,8 @@ int main(int, char** argv) {
     if (how == "exchange") taken[i] = handle.Exchange();
     if (how == "disown") taken[i] = handle.Disown();
     if (how == "outside") taken[i] = std::exchange(handle.number, -1);
+    if (how == "stored") taken[i] = handle.number, handle.number = -1;
+    if (how == "stored_and_replaced") taken[i] = handle.number, handle.number = i == 0 ? -1 : 2;
     if (how == "mixed") i == 0 ? void(moved.emplace(std::move(handle))) : void(taken[i] = handle.Release());
     if (how == "deep") tine::fork([&] { taken[i] = handle.Release(); }).join();
   });

@@ -1,0 +1,23 @@
+// How the compiler describes a closure's type to the runtime: see guest/captured_handles.h.
+#pragma once
+
+#include <cstdint>
+
+namespace tine::abi {
+
+// A member of an object in a closure, or an array of them. Offsets are from the closure's start. The parts of one
+// object are adjacent, and come before those of the objects within it.
+struct ClosurePart {
+  enum Kind : std::uint32_t {
+    kNumber,
+    kPointer,
+    kStorage,  // A union or an array of bytes, which may hold any object.
+    kTag,      // A number of the C++ library's. It can only say what is in the storage beside it.
+  };
+
+  Kind kind = kNumber;
+  std::uint32_t object_at = 0, object_bytes = 0;
+  std::uint32_t at = 0, element_bytes = 0, count = 0;
+};
+
+}  // namespace tine::abi

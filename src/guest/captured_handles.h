@@ -1,0 +1,61 @@
+// A capture may own something without a pointer to the heap, as a descriptor or a slot of a pool does. A member is such
+// a handle if the closure's move reset it, and its destructor may read it. However a child changes one, the parent
+// destroys it as that child left it. See journal/closures.md.
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "abi/closure_parts.h"
+#include "guest/private_memory.h"
+
+namespace tine::guest {
+
+// What the making of a closure showed. Any may be empty. See compiler/pass/captures.h.
+struct ClosureNotes {
+  abi::Address source = 0;           // The closure that it was moved from,
+  PrivateVector<char> before_move;   // as that was,
+  PrivateVector<char> moved_from;    // and as it was left.
+  PrivateVector<abi::Range> unread;  // The parts that its destructor cannot read, in order.
+  std::span<const abi::ClosurePart> parts;
+
+  bool IsUnread(abi::Range member) const;
+};
+
+// Its ranges are offsets in the closure. Each `at_fork` is the closure's bytes then, and `version` as a child left
+// them.
+class CapturedHandles {
+ public:
+  CapturedHandles() = default;
+  CapturedHandles(std::span<const char> closure, const ClosureNotes& notes);
+
+  bool AnyChanged(std::span<const char> at_fork, std::span<const char> version) const;
+
+  // False if this child and an earlier one both changed a handle, and one of them left it empty: each may have given it
+  // to another owner. `is_alone` says that nothing else is taken from this version, which has changed no pointer.
+  [[nodiscard]] bool Join(std::span<const char> at_fork, std::span<const char> version, bool is_alone);
+
+  // After the last join. What children did to the closure's pointers is already there, and goes first.
+  void Apply(std::span<const char> at_fork, std::span<char> closure) const;
+
+ private:
+  struct Handle {
+    abi::Range member;
+    abi::Range object;
+    // The size of a container or the tag of a union. It means nothing without the rest of its object, and to empty it
+    // gives nothing away.
+    bool is_count;
+  };
+  struct Change {
+    PrivateVector<char> bytes;  // Of the whole object if it may be taken whole, or else of the member.
+    bool is_whole;
+  };
+
+  void AddObject(std::span<const abi::ClosurePart> parts, std::span<const char> closure, const ClosureNotes& notes);
+
+  PrivateVector<Handle> handles_;
+  PrivateVector<char> emptied_;              // The closure, with each byte that a move resets as it leaves it.
+  PrivateMap<std::size_t, Change> changes_;  // The first child's, by index in `handles_`.
+};
+
+}  // namespace tine::guest

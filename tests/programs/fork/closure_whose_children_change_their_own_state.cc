@@ -1,0 +1,70 @@
+// Every child may change and clear what its closure holds, though a move resets it and the destructor is out of sight.
+// The parent destroys the counters as they were.
+
+#include <tine/tine.h>
+
+#include <cassert>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <sstream>
+#include <string>
+#include <utility>
+#include <variant>
+#include <vector>
+
+struct Stack {
+  Stack() = default;
+  Stack(Stack&& other) : numbers(std::exchange(other.numbers, nullptr)), size(std::exchange(other.size, 0)) {}
+  ~Stack() { delete[] numbers; }
+  int* numbers = new int[4]();
+  size_t size = 4;
+};
+
+struct Cursor {
+  Cursor() = default;
+  Cursor(Cursor&& other) : at(std::exchange(other.at, -1)) {}
+  int at = 0;
+};
+
+struct Model {
+  Model() = default;
+  Model(Model&&) = default;
+  ~Model();
+
+  std::unique_ptr<int> owned = std::make_unique<int>();
+  long cycles = 5;
+  std::string name = "short", text = std::string(100, 'x');
+  std::optional<std::string> label = "short";
+  std::variant<int, std::string> value = "short";
+  std::vector<bool> bits = std::vector<bool>(10);
+  std::function<int()> hook = [] { return 1; };
+  std::stringstream log{"1 2 3"};
+  Stack stack;
+  Cursor cursor;
+};
+
+long cycles_at_the_end;
+
+[[gnu::weak]] Model::~Model() {
+  if (owned != nullptr) cycles_at_the_end = cycles;
+}
+
+int main() {
+  tine::parallel_for(3, [model = Model()](size_t i) mutable {
+    model.cycles += i + 1;
+    model.name.clear(), model.label->clear(), model.value = 1, model.bits.clear();
+    model.hook = nullptr;
+    model.log.ignore(i + 1);
+    model.stack.size = i / 2;
+    model.cursor.at = i + 1;
+  });
+  tine::parallel_for(3, [model = Model()](size_t i) mutable {
+    model.cycles += i + 1;
+    model.name.clear(), model.label->clear(), model.bits.clear();
+    model.hook = nullptr;
+    model.stack.size = i / 2;
+    model.cursor.at = i + 1;
+  });
+  assert(cycles_at_the_end == 5);
+}
