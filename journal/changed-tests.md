@@ -439,4 +439,4 @@ The reader wrote none of them. Three were weaker, and have been mended.
 
 | Change | Verdict |
 |---|---|
-| `Program.SurvivesForgedSymbolsAndDebugInformation` lets the scan refuse a false symbol ([NNU1](bugs/NNU1-test-depended-on-the-path-of-the-build.md)) | Not yet read |
+| `Program.SurvivesForgedSymbolsAndDebugInformation` lets the scan refuse a false symbol ([NNU1](bugs/NNU1-test-depended-on-the-path-of-the-build.md)) | The old test was wrong. A symbol that calls code a variable is just what a true table among the code has, and to patch that is W2's wrong answer. No document promises that a file with false symbols loads. But the new one was **weaker** than it had to be: it would have passed had every round been refused. **Mended:** fewer than 15 may be, and the specimen no longer holds the path. Two checkouts gave the same bytes, one with ccache and one without |

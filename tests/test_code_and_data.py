@@ -266,6 +266,25 @@ def test_a_reserved_bit_of_mxcsr_fails_on_every_processor(tine, compile_program)
     assert len(reasons) == 1, reasons
 
 
+BY_CHANCE = {  # The program calls 2, and has a number that equals 1.
+    "padding": "2: xor %eax, %eax; cmp %eax, %eax; jmp 3f; 1: nop; 3: sete %al; ret",
+    "inside_an_instruction": "ret; 2: .byte 0xb8; 1: cpuid; nop; nop; ret",
+}
+
+
+@pytest.mark.parametrize("place", BY_CHANCE)
+def test_a_number_is_no_way_into_padding_or_an_instruction(place, tine, compile_program):
+    source = f"""
+    asm(".text; .type f, @function; f: .cfi_startproc; {BY_CHANCE[place]}; .cfi_endproc; .size f, . - f;"
+        ".section .rodata; .balign 8; number: .quad 1b; pointer: .quad 2b; .text");
+    extern "C" const volatile long number;
+    extern "C" int (*const volatile pointer)();
+    int main() {{ return number == 0 || pointer() == 0; }}
+    """
+    outcome = tine.run(compile_program(source))
+    assert outcome.code == 0, outcome
+
+
 @pytest.mark.parametrize("step", [1, 20])
 def test_numbers_that_look_like_addresses_of_code_get_no_program_refused(step, tine, compile_program):
     source = f"""

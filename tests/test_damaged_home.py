@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import sqlite3
 import subprocess
@@ -11,6 +12,7 @@ import pytest
 from harness.build import REPO, compile_tool
 from harness.processes import wait_until
 
+LOG_HEADER_BYTES, FRAME_HEADER_BYTES = 32, 24
 OUTPUT = """
 #include <tine/tine.h>
 #include <random>
@@ -93,6 +95,27 @@ def test_a_log_that_is_cut_short_after_a_crash_loses_no_run(tine, run, compile_p
     os.truncate(log, size)
     after = tine.wait(saved.result["run"])
     assert after.code == 0 and after.files == saved.files, after
+
+
+def test_one_wrong_bit_in_the_log_after_a_crash_loses_no_run(tine, run, compile_program):
+    """Saves leave the log at once, so a running job's progress gives it frames to damage."""
+    running = tine.start_run(compile_program(GOES_ON_WHEN_TOLD), stdin=subprocess.PIPE)
+    wait_until(running.text_so_far, "it has begun")
+    saved = [run(seed) for seed in range(3)]
+    log = tine.home / "vault/index.db-wal"
+    os.write(running.process.stdin.fileno(), b".")
+    wait_until(lambda: log.stat().st_size > LOG_HEADER_BYTES + FRAME_HEADER_BYTES, "the log has a frame")
+    running.kill()
+    crashed = shutil.copytree(tine.home / "vault", tine.folder / "crashed")
+    for offset in range(0, LOG_HEADER_BYTES + FRAME_HEADER_BYTES + 1, 4):
+        shutil.rmtree(tine.home / "vault")
+        shutil.copytree(crashed, tine.home / "vault")
+        stored = bytearray(log.read_bytes())
+        stored[offset] ^= 1
+        log.write_bytes(stored)
+        for before in saved:
+            after = tine.wait(before.result["run"])
+            assert after.code == 0 and after.files == before.files, (offset, after)
 
 
 def test_a_live_run_whose_host_file_cannot_be_opened_is_not_called_aborted(tine, compile_program):

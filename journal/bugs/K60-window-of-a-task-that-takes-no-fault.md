@@ -9,6 +9,6 @@ The rest of K60 is [H27](H27-flaky-tests.md) and [B6](B6-memory-outside-any-acco
 
 **Fix:** the thread that waits for a sandbox looks at it every 10 ms already. If memory is tight, it now interrupts the task and empties its window.
 
-**Test:** `Pager.ATaskThatTakesNoFaultGivesBackItsWindowWhenMemoryIsTight`.
+**Test:** `Pager.ATaskThatTakesNoFaultGivesBackItsWindowWhenMemoryIsTight`, which fails without the interrupt, and without the emptying.
 
 **Cost:** none while memory is plentiful.

@@ -8,6 +8,6 @@
 
 **Fix:** The scheduler takes no notice of it for a task that waits.
 
-**Test:** `CrawlingLead.IsNotJudgedByARootThatHasSinceBegunToWait`.
+**Test:** `CrawlingLead.IsNotJudgedByARootThatHasSinceBegunToWait`, which fails without the fix.
 
 **Cost:** None.

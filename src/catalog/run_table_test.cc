@@ -60,6 +60,20 @@ TEST(RunTable, ReadingInBatchesSkipsNoRun) {
   }
 }
 
+TEST(RunTable, ABatchIsReadOnlyOnceTheLastHasBeenVisited) {
+  etcd::MemoryStore store;
+  RunTable table(store);
+  std::vector<RunId> runs;
+  while (runs.size() < 250) runs.push_back(RunId{runs.size() + 1});
+  RunStage last_seen = RunStage::kRemoved;
+  ASSERT_TRUE(table.ReadEach(runs, [&](const StoredEntry& read) -> Result<bool> {
+    if (read.entry.id == runs.front()) TRY(table.Update({{.id = runs.back()}}, MoveTo(RunStage::kRecorded)));
+    last_seen = read.entry.stage;
+    return true;
+  }));
+  EXPECT_EQ(last_seen, RunStage::kRecorded);
+}
+
 TEST(RunTable, AStaleWriterIsShownTheCurrentEntry) {
   etcd::MemoryStore store;
   RunTable table(store);

@@ -94,10 +94,10 @@ TEST(Program, OtherRulesAbortTheJob) {
 }
 
 // Symbols tell the scan which bytes are code, so a false one can leave it in doubt, and then it must refuse the
-// program. Which rounds those are depends on the path of the build, which is in the debug information.
+// program. That is about one round in 300.
 TEST(Program, SurvivesForgedSymbolsAndDebugInformation) {
   static Bytes forged;
-  for (int round = 0; round < 300; ++round) {
+  for (int round = 0, refusals = 0; round < 300; ++round) {
     auto program = Program::Load(SpecimenFile([](Bytes& file) {
       static std::mt19937_64 random(1);
       const std::uint64_t begin = OffsetOf(file, ".debug_info");
@@ -110,6 +110,7 @@ TEST(Program, SurvivesForgedSymbolsAndDebugInformation) {
       forged = file;
     }));
     if (!program) {
+      ASSERT_LT(++refusals, 15);
       EXPECT_EQ(program.error().kind, ErrorKind::kBadInput);
       EXPECT_THAT(program.error().message, HasSubstr("may be data, or the instruction"));
       program = Program::Load(SpecimenFile([](Bytes& file) {

@@ -12,20 +12,43 @@
 namespace tine {
 namespace {
 
-TEST(Pager, ATaskThatTakesNoFaultGivesBackItsWindowWhenMemoryIsTight) {
-  constexpr std::uint64_t kLimitBytes = 1 << 30, kWrittenBytes = 30 * kBlockBytes;
-  Cache cache(kLimitBytes, testing::TempDir());
+constexpr std::uint64_t kLimitBytes = 1 << 30;
+
+// A root that has begun.
+struct Task {
+  Task() {
+    stage.blobs.Begin(root.id(), host);
+    memory.emplace(root, Ref(), stage.trees, stage.blobs, stage.pager, host);
+    EXPECT_TRUE(memory->Begin(Ref()));
+  }
+
+  Cache cache{kLimitBytes, testing::TempDir()};
   const std::unique_ptr<RunCache> run = cache.OpenRun().value();
   const RunContext context{.program = Specimen(), .cache = *run};
-  Stage stage(
-      context, AddressMap::Create(*context.program, context.job).value(),
-      Sandbox::Start(context.program, run->arena(), WritableBlocks::ScratchBytes(cache.budget()), /*private_bytes=*/0)
-          .value());
+  Stage stage{context, AddressMap::Create(*context.program, context.job).value(),
+              Sandbox::Start(context.program, run->arena(), WritableBlocks::ScratchBytes(cache.budget()), 0).value()};
   IdleHost host;
   const TaskSpec root;
-  stage.blobs.Begin(root.id(), host);
-  TaskMemory memory(root, Ref(), stage.trees, stage.blobs, stage.pager, host);
-  ASSERT_TRUE(memory.Begin(Ref()));
+  std::optional<TaskMemory> memory;
+};
+
+TEST(Pager, WhatASandboxTookSinceItsLastAuditIsChargedBeforeItsTaskWaits) {
+  constexpr std::int64_t kTakenBytes = 32 << 20;
+  Task task;
+  Sandbox& sandbox = *task.stage.sandbox;
+  sandbox.set_audit({});  // As if none fell due.
+  sandbox.SetTimer(std::chrono::milliseconds(20));
+  ASSERT_TRUE(sandbox.Enter(SpecimenAddress("Spin"), abi::StackAt(0).end, 0, 0));
+  std::ranges::fill(sandbox.scratch().last(kTakenBytes), 7);
+  const std::int64_t charged_bytes = ledger::ChargedBytes();
+  ASSERT_TRUE(task.memory->Pause());
+  EXPECT_GT(ledger::ChargedBytes() - charged_bytes, kTakenBytes / 2);
+}
+
+TEST(Pager, ATaskThatTakesNoFaultGivesBackItsWindowWhenMemoryIsTight) {
+  constexpr std::uint64_t kWrittenBytes = 30 * kBlockBytes;
+  Task task;
+  Stage& stage = task.stage;
   const auto written = [](std::uint64_t at) { return BlockOf(abi::kHeap.begin + 4 * at); };
   for (std::uint64_t at = 0; at < kWrittenBytes; at += kBlockBytes) {
     stage.pager.ViewToWrite(written(at), kAllPages).value()->fill(7);
