@@ -209,6 +209,21 @@ def test_peek_and_blame_find_members_as_the_program_would(tine, compile_program)
         assert blame(tine, run, place) == [(1, "0.0", "merged")]
 
 
+def test_a_reference_means_what_it_refers_to(tine, compile_program):
+    """As each port of a Verilated model does."""
+    code = """#include <tine/tine.h>
+    unsigned long state;
+    struct Model { unsigned long& port = state; } model, *top = new Model;
+    unsigned long& alias = *new unsigned long();
+    int main() { tine::fork([] { top->port = 41, ++model.port, alias = 43; }).join(); }"""
+    run = tine.run(compile_program(code)).result["run"]
+    for place, value in [("top->port", "42"), ("model.port", "42"), ("alias", "43")]:
+        assert tine.check("peek", run, "--step", 1, place).strip() == value
+        assert blame(tine, run, place) == [(1, "0.0", "merged")]
+    assert tine.check("peek", run, "--step", 1, "top->port:1").strip().endswith(": 2a")
+    assert tine.check("peek", run, "--step", 1, "model").startswith("{port = @0x")
+
+
 def test_blame_names_both_writers_of_a_conflict(tine, compile_program):
     result = tine.run(compile_program(REPO / "tests/programs/conflict/different_bytes_of_one_int.cc")).result
     conflict = result["conflict"]

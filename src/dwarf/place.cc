@@ -116,7 +116,7 @@ Result<Place> Element(const Place& given, std::uint64_t index, const ReadMemory&
 }
 
 // `name` may be CLASS::MEMBER, for one that is hidden or ambiguous.
-Result<Place> Member(const Place& place, std::string_view name) {
+Result<Place> Member(const Place& place, std::string_view name, const ReadMemory& memory) {
   const std::string_view last = LastPartOf(name);
   Type::Member scope = {.type = TRY(TypeOf(place))};
   if (last == name) scope = TRY(scope.type.OwnerOf(name));
@@ -127,7 +127,7 @@ Result<Place> Member(const Place& place, std::string_view name) {
   if (members.empty()) return Fail(kBadInput, "'{}' is not a data member of each object", name);
   if (members.size() > 1) return Fail(kBadInput, "it has more than one '{}'; give +OFFSET", name);
   if (members[0].bits != 0) return Fail(kBadInput, "'{}' is a bit-field; name the object that holds it", name);
-  return PlaceOf(members[0].type, place.range.begin + scope.offset_bytes + members[0].offset_bytes);
+  return Referent(PlaceOf(members[0].type, place.range.begin + scope.offset_bytes + members[0].offset_bytes), memory);
 }
 
 // The element or member of a place that holds an address.
@@ -160,9 +160,9 @@ Result<Place> Select(Place place, std::string_view text, const ReadMemory& memor
       place = TRY(Element(place, TRY(TakeNumber(text)), memory));
       if (!Take(text, "]")) return Fail(kBadInput, "expected ']' at '{}'", text);
     } else if (Take(text, "->")) {
-      place = TRY(Member(TRY(Element(place, 0, memory)), TakeName(text)));
+      place = TRY(Member(TRY(Element(place, 0, memory)), TakeName(text), memory));
     } else if (Take(text, ".")) {
-      place = TRY(Member(TRY(Referent(place, memory)), TakeName(text)));
+      place = TRY(Member(TRY(Referent(place, memory)), TakeName(text), memory));
     } else if (Take(text, "+")) {
       place = TRY(Offset(place, TRY(TakeNumber(text))));
     } else if (Take(text, ":")) {
@@ -223,7 +223,7 @@ Result<Place> Places::Find(std::string_view text, const ReadMemory& memory) cons
   const auto find = [&](std::string_view rest) -> Result<Place> {
     if (!rest.starts_with("0x")) {
       const Place variable = TRY(FindVariable(TakeName(rest)));
-      return Select(variable, rest, memory);
+      return Select(TRY(Referent(variable, memory)), rest, memory);
     }
     const abi::Address address = TRY(TakeNumber(rest));
     return Select({{address, address}}, rest, memory);

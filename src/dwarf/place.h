@@ -26,7 +26,8 @@ class Places {
   explicit Places(const ElfFile& program) : elf_(program), dwarf_(program) {}
 
   // `text` is 0xADDRESS:LENGTH, or a variable followed by any of [INDEX], .MEMBER, ->MEMBER and +OFFSET, and then
-  // perhaps by :LENGTH. `memory` is read only to follow a pointer or to index a std::vector. Otherwise kBadInput.
+  // perhaps by :LENGTH. The name of a reference means what it refers to. `memory` is read only to follow that or a
+  // pointer, or to index a std::vector. Otherwise kBadInput.
   Result<Place> Find(std::string_view text, const ReadMemory& memory) const;
 
  private:

@@ -81,6 +81,7 @@ class ValueWriter {
       return Add(fmt::format("<{} elements at {:#x}, which cannot be read>", elements->count, elements->begin));
     }
     if (type.kind() == Kind::kRecord) return WriteMembers(type, address, depth);
+    if (type.is_reference()) text_ += '@';  // As in gdb. Its address must not pass for its value.
     return WriteScalar(type, address, 0, type.size_bytes() * 8);
   }
 
