@@ -1,5 +1,7 @@
 """Programs that still get past the contract. journal/bugs has what was tried for each."""
 
+from pathlib import Path
+
 import pytest
 
 RECURSION_OF_FORKS = """
@@ -80,12 +82,23 @@ int main() {
 """
 
 
-@pytest.mark.xfail(reason="W19: loads leave no trace, so a copy that goes through calls is not seen", strict=True)
 def test_a_store_to_a_buffer_that_a_sibling_moved_through_calls_conflicts(tine, compile_program):
     assert tine.run(compile_program(MOVED_BY_A_LOOP_OF_CALLS)).result["status"] == "conflict"
 
 
-@pytest.mark.xfail(reason="W19: a child does not tell its parent which bytes it copied", strict=True)
+@pytest.mark.xfail(reason="W19: loads leave no trace, so a copy by a function in another file is not seen", strict=True)
+def test_a_store_to_a_buffer_that_a_sibling_moved_through_another_file_conflicts(tine, compile_program):
+    source = MOVED_BY_A_LOOP_OF_CALLS.replace("gnu::noinline", "gnu::weak")
+    assert tine.run(compile_program(source)).result["status"] == "conflict"
+
+
+@pytest.mark.xfail(reason="W19: the pass knows only Boost's pointers that hold no address", strict=True)
+def test_a_store_to_a_vector_with_any_kind_of_pointer_that_a_sibling_grew_conflicts(tine, compile_program):
+    program = Path(__file__).parent / "programs/conflict/growing_writes_all_of_a_buffer_behind_an_offset.cc"
+    source = program.read_text().replace("offset_ptr", "relative_pointer")
+    assert tine.run(compile_program(source)).result["status"] == "conflict"
+
+
 def test_a_store_to_a_buffer_that_a_siblings_child_copied_conflicts(tine, compile_program):
     source = MOVED_BY_A_LOOP_OF_CALLS.replace("for (int k = 0; k < 4; ++k) larger[k] = Get(k)",
                                               "tine::fork([&] { std::copy_n(results, 4 + i, larger); }).join()")

@@ -6,7 +6,7 @@
 
 **Cause:** [NW4](NW4-growth-with-another-allocator.md)'s fix read the vector's first pointer as an address. That kind holds a distance.
 
-**Fix:** The pass knows that class by its name, and adds the two. Any other pointer that holds no address, and `shrink_to_fit` with this one, count as a copy through function calls, which W19 leaves open.
+**Fix:** The pass knows that class by its name, and adds the two. It does so for `shrink_to_fit` too. Any other pointer that holds no address is left open in W19.
 
 **Test:** `tests/programs/conflict/growing_writes_all_of_a_buffer_behind_an_offset.cc`, which is `ok` at cb8a028.
 

@@ -8,27 +8,33 @@ capture's `release()`. If only one did, the closure's destructor closed the hand
 **Cause:** A free wrote only its first byte. Only pointers in a closure were watched. `initstate`'s array was merged, and the
 position in it was not.
 
-**Fix:** A `vector`, a `string` or `realloc` that moves to another block stores zeros over all of the old one, so any other task's
-store there conflicts. Any other free does so over the bytes that its task has copied out of the block (`guest/copied_bytes.h`). The runtime hears of those from
-`memcpy`, `memmove`, `strcpy`, `stpcpy`, `strncpy` and the wide `wmemcpy` and `wmemmove`, and from the loops of a function that, after inlining, both fills a new block from the old and frees the old (`compiler/pass/copies.h`).
+**Fix:** A free stores zeros over the bytes that have been copied out of the block (`guest/copied_bytes.h`), so any other task's store there conflicts. The runtime hears of those from:
+
+- a `vector`, a `string` or `realloc` that moves to another block ([NNN1](NNN1-emptied-vector-conflicted.md));
+- `memcpy`, `memmove`, `strcpy`, `stpcpy`, `strncpy` and the wide `wmemcpy` and `wmemmove`. A prebuilt library's call of the first four counts if it fills a block of the task's own;
+- the loops of a function that, after inlining, both fills a new block from the old and frees the old. If it leaves the copying to an optimised function of the same file, it calls a clone of that which reports too (`compiler/pass/copies.h`);
+- the task's children, which list them as they end. The root's do so only if it has another fork open.
 
 A capture counts as taken if it was moved from. So does a member that its move resets and its destructor may read, if it was reset by `std::exchange` of a member with a constant, or by a member function that returns a
-member and stores only constants (`compiler/pass/captures.h`). So does an `optional` that was full at the fork, and whose value a child destroyed, unless that is a `string`, a `vector` or has no destructor. Two children that take one fail their parent. `initstate`'s array is claimed like a stream
+member and stores only constants (`compiler/pass/captures.h`). So does an `optional` that was full at the fork, and whose value a child destroyed, unless that is a `string`, a `vector` or has no destructor. So does a handle that is changed in any other way ([NNK3](NNK3-closed-capture-closed-again.md)). Two children that take one fail their parent. `initstate`'s array is claimed like a stream
 ([W4](W4-stores-lost-where-a-stream-was.md)).
 
-What is left is what the rules describe, and it cannot all be caught within them. Rule 4 lets a store lie beside a free: `conflict/freeing_writes_nothing_else.cc` demands it.
-So a free may write more only if the block was read, and loads leave no trace. A child that gets each element from a function, and one that makes the same values up,
-make the same stores and the same free. Likewise rule 3 lets every child change its closure, and `handle.number = -1` is the same store as `model.state = -1`.
+What is left cannot be caught without breaking rule 4, or reporting every load. Rule 4 lets a store lie beside a free: `conflict/freeing_writes_nothing_else.cc` demands it.
+So a free may write more only if the block was read, and loads leave no trace. A child that gets each element from a function in another file, and one that makes the same values up,
+make the same calls, the same stores and the same free. Following calls was tried, and works as far as the compiler can see. A vector's pointer that holds no address could be read only by running its class's code, which the program did not ask for.
+A member that no destructor reads is no handle, since `handle.number = -1` is then the same store as `model.state = -1`, which [NNF5](NNF5-guessed-releases-failed-valid-programs.md) must allow.
 
 **Test:** `tests/programs/conflict/growing_a_buffer_writes_all_of_it.cc`, `fork/closure_whose_number_two_children_take_fails.cc`,
 `fork/closure_that_owns_by_a_number.cc` and `bookkeeping/array_of_initstate_is_each_tasks_own.cc`, which fail at 04c87ab. `conflict/moved_by_hand_*.cc`,
 `fork/closure_whose_number_two_children_release_fails.cc` and `fork/closure_does_not_close_what_a_child_released.cc`, which fail at cb8a028.
 `fork/closure_does_not_destroy_what_a_child_reset.cc` and `closure_whose_optional_two_children_reset_fails.cc`, which fail without the fix for `optional`.
-`tests/test_open_holes.py::test_a_store_to_a_buffer_that_a_sibling_moved_through_calls_conflicts`, `::test_a_store_to_a_buffer_that_a_siblings_child_copied_conflicts` and `::test_two_children_that_reset_a_capture_from_outside_fail` are expected to fail.
+`conflict/moved_by_a_helper.cc`, and the `shrink` case of `growing_writes_all_of_a_buffer_behind_an_offset.cc`, which fail at e3333e2.
+`tests/test_open_holes.py::test_a_store_to_a_buffer_that_a_sibling_moved_through_another_file_conflicts`, `::test_a_store_to_a_vector_with_any_kind_of_pointer_that_a_sibling_grew_conflicts` and `::test_two_children_that_reset_a_capture_from_outside_fail` are expected to fail.
 
-**Cost:** Growing an inherited buffer also zeroes the old one, which counts a tick for each 4 KiB of its capacity, used or not: `shrink_to_fit` of 1 GiB takes 262,144, and so can pass a `max_ticks` that it did not.
+**Cost:** This goes beyond rule 4 as it was first written. A child that copies a whole object and frees it conflicts with a sibling's store to a member, even if nobody uses that member of the copy.
+A child of any task but the root sends its parent 16 bytes for each run of inherited bytes that it copied.
 Freeing a block that was copied counts as many ticks again as the copy. Each `memcpy` from a block that other tasks can see looks in a table, which takes up to a sixth of the memory that was copied from in pieces under 3 KiB. Those loops and move functions make a call, and so does emptying such an `optional`. Two children that both empty one fail their parent, even if its destructor releases nothing.
 
-**Known issue:** If one child copies an array element by element through function calls, in a prebuilt library or in children of its own, and then frees it, a
-sibling's stores to the old block are lost with no conflict. Give it its full size before the fork. Likewise, two children can
-both take a captured handle that holds no pointer, if they reset it by a plain store from outside its class. If even one child of a `fork_each` does so, the parent's closure releases it again. Move it, or give each child its own.
+**Known issue:** If one child copies an array element by element, through a function in another file or unoptimised, or by a prebuilt library's own loop, and then frees it, a
+sibling's stores to the old block are lost with no conflict. So they are if it grows a `vector` whose allocator's pointers hold no address, other than Boost's. Give it its full size before the fork. Likewise, two children can
+both take a captured handle that no destructor closes, if they reset it by a plain store. Move it, or give each child its own.

@@ -15,6 +15,7 @@
 #include "guest/freed_places.h"
 #include "guest/gate.h"
 #include "guest/linux/descriptors.h"
+#include "guest/malloc.h"
 #include "guest/numbers.h"
 #include "guest/options.h"
 #include "guest/stream_indices.h"
@@ -71,6 +72,7 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
                   .keep = Ranges(PrivateMemory()),
                   .true_bools = BoolsThatStartTrue(options.reduce),
                   .keeps_heap = options.keep.all,
+                  .wants_copies = MindsCopies(),
                   .heap_budget_bytes = CapOr(options.heap_bytes, task.heap.budget_bytes(), task.heap.budget_bytes()),
                   .tick_cap = CapOr(options.max_ticks, task.tick_cap, kNoTickCap),
                   .mxcsr = Mxcsr(),

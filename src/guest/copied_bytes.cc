@@ -26,8 +26,8 @@ void CopiedBytes::Add(Range bytes) {
   }
 }
 
-void CopiedBytes::Take(Range block, void (*visit)(Range)) {
-  std::ranges::for_each(long_runs_.Within(block), visit);
+void CopiedBytes::Take(Range block, const std::function<void(Range)>& visit) {
+  for (const Range run : long_runs_.Within(block)) visit(run);
   long_runs_.Remove(block);
   Range run;
   const auto take = [&](std::uint64_t& word, std::uint64_t bits, Address first) {

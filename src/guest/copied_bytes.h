@@ -1,9 +1,10 @@
-// What a task has copied out of blocks that other tasks can see. If it then frees such a block, those bytes have moved.
-// Another task's store to them would be lost, so the free writes them: see malloc.cc.
+// What a task, or a child that it joined, has copied out of blocks that other tasks can see. If it then frees such a
+// block, those bytes have moved. Another task's store to them would be lost, so the free writes them: see malloc.cc.
 #pragma once
 
 #include <array>
 #include <cstdint>
+#include <functional>
 
 #include "guest/heap/range_set.h"
 #include "guest/heap/span.h"
@@ -16,7 +17,7 @@ class CopiedBytes {
  public:
   void Add(Range bytes);
   // Forgets those of `block`, and gives each run of them to `visit`.
-  void Take(Range block, void (*visit)(Range));
+  void Take(Range block, const std::function<void(Range)>& visit);
   void Clear();
 
  private:

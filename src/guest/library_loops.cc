@@ -13,6 +13,7 @@
 #include <set>
 
 #include "guest/exit.h"
+#include "guest/malloc.h"
 #include "guest/ticks.h"
 
 namespace tine::guest {
@@ -116,9 +117,15 @@ TreeNode* Previous(TreeNode* node) {
     SpendOnBytes(count, sizeof(Element));                        \
     return __real_##name(to, from, count);                       \
   }
-FILLS(memcpy, char, const char*)
-FILLS(mempcpy, char, const char*)
-FILLS(memmove, char, const char*)
+#define COPIES(name)                                            \
+  WRAP(char*, name, char* to, const char* from, size_t count) { \
+    SpendOnBytes(count, 1);                                     \
+    NoteCopiedByLibrary(to, from, count);                       \
+    return __real_##name(to, from, count);                      \
+  }
+COPIES(memcpy)
+COPIES(mempcpy)
+COPIES(memmove)
 FILLS(memset, char, int)
 FILLS(strncpy, char, const char*)
 FILLS(stpncpy, char, const char*)
@@ -131,6 +138,7 @@ template <class Char>
 bool CopiesOverItself(Char* to, const Char* from) {
   const size_t length = UnpaidLength(from);
   SpendOnBytes(length, sizeof(Char));
+  NoteCopiedByLibrary(to, from, (length + 1) * sizeof(Char));
   if (to <= from || to > from + length) return false;
   std::memmove(to, from, (length + 1) * sizeof(Char));
   return true;

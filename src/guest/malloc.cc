@@ -23,7 +23,6 @@ namespace tine::guest {
 namespace {
 
 constinit int counting_scopes = 0;
-constinit Address moving_buffer = 0;  // Its contents have just gone to another, and it is about to be freed.
 
 extern "C" void* MARKED(memset)(void* to, int byte, std::size_t size);
 
@@ -72,13 +71,7 @@ void StoreZeros(Range bytes) { MARKED(memset)(reinterpret_cast<void*>(bytes.begi
   NoteFreeOfPlaces(object);
   const bool owned = task.heap.Owns(object);
   if (task.heap.has_children() || task.Keeps(object)) {
-    // Another task's store to a buffer that has moved would be lost, so it must conflict, wherever in it that is.
-    if (std::exchange(moving_buffer, 0) == object) {
-      TakeCopiedBytes(object, owned);
-      StoreZeros({object, object + AllocatedBytesAt(object)});
-    } else {
-      TakeCopiedBytes(object, owned, StoreZeros);
-    }
+    TakeCopiedBytes(object, owned, StoreZeros);  // Another task's store to them would be lost, so it must conflict.
     StoreFirstByte(object);
   }
   if (!owned) return PassFreeUp(object);
@@ -116,32 +109,51 @@ void StoreMovedBytes(Range bytes) {
   if (IsVariable(bytes.begin) && IsVariable(bytes.end - 1)) StoreAgain(bytes);
 }
 
+void NoteCopied(Range bytes) {
+  if (!kProgramHeap.Contains(bytes.begin) || bytes.empty()) return;
+  if (task.heap.Owns(bytes.begin)) {
+    if (task.heap.has_children()) task.copied_own->Add(bytes);
+  } else if (MindsCopies()) {
+    task.copied_inherited->Add(bytes);
+  }
+}
+
+void NoteCopiedByChild(Range bytes) {
+  // A run may go on from a block of this task's into one that it inherited.
+  for (Address end; !bytes.empty(); bytes.begin = end) {
+    end = std::min(bytes.end, RoundUp(bytes.begin + 1, kSpanBytes));
+    NoteCopied({bytes.begin, end});
+  }
+}
+
+void NoteCopiedByLibrary(const void* to, const void* from, std::size_t size_bytes) {
+  const Address source = AddressOf(from), target = AddressOf(to);
+  if (!kProgramHeap.Contains(source) || !kProgramHeap.Contains(target) || IsThisTasksAlone(source)) return;
+  if (task.heap.Owns(target)) NoteCopied({source, source + size_bytes});
+}
+
+bool MindsCopies() {
+  return task.heap.has_children() || (!task.is_root() && (task.origin->keeps_heap || task.origin->wants_copies));
+}
+
 CountedAllocations::CountedAllocations() { ++counting_scopes; }
 CountedAllocations::~CountedAllocations() { --counting_scopes; }
 
 extern "C" {
 
-// Called by the code that compiler/pass/library_reports.h adds. A free of this task's own would not clear the note.
-// No free comes at all for a part of an arena or a string's own room, so the bytes that have moved are stored here.
-void __tine_moving_buffer(const void* buffer, std::size_t moved_bytes) {
-  const Address object = AddressOf(buffer);
-  if (kProgramHeap.Contains(object)) {
-    if (IsThisTasksAlone(object)) return;
-    moving_buffer = object;
-  }
-  // An allocator may have pointers of another kind, which the pass misreads.
-  if (moved_bytes - 1 < kProgramHeap.size()) StoreMovedBytes({object, object + moved_bytes});
-}
-
 // Called by the wrappers in marked/strings.cc, and by the code that compiler/pass/copies.h adds.
 void __tine_copied(const void* from, std::size_t size_bytes) {
-  const Range bytes = {AddressOf(from), AddressOf(from) + size_bytes};
-  if (!kProgramHeap.Contains(bytes.begin) || bytes.empty()) return;
-  if (task.heap.Owns(bytes.begin)) {
-    if (task.heap.has_children()) task.copied_own->Add(bytes);
-  } else if (task.heap.has_children() || (!task.is_root() && task.origin->keeps_heap)) {
-    task.copied_inherited->Add(bytes);
-  }
+  NoteCopied({AddressOf(from), AddressOf(from) + size_bytes});
+}
+
+// Called by the code that compiler/pass/library_reports.h adds. No free comes for a part of an arena or a string's own
+// room, so the bytes that have moved are stored here too.
+void __tine_moving_buffer(const void* buffer, std::size_t moved_bytes) {
+  // An allocator may have pointers of another kind, which the pass misreads.
+  if (moved_bytes - 1 >= kProgramHeap.size()) return;
+  const Range bytes = {AddressOf(buffer), AddressOf(buffer) + moved_bytes};
+  NoteCopied(bytes);
+  StoreMovedBytes(bytes);
 }
 
 void* malloc(std::size_t size) noexcept { return PointerOrError(task.heap.Allocate(size)); }
@@ -171,7 +183,7 @@ void* realloc(void* pointer, std::size_t size) noexcept {
     moved = PointerOrError(size > old_size ? task.heap.AllocateGrowing(size) : task.heap.Allocate(size));
     if (moved == nullptr) return nullptr;
     std::memcpy(moved, pointer, std::min(size, old_size));
-    __tine_moving_buffer(pointer, 0);
+    __tine_copied(pointer, std::min(size, old_size));
   }
   free(pointer);
   return moved;

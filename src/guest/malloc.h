@@ -1,6 +1,7 @@
 // The C library's allocation functions, on this task's Heap.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 
 #include "abi/layout.h"
@@ -26,5 +27,13 @@ class CountedAllocations {
 
 // These have been copied to where they will be used. Another task's store to them would be lost, so it must conflict.
 void StoreMovedBytes(abi::Range bytes);
+
+// Those bytes have been copied elsewhere: see copied_bytes.h.
+void NoteCopied(abi::Range bytes);
+void NoteCopiedByChild(abi::Range bytes);
+// Prebuilt code copies for many reasons, so only a copy to a block of this task's own counts.
+void NoteCopiedByLibrary(const void* to, const void* from, std::size_t size_bytes);
+// Whether a free by this task, or by an ancestor that has joined it, could meet another task's store.
+bool MindsCopies();
 
 }  // namespace tine::guest

@@ -31,6 +31,7 @@ struct Fork {
   Ranges keep;
   Ranges true_bools;
   bool keeps_heap;
+  bool wants_copies;  // Whether its children must say what they copied: see copied_bytes.h.
   std::int64_t heap_budget_bytes;
   std::int64_t tick_cap;
   std::uint32_t mxcsr;

@@ -28,6 +28,7 @@ struct Header {
   std::uint64_t unmapped = 0;
   std::uint64_t mappings = 0;
   std::uint64_t moved_captures = 0;
+  std::uint64_t copied = 0;
   std::uint64_t closure_releases = 0;
   std::uint64_t closure_bytes = 0;
 };
@@ -98,6 +99,13 @@ FileChanges FindFileChanges() {
           task.unmapped_inherited.made() ? *task.unmapped_inherited : PrivateVector<Range>(), MappingsLeft()};
 }
 
+PrivateVector<Range> CopiedForTheParent() {
+  if (!task.origin->wants_copies || !task.copied_inherited.made()) return {};
+  PrivateVector<Range> copied;
+  task.copied_inherited->Take(kProgramHeap, [&](Range bytes) { copied.push_back(bytes); });
+  return copied;
+}
+
 bool HasAnythingToLeave() {
   return task.origin->keeps_heap && (task.heap.used() || task.freed_inherited.made() || task.former_streams.made() ||
                                      task.exit_handlers.made() || !ChangedClosure().empty());
@@ -109,7 +117,8 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   RestorePlainCaptures();
   const LibraryChanges library = FindLibraryChanges();
   const FileChanges files = FindFileChanges();
-  if (value.empty() && library.empty() && files.empty() && !HasAnythingToLeave()) return std::nullopt;
+  const PrivateVector<Range> copied = CopiedForTheParent();
+  if (value.empty() && library.empty() && files.empty() && copied.empty() && !HasAnythingToLeave()) return std::nullopt;
   const std::span<const Address> freed = SortedFrees();
   std::span<const FormerStream> streams;
   if (task.former_streams.made()) streams = *task.former_streams;
@@ -120,7 +129,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   Legacy legacy = FinishHeap();
   WrittenWill will = {.unused = std::move(legacy.unused), .picks = std::move(legacy.picks)};
   if (value.empty() && freed.empty() && streams.empty() && handlers.empty() && closure.empty() && library.empty() &&
-      files.empty() && legacy.kept_blocks.empty())
+      files.empty() && copied.empty() && legacy.kept_blocks.empty())
     return will;
 
   const Header header = {
@@ -138,6 +147,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
       .unmapped = files.unmapped.size(),
       .mappings = files.mappings.size(),
       .moved_captures = library.moved_captures.size(),
+      .copied = copied.size(),
       .closure_releases = releases.size(),
       .closure_bytes = closure.size()};
   Append(will.message, std::span(&header, 1));
@@ -158,6 +168,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   Append<Range>(will.message, files.unmapped);
   Append<LeftMapping>(will.message, files.mappings);
   Append<Range>(will.message, library.moved_captures);
+  Append<Range>(will.message, copied);
   Append<Release>(will.message, releases);
   Append(will.message, closure);
   Append(will.message, value);
@@ -184,6 +195,7 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   for (const Range pages : Consume<Range>(message, header.unmapped)) ForgetMappings(pages);
   for (const LeftMapping& mapping : Consume<LeftMapping>(message, header.mappings)) AdoptMapping(mapping, fork.moment);
   for (const Range capture : Consume<Range>(message, header.moved_captures)) NoteMovedFrom(capture);
+  for (const Range bytes : Consume<Range>(message, header.copied)) NoteCopiedByChild(bytes);
   const auto releases = Consume<Release>(message, header.closure_releases);
   if (const auto closure = Consume<char>(message, header.closure_bytes); !closure.empty()) {
     JoinClosure(fork, closure, !freed.empty(), releases);

@@ -30,6 +30,9 @@ constexpr llvm::StringLiteral kExchanges[] = {"4swapE", "4moveE", "aSEO", "C1EO"
 constexpr llvm::StringLiteral kFillers[] = {"8do_widenE", "9do_narrowE"};
 constexpr llvm::StringLiteral kConverters[] = {"5do_inER", "6do_outER", "10do_unshiftER", "9do_lengthER"};
 constexpr llvm::StringLiteral kString = "_ZNSt7__cxx1112basic_stringI";
+constexpr llvm::StringLiteral kVector = "_ZNSt6vectorI";
+constexpr llvm::StringLiteral kShrink = "16_M_shrink_to_fitEv";
+constexpr llvm::StringLiteral kMovingBuffer = "__tine_moving_buffer";
 
 bool HasAnyOf(llvm::StringRef name, llvm::ArrayRef<llvm::StringLiteral> parts) {
   return llvm::any_of(parts, [&](llvm::StringRef part) { return name.contains(part); });
@@ -44,18 +47,25 @@ llvm::StringRef CalleeOf(const llvm::Instruction& instruction) {
   return call == nullptr || call->getCalledFunction() == nullptr ? "" : call->getCalledFunction()->getName();
 }
 
-// Whether a vector's `_M_deallocate` is given Boost's kind of pointer, which holds its distance from what it points to.
-bool DeallocatesAnOffset(const llvm::Instruction& instruction) {
-  const auto* call = llvm::dyn_cast<llvm::CallBase>(&instruction);
-  const auto* copy =
-      call != nullptr && call->arg_size() == 3 ? llvm::dyn_cast<llvm::AllocaInst>(call->getArgOperand(1)) : nullptr;
-  const auto* type = copy == nullptr ? nullptr : llvm::dyn_cast<llvm::StructType>(copy->getAllocatedType());
-  return type != nullptr && type->hasName() && type->getName().starts_with("class.boost::interprocess::offset_ptr");
+// Whether a vector has Boost's kind of pointer, which holds its distance from what it points to. Its `_M_deallocate` is
+// given a copy of one.
+bool HasOffsetPointers(const llvm::Function& member) {
+  // A member that frees nothing itself has only the class's name to go by.
+  const llvm::StringRef type = member.getName().drop_front(kVector.size());
+  const llvm::Function* destructor =
+      member.getParent()->getFunction(("_ZNSt12_Vector_baseI" + type.substr(0, type.rfind(kShrink)) + "D2Ev").str());
+  return llvm::any_of(llvm::instructions(destructor != nullptr ? *destructor : member), [](const auto& instruction) {
+    if (!CalleeOf(instruction).contains("13_M_deallocateE")) return false;
+    const auto& call = llvm::cast<llvm::CallBase>(instruction);
+    const auto* copy = call.arg_size() == 3 ? llvm::dyn_cast<llvm::AllocaInst>(call.getArgOperand(1)) : nullptr;
+    const auto* type = copy == nullptr ? nullptr : llvm::dyn_cast<llvm::StructType>(copy->getAllocatedType());
+    return type != nullptr && type->hasName() && type->getName().starts_with("class.boost::interprocess::offset_ptr");
+  });
 }
 
 // Each of these containers has its allocator's state, if any, and then the pointer to its buffer. A string's length
-// follows that, or a vector's end. `has_moved` is false if the function may yet leave the buffer where it is.
-void ReportBufferOf(llvm::Function& member, llvm::Instruction& before, bool has_moved) {
+// follows that, or a vector's end.
+void ReportBufferOf(llvm::Function& member, llvm::Instruction& before) {
   llvm::StringRef name = member.getName();
   const bool is_string = name.consume_front(kString);
   const bool is_bits = name.starts_with("_ZNSt6vectorIb");
@@ -66,34 +76,36 @@ void ReportBufferOf(llvm::Function& member, llvm::Instruction& before, bool has_
   const auto load = [&](llvm::Type* type, std::uint64_t offset) -> llvm::Value* {
     llvm::Value* field =
         builder.CreateConstGEP1_64(builder.getInt8Ty(), member.getArg(0), size_bytes - usual_bytes + offset);
-    if (!type->isPointerTy() || !has_moved || !DeallocatesAnOffset(before)) return builder.CreateLoad(type, field);
+    if (is_string || !HasOffsetPointers(member)) return builder.CreateLoad(type, field);
     llvm::Value* distance = builder.CreateLoad(builder.getInt64Ty(), field);
     llvm::Value* address = builder.CreateAdd(builder.CreatePtrToInt(field, builder.getInt64Ty()), distance);
     llvm::Value* is_null = builder.CreateICmpEQ(distance, builder.getInt64(1));
     return builder.CreateIntToPtr(builder.CreateSelect(is_null, builder.getInt64(0), address), type);
   };
   llvm::Value* buffer = load(builder.getPtrTy(), 0);
-  llvm::Value* moved_bytes = builder.getInt64(0);
-  if (has_moved && is_string) {
-    const int character_bytes = name.starts_with("w") || name.starts_with("Di") ? 4 : name.starts_with("Ds") ? 2 : 1;
-    moved_bytes = builder.CreateMul(load(builder.getInt64Ty(), 8), builder.getInt64(character_bytes));
-  } else if (has_moved) {
-    moved_bytes = builder.CreatePtrDiff(builder.getInt8Ty(), load(builder.getPtrTy(), is_bits ? 32 : 8), buffer);
+  if (!is_string) {
+    llvm::Value* end = load(builder.getPtrTy(), is_bits ? 32 : 8);
+    return Report(builder, kMovingBuffer, {buffer, builder.CreatePtrDiff(builder.getInt8Ty(), end, buffer)});
   }
-  Report(builder, "__tine_moving_buffer", {buffer, moved_bytes});
+  const int character_bytes = name.starts_with("w") || name.starts_with("Di") ? 4 : name.starts_with("Ds") ? 2 : 1;
+  const auto bytes = [&](llvm::Value* count) { return builder.CreateMul(count, builder.getInt64(character_bytes)); };
+  llvm::Value* length = load(builder.getInt64Ty(), 8);
+  if (!name.contains("9_M_mutateEmm")) return Report(builder, kMovingBuffer, {buffer, bytes(length)});
+  // Its first two arguments say which characters are replaced, and those go nowhere.
+  llvm::Value* tail = builder.CreateAdd(member.getArg(1), member.getArg(2));
+  Report(builder, kMovingBuffer, {buffer, bytes(member.getArg(1))});
+  Report(builder, kMovingBuffer,
+         {builder.CreateGEP(builder.getInt8Ty(), buffer, bytes(tail)), bytes(builder.CreateSub(length, tail))});
 }
 
 void ReportGrowth(llvm::Function& function) {
-  constexpr llvm::StringLiteral kGrowers[] = {"17_M_realloc_insert", "17_M_default_append", "14_M_fill_insert",
-                                              "15_M_range_insert",   "13_M_insert_aux",     "15_M_insert_range",
-                                              "13_M_reallocate",     "7reserveE",           "9_M_mutateE"};
-  if (function.getName().ends_with("16_M_shrink_to_fitEv")) {
-    return ReportBufferOf(function, *function.getEntryBlock().getFirstNonPHIOrDbgOrAlloca(), /*has_moved=*/false);
-  }
+  constexpr llvm::StringLiteral kGrowers[] = {
+      "17_M_realloc_insert", "17_M_default_append", "14_M_fill_insert", "15_M_range_insert", "13_M_insert_aux",
+      "15_M_insert_range",   "13_M_reallocate",     "7reserveE",        "9_M_mutateE",       kShrink};
   if (!HasAnyOf(function.getName(), kGrowers)) return;
   for (llvm::Instruction& instruction : llvm::instructions(function)) {
-    if (!HasAnyOf(CalleeOf(instruction), {"13_M_deallocateE", "10_M_disposeEv", "10_M_destroyEm"})) continue;
-    ReportBufferOf(function, instruction, /*has_moved=*/true);
+    if (HasAnyOf(CalleeOf(instruction), {"13_M_deallocateE", "10_M_disposeEv", "10_M_destroyEm", "8_S_do_itE"}))
+      ReportBufferOf(function, instruction);
   }
 }
 
@@ -122,7 +134,7 @@ void Report(llvm::IRBuilder<>& builder, llvm::StringRef name, llvm::ArrayRef<llv
 void ReportMoves(llvm::Function& function) {
   const llvm::StringRef name = function.getName();
   if (function.isDeclaration() || !IsPointer(function, 0)) return;
-  if (name.starts_with("_ZNSt6vectorI") || name.starts_with(kString)) return ReportGrowth(function);
+  if (name.starts_with(kVector) || name.starts_with(kString)) return ReportGrowth(function);
   if (name.starts_with("_ZNS") || function.arg_size() != 2 || !IsPointer(function, 1) ||
       !HasAnyOf(name, {"C2EOS", "aSEOS"}))
     return;

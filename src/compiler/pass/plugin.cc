@@ -65,6 +65,7 @@ struct InstrumentPass : llvm::PassInfoMixin<InstrumentPass> {
 
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& analyses) {
     auto& function_analyses = analyses.getResult<llvm::FunctionAnalysisManagerModuleProxy>(module).getManager();
+    CloneCopiers(module);
     // Planned first, because a volatile mark makes a loop harder to reason about, and a tick must not be marked.
     const TickPlan ticks = PlanTicks(module, function_analyses);
     for (llvm::Function& function : module) ReportCopies(function);

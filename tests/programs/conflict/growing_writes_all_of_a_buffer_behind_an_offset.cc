@@ -1,5 +1,6 @@
 // Boost's allocators for mapped files have pointers that hold a distance. This stands in for them.
 //
+// each: grow shrink
 // conflict: task=0.1
 
 #include <tine/tine.h>
@@ -43,9 +44,15 @@ struct Allocator {
   using pointer = boost::interprocess::offset_ptr<T>;
   pointer allocate(std::size_t count) { return &arena[(used += count) - count]; }
   void deallocate(pointer, std::size_t) {}
+  bool operator==(const Allocator&) const = default;
 };
 
-int main() {
+int main(int argc, char** argv) {
   std::vector<int, Allocator<int>> results(100);
-  tine::parallel_for(2, [&](std::size_t i) { i == 0 ? results.resize(500) : void(results[90] = 7); });
+  const bool shrinks = argc > 1 && argv[1][0] == 's';
+  if (shrinks) results.reserve(200);
+  tine::parallel_for(2, [&](std::size_t i) {
+    if (i == 1) return void(results[90] = 7);
+    shrinks ? results.shrink_to_fit() : results.resize(500);
+  });
 }
