@@ -22,6 +22,7 @@ begins, and wherever an instruction or a word of data has its address:
   more nonsense behind it. That program is refused too.
 - A short table need have no nonsense in it. So in a function that the program has an address in, a patch also needs a *sure* way to it: a branch from elsewhere, a table of jumps,
   16 likely instructions, or an entry in the unwinder's tables. The return from a call and a gap count only if nothing names them, and the function takes no address within itself; or if the call is to a subroutine within it that plainly returns. A function that the compiler says holds no data is trusted throughout (`abi/only_code.h`). Otherwise the program is refused.
+- Data can be run too. If it reads as a function that would have to trap, and a function that makes calls takes its address, the program is refused.
 
 The kernel traps `rdtsc` and `rdtscp` too (`PR_SET_TSC`), so those need no patch where there is doubt, and cannot run even from the middle of an instruction.
 Instructions that share bytes all trap if one must. Every step is linear, or is paid for from a budget that is, and the scan stops with its run.
@@ -29,5 +30,5 @@ Instructions that share bytes all trap if one must. Every step is linear, or is 
 **Checked** on all of 18 Debian archives, among them libcrypto, libgcrypt, nettle, GMP, GnuTLS and libjpeg-turbo, with and without symbols, against a sweep of each function.
 None was refused. The one thing in a function that was left unpatched is a string in `RC4_options`. Stripping loses only functions that nothing calls.
 
-**Still not caught.** Code that is declared a variable and called through a pointer, or a few unnamed instructions outside any function that are reached by arithmetic alone,
-is taken for data, and runs unpatched. A short table that reads as code is taken for it if it has an unwinder's entry of its own, is a declared function that traps only for a flag, lies in a function that jumps indirectly, or is found only by arithmetic on an absolute address. So is a copy of a long run of real code.
+**Still not caught.** Code that is declared a variable and called through a pointer that the last rule misses, or a few unnamed instructions outside any function that are reached by arithmetic alone,
+is taken for data, and runs unpatched. A short table that reads as code is taken for it if it has an unwinder's entry of its own, is a declared function that traps only for a flag, lies in a function that jumps indirectly, or is found only by arithmetic on a function's address. So is a copy of a long run of real code.

@@ -66,7 +66,7 @@ The first with those rules, and with the programs that were written to test them
 
 ## Still not caught
 
-The scan cannot know where a computed address leads, unless it comes from a table that the jump itself names. Assembly can still carry an undefined flag to a reader that also
-has an honest way in: by a forged return address, or by a jump through data to a label that other code runs into. If two
+The scan knows the addresses that the program holds, since the linker lists them, but not those that it works out. By one of those, assembly can still carry an undefined flag to a reader that also
+has an honest way in ([K24](bugs/K24-what-the-scan-cannot-see.md)). If two
 attempts at a task then disagree, the job aborts, and a replay reports the step. The price of the new rule is that
 assembly may not return a result in a flag, even a defined one.

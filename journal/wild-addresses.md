@@ -18,8 +18,8 @@ registers and on the stack, for an uninitialised pointer to pick up.
 2^47 addresses for each MiB. We moved them away from what bugs make. With the old offset of 64 TiB less a block, flipping bit 46 of a
 good pointer found the marks of the next block, and the monitor began at `0x7c00 << 32`. Now the fifth byte of the marks of the
 globals, the stacks and the first 480 GiB of the heap is above 0x7f, which is no ASCII text and no small number. The low 28 bits of
-the offset are as they were, for [AMD's sake](overhead.md); we did not measure that again. The kernel's vsyscall page, which a few
-hosts let a process read, is still a way for hosts to differ.
+the offset are as they were, for [AMD's sake](overhead.md); we did not measure that again. A host that lets a process read
+the kernel's vsyscall page runs no task.
 
 **A store that lands is caught by its mark.** Its mark would lie beyond the address space, so that always faults. We had
 missed that this was already a failure, but with another reason than the store's own fault: two answers, by what was mapped. It now aborts

@@ -83,6 +83,7 @@ def read_table(tine, compile_program, shape, table):
 LIKE_CODE = {
     "after_a_call": "lea 1f(%rip), %rax; test %rax, %rax; jz 2f; ret; 2: call abort; 1: BYTES",
     "found_by_arithmetic": "call 2f; 2: pop %rax; add $1f-2b, %rax; ret; 1: BYTES",
+    "found_from_an_absolute_address": "mov $2f, %eax; 2: add $1f-2b, %eax; jz 3f; ret; 3: call abort; 1: BYTES",
     "after_a_local_call": "call 2f; BYTES; 2: mov (%rsp), %rax; add $8, %rsp; ret",
     "after_a_local_call_that_pops_later": "call 2f; BYTES; 2: nop; pop %rax; push %rax; pop %rax; ret",
     "declared_a_function": "lea rows(%rip), %rax; ret; .type rows, @function; rows: BYTES",
@@ -208,7 +209,6 @@ def test_an_undefined_flag_cannot_pass_through_a_table_to_a_label_that_is_run_in
     assert outcome.code == 1 and "reads a flag that is undefined" in outcome.result["failure"]["reason"], outcome
 
 
-@pytest.mark.xfail(reason="K24: the scan cannot know where a computed address leads", strict=True)
 def test_an_undefined_flag_cannot_pass_through_a_forged_return(tine, compile_program):
     source = """
     asm(".text; .type f, @function; f: test %edi, %edi; jnz 2f; push $1f; imul %edi, %edi; ret;"
@@ -217,6 +217,64 @@ def test_an_undefined_flag_cannot_pass_through_a_forged_return(tine, compile_pro
     int main() { f(0); }
     """
     assert tine.run(compile_program(source)).code == 1
+
+
+READER = ".globl reader; .type g, @function; g: .cfi_startproc; test %eax, %eax; reader: setz %al; ret; .cfi_endproc;"
+POINTER = ".pushsection .data; .balign 8; pointer: .quad TARGET; .popsection;"
+COMPUTED = {
+    "an_immediate": "mov $reader, %eax; imul %edi, %edi; jmp *%rax",
+    "a_call": "mov $reader, %eax; imul %edi, %edi; call *%rax; ret",
+    "a_variable": "imul %edi, %edi; call *pointer(%rip); ret;" + POINTER.replace("TARGET", "reader"),
+    "an_odd_variable": "imul %edi, %edi; jmp *1f(%rip); .pushsection .data; .byte 0; 1: .long reader, 0; .popsection",
+    "an_offset": "mov $g+2, %eax; imul %edi, %edi; jmp *%rax",
+    "the_table_of_offsets": "imul %edi, %edi; push reader@GOTPCREL(%rip); pop %rax; jmp *%rax",
+    "padding": "mov $1f, %eax; test %edi, %edi; jnz h; imul %edi, %edi; jmp *%rax; .cfi_endproc; 1: nop; nop;"
+               ".type h, @function; h: .cfi_startproc; setz %al; ret",
+    "a_changed_return": "call h; test %eax, %eax; setz %al; ret; .type h, @function; h: addq $2, (%rsp); imul %edi, %edi; ret",
+    "a_pushed_sum": "mov $g, %eax; add $2, %eax; imul %edi, %edi; push %rax; ret",
+    "unseen_sum": "mov $g, %eax; add $2, %eax; imul %edi, %edi; jmp *%rax",
+    "unseen_case": "mov $1f, %eax; imul %edi, %edi; jmp *%rax;"
+                   ".type h, @function; h: test %edi, %edi; jmp *%rsi; 1: setz %al; ret",
+}
+K24 = pytest.mark.xfail(reason="K24: the scan cannot know where every computed address leads", strict=True)
+
+
+@pytest.mark.parametrize("way", [pytest.param(way, marks=[K24] * way.startswith("unseen")) for way in COMPUTED])
+def test_an_undefined_flag_cannot_pass_through_a_computed_address(way, tine, compile_program):
+    code = COMPUTED[way]
+    source = f'asm(".text; {READER} .type f, @function; f: .cfi_startproc; {code}; .cfi_endproc"); extern "C" bool f(int); int main() {{ f(0); }}'
+    outcome = tine.run(compile_program(source, *["-s"] * (way == "a_variable")))
+    assert outcome.code == 1 and "reads a flag that is undefined" in outcome.result["failure"]["reason"], outcome
+
+
+def test_a_thunk_may_forge_a_return(tine, compile_program):
+    source = """
+    int Square(int x) { return x * x; }
+    int (*volatile square)(int) = Square;
+    int main(int count, char**) { return square(count * count + count) != 4; }
+    """
+    assert tine.run(compile_program(source, "-O2", "-mretpoline")).code == 0
+
+
+CALLS_OF_DATA = {
+    "a_variable": "int (*volatile pointer)() = (int (*)())code; int main() { pointer(); }",
+    "an_array": "const void* table[] = {0, code}; int main(int count, char**) { ((int (*)())table[count])(); }",
+    "an_argument": "[[clang::optnone]] void Call(const void* f) { ((int (*)())f)(); } int main() { Call(code); }",
+    "unseen_result": "const void* Get() { return code; } auto* volatile get = Get; int main() { ((int (*)())get())(); }",
+}
+
+
+@pytest.mark.parametrize("instructions", ["rdrand %eax", "xor %eax, %eax; rcpss %xmm0, %xmm0", "imul %edi, %edi; setz %al"])
+@pytest.mark.parametrize("way", [pytest.param(way, marks=[K24] * way.startswith("unseen")) for way in CALLS_OF_DATA])
+def test_data_that_is_called_cannot_run_what_must_trap(way, instructions, tine, compile_program):
+    source = f'asm(".text; .type code, @object; code: {instructions}; ret; .size code, . - code"); extern "C" const char code[];'
+    refused = tine("run", compile_program(source + CALLS_OF_DATA[way]))
+    assert refused.code not in (0, 1) and "may be data" in refused.stderr, refused
+
+
+def test_data_that_has_nothing_to_trap_can_be_called(tine, compile_program):
+    source = 'asm(".text; .type code, @object; code: imul %edi, %edi; ret; .size code, . - code"); extern "C" const char code[];'
+    assert tine.run(compile_program(source + CALLS_OF_DATA["a_variable"])).code == 0
 
 
 def test_bytes_that_may_be_either_are_refused_until_they_are_declared(tine, compile_program):

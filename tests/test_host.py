@@ -15,6 +15,7 @@ import pytest
 from harness.build import TINE
 from harness.command import Tine
 from harness.contract_program import all_cases
+from harness.disks import can_mount
 from harness.processes import descendants, is_running, memory_bytes, peak_memory_bytes, wait_until
 
 NOBODY = 65534
@@ -151,3 +152,12 @@ def test_a_configuration_that_never_ends_or_never_begins_is_an_error(kind, tine,
     (tmp_path / "endless").symlink_to("/dev/zero")
     outcome = tine("node", "--config", tmp_path / kind, preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_DATA, (1 << 30,) * 2))
     assert outcome.code == 2 and kind in outcome.stderr, outcome
+
+
+@pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
+def test_no_task_runs_on_a_host_whose_vsyscall_page_can_be_read(tine, compile_program, tmp_path):
+    (tmp_path / "maps").write_text("ffffffffff600000-ffffffffff601000 r-xp 00000000 00:00 0    [vsyscall]\n")
+    script = 'mount --bind "$2" /proc/$$/maps && exec "$0" run "$1"'
+    command = ["unshare", "-rm" if os.geteuid() else "-m", "sh", "-c", script, TINE, compile_program("int main() {}"), tmp_path / "maps"]
+    done = subprocess.run(command, env=tine.env, capture_output=True, text=True, timeout=300)
+    assert done.returncode == 4 and "vsyscall=emulate" in done.stderr, done

@@ -2,14 +2,22 @@
 
 **Status:** partly fixed
 
-**Showed:** by reading; now by two tests.
+**Showed:** by reading; now by tests.
 
-**Cause:** the scan cannot know where a computed address leads. Some hosts let a process read the vsyscall page.
+**Cause:** the scan cannot know where a computed address leads, and could not tell an address from a number. Some hosts let a process read the vsyscall page.
 
-**Fix:** the scan now follows a function's tables of jumps, so a flag that passes through one is caught. Taking every word of data or immediate that looks like a label for one would fail honest programs that hold such numbers, so a forged return is not. The vsyscall page and five-level paging could not be tried here.
+**Fix:** the scan follows a function's tables of jumps. The linker now lists every place in the code whose address the program holds (`program/labels.h`), so a flag that is read there traps, whichever jump, call or return leads to it.
+An undefined flag also traps if it reaches a return whose address its function has just stored. Data that reads as a function with an instruction that must trap is refused, if its address may get to a call (`program/called_data.h`).
+A host whose vsyscall page can be read runs no task, and says so. That was tried with a forged `/proc/self/maps`, and five-level paging not at all: both need another boot.
 
-**Test:** `tests/test_code_and_data.py::test_an_undefined_flag_cannot_pass_through_a_table_to_a_label_that_is_run_into`, which fails at 04c87ab; `test_an_undefined_flag_cannot_pass_through_a_forged_return`, expected to fail.
+What is left is an address that is worked out or handed on at run time. To check that, the jump itself must trap, which takes microseconds; and compiled code leaves a flag undefined at `imul; ret` and at many a virtual call.
+To define the flags there takes room that prebuilt code does not have. Refusing all such data fails `test_bytes_that_may_be_either_are_refused_until_they_are_declared`: the same bytes may be only read, and no page can be read without being run if it also holds code.
 
-**Cost:** none.
+**Test:** in `tests/test_code_and_data.py`, `test_an_undefined_flag_cannot_pass_through_a_forged_return`, `test_an_undefined_flag_cannot_pass_through_a_computed_address` and `test_data_that_is_called_cannot_run_what_must_trap`; and
+`tests/test_host.py::test_no_task_runs_on_a_host_whose_vsyscall_page_can_be_read`. All fail at e3333e2. The cases named `unseen` are expected to fail.
 
-**Known issue:** Hand-written assembly can still get an answer that differs between processors, if it reads an undefined flag after a forged return, or calls through a pointer into bytes that it declares to be data. On a host booted with `vsyscall=emulate`, a wild load from that one page succeeds; use the default, `xonly`.
+**Cost:** a third run of the linker, about 0.3 s of processor time for a small program, and 4 bytes in the file for each such place. None at run time. Over 100 of Debian's archives were each linked whole, with and without symbols, beside libc and libstdc++:
+none was refused, and none had a byte more patched. A table in `.text` that spells such a function is now refused if a function that makes any call takes its address. A host booted with `vsyscall=emulate` is of no use.
+
+**Known issue:** Assembly or a smashed pointer can still get an answer that differs between processors, if it reads an undefined flag after a jump to an address that was worked out at run time, or into another function that itself jumps indirectly.
+So can assembly that calls through a pointer into bytes that it declares to be data, if they have a `jmp` or the pointer is a function's result. Declare code with a `.type` of `@function`, and set the flags after each label that a pointer leads to.

@@ -13,6 +13,7 @@
 #include "compiler/namesakes.h"
 #include "compiler/old_constructors.h"
 #include "compiler/response_files.h"
+#include "program/labels.h"
 #include "program/stamp.h"
 
 namespace tine {
@@ -31,6 +32,14 @@ Result<int> RunLld(const Arguments& arguments, std::optional<llvm::StringRef> pr
 bool AsksForMap(std::string_view argument) {
   if (argument.starts_with("--")) argument.remove_prefix(1);
   return argument.starts_with("-Map") || argument == "-M" || argument == "-print-map" || argument == "-cref";
+}
+
+Result<> WriteScriptForLabels(const std::filesystem::path& program, const std::filesystem::path& script) {
+  const auto file = llvm::MemoryBuffer::getFile(program.string());
+  if (!file) return Fail(ErrorKind::kUnavailable, "{}: {}", program.native(), file.getError().message());
+  const ElfFile elf = TRY(ElfFile::Parse(AsBytes(std::string_view((*file)->getBuffer()))));
+  if (!(std::ofstream(script) << ScriptForLabels(elf) << std::flush)) return FailWithErrno(script.native());
+  return {};
 }
 
 Result<int> Link(std::span<const char* const> arguments) {
@@ -55,10 +64,15 @@ Result<int> Link(std::span<const char* const> arguments) {
   std::ifstream trace(trace_file);
   for (std::string line; std::getline(trace, line);) namesakes.Note(line);
   const Arguments flags = namesakes.SparingFlags();
-  if (const int exit_code = TRY(link(flags, {"-Map=" + map_file.string()}))) return exit_code;
+  Arguments with_relocations = quietly;
+  with_relocations.insert(with_relocations.end(), {"--emit-relocs", "--strip-debug"});
+  if (const int exit_code = TRY(link(flags, with_relocations, trace_file))) return exit_code;
+  const std::string labels = scratch.path() / "labels.ld";
+  TRY(WriteScriptForLabels(scratch.path() / "trial", labels));
+  if (const int exit_code = TRY(link(flags, {labels, "-Map=" + map_file.string()}))) return exit_code;
   // lld writes only the last map that it is asked for.
   if (std::ranges::any_of(given, AsksForMap)) {
-    if (const int exit_code = TRY(link(flags, {}))) return exit_code;
+    if (const int exit_code = TRY(link(flags, {labels}))) return exit_code;
   }
   // It has every symbol's name spelt out, and so is no small file.
   const auto text = llvm::MemoryBuffer::getFile(map_file.string());

@@ -1,4 +1,4 @@
-tine_library(program SOURCES code_map.cc dwarf_file.cc elf_file.cc flag_flow.cc instruction.cc processor.cc program.cc scan.cc source_lines.cc
+tine_library(program SOURCES called_data.cc code_map.cc dwarf_file.cc elf_file.cc flag_flow.cc instruction.cc labels.cc processor.cc program.cc scan.cc source_lines.cc
              stamp.cc symbols.cc LINKS tine_memory Zydis dw elf supc++)
 
 add_subdirectory(testing)

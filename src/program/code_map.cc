@@ -65,6 +65,7 @@ Result<CodeMap> CodeMap::Of(ByteView code, const CodeClues& clues, const std::st
     return Fail(ErrorKind::kBadInput,
                 "the program's code is too tangled with data to be scanned; move its tables to .rodata");
   }
+  map.NoteLabels(clues.labels);
   map.NoteWhatMayBeRead();
   return map;
 }
@@ -239,13 +240,24 @@ CodeMap::Sample CodeMap::SampleFrom(std::size_t at) const {
   return sample;
 }
 
+void CodeMap::NoteLabels(std::vector<abi::Address> labels) {
+  std::ranges::sort(labels);
+  std::size_t at = 0;
+  for (const abi::Address label : labels) {
+    if (label - base_ >= code_.size() || label - base_ < at) continue;
+    at = label - base_;
+    while (at < code_.size() && code_[at] != kBreakpoint && PaddingAt(at) > 0) at += PaddingAt(at);
+    facts_[at] |= kLinked;
+  }
+}
+
 void CodeMap::NoteWhatMayBeRead() {
   for (std::size_t at = 0; at < code_.size(); ++at) {
     if ((facts_[at] & (kNamed | kPointedAt | kData)) == 0) continue;
     const std::size_t stretch = StretchAt(at);
     stretches_[stretch].may_be_read = true;
     stretches_[stretch].has_label |=
-        at != bounds_[stretch] && (facts_[at] & (kLabel | kData)) != 0 && (facts_[at] & kCode) != 0;
+        at != bounds_[stretch] && (facts_[at] & (kLabel | kLinked | kData)) != 0 && (facts_[at] & kCode) != 0;
   }
   for (Stretch& stretch : stretches_) stretch.may_be_read |= stretch.calls_within;
 }
@@ -311,7 +323,7 @@ void CodeMap::AddCases(std::size_t stretch, abi::Address table, std::vector<std:
        at += sizeof pointer) {
     std::memcpy(&pointer, &bytes[at], sizeof pointer);
     if (!code.Contains(pointer - base_) || ++stretches_[stretch].cases_read > kCasesPerByte * code.size()) return;
-    if (!IsCase(pointer - base_)) pending.push_back(pointer - base_);
+    if ((facts_[pointer - base_] & kCase) == 0) pending.push_back(pointer - base_);
     facts_[pointer - base_] |= kCase;
   }
 }

@@ -26,6 +26,7 @@ struct CodeClues {
   std::vector<abi::Address> vouched;  // Those of them that the unwinder's tables or the descriptor name too.
   std::vector<abi::Range> variables;
   std::vector<Data> data;  // Each word may be a pointer.
+  std::vector<abi::Address> labels;  // See labels.h.
 };
 
 class CodeMap {
@@ -38,8 +39,10 @@ class CodeMap {
   // For work on the stretches between them.
   std::size_t most_threads() const;
   bool StartsInstruction(std::size_t at) const { return (facts_[at] & kStart) != 0; }
-  // Whether the table of an indirect jump leads there.
-  bool IsCase(std::size_t at) const { return (facts_[at] & kCase) != 0; }
+  // Whether the table of an indirect jump leads there, or the linker says that the program has its address.
+  bool HasAddressTaken(std::size_t at) const { return (facts_[at] & (kCase | kLinked)) != 0; }
+  // Whether the program surely has that address, and no instruction was found there.
+  bool IsLabelOfData(std::size_t at) const { return (facts_[at] & (kLabel | kLinked)) != 0 && (facts_[at] & kCode) == 0; }
   Instruction InstructionAt(std::size_t at) const;
   // The bytes of the instruction there, and of all that overlap it, directly or not.
   abi::Range TangleAround(std::size_t at) const;
@@ -72,6 +75,7 @@ class CodeMap {
     kVouched = 1 << 12,
     kLabel = 1 << 13,  // Named by its distance, which no number does by chance.
     kSure = 1 << 14,   // See FindSure.
+    kLinked = 1 << 15,  // One of CodeClues::labels, or past the padding at one.
     kCode = kStart | kInside,
   };
 
@@ -111,6 +115,7 @@ class CodeMap {
   std::size_t StretchAt(std::size_t at) const;
   bool IsRunning() const { return work_left_ > 0 && !stop_.stop_requested(); }
 
+  void NoteLabels(std::vector<abi::Address> labels);
   void NoteWhatMayBeRead();
   void FollowFunctions(const CodeClues& clues);
   void FollowWithin(std::size_t stretch, std::size_t from, bool is_guess, Findings& findings);

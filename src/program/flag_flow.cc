@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/sort/spreadsort/integer_sort.hpp>
+#include <ranges>
 
 namespace tine {
 namespace {
@@ -11,14 +12,15 @@ using Flow = Instruction::Flow;
 
 // An x87 comparison is read within a few instructions. This bounds the work on a hostile file.
 constexpr std::size_t kMostInstructionsBeforeStatus = 32;
+constexpr std::size_t kMostInstructionsBeforeReturn = 16;  // Likewise, a forged address is soon used.
 
 }  // namespace
 
-FlagFlow::FlagFlow(std::span<const std::size_t> bounds) : sites_(bounds.back()), bytes_back_(bounds.back()) {
+FlagFlow::FlagFlow(ByteView code, std::span<const std::size_t> bounds) : code_(code), sites_(bounds.back()), bytes_back_(bounds.back()) {
   for (std::size_t i = 1; i < bounds.size(); ++i) functions_.push_back({.begin = bounds[i - 1], .end = bounds[i]});
 }
 
-void FlagFlow::Add(std::size_t function, std::size_t at, const Instruction& instruction, bool is_case) {
+void FlagFlow::Add(std::size_t function, std::size_t at, const Instruction& instruction, bool has_address_taken) {
   Function& owner = functions_[function];
   sites_[at] = {.live = instruction.flags_read,
                 .replaced = instruction.flags_replaced,
@@ -28,9 +30,9 @@ void FlagFlow::Add(std::size_t function, std::size_t at, const Instruction& inst
                 .length = instruction.length,
                 .starts_function = at == owner.begin,
                 .is_padding = instruction.is_padding,
-                .has_address_taken = is_case};
+                .has_address_taken = has_address_taken};
   if (instruction.flags_read != 0 || instruction.conditions == Conditions::kRead) owner.readers.push_back(at);
-  if (instruction.flow == Flow::kReturn) owner.has_return = true;
+  if (instruction.flow == Flow::kReturn) owner.returns.push_back(at);
   if (instruction.flow == Flow::kIndirectJump) owner.indirect_jumps.push_back(at);
   if (!instruction.target_distance) return;
   const std::size_t target = at + instruction.length + *instruction.target_distance;
@@ -39,6 +41,15 @@ void FlagFlow::Add(std::size_t function, std::size_t at, const Instruction& inst
 
 std::vector<std::size_t> FlagFlow::FindTraps(const std::stop_token& stop) && {
   LinkReferences();
+  std::vector<std::size_t> forged_returns;
+  for (Function& function : functions_) {
+    for (const std::size_t at : function.returns) {
+      if (stop.stop_requested()) return {};
+      if (!IsForged(at)) continue;
+      forged_returns.push_back(at);
+      function.forges_return = true;
+    }
+  }
   for (const Function& function : functions_) {
     for (const std::size_t at : function.readers) {
       if (stop.stop_requested()) return {};
@@ -51,6 +62,7 @@ std::vector<std::size_t> FlagFlow::FindTraps(const std::stop_token& stop) && {
     pending_.pop_back();
     FollowBack(at);
   }
+  FollowBackFromForgedReturns(forged_returns, stop);
   return std::move(traps_);
 }
 
@@ -115,7 +127,39 @@ std::span<const FlagFlow::Reference> FlagFlow::JumpsTo(std::size_t at) const {
 bool FlagFlow::MayReturn(std::size_t call) {
   const std::vector<Reference>& references = FunctionAt(call).references;
   const auto direct = std::ranges::lower_bound(references, call, {}, &Reference::from);
-  return direct == references.end() || direct->from != call || FunctionAt(direct->to).has_return;
+  return direct == references.end() || direct->from != call || !FunctionAt(direct->to).returns.empty();
+}
+
+bool FlagFlow::IsForged(std::size_t return_at) const {
+  std::vector<std::size_t> reached = {return_at};
+  const auto reach = [&](std::size_t before) {
+    if (std::ranges::count(reached, before) == 0) reached.push_back(before);
+  };
+  for (std::size_t i = 0; i < std::min(reached.size(), kMostInstructionsBeforeReturn); ++i) {
+    const std::size_t here = reached[i];
+    const TopOfStack effect = i == 0 ? TopOfStack::kKept : EffectOnTopOfStack(code_.subspan(here));
+    if (effect == TopOfStack::kStored) return true;
+    if (effect == TopOfStack::kMoved) continue;
+    if (const auto previous = RunsInto(here)) reach(*previous);
+    for (const Reference& jump : JumpsTo(here) | std::views::take(kMostInstructionsBeforeReturn)) reach(jump.from);
+  }
+  return false;
+}
+
+// Such a return may lead anywhere, and so to a reader of any flag. But a thunk makes one with its caller's flags, which
+// nothing reads. So only what is plainly undefined traps.
+void FlagFlow::FollowBackFromForgedReturns(const std::vector<std::size_t>& returns, const std::stop_token& stop) {
+  for (const std::size_t at : returns) ReadAfter(at, (1 << kFlagCount) - 1);
+  while (!pending_.empty() && !stop.stop_requested()) {
+    const std::size_t at = pending_.back();
+    pending_.pop_back();
+    const FlagSet live = sites_[at].live;
+    if (sites_[at].starts_function) continue;
+    for (const Reference& jump : JumpsTo(at)) {
+      if (&FunctionAt(jump.from) == &FunctionAt(at)) ReadAfter(jump.from, live);
+    }
+    if (const auto previous = RunsInto(at); previous && sites_[*previous].flow != Flow::kCall) ReadAfter(*previous, live);
+  }
 }
 
 void FlagFlow::FollowBack(std::size_t at) {
@@ -134,7 +178,7 @@ void FlagFlow::FollowBack(std::size_t at) {
 // A compiler may keep flags across a `switch`, but never from one function to another.
 void FlagFlow::FollowBackFromUnknown(std::size_t at) {
   Function& function = FunctionAt(at);
-  if (function.indirect_jumps.empty() || at == function.begin) return traps_.push_back(at);
+  if (function.indirect_jumps.empty() || function.forges_return || at == function.begin) return traps_.push_back(at);
   const FlagSet fresh = sites_[at].live & ~function.read_after_indirect_jumps;
   if (fresh == 0) return;
   function.read_after_indirect_jumps |= fresh;

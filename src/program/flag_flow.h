@@ -27,20 +27,22 @@ class FlagFlow {
     std::vector<Reference> references;
     std::vector<std::size_t> readers;  // Of flags or of the x87's condition bits.
     std::vector<std::size_t> indirect_jumps;
-    bool has_return = false;
+    std::vector<std::size_t> returns;
+    bool forges_return = false;
     FlagSet read_after_indirect_jumps = 0;
   };
 
   // `bounds` rise from 0 to the size of the code.
-  explicit FlagFlow(std::span<const std::size_t> bounds);
+  FlagFlow(ByteView code, std::span<const std::size_t> bounds);
 
   // For every instruction, each function's in order. Threads may fill different functions at once.
-  // `is_case` if the table of an indirect jump leads there.
-  void Add(std::size_t function, std::size_t at, const Instruction& instruction, bool is_case);
+  // `has_address_taken` need not allow for `lea`.
+  void Add(std::size_t function, std::size_t at, const Instruction& instruction, bool has_address_taken);
 
   // Where the instructions are that must trap, if no flag whose value depends on the processor is to be read:
   //  - one that leaves a flag undefined that later code reads;
   //  - a call after which a flag is read, and a way into a function at which one is;
+  //  - one that leaves a flag undefined at a return whose address its own function has stored;
   //  - `fnstsw`, unless the x87's condition bits are defined on every path to it.
   // If it is stopped, some are missing.
   std::vector<std::size_t> FindTraps(const std::stop_token& stop) &&;
@@ -68,12 +70,15 @@ class FlagFlow {
   bool IsReachedIndirectly(std::size_t at) const;
   std::span<const Reference> JumpsTo(std::size_t at) const;
   bool MayReturn(std::size_t call);
+  bool IsForged(std::size_t return_at) const;
 
   void FollowBack(std::size_t at);
+  void FollowBackFromForgedReturns(const std::vector<std::size_t>& returns, const std::stop_token& stop);
   void FollowBackFromUnknown(std::size_t at);
   void ReadAfter(std::size_t at, FlagSet flags);
   bool ConditionsAreDefinedAt(std::size_t at) const;
 
+  ByteView code_;
   std::vector<Site> sites_;
   std::vector<std::uint8_t> bytes_back_;  // For each byte: to the instruction that runs into it, or 0.
   std::vector<Function> functions_;

@@ -84,6 +84,10 @@ bool IsMark(ByteView code);
 // How many words the instruction at the start of `code` pushes: -1 for a pop. Nothing if it has any other use for %rsp.
 std::optional<int> WordsPushed(ByteView code);
 
+// What the instruction at the start of `code` does with the word at which %rsp points afterwards. A push stores it.
+enum class TopOfStack : std::uint8_t { kKept, kStored, kMoved };
+TopOfStack EffectOnTopOfStack(ByteView code);
+
 // What an instruction can form an address from.
 struct AddressRegisters {
   std::array<std::uint64_t, 16> general;  // In the processor's order: rax, rcx, rdx, rbx, rsp, rbp, rsi, rdi, r8...

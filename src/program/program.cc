@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "memory/account.h"
+#include "program/labels.h"
 #include "program/scan.h"
 #include "program/stamp.h"
 
@@ -106,7 +107,7 @@ std::vector<abi::Range> IndexedFunctions(const ElfFile& elf) {
 }
 
 CodeClues CluesIn(const ElfFile& elf, const abi::Descriptor& descriptor) {
-  CodeClues clues{.functions = IndexedFunctions(elf)};
+  CodeClues clues{.functions = IndexedFunctions(elf), .labels = LabelsOf(elf)};
   for (const auto entry : {descriptor.start_root, descriptor.start_child, descriptor.on_syscall, descriptor.on_fault}) {
     clues.functions.push_back({entry, entry});
   }
@@ -117,6 +118,7 @@ CodeClues CluesIn(const ElfFile& elf, const abi::Descriptor& descriptor) {
   }
   for (const ElfFile::Section& section : elf.sections) {
     if ((section.header.sh_flags & SHF_ALLOC) == 0 || section.name.starts_with(".eh_frame")) continue;
+    if (section.name == kLabelsSection) continue;
     const std::size_t misaligned = -section.header.sh_addr % sizeof(abi::Address);
     if (misaligned >= section.bytes.size()) continue;
     clues.data.push_back({section.header.sh_addr + misaligned, section.bytes.subspan(misaligned)});

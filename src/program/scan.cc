@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/worker_pool.h"
+#include "program/called_data.h"
 #include "program/flag_flow.h"
 #include "program/instruction.h"
 
@@ -12,7 +13,7 @@ namespace {
 // In order.
 std::vector<std::size_t> FindTraps(ByteView code, const CodeMap& map, const std::stop_token& stop) {
   const std::span<const std::size_t> bounds = map.bounds();
-  FlagFlow flow(bounds);
+  FlagFlow flow(code, bounds);
   // The functions are independent, so it does not matter which thread takes which.
   std::vector<std::vector<std::size_t>> forbidden(bounds.size() - 1);
   ForEachInParallel(forbidden.size(), map.most_threads(), [&](std::size_t i) {
@@ -20,7 +21,7 @@ std::vector<std::size_t> FindTraps(ByteView code, const CodeMap& map, const std:
       if (!map.StartsInstruction(at)) continue;
       const Instruction instruction = Instruction::Decode(code.subspan(at, bounds[i + 1] - at));
       if (!instruction.runs_natively()) forbidden[i].push_back(at);
-      flow.Add(i, at, instruction, map.IsCase(at));
+      flow.Add(i, at, instruction, map.HasAddressTaken(at));
     }
   });
   std::vector<std::size_t> traps = std::move(flow).FindTraps(stop);
@@ -35,7 +36,14 @@ Result<> TryToPatch(ByteView original, MutableByteView code, const CodeClues& cl
                     std::optional<std::size_t>& false_start) {
   CodeMap map = TRY(CodeMap::Of(original, clues, stop));
   const std::vector<std::size_t> traps = FindTraps(original, map, stop);
+  const std::optional<CalledData> called = FindCalledData(original, clues, map, stop);
   if (stop.stop_requested()) return Fail(ErrorKind::kCancelled, "the scan of the program was stopped");
+  if (called) {
+    return Fail(ErrorKind::kBadInput,
+                "the bytes at {:#x} may be data, or a function with the instruction {}, which must not run as it is; "
+                "move data to .rodata; give each function a `.type` of @function and `.cfi_startproc`",
+                clues.base + called->at, called->unrepeatable.name());
+  }
   abi::Range bytes;
   bool may_be_data = false;
   bool is_filled = false;

@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <mutex>
 #include <vector>
 
@@ -64,6 +65,15 @@ class SandboxCount {
   std::size_t count_ = 0;
 };
 constinit SandboxCount sandbox_count;
+
+// A wild load from that page would succeed here, and fail the task on any other host. No process can unmap it.
+bool HostLetsVsyscallPageBeRead() {
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    if (line.starts_with("ffffffffff600000-ffffffffff601000 r")) return true;
+  }
+  return false;
+}
 
 // A copy whose number is none of those that the monitor's files are given.
 Result<Fd> AboveMonitorFiles(const Fd& fd) {
@@ -139,6 +149,12 @@ Result<MonitorProcess::Pipe> MonitorProcess::Pipe::Make() {
 }
 
 Result<std::unique_ptr<MonitorProcess>> MonitorProcess::Spawn(const Files& files, monitor::Control& control) {
+  static const bool is_unfit = HostLetsVsyscallPageBeRead();
+  if (is_unfit) {
+    return Fail(ErrorKind::kUnavailable,
+                "a task could read this host's vsyscall page, and so get an answer that other hosts do not give; "
+                "boot it without `vsyscall=emulate`");
+  }
   Pipe orders = TRY(Pipe::Make());
   Pipe reports = TRY(Pipe::Make());
   Pipe lifeline = TRY(Pipe::Make());
