@@ -21,6 +21,6 @@ Rewriting files of assembly as they are built has not been tried.
 `Children.ARecursionOfForksStopsAtTheSameJoinInAnyOrder`. `test_max_ticks_stops_a_loop_in_a_file_of_assembly` is expected to fail.
 
 **Cost:** A few comparisons in each small allocation, a `strlen` in each `strcpy`, and ten instructions in each turn of a loop in
-assembly. Rules version 10: a sound tree of forks under a cap can now fail, if it is bushy below 32 levels or has millions of tasks: see [NNC2](NNC2-sound-trees-failed-under-a-cap.md).
+assembly. Rules version 10: a sound tree of forks under a cap can now fail, if it is bushy below 32 levels or has millions of tasks: see [NNQ1](NNQ1-a-deep-sound-tree-fails-under-a-cap.md).
 
 **Known issue:** `max_ticks` does not stop a loop in a prebuilt library or a file of assembly. Give such jobs a `--timeout`.

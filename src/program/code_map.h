@@ -25,7 +25,7 @@ struct CodeClues {
   std::vector<abi::Range> functions;  // One whose size is not known is empty.
   std::vector<abi::Address> vouched;  // Those of them that the unwinder's tables or the descriptor name too.
   std::vector<abi::Range> variables;
-  std::vector<Data> data;  // Each word may be a pointer.
+  std::vector<Data> data;            // Each word may be a pointer.
   std::vector<abi::Address> labels;  // See labels.h.
 };
 
@@ -42,7 +42,9 @@ class CodeMap {
   // Whether the table of an indirect jump leads there, or the linker says that the program has its address.
   bool HasAddressTaken(std::size_t at) const { return (facts_[at] & (kCase | kLinked)) != 0; }
   // Whether the program surely has that address, and no instruction was found there.
-  bool IsLabelOfData(std::size_t at) const { return (facts_[at] & (kLabel | kLinked)) != 0 && (facts_[at] & kCode) == 0; }
+  bool IsLabelOfData(std::size_t at) const {
+    return (facts_[at] & (kLabel | kLinked)) != 0 && (facts_[at] & kCode) == 0;
+  }
   Instruction InstructionAt(std::size_t at) const;
   // The bytes of the instruction there, and of all that overlap it, directly or not.
   abi::Range TangleAround(std::size_t at) const;
@@ -73,8 +75,8 @@ class CodeMap {
     kEntered = 1 << 10,   // Another stretch branches here, or it reads convincingly as code.
     kExpected = 1 << 11,  // It begins a gap that was taken for code because of where it lies.
     kVouched = 1 << 12,
-    kLabel = 1 << 13,  // Named by its distance, which no number does by chance.
-    kSure = 1 << 14,   // See FindSure.
+    kLabel = 1 << 13,   // Named by its distance, which no number does by chance.
+    kSure = 1 << 14,    // See FindSure.
     kLinked = 1 << 15,  // One of CodeClues::labels, or past the padding at one.
     kCode = kStart | kInside,
   };

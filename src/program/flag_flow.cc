@@ -16,7 +16,8 @@ constexpr std::size_t kMostInstructionsBeforeReturn = 16;  // Likewise, a forged
 
 }  // namespace
 
-FlagFlow::FlagFlow(ByteView code, std::span<const std::size_t> bounds) : code_(code), sites_(bounds.back()), bytes_back_(bounds.back()) {
+FlagFlow::FlagFlow(ByteView code, std::span<const std::size_t> bounds)
+    : code_(code), sites_(bounds.back()), bytes_back_(bounds.back()) {
   for (std::size_t i = 1; i < bounds.size(); ++i) functions_.push_back({.begin = bounds[i - 1], .end = bounds[i]});
 }
 
@@ -158,7 +159,8 @@ void FlagFlow::FollowBackFromForgedReturns(const std::vector<std::size_t>& retur
     for (const Reference& jump : JumpsTo(at)) {
       if (&FunctionAt(jump.from) == &FunctionAt(at)) ReadAfter(jump.from, live);
     }
-    if (const auto previous = RunsInto(at); previous && sites_[*previous].flow != Flow::kCall) ReadAfter(*previous, live);
+    if (const auto previous = RunsInto(at); previous && sites_[*previous].flow != Flow::kCall)
+      ReadAfter(*previous, live);
   }
 }
 

@@ -275,14 +275,16 @@ TopOfStack EffectOnTopOfStack(ByteView code) {
   static const ZydisDecoder decoder = MakeDecoder();
   ZydisDecodedInstruction decoded;
   ZydisDecodedOperand operands[ZYDIS_MAX_OPERAND_COUNT];
-  if (ZYAN_FAILED(ZydisDecoderDecodeFull(&decoder, code.data(), code.size(), &decoded, operands))) return TopOfStack::kMoved;
+  if (ZYAN_FAILED(ZydisDecoderDecodeFull(&decoder, code.data(), code.size(), &decoded, operands)))
+    return TopOfStack::kMoved;
   if (decoded.mnemonic == ZYDIS_MNEMONIC_PUSH) return TopOfStack::kStored;
   // A locked `or` of zero is a fence, and a mark is somewhere else.
   const bool stores_nothing = (decoded.attributes & (ZYDIS_ATTRIB_HAS_LOCK | ZYDIS_ATTRIB_HAS_SEGMENT_GS)) != 0;
   TopOfStack effect = TopOfStack::kKept;
   for (const ZydisDecodedOperand& operand : std::span(operands, decoded.operand_count)) {
     if ((operand.actions & ZYDIS_OPERAND_ACTION_MASK_WRITE) == 0) continue;
-    if (operand.type == ZYDIS_OPERAND_TYPE_REGISTER && operand.reg.value == ZYDIS_REGISTER_RSP) return TopOfStack::kMoved;
+    if (operand.type == ZYDIS_OPERAND_TYPE_REGISTER && operand.reg.value == ZYDIS_REGISTER_RSP)
+      return TopOfStack::kMoved;
     if (operand.type == ZYDIS_OPERAND_TYPE_MEMORY && operand.mem.base == ZYDIS_REGISTER_RSP &&
         operand.mem.index == ZYDIS_REGISTER_NONE && operand.mem.disp.value == 0 && !stores_nothing) {
       effect = TopOfStack::kStored;

@@ -13,8 +13,10 @@ bool NestedForks::HaveRoomFor(std::span<const std::shared_ptr<const TaskResult>>
 }
 
 std::string NestedForks::Describe() const {
-  return fmt::format("passed max_ticks ({}): so many of its descendants forked that a recursion of forks may never end",
-                     max_ticks_);
+  return fmt::format(
+      "passed max_ticks ({}): so many of its descendants forked that a recursion of forks may never end; "
+      "if it does end, raise max_ticks",
+      max_ticks_);
 }
 
 std::uint64_t NestedForks::CountIn(const TaskResult& child) const {
