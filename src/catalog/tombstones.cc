@@ -31,12 +31,9 @@ std::optional<RunEntry> Tombstones::PutBack(const RunEntry& tombstone, const Run
   return next;
 }
 
-Result<> Tombstones::Save(const RunEntry& tombstone, Durability durability) {
+Result<> Tombstones::Save(const RunEntry& tombstone) {
   CHECK(tombstone.stage == RunStage::kRemoved);
-  const std::filesystem::path file = folder_ / ToString(tombstone.id);
-  const Bytes sealed = Encode(Sealed{EncodeEntry(tombstone)});
-  return durability == Durability::kSynced ? WriteSyncedFile(file, AsText(sealed))
-                                           : WriteSmallFile(file, AsText(sealed));
+  return WriteSyncedFile(folder_ / ToString(tombstone.id), AsText(Encode(Sealed{EncodeEntry(tombstone)})));
 }
 
 Result<std::map<RunId, RunEntry>> Tombstones::Load() const {

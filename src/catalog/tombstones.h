@@ -2,14 +2,13 @@
 // tombstone, and put that back.
 //
 // A lead that was replaced may have left its own result on some node, as a proposal. That would be adopted: a second
-// answer. So the tombstone of a run that had several leads is *needed*: every holder keeps it, and syncs it first.
+// answer. So the tombstone of a run that had several leads is *needed*: no holder lets go without it.
 #pragma once
 
 #include <filesystem>
 #include <map>
 
 #include "catalog/run_entry.h"
-#include "vault/durability.h"
 
 namespace tine {
 
@@ -24,7 +23,8 @@ class Tombstones {
   // What to write in place of etcd's `entry`, in a new era.
   static std::optional<RunEntry> PutBack(const RunEntry& tombstone, const RunEntry& entry, bool is_in_doubt);
 
-  Result<> Save(const RunEntry& tombstone, Durability durability);
+  // Synced, so that no power cut takes both it and the copy.
+  Result<> Save(const RunEntry& tombstone);
   // Without those that are damaged, which are as lost as on an emptied disk.
   Result<std::map<RunId, RunEntry>> Load() const;
 

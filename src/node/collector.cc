@@ -66,10 +66,10 @@ Result<> KeepTombstone(const Catalog& catalog, const RunEntry& held, const Store
     // A run that never began has no results, and then any holder will do.
     const bool is_ours =
         held.results() == nullptr || std::ranges::count(held.results()->holders, self, &Member::node) > 0;
-    if (is_ours && !held.spec.excerpt) std::ignore = catalog.tombstones.Save(current.entry, Durability::kUnsynced);
+    if (is_ours && !held.spec.excerpt) std::ignore = catalog.tombstones.Save(current.entry);
     return {};
   }
-  const Result<> saved = catalog.tombstones.Save(current.entry, Durability::kSynced);
+  const Result<> saved = catalog.tombstones.Save(current.entry);
   if (saved) return {};
   return Fail(ErrorKind::kUnavailable, "its copy stays until there is room for its tombstone: {}",
               saved.error().message);

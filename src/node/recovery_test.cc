@@ -671,6 +671,46 @@ TEST(Recovery, AReplacedLeadsResultDoesNotOutliveAPurgeThatEtcdForgets) {
   });
 }
 
+// etcd goes back under its own id, and no copy is left to show it. The run was under way then, or had just ended.
+void CheckStaysPurged(bool was_under_way, bool loses_power) {
+  CheckScenario(4, 3, [&](SimulatedCluster& cluster, Scenario& scenario) {
+    const NodeId etcd = cluster.etcd_host();
+    const NodeId old = cluster.AnyNode();
+    ModelClient client(cluster, schedule::testing::FlatProgram(4, 2000));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    scenario.Await("it is led", [&] { return scenario.EntryOf(client).epoch > Epoch{}; });
+    if (!was_under_way) scenario.Finish("it is acknowledged", [&] { client.Wait(); });
+    for (const NodeId host : {etcd, old}) cluster.disk(host).TakeCopy();
+    scenario.Finish("it is purged", [&] { client.Wait(), client.Stop(/*remove=*/true), client.Purge(); });
+    cluster.RunFor(5s);
+    for (const NodeId node : cluster.config().AllNodes()) {
+      cluster.Crash(node, 5s);
+      if (loses_power) cluster.disk(node).LoseUnsyncedWrites();
+    }
+    cluster.etcd().Kill(etcd);
+    cluster.disk(etcd).RollBack();
+    if (was_under_way) cluster.disk(old).RollBack();
+    cluster.etcd().Start(etcd);
+    scenario.Await("etcd answers", [&] { return cluster.etcd().Commit(etcd, etcd, {}).has_value(); });
+    // A node that enrols writes this key, proof or no proof. Then nothing that the others remember is later.
+    for (const etcd::Entry& entry : cluster.etcd().Contents()) {
+      for (int writes = 0; entry.key == "/tine/last-write" && writes < 200; ++writes) {
+        std::ignore = cluster.etcd().Commit(etcd, etcd, {.then = {etcd::Put{entry.key, entry.value}}});
+      }
+    }
+    cluster.threads().Start(cluster.client_host(), [&] { client.KeepAsking(1s); });
+    cluster.RunFor(1min);
+    if (scenario.EntryOf(client).stage != RunStage::kRemoved) cluster.Breach("it has not stayed purged");
+    scenario.SaveRun();
+  });
+}
+
+TEST(Recovery, ATombstoneAloneShowsThatEtcdHasGoneBack) {
+  for (const bool was_under_way : {true, false}) CheckStaysPurged(was_under_way, /*loses_power=*/false);
+}
+
+TEST(Recovery, ATombstoneOutlastsAPowerCut) { CheckStaysPurged(/*was_under_way=*/true, /*loses_power=*/true); }
+
 TEST(Recovery, ACopyOfAPurgedRunGoesOnlyOnceItsTombstoneIsSaved) {
   CheckScenario(2, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient client(cluster, schedule::testing::FlatProgram(4, 2000));

@@ -46,6 +46,12 @@ bool IsAheadOf(const RunEntry& held, const RunEntry& entry) {
   return held.version > entry.version + (could_be_next ? 1 : 0);
 }
 
+// One that is missing or damaged has no version, and one that was imported since has a later restore time.
+bool IsFromBeforePurge(const RunEntry& entry, const RunEntry& tombstone) {
+  return entry.version > 0 && entry.version < tombstone.version && entry.stage != RunStage::kRemoved &&
+         entry.restore_time <= tombstone.restore_time;
+}
+
 // The other holders may never have had the files, and a run that etcd has recorded is never computed again. So they get
 // them now, if there is time. None of their copies counts.
 RunEntry CopyProposal(const Catalog& catalog, RunEntry proposed, Deadline give_up) {
@@ -211,19 +217,23 @@ Result<> Witness::CompareVaultWithEtcd() {
   const ClusterConfig cluster = configs_.config();
   const bool is_lone_member = (cluster.site_etcd ? cluster.site_etcd->Urls().size() : cluster.etcd.size()) == 1;
   std::size_t searches_left = is_lone_member ? kMostSearchesForStrays : 0;
+  const auto search_for_strays = [&](StoredEntry& read) -> Result<> {
+    if (searches_left == 0) return {};
+    --searches_left;
+    if (TRY(unproved_table_.Correct(read.entry.id))) {
+      spdlog::error("run {}: its key in etcd is damaged; put it right", ToString(read.entry.id));
+    }
+    read = TRY(unproved_table_.Read(read.entry.id));
+    return {};
+  };
   TRY(unproved_table_.ReadEach(TRY(catalog_.holdings.List()), [&](StoredEntry read) -> Result<bool> {
     // Another thread has opened an era meanwhile, so the leads are at work again, and make their own writes.
     if (store_.Check()) return false;
     const Result<Holdings::Held> held = catalog_.holdings.Find(read.entry.id);
     if (!held && held.error().kind == ErrorKind::kUnavailable) return std::unexpected(held.error());
     if (!held) return true;
-    if (searches_left > 0 && held->entry.stage == RunStage::kSettled && held->entry.version > read.entry.version) {
-      --searches_left;
-      if (TRY(unproved_table_.Correct(read.entry.id))) {
-        spdlog::error("run {}: its key in etcd is damaged; put it right", ToString(read.entry.id));
-      }
-      read = TRY(unproved_table_.Read(read.entry.id));
-    }
+    if (held->entry.stage == RunStage::kSettled && held->entry.version > read.entry.version)
+      TRY(search_for_strays(read));
     if (held->entry.era() == era && IsNextWrite(catalog_.peers.self(), held->entry, read)) {
       // Nobody can tell whether etcd has forgotten this write or never had it, and either way it may be made now.
       if (!copy_until) copy_until = After(kTimeToCopyProposals);
@@ -233,6 +243,21 @@ Result<> Witness::CompareVaultWithEtcd() {
     // It is read again, since it may have been settled only just now.
     if (!is_missed(held->entry, read) || !is_missed(held->entry, TRY(unproved_table_.Read(read.entry.id)))) return true;
     spdlog::warn("run {}: its result is kept here, but etcd has forgotten that", ToString(read.entry.id));
+    eras_.End(era);
+    return false;
+  }));
+  // Read after the vault, since a copy gives way to its tombstone. Those of earlier eras are the census's to put back.
+  const std::map<RunId, RunEntry> tombstones = TRY(catalog_.tombstones.Load());
+  std::vector<RunId> purged;
+  for (const auto& [run, tombstone] : tombstones) {
+    if (tombstone.era() == era) purged.push_back(run);
+  }
+  TRY(unproved_table_.ReadEach(purged, [&](StoredEntry read) -> Result<bool> {
+    if (store_.Check()) return false;
+    const RunEntry& tombstone = tombstones.at(read.entry.id);
+    if (IsFromBeforePurge(read.entry, tombstone)) TRY(search_for_strays(read));
+    if (!IsFromBeforePurge(read.entry, tombstone)) return true;
+    spdlog::warn("run {}: it has been purged, but etcd has forgotten that", ToString(read.entry.id));
     eras_.End(era);
     return false;
   }));

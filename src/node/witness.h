@@ -15,7 +15,8 @@ Result<> CheckIsLatest(etcd::KeyValueStore& bare, const ClusterConfig& cluster);
 // Finds the proof that etcd/proved_store.h asks for, and helps other nodes to theirs. Either of these will do:
 //
 // - Another node has a proof, and no break since. That is so when only this one was away.
-// - Every witness has found in etcd every result that it keeps. An acknowledged run is on three, but two of those disks
+// - Every witness has found in etcd every result that it keeps, and no run whose tombstone it keeps. An acknowledged
+// run is on three, but two of those disks
 //   may be old without knowing it, and the third may know the result only as proposed. Every node is a witness of a
 //   site's etcd; for the cluster's own, see WitnessesOf.
 //
