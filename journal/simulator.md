@@ -141,7 +141,11 @@ A failed sync is Linux's: the pages that differed stay readable, a read past the
 The first sweep, of about 800 seeds, found [NT2](bugs/NT2-spare-copy-of-a-lost-run.md). The next, of about as many, had one failure: seed 5992, "it was written with too few copies". That was [NNB4](bugs/NNB4-holder-calls-a-run-unacknowledged.md).
 [sweeps.md](sweeps.md#after-the-fixes-for-04c87abs-bugs) has its trace, and the later sweeps.
 
-**What they do not show.** With L2's checks of the configuration taken out, no seed failed for that: it takes two old disks of three at the right moment. The administrator is a model, so H19's waits in the commands are
+**Why they missed [L2](bugs/L2-stale-node-vouched.md).** The budget allows no damage until every node knows that the cluster has three, and L2 needs one that does not. And a node that had saved no
+configuration started with the administrator's, which is up to date. `TINE_FAULTS=old-configuration` does without both, and catches the planted L2 in 17 seeds of 100. Neither mix draws it, so their seeds keep their course.
+Its first sweep found [NNT1](bugs/NNT1-a-purged-run-is-computed-again.md).
+
+**What they do not show.** The administrator is a model, so H19's waits in the commands are
 not run. No disk goes back to when its cluster had under three nodes, which is L10. Only a site's etcd is restored, and the model of its client sees every restart, so L5's proxy is left to `continuity_test.cc`.
 
 ## The sweeps

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Showed:** in the simulator, with the new fault `old-configuration` (seed 92, on e3333e2). A run was acknowledged and purged, and all its holders heard of that. etcd went back, under its own id, to when the run was under way,
+**Showed:** in the simulator, with a draft of the fault `old-configuration`, on e3333e2. A run was acknowledged and purged, and all its holders heard of that. etcd went back, under its own id, to when the run was under way,
 and so did a holder's disk. The run was computed again, and a client was told a second answer.
 
 **Cause:** two. A witness compared only its copies with etcd, and tombstones were put back only in a new era. So nothing showed the step back, once a write had hidden it from what the nodes remember of etcd.

@@ -41,6 +41,10 @@ TEST(WholeNodes, KeepThemUnderFurtherFaults) {
   ForEachSeed(40, [](std::uint64_t seed) { Check(seed, NodesForUnclean(seed), RunFurtherOrdeal); });
 }
 
+TEST(WholeNodes, KeepThemBesideAnOldConfiguration) {
+  ForEachSeed(10, [](std::uint64_t seed) { Check(seed, 4 + seed % 3, RunOldConfigurationOrdeal); });
+}
+
 TEST(WholeNodes, KeepThemForLargeJobs) {
   ForEachSeed(60, [](std::uint64_t seed) {
     const bool is_unclean = seed % 10 == 0;

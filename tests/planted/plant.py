@@ -15,7 +15,7 @@ from pathlib import Path
 FOLDER = Path(__file__).resolve().parent
 SIMULATOR = "build/src/node/node_test"
 CLEAN, UNCLEAN = "WholeNodes.KeepThePromisesUnderRandomFaults", "WholeNodes.KeepThemUnderUncleanFaults"
-FURTHER, FURTHER_FAULTS = "WholeNodes.KeepThemUnderFurtherFaults", {"failed-sync", "etcd-rewound", "interrupted-change", "growth"}
+FURTHER, FURTHER_FAULTS = "WholeNodes.KeepThemUnderFurtherFaults", {"failed-sync", "etcd-rewound", "interrupted-change", "growth", "old-configuration"}
 
 
 def run(command, copy, check=False, **environment):

@@ -117,11 +117,33 @@ void Administration::ChangeTheCluster(std::size_t leaving, std::size_t interrupt
   interruptions_ = interruptions;
   if (budget_.is_small()) cluster_.threads().Start(cluster_.client_host(), [this] { WatchGrowth(); });
   cluster_.threads().Sleep(dice_.Below(5000ms));
-  for (std::size_t id = cluster_.config().nodes.size(); id < cluster_.node_count(); ++id) {
+  for (std::size_t id = first_spare_; id < cluster_.node_count(); ++id) {
     Give([&] { administrator_.Add(NodeId(id)); });
   }
   if (leaving > 0) Drain(leaving);
   is_changing_ = false;
+}
+
+void Administration::GrowBehindANodesBack() {
+  constexpr std::size_t kNodes = kCopies + 1;
+  const auto knows = [&](NodeId node) {
+    const SimulatedProcess* process = cluster_.process(node);
+    return process != nullptr && process->ready() && process->cluster().nodes.size() == kNodes;
+  };
+  const auto is_done = std::make_shared<bool>();
+  injector_.ReturnOldToOneThatMissedGrowth([&] {
+    cluster_.threads().Start(cluster_.client_host(), [=, this] {
+      while (cluster_.config().nodes.size() < kNodes) {
+        administrator_.InterruptAt(cluster_.now() + dice_.Below(dice_.OneIn(4) ? 4000ms : 500ms));
+        administrator_.Add();
+      }
+      administrator_.InterruptAt(Time::max());
+      *is_done = true;
+    });
+    return cluster_.RunUntil(
+        [&] { return *is_done && std::ranges::count_if(cluster_.config().AllNodes(), knows) == kCopies; }, 20s);
+  });
+  if (!cluster_.RunUntil([&] { return *is_done; }, 5min)) cluster_.Breach("a node was never added: " + obstacle());
 }
 
 void Administration::Give(const std::function<void()>& command) {

@@ -17,6 +17,8 @@ class Administration {
   // Adds the spares, and drains `leaving` nodes. Up to `interruptions` commands are killed, and given again. For a
   // thread of the client host.
   void ChangeTheCluster(std::size_t leaving, std::size_t interruptions);
+  // Before that: see Fault::kOldConfiguration. Its commands are all killed. Not from a thread.
+  void GrowBehindANodesBack();
 
   bool is_changing() const { return is_changing_; }
   const std::string& obstacle() const { return administrator_.obstacle(); }
@@ -41,6 +43,7 @@ class Administration {
   FaultBudget& budget_;
   FaultInjector& injector_;
   ModelAdministrator administrator_{cluster_, budget_.broken()};
+  const std::size_t first_spare_ = cluster_.config().nodes.size();
   std::set<NodeId> stopped_;
   std::size_t interruptions_ = 0;
   bool is_changing_ = false;

@@ -157,6 +157,33 @@ void FaultInjector::KeepANodeFromAChange() {
   cluster_.At(dice_.Below(absence), [=, this] { LoseDisk(old, dice_.Below(2000ms), &Disk::RollBack); });
 }
 
+void FaultInjector::ReturnOldToOneThatMissedGrowth(const std::function<bool()>& grow) {
+  const NodeId absent{1};
+  cluster_.RunFor(dice_.Below(5000ms));
+  // A node that has saved no configuration would start with the administrator's.
+  Disk::WriteOut({{kClusterFile, cluster_.config().ToToml()}}, cluster_.disk(absent).folder());
+  const Time returns_at = cluster_.now() + 40s;
+  has_kept_away_ = true;
+  Crash(absent, returns_at - cluster_.now());
+  if (!grow()) return;
+  const RunId run = start_job_();
+  if (dice_.OneIn(2)) cluster_.RunUntil([&] { return cluster_.entries().contains(run); }, 10s);
+  for (const NodeId node : cluster_.config().AllNodes()) cluster_.disk(node).TakeCopy();
+  cluster_.OnGrown();
+  budget_.OnGrown();
+  cluster_.RunFor(returns_at - cluster_.now() - 100ms);
+  spdlog::info("{} returns with an old configuration", ToString(absent));
+  const NodeId also_old = dice_.OneIn(2) ? cluster_.AnyNode() : NodeId{0};
+  for (const NodeId node : cluster_.config().AllNodes()) {
+    if (node == absent) continue;
+    if (node == NodeId{0} || node == also_old) {
+      LoseDisk(node, dice_.Below(1000ms), &Disk::RollBack);
+    } else {
+      Crash(node, 10s + dice_.Below(40s));
+    }
+  }
+}
+
 void FaultInjector::Inject(Fault fault) {
   spdlog::info("fault: {}", NameOf(fault));
   switch (fault) {
@@ -192,6 +219,7 @@ void FaultInjector::Inject(Fault fault) {
       return FailASync();
     case Fault::kInterruptedChange:
     case Fault::kGrowth:
+    case Fault::kOldConfiguration:
     case Fault::kChanges:
     case Fault::kBin:
     case Fault::kCatastrophe:

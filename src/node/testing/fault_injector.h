@@ -22,6 +22,9 @@ class FaultInjector {
   void RestartALead();
   // For a change of the cluster that is about to be interrupted: one node misses it, and another may forget it.
   void KeepANodeFromAChange();
+  // The second of two nodes is down while the cluster grows and a job ends. Then only it and old disks are up. `grow`
+  // returns whether the others have all taken up the change, which it has 20 s for. Not from a thread.
+  void ReturnOldToOneThatMissedGrowth(const std::function<bool()>& grow);
 
   // When all that is not for good will have ended.
   Time calm_at() const { return calm_at_; }

@@ -11,9 +11,10 @@ namespace tine::simulation {
 namespace {
 
 constexpr auto kNames = std::to_array<std::string_view>(
-    {"rot", "vanish", "etcd-flip", "old-minority", "slow-disk", "hung-disk", "failing-disk", "closed-port",
-     "partial-cut", "split", "never-returns", "changes", "bin", "etcd-restored", "catastrophe", "failed-sync",
-     "etcd-rewound", "interrupted-change", "growth"});
+    {"rot",          "vanish",           "etcd-flip",   "old-minority", "slow-disk",     "hung-disk",
+     "failing-disk", "closed-port",      "partial-cut", "split",        "never-returns", "changes",
+     "bin",          "etcd-restored",    "catastrophe", "failed-sync",  "etcd-rewound",  "interrupted-change",
+     "growth",       "old-configuration"});
 static_assert(kNames.size() == std::to_underlying(Fault::kLast) + 1);
 
 std::set<Fault> UnlessNamed(std::set<Fault> drawn) {
@@ -42,9 +43,10 @@ std::set<Fault> ChooseFaults(Dice& dice) {
 
 std::set<Fault> ChooseFurtherFaults(Dice& dice) {
   constexpr std::uint64_t kFirst = std::to_underlying(Fault::kFailedSync);
+  constexpr std::uint64_t kEnd = std::to_underlying(Fault::kOldConfiguration);
   std::set<Fault> faults;
   for (std::uint64_t draws = 1 + dice.Below(2); draws > 0; --draws) {
-    faults.insert(static_cast<Fault>(kFirst + dice.Below(kNames.size() - kFirst)));
+    faults.insert(static_cast<Fault>(kFirst + dice.Below(kEnd - kFirst)));
   }
   for (std::uint64_t draws = dice.Below(3); draws > 0; --draws) {
     faults.insert(static_cast<Fault>(dice.Below(std::to_underlying(Fault::kCatastrophe))));

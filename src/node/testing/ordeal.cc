@@ -34,7 +34,9 @@ class Ordeal {
     // The first start needs every member.
     if (!cluster_.has_site_etcd()) Demand([&] { return AllMembersVote(); }, [] { return "etcd was never founded"; });
     if (!faults_.empty()) administration_.StandBy(/*is_hasty=*/faults_.contains(Fault::kOldMinority) && dice_.OneIn(2));
-    if (!faults_.empty() && !dice_.OneIn(3)) {
+    if (faults_.contains(Fault::kOldConfiguration)) {
+      administration_.GrowBehindANodesBack();
+    } else if (!faults_.empty() && !dice_.OneIn(3)) {
       AddClient(SmallProgram());
       AwaitClients();
     }
@@ -273,14 +275,21 @@ class Ordeal {
 
 void RunWith(SimulatedCluster& cluster, std::set<Fault> faults) {
   Dice& dice = cluster.dice();
-  if (faults.contains(Fault::kInterruptedChange) || faults.contains(Fault::kGrowth)) faults.insert(Fault::kChanges);
+  for (const Fault fault : {Fault::kInterruptedChange, Fault::kGrowth, Fault::kOldConfiguration}) {
+    if (faults.contains(fault)) faults.insert(Fault::kChanges);
+  }
+  if (cluster.node_count() <= kCopies) faults.erase(Fault::kOldConfiguration);  // No job could be acknowledged.
+  const bool begins_with_two = faults.contains(Fault::kOldConfiguration);
   if (faults.contains(Fault::kCatastrophe)) return RunCatastrophe(cluster);
-  const bool needs_members = faults.contains(Fault::kEtcdFlip) || faults.contains(Fault::kOldMinority);
+  const bool needs_members =
+      faults.contains(Fault::kEtcdFlip) || faults.contains(Fault::kOldMinority) || begins_with_two;
   const bool needs_site = faults.contains(Fault::kEtcdRestored) || faults.contains(Fault::kEtcdRewound);
   if (needs_members || (!needs_site && !dice.OneIn(3))) cluster.RunEtcdOnNodes();
   std::optional<std::size_t> leaving;
   if (faults.contains(Fault::kChanges)) {
-    if (faults.contains(Fault::kGrowth)) {
+    if (begins_with_two) {
+      cluster.KeepSpares(cluster.node_count() - 2);
+    } else if (faults.contains(Fault::kGrowth)) {
       cluster.KeepSpares(cluster.node_count() - 1 - dice.Below(std::min(4U, cluster.node_count() - 1)));
     } else if (cluster.node_count() > kCopies && dice.OneIn(2)) {
       cluster.KeepSpares(1);
@@ -297,5 +306,7 @@ void RunOrdeal(SimulatedCluster& cluster) { Ordeal(cluster, {}, std::nullopt).Ru
 void RunUncleanOrdeal(SimulatedCluster& cluster) { RunWith(cluster, ChooseFaults(cluster.dice())); }
 
 void RunFurtherOrdeal(SimulatedCluster& cluster) { RunWith(cluster, ChooseFurtherFaults(cluster.dice())); }
+
+void RunOldConfigurationOrdeal(SimulatedCluster& cluster) { RunWith(cluster, {Fault::kOldConfiguration}); }
 
 }  // namespace tine::simulation

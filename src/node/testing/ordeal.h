@@ -17,5 +17,7 @@ void RunOrdeal(SimulatedCluster& cluster);
 void RunUncleanOrdeal(SimulatedCluster& cluster);
 // Likewise, with the further kinds of Fault.
 void RunFurtherOrdeal(SimulatedCluster& cluster);
+// Likewise, with the one kind that neither of those draws.
+void RunOldConfigurationOrdeal(SimulatedCluster& cluster);
 
 }  // namespace tine::simulation
