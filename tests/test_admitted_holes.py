@@ -75,11 +75,6 @@ def test_a_disk_that_is_lost_while_a_seat_moves_leaves_a_quorum():
     subprocess.run([BUILD / "src/node/node_test", "--gtest_also_run_disabled_tests", "--gtest_filter=*WhileOneOfThreeSeatsMoves*"], check=True)
 
 
-@pytest.mark.xfail(reason="NF1: each of two members takes its own eviction for the first", strict=False)
-def test_two_evictions_at_one_moment_deny_no_run():
-    subprocess.run([BUILD / "src/node/node_test", "--gtest_also_run_disabled_tests", "--gtest_filter=*EachEvictedAnotherMember*"], check=True)
-
-
 @pytest.mark.xfail(reason="NX7: its holder gives the copying 5 s, and then writes it to etcd all the same", strict=False)
 def test_a_job_outlasts_the_only_disk_with_a_result_that_is_slow_to_copy():
     subprocess.run([BUILD / "src/node/node_test", "--gtest_also_run_disabled_tests", "--gtest_filter=*ProposalWhichIsSlowToCopy*"], check=True)

@@ -386,7 +386,6 @@ def test_a_weight_outlasts_a_restore_of_etcd(start_cluster, tmp_path):
         assert cluster.check("cluster", "weights") == before
 
 
-@pytest.mark.xfail(strict=False, reason="NNM2: a new seat is given the ports of a member that is only paused")
 def test_two_paused_members_on_one_host_can_both_lose_their_seats(start_cluster):
     cluster = start_cluster(7, *SMALL)
     sender(cluster)(signal.SIGSTOP, "n1", "n2")

@@ -95,7 +95,6 @@ def test_a_restore_of_several_members_behind_proxies_is_not_believed(start_clust
         assert_cannot_tell(cluster, [("ls",), ("wait", before.result["run"][:8])], naming="n0, n1, n2")
 
 
-@pytest.mark.xfail(reason="K29: the election after the restore ends in a term that the nodes have seen", strict=False)
 def test_a_restore_to_a_term_that_was_seen_is_not_believed(start_cluster, job, tmp_path):
     with contextlib.ExitStack() as running:
         site = SiteEtcd(tmp_path / "etcd", members=3)

@@ -10,4 +10,4 @@
 
 **Test:** `tests/test_stale_etcd.py::test_a_sites_etcd_that_is_restored_behind_a_proxy_is_not_believed`, which fails at 04c87ab; and `continuity_test.cc`.
 
-**Cost:** one more call after a transaction on a site's etcd, 20 a second at most. With one endpoint, or one that no member advertises, an election there needs every node to be heard again. What is left is [K29](K29-proofs-that-rest-on-time.md).
+**Cost:** one more call after a transaction on a site's etcd, 20 a second at most. With one endpoint, or one that no member advertises, an election there needs every node to be heard again. See also [K29](K29-proofs-that-rest-on-time.md).

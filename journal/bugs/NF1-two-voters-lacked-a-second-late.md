@@ -1,15 +1,17 @@
 # NF1: that two seats had no vote was saved a second late
 
-**Status:** partly fixed
+**Status:** fixed
 
 **Showed:** by reading, and then in the simulator. Two dead members were evicted. The third voter crashed just then, and the other two later got back their disks of that moment. An acknowledged run was denied.
 
 **Cause:** the flag of [NY7](NY7-five-seats-and-three-voters.md) was saved after the eviction.
 
-**Fix:** a member saves it when two seats are about to lack votes, and no eviction leaves five seats with three voters until three members have said that they have saved it. Two members that evict different seats at the very same moment can still get past that, and then the flag is up to a second late, as before.
+**Fix:** a member saves it when two seats are about to lack votes, and no eviction leaves five seats with three voters until three members have said that they have saved it.
 
-**Test:** `EtcdMembers.TwoOldDisksFromJustAsTwoMembersAreEvictedDenyNoRun` in `src/node`, which fails at cb8a028. `tests/test_admitted_holes.py::test_two_evictions_at_one_moment_deny_no_run` is expected to fail.
+At first, two members that evicted different seats at the same moment each counted four voters left. Now each first writes a *notice* to etcd, and reads the others in the same transaction (`src/etcd/eviction.h`).
+A voter that has had notice counts as gone, for those that evict and for those that save the flag. The three must have saved it after they could see the notices, which the revision in their charters shows. So no pause gets past it.
+A member that has lost its log removes its old self without notice. That is a lost disk, besides the two old ones.
 
-**Cost:** the second eviction comes up to a second later.
+**Test:** `EtcdMembers.TwoOldDisksFromJustAsTwoMembersAreEvictedDenyNoRun` in `src/node`, which fails at cb8a028, and `TwoOldDisksFromJustAsEachEvictedAnotherMemberDenyNoRun`, which fails at e3333e2.
 
-**Known issue:** While two of etcd's five members are being drained, and each is cut off from a different third one, both can lose their votes a second before that is saved. If two other members later get back their disks of that very second, and the third voter has been down since, later runs can be denied while their holders are down. Drain one member at a time.
+**Cost:** the second eviction comes up to three seconds later. One small key in etcd for each eviction, for good; and one more read each second, on members of a cluster that has been changed. A notice is never withdrawn. If its member comes back before it is evicted, it counts as a seat without a vote until it rejoins or loses its seat. With two such seats, a power cut aborts the jobs in flight.

@@ -6,7 +6,7 @@
 
 **Cause:** the command asks each member for its state, and then orders the best. It did so again every 300 ms, even to one that was already starting over. Such an order could come just after that member had given up its log.
 
-**Fix:** a member that is starting over is not ordered again. The next choice is made from fresh answers. From reading, an order from a second `recover` at the same moment could still come so. No run is lost by that; the weights are [K63](K63-undone-by-etcd.md).
+**Fix:** a member that is starting over is not ordered again. The next choice is made from fresh answers. For an order from a second `recover`, see [NNO2](NNO2-two-recovers-start-etcd-empty.md).
 
 **Test:** `tests/test_denials.py::test_recover_does_not_order_a_member_again_as_it_gives_up_its_broken_database`. It widens the race, and without the fix it fails in some of its runs.
 

@@ -6,7 +6,7 @@
 
 **Cause:** the fix for [NNG2](NNG2-three-voters-that-nobody-remembers.md) lets two be away once three members say that they know the earlier voters. `CensusTable::Update` carries an unfinished census's `seated` and `most_away` into the next era, but counts `informed` afresh. The members then speak of the second etcd, which had four voters, and are taken to speak of the first.
 
-**Fix:** an unfinished census with fewer than three informed passes on a `most_away` of one. Nobody has attacked this. A sibling is suspected, and was not staged: `Member::NoteAllegianceLocked` lets any member that has voted among four say that it knows, even one that was seated later.
+**Fix:** an unfinished census with fewer than three informed passes on a `most_away` of one. Its sibling is [NNO1](NNO1-new-members-vouch-for-the-old-voters.md).
 
 **Test:** `tests/test_three_voters.py::test_two_voters_deny_no_run_after_a_seat_has_moved_and_etcd_has_started_over_again`, which failed twice of twice without the fix.
 

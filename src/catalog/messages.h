@@ -447,7 +447,8 @@ struct WriteConfig {
 // to any node: see Witness::Overrule.
 struct RecoverEtcd {
   using Reply = NodeId;
-  TINE_FIELDS()
+  bool needs_log = false;  // The member was chosen while it had one.
+  TINE_FIELDS(needs_log)
 };
 
 // Only for the administrator, and to a node that runs a member of etcd. It fails if that could not start etcd over.

@@ -110,9 +110,8 @@ Result<std::optional<NodeId>> RecoverCluster(const ClusterFolder& folder) {
       if (!ordered) return std::nullopt;
       if (is_ready(*std::ranges::find(reports, best.node, &NodeReport::id))) return *ordered;
     } else if (best.state == etcd::Candidate::State::kStartingOver) {
-      // A second order could come just after it has given up a broken log. It would start empty, beside a sound one.
       ordered = best.node;
-    } else if (Result<NodeId> taken = Ask(client, best.node, RecoverEtcd()); taken || !ordered) {
+    } else if (Result<NodeId> taken = Ask(client, best.node, RecoverEtcd{best.has_log}); taken || !ordered) {
       ordered = std::move(taken);
     }
   }

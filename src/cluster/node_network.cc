@@ -202,8 +202,8 @@ bool NodeNetwork::HasQuorumIfSeated() const {
 
 Result<> NodeNetwork::CheckRoomInEtcd() { return client_->CheckRoom(); }
 
-Result<NodeId> NodeNetwork::RecoverEtcd() {
-  if (const std::shared_ptr<etcd::Member> own = member()) return own->Recover();
+Result<NodeId> NodeNetwork::RecoverEtcd(bool needs_log) {
+  if (const std::shared_ptr<etcd::Member> own = member()) return own->Recover(needs_log);
   return Fail(ErrorKind::kUnavailable, "{} runs no member of etcd", ToString(transport_->self()));
 }
 

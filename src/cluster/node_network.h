@@ -52,7 +52,7 @@ class NodeNetwork {
   etcd::Allegiance AllegianceOfMember() const;
   bool HasQuorumIfSeated() const;
   // See etcd::Member::Recover.
-  Result<NodeId> RecoverEtcd();
+  Result<NodeId> RecoverEtcd(bool needs_log);
   // See etcd::Client::CheckRoom.
   Result<> CheckRoomInEtcd();
   Result<etcd::Candidate> DescribeMember() const;

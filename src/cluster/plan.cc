@@ -29,6 +29,22 @@ Result<HostPort> TakeFreePort(HostPort address, std::set<HostPort>& taken) {
   return address;
 }
 
+// A node that is draining may be hung, with a member that still listens on ports which the cluster no longer lists.
+// Those are below the ports of some seat on its host, or just above them all.
+HostPort LowestPortForSeat(const ClusterConfig& cluster, NodeId node) {
+  HostPort lowest = cluster.address(node);
+  unsigned unseated = 0;
+  for (const NodeId other : cluster.NodesIn(NodeState::kDraining)) {
+    unseated += other != node && cluster.address(other).host == lowest.host && !cluster.EtcdPosition(other);
+  }
+  if (unseated == 0) return lowest;
+  for (const etcd::MemberAddress& member : cluster.etcd) {
+    if (member.peer.host == lowest.host) lowest.port = std::max({lowest.port, member.client.port, member.peer.port});
+  }
+  lowest.port = static_cast<std::uint16_t>(std::min<unsigned>(lowest.port + 1 + 2 * unseated, UINT16_MAX));
+  return lowest;
+}
+
 // For the first of `candidates` that is active and fit, has no seat, and whose host has the fewest.
 Result<etcd::MemberAddress> NewSeat(const ClusterConfig& cluster, std::vector<NodeId> candidates,
                                     const UnfitToSeat& unfit = {}) {
@@ -43,7 +59,7 @@ Result<etcd::MemberAddress> NewSeat(const ClusterConfig& cluster, std::vector<No
     return std::pair(unfit.slow.contains(candidate), seats_on_host);
   });
   std::set<HostPort> taken = AddressesOf(cluster);
-  const HostPort client = TRY(TakeFreePort(cluster.address(node), taken));
+  const HostPort client = TRY(TakeFreePort(LowestPortForSeat(cluster, node), taken));
   return etcd::MemberAddress{node, client, TRY(TakeFreePort(client, taken))};
 }
 

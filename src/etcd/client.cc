@@ -29,7 +29,8 @@ Client::Client(const SiteEtcd& site, NodeId self, std::chrono::seconds lease, st
                std::function<void(NodeId)> on_disagreement)
     : self_(self),
       renewal_patience_(std::chrono::milliseconds(lease) / 4),
-      gateway_(std::make_unique<Gateway>(site.Members(), std::to_underlying(self), site, nodes)),
+      gateway_(std::make_unique<Gateway>(site.Members(), std::to_underlying(self), site, nodes,
+                                         site.prefix + "marks/" + ToString(self))),
       check_(std::make_unique<CrossCheck>(*gateway_, std::move(on_disagreement))) {}
 
 void Client::SetMembers(const std::vector<MemberAddress>& members) {

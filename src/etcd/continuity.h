@@ -48,6 +48,9 @@ class Continuity {
   // have made up for that, it still leads the revision by less than it did, since no entry raises that by more than 1.
   void OnProgress(const Progress& progress, Deadline began, Deadline now);
 
+  // The caller has other evidence.
+  void OnBreak() { ++breaks_; }
+
   // Rises whenever an answer so far may have come from another etcd than those before it.
   std::uint64_t CountBreaks();
 

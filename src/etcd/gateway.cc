@@ -47,8 +47,12 @@ std::vector<MemberAddress> Shuffled(std::vector<MemberAddress> members, std::siz
 
 }  // namespace
 
-Gateway::Gateway(std::vector<MemberAddress> members, std::size_t first, Access access, std::size_t clients)
-    : access_(std::move(access)), clients_(static_cast<int>(clients)), members_(Shuffled(std::move(members), first)) {
+Gateway::Gateway(std::vector<MemberAddress> members, std::size_t first, Access access, std::size_t clients,
+                 std::string mark_key)
+    : access_(std::move(access)),
+      clients_(static_cast<int>(clients)),
+      mark_key_(std::move(mark_key)),
+      members_(Shuffled(std::move(members), first)) {
   if (is_sites() && members_.size() > 1)
     spares_keeper_ = StartThread([this](const std::stop_token& stop) { KeepSpares(stop); });
 }
@@ -106,13 +110,17 @@ void Gateway::SeekSurvivorIfNew(std::uint64_t term, NodeId answerer, const std::
     if (found == spares_.end() || !found->second.connection->Reusable()) continue;
     const Spare& spare = found->second;
     if (spare.process.empty() || spare.term > term_before()) continue;
-    if (ReadThrough(*spare.connection, stop).value_or(0) < term) continue;
+    const Mark before = mark();
+    const Json renewal = ToJsonOrLater({{{mark_key_, before.revision}}, {Put{mark_key_, ""}}});
+    const Result<Json> renewed = spare.connection->Call("kv/txn", renewal, kPatience / 2, stop);
+    if (!renewed || !ToOutcome(*renewed).succeeded || TermOf(*renewed) < term) continue;
     if (ProcessOf(*spare.connection) != spare.process) {
       spares_.erase(found);
       continue;
     }
     const std::lock_guard lock(mutex_);
     survived_term_ = term;
+    if (mark_ == before) mark_ = {TermOf(*renewed), RevisionOf(*renewed)};
     return;
   }
 }
@@ -293,10 +301,36 @@ Result<> Gateway::FindReach() {
   return {};
 }
 
+Gateway::Mark Gateway::mark() {
+  const std::lock_guard lock(mutex_);
+  return mark_;
+}
+
+Result<> Gateway::CheckMark() {
+  while (true) {
+    const Mark before = mark();
+    const Json read = TRY(Call("kv/txn", ToJson({.then = {Get{mark_key_}}}), Repeat::kAlways));
+    const std::vector<Entry> found = ToOutcome(read).entries;
+    const bool is_there = before.revision != 0 && !found.empty() && found.front().modified >= before.revision;
+    if (is_there && TermOf(read) == before.term) return {};
+    const std::lock_guard marking(marking_mutex_);
+    {
+      const std::lock_guard lock(mutex_);
+      if (mark_ != before) continue;
+      if (std::exchange(mark_, {}).revision != 0) continuity_.OnBreak();
+    }
+    const Json written = TRY(Call("kv/txn", ToJson({.then = {Put{mark_key_, ""}}}), Repeat::kAlways));
+    const std::lock_guard lock(mutex_);
+    mark_ = {TermOf(written), RevisionOf(written)};
+    return {};
+  }
+}
+
 Result<> Gateway::CheckProgress() {
   const Deadline began = std::chrono::steady_clock::now();
-  if (const std::lock_guard lock(mutex_); began < next_progress_check_) return {};
+  if (const std::lock_guard lock(mutex_); began < next_progress_check_ && mark_.term >= continuity_.term()) return {};
   if (reach_ == Reach::kUnknown) TRY(FindReach());
+  TRY(CheckMark());
   const Result<Json> status = Call("maintenance/status", Json::object(), Repeat::kAlways);
   // A site may not let its users ask that.
   if (!status && status.error().kind != ErrorKind::kUnavailable) return {};

@@ -13,6 +13,7 @@
 
 #include "etcd/continuity.h"
 #include "etcd/gateway_connection.h"
+#include "etcd/key_value_store.h"
 #include "net/deadline.h"
 
 namespace tine::etcd {
@@ -40,8 +41,9 @@ class Gateway {
   static constexpr std::chrono::milliseconds kPatience{2500};     // With a silent member, by default.
 
   // Begins with members[first], counted round. The order of the rest is random, so that a failed member's clients
-  // spread over the others. `clients`: how many use these members.
-  Gateway(std::vector<MemberAddress> members, std::size_t first, Access access, std::size_t clients = 1);
+  // spread over the others. `clients`: how many use these members. `mark_key`: for a site's etcd; see CheckMark.
+  Gateway(std::vector<MemberAddress> members, std::size_t first, Access access, std::size_t clients = 1,
+          std::string mark_key = "");
 
   // As in the constructor. Calls that are under way go on.
   void SetMembers(std::vector<MemberAddress> members, std::size_t first);
@@ -90,13 +92,24 @@ class Gateway {
     std::uint64_t term = 0;  // In which it was running.
   };
 
+  // A write of our own.
+  struct Mark {
+    std::uint64_t term = 0;
+    Revision revision = 0;  // 0 if there is none.
+    bool operator==(const Mark&) const = default;
+  };
+
   Result<> FindReach();
+  // Files that are restored start a new term, but that may be one which we have seen. So we leave a mark in each term.
+  // A backup that has it leads to a later term; and it is a break if the mark is gone, or is not of the present term.
+  Result<> CheckMark();
+  Mark mark();
   // An election can cost a client every connection that it was using, and with them all proof that some member of a
   // site's etcd has been running all along. So it keeps a spare one to each, and uses those only to dispel such doubt.
   void KeepSpares(const std::stop_token& stop);
   void AskSparesIfInDoubt(Deadline opened, const std::stop_token& stop);
   // A member may advertise a proxy as itself. So a new term is an election only if some member is found to be the same
-  // process as before it.
+  // process as before it. That one takes the new mark.
   void SeekSurvivorIfNew(std::uint64_t term, NodeId answerer, const std::stop_token& stop);
   Result<std::uint64_t> ReadThrough(GatewayConnection& spare, const std::stop_token& stop);
   void NoteAnswerLocked(Deadline opened, Deadline began, std::uint64_t term);
@@ -107,6 +120,7 @@ class Gateway {
 
   const Access access_;
   const int clients_;
+  const std::string mark_key_;
   std::stop_source cancel_;
   std::atomic<Reach> reach_ = Reach::kUnknown;  // Of a site's members.
 
@@ -122,8 +136,10 @@ class Gateway {
   std::uint64_t breaks_ = 0;  // As last counted.
   Deadline next_progress_check_;
   std::uint64_t survived_term_ = 0;  // The last that SeekSurvivorIfNew found to be an election.
+  Mark mark_;
 
-  std::mutex spares_mutex_;  // Taken before the other.
+  std::mutex marking_mutex_;  // Taken first.
+  std::mutex spares_mutex_;   // Taken before `mutex_`.
   std::map<NodeId, Spare> spares_;
   std::jthread spares_keeper_;
 };

@@ -105,6 +105,15 @@ Json ToJson(const Transaction& transaction) {
   return {{"compare", conditions}, {"success", ToJson(transaction.then)}, {"failure", ToJson(transaction.otherwise)}};
 }
 
+Json ToJsonOrLater(const Transaction& transaction) {
+  Json request = ToJson(transaction);
+  for (Json& condition : request["compare"]) {
+    condition["result"] = "GREATER";
+    condition["mod_revision"] = condition["mod_revision"].get<Revision>() - 1;
+  }
+  return request;
+}
+
 Json ToJsonAt(std::span<const Get> gets, Revision revision) {
   Json request = ToJson(Transaction{.then = {gets.begin(), gets.end()}});
   for (Json& get : request["success"]) get["request_range"]["revision"] = revision;

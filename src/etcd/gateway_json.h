@@ -20,6 +20,8 @@ std::uint64_t ClusterOf(const Json& response);
 // The fields `key` and `range_end`.
 Json KeyRange(const std::string& key, bool prefix);
 Json ToJson(const Transaction& transaction);
+// Likewise, but each condition also holds if its key has been written since.
+Json ToJsonOrLater(const Transaction& transaction);
 // A transaction that reads the keys as they were at `revision`; or, for 0, as they are.
 Json ToJsonAt(std::span<const Get> gets, Revision revision);
 Outcome ToOutcome(const Json& response);

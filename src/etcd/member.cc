@@ -74,7 +74,10 @@ bool MayBeLearner(const Charter& charter, std::size_t seat) {
   return charter.stamps[seat].rejoinings > 0 && charter.revision == 0;
 }
 
-bool HasVotedAmongEnough(const Charter& charter) { return charter.revision > 0 && !charter.lacks_two_voters; }
+// Votes in any later one say nothing of the one before it: they may be those of members that were seated since.
+bool HasVotedAmongEnoughInFirstEtcd(const Charter& charter) {
+  return charter.lineage.restorations == 0 && charter.revision > 0 && !charter.lacks_two_voters;
+}
 
 Life NewLife() {
   std::random_device entropy;
@@ -117,7 +120,7 @@ Result<std::unique_ptr<Member>> Member::Open(const MemberOptions& options, Trans
   std::unique_ptr<Member> member(new Member(options, transport, TRY(ServerProcess::Prepare(options))));
   member->charter_ = TRY(LoadCharter(options, member->server_.HasLog()));
   member->revision_ = member->charter_.revision;
-  member->allegiance_.knows_earlier_voters = HasVotedAmongEnough(member->charter_);
+  member->allegiance_.knows_earlier_voters = HasVotedAmongEnoughInFirstEtcd(member->charter_);
   return member;
 }
 
@@ -207,17 +210,20 @@ Result<Candidate> Member::Describe() const {
   return candidate;
 }
 
-Result<NodeId> Member::Recover() {
+Result<NodeId> Member::Recover(bool needs_log) {
   const std::lock_guard lock(mutex_);
   if (!Passed(starting_over_until_)) return options_.own().node;
-  TRY(CheckMayRecoverLocked());
-  restore_ordered_ = "as the administrator has asked";
+  TRY(CheckMayRecoverLocked(needs_log));
+  restore_ordered_ = {"as the administrator has asked", needs_log};
   starting_over_until_ = Deadline::max();
   news_.notify_one();
   return options_.own().node;
 }
 
-Result<> Member::CheckMayRecoverLocked() const {
+Result<> Member::CheckMayRecoverLocked(bool needs_log) const {
+  if (needs_log && !charter_.has_log()) {
+    return Fail(ErrorKind::kUnavailable, "{} has just given up its log", ToString(options_.own().node));
+  }
   if (voting_ || OtherVotersLocked() >= QuorumOf(heard_.size())) {
     return Fail(ErrorKind::kUnavailable, "etcd seems to have a quorum");
   }
@@ -316,12 +322,13 @@ void Member::Report() {
 
 Result<> Member::Step() {
   if (std::unique_lock lock(mutex_); restore_ordered_) {
-    const std::string_view why = *std::exchange(restore_ordered_, std::nullopt);
+    const auto [why, needs_log] = *std::exchange(restore_ordered_, std::nullopt);
     // It may have been stuck or paused since the order was given, and then its own deafness passes for an outage.
     lock.unlock();
     const bool has_listened = ListenAwake();
     lock.lock();
-    Result<> restored = has_listened ? CheckMayRecoverLocked() : Fail(ErrorKind::kUnavailable, "this node was paused");
+    Result<> restored =
+        has_listened ? CheckMayRecoverLocked(needs_log) : Fail(ErrorKind::kUnavailable, "this node was paused");
     lock.unlock();
     if (restored) restored = Restore(why);
     lock.lock();
@@ -414,9 +421,9 @@ void Member::StartOverIfNothingElseCan() {
   for (std::size_t seat = 0; seat < heard_.size(); ++seat) {
     if (seat != options_.self && !(heard_[seat] && heard_[seat]->IsDirectAndFresh())) return;
   }
-  if (!IsFirstWithGreatestLog(options_.self, ReportsLocked()) || !CheckMayRecoverLocked()) return;
+  if (!IsFirstWithGreatestLog(options_.self, ReportsLocked()) || !CheckMayRecoverLocked(/*needs_log=*/true)) return;
   next_starting_over_ = After(kLongWithoutQuorum);
-  restore_ordered_ = "since it stopped while two of its members had no vote";
+  restore_ordered_ = {"since it stopped while two of its members had no vote", /*needs_log=*/true};
   starting_over_until_ = Deadline::max();
 }
 
@@ -463,7 +470,7 @@ Result<> Member::Rejoin() {
   // There is room for one learner. With a disk that fails, we would take that again and again, and keep the others out.
   if (!trouble().empty()) TRY(Adopt(Charter(charter_)));
   TRY(server_.SetLogAside());
-  Bootstrap bootstrap = TRY(seat_->Vacate({FewestVotersToLeave()}));
+  Bootstrap bootstrap = TRY(seat_->Vacate(FewestVotersToLeave()));
   const Council now = council();  // That may have taken seconds.
   if (!MayRejoin(now)) return {};
   TRY(Adopt(now.Rejoined()));
@@ -542,7 +549,7 @@ Result<> Member::Attend() {
     voting_ = false;
     return {};
   }
-  if (evicting_ && seat_->EvictStrangers({FewestVotersToLeave()})) {
+  if (evicting_ && seat_->EvictStrangers(FewestVotersToLeave())) {
     const std::lock_guard lock(mutex_);
     evicting_ = new_seats_.has_value();
   }
@@ -617,8 +624,7 @@ void Member::TendVacancies() {
   vacant_seats_ = seats - std::min(*voters, seats) + (all_are_heard ? leaving_voters : 0);
   // Not in the first beat with a quorum, when the others have yet to say that they vote.
   if (!any_absent || *voters <= heard_voters || !voting_) return;
-  std::ignore =
-      Seat(staying, stop_).EvictStrangers({FewestVotersToLeave()});  // If it fails, the next beat tries again.
+  std::ignore = Seat(staying, stop_).EvictStrangers(FewestVotersToLeave());  // If it fails, the next beat tries again.
 }
 
 // Only `recover` or a change of the cluster takes the vote from a member that has its disk.
@@ -632,13 +638,17 @@ Result<> Member::NoteVoters(const std::vector<MemberAddress>& staying) {
 }
 
 // Five seats are left with three voters only once all three have saved that. So two old disks cannot hide it.
-std::size_t Member::FewestVotersToLeave() const {
+Floor Member::FewestVotersToLeave() const {
   const std::lock_guard lock(mutex_);
-  const auto has_saved = [&](const std::optional<Heard>& one) {
-    return one && one->voting && !Passed(one->at + kMissedAfter) && one->charter.lacks_two_voters;
-  };
-  const std::size_t saved = (charter_.lacks_two_voters ? 1 : 0) + std::ranges::count_if(heard_, has_saved);
-  return heard_.size() < kSeatsWithoutWitnesses || saved >= QuorumOf(heard_.size()) ? 0 : heard_.size() - 1;
+  if (heard_.size() < kSeatsWithoutWitnesses) return {};
+  const auto saved_at = [](const Charter& charter) { return charter.lacks_two_voters ? charter.revision : 0; };
+  std::vector<Revision> saved;
+  for (const std::optional<Heard>& one : heard_) {
+    saved.push_back(one && one->voting && !Passed(one->at + kMissedAfter) ? saved_at(one->charter) : 0);
+  }
+  saved[options_.self] = saved_at(charter_);
+  std::ranges::sort(saved, std::greater());
+  return {heard_.size() - 1, saved[QuorumOf(heard_.size()) - 1]};
 }
 
 Result<> Member::Audit() {
@@ -710,9 +720,7 @@ Result<> Member::Adopt(const Charter& charter) {
 
 void Member::NoteAllegianceLocked(const Charter& next) {
   if (next.lineage == charter_.lineage) {
-    // The members that are left can make no quorum of the earlier log.
-    if (charter_.lacks_two_voters && !next.lacks_two_voters) allegiance_.earlier_log_lacked_two_voters = false;
-    if (HasVotedAmongEnough(next)) allegiance_.knows_earlier_voters = true;
+    if (HasVotedAmongEnoughInFirstEtcd(next)) allegiance_.knows_earlier_voters = true;
     return;
   }
   allegiance_.cluster = 0;

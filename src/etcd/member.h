@@ -8,6 +8,7 @@
 
 #include "etcd/allegiance.h"
 #include "etcd/charter.h"
+#include "etcd/eviction.h"
 #include "etcd/restart_rule.h"
 #include "etcd/server_process.h"
 #include "etcd/survivor.h"
@@ -66,7 +67,8 @@ class Member {
   // For the administrator, who goes on without proof that nothing is forgotten. See survivor.h.
   Result<Candidate> Describe() const;
   // Starts etcd over from this member's log, or empty if it has none, and the others then rejoin. Returns this node.
-  Result<NodeId> Recover();
+  // With `needs_log` it never starts empty: it may have given up its log since it was chosen, in favour of another's.
+  Result<NodeId> Recover(bool needs_log = false);
 
  private:
   struct Heard {
@@ -79,6 +81,11 @@ class Member {
     Bytes message;        // As its author sent it to us. Empty if another passed it on.
 
     bool IsDirectAndFresh() const;
+  };
+
+  struct Order {
+    std::string_view why;
+    bool needs_log = false;
   };
 
   Member(MemberOptions options, Transport& transport, ServerProcess server);
@@ -103,7 +110,7 @@ class Member {
   Result<> Attend();
   void TendVacancies();
   Result<> NoteVoters(const std::vector<MemberAddress>& staying);
-  std::size_t FewestVotersToLeave() const;
+  Floor FewestVotersToLeave() const;
   Result<> Audit();
   Result<> Restamp(Charter::Phase phase);
   Result<> Restore(std::string_view why);
@@ -123,7 +130,7 @@ class Member {
   // All are empty if ours is out of date.
   std::vector<LogReport> ReportsLocked() const;
   std::size_t OtherVotersLocked() const;
-  Result<> CheckMayRecoverLocked() const;
+  Result<> CheckMayRecoverLocked(bool needs_log) const;
   Council CouncilLocked() const;
   Council council() const;
 
@@ -163,9 +170,9 @@ class Member {
   Charter charter_;        // As on the disk.
   Life life_;
   LogReport report_;
-  Deadline last_quorum_;                             // When it last knew of one, or else started.
-  Deadline last_hopeful_;                            // When it last voted, or started, or was cleared to run.
-  std::optional<std::string_view> restore_ordered_;  // And why.
+  Deadline last_quorum_;   // When it last knew of one, or else started.
+  Deadline last_hopeful_;  // When it last voted, or started, or was cleared to run.
+  std::optional<Order> restore_ordered_;
   Deadline starting_over_until_;
   std::vector<NodeId> leaving_;
   Deadline leaving_set_at_;

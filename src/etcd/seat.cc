@@ -72,8 +72,11 @@ Result<std::size_t> Seat::CountVoters() {
 
 Result<std::size_t> Seat::CountVotersAt(const std::vector<MemberAddress>& seats) {
   const Json response = TRY(own_.Call("cluster/member/list", Json::object(), Gateway::Repeat::kNever, stop_));
-  return std::ranges::count_if(ToListed(response),
-                               [&](const Listed& member) { return !member.learner && !IsStranger(member, seats); });
+  std::vector<Listed> members = ToListed(response);
+  std::erase_if(members, [&](const Listed& member) { return IsStranger(member, seats); });
+  const std::vector<std::string> voters = VotersOf(members);
+  const Json notices = TRY(own_.Call("kv/txn", ToJson(Notices(voters)), Gateway::Repeat::kNever, stop_));
+  return voters.size() - ToOutcome(notices).entries.size();
 }
 
 // etcd skips the entries that its database says it has applied, so one wrong byte can stop it at a revision for good.
@@ -132,9 +135,12 @@ bool Seat::IsCorrupt(Revision revision) {
 Result<> Seat::EvictStrangers(Floor floor) {
   TRY(ReadThroughQuorum(others_, Gateway::Repeat::kAlways));  // So that the list is current.
   std::vector<Listed> members = TRY(List());
-  const std::size_t voters = std::ranges::count(members, false, &Listed::learner);
+  const std::vector<std::string> voters = VotersOf(members);
   std::erase_if(members, [&](const Listed& member) { return !IsStranger(member, options_.members); });
-  TRY(floor.Check(voters, voters - std::ranges::count(members, false, &Listed::learner)));
+  if (const std::vector<std::string> leaving = VotersOf(members); !leaving.empty()) {
+    const Json notices = TRY(AskOthers("kv/txn", ToJson(Notices(voters, leaving)), Gateway::Repeat::kAlways));
+    TRY(floor.Check(voters.size(), ToOutcome(notices).entries));
+  }
   for (const Listed& member : members) {
     TRY(AskOthers("cluster/member/remove", {{"ID", member.id}}, Gateway::Repeat::kAlways));
   }
@@ -213,6 +219,14 @@ std::vector<Seat::Listed> Seat::ToListed(const Json& response) {
     }
   }
   return listed;
+}
+
+std::vector<std::string> Seat::VotersOf(const std::vector<Listed>& members) {
+  std::vector<std::string> ids;
+  for (const Listed& member : members) {
+    if (!member.learner) ids.push_back(member.id);
+  }
+  return ids;
 }
 
 Result<std::vector<Seat::Listed>> Seat::List() {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/hash.h"
+#include "etcd/eviction.h"
 #include "etcd/gateway.h"
 #include "etcd/key_value_store.h"
 #include "etcd/server_process.h"
@@ -14,15 +15,6 @@ namespace tine::etcd {
 // Our member's place in etcd's configuration, and the requests that change it. Each blocks for some seconds at most.
 class Seat {
  public:
-  // So many voters must be left by an eviction, unless etcd has fewer already.
-  struct Floor {
-    std::size_t voters = 0;
-    Result<> Check(std::size_t before, std::size_t after) const {
-      if (before < voters || after >= voters) return {};
-      return Fail(ErrorKind::kUnavailable, "the other members have yet to save that two seats will have no vote");
-    }
-  };
-
   // Once `stop` is requested, they fail at once.
   Seat(const MemberOptions& options, const std::stop_token& stop);
 
@@ -36,7 +28,7 @@ class Seat {
   bool OthersCommit();
   // How many members etcd counts its quorum among.
   Result<std::size_t> CountVoters();
-  // Of those, the ones that EvictStrangers would spare if these were the seats.
+  // Of those, the ones that EvictStrangers would spare if these were the seats, and that have had no notice.
   Result<std::size_t> CountVotersAt(const std::vector<MemberAddress>& seats);
 
   // Whether ours should be rebuilt, since others agree on other contents at `revision`. etcd's database has no
@@ -70,6 +62,7 @@ class Seat {
   bool Applies(const MemberAddress& member);
   Result<Hash> HashContents(const MemberAddress& member, Revision revision);
   static std::vector<Listed> ToListed(const nlohmann::json& response);
+  static std::vector<std::string> VotersOf(const std::vector<Listed>& members);
   Result<std::vector<Listed>> List();
   bool IsStranger(const Listed& member, const std::vector<MemberAddress>& seats) const;
   bool IsStuckLearner(const Listed& member);

@@ -4,6 +4,11 @@
 namespace tine::simulation {
 namespace {
 
+std::size_t CountVoters(SimulatedCluster& cluster, NodeId asked) {
+  const auto is_voter = [](const auto& seat) { return !seat.second.learner; };
+  return std::ranges::count_if(cluster.etcd().Seats(asked).value_or(EtcdSeats()), is_voter);
+}
+
 TEST(EtcdMembers, PassesOverTheOnlyLogIfItsMemberIsDeafOrCannotBeDialled) {
   CheckScenario(6, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     cluster.RunEtcdOnNodes();
@@ -369,8 +374,7 @@ TEST(EtcdMembers, TwoOldDisksFromJustAsTwoMembersAreEvictedDenyNoRun) {
   });
 }
 
-// NF1, which is open. tests/test_admitted_holes.py runs it, as expected to fail.
-TEST(EtcdMembers, DISABLED_TwoOldDisksFromJustAsEachEvictedAnotherMemberDenyNoRun) {
+TEST(EtcdMembers, TwoOldDisksFromJustAsEachEvictedAnotherMemberDenyNoRun) {
   CheckScenario(10, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
     cluster.RunEtcdOnNodes();
     scenario.SaveRun();
@@ -457,6 +461,64 @@ TEST(EtcdMembers, NoJobIsTakenBesideTwoOfThreeOldVoters) {
     cluster.RunFor(1min);
     if (cluster.entries().contains(client.run())) cluster.Breach("a job was taken");
   });
+}
+
+// The nodes that take the seats of the two have only ever voted in the new etcd, and know nothing of the old.
+TEST(EtcdMembers, NoJobIsTakenBesideTwoOfThreeOldVotersWhoseSeatsHaveMoved) {
+  CheckScenario(4, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    for (const std::uint32_t id : {3, 4}) {
+      scenario.Empty(NodeId{id});
+      scenario.Await("it gives up its vote", [&] { return CountVoters(cluster, NodeId{0}) == 7 - id; });
+      cluster.Crash(NodeId{id}, 15s);
+    }
+    for (const NodeId node : {NodeId{1}, NodeId{2}}) cluster.Pause(node, 20min);
+    cluster.RunFor(20s);
+    scenario.Recover();
+    scenario.Await("three vote",
+                   [&] { return cluster.process(NodeId{3})->votes() && cluster.process(NodeId{4})->votes(); });
+    scenario.Finish("their seats move", [&] { scenario.administrator().Drain({NodeId{1}, NodeId{2}}); });
+    ModelClient& client = scenario.NewClient();
+    cluster.threads().Start(cluster.client_host(), [&] { client.Submit(); });
+    cluster.RunFor(30s);
+    if (cluster.entries().contains(client.run())) cluster.Breach("a job was taken");
+  });
+}
+
+// Two commands have each chosen a member while it had a log. The second order comes once its member has given that up:
+// since the first order showed that it was gone, or since the first has had another member start over.
+TEST(EtcdMembers, TwoOrdersToRecoverDoNotStartEtcdEmptyBesideASoundLog) {
+  for (const NodeId first : {NodeId{0}, NodeId{1}}) {
+    SCOPED_TRACE(ToString(first));
+    CheckScenario(3, 5, [=](SimulatedCluster& cluster, Scenario& scenario) {
+      cluster.RunEtcdOnNodes();
+      scenario.SaveRun();
+      const std::string key = "only in etcd";
+      cluster.etcd().Commit(NodeId{0}, NodeId{0}, {.then = {etcd::Put{key, ""}}}).value();
+      constexpr NodeId kSecond{0};
+      for (std::uint32_t id = 0; id < 5; ++id) cluster.Crash(NodeId{id}, id < 2 ? 1s : 10min);
+      cluster.RunFor(15s);
+      const auto ask = [&](NodeId node, const UserRequest& request) {
+        return cluster.Ask(node, EncodeRequest(request), kAdministrator).value_or(Bytes());
+      };
+      const auto has_log = [&](NodeId node) {
+        return DecodeReply<etcd::Candidate>(ask(node, ShowCandidate())).value().has_log;
+      };
+      scenario.Finish("both orders are given", [&] {
+        if (!has_log(first) || !has_log(kSecond)) return cluster.Breach("it had no log to begin with");
+        if (first == kSecond) cluster.disk(first).model_state().reset();
+        ask(first, RecoverEtcd{.needs_log = true});
+        while (has_log(kSecond)) cluster.threads().Sleep(1ms);
+        ask(kSecond, RecoverEtcd{.needs_log = true});
+      });
+      cluster.RunFor(10s);
+      if (!cluster.process(NodeId{0})->votes() && !cluster.process(NodeId{1})->votes()) scenario.Recover();
+      cluster.RunFor(10s);
+      if (std::ranges::count(cluster.etcd().Contents(), key, &etcd::Entry::key) == 0)
+        cluster.Breach("etcd was started empty");
+    });
+  }
 }
 
 // K45, which is open. tests/test_admitted_holes.py runs it, as expected to fail.

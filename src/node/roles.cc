@@ -120,10 +120,10 @@ Result<etcd::Candidate> Roles::DescribeMember() {
 }
 
 // A member starts over only if etcd has no quorum, and the witness can be overruled only if it has one.
-Result<NodeId> Roles::Recover() {
+Result<NodeId> Roles::Recover(bool needs_log) {
   // The command looks at the members first. An order without that has been lying unread, and is for another outage.
   if (recover_member_ && !Passed(orders_expire_at_)) {
-    const Result<NodeId> started_over = recover_member_();
+    const Result<NodeId> started_over = recover_member_(needs_log);
     if (started_over || proved_.Check()) return started_over;
   }
   TRY(witness_.Overrule());

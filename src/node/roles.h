@@ -58,7 +58,7 @@ class Roles {
   void ApplyView();
   Result<> ConfirmConfig();
   Result<etcd::Candidate> DescribeMember();
-  Result<NodeId> Recover();
+  Result<NodeId> Recover(bool needs_log);
 
   etcd::KeyValueStore& bare_store_;
   const std::function<void(etcd::Unfit)> on_unfit_;

@@ -458,9 +458,9 @@ Result<Done> UserService::Serve(const std::string& user, const WriteConfig& requ
   return AsDone(configs_.Write(request.config));
 }
 
-Result<NodeId> UserService::Serve(const std::string& user, RecoverEtcd /*request*/) {
+Result<NodeId> UserService::Serve(const std::string& user, RecoverEtcd request) {
   if (user != kAdministrator || !recover_) return MayNotRecover();
-  return recover_();
+  return recover_(request.needs_log);
 }
 
 Result<etcd::Candidate> UserService::Serve(const std::string& user, ShowCandidate /*request*/) {

@@ -15,9 +15,9 @@ namespace tine {
 // Answers clients. It remembers nothing of them, so a client may take any request to any node.
 class UserService {
  public:
-  using Recover = std::function<Result<NodeId>()>;            // See RecoverEtcd.
-  using Describe = std::function<Result<etcd::Candidate>()>;  // See ShowCandidate.
-  using Admit = std::function<Result<>(etcd::Era)>;           // Fails while no run may be accepted in that era.
+  using Recover = std::function<Result<NodeId>(bool needs_log)>;  // See RecoverEtcd.
+  using Describe = std::function<Result<etcd::Candidate>()>;      // See ShowCandidate.
+  using Admit = std::function<Result<>(etcd::Era)>;               // Fails while no run may be accepted in that era.
 
   UserService(const Catalog& catalog, WeightTable& weights, ConfigTable& configs, Recover recover, Describe describe,
               Admit admit);

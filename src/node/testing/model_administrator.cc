@@ -173,7 +173,7 @@ Result<> ModelAdministrator::Recover() {
   if (candidates.empty()) return Fail(ErrorKind::kUnavailable, "no member answers");
   const etcd::Candidate& best = etcd::ChooseSurvivor(candidates, members.size());
   if (best.state != etcd::Candidate::State::kWaiting) return Fail(ErrorKind::kUnavailable, "there is nothing to do");
-  TRY(Call(best.node, RecoverEtcd()));
+  TRY(Call(best.node, RecoverEtcd{best.has_log}));
   spdlog::info("the administrator has etcd start over from {}", ToString(best.node));
   return {};
 }

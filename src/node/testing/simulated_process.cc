@@ -31,8 +31,8 @@ Result<> SimulatedProcess::Open(schedule::testing::SimulatedNode& scheduler) {
     engine_ = engine.get();
     return engine;
   };
-  const auto recover = [this]() -> Result<NodeId> {
-    if (const std::shared_ptr<etcd::Member> member = member_) return member->Recover();
+  const auto recover = [this](bool needs_log) -> Result<NodeId> {
+    if (const std::shared_ptr<etcd::Member> member = member_) return member->Recover(needs_log);
     return Fail(ErrorKind::kUnavailable, "it runs no member of etcd");
   };
   const auto describe = [this]() -> Result<etcd::Candidate> {

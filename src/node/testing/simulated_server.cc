@@ -53,8 +53,12 @@ Result<> RemoveSeat(const MemberOptions& options, MemberId id) {
   return AskAnother<void>(options, [id](NodeId host) { return Etcd().RemoveSeat(host, id); });
 }
 
-std::size_t VotersOf(const EtcdSeats& seats) {
-  return std::ranges::count_if(seats, [](const auto& seat) { return !seat.second.learner; });
+std::vector<std::string> VoterIds(const EtcdSeats& seats) {
+  std::vector<std::string> ids;
+  for (const auto& [id, seat] : seats) {
+    if (!seat.learner) ids.push_back(std::to_string(std::to_underlying(id)));
+  }
+  return ids;
 }
 
 bool IsStrangerTo(const std::vector<MemberAddress>& seats, const MemberOptions& options,
@@ -150,21 +154,28 @@ bool Seat::OthersCommit() {
   return AskAnother<Outcome>(options_, write).has_value();
 }
 
-Result<std::size_t> Seat::CountVoters() { return VotersOf(TRY(Etcd().Seats(options_.own().node))); }
+Result<std::size_t> Seat::CountVoters() { return VoterIds(TRY(Etcd().Seats(options_.own().node))).size(); }
 
 Result<std::size_t> Seat::CountVotersAt(const std::vector<MemberAddress>& seats) {
-  EtcdSeats listed = TRY(Etcd().Seats(options_.own().node));
+  const NodeId self = options_.own().node;
+  EtcdSeats listed = TRY(Etcd().Seats(self));
   std::erase_if(listed, [&](const auto& seat) { return IsStrangerTo(seats, options_, seat); });
-  return VotersOf(listed);
+  const std::vector<std::string> voters = VoterIds(listed);
+  return voters.size() - TRY(Etcd().Commit(self, self, Notices(voters))).entries.size();
 }
 
 bool Seat::IsCorrupt(Revision /*revision*/) { return Etcd().IsCorrupt(options_.own().node) && OthersHaveQuorum(); }
 
 Result<> Seat::EvictStrangers(Floor floor) {
   EtcdSeats seats = TRY(ListSeats(options_));
-  const std::size_t voters = VotersOf(seats);
+  const std::vector<std::string> voters = VoterIds(seats);
   std::erase_if(seats, [&](const auto& seat) { return !IsStrangerTo(options_.members, options_, seat); });
-  TRY(floor.Check(voters, voters - VotersOf(seats)));
+  if (const std::vector<std::string> leaving = VoterIds(seats); !leaving.empty()) {
+    const auto give = [self = options_.own().node, notices = Notices(voters, leaving)](NodeId host) {
+      return Etcd().Commit(host, self, notices);
+    };
+    TRY(floor.Check(voters.size(), TRY(AskAnother<Outcome>(options_, give)).entries));
+  }
   for (const auto& [id, seat] : seats) TRY(RemoveSeat(options_, id));
   return {};
 }
