@@ -55,3 +55,24 @@ def test_child_and_parent_read_into_one_array_and_keep_the_count(tine, tmp_path)
     source = READS_INTO_ONE_ARRAY.replace("char block", "long count;\nchar block").replace("{ read(", "{ count = read(")
     (tmp_path / "blocks.cc").write_text(source)
     assert tine.run(compile_program(tmp_path / "blocks.cc")).stdout == "ab"
+
+
+COUNTS_IN_A_GLOBAL = r"""
+#include <tine/tine.h>
+#include <cstdio>
+char next = 'a';
+int main() {
+  FILE* file = fopencookie(nullptr, "r", {[](void*, char* bytes, size_t) -> ssize_t {
+    return bytes[0] = next++, bytes[1] = next++, 2;
+  }});
+  tine::fork([=] { std::fgetc(file); }).join();
+  std::putchar(std::fgetc(file));
+}
+"""
+
+
+@pytest.mark.xfail(reason="NNR3: the global comes with the join, and the stream's buffer does not", strict=True)
+def test_a_cookie_stream_whose_place_is_elsewhere_reads_in_order_or_fails(tine, tmp_path):
+    (tmp_path / "cookie.cc").write_text(COUNTS_IN_A_GLOBAL)
+    outcome = tine.run(compile_program(tmp_path / "cookie.cc"))
+    assert outcome.result["status"] != "ok" or outcome.stdout in ("a", "b")

@@ -5,7 +5,7 @@ add_library(tine_guest STATIC ${heap_sources} api.cc borrowed_objects.cc capture
             library_loops.cc library_objects.cc locales.cc locks.cc malloc.cc options.cc own_buffers.cc
             private_memory.cc regexes.cc start.cc stream_buffers.cc stream_formats.cc stream_indices.cc stream_parts.cc streams.cc task.cc text.cc will.cc linux/clock.cc linux/descriptors.cc
             linux/file_tree.cc linux/memory_calls.cc linux/open_file.cc linux/path_calls.cc linux/process_calls.cc
-            linux/system_call.cc linux/descriptor_numbers.cc linux/mappings.cc filesystem_calls.cc host_data.cc zlib_readers.cc)
+            linux/system_call.cc linux/descriptor_numbers.cc linux/mappings.cc filesystem_calls.cc host_data.cc cookie_readers.cc zlib_readers.cc)
 target_include_directories(tine_guest PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
 target_compile_options(tine_guest PRIVATE $<$<COMPILE_LANGUAGE:CXX>:-O2 -g0 -march=x86-64-v3 -fno-pic -fno-stack-protector
                        -fno-c++-static-destructors -fno-strict-aliasing -ffunction-sections -Wall -Wextra -Werror

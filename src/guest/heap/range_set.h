@@ -29,6 +29,11 @@ class RangeSet {
   };
 
   explicit RangeSet(std::pmr::memory_resource* memory) : by_address_(memory), by_size_(memory) {}
+  // A copy is in the same memory as its original.
+  RangeSet(const RangeSet& other) : RangeSet(other.by_address_.get_allocator().resource()) { *this = other; }
+  RangeSet(RangeSet&&) = default;
+  RangeSet& operator=(const RangeSet&) = default;
+  RangeSet& operator=(RangeSet&&) = default;
 
   // Returns the range of the set that now holds `range`.
   Range Add(Range range);

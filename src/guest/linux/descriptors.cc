@@ -302,8 +302,7 @@ PrivateVector<Refill> RefilledBuffers() {
   if (!table.made()) return refills;
   for (const auto& [descriptor, entry] : table->entries) {
     entry.open->ForgetRefillIfNoReader();
-    const Range buffer = entry.open->RefilledBuffer();
-    if (!buffer.empty()) refills.push_back({entry.open->opened(), buffer});
+    for (const Range buffer : entry.open->RefilledBuffers()) refills.push_back({entry.open->opened(), buffer});
   }
   return refills;
 }

@@ -86,7 +86,7 @@ long OpenFile::Read(int descriptor, std::span<char> bytes) {
   CheckNotRefilled(RangeOf(bytes));
   const long result = ReadAt(position_, bytes);
   // It has gone through to the end, and may now store its result. A reader that is still filling goes on further up.
-  if (result == 0 && !bytes.empty() && RefilledBuffer().begin == RangeOf(bytes).begin) ForgetRefillIfNoReader();
+  if (result == 0 && !bytes.empty() && LastRefilled().begin == RangeOf(bytes).begin) ForgetRefillIfNoReader();
   if (result <= 0) return result;
   position_ += result;
   moved_at_depth_ = task.depth;
@@ -99,7 +99,7 @@ bool OpenFile::HasLeftParentsPosition() const {
 }
 
 void OpenFile::CheckNotRefilled(Range buffer) const {
-  if (buffer.begin >= refilled_by_child_.end || refilled_by_child_.begin >= buffer.end) return;
+  if (buffer.empty() || !refilled_by_child_.Overlaps(buffer)) return;
   FailTask("a child read on in " + file_.path +
            " through a buffer that came with its join, but each task has its own position: seek before reading "
            "again, fork with only(...), or let the child open the file itself");
@@ -113,20 +113,26 @@ bool OpenFile::IsMergedRefill(Range buffer) const {
 void OpenFile::NoteRefill(Range buffer) {
   if (!first_filled_at_depth_) first_filled_at_depth_ = task.depth;
   if (!IsMergedRefill(buffer)) return;
-  refilled_ = buffer;
+  if (LastRefilled().empty()) refilled_ = RangeSet(PrivateMemory());
+  refilled_.Add(buffer);
+  last_refilled_ = buffer;
   refilled_at_depth_ = task.depth;
 }
 
-Range OpenFile::RefilledBuffer() const { return refilled_at_depth_ == task.depth ? refilled_ : Range{}; }
+Range OpenFile::LastRefilled() const { return refilled_at_depth_ == task.depth ? last_refilled_ : Range{}; }
+
+Ranges OpenFile::RefilledBuffers() const {
+  return LastRefilled().empty() ? Ranges(PrivateMemory()) : refilled_.ToVector();
+}
 
 void OpenFile::ForgetRefillIfNoReader() {
   // What an ancestor had read ahead is gone, even if the reader's place ends as it began, or is stored only later.
-  if (RefilledBuffer().empty() || first_filled_at_depth_ != task.depth) return;
-  if (IsAllThatWasWritten(refilled_)) refilled_ = {};
+  if (LastRefilled().empty() || first_filled_at_depth_ != task.depth) return;
+  if (IsAllThatWasWritten(last_refilled_)) last_refilled_ = {};
 }
 
 void OpenFile::NoteChildsRefill(Range buffer) {
-  refilled_by_child_ = buffer;
+  refilled_by_child_.Add(buffer);
   NoteRefill(buffer);
 }
 
@@ -158,7 +164,7 @@ long OpenFile::Seek(std::int64_t offset, int whence) {
   const auto position = static_cast<long>(origin + offset);
   if (position < 0) return -EINVAL;
   if (std::cmp_not_equal(std::exchange(position_, position), position)) moved_at_depth_ = task.depth;
-  if (whence != SEEK_CUR) refilled_by_child_ = {};
+  if (whence != SEEK_CUR) refilled_by_child_ = RangeSet(PrivateMemory());
   if (whence != SEEK_CUR && first_filled_at_depth_ == task.depth) first_filled_at_depth_.reset();
   return position;
 }

@@ -7,6 +7,7 @@
 #include <span>
 #include <utility>
 
+#include "guest/heap/range_set.h"
 #include "guest/linux/file_tree.h"
 #include "guest/moment.h"
 
@@ -34,9 +35,9 @@ class OpenFile {
   // does not. So reading into it again, with no seek between, fails the task. A stream on `descriptor` is no such
   // reader: its own buffer is private, and what it reads past that is not read ahead.
   long Read(int descriptor, std::span<char> bytes);
-  // In a child: the inherited, merged buffer that it last read into. Empty if there is none.
-  abi::Range RefilledBuffer() const;
-  // Keeps that unless it can be shown that no reader is using it.
+  // In a child: the inherited, merged buffers that it has read into. A reader may take several in turn.
+  Ranges RefilledBuffers() const;
+  // Keeps those unless it can be shown that no reader is using them.
   void ForgetRefillIfNoReader();
   void NoteChildsRefill(abi::Range buffer);
 
@@ -49,6 +50,7 @@ class OpenFile {
 
  private:
   void CheckNotRefilled(abi::Range buffer) const;
+  abi::Range LastRefilled() const;
   bool IsMergedRefill(abi::Range buffer) const;
   void NoteRefill(abi::Range buffer);
 
@@ -60,9 +62,10 @@ class OpenFile {
   std::uint32_t moved_at_depth_ = 0;
   // As they were at position 0, so that removing them while reading skips none.
   PrivateVector<std::pair<PrivateString, bool>> entries_;
-  abi::Range refilled_;
+  abi::Range last_refilled_;
+  RangeSet refilled_{PrivateMemory()};  // It means nothing while there is no last one.
   std::uint32_t refilled_at_depth_ = 0;
-  abi::Range refilled_by_child_;
+  RangeSet refilled_by_child_{PrivateMemory()};
   std::optional<std::uint32_t> first_filled_at_depth_;  // Of the highest task that has filled a buffer since it sought.
 };
 

@@ -1,0 +1,112 @@
+// The buffer of a FILE is each task's own, but the cookie behind one from fopencookie is memory, which is merged. If
+// that is where the reader keeps its place, then the parent of a child that moved it would skip what the child read.
+// Its next refill fails instead. See journal/bugs/NNR3.
+#include <algorithm>
+#include <cstdio>
+#include <cstdlib>
+
+#include "guest/exit.h"
+#include "guest/gate.h"
+#include "guest/image.h"
+#include "guest/malloc.h"
+#include "guest/task.h"
+
+extern "C" [[gnu::weak]] std::FILE* __real_fopencookie(void* cookie, const char* mode, cookie_io_functions_t functions);
+
+namespace tine::guest {
+namespace {
+
+// On the heap, so it comes with a join whenever the cookie does.
+struct Reader {
+  void* cookie;
+  cookie_io_functions_t functions;
+  std::uint64_t moves = 0;  // Each child that changes the cookie adds one.
+};
+
+struct Listing {
+  std::uint32_t depth;      // Of the task that made the FILE, or that last added a move.
+  std::uint64_t moves = 0;  // Those that this task's FILE has followed.
+};
+
+// Only those whose FILE is private. One that a joined child made is merged whole.
+constinit Lazy<PrivateMap<const Reader*, Listing>> listings;
+
+Listing* ListingOf(const Reader& reader) {
+  const auto found = listings->find(&reader);
+  return found == listings->end() ? nullptr : &found->second;
+}
+
+// Its size is known only if it is a block of the heap.
+std::span<const char> BytesOf(const void* cookie) {
+  constexpr std::size_t kUsualBytes = 64, kMostBytes = 1 << 20;
+  const Address begin = AddressOf(cookie);
+  if (!IsVariable(begin) || !IsVariable(begin + kUsualBytes - 1)) return {};
+  const std::size_t block_bytes = AllocatedBytesAt(begin);
+  return {static_cast<const char*>(cookie), block_bytes == 0 ? kUsualBytes : std::min(block_bytes, kMostBytes)};
+}
+
+// Makes a call of the program's, and notes whether that changed a byte of the cookie that this task's join will bring.
+auto Watching(Reader& reader, auto call) {
+  Listing* listing = ListingOf(reader);
+  if (listing == nullptr || listing->depth == task.depth || !task.origin->keeps_heap) return call();
+  const std::span<const char> bytes = BytesOf(reader.cookie);
+  const PrivateVector<char> before(bytes.begin(), bytes.end());
+  const auto result = call();
+  for (std::size_t i = 0; i < bytes.size(); ++i) {
+    if (bytes[i] == before[i] || !task.Keeps(AddressOf(&bytes[i]))) continue;
+    *listing = {task.depth, listing->moves + 1};
+    ++reader.moves;
+    break;
+  }
+  return result;
+}
+
+ssize_t Read(void* self, char* bytes, std::size_t size) {
+  Reader& reader = *static_cast<Reader*>(self);
+  if (const Listing* listing = ListingOf(reader); listing != nullptr && listing->moves != reader.moves) {
+    FailTask(
+        "a child read on in a stream from fopencookie, and its join brought the cookie but not the stream's buffer: "
+        "seek before reading again, fork with only(...), or give the child a stream of its own");
+  }
+  return Watching(reader, [&] { return reader.functions.read(reader.cookie, bytes, size); });
+}
+
+ssize_t Write(void* self, const char* bytes, std::size_t size) {
+  const Reader& reader = *static_cast<Reader*>(self);
+  return reader.functions.write(reader.cookie, bytes, size);
+}
+
+int Seek(void* self, off64_t* offset, int whence) {
+  Reader& reader = *static_cast<Reader*>(self);
+  const int result = Watching(reader, [&] { return reader.functions.seek(reader.cookie, offset, whence); });
+  if (Listing* listing = ListingOf(reader); listing != nullptr && result == 0 && whence != SEEK_CUR) {
+    listing->moves = reader.moves;
+  }
+  return result;
+}
+
+// An inherited stream stays open in the parent.
+int Close(void* self) {
+  const Reader& reader = *static_cast<Reader*>(self);
+  const int result = reader.functions.close == nullptr ? 0 : reader.functions.close(reader.cookie);
+  listings->erase(&reader);
+  if (task.heap.Owns(AddressOf(self))) std::free(self);
+  return result;
+}
+
+}  // namespace
+
+extern "C" std::FILE* __wrap_fopencookie(void* cookie, const char* mode, cookie_io_functions_t functions) {
+  if (functions.read == nullptr) return __real_fopencookie(cookie, mode, functions);
+  auto* reader = static_cast<Reader*>(std::malloc(sizeof(Reader)));
+  if (reader == nullptr) return nullptr;
+  *reader = {cookie, functions};
+  std::FILE* file = __real_fopencookie(
+      reader, mode,
+      {Read, functions.write == nullptr ? nullptr : Write, functions.seek == nullptr ? nullptr : Seek, Close});
+  if (file == nullptr) return std::free(reader), nullptr;
+  (*listings)[reader] = {.depth = task.depth};
+  return file;
+}
+
+}  // namespace tine::guest

@@ -1,0 +1,26 @@
+// Every buffer that a child refilled is remembered, and not only the last: a reader may take several in turn.
+//
+// each: one_child two_children
+// failure: a child read on in /tmp/pages through a buffer
+
+#include <fcntl.h>
+#include <tine/tine.h>
+#include <unistd.h>
+
+#include <string_view>
+
+char buffers[2][4096];
+long filled[2];
+int turns;
+
+int main(int, char** argv) {
+  const int file = open("/tmp/pages", O_RDWR | O_CREAT, 0644);
+  ftruncate(file, 4 * sizeof buffers);
+  const auto refill = [=] { read(file, buffers[turns++ % 2], sizeof buffers[0]); };
+  if (std::string_view(argv[1]) == "one_child") {
+    tine::fork([=] { refill(), refill(); }).join();
+  } else {
+    tine::parallel_for(2, [=](std::size_t i) { filled[i] = read(file, buffers[i], sizeof buffers[i]); });
+  }
+  refill();
+}
