@@ -440,3 +440,30 @@ The reader wrote none of them. Three were weaker, and have been mended.
 | Change | Verdict |
 |---|---|
 | `Program.SurvivesForgedSymbolsAndDebugInformation` lets the scan refuse a false symbol ([NNU1](bugs/NNU1-test-depended-on-the-path-of-the-build.md)) | The old test was wrong. A symbol that calls code a variable is just what a true table among the code has, and to patch that is W2's wrong answer. No document promises that a file with false symbols loads. But the new one was **weaker** than it had to be: it would have passed had every round been refused. **Mended:** fewer than 15 may be, and the specimen no longer holds the path. Two checkouts gave the same bytes, one with ccache and one without |
+
+## All that changed from 04c87ab to e3333e2, read again
+
+The reader wrote none of it, and read every line that was removed or changed. Three things were weaker, and have been mended: two here, and NNU1's above.
+
+| Files | Verdict |
+|---|---|
+| `simulated_cluster.cc`: a proposal that a holder wrote may be given up | **Weaker**: every ordeal excused what is left of NX7. **Mended:** only the one scenario that stages it is excused. 3,000 clean seeds passed without the excuse |
+| `simulated_cluster.cc`, `ordeal.cc`: `CopiesDue`; tombstones; the census | As strict. Fewer than three copies are due only in a cluster that begins with fewer than three nodes, as before |
+| `ordeal.cc`, `administration.*`: the cancel of a job that waits for its log; `recover` for fewer than five members; a start without `recover` | **Weaker, as the costs of K55, L1 and NC1 require.** CI's unclean and further seeds pass with each of them taken out. After such a cancel the other jobs get the further 300 s too |
+| `fault_injector.*`, `fault_mix.*`, `fault_budget.*`, `administration.*`, `model_administrator.*`, `simulation/` (bed5cb5) | As strict. The new kinds come after the last that the old ordeals draw, and the old kinds roll the same dice |
+| `simulated_server.cc`, `simulated_process.cc`, `simulated_etcd.*` (5c6837c) | They follow the shipped code, and call its floor of voters. `NodeNetwork::Adopt` skips an outdated generation too. The rest of that commit adds tests, or takes marks off |
+| `model_client.*`, `model_task.*`, `simulated_node.*`, `forge.cc`, `specimen_code.S`, `test_etcd.h`, `fuzz/` | As strict, or stricter. No seed or count of runs changed |
+| `tests/promises`: `counted.h`, `jobs.py`, `mix.py` | As strict. The move is word for word. The new kinds are drawn only if named. The default plans of 50 seeds, and 2,000 jobs, are those of 04c87ab |
+| `tests/harness`, `tests/planted`, the unit tests, `tests/test_*.py` | The verdicts above stand. No limit, timing or seed was eased. The planted bugs were not run |
+| `test_more_runs_than_a_node_can_hold_at_once...` (e3333e2) | As strict. Only the time in its own removals changed. It is doubled since signed numbers are encoded so. It fails if either the list or the bin is sent whole |
+| `outside_check`: results in place of exports; nodes that reach each other; asking anew who holds a run | Sound. The first two correct checks that the testers never had. The third still asks a node for what `wait` has just said that it holds |
+| `outside_check`: `count_copies` comes before the loss of two disks | **Weaker**: it cuts every node off, and the repair that follows could make up for a missing copy before the testers' check. It counted only 30 runs, and exported 12. **Mended:** it counts all, and exports 24 as they did |
+| `outside_check`: the judge's allowances; the clients' habits | The allowances need a new fault. Clients have four more habits, so a seed no longer gives the commands that it gave the testers |
+
+Fixes were then taken out, one at a time, to see their tests fail.
+
+| Fix | Outcome |
+|---|---|
+| NNA2; both halves of K60; NND4's bin; NU1's list and repair; K15's three checks; the count of nested forks; NW10, NNC3 and NNC4; K35's allowance and page tables | Each test failed |
+| NU1's batches; both halves of NP1; K35's audit before a wait | **No test failed.** Each has a new one, which does |
+| NND4's mending, 128 runs at a time | No test measures it |

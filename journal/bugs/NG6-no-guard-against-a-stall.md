@@ -10,4 +10,4 @@
 
 **Test:** `src/schedule/scheduler_test.cc`: `StartsARunThatStandsStillAgainAndInTheEndSaysWhatItWaitedFor`, and the two after it.
 
-**Cost:** Two more fields in reports and pulses.
+**Cost:** Two more fields in reports and pulses. A run that stands still four times under one lead is aborted, where it would have waited.

@@ -12,4 +12,4 @@ A lead hands the run over once its root has crawled for 17 s, and for half of th
 
 **Test:** `tests/test_waits.py::test_a_long_task_on_a_lead_that_hardly_runs_is_backed_up` and `::test_a_long_root_on_a_lead_that_hardly_runs_is_moved`, which was expected to fail until now; `CrawlingLead.*`; `BacksUpItsOwnLongChildIfItCrawlsAndStopsItWithItsFork`; and `RandomFaults.AJobFinishesThoughItsLeadAndOthersCrawl`.
 
-**Cost:** On hosts that are all overloaded eightfold, an owner's long children may run twice, and a root may start again three times.
+**Cost:** On hosts that are all overloaded eightfold, an owner's long children may run twice, and a root may start again three times. From its fourth lead on, a root that crawls stays where it is.

@@ -14,4 +14,4 @@ without it, and is left.
 
 **Test:** `tests/programs/library/calls_answer_as_linux_does.cc`, `tests/programs/files/copy_that_depends_on_times_fails.cc`, which fail at 04c87ab.
 
-**Cost:** Locks of an open file description (`F_OFD_SETLK`) are refused; they had been ignored.
+**Cost:** Locks of an open file description (`F_OFD_SETLK`) are refused; they had been ignored. A copy with `update_existing` fails the task.

@@ -382,6 +382,7 @@ TEST(Recovery, AResultThatIsLostBeforeItIsSettledIsNeverCalledAcknowledged) {
 // The lead reaches neither of the other holders, and makes its write in seeking proof. Then its disk is emptied.
 TEST(Recovery, NoClientIsToldOfAProposalThatOnlyALostDiskHad) {
   CheckScenario(4, 3, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.AllowLostProposals();
     ModelClient client(cluster, schedule::testing::FlatProgram(1, 1000));
     scenario.Finish("it is submitted", [&] { client.Submit(); });
     scenario.Await("it is led", [&] { return scenario.EntryOf(client).epoch > Epoch{}; });

@@ -232,7 +232,7 @@ void SimulatedCluster::CheckWrite(NodeId writer, const etcd::Put& put) {
   const bool is_in_doubt = census_ && entry.era() < census_->era;
   const bool puts_back_proposal = is_in_doubt && PutsBackProposal(writer, before, entry);
   // A holder that seeks proof writes a proposal too, though the other holders may never have had it.
-  const bool writes_proposal = before.stage == RunStage::kOpen && IsUnconfirmed(entry);
+  const bool writes_proposal = may_lose_proposals_ && before.stage == RunStage::kOpen && IsUnconfirmed(entry);
   if (puts_back_proposal || writes_proposal) only_proposed_.insert(entry.id);
   // etcd never chose that result, so it need not have had all its copies. Once it has had them, it must stay.
   const bool gives_up_proposal = only_proposed_.contains(entry.id) && IsUnconfirmed(before) && WasGivenUp(entry);

@@ -23,6 +23,8 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   // From now on each ModelClient's job is kept as a file, and its inputs in groups.
   void MakeJobsLarge() { has_large_jobs_ = true; }
   bool has_large_jobs() const { return has_large_jobs_; }
+  // For a scenario that stages NX7: it is then no breach to give up a result that a holder wrote in seeking proof.
+  void AllowLostProposals() { may_lose_proposals_ = true; }
 
   static HostPort AddressOf(NodeId node) { return {ToString(node), 7000}; }
   bool has_site_etcd() const { return has_site_etcd_; }
@@ -85,6 +87,7 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   unsigned scratch_folders_ = 0;
   bool has_site_etcd_ = true;
   bool has_large_jobs_ = false;
+  bool may_lose_proposals_ = false;
   bool was_restored_while_two_were_leaving_ = false;
   std::set<RunId> forgotten_;      // Those of which etcd has lost a write.
   std::set<RunId> only_proposed_;  // Their results came to etcd from a holder, as proposals.
