@@ -28,6 +28,28 @@ TEST(EtcdMembers, PassesOverTheOnlyLogIfItsMemberIsDeafOrCannotBeDialled) {
   });
 }
 
+// Only n0 reaches both sides. The census needs four votes, and the far side can catch up from no other leader.
+TEST(EtcdMembers, TheCensusEndsAfterEtcdStartsOverOnOneSideOfASplit) {
+  CheckScenario(6, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    for (const NodeId one : {NodeId{1}, NodeId{2}}) {
+      for (const NodeId other : {NodeId{3}, NodeId{4}}) {
+        cluster.CutOneWay(one, other, kForever);
+        cluster.CutOneWay(other, one, kForever);
+      }
+    }
+    for (const NodeId node : {NodeId{0}, NodeId{3}, NodeId{4}}) cluster.Crash(node, 40s);
+    for (const NodeId node : {NodeId{1}, NodeId{2}}) cluster.Crash(node, 1s);
+    scenario.Recover();
+    scenario.Await("the others are back", [&] { return cluster.process(NodeId{4}) != nullptr; });
+    scenario.Await("every node is heard", [&] {
+      return std::ranges::none_of(cluster.config().AllNodes(), [&](NodeId node) { return cluster.IsAwaited(node); });
+    });
+    scenario.SaveRun();
+  });
+}
+
 TEST(EtcdMembers, PassesOverAMemberThatHasJustStartedOnASlowDisk) {
   CheckScenario(3, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     cluster.RunEtcdOnNodes();

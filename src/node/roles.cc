@@ -46,6 +46,24 @@ Result<std::unique_ptr<Vault>> OpenVault(const std::filesystem::path& folder) {
   return vault;
 }
 
+// The members of etcd that the node of another says it is cut off from. That one cannot vote while any of them leads,
+// and a census may be waiting for its vote (Census::NeedsVoteOf). A node that is dead or hangs says nothing.
+std::set<NodeId> MembersOutOfReach(const ClusterConfig& cluster, const etcd::LiveNodes& live,
+                                   const etcd::HealthReports& reports) {
+  std::set<NodeId> members;
+  if (cluster.etcd.size() <= kCopies) return members;
+  const auto is_member = [&](NodeId node) { return live.contains(node) && cluster.EtcdPosition(node); };
+  for (const auto& [reporter, report] : health::DecodeReports(reports)) {
+    for (const health::Complaint& complaint : report.complaints) {
+      if (complaint.resource == health::Resource::kLink && complaint.standing == health::Standing::kFailed &&
+          is_member(reporter) && is_member(complaint.node) && live.at(complaint.node) == complaint.incarnation) {
+        members.insert(complaint.node);
+      }
+    }
+  }
+  return members;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Roles>> Roles::Start(const NodeConfig& config, const Surroundings& surroundings) {
@@ -157,7 +175,10 @@ bool Roles::WeighHealth() {
   const health::Verdicts verdicts =
       health_.Update(all.live, reports_, active - std::min(active, kCopies), all.inactive);
   const auto standing = [](const auto& entry) { return std::pair(entry.first, entry.second.standing); };
-  return !std::ranges::equal(std::exchange(verdicts_, verdicts), verdicts, {}, standing, standing);
+  const std::set<NodeId> before = std::exchange(out_of_reach_, MembersOutOfReach(cluster_, all.live, reports_));
+  if (!out_of_reach_.contains(peers_.self())) out_of_reach_.clear();
+  return !std::ranges::equal(std::exchange(verdicts_, verdicts), verdicts, {}, standing, standing) ||
+         before != out_of_reach_;
 }
 
 void Roles::ApplyView() {
@@ -172,6 +193,10 @@ void Roles::ApplyView() {
   }
   etcd::Unfit unfit{.sick = failed_, .leaving = view.inactive};
   unfit.sick.insert(view.slow.begin(), view.slow.end());
+  const auto can_lead_all = [&](const etcd::MemberAddress& seat) {
+    return view.IsWilling(seat.node) && !unfit.sick.contains(seat.node) && !out_of_reach_.contains(seat.node);
+  };
+  if (std::ranges::any_of(cluster_.etcd, can_lead_all)) unfit.sick.insert(out_of_reach_.begin(), out_of_reach_.end());
   if (on_unfit_) on_unfit_(std::move(unfit));
   engine_->SetDraining(view.inactive.contains(self) || failed_.contains(self));
   // One that was never judged, because it lost its lease first, may have tasks that wait for a disk which hangs. But if

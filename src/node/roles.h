@@ -53,7 +53,7 @@ class Roles {
   void OnConfig(std::string_view value);
   void OnMembership(const etcd::LiveNodes& live);
   void OnHealthReports(const etcd::HealthReports& reports);
-  // False if the verdicts are as they were.
+  // False if the verdicts, and who is out of reach, are as they were.
   bool WeighHealth();
   void ApplyView();
   Result<> ConfirmConfig();
@@ -72,7 +72,8 @@ class Roles {
   etcd::HealthReports reports_;
   health::Verdicts verdicts_;
   std::set<NodeId> failed_;
-  std::set<NodeId> lapsed_;  // They have left the roster while this node stayed in it.
+  std::set<NodeId> out_of_reach_;  // Members that another is cut off from; but none, unless this node's is among them.
+  std::set<NodeId> lapsed_;        // They have left the roster while this node stayed in it.
   std::set<NodeId> ever_registered_;
 
   // Each uses only those above it, but for the handlers, which run only while the network does.
