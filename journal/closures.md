@@ -56,7 +56,7 @@ A descriptor or a slot of a pool owns something without a pointer. We first list
 ([NNK3](bugs/NNK3-closed-capture-closed-again.md)). Now the type says what a handle is, and any change counts (`src/guest/captured_handles.h`).
 The compiler lists the closure's members, and the runtime compares the source of its move before and after.
 
-| A member that the move reset, and the destructor may read | One child changes it | Two do |
+| A member that the move reset, or a copy counted, and the destructor may read | One child changes it | Two do |
 |---|---|---|
 | A handle | The parent takes that child's version of the object that it is in | The parent fails if either left it empty. Otherwise it takes the first's |
 | A number beside a pointer to the heap that was also reset, or the tag of a union that holds a handle | The same, unless another child changed that object's pointers | It takes the first's |

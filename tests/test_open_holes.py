@@ -1,5 +1,6 @@
 """Programs that still get past the contract. journal/bugs has what was tried for each."""
 
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -114,6 +115,30 @@ def test_a_capture_that_a_child_closed_is_not_closed_again(tine, compile_program
     assert tine.run(compile_program(CLOSES_A_CAPTURE.replace("CAPTURE", capture).replace("CHANGE", change))).code == 0
 
 
+@pytest.mark.xfail(reason="NNK3: nothing shows that the class is a handle", strict=True)
+def test_a_count_that_a_child_dropped_is_not_dropped_again_if_its_copy_is_elsewhere(tine, compile_program, tmp_path):
+    counted = """
+    #include <tine/tine.h>
+    inline int references[2];
+    struct Counted {
+      Counted(int number) : number(number) { ++references[number]; }
+      Counted(const Counted& other);
+      ~Counted() { --references[number]; }
+      int number;
+    };
+    """
+    (tmp_path / "copy.cc").write_text(counted + "Counted::Counted(const Counted& other) : Counted(other.number) {}")
+    source = counted + """
+    int main() {
+      tine::parallel_for(1, [owned = std::make_unique<int>(), one = Counted(1)](std::size_t) mutable {
+        --references[1], one.number = 0;
+      });
+      return references[1];
+    }
+    """
+    assert tine.run(compile_program(source, tmp_path / "copy.cc")).code == 0
+
+
 def test_max_ticks_stops_a_recursion_of_forks(tine, compile_program):
     outcome = tine.run("--slots", 1, "--timeout", 60, compile_program(RECURSION_OF_FORKS))
     assert outcome.code == 0 and outcome.result["steps"] < 400, outcome
@@ -169,6 +194,45 @@ def test_children_may_walk_a_pointer_in_a_class_whose_destructor_is_elsewhere(ti
     assert tine.run(compile_program(source.replace("CHANGE", "handle.at = places[i]"))).code == 0
 
 
-@pytest.mark.xfail(reason="K68: the table of keys is merged, since a child may keep its key", strict=True)
+def test_children_that_first_use_a_prebuilt_librarys_facets_do_not_conflict(tine, compile_program, tmp_path):
+    (tmp_path / "facets.cc").write_text("""
+    #include <locale>
+    template <int> struct Facet : std::locale::facet { static inline std::locale::id id; };
+    template <int kKind> bool Use(std::locale& locale, bool adds) {
+      if (adds) locale = std::locale(locale, new Facet<kKind>);
+      return std::has_facet<Facet<kKind>>(locale);
+    }
+    bool (*const uses[])(std::locale&, bool) = {Use<0>, Use<1>, Use<2>, Use<3>};
+    bool Use(int kind, std::locale& locale, bool adds) { return uses[kind](locale, adds); }
+    """)
+    subprocess.run(["clang++-19", "-std=c++20", "-c", "facets.cc"], cwd=tmp_path, check=True)
+    source = """
+    #include <tine/tine.h>
+    #include <cassert>
+    #include <locale>
+    bool Use(int kind, std::locale& locale, bool adds = false);
+    int main() {
+      std::locale made[6];
+      tine::parallel_for(2, [&](std::size_t i) {
+        tine::parallel_for(3, [&](std::size_t kind) { assert(Use(kind, made[3 * i + kind], true)); });
+        std::locale* const first = &made[3 * i];
+        tine::fork([=] { assert(Use(3, *first, true) && Use(0, *first) && !Use(1, *first)); }, {.keep = tine::only()}).join();
+      });
+      for (int i = 0; i < 6; ++i) {
+        for (int kind = 0; kind < 4; ++kind) assert(Use(kind, made[i]) == (kind == i % 3));
+      }
+    }
+    """
+    outcome = tine.run(compile_program(source, tmp_path / "facets.o"))
+    assert outcome.code == 0, outcome
+
+
 def test_children_that_each_keep_a_thread_key_do_not_conflict(tine, compile_program):
     assert tine.run(compile_program(TAKES_A_KEY)).code == 0
+
+
+@pytest.mark.xfail(reason="K68: a key has 31 bits, so some names pick the same one", strict=True)
+def test_children_whose_names_pick_one_thread_key_do_not_conflict(tine, compile_program):
+    source = TAKES_A_KEY.replace("parallel_for(2,", "parallel_for(27238,").replace(
+        "pthread_key_create(&keys[i], nullptr)", "if (i == 9013 || i == 27237) pthread_key_create(&keys[i == 27237], nullptr)")
+    assert tine.run(compile_program(source)).code == 0

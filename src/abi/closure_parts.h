@@ -18,6 +18,7 @@ struct ClosurePart {
   Kind kind = kNumber;
   std::uint32_t object_at = 0, object_bytes = 0;
   std::uint32_t at = 0, element_bytes = 0, count = 0;
+  std::uint32_t is_counted = 0;  // A copy constructor does more with it than copy it, as to count a reference.
 };
 
 }  // namespace tine::abi

@@ -3,7 +3,7 @@
 set(heap_sources heap/address_space.cc heap/common_heap.cc heap/heap.cc heap/open_forks.cc heap/range_set.cc)
 add_library(tine_guest STATIC ${heap_sources} api.cc borrowed_objects.cc captured_handles.cc children.cc claims.cc closures.cc copied_bytes.cc entry.S exit.cc exit_handlers.cc freed_places.cc image.cc library_calls.cc
             library_loops.cc library_objects.cc locales.cc locks.cc malloc.cc options.cc own_buffers.cc
-            private_memory.cc regexes.cc start.cc stream_buffers.cc stream_formats.cc stream_indices.cc stream_parts.cc streams.cc task.cc text.cc will.cc linux/clock.cc linux/descriptors.cc
+            private_memory.cc regexes.cc start.cc stream_buffers.cc stream_formats.cc stream_indices.cc stream_parts.cc streams.cc task.cc text.cc thread_keys.cc will.cc linux/clock.cc linux/descriptors.cc
             linux/file_tree.cc linux/memory_calls.cc linux/open_file.cc linux/path_calls.cc linux/process_calls.cc
             linux/system_call.cc linux/descriptor_numbers.cc linux/mappings.cc filesystem_calls.cc host_data.cc cookie_readers.cc zlib_readers.cc)
 target_include_directories(tine_guest PRIVATE ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)

@@ -66,7 +66,9 @@ CapturedHandles::CapturedHandles(std::span<const char> closure, const ClosureNot
 void CapturedHandles::AddObject(std::span<const ClosurePart> parts, std::span<const char> closure,
                                 const ClosureNotes& notes) {
   const Range object = {parts[0].object_at, parts[0].object_at + parts[0].object_bytes};
-  if (object.end > closure.size() || !Differ(notes.before_move, notes.moved_from, object)) return;
+  if (object.end > closure.size()) return;
+  const bool was_copied = !Differ(notes.before_move, notes.moved_from, object);
+  if (was_copied && std::ranges::none_of(parts, &ClosurePart::is_counted)) return;
   const auto start = reinterpret_cast<Address>(closure.data());
   const auto is_read = [&](Range member) { return !notes.IsUnread({start + member.begin, start + member.end}); };
   const std::size_t first = handles_.size();
@@ -78,7 +80,7 @@ void CapturedHandles::AddObject(std::span<const ClosurePart> parts, std::span<co
       if (part.kind == ClosurePart::kTag || (is_storage && IsInAString(notes, word_at))) return;
       if (part.kind != ClosurePart::kNumber && kProgramHeap.Contains(WordAt(closure, word_at))) {
         has_a_buffer |= WordAt(closure, word_at) != WordAt(notes.moved_from, word_at);
-      } else if (Differ(notes.before_move, notes.moved_from, member) && is_read(member)) {
+      } else if ((was_copied ? part.is_counted : Differ(notes.before_move, notes.moved_from, member)) && is_read(member)) {
         handles_.push_back({member, object});
         stores_a_handle |= is_storage;
       }

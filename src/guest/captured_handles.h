@@ -1,5 +1,5 @@
 // A capture may own something without a pointer to the heap, as a descriptor or a slot of a pool does. A member is such
-// a handle if the closure's move reset it, and its destructor may read it. However a child changes one, the parent
+// a handle if the closure's move reset it, or a copy constructor counted it, and its destructor may read it. However a child changes one, the parent
 // destroys it as that child left it. See journal/closures.md.
 #pragma once
 

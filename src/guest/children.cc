@@ -15,6 +15,7 @@
 #include "guest/freed_places.h"
 #include "guest/gate.h"
 #include "guest/linux/descriptors.h"
+#include "guest/locales.h"
 #include "guest/malloc.h"
 #include "guest/numbers.h"
 #include "guest/options.h"
@@ -133,6 +134,12 @@ PrivateVector<char> CallJoin(abi::Join join) {
   return PrivateVector<char>(room.begin(), room.begin() + size_bytes);
 }
 
+Range GrantIndices(std::uint64_t wanted) {
+  if (wanted < abi::kWantsFacet) return TakeStreamIndices(wanted);
+  const std::uint64_t index = IndexOfFacet(wanted - abi::kWantsFacet);
+  return {index, index + 1};
+}
+
 // Joins the children up to `end`. Returns those that failed.
 std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::byte> value) {
   CheckReducedPlacesExist(fork);
@@ -165,7 +172,7 @@ std::vector<TaskFailed> JoinUpTo(Fork& fork, std::uint64_t end, std::span<std::b
     }
     if (!stopped) continue;
     const auto wanted = *reinterpret_cast<const std::uint64_t*>(reports.back().bytes.data());
-    grant = wanted >= kWantsIndices ? TakeStreamIndices(wanted - kWantsIndices) : space.Grant(fork.loan, wanted);
+    grant = wanted >= kWantsIndices ? GrantIndices(wanted - kWantsIndices) : space.Grant(fork.loan, wanted);
   }
   if (AfterJoiningText()) ForgetStandardPositions();
   if (end == fork.count) Retire(fork);

@@ -12,6 +12,7 @@
 #include "guest/streams.h"
 #include "guest/task.h"
 #include "guest/text.h"
+#include "guest/thread_keys.h"
 #include "guest/will.h"
 #include "tine/tine.h"
 
@@ -130,8 +131,9 @@ constinit std::uint64_t __tine_saved_register = 0;
 // The library would jump to the root's first frame, and the child would then write all over the root's stack.
 [[noreturn, gnu::weak]] void __real_pthread_exit(void* value);
 [[noreturn]] void __wrap_pthread_exit(void* value) {
-  if (task.is_root()) __real_pthread_exit(value);
-  ExitWithStatus(0);
+  if (!task.is_root()) ExitWithStatus(0);
+  DestroyChildrensKeysAtThreadExit();
+  __real_pthread_exit(value);
 }
 
 // The library's fallback is a pool on the root's heap, in which siblings would conflict.

@@ -1,12 +1,16 @@
 // Built with -fno-access-control: it reads the insides of libstdc++'s locales.
 #include "guest/locales.h"
 
+#include <algorithm>
 #include <locale>
 #include <span>
 
+#include "abi/stream_indices.h"
 #include "guest/gate.h"
 #include "guest/private_memory.h"
 #include "guest/task.h"
+
+extern "C" std::size_t __real__ZNKSt6locale2id5_M_idEv(const std::locale::id* kind);
 
 namespace tine::guest {
 namespace {
@@ -20,6 +24,10 @@ constexpr _Atomic_word kForEver = 1 << 30;
 constinit Lazy<PrivateSet<Locale*>> locales;
 // With the vtable of each, which shows whether it still exists: one that the program owns can outlive no count.
 constinit Lazy<PrivateMap<const Facet*, const void*>> lasting_facets;
+// What this task and its ancestors were told, by the address of the kind. The library's own variables are merged, so a
+// child leaves them alone.
+constinit Lazy<PrivateMap<Address, std::uint64_t>> granted_indices;
+constinit _Atomic_word end_of_grants = 0;
 
 const void* VtableOf(const void* object) { return *static_cast<const void* const*>(object); }
 
@@ -97,7 +105,26 @@ PrivateVector<Address> OwnLocales() {
 
 void AdoptLocale(Address locale) { locales->insert(reinterpret_cast<Locale*>(locale)); }
 
+std::uint64_t IndexOfFacet(Address kind) {
+  const auto* const id = reinterpret_cast<const std::locale::id*>(kind);
+  if (id->_M_index != 0) return id->_M_index - 1;
+  if (granted_indices.made() && granted_indices->contains(kind)) return (*granted_indices)[kind];
+  if (!task.is_root() && task.origin->keeps_heap && abi::kImage.Contains(kind)) {
+    abi::GrowHeap request = {.size_bytes = abi::kWantsIndices | abi::kWantsFacet | kind};
+    CallNode(Call::kGrowHeap, request);
+    if (!request.grant.empty()) {
+      end_of_grants = std::max<_Atomic_word>(end_of_grants, request.grant.end);
+      return (*granted_indices)[kind] = request.grant.begin;
+    }
+  }
+  std::locale::id::_S_refcount = std::max(std::locale::id::_S_refcount, end_of_grants);
+  return __real__ZNKSt6locale2id5_M_idEv(id);
+}
+
 extern "C" {
+
+// locale::id::_M_id.
+std::size_t __wrap__ZNKSt6locale2id5_M_idEv(const std::locale::id* kind) { return IndexOfFacet(AddressOf(kind)); }
 
 // locale::_Impl's constructor for the classic locale. Its facets' counts miss what children keep, and they are static.
 void __real__ZNSt6locale5_ImplC1Em(Locale* locale, std::size_t count);

@@ -15,4 +15,8 @@ void RemoveLocales(RangeSet& kept, Claims& claims);
 PrivateVector<Address> OwnLocales();
 void AdoptLocale(Address locale);
 
+// Of the `locale::id` at that address. A kind that has none yet is numbered by the root, which a child asks through its
+// parent, as for stream_indices.h. So all tasks agree, and none but the root writes it.
+std::uint64_t IndexOfFacet(abi::Address kind);
+
 }  // namespace tine::guest

@@ -43,6 +43,7 @@ Ranges ChooseWhatIsKept(const ForkOptions& options, Fork& fork) {
     kept.Add(ProgramThreadLocals());
     kept.Add(ThreadSpecificValues());
     kept.Add(ProgramBreakArea());
+    kept.Add(kThreadKeys);
   }
   for (const detail::Bytes place : keep.places) kept.Add(RangeOf(place));
   kept.Remove(LibraryData());

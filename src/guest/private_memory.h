@@ -21,7 +21,8 @@ inline constexpr abi::Range kRootsHeap = {kProgramHeap.begin, kProgramHeap.end -
 inline constexpr abi::Range kCommonHeap = {kRootsHeap.end, kProgramHeap.end};
 inline constexpr abi::Range kFaultStack = {kProgramHeap.end, kProgramHeap.end + abi::kStackBytes};
 inline constexpr abi::Range kBreakArea = {kFaultStack.end, kProgramHeap.end + abi::kTiB / 2};
-inline constexpr abi::Range kPrivateOverflow = {kBreakArea.end, abi::kHeap.end};
+inline constexpr abi::Range kThreadKeys = {kBreakArea.end, kBreakArea.end + abi::kTiB / 32};
+inline constexpr abi::Range kPrivateOverflow = {kThreadKeys.end, abi::kHeap.end};
 
 std::pmr::memory_resource* PrivateMemory();
 

@@ -8,6 +8,7 @@
 #include "guest/locales.h"
 #include "guest/malloc.h"
 #include "guest/task.h"
+#include "guest/thread_keys.h"
 
 namespace tine::guest {
 namespace {
@@ -23,6 +24,7 @@ struct Header {
   std::uint64_t files = 0;
   std::uint64_t formats = 0;
   std::uint64_t locales = 0;
+  std::uint64_t thread_keys = 0;
   std::uint64_t descriptors = 0;
   std::uint64_t refills = 0;
   std::uint64_t unmapped = 0;
@@ -72,15 +74,16 @@ struct LibraryChanges {
   PrivateVector<FormatChange> formats;
   PrivateVector<Address> locales;
   PrivateVector<Range> moved_captures;
+  PrivateVector<std::uint64_t> thread_keys;
 
-  bool empty() const { return files.empty() && formats.empty() && locales.empty() && moved_captures.empty(); }
+  bool empty() const { return files.empty() && formats.empty() && locales.empty() && moved_captures.empty() && thread_keys.empty(); }
 };
 
 LibraryChanges FindLibraryChanges() {
   const Fork& origin = *task.origin;
   if (!origin.keeps_heap) return {};
   return {ChangedStreams(origin.files, origin.moment), ChangedFormats(origin.formats, origin.moment), OwnLocales(),
-          MovedCaptures()};
+          MovedCaptures(), KeptThreadKeys()};
 }
 
 // What the parent must know of the child's files, because memory that refers to them comes with the join.
@@ -142,6 +145,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
       .files = library.files.size(),
       .formats = library.formats.size(),
       .locales = library.locales.size(),
+      .thread_keys = library.thread_keys.size(),
       .descriptors = files.descriptors.size(),
       .refills = files.refills.size(),
       .unmapped = files.unmapped.size(),
@@ -163,6 +167,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   Append<StreamFile>(will.message, library.files);
   Append<FormatChange>(will.message, library.formats);
   Append<Address>(will.message, library.locales);
+  Append<std::uint64_t>(will.message, library.thread_keys);
   Append<Range>(will.message, files.descriptors);
   Append<Refill>(will.message, files.refills);
   Append<Range>(will.message, files.unmapped);
@@ -190,6 +195,7 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   for (const FormatChange& change : Consume<FormatChange>(message, header.formats))
     AdoptFormat(change, fork.formats, fork.moment);
   for (const Address locale : Consume<Address>(message, header.locales)) AdoptLocale(locale);
+  for (const std::uint64_t key : Consume<std::uint64_t>(message, header.thread_keys)) AdoptThreadKey(key);
   for (const Range numbers : Consume<Range>(message, header.descriptors)) AdoptDescriptorsLeftOpen(numbers);
   for (const Refill& refill : Consume<Refill>(message, header.refills)) AdoptRefill(refill);
   for (const Range pages : Consume<Range>(message, header.unmapped)) ForgetMappings(pages);

@@ -198,7 +198,7 @@ void ReportEmptying(llvm::Function& function) {
 
 void ReportParts(llvm::IRBuilder<>& builder, llvm::Type* closure) {
   llvm::Module& module = *builder.GetInsertBlock()->getModule();
-  const std::vector<abi::ClosurePart> parts = PartsOfClosure(closure, module.getDataLayout());
+  const std::vector<abi::ClosurePart> parts = PartsOfClosure(closure, module);
   if (parts.empty()) return;
   const llvm::StringRef bytes(reinterpret_cast<const char*>(parts.data()), parts.size() * sizeof(parts[0]));
   llvm::GlobalVariable* table = builder.CreateGlobalString(bytes, "__tine_parts", 0, &module, /*AddNull=*/false);

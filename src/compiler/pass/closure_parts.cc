@@ -1,6 +1,11 @@
 #include "compiler/pass/closure_parts.h"
 
+#include <llvm/IR/Constants.h>
+#include <llvm/IR/InstIterator.h>
+#include <llvm/IR/Instructions.h>
+
 #include <algorithm>
+#include <set>
 
 namespace tine {
 namespace {
@@ -24,9 +29,50 @@ bool IsTheLibrarysOwn(llvm::StringRef name) {
          !name.starts_with("std::shared_lock");
 }
 
+// Members by their class and position.
+using Members = std::set<std::pair<const llvm::Type*, std::uint64_t>>;
+
+bool IsOnlyCopied(const llvm::LoadInst& load) {
+  return llvm::all_of(load.users(), [](const llvm::User* user) {
+    const auto* store = dyn_cast<llvm::StoreInst>(user);
+    // A bool is narrowed and widened again.
+    return store != nullptr ? !llvm::isa<llvm::LoadInst>(store->getPointerOperand())
+                            : llvm::isa<llvm::TruncInst>(user);
+  });
+}
+
+bool IsTheProgramsOwn(const llvm::Function* function) {
+  return function != nullptr && !function->isDeclaration() && !function->getName().starts_with("_ZS") &&
+         !function->getName().starts_with("_ZNS") && !function->getName().starts_with("_ZNKS");
+}
+
+// Adds those that `function`, or one that it calls, does more with than copy.
+void AddUsedMembers(const llvm::Function& function, int calls_left, Members& used) {
+  for (const llvm::Instruction& instruction : llvm::instructions(function)) {
+    if (const auto* call = dyn_cast<llvm::CallBase>(&instruction)) {
+      if (calls_left > 0 && IsTheProgramsOwn(call->getCalledFunction()))
+        AddUsedMembers(*call->getCalledFunction(), calls_left - 1, used);
+    }
+    const auto* load = dyn_cast<llvm::LoadInst>(&instruction);
+    const auto* member = load != nullptr ? dyn_cast<llvm::GetElementPtrInst>(load->getPointerOperand()) : nullptr;
+    if (member == nullptr || member->getNumIndices() != 2 || IsOnlyCopied(*load)) continue;
+    if (const auto* position = dyn_cast<llvm::ConstantInt>(member->getOperand(2)))
+      used.emplace(member->getSourceElementType(), position->getZExtValue());
+  }
+}
+
+Members CountedMembers(const llvm::Module& module) {
+  Members counted;
+  for (const llvm::Function& function : module) {
+    if (IsTheProgramsOwn(&function) && function.arg_size() == 2 && function.getName().contains("C2ERKS"))
+      AddUsedMembers(function, /*calls_left=*/2, counted);
+  }
+  return counted;
+}
+
 class Walk {
  public:
-  explicit Walk(const llvm::DataLayout& layout) : layout_(layout) {}
+  explicit Walk(const llvm::Module& module) : layout_(module.getDataLayout()), counted_(CountedMembers(module)) {}
 
   // Adds to `members` those that belong to the enclosing object. `copies` is how many of it the closure has.
   void Visit(llvm::Type* type, std::uint32_t at, std::uint64_t copies, Parts& members) {
@@ -62,8 +108,10 @@ class Walk {
 
   void VisitObject(llvm::StructType* type, std::uint32_t at, std::uint64_t copies, Parts& outer) {
     Parts members;
-    for (unsigned i = 0; i < type->getNumElements(); ++i)
+    for (unsigned i = 0; i < type->getNumElements(); ++i) {
       Visit(type->getElementType(i), at + layout_.getStructLayout(type)->getElementOffset(i), copies, members);
+      if (type->getElementType(i)->isIntOrPtrTy()) members.back().is_counted = counted_.contains({type, i});
+    }
     const auto is_storage = [](const ClosurePart& part) { return part.kind == ClosurePart::kStorage; };
     // Storage belongs with the number that says what is in it.
     if (llvm::all_of(members, is_storage)) return void(outer.insert(outer.end(), members.begin(), members.end()));
@@ -76,13 +124,14 @@ class Walk {
   }
 
   const llvm::DataLayout& layout_;
+  const Members counted_;
   Parts reversed_;
 };
 
 }  // namespace
 
-Parts PartsOfClosure(llvm::Type* type, const llvm::DataLayout& layout) {
-  Walk walk(layout);
+Parts PartsOfClosure(llvm::Type* type, const llvm::Module& module) {
+  Walk walk(module);
   Parts members;
   walk.Visit(type, 0, 1, members);
   walk.AddObject(type, 0, members);

@@ -9,6 +9,6 @@
 namespace tine {
 
 // The members of a closure that could be handles, or say something of one. `type` is as clang wrote it.
-std::vector<abi::ClosurePart> PartsOfClosure(llvm::Type* type, const llvm::DataLayout& layout);
+std::vector<abi::ClosurePart> PartsOfClosure(llvm::Type* type, const llvm::Module& module);
 
 }  // namespace tine
