@@ -58,8 +58,8 @@ The compiler lists the closure's members, and the runtime compares the source of
 
 | A member that the move reset, or a copy counted, and the destructor may read | One child changes it | Two do |
 |---|---|---|
-| A handle | The parent takes that child's version of the object that it is in | The parent fails if either left it empty. Otherwise it takes the first's |
-| A number beside a pointer to the heap that was also reset, or the tag of a union that holds a handle | The same, unless another child changed that object's pointers | It takes the first's |
+| A handle | The parent takes that child's version of the object that it is in | The parent fails if either left it null, or at what a move leaves if that is not zero. Otherwise it is taken for each child's own state, and not merged ([NNR5](bugs/NNR5-a-count-was-taken-for-a-handle.md)) |
+| A number beside a pointer to the heap that was also reset, or the tag of a union that holds a handle | The same, unless another child changed that object's pointers | It is not merged |
 | One of the library's containers or streams | Only its pointers count | |
 
 The rest of the closure is not taken with it, so a counter in another capture is still never merged.

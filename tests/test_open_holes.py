@@ -115,6 +115,36 @@ def test_a_capture_that_a_child_closed_is_not_closed_again(tine, compile_program
     assert tine.run(compile_program(CLOSES_A_CAPTURE.replace("CAPTURE", capture).replace("CHANGE", change))).code == 0
 
 
+@pytest.mark.xfail(reason="W19: a child under only(...) does not note what it copies", strict=True)
+def test_a_store_to_a_buffer_that_a_siblings_child_copied_under_only_conflicts(tine, compile_program):
+    copy = "tine::fork([&] { std::copy_n(results, 4 + i, larger); }, {.keep = tine::only(std::span(larger, 4))}).join()"
+    source = MOVED_BY_A_LOOP_OF_CALLS.replace("for (int k = 0; k < 4; ++k) larger[k] = Get(k)", copy)
+    assert tine.run(compile_program(source)).result["status"] == "conflict"
+
+
+@pytest.mark.parametrize("keep", ["tine::only(line)", "tine::everything()"])
+def test_a_grandchild_may_copy_from_millions_of_places(tine, compile_program, keep):
+    source = """
+    #include <tine/tine.h>
+    #include <cstring>
+    std::vector<char> memory(10'000'000);
+    char line[1];
+    volatile std::size_t size = 1;
+    void Read() { for (std::size_t at = 0; at < memory.size(); at += 2) std::memcpy(line, &memory[at], size); }
+    int main() { tine::fork([] { tine::fork(Read, {.keep = KEEP}).join(); }).join(); }
+    """
+    outcome = tine.run(compile_program(source.replace("KEEP", keep)))
+    assert outcome.code == 0, outcome
+
+
+@pytest.mark.xfail(reason="NNK3: two children's changes to a number that a move leaves at zero are taken for a model's state", strict=True)
+def test_a_capture_that_two_children_changed_is_not_closed_again_in_silence(tine, compile_program):
+    source = CLOSES_A_CAPTURE.replace("parallel_for(1,", "parallel_for(2,").replace("CAPTURE", "Handle").replace(
+        "(std::size_t)", "(std::size_t i)").replace("CHANGE", "i == 0 ? handle.Close() : void(handle.number = 0)")
+    outcome = tine.run(compile_program(source))
+    assert outcome.code == 0 or "two children" in str(outcome.result["failure"])
+
+
 @pytest.mark.xfail(reason="NNK3: nothing shows that the class is a handle", strict=True)
 def test_a_count_that_a_child_dropped_is_not_dropped_again_if_its_copy_is_elsewhere(tine, compile_program, tmp_path):
     counted = """

@@ -13,7 +13,7 @@ position in it was not.
 - a `vector`, a `string` or `realloc` that moves to another block ([NNN1](NNN1-emptied-vector-conflicted.md));
 - `memcpy`, `memmove`, `strcpy`, `stpcpy`, `strncpy` and the wide `wmemcpy` and `wmemmove`. A prebuilt library's call of the first four counts if it fills a block of the task's own;
 - the loops of a function that, after inlining, both fills a new block from the old and frees the old. If it leaves the copying to an optimised function of the same file, it calls a clone of that which reports too (`compiler/pass/copies.h`);
-- the task's children, which list them as they end. The root's do so only if it has another fork open.
+- the task's children, which each list their eight longest runs as they end. The root's do so only if it has another fork open, and those under `only(...)` never: to list all was tried, and cost jobs ([NNR4](NNR4-lists-of-copies-ended-jobs.md)).
 
 A capture counts as taken if it was moved from. So does a member that its move resets and its destructor may read, if it was reset by `std::exchange` of a member with a constant, or by a member function that returns a
 member and stores only constants (`compiler/pass/captures.h`). So does an `optional` that was full at the fork, and whose value a child destroyed, unless that is a `string`, a `vector` or has no destructor. So does a handle that is changed in any other way ([NNK3](NNK3-closed-capture-closed-again.md)). Two children that take one fail their parent. `initstate`'s array is claimed like a stream
@@ -29,12 +29,12 @@ A member that no destructor reads is no handle, since `handle.number = -1` is th
 `fork/closure_whose_number_two_children_release_fails.cc` and `fork/closure_does_not_close_what_a_child_released.cc`, which fail at cb8a028.
 `fork/closure_does_not_destroy_what_a_child_reset.cc` and `closure_whose_optional_two_children_reset_fails.cc`, which fail without the fix for `optional`.
 `conflict/moved_by_a_helper.cc`, and the `shrink` case of `growing_writes_all_of_a_buffer_behind_an_offset.cc`, which fail at e3333e2.
-`tests/test_open_holes.py::test_a_store_to_a_buffer_that_a_sibling_moved_through_another_file_conflicts`, `::test_a_store_to_a_vector_with_any_kind_of_pointer_that_a_sibling_grew_conflicts` and `::test_two_children_that_reset_a_capture_from_outside_fail` are expected to fail.
+`tests/test_open_holes.py::test_a_store_to_a_buffer_that_a_sibling_moved_through_another_file_conflicts`, `::test_a_store_to_a_vector_with_any_kind_of_pointer_that_a_sibling_grew_conflicts`, `::test_a_store_to_a_buffer_that_a_siblings_child_copied_under_only_conflicts` and `::test_two_children_that_reset_a_capture_from_outside_fail` are expected to fail.
 
 **Cost:** This goes beyond rule 4 as it was first written. A child that copies a whole object and frees it conflicts with a sibling's store to a member, even if nobody uses that member of the copy.
-A child of any task but the root sends its parent 16 bytes for each run of inherited bytes that it copied.
+A child of any task but the root that copies inherited bytes sends its parent up to 300 bytes.
 Freeing a block that was copied counts as many ticks again as the copy. Each `memcpy` from a block that other tasks can see looks in a table, which takes up to a sixth of the memory that was copied from in pieces under 3 KiB. Those loops and move functions make a call, and so does emptying such an `optional`. Two children that both empty one fail their parent, even if its destructor releases nothing.
 
-**Known issue:** If one child copies an array element by element, through a function in another file or unoptimised, or by a prebuilt library's own loop, and then frees it, a
+**Known issue:** If one child copies an array element by element, through a function in another file or unoptimised, by a prebuilt library's own loop, or in children of its own that run under `only(...)` or copy scattered pieces, and then frees it, a
 sibling's stores to the old block are lost with no conflict. So they are if it grows a `vector` whose allocator's pointers hold no address, other than Boost's. Give it its full size before the fork. Likewise, two children can
-both take a captured handle that no destructor closes, if they reset it by a plain store. Move it, or give each child its own.
+both take a captured handle that no destructor closes, or that is 0 when empty, if they reset it by a plain store. Move it, or give each child its own.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <functional>
 
 namespace tine::guest {
 namespace {
@@ -80,8 +81,9 @@ void CapturedHandles::AddObject(std::span<const ClosurePart> parts, std::span<co
       if (part.kind == ClosurePart::kTag || (is_storage && IsInAString(notes, word_at))) return;
       if (part.kind != ClosurePart::kNumber && kProgramHeap.Contains(WordAt(closure, word_at))) {
         has_a_buffer |= WordAt(closure, word_at) != WordAt(notes.moved_from, word_at);
-      } else if ((was_copied ? part.is_counted : Differ(notes.before_move, notes.moved_from, member)) && is_read(member)) {
-        handles_.push_back({member, object});
+      } else if ((was_copied ? part.is_counted : Differ(notes.before_move, notes.moved_from, member)) &&
+                 is_read(member)) {
+        handles_.push_back({.member = member, .object = object, .is_pointer = part.kind == ClosurePart::kPointer});
         stores_a_handle |= is_storage;
       }
     });
@@ -100,19 +102,22 @@ bool CapturedHandles::AnyChanged(std::span<const char> at_fork, std::span<const 
   return std::ranges::any_of(handles_, [&](const Handle& handle) { return Differ(at_fork, version, handle.member); });
 }
 
+bool CapturedHandles::IsSurelyEmpty(const Handle& handle, std::span<const char> version) const {
+  return !handle.is_count && !Differ(emptied_, version, handle.member) &&
+         (handle.is_pointer || std::ranges::any_of(Slice(emptied_, handle.member), std::identity()));
+}
+
 bool CapturedHandles::Join(std::span<const char> at_fork, std::span<const char> version, bool is_alone) {
   for (std::size_t i = 0; i < handles_.size(); ++i) {
-    const auto [member, object, is_count] = handles_[i];
-    if (!Differ(at_fork, version, member) || (is_count && !is_alone)) continue;
-    const auto [earlier, is_first] = changes_.try_emplace(i);
-    Change& change = earlier->second;
-    if (is_first) {
-      const std::span<const char> bytes = Slice(version, is_alone ? object : member);
-      change = {{bytes.begin(), bytes.end()}, is_alone};
-    } else if (!is_count) {
-      const char* const left = &change.bytes[change.is_whole ? member.begin - object.begin : 0];
-      if (!Differ(emptied_, version, member) || std::memcmp(left, &emptied_[member.begin], member.size()) == 0)
-        return false;
+    const Handle& handle = handles_[i];
+    if (!Differ(at_fork, version, handle.member)) continue;
+    const bool is_empty = IsSurelyEmpty(handle, version);
+    if (const auto earlier = changes_.find(i); earlier != changes_.end()) {
+      if (is_empty || earlier->second.is_empty) return false;
+      earlier->second.is_the_only_one = false;
+    } else {
+      const std::span<const char> bytes = Slice(version, is_alone ? handle.object : handle.member);
+      changes_[i] = {{bytes.begin(), bytes.end()}, is_alone, is_empty};
     }
   }
   return true;
@@ -120,7 +125,8 @@ bool CapturedHandles::Join(std::span<const char> at_fork, std::span<const char> 
 
 void CapturedHandles::Apply(std::span<const char> at_fork, std::span<char> closure) const {
   for (const auto& [i, change] : changes_) {
-    const auto [member, object, is_count] = handles_[i];
+    if (!change.is_the_only_one) continue;
+    const auto [member, object, is_count, is_pointer] = handles_[i];
     if (change.is_whole && !Differ(at_fork, closure, object)) {
       std::ranges::copy(change.bytes, &closure[object.begin]);
     } else if (!is_count && !Differ(at_fork, closure, member)) {

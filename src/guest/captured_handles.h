@@ -1,6 +1,6 @@
 // A capture may own something without a pointer to the heap, as a descriptor or a slot of a pool does. A member is such
-// a handle if the closure's move reset it, or a copy constructor counted it, and its destructor may read it. However a child changes one, the parent
-// destroys it as that child left it. See journal/closures.md.
+// a handle if the closure's move reset it, or a copy constructor counted it, and its destructor may read it. However a
+// child changes one, the parent destroys it as that child left it. See journal/closures.md.
 #pragma once
 
 #include <cstdint>
@@ -32,7 +32,9 @@ class CapturedHandles {
   bool AnyChanged(std::span<const char> at_fork, std::span<const char> version) const;
 
   // False if this child and an earlier one both changed a handle, and one of them left it empty: each may have given it
-  // to another owner. `is_alone` says that nothing else is taken from this version, which has changed no pointer.
+  // to another owner. But a count is empty at zero, and a flag is, so that shows nothing, and any other number that two
+  // children change is taken for their own state. `is_alone` says that nothing else is taken from this version, which
+  // has changed no pointer.
   [[nodiscard]] bool Join(std::span<const char> at_fork, std::span<const char> version, bool is_alone);
 
   // After the last join. What children did to the closure's pointers is already there, and goes first.
@@ -42,15 +44,17 @@ class CapturedHandles {
   struct Handle {
     abi::Range member;
     abi::Range object;
-    // The size of a container or the tag of a union. It means nothing without the rest of its object, and to empty it
-    // gives nothing away.
-    bool is_count;
+    bool is_count;  // The size of a container or the tag of a union. It means nothing without the rest of its object.
+    bool is_pointer = false;
   };
   struct Change {
     PrivateVector<char> bytes;  // Of the whole object if it may be taken whole, or else of the member.
     bool is_whole;
+    bool is_empty;
+    bool is_the_only_one = true;
   };
 
+  bool IsSurelyEmpty(const Handle& handle, std::span<const char> version) const;
   void AddObject(std::span<const abi::ClosurePart> parts, std::span<const char> closure, const ClosureNotes& notes);
 
   PrivateVector<Handle> handles_;

@@ -132,9 +132,7 @@ void NoteCopiedByLibrary(const void* to, const void* from, std::size_t size_byte
   if (task.heap.Owns(target)) NoteCopied({source, source + size_bytes});
 }
 
-bool MindsCopies() {
-  return task.heap.has_children() || (!task.is_root() && (task.origin->keeps_heap || task.origin->wants_copies));
-}
+bool MindsCopies() { return task.heap.has_children() || (!task.is_root() && task.origin->keeps_heap); }
 
 CountedAllocations::CountedAllocations() { ++counting_scopes; }
 CountedAllocations::~CountedAllocations() { --counting_scopes; }

@@ -33,7 +33,7 @@ void NoteCopied(abi::Range bytes);
 void NoteCopiedByChild(abi::Range bytes);
 // Prebuilt code copies for many reasons, so only a copy to a block of this task's own counts.
 void NoteCopiedByLibrary(const void* to, const void* from, std::size_t size_bytes);
-// Whether a free by this task, or by an ancestor that has joined it, could meet another task's store.
+// Whether a free by this task could meet another task's store.
 bool MindsCopies();
 
 }  // namespace tine::guest

@@ -76,7 +76,9 @@ struct LibraryChanges {
   PrivateVector<Range> moved_captures;
   PrivateVector<std::uint64_t> thread_keys;
 
-  bool empty() const { return files.empty() && formats.empty() && locales.empty() && moved_captures.empty() && thread_keys.empty(); }
+  bool empty() const {
+    return files.empty() && formats.empty() && locales.empty() && moved_captures.empty() && thread_keys.empty();
+  }
 };
 
 LibraryChanges FindLibraryChanges() {
@@ -102,10 +104,16 @@ FileChanges FindFileChanges() {
           task.unmapped_inherited.made() ? *task.unmapped_inherited : PrivateVector<Range>(), MappingsLeft()};
 }
 
+// Only the longest, since the job keeps every child's will. A child that copies its share of an array has just one.
 PrivateVector<Range> CopiedForTheParent() {
+  constexpr std::size_t kMostRuns = 8;
   if (!task.origin->wants_copies || !task.copied_inherited.made()) return {};
   PrivateVector<Range> copied;
-  task.copied_inherited->Take(kProgramHeap, [&](Range bytes) { copied.push_back(bytes); });
+  task.copied_inherited->Take(kProgramHeap, [&](Range bytes) {
+    if (copied.size() < kMostRuns) return copied.push_back(bytes);
+    Range& shortest = *std::ranges::min_element(copied, {}, &Range::size);
+    if (bytes.size() > shortest.size()) shortest = bytes;
+  });
   return copied;
 }
 

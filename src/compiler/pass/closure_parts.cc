@@ -36,8 +36,7 @@ bool IsOnlyCopied(const llvm::LoadInst& load) {
   return llvm::all_of(load.users(), [](const llvm::User* user) {
     const auto* store = dyn_cast<llvm::StoreInst>(user);
     // A bool is narrowed and widened again.
-    return store != nullptr ? !llvm::isa<llvm::LoadInst>(store->getPointerOperand())
-                            : llvm::isa<llvm::TruncInst>(user);
+    return store != nullptr ? !llvm::isa<llvm::LoadInst>(store->getPointerOperand()) : llvm::isa<llvm::TruncInst>(user);
   });
 }
 

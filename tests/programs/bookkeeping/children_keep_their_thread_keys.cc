@@ -26,7 +26,9 @@ void Make(size_t i) {
 int main() {
   tine::Group group = tine::fork_each(9, [](size_t i) {
     Make(10 * i);
-    tine::parallel_for(3, [=](size_t j) { for (size_t k = 1; k <= 3; ++k) Make(10 * i + 3 * j + k); });
+    tine::parallel_for(3, [=](size_t j) {
+      for (size_t k = 1; k <= 3; ++k) Make(10 * i + 3 * j + k);
+    });
   });
   for (size_t i = 90; i < 100; ++i) Make(i);
   assert(group.join_all().empty());

@@ -1,6 +1,6 @@
 // A free also writes what a function, a library or a child copied out of the block for its task.
 //
-// each: function member library child grandchild only beside_a_fork
+// each: function member library child grandchild beside_a_fork
 // conflict: task=0.1
 
 #include <tine/tine.h>
@@ -56,7 +56,6 @@ int main(int, char** argv) {
       return delete[] old;
     }
     if (how == "child") tine::parallel_for(2, Copy);
-    if (how == "only") tine::parallel_for(2, Copy, {.keep = tine::only(copy)});
     if (how == "grandchild") tine::fork([] { tine::parallel_for(2, Copy); }).join();
     delete[] table.numbers;
   });

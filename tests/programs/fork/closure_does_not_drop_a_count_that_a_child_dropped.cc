@@ -27,7 +27,8 @@ int main(int, char** argv) {
   const std::string how = argv[1];
   tine::parallel_for(2, [owned = std::make_unique<int>(), one = Counted(1)](size_t) mutable { ++one.uses; });
   assert(uses_seen == 0);
-  tine::parallel_for(2, [&, owned = std::make_unique<int>(), one = Counted(1), two = std::array{Counted(2), Counted(2)}](size_t i) mutable {
+  tine::parallel_for(2, [&, owned = std::make_unique<int>(), one = Counted(1),
+                         two = std::array{Counted(2), Counted(2)}](size_t i) mutable {
     if (i == 0) return;
     if (how == "reset") one.Reset();
     if (how == "assigned") one = Counted(3);

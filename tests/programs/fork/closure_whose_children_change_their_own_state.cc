@@ -27,6 +27,17 @@ struct Cursor {
   int at = 0;
 };
 
+// Its room is within it, so nothing shows that `size` is no handle but that it is empty at zero.
+struct Writer {
+  Writer() = default;
+  Writer(Writer&& other) : size(std::exchange(other.size, 0)), is_open(std::exchange(other.is_open, false)) {}
+  ~Writer() { flushed += is_open ? size : 0; }
+  static inline int flushed;
+  char room[64] = {};
+  int size = 5;
+  bool is_open = true;
+};
+
 struct Model {
   Model() = default;
   Model(Model&&) = default;
@@ -67,4 +78,7 @@ int main() {
     model.cursor.at = i + 1;
   });
   assert(cycles_at_the_end == 5);
+  tine::parallel_for(3, [writer = Writer()](size_t) mutable { writer.size = 0, writer.is_open = false; });
+  tine::parallel_for(3, [writer = Writer()](size_t i) mutable { writer.size += i + 1; });
+  assert(Writer::flushed == 10);
 }
