@@ -224,6 +224,23 @@ def test_a_reference_means_what_it_refers_to(tine, compile_program):
     assert tine.check("peek", run, "--step", 1, "model").startswith("{port = @0x")
 
 
+def test_blame_of_a_vector_or_a_string_counts_its_elements(tine, compile_program):
+    code = """#include <tine/tine.h>
+    std::vector<int> counts(4);
+    std::vector<std::string> names(2, std::string(99, 'a'));
+    int main() {
+      tine::fork([] { counts[3] = 1; }).join();
+      tine::fork([] { counts[0] += 2; }, {.reduce = {tine::sum(counts)}}).join();
+      tine::fork([] { names[1][50] = 'b'; }).join();
+    }"""
+    run = tine.run(compile_program(code)).result["run"]
+    assert blame(tine, run, "counts") == [(1, "0.0", "merged"), (2, "0.1", "reduced")]
+    assert blame(tine, run, "names[1]") == [(3, "0.2", "merged")]
+    said = tine("blame", run, "names").stderr
+    assert "writes to those are not listed" in said and "no step wrote" not in said
+    assert "no step wrote" in tine("blame", run, "names[0]").stderr
+
+
 def test_blame_names_both_writers_of_a_conflict(tine, compile_program):
     result = tine.run(compile_program(REPO / "tests/programs/conflict/different_bytes_of_one_int.cc")).result
     conflict = result["conflict"]

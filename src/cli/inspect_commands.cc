@@ -4,6 +4,7 @@
 #include "cli/memory_text.h"
 #include "cli/open_past.h"
 #include "cli/open_service.h"
+#include "dwarf/sequence.h"
 #include "replay/blame.h"
 #include "report/json.h"
 #include "run/run_id.h"
@@ -55,16 +56,29 @@ Result<ExitCode> Peek(RunService& /*service*/, SavedRun& saved, const Flags& fla
   return ExitCode::kOk;
 }
 
+struct BlamedBytes {
+  std::vector<Range> ranges;  // The place, and then its elements if it is a vector or a string.
+  bool has_more = false;      // Whether `peek` shows others too.
+};
+
 // Pointers are followed as they are after the task's last join.
-Result<Range> FindPlaceIn(PastRun& past, const TaskId& task, std::string_view text) {
+Result<BlamedBytes> FindPlaceIn(PastRun& past, const TaskId& task, std::string_view text) {
   const auto read = [&](Address address, MutableByteView bytes) -> Result<> {
     const std::span<const TaskId> joins = past.saved().JoinsOf(task);
     if (joins.empty()) return Fail(ErrorKind::kBadInput, "task {} has no steps", task.ToString());
     return ReaderOf(*TRY(PastMemory::At(past, *past.saved().StepOf(joins.back()))))(address, bytes);
   };
-  const Range place = TRY(Places(past.context().program->elf()).Find(text, read)).range;
-  if (!place.Valid()) return Fail(ErrorKind::kBadInput, "{} is outside a task's memory", text);
-  return place;
+  const Places places(past.context().program->elf());
+  const auto [found, type] = TRY(places.Find(text, read));
+  const Range range = found;
+  if (!range.Valid()) return Fail(ErrorKind::kBadInput, "{} is outside a task's memory", text);
+  BlamedBytes blamed = {{range}, type && HasBuffersWithin(*type)};
+  if (!type || !HasBuffer(*type) || past.saved().JoinsOf(task).empty()) return blamed;
+  const std::optional<Sequence> elements = TRY(ElementsOf(*type, range.begin, read));
+  const Range buffer = elements ? Range(elements->begin, elements->AddressOf(elements->count)) : Range();
+  if (!buffer.empty() && buffer.Valid()) blamed.ranges.push_back(buffer);
+  blamed.has_more |= !elements;
+  return blamed;
 }
 
 Result<ExitCode> PrintBlame(RunService& /*service*/, SavedRun& saved, const Flags& flags, Console& console) {
@@ -72,22 +86,28 @@ Result<ExitCode> PrintBlame(RunService& /*service*/, SavedRun& saved, const Flag
   if (!task.is_root() && !saved.StepOf(task)) {
     return Fail(ErrorKind::kNotFound, "run {} joined no task {}", ToString(saved.manifest().id), flags.task);
   }
-  Range place;
+  BlamedBytes blamed;
   // Looking into children that have joins of their own is left out of this, since no trail would spare it.
   const auto prepare = [&](PastRun& past) -> Result<> {
-    place = TRY(FindPlaceIn(past, task, flags.place));
+    blamed = TRY(FindPlaceIn(past, task, flags.place));
     if (!saved.JoinsOf(task).empty()) TRY(past.AwaitJoinOf(saved.JoinsOf(task).back()));
     return {};
   };
   const std::unique_ptr<PastRun> past = TRY(OpenPast(saved, flags.cluster, {task}, console, prepare));
-  const std::vector<Blame> found = TRY(FindBlame(*past, task, place));
+  const std::vector<Blame> found = TRY(FindBlame(*past, task, blamed.ranges));
   std::string text;
   for (const Blame& blame : found) {
     text += flags.json ? Dump(BlameJson(blame))
                        : fmt::format("{:>7}  {:12}  {}\n", blame.step, blame.task.ToString(), ToString(blame.effect));
   }
   console.Print(kStdout, text);
-  if (found.empty()) {
+  if (blamed.has_more) {
+    console.Say(
+        fmt::format("tine: {} holds elements elsewhere, and writes to those are not listed; name the vector or "
+                    "string itself, or an address",
+                    flags.place));
+  } else if (found.empty()) {
+    const Range place = blamed.ranges.back();
     console.Say(fmt::format("tine: no step wrote {} ({:#x}:{}); task {} itself may have", flags.place, place.begin,
                             place.size(), flags.task));
   }

@@ -23,7 +23,28 @@ std::optional<Sequence> Covering(const Type& array_or_pointer, abi::Address begi
   return Sequence{*element, begin, size_bytes / element->size_bytes()};
 }
 
+bool HasBuffersWithin(const Type& type, int depth, int& types_left) {
+  if (depth > Type::kMaxDepth || --types_left < 0) return false;
+  const auto has_any = [&](const std::optional<Type>& part) {
+    return part && (HasBuffer(*part) || HasBuffersWithin(*part, depth + 1, types_left));
+  };
+  if (type.kind() == Type::Kind::kArray) return has_any(type.Inner());
+  if (type.kind() != Type::Kind::kRecord) return false;
+  if (const auto start = MemberAt(type, {"_M_impl", "_M_start"}); start && HasBuffer(type))
+    return has_any(start->type.Inner());
+  return std::ranges::any_of(type.Members(), has_any, &Type::Member::type);
+}
+
 }  // namespace
+
+bool HasBuffer(const Type& type) {
+  return type.name().starts_with("vector<") || type.name().starts_with("basic_string<");
+}
+
+bool HasBuffersWithin(const Type& type) {
+  int types_left = 10'000;
+  return HasBuffersWithin(type, 0, types_left);
+}
 
 Result<std::uint64_t> ReadWord(abi::Address address, const ReadMemory& memory) {
   std::uint64_t word = 0;

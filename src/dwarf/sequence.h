@@ -17,6 +17,11 @@ struct Sequence {
 // is derived from those.
 Result<std::optional<Sequence>> ElementsOf(const Type& type, abi::Address address, const ReadMemory& memory);
 
+// Whether it is a vector or a string, whose elements are not among its own bytes.
+bool HasBuffer(const Type& type);
+// Whether any of its members or elements is, at any depth.
+bool HasBuffersWithin(const Type& type);
+
 Result<std::uint64_t> ReadWord(abi::Address address, const ReadMemory& memory);
 
 }  // namespace tine

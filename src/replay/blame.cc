@@ -3,9 +3,14 @@
 namespace tine {
 namespace {
 
-Result<std::optional<Blame::Effect>> EffectOn(Range place, const event::Joined& joined, BlobSource& blobs) {
-  const bool stored = TRY(joined.result->Writes(place, blobs));
-  if (!stored && !TRY(joined.result->contributions.Touch(place, blobs))) return std::nullopt;
+Result<std::optional<Blame::Effect>> EffectOn(std::span<const Range> places, const event::Joined& joined,
+                                              BlobSource& blobs) {
+  bool stored = false, reduced = false;
+  for (const Range place : places) {
+    stored = stored || TRY(joined.result->Writes(place, blobs));
+    reduced = reduced || (!stored && TRY(joined.result->contributions.Touch(place, blobs)));
+  }
+  if (!stored && !reduced) return std::nullopt;
   if (joined.conflicted) return Blame::Effect::kConflicted;
   return stored ? Blame::Effect::kMerged : Blame::Effect::kReduced;
 }
@@ -22,24 +27,24 @@ std::vector<Ref> BundlesTouching(Range place, std::span<const TaskEvent> events)
   return refs;
 }
 
-Result<> AddBlame(PastRun& past, const TaskId& task, Range place, std::vector<Blame>& found) {
+Result<> AddBlame(PastRun& past, const TaskId& task, std::span<const Range> places, std::vector<Blame>& found) {
   const SavedRun& saved = past.saved();
   if (saved.JoinsOf(task).empty()) return {};
   std::vector<TaskId> parents;
   const std::vector<TaskEvent> events = TRY(past.EventsThroughJoinOf(saved.JoinsOf(task).back()));
-  past.blobs().Prefetch(BundlesTouching(place, events));
+  for (const Range place : places) past.blobs().Prefetch(BundlesTouching(place, events));
   for (const TaskEvent& event : events) {
     const auto* joined = std::get_if<event::Joined>(&event);
     if (joined == nullptr) continue;
     const TaskId child = task.Child(joined->child);
     const std::optional<StepNumber> step = saved.StepOf(child);
     if (!step) return Fail(ErrorKind::kAbort, "the record lacks the join of task {}", child.ToString());
-    const std::optional<Blame::Effect> effect = TRY(EffectOn(place, *joined, past.blobs()));
+    const std::optional<Blame::Effect> effect = TRY(EffectOn(places, *joined, past.blobs()));
     if (effect) found.emplace_back(*step, child, *effect);
     if (!saved.JoinsOf(child).empty()) parents.push_back(child);
   }
   for (const TaskId& child : parents) past.ExecuteSoon(child);
-  for (const TaskId& child : parents) TRY(AddBlame(past, child, place, found));
+  for (const TaskId& child : parents) TRY(AddBlame(past, child, places, found));
   return {};
 }
 
@@ -50,9 +55,9 @@ std::string_view ToString(Blame::Effect effect) {
   return kNames.at(std::to_underlying(effect));
 }
 
-Result<std::vector<Blame>> FindBlame(PastRun& past, const TaskId& task, Range place) {
+Result<std::vector<Blame>> FindBlame(PastRun& past, const TaskId& task, std::span<const Range> places) {
   std::vector<Blame> found;
-  TRY(AddBlame(past, task, place, found));
+  TRY(AddBlame(past, task, places, found));
   std::ranges::sort(found, {}, &Blame::step);
   return found;
 }

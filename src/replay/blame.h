@@ -14,8 +14,8 @@ struct Blame {
 
 std::string_view ToString(Blame::Effect effect);
 
-// In order, the steps inside `task` that brought a write to a byte of `place`. Every child that has joins of its own
+// In order, the steps inside `task` that brought a write to a byte of `places`. Every child that has joins of its own
 // is executed, since its result says nothing of a write that was dropped, undone or freed somewhere below it.
-Result<std::vector<Blame>> FindBlame(PastRun& past, const TaskId& task, Range place);
+Result<std::vector<Blame>> FindBlame(PastRun& past, const TaskId& task, std::span<const Range> places);
 
 }  // namespace tine
