@@ -467,3 +467,4 @@ Fixes were then taken out, one at a time, to see their tests fail.
 | NNA2; both halves of K60; NND4's bin; NU1's list and repair; K15's three checks; the count of nested forks; NW10, NNC3 and NNC4; K35's allowance and page tables | Each test failed |
 | NU1's batches; both halves of NP1; K35's audit before a wait | **No test failed.** Each has a new one, which does |
 | NND4's mending, 128 runs at a time | No test measures it |
+| `finish_elsewhere` in `test_waits.py` starts another job if the lead got no task ([NNU3](bugs/NNU3-lead-got-no-task-to-hold-back.md)); NK11's test gains a case and an assertion ([NNU2](bugs/NNU2-moved-run-was-called-lost.md)) | Not yet read |

@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import re
 import shutil
 import signal
 import time
@@ -407,7 +408,8 @@ def test_a_damaged_entry_is_not_left_out_of_the_bin(start_cluster, stamped, tmp_
         assert_kept(cluster, before)
 
 
-def test_an_entry_that_an_old_disk_mends_does_not_lose_the_runs_holders(start_cluster, stamped, tmp_path):
+@pytest.mark.parametrize("repair_comes_first", [False, True])
+def test_an_entry_that_an_old_disk_mends_does_not_lose_the_runs_holders(repair_comes_first, start_cluster, stamped, tmp_path):
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster, nodes = start_cluster(6, "--slots", 1, *site.flags), {f"n{i}" for i in range(6)}
         cluster.run(stamped, "--", 0)
@@ -433,9 +435,14 @@ def test_an_entry_that_an_old_disk_mends_does_not_lose_the_runs_holders(start_cl
         site.damage(0, name.encode())
         cluster.restart(stale)
         wait_until(lambda: "putting back the copy" in cluster.node_logs(), "the entry is mended")
+        if repair_comes_first:
+            repairs = lambda: len(re.findall(r"repaired \d+ runs", cluster.node_logs()))
+            so_far = repairs()
+            wait_until(lambda: repairs() >= so_far + 2 or "lost on all" in cluster.node_logs(), "repair has looked")
         restart_together(cluster, *nodes - first - {stale})
         wait_until(lambda: cluster.wait(run).code == 0, "its results are found", timeout_s=40)
         assert_kept(cluster, before)
+        assert "lost on all its holders" not in cluster.node_logs()
 
 
 def test_a_wrong_byte_in_a_backup_does_not_hide_that_a_run_has_ended(start_cluster, stamped, tmp_path):

@@ -174,16 +174,25 @@ def hold_back(sandbox, running, seconds):
         time.sleep(0.7)
 
 
-def finish_elsewhere(cluster, running, attempts_elsewhere):
+def finish_elsewhere(cluster, program, attempts_elsewhere):
     """Holds back the lead's sandbox. The wait for another attempt is bounded; how long that takes is up to the host."""
-    lead = cluster.node(cluster.lead_of(wait_until(running.run_id, "the run is accepted")))
-    others = [node["id"] for node in cluster.nodes() if node["id"] != lead["id"]]
+    nodes = [node["id"] for node in cluster.nodes()]
 
-    def begun():
-        return sum(cluster.metric(node, name) for name in ("tine_attempts_total", "tine_busy_slots") for node in others)
+    def counts():
+        return {node: sum(cluster.metric(node, name) for name in ("tine_attempts_total", "tine_busy_slots")) for node in nodes}
 
+    def start():
+        """Nothing if the lead got no task to hold back: other nodes may take every child before the root waits."""
+        before, running = counts(), cluster.start_run(program)
+        lead = cluster.node(cluster.lead_of(wait_until(running.run_id, "the run is accepted")))
+        sandbox = wait_until(lambda: busy_sandbox(lead["pid"]) or running.process.poll() is not None, "the lead is busy")
+        if sandbox is True:
+            assert running.wait().code == 0
+            return None
+        return running, sandbox, lambda: sum(count - before[node] for node, count in counts().items() if node != lead["id"])
+
+    running, sandbox, begun = wait_until(start, "a lead keeps a task")
     with ThreadPoolExecutor(1) as pool:
-        sandbox = wait_until(lambda: busy_sandbox(lead["pid"]), "the lead is busy")
         holding = pool.submit(hold_back, sandbox, running, TIMEOUT_S)
         try:
             wait_until(lambda: begun() >= attempts_elsewhere, "another node has begun it", 27)
@@ -207,15 +216,15 @@ def test_a_long_task_on_a_node_that_hardly_runs_is_backed_up(start_cluster, comp
 
 def test_a_long_task_on_a_lead_that_hardly_runs_is_backed_up(cluster, compile_program):
     cluster.up(3, "--slots", 1, "--memory", "256M")
-    outcome = finish_elsewhere(cluster, cluster.start_run(compile_program(LONG_CHILDREN)), attempts_elsewhere=2)
+    outcome = finish_elsewhere(cluster, compile_program(LONG_CHILDREN), attempts_elsewhere=2)
     assert outcome.stdout == "done\n", outcome
     assert outcome.result["stats"]["attempts"] > outcome.result["stats"]["tasks"]
 
 
 def test_a_long_root_on_a_lead_that_hardly_runs_is_moved(cluster, compile_program):
     cluster.up(3, "--slots", 1, "--memory", "256M")
-    running = cluster.start_run(compile_program("int main() { for (volatile long i = 0; i < 4'000'000'000;) i = i + 1; }"))
-    assert finish_elsewhere(cluster, running, attempts_elsewhere=1).code == 0
+    program = compile_program("int main() { for (volatile long i = 0; i < 4'000'000'000;) i = i + 1; }")
+    assert finish_elsewhere(cluster, program, attempts_elsewhere=1).code == 0
 
 
 READS_STDIN = """

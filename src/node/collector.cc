@@ -25,6 +25,16 @@ std::vector<NodeId> LikelyHolders(const ClusterView& view, RunId run) {
   return nodes;
 }
 
+// Or repair would call a part lost that has only moved to one of them.
+void AddPlacesToLook(RunEntry& entry, std::span<const NodeId> nodes) {
+  for (Part& part : entry.parts) {
+    if (part.holders.size() < kCopies) continue;  // Among the first three they would be taken for copies.
+    for (const NodeId node : nodes) {
+      if (std::ranges::count(part.holders, node, &Member::node) == 0) part.holders.push_back({node, kUnproven});
+    }
+  }
+}
+
 // This copy may be from before the run moved, or came out of the bin. Three nodes saved that, but two may have old
 // disks by now, and the third may be one that it does not name.
 Result<> BringUpToDate(const Catalog& catalog, RunEntry& held) {
@@ -35,6 +45,7 @@ Result<> BringUpToDate(const Catalog& catalog, RunEntry& held) {
   }
   if (unheard.empty()) return {};
   if (!held.binned) {
+    AddPlacesToLook(held, unheard);
     held.end_time = std::max(held.end_time, catalog.bin.LatestClock());  // Its retention may have started again.
     return {};
   }
