@@ -6,7 +6,7 @@ JOBS ?= $(shell nproc)
 PREFIX ?= /usr/local
 SOURCES = $(shell git ls-files '*.cc' '*.h')
 
-.PHONY: all product install deb packages bench-packages test-packages bench-growth bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead night test unit-test system-test fuzz format lint clean
+.PHONY: all product install deb packages bench-packages test-packages bench-growth bench-peers bench-shapes peer-programs plots examples demo promises sweep planted-bugs plain-examples bench-overhead night test cluster-test chosen-tests unit-test system-test fuzz format lint clean
 
 all: $(BUILD)/build.ninja
 	cmake --build $(BUILD) -j $(JOBS)
@@ -108,9 +108,15 @@ night: examples plain-examples
 # A worker for each core keeps them all busy; more would starve the fault tests. See journal/test-time.md.
 PYTEST = TINE_BUILD=$(abspath $(BUILD)) /usr/bin/python3 -m pytest -q -n $$(( $(JOBS) < 16 ? $(JOBS) : 16 ))
 
-# Both kinds share one queue, so that neither leaves cores idle while its last tests end.
-test: all examples plain-examples | test-packages
-	$(PYTEST) tests -o python_files="test_*.py unit_tests.py"
+# `cluster-test` has the tests that start or simulate a cluster, and `test` all the others. Named together, they share
+# one queue, so that neither leaves cores idle while its last tests end.
+test cluster-test: chosen-tests
+	@:
+
+CHOICE_test := -m "not cluster"
+CHOICE_cluster-test := -m cluster
+chosen-tests: all examples plain-examples | test-packages
+	$(PYTEST) tests -o python_files="test_*.py unit_tests.py" $(CHOICE_$(filter test cluster-test,$(MAKECMDGOALS)))
 
 unit-test: all
 	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure --progress

@@ -43,3 +43,8 @@ Seconds in the first run, so under load:
 
 Each program is already compiled only once. Spreading has a cost: what a file's tests share, such as the standalone answers of `test_node_counts.py`, is made once in each worker that gets one.
 Every further 500 s of processor time will add a minute. The slowest shard of `node_test` took 230 s and ended only half a minute before the run; if it grows, split its test.
+
+## A second target
+
+By e3333e2 all the tests took 14 minutes with 16 workers, so about twice that on 8 cores. Those that start or simulate a cluster take about half of the time, and are now `make cluster-test`.
+CI names both targets at once, which keeps the one queue.

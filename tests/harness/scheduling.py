@@ -5,6 +5,12 @@ import collections
 import pytest
 
 
+def pytest_itemcollected(item):
+    """Marks those that belong to `make cluster-test`."""
+    if {"start_cluster", "cluster"} & set(item.fixturenames) or item.name.startswith("test_ctest[node_"):
+        item.add_marker("cluster")
+
+
 def pytest_collection_modifyitems(items):
     """Spreads each file evenly over the run, so that tests which compute run beside tests which wait.
 
