@@ -241,6 +241,15 @@ def test_blame_of_a_vector_or_a_string_counts_its_elements(tine, compile_program
     assert "no step wrote" in tine("blame", run, "names[0]").stderr
 
 
+def test_peek_shows_the_members_that_dwarf_2_describes(tine, compile_program):
+    code = """#include <tine/tine.h>
+    struct Base { int first; };
+    struct Derived : Base { std::string name; int low : 3, high : 9; } derived;
+    int main() { tine::fork([] { derived = {{1}, "two", -3, 44}; }).join(); }"""
+    run = tine.run(compile_program(code, "-gdwarf-2")).result["run"]
+    assert tine.check("peek", run, "--step", 1, "derived").strip() == '{first = 1, name = "two", low = -3, high = 44}'
+
+
 def test_blame_names_both_writers_of_a_conflict(tine, compile_program):
     result = tine.run(compile_program(REPO / "tests/programs/conflict/different_bytes_of_one_int.cc")).result
     conflict = result["conflict"]

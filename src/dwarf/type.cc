@@ -33,10 +33,23 @@ Type::Kind KindOfEncoding(std::uint64_t encoding, std::string_view name) {
   }
 }
 
+// DWARF 2 gives even a constant as an expression.
+std::optional<std::uint64_t> ByteOffsetOf(Dwarf_Die member) {
+  if (const auto bytes = NumberOf(member, DW_AT_data_member_location)) return bytes;
+  Dwarf_Attribute location;
+  Dwarf_Op* first = nullptr;
+  std::size_t count = 0;
+  if (dwarf_getlocation(dwarf_attr(&member, DW_AT_data_member_location, &location), &first, &count) != 0 ||
+      count != 1 || first->atom != DW_OP_plus_uconst) {
+    return std::nullopt;
+  }
+  return first->number;
+}
+
 // Counted from the least significant bit of the record's first byte.
 std::optional<std::uint64_t> BitOffsetOf(Dwarf_Die member) {
   if (const auto bits = NumberOf(member, DW_AT_data_bit_offset)) return bits;
-  const std::optional<std::uint64_t> bytes = NumberOf(member, DW_AT_data_member_location);
+  const std::optional<std::uint64_t> bytes = ByteOffsetOf(member);
   // A union's members need not say. A static member has no offset, and that of a virtual base is not a constant.
   if (!bytes && (dwarf_hasattr(&member, DW_AT_data_member_location) || dwarf_hasattr(&member, DW_AT_declaration))) {
     return std::nullopt;
