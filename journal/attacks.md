@@ -134,6 +134,22 @@ K47's verdict is still a comparison between nodes, though a node's own line in `
 `function`, `any`, iterators, `span`, string streams, and a `variant` of a `string` or a `shared_ptr`. An `optional` was destroyed twice, even of a `shared_ptr` ([W19](bugs/W19-writes-lost-in-silence.md)), and so is a handle that a child closes ([NNK3](bugs/NNK3-closed-capture-closed-again.md)).
 Reading the analysis found [NNK1](bugs/NNK1-owner-reached-through-a-base.md). The table of copied bytes was only read, and file streams were not tried.
 
+## Ordinary programs and the debugger
+
+A reader who had written none of the code compared some 200 small programs with plain builds and with 04c87ab. NNR1 to NNR7 were real. Three were false answers of `peek` or `blame`, two were readers that a join tore in silence,
+and two were valid programs that new fixes stopped. These held:
+
+- A Verilated model with classes, queues, DPI, `--timing`, coverage, VCD files, `$fscanf`, `$readmemh` and `$fatal`, under `only(...)` and merged. It replayed, and gdb agreed with `peek`.
+- HDF5, BuDDy, MiniSat, PicoSAT, Crypto++, libgcrypt, Tcl, Capstone, libpng, Snappy, PCRE2, Jansson, libconfig, Abseil, spdlog, GoogleTest, and Boost's iostreams, log, filesystem, options and fibers.
+  Children that each use RE2, GLib or Boost's regex conflict, as at 04c87ab, in the library's own memory.
+- Forks inside a `ucontext` or a coroutine, and children that yield to their parent's scheduler, as SystemC's threads would.
+- 12 runs of 1,500 to 2,500 random calls on descriptors, `FILE`s and `fstream`s, with forks between them. Only `tellp` on a stream that appends differed, since a fork flushes it.
+- Ten random trees of forks that changed containers, string streams, locales and memory streams. Two gave the same hash on three nodes of 64 MiB, but took 15 to 30 times as long on a busy host.
+- 36 sets of flags for the linker and 11 for the compiler, after K24's list of labels. `--shuffle-sections` with a fresh seed makes that list wrong.
+- Thread keys that children made for OpenSSL, Tcl, Boost and 900 pools; and 35 kinds of capture, once NNR5 was fixed.
+
+Only read: W18's abort, NNK1, NNK2, NNC1 to NNC3, NNC5, NNF1 and NW8. NND1 to NND6 and NW2 were not looked at.
+
 ## Still open
 
 [The list of bugs](bugs/README.md) has every one, with its status. Of those that these passes left, the lead that dropped large packets is [fixed](bugs/H12-large-packets.md). These are not:
