@@ -468,3 +468,7 @@ Fixes were then taken out, one at a time, to see their tests fail.
 | NU1's batches; both halves of NP1; K35's audit before a wait | **No test failed.** Each has a new one, which does |
 | NND4's mending, 128 runs at a time | No test measures it |
 | `finish_elsewhere` in `test_waits.py` starts another job if the lead got no task ([NNU3](bugs/NNU3-lead-got-no-task-to-hold-back.md)); NK11's test gains a case and an assertion ([NNU2](bugs/NNU2-moved-run-was-called-lost.md)) | Not yet read |
+| `Program.SurvivesForgedSymbolsAndDebugInformation` lets the scan refuse a false symbol ([NNU1](bugs/NNU1-test-depended-on-the-path-of-the-build.md)) | Not yet read |
+| `StuckNodes.AJobDoesNotWaitForEverForAReplicaOfItsLog` is now `AJobDoesNotWaitForAReplicaOfItsLogThatIsLeaving` | It demanded an abort after an hour, which breaks P70 (K55). Its successor demands the abort once the node is drained or removed, and another test demands the answer after 65 minutes |
+| The random faults also cancel a job that waits for a replica of its log whose disk or links are broken for good | They did so for one that was down. As then, the job must be one that was allowed to be aborted, and must say that it waits for its log |
+| `test_far_holder.py` takes a run's holders from its `replicas` | It was expected to fail, and looked for the output on the disks. That also finds a lead that is no holder and has yet to free it, of which P39 says nothing. It still fails without the fix |

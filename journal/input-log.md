@@ -23,7 +23,7 @@ old lead could then commit behind the new one's back. So a replica extends only 
 
 **"Adopt the longest" is not enough.** If the only replica that answers has an old disk, the longest is short. A copy is
 believed alone only if the process that wrote it is still running and every checksum holds. Otherwise the lead wants all
-three answers, and after 60 s it aborts the run, or [an hour](bugs/K55-log-on-restarted-replicas.md) if the node is only down. (Two copies used to do after 10 s, but both may be old: see
+three answers, and [waits for them](bugs/K55-log-on-restarted-replicas.md). It aborts the run 60 s after the missing nodes have been drained or removed. (Two copies used to do after 10 s, but both may be old: see
 simulator.md.) So a run with logged calls can be aborted when its lead is lost, one replica is lost, and the others are
 lost or have restarted, all before the log has been copied afresh. That is on purpose.
 

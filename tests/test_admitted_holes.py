@@ -50,6 +50,11 @@ def test_a_link_that_loses_some_packets_is_found_out(tmp_path, compile_program):
             assert time.monotonic() < deadline, "n2 counts as healthy"
 
 
+@pytest.mark.xfail(reason="K47: what the node has just written excuses a wait of up to 30 s", strict=False)
+def test_a_disk_that_hangs_just_after_gigabytes_were_written_is_found_out_as_soon():
+    subprocess.run([BUILD / "src/health/health_test", "--gtest_also_run_disabled_tests", "--gtest_filter=*JustAfterGigabytes*"], check=True)
+
+
 @pytest.mark.xfail(reason="K51: what they took before they were held back stays taken", strict=False)
 def test_children_that_are_never_joined_cannot_abort_a_job_that_nearly_fills_its_node(tine, compile_program):
     for children in 0, 4000, 4000, 4000:  # How much they take is a race.

@@ -5,7 +5,6 @@ import pytest
 from harness.half_working import HalfWorkingCluster, can_cut
 
 
-@pytest.mark.xfail(reason="NNI4: it waits for etcd anew for each input that its node lacks", strict=False)
 @pytest.mark.skipif(not can_cut(), reason="needs root, and nftables")
 def test_an_export_of_many_inputs_ends_while_every_node_is_alone(tmp_path, compile_program):
     for index in range(700):

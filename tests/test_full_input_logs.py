@@ -9,6 +9,7 @@ import pytest
 
 from harness.build import TINE
 from harness.disks import can_mount, fill
+from harness.etcd import SiteEtcd
 from harness.processes import wait_until
 
 pytestmark = pytest.mark.skipif(not can_mount(), reason="needs user namespaces")
@@ -67,3 +68,118 @@ def test_a_job_that_ends_while_a_disk_is_full_waits_for_room(start_cluster, comp
     wait_until(lambda: "waits for room" in cluster.node_logs() or client.process.poll() is not None, "it has its answer")
     filler.unlink()
     assert client.wait().result["acknowledged"], client.wait()
+
+
+READS_THEN_WRITES = """
+#include <tine/tine.h>
+#include <unistd.h>
+#include <cstdio>
+#include <random>
+int main(int, char** argv) {
+  static char piece[64 << 10];
+  size_t total = read(0, piece, 1);
+  tine::fork([] { puts("begun"); }).join();
+  for (ssize_t size; (size = read(0, piece, sizeof piece)) > 0;) total += size;
+  printf("%zu\\n", total);
+  std::vector<std::uint64_t> words(atoi(argv[1]) << 17);
+  std::generate(words.begin(), words.end(), std::mt19937_64());
+  tine::output("words", std::as_bytes(std::span(words)));
+}
+"""
+
+
+@pytest.fixture
+def small_disk(start_cluster, tmp_path):
+    """A cluster of three, and n0's data folder, which is on a disk of 96 MiB."""
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 4, "--memory", "512M", *site.flags)
+        data_dir = cluster.kill("n0")
+        script = 'mount -t tmpfs -o size=96m disk "$1" && exec "$0" cluster restart --node n0'
+        subprocess.run(["unshare", "-rm", "sh", "-c", script, TINE, data_dir], env=cluster.env, check=True)
+        yield cluster, Path(f"/proc/{cluster.node('n0')['pid']}/root{data_dir}")
+
+
+def begin(cluster, leads, *args):
+    """A job that one of `leads` leads, and that waits for the rest of its stdin."""
+    while True:
+        client = cluster.start_run(*args, stdin=subprocess.PIPE)
+        os.write(client.process.stdin.fileno(), b"x")
+        wait_until(client.text_so_far, "the job is under way")
+        if cluster.lead_of(client.run_id()) in leads:
+            return client
+        cluster.check("cancel", client.run_id())
+
+
+def end(client, stdin_bytes=0):
+    os.write(client.process.stdin.fileno(), b"x" * stdin_bytes)
+    client.process.stdin.close()
+
+
+def await_wait(cluster, client):
+    wait_until(lambda: "waits for room" in cluster("logs", client.run_id()).stderr, "it says what it waits for")
+
+
+def test_jobs_wait_for_as_long_as_a_disk_is_full(small_disk, compile_program):
+    cluster, disk = small_disk
+    program = compile_program(READS_THEN_WRITES)
+    saves_log, saves_answer = (begin(cluster, ("n1", "n2"), program, "--", size) for size in (0, 8))
+    on_full_disk = begin(cluster, ("n0",), program, "--", 0)
+    filler = fill(disk)
+    end(saves_log, 20_000), end(saves_answer), end(on_full_disk, 20_000)
+    for client in saves_log, saves_answer:
+        await_wait(cluster, client)
+    # That takes a minute, and the others were given no longer.
+    wait_until(lambda: cluster.lead_of(on_full_disk.run_id()) != "n0", "the full node hands its run over", 150)
+    await_wait(cluster, on_full_disk)
+    assert len(list(cluster.dir.glob(f"nodes/n1/data/input-logs/{saves_log.run_id()}*"))) <= 4  # And not one for each try.
+    filler.unlink()
+    for client, total in (saves_log, 20_001), (saves_answer, 1):
+        outcome = client.wait()
+        assert (outcome.code, outcome.stdout) == (0, f"begun\n{total}\n"), outcome
+    assert on_full_disk.wait().result["acknowledged"]
+
+
+@pytest.mark.parametrize("stdin_bytes, output_mib", [(20_000, 0), (0, 8)], ids=["log", "answer"])
+def test_a_wait_for_room_can_be_cancelled_and_outlasts_its_lead(small_disk, compile_program, stdin_bytes, output_mib):
+    cluster, disk = small_disk
+    job = compile_program(READS_THEN_WRITES), "--", output_mib
+    cancelled, orphan = begin(cluster, ("n1", "n2"), *job), begin(cluster, ("n1", "n2"), *job)
+    filler = fill(disk)
+    for client in cancelled, orphan:
+        end(client, stdin_bytes)
+        await_wait(cluster, client)
+    cluster.check("cancel", cancelled.run_id())
+    assert cancelled.wait().result["reason"] == "cancelled"
+    cluster.check("cluster", "restart", "--node", cluster.lead_of(orphan.run_id()))
+    await_wait(cluster, orphan)
+    filler.unlink()
+    assert orphan.wait().result["acknowledged"]
+
+
+@pytest.mark.parametrize("stdin_bytes, output_mib", [(20_000, 0), (0, 8)], ids=["log", "answer"])
+def test_a_timeout_ends_a_wait_for_room(small_disk, compile_program, stdin_bytes, output_mib):
+    cluster, disk = small_disk
+    client = begin(cluster, ("n1", "n2"), "--timeout", 30, compile_program(READS_THEN_WRITES), "--", output_mib)
+    fill(disk)
+    end(client, stdin_bytes)
+    assert "--timeout" in client.wait().result["reason"]
+
+
+def test_a_purge_ends_a_wait_for_room(small_disk, compile_program):
+    cluster, disk = small_disk
+    program = compile_program(READS_THEN_WRITES)
+    client = begin(cluster, ("n1", "n2"), program, "--", 0)
+    large = cluster.run(program, "--", 32).result["run"]
+    fill(disk)
+    end(client, 20_000)
+    await_wait(cluster, client)
+    cluster.check("rm", large)
+    cluster.check("bin", "purge", large)
+    assert client.wait().result["acknowledged"]
+
+
+def test_a_job_that_is_too_large_for_a_disk_does_not_wait_for_ever(small_disk, compile_program):
+    cluster, _ = small_disk
+    client = begin(cluster, ("n1", "n2"), compile_program(READS_THEN_WRITES), "--", 100)
+    end(client)
+    assert "too few nodes have a disk of twice that size" in client.wait(240).result["reason"]

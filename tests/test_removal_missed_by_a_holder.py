@@ -1,8 +1,18 @@
 """After `rm`, a run is gone for users."""
 
+import re
+
 import pytest
 
 from harness.processes import wait_until
+
+
+def test_rm_names_a_holder_that_it_has_not_reached(start_cluster, compile_program):
+    cluster = start_cluster(3, "--slots", 1, "--memory", "256M")
+    run = cluster.run(compile_program("int main() {}")).result["run"]
+    cluster.kill("n1")
+    removed = cluster("rm", run)
+    assert removed.code == 0 and re.search(r"is removed, but .*n1.* may not have heard", removed.stderr), removed
 
 
 @pytest.mark.xfail(reason="NNI5: without etcd, a holder that missed the removal serves the run", strict=False)

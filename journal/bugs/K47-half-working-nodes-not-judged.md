@@ -8,7 +8,7 @@
 
 **Fix:** links that drop only large packets or bulk are [H12](H12-large-packets.md), and a slow processor is [H26](H26-crawling-worker.md). A disk now also counts as slow after three real calls in a row have each taken half a second, beyond what the node's own traffic explains. The rest was not tried.
 
-**Test:** `tests/test_health.py::test_a_disk_that_is_slow_only_for_real_work_is_found_out`, which was expected to fail until now; `DiskProbe.CountsASpellOfSlowCallsUnlessItsOwnTrafficExplainsThem`. `tests/test_admitted_holes.py::test_a_link_that_loses_some_packets_is_found_out` is expected to fail. The late finding of a hung disk has none.
+**Test:** `tests/test_health.py::test_a_disk_that_is_slow_only_for_real_work_is_found_out`, which was expected to fail until now; `DiskProbe.CountsASpellOfSlowCallsUnlessItsOwnTrafficExplainsThem`. `tests/test_admitted_holes.py::test_a_link_that_loses_some_packets_is_found_out` is expected to fail, and so is `test_a_disk_that_hangs_just_after_gigabytes_were_written_is_found_out_as_soon`.
 
 **Cost:** one more reading of the clock for each call to the disk.
 

@@ -6,8 +6,10 @@
 
 **Cause:** A replica that has restarted may have an old disk, and so may two. They look just like two that are whole, so to go on from them could change a value that a task had used: see `TwoOldCopiesOfALogDoNotVouchForEachOther`. The third was given 60 s.
 
-**Fix:** While every replica that has not answered is down, and one of them has not been drained or removed, the lead waits for up to an hour. Its log, `tine logs` and the web page name the nodes. `cancel` and `--timeout` end the wait. Which copies are believed has not changed.
+**Fix:** While every replica that has not answered is down or has failed, and one of them has not been drained or removed, the lead waits. Its log, `tine logs` and the web page name the nodes. `cancel`, `--timeout`, and draining or removing those nodes end the wait. Which copies are believed has not changed.
 
-**Test:** `tests/test_waits.py::test_a_job_says_which_replica_of_its_input_log_it_waits_for`; `StuckNodes.AJobWaitsForTheLastReplicaOfItsLogToStartAgain` and `AJobDoesNotWaitForEverForAReplicaOfItsLog`.
+A first fix waited for an hour, and only for a node that was down. A replica across a split, or with a hung disk, still cost the job after one to four minutes. Now a lead that cannot reach a live replica hands the run over, and the last lead waits.
 
-**Cost:** If that node never returns, the job is aborted after an hour, and not a minute.
+**Test:** `tests/test_waits.py::test_a_job_says_which_replica_of_its_input_log_it_waits_for`; `StuckNodes.AJobWaitsForAReplicaOfItsLogForOverAnHour`, `AJobOutlastsALongSplitThatKeepsItsLeadFromItsLog` and `AJobDoesNotWaitForAReplicaOfItsLogThatIsLeaving`.
+
+**Cost:** If that node never returns, the job waits until somebody removes the node or cancels the job.

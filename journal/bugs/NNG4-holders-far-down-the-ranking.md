@@ -1,17 +1,15 @@
 # NNG4: without etcd, a holder is not found in a cluster that has grown
 
-**Status:** partly fixed
+**Status:** fixed
 
-**Showed:** in the simulator. Runs were placed on the first three nodes of 64. With etcd and two of them down, some runs gave 4, though their third holder was up.
+**Showed:** in the simulator. Runs were placed on the first three nodes of 64. With etcd and two of them down, some runs gave 4, though their third holder was up. And of 48 real nodes, 44 were down while runs were placed. Then only one holder was left, and it gave 4 for some of its runs.
 
-**Cause:** only the 32 best ranked nodes were asked. A run stays where it is as the cluster grows, so its holders can have any rank.
+**Cause:** only the 32 best ranked nodes were asked. A run stays where it is as the cluster grows, and is placed past any nodes that are down or draining. So its holders can have any rank.
 
-**Fix:** a node is also asked if it is among the six best ranked of those that were there when it was added. To ask every node would flood a large cluster whenever etcd is away, since each waiting client asks again and again.
+**Fix:** a node asks those 32, the nodes that were among the six best ranked when they were added, and itself. If it finds a copy, it also asks the holders that this names, since they may know better.
 
-A holder that was chosen while many better ranked nodes were down or draining may still be missed, which breaks P39. The cluster need not have grown. Of 48 real nodes, 44 were down while runs were placed. Then only one holder was left, and it gave 4 for 6 of its 21 runs: it does not even ask itself. No fix for that has been tried.
+To ask every node each time would flood a large cluster whenever etcd is away, since each waiting client asks again and again. So that is a request of its own, `SearchForRun`. A client makes it once, when it would otherwise give up. The node asks 32 others at a time, and stops at an answer.
 
-**Test:** `Recovery.OneHolderAnswersWithoutEtcdAfterTheClusterHasGrown` in `src/node`, which fails without the fix. `tests/test_far_holder.py` shows the rest, and is expected to fail.
+**Test:** `tests/test_far_holder.py`, which was expected to fail; `Recovery.OneHolderAnswersWithoutEtcdAfterTheClusterHasGrown`, `Recovery.AHolderOfAnyRankIsFoundWithoutEtcd` and `RecordedRunTest.IsSearchedForOnceBeforeTheClientGivesUp`.
 
-**Cost:** such a search asks about 15 more nodes of 400.
-
-**Known issue:** in a cluster of more than 32 nodes, a run that was saved while many nodes were down or draining may give 4 while etcd is away, though one of its holders is up. Nothing is lost. Try again once etcd is back.
+**Cost:** a new request. Without etcd, in a cluster of over 32 nodes, a far holder is found only after the client's patience of 6 s. A run that cannot be found costs one message to each node, and gives 4 some 3 s later; and up to 3 s more for each 32 hosts that are silent.

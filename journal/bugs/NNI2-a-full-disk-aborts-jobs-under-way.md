@@ -6,8 +6,12 @@
 
 **Cause:** `LogFolder::Write` gives `kAbort` for a full disk. `ExplainShortage` passes that on once fewer than three disks are left, and `LeadLog::Replicate` aborts the run at once. `Catalog::Secure` does the same with a finished job's results.
 
-**Fix:** Both try again for about a minute, and the message names `tine bin purge`. A disk that stays full for longer still aborts the job, as operations.md now says.
+**Fix:** The job waits, as it would for a node that is down, and tries again every 16 s or sooner. The lead's log, `tine logs` and the web page say for what. Room, `cancel` and `--timeout` end the wait, and a new lead takes it up. A first fix only waited for a minute. Three things keep the wait from doing harm:
 
-**Test:** `tests/test_full_input_logs.py`, whose two tests fail without the fix.
+- A copy of the log that a full disk has refused is dropped from the other disks, or the tries would fill them.
+- A job that must save over half of a disk's whole size does not fit. It is aborted after a minute, and says so. Otherwise it could keep that disk full for good.
+- A node frees nothing that came since it began to lead a run, so a purge may make no room there. A lead whose own disk is still full after a minute hands the run over. After three handovers the run is aborted, as when a lead cannot save its results.
 
-**Cost:** A job that cannot be saved takes a minute longer to say so.
+**Test:** `tests/test_full_input_logs.py`. All but the test of `--timeout` fail without the fix.
+
+**Cost:** Two new messages between nodes. A waiting job keeps its memory and its place among the runs that its lead leads, and `tine logs` gives the reason in place of its text.

@@ -187,6 +187,21 @@ Result<Verdict> Holdings::Review(const StoredEntry& current) {
   return pins == held.pins ? Verdict::kLeave : Verdict::kTrim;
 }
 
+Result<> Holdings::NoteRemoval(const StoredEntry& current) {
+  const RunEntry& entry = current.entry;
+  const std::lock_guard lock(RunMutex(entry.id));
+  const Result<Held> held = Find(entry.id);
+  if (!held) return held.error().kind == ErrorKind::kNotFound ? Result<>() : std::unexpected(held.error());
+  if (held->entry.stage != RunStage::kSettled) return {};
+  // Only where a review would take etcd's word too.
+  const bool is_news = !current.IsDamaged() && entry.binned && entry.era() == held->entry.era() &&
+                       Judge(self_, held->entry, current) == Verdict::kTrim;
+  if (!is_news && !held->entry.binned) return Fail(ErrorKind::kUnavailable, "the run has changed meanwhile");
+  // A review may have been first, but does not sync.
+  return Save(std::array{ManifestOf(is_news ? entry : held->entry, held->pins)}, Durability::kSynced,
+              /*may_be_damaged=*/held->pins);
+}
+
 Result<> Holdings::Abandon(RunId run) {
   const std::lock_guard lock(RunMutex(run));
   if (TRY(Find(run)).entry.stage != RunStage::kOpen) return {};

@@ -51,6 +51,9 @@ class Holdings {
   // unpin.
   // It does not sync: a review that a power cut undoes is made again, and a restart or a repair calls for thousands.
   Result<Verdict> Review(const StoredEntry& current);
+  // For a settled run that is in the bin. It succeeds once this node would not serve the run, even after a power cut.
+  // It reads no file, and lets go of nothing.
+  Result<> NoteRemoval(const StoredEntry& current);
   // Lets go of a run whose submission never reached etcd.
   Result<> Abandon(RunId run);
 

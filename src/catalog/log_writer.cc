@@ -25,7 +25,7 @@ bool LogWriter::Append(const LogAppend& append) {
   const std::size_t length = log_.Chain(append.task).size();
   if (!log_.Append(append.task, append.head, append.entries)) return false;
   if (log_.Chain(append.task).size() > length) {
-    appends_.push_back(Encode(append));
+    size_bytes_ += appends_.emplace_back(Encode(append)).size();
     positions_[append.task] = appends_.size();
   }
   return true;
@@ -81,7 +81,7 @@ Result<> LogWriter::StartGeneration(const ClusterView& view) {
 
 LogWriter::Write LogWriter::NextWrite() {
   Generation& generation = *generation_;
-  Write write{generation.place, generation.offset};
+  Write write{.place = generation.place, .offset = generation.offset, .is_named = generation.named};
   while (generation.writing < appends_.size() && write.bytes.size() < kWriteBytes) {
     AppendFrame(write.bytes, {{run_, generation.place.generation}, write.offset}, appends_[generation.writing++]);
   }

@@ -26,6 +26,7 @@ class LogWriter {
     LogPlace place;
     std::uint64_t offset = 0;
     Bytes bytes;
+    bool is_named = false;  // If not, there has been no Name for it; and if the write fails, there never will be.
   };
   // Make this the run's log in etcd, unless the epoch is over. OnNamed, if that is known to have been done.
   struct Name {
@@ -42,6 +43,8 @@ class LogWriter {
   // What log() says of the task may be told to anyone once safe() has reached this.
   Position PositionOf(const TaskId& task) const;
   Position safe() const { return safe_; }
+  // About what a copy takes on a disk.
+  std::uint64_t size_bytes() const { return size_bytes_; }
 
   // An error is ExplainShortage's.
   Result<Step> Next(const ClusterView& view);
@@ -67,6 +70,7 @@ class LogWriter {
   InputLog log_;
   std::vector<Bytes> appends_;  // Encoded.
   std::map<TaskId, Position> positions_;
+  std::uint64_t size_bytes_ = 0;
   Position adopted_ = 0;
   Position safe_ = 0;
 

@@ -70,6 +70,12 @@ struct Vouch {
 
 // ---- To a node's vault. An error of kind kAbort means that its disk refused.
 
+// How many bytes the whole disk has, free or not.
+struct MeasureDisk {
+  using Reply = std::uint64_t;
+  TINE_FIELDS()
+};
+
 // Which of these files does it lack? It frees nothing of them until they are pinned, or long overdue.
 struct OfferFiles {
   using Reply = std::vector<FileRef>;
@@ -146,6 +152,13 @@ struct RecallRun {
   TINE_FIELDS(run)
 };
 
+// See Holdings::NoteRemoval.
+struct NoteRemoval {
+  using Reply = Done;
+  StoredEntry stored;
+  TINE_FIELDS(stored)
+};
+
 // A hint that it may have something of this run to let go of.
 struct ReviewRun {
   using Reply = Done;
@@ -176,6 +189,13 @@ struct SealLog {
   std::uint64_t offset = 0;
   std::optional<NodeId> replica;  // If given, the receiver passes this on to it, for a sender that cannot reach it.
   TINE_FIELDS(name, offset, replica)
+};
+
+// From the only lead that writes it, which has given it up and never asked etcd to name it.
+struct DropLog {
+  using Reply = Done;
+  LogName name;
+  TINE_FIELDS(name)
 };
 
 // ---- To a node that might lead a run.
@@ -276,7 +296,7 @@ struct WatchRun {
 using PeerRequest =
     std::variant<Ping, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun, ExtendLog, SealLog,
                  TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun, MendRuns, CountLeads, DoubtLead,
-                 ShowLoad, ObserveRun, RepairSoon, ReadClock, ShowConfig, Vouch>;
+                 ShowLoad, ObserveRun, RepairSoon, ReadClock, ShowConfig, Vouch, NoteRemoval, MeasureDisk, DropLog>;
 
 // ---- From a client, to any node.
 
@@ -324,12 +344,20 @@ struct SubmitRun {
   TINE_FIELDS(run, spec, stored, imported, era)
 };
 
-// From etcd or, failing that, from any node that keeps the run as settled.
+// From etcd or, failing that, from a node that is likely to keep the run, and has it as settled.
 struct FindRun {
   using Reply = RunEntry;
   RunId run{};
   bool was_accepted = false;  // The client knows that this cluster once had it. Then only a removal makes it kNotFound.
   TINE_FIELDS(run, was_accepted)
+};
+
+// As FindRun, but every node is asked, since a holder may have any rank. So that a large cluster is not flooded
+// whenever etcd is away, a client asks this only once, when it would otherwise give up.
+struct SearchForRun {
+  using Reply = RunEntry;
+  FindRun find;
+  TINE_FIELDS(find)
 };
 
 // It fails if they are more than one ListRunsFrom gives.
@@ -367,6 +395,14 @@ struct StopRun {
   SeenRun run;
   bool remove = false;
   TINE_FIELDS(run, remove)
+};
+
+// Has the holders of a run that is in the bin save that, since without etcd each goes by its own copy. Answered with
+// those that have not.
+struct SpreadRemoval {
+  using Reply = std::vector<NodeId>;
+  RunId run{};
+  TINE_FIELDS(run)
 };
 
 // These four are only for the administrator. This one fails if the runs are more than one ListBinFrom gives.
@@ -477,8 +513,9 @@ struct CountShortRuns {
   TINE_FIELDS(absent)
 };
 
-using UserRequest = std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes,
-                                 ReadConfig, WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun,
-                                 PurgeRuns, ShowCandidate, ReadEra, ReadWeightsRevision, ListRunsFrom, ListBinFrom>;
+using UserRequest =
+    std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes, ReadConfig,
+                 WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun, PurgeRuns, ShowCandidate,
+                 ReadEra, ReadWeightsRevision, ListRunsFrom, ListBinFrom, SearchForRun, SpreadRemoval>;
 
 }  // namespace tine

@@ -1,4 +1,5 @@
 // `tine logs`, `steps`, `profile`, `cancel` and `rm`.
+#include "catalog/census.h"
 #include "cli/command_line.h"
 #include "cli/console.h"
 #include "cli/open_service.h"
@@ -99,8 +100,15 @@ Result<> Cancel(RunService& service, const Flags& flags, Console& /*console*/) {
   return service.Cancel(TRY(ResolveRun(service, flags.run)));
 }
 
-Result<> Remove(RunService& service, const Flags& flags, Console& /*console*/) {
-  return service.Remove(TRY(ResolveRun(service, flags.run)));
+Result<> Remove(RunService& service, const Flags& flags, Console& console) {
+  const RunId run = TRY(ResolveRun(service, flags.run));
+  const std::vector<NodeId> unaware = TRY(service.Remove(run));
+  if (unaware.empty()) return {};
+  console.Say(
+      fmt::format("tine: run {} is removed, but {} may not have heard of that yet, and may give it out while etcd is "
+                  "away; start any of those that is down",
+                  ToString(run), NameNodes(unaware)));
+  return {};
 }
 
 }  // namespace

@@ -97,6 +97,14 @@ Result<Bytes> ClusterLink::CallOnce(ByteView request, bool first_try, bool any_n
   return connection_->Call(request, After(kLongestCall), first_try ? kFirstSilence : ClientConnection::kPatience);
 }
 
+std::optional<RunEntry> ClusterLink::Search(FindRun request) {
+  if (stop_.stop_requested()) return std::nullopt;
+  const Result<Bytes> encoded =
+      CallOnce(EncodeRequest(UserRequest(SearchForRun{request})), /*first_try=*/false, /*any_node_will_do=*/false);
+  Result<RunEntry> found = encoded ? DecodeReply<RunEntry>(*encoded) : std::unexpected(encoded.error());
+  return found ? std::optional(*std::move(found)) : std::nullopt;
+}
+
 Result<> ClusterLink::CheckNodeIsCurrent() {
   if (generation_of_node_ >= config_.cluster.generation) return {};
   generation_of_node_ = TRY(connection_->Probe(After(kLongestConnectTime))).generation;

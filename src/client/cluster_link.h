@@ -33,6 +33,11 @@ class ClusterLink : public Courier {
       const Result<Bytes> encoded = CallOnce(bytes, /*first_try=*/!give_up, kAnyNodeWillDo);
       auto reply = encoded ? DecodeReply<typename Request::Reply>(*encoded) : std::unexpected(encoded.error());
       if (reply || reply.error().kind != ErrorKind::kUnavailable) return reply;
+      if constexpr (std::is_same_v<Request, FindRun>) {
+        if (encoded && give_up && Passed(*give_up)) {
+          if (std::optional<RunEntry> found = Search(request)) return *std::move(found);
+        }
+      }
       TRY(MoveOn(reply.error(), give_up));
     }
   }
@@ -58,6 +63,8 @@ class ClusterLink : public Courier {
  private:
   std::vector<Bytes> Exchange(std::span<const NodeId> nodes, PeerRequest request) override;
   Result<Bytes> CallOnce(ByteView request, bool first_try, bool any_node_will_do);
+  // The last try at a FindRun.
+  std::optional<RunEntry> Search(FindRun request);
   Result<> Connect();
   // A node that has missed a change of the cluster, or lost it with its disk, may take itself for all of it. Then it
   // would deny runs, and acknowledge others with too few copies.

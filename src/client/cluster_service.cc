@@ -23,19 +23,25 @@ constexpr unsigned kReadTries = 4;
 constexpr auto kLongestPause = 500ms;
 constexpr auto kCancelPatience = 15s;
 constexpr auto kSettlingPatience = 3s;
+// Without etcd a lookup takes seconds, and tells nothing new.
+constexpr auto kBetweenLookups = 10s;
+// By how much the time that reads have lost to failed tries may outgrow all other time.
+constexpr auto kMostLostTime = 20s;
+constexpr auto kMostLostByOneTry = 10s;  // This process may have been stopped meanwhile.
 
 // A run's files. If none of the nodes that had them answers, it asks where they are now, and gives them
 // time to come back.
 class RunBlobs : public BlobSource {
  public:
   RunBlobs(ClusterLink& link, const RunEntry& entry, std::span<const NodeId> likeliest = {})
-      : link_(link), run_(entry.id), was_settled_(entry.stage == RunStage::kSettled) {
-    Locate(entry, likeliest);
+      : link_(link), run_(entry.id), was_settled_(entry.stage == RunStage::kSettled), entry_(entry) {
+    Locate(likeliest);
   }
 
   Result<Blob> Get(const Ref& ref) override {
     std::optional<Deadline> give_up;
     for (unsigned tries = 1;; ++tries) {
+      const Deadline start = After(0s);
       insists_ |= tries > 1;
       link_.SetInsisting(insists_);
       Result<Blob> blob = remote_->Get(ref);
@@ -54,15 +60,26 @@ class RunBlobs : public BlobSource {
       // While etcd elects a leader, one lookup can outlast all our patience. And two nodes may be of no help.
       if (give_up && tries < kReadTries) give_up = std::max(*give_up, After(kLongestPause));
       TRY(link_.MoveOn(blob.error(), give_up));
-      Locate(TRY(link_.Call(FindRun{run_, /*was_accepted=*/true})));
+      if (tries + 1 >= kReadTries || Passed(next_lookup_)) {
+        entry_ = TRY(link_.Call(FindRun{run_, /*was_accepted=*/true}));
+        next_lookup_ = After(kBetweenLookups);
+      }
+      Locate();
+      // One blob has its own patience. This is for a command that reads thousands, each with some trouble.
+      if (tries == 1 && start + kMostLostTime < made_up_) {
+        return Fail(ErrorKind::kUnavailable,
+                    "the nodes that hold run {} keep failing to answer ({}); see `tine cluster status`, and try again",
+                    ToString(run_), blob.error().message);
+      }
+      made_up_ = std::max(made_up_, start) + 2 * std::min<Deadline::duration>(After(0s) - start, kMostLostByOneTry);
     }
   }
   void Prefetch(std::span<const Ref> refs) override { remote_->Prefetch(refs); }
 
  private:
-  void Locate(const RunEntry& entry, std::span<const NodeId> likeliest = {}) {
-    std::vector<NodeId> nodes = entry.Holders();
-    if (entry.stage != RunStage::kSettled) nodes.insert(nodes.begin(), entry.lead.node);
+  void Locate(std::span<const NodeId> likeliest = {}) {
+    std::vector<NodeId> nodes = entry_.Holders();
+    if (entry_.stage != RunStage::kSettled) nodes.insert(nodes.begin(), entry_.lead.node);
     // The node that we are talking to is known to be alive.
     if (const auto here = std::ranges::find(nodes, link_.node()); here != nodes.end()) {
       std::rotate(nodes.begin(), here, here + 1);
@@ -74,6 +91,9 @@ class RunBlobs : public BlobSource {
   ClusterLink& link_;
   const RunId run_;
   const bool was_settled_;
+  RunEntry entry_;
+  Deadline next_lookup_;
+  Deadline made_up_;  // By when the time that has been lost will have been matched by as much that has not.
   std::optional<RemoteBlobs> remote_;
   bool insists_ = false;
 };
@@ -258,13 +278,13 @@ class ClusterService : public RunService {
                 kCancelPatience.count());
   }
 
-  Result<> Remove(RunId run) override {
+  Result<std::vector<NodeId>> Remove(RunId run) override {
     // Looked for first, since a request that had to be repeated finds the run gone.
     const RunEntry found = TRY(Find(run));
     const Result<Done> removed = link_.Call(StopRun{SeenRun::Of(found), true});
     if (!removed && removed.error().kind != ErrorKind::kNotFound) return std::unexpected(removed.error());
     latest_ = {};
-    return {};
+    return link_.Call(SpreadRemoval{run}).value_or(found.Keepers());
   }
 
  private:

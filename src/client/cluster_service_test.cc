@@ -97,5 +97,63 @@ TEST_F(RecordedRunTest, IsStillReadAfterALookupHasUsedUpTheClientsPatience) {
   EXPECT_EQ(manifest->record.step_count, 7);
 }
 
+// One node, whose reply to each request is `answer`'s.
+class OneNode {
+ public:
+  explicit OneNode(std::function<Bytes(const UserRequest&)> answer) {
+    node_->ServeProbes([] { return NodeStatus{.ready = true}; });
+    node_->ServeClients(
+        [answer](const ClientRequest& client) { client.reply(answer(*DecodeRequest<UserRequest>(client.bytes))); });
+    node_->Start();
+    nodes_.User("ann");
+    std::filesystem::rename(nodes_.folder() / "users/ann", nodes_.folder() / kCredentialsFolder);
+    const ClusterConfig config{.nodes = {nodes_.Port(0)}, .etcd = {{NodeId{0}, nodes_.Port(1), nodes_.Port(2)}}};
+    std::ofstream(nodes_.folder() / kClusterFile) << config.ToToml();
+  }
+  ~OneNode() { node_->Stop(); }
+
+  std::unique_ptr<RunService> Connect() const { return Must(ConnectToCluster(nodes_.folder())); }
+
+ private:
+  const TestNodes nodes_{1};
+  const std::unique_ptr<TlsTransport> node_ = nodes_.Open(NodeId{0});
+};
+
+TEST_F(RecordedRunTest, IsSearchedForOnceBeforeTheClientGivesUp) {
+  entry_.stage = RunStage::kSettled;
+  std::atomic<unsigned> searches = 0;
+  const OneNode node([&](const UserRequest& request) {
+    if (const auto* relay = std::get_if<Relay>(&request)) return EncodeReply(Result<Relay::Reply>(Answer(*relay)));
+    const auto* search = std::get_if<SearchForRun>(&request);
+    searches += search != nullptr;
+    if (search != nullptr && search->find.run == entry_.id) return EncodeReply(Result<RunEntry>(entry_));
+    return EncodeError({ErrorKind::kUnavailable, "etcd is away"});
+  });
+  const std::unique_ptr<RunService> service = node.Connect();
+  EXPECT_EQ(Must(service->Describe(entry_.id)).record.step_count, 7);
+  for (int tries = 0; tries < 2; ++tries) EXPECT_FALSE(service->Describe(RunId{}));
+  EXPECT_EQ(searches, 2);
+}
+
+TEST_F(RecordedRunTest, IsNotReadForEverIfEachBlobTakesASecondTry) {
+  entry_.stage = RunStage::kSettled;
+  std::vector<Ref> refs;
+  for (std::uint64_t number = 0; number < 60; ++number) refs.push_back({Must(blobs_.Put(Encode(number)))});
+  std::set<Hash> tried;
+  const OneNode node([&](const UserRequest& request) {
+    const auto* relay = std::get_if<Relay>(&request);
+    if (relay == nullptr) return EncodeReply(Result<RunEntry>(entry_));
+    const Hash hash = std::get<GetBlobs>(relay->request).hashes[0];
+    if (tried.contains(hash)) return EncodeReply(Result<Relay::Reply>(Answer(*relay)));
+    if (relay->nodes[0] == entry_.Holders().back()) tried.insert(hash);
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    return EncodeReply(Result<Relay::Reply>(Relay::Reply{EncodeError({ErrorKind::kUnavailable, "no answer"})}));
+  });
+  std::ranges::sort(entry_.parts[0].holders, {}, &Member::node);
+  const std::unique_ptr<RunService> service = node.Connect();
+  const std::shared_ptr<BlobSource> source = Must(service->OpenBlobs({.id = entry_.id}));
+  EXPECT_FALSE(std::ranges::all_of(refs, [&](const Ref& ref) { return source->Get(ref).has_value(); }));
+}
+
 }  // namespace
 }  // namespace tine

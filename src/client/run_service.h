@@ -75,8 +75,8 @@ class RunService {
 
   // Aborts the run, unless it has finished.
   virtual Result<> Cancel(RunId run) = 0;
-  // Cancels the run and forgets it.
-  virtual Result<> Remove(RunId run) = 0;
+  // Cancels the run and forgets it. Returns the holders that are not known to have heard of that.
+  virtual Result<std::vector<NodeId>> Remove(RunId run) = 0;
 };
 
 }  // namespace tine

@@ -137,10 +137,11 @@ class StandaloneService : public RunService {
     return {};
   }
 
-  Result<> Remove(RunId run) override {
+  Result<std::vector<NodeId>> Remove(RunId run) override {
     TRY(Cancel(run));
     home_->NoteGarbage();
-    return vault().RemoveManifest(run);
+    TRY(vault().RemoveManifest(run));
+    return {};
   }
 
  private:

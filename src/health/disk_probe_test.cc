@@ -44,6 +44,18 @@ TEST(DiskProbe, ReadsExcuseAShortWaitButDoNotHideASyncThatHangs) {
   EXPECT_EQ(reading.wait - reading.unexplained, 1s);
 }
 
+// K47. tests/test_admitted_holes.py expects it to fail.
+TEST(DiskProbe, DISABLED_CountsACallThatHangsJustAfterGigabytesWereWritten) {
+  using namespace std::chrono_literals;
+  const TestNodes scratch(0);
+  std::atomic<std::uint64_t> written = 0;
+  DiskProbe probe(scratch.folder(), {.traffic = [&] { return DiskProbe::Traffic{.written = written}; },
+                                     .oldest_call = [] { return After(-20s); }});
+  probe.Refresh({});
+  written = 1ULL << 32;
+  EXPECT_GE(probe.Read().unexplained, 2s);
+}
+
 TEST(DiskProbe, CountsARealCallThatIsOverdueThoughItsOwnFileIsFine) {
   using namespace std::chrono_literals;
   const TestNodes scratch(0);

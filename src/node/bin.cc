@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/wakeup.h"
 #include "catalog/upkeep.h"
 #include "run/run_id.h"
 
@@ -63,6 +64,28 @@ Result<std::chrono::milliseconds> Bin::ConfirmedClock() {
 Binning Bin::Removal() {
   const Clocks clocks = ReadClocks();
   return {.time = clocks.latest, .is_timed = clocks.heard >= peers_.view()->copies()};
+}
+
+Result<std::vector<NodeId>> Bin::TellHoldersOfRemoval(RunId run) {
+  constexpr std::chrono::seconds kSettlingPatience{3};
+  constexpr std::chrono::milliseconds kPollInterval{50};
+  const Deadline give_up = After(kSettlingPatience);
+  StoredEntry stored = TRY(table_.Read(run));
+  // Its lead may just be telling them that it is settled, and nothing of the bin.
+  while (stored.entry.binned && stored.entry.stage == RunStage::kRecorded && !Passed(give_up)) {
+    Sleep(kPollInterval, {});
+    stored = TRY(table_.Read(run));
+  }
+  // Those of an open run will hear with any result.
+  if (!stored.entry.binned || stored.entry.stage == RunStage::kOpen) return {};
+  const std::vector<NodeId> keepers = stored.entry.Keepers();
+  if (stored.entry.stage == RunStage::kRecorded) return keepers;
+  std::vector<NodeId> unaware;
+  const auto replies = Errand(peers_).AskAll(keepers, NoteRemoval{stored});
+  for (std::size_t i = 0; i < keepers.size(); ++i) {
+    if (!replies[i]) unaware.push_back(keepers[i]);
+  }
+  return unaware;
 }
 
 ListBin::Item Bin::ItemOf(const RunEntry& entry) const {

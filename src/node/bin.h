@@ -33,6 +33,9 @@ class Bin {
   // For a run that goes in now. If too few clocks can be read, its wait begins at the next Sweep.
   Binning Removal();
 
+  // See SpreadRemoval.
+  Result<std::vector<NodeId>> TellHoldersOfRemoval(RunId run);
+
   // For a run that is in the bin.
   ListBin::Item ItemOf(const RunEntry& entry) const;
   // It succeeds once etcd and three of the run's holders have saved that, or all if it has fewer.

@@ -12,8 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// How often a run is passed on because of trouble on its lead, such as a full disk, before it is aborted.
-constexpr std::uint32_t kMaxHandovers = 3;
 // A lead that the kernel kills for its memory, or whose stack overflows, cannot say so; see CrashLog. Faults that are
 // no run's doing come nowhere near this many.
 constexpr Epoch kLastEpoch{100};
@@ -172,11 +170,7 @@ Result<> Lead::ComputeAnswer(const RunEntry& claimed) {
                 std::to_underlying(kLastEpoch));
   }
   LeadLog::Hooks hooks{.abort = std::bind_front(&Lead::Abort, this)};
-  hooks.say_wait = [this](std::string what) {
-    const std::lock_guard lock(mutex_);
-    if (what != waiting_for_) spdlog::warn("run {} waits for {}", ToString(run_), what);
-    waiting_for_ = std::move(what);
-  };
+  hooks.say_wait = std::bind_front(&Lead::SayWait, this);
   const auto write_open = [this](const std::function<void(RunEntry&)>& change) -> Result<> {
     TRY(Write(RunStage::kOpen, [&](RunEntry& entry) -> Result<> {
       change(entry);
@@ -194,7 +188,6 @@ Result<> Lead::ComputeAnswer(const RunEntry& claimed) {
   {
     const std::lock_guard lock(mutex_);
     computation_ = computation;
-    waiting_for_.reset();
   }
   std::uint64_t text_bytes = 0;
   const auto show = [&](const TaskId& /*task*/, abi::Stream stream, ByteView text) -> Result<> {
@@ -231,12 +224,11 @@ Result<> Lead::Record(RunRecord record, const std::stop_token& stop) {
       return catalog_.Secure(entry, Catalog::Sources::kOwnVaultFirst, stop, std::exchange(failures, {}));
     });
   };
-  for (WaitForRoom room;;) {
+  for (WaitForRoom room(catalog_, std::bind_front(&Lead::SayWait, this));;) {
     const Result<> written = Persist(run_, stop, TriesFor(status), write);
     if (written) break;
     if (written.error().kind != ErrorKind::kAbort || !IsAnswer(status)) return written;
-    spdlog::warn("run {} waits for room: {}", ToString(run_), written.error().message);
-    if (!room.Pause(stop)) return written;
+    TRY(room.Pause(written.error(), {.bytes = results.bytes()}, stop));
   }
   // A holder has pinned its trail along with its share.
   if (const RunEntry entry = known().entry; entry.Keepers() != entry.Holders())
@@ -363,6 +355,12 @@ void Lead::Abort(Error why) {
   work_.request_stop();
 }
 
+void Lead::SayWait(std::optional<std::string> what) {
+  const std::lock_guard lock(mutex_);
+  if (what && what != waiting_for_) spdlog::warn("run {} waits for {}", ToString(run_), *what);
+  waiting_for_ = std::move(what);
+}
+
 void Lead::Tick(Deadline now) {
   // Without etcd, a client that has lost its connection cannot find the run's lead again.
   const bool is_out_of_touch = catalog_.peers.health().is_out_of_touch();
@@ -424,8 +422,11 @@ Result<RunRecord> Lead::Show() const {
 }
 
 Result<Activity> Lead::Observe() const {
-  if (const std::optional<std::string> what = waiting_for()) return Activity{.waiting_for = *what};
-  return TRY(computation())->run().Observe();
+  const std::optional<std::string> what = waiting_for();
+  if (what && !computation()) return Activity{.waiting_for = *what};
+  Activity activity = TRY(computation())->run().Observe();
+  if (what) activity.waiting_for = *what;
+  return activity;
 }
 
 std::optional<std::string> Lead::waiting_for() const {

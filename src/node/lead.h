@@ -56,6 +56,7 @@ class Lead {
   void AskForReliefIfDue();
   // Stops the computing. The first reason counts.
   void Abort(Error why);
+  void SayWait(std::optional<std::string> what);
   StoredEntry known() const;
   std::optional<std::string> waiting_for() const;
 
@@ -79,7 +80,7 @@ class Lead {
   Deadline last_tick_ = After(std::chrono::seconds(0));
   std::optional<HeldText> held_text_;
   std::shared_ptr<Computation> computation_;
-  std::optional<std::string> waiting_for_;  // Before it can begin to compute.
+  std::optional<std::string> waiting_for_;  // Its input log, or room.
 };
 
 }  // namespace tine

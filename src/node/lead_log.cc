@@ -6,7 +6,6 @@
 #include "base/threads.h"
 #include "catalog/transfer.h"
 #include "memory/account.h"
-#include "node/wait_for_room.h"
 #include "run/run_id.h"
 
 namespace tine {
@@ -19,10 +18,6 @@ constexpr auto kHold = 2s;
 constexpr auto kRetryPause = 500ms;
 constexpr auto kPauseBetweenNotes = 1s;
 constexpr auto kPatienceWithReplicas = 5s;
-// A replica whose disk hangs still has its copy, unlike one that has died. So it is worth a longer wait.
-constexpr auto kPatienceWithHungDisks = 4min;
-// After a power cut, one host may take much longer than the rest. Only its copy can show that theirs are whole.
-constexpr auto kPatienceWithStoppedNodes = 1h;
 constexpr std::size_t kGoBetweensAtOnce = 8;
 
 // A copy whose later pages cannot be read counts as no answer.
@@ -56,27 +51,23 @@ Result<SealedCopy> ReadThroughOthers(Peers& peers, Courier& courier, const SealL
   return Fail(ErrorKind::kUnavailable, "no node reaches {}", ToString(*request.replica));
 }
 
-bool AnyAnswers(Courier& courier, std::span<const NodeId> nodes) {
-  return std::ranges::any_of(courier.AskAll(nodes, ReadClock()), [](const auto& reply) { return reply.has_value(); });
-}
-
-// Whether they are all down, and one may come back. If one is live, another lead might reach its copy.
-bool AwaitsOnlyAReturn(const ClusterView& view, Courier& courier, std::span<const NodeId> unread) {
-  const auto is_live = [&](NodeId node) { return view.live.contains(node); };
-  const auto is_expected = [&](NodeId node) { return !view.failed.contains(node) && !view.inactive.contains(node); };
-  return std::ranges::none_of(unread, is_live) && std::ranges::any_of(unread, is_expected) &&
-         !AnyAnswers(courier, unread);
+// Whether they are all down or have failed, and one may come back. Only its copy can show that the others are whole,
+// and only the administrator can know that it will not. If one is live, another lead might reach its copy.
+bool AwaitsOnlyAReturn(const ClusterView& view, std::span<const NodeId> unread) {
+  return std::ranges::none_of(unread, [&](NodeId node) { return view.live.contains(node); }) &&
+         std::ranges::any_of(unread, [&](NodeId node) { return !view.inactive.contains(node); });
 }
 
 std::string DescribeWait(std::span<const NodeId> unread) {
   std::vector<std::string> names;
   for (const NodeId node : unread) names.push_back(ToString(node));
-  return fmt::format("the copy of its input log on {}; start any of those that is down, or cancel the run",
-                     fmt::join(names, ", "));
+  return fmt::format(
+      "the copy of its input log on {}; start any of those that is down, or remove it if it is lost, or cancel the run",
+      fmt::join(names, ", "));
 }
 
-Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& place, const LeadLog::Hooks& hooks,
-                                       const std::stop_token& stop) {
+Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& place, bool may_hand_over,
+                                       const LeadLog::Hooks& hooks, const std::stop_token& stop) {
   const LogName name{run, place.generation};
   const Deadline start = After(0s);
   Errand errand(peers, stop);
@@ -99,18 +90,17 @@ Result<std::vector<LogAppend>> Recover(Peers& peers, RunId run, const LogPlace& 
       // One may be enough, and the disk of the next may hang.
       if (auto adopted = AdoptLog(name, place.replicas.size(), copies, 0s)) return adopted;
     }
-    if (AwaitsOnlyAReturn(*peers.view(), errand, unread) && !Passed(start + kPatienceWithStoppedNodes))
-      last_seen_down = After(0s);
+    if (AwaitsOnlyAReturn(*peers.view(), unread)) last_seen_down = After(0s);
     auto adopted = AdoptLog(name, place.replicas.size(), copies, After(0s) - last_seen_down);
     if (adopted) return adopted;
     if (!unread.empty()) hooks.say_wait(DescribeWait(unread));
     if (adopted.error().kind == ErrorKind::kAbort) {
       // This node may be the one that is cut off, so the run is worth handing over.
-      for (const NodeId node : unread) {
-        if (!peers.view()->live.contains(node)) continue;
-        return Fail(ErrorKind::kUnavailable, "its lead cannot read the input log from {}", ToString(node));
-      }
-      if (Passed(last_seen_down + kPatienceWithHungDisks) || !AnyAnswers(errand, unread)) return adopted;
+      const auto live =
+          std::ranges::find_if(unread, [view = peers.view()](NodeId node) { return view->live.contains(node); });
+      if (live == unread.end()) return adopted;
+      if (may_hand_over)
+        return Fail(ErrorKind::kUnavailable, "its lead cannot read the input log from {}", ToString(*live));
     }
     replicas = peers.view()->LiveFirst(NodesOf(place.replicas));
   } while (Sleep(kRetryPause, stop));
@@ -129,8 +119,9 @@ ChainPage PageOf(std::span<const LogEntry> chain, std::uint64_t first) {
 
 }  // namespace
 
-LeadLog::LeadLog(Peers& peers, const RunEntry& entry, std::vector<LogAppend> adopted, Hooks hooks)
-    : peers_(peers),
+LeadLog::LeadLog(const Catalog& catalog, const RunEntry& entry, std::vector<LogAppend> adopted, Hooks hooks)
+    : catalog_(catalog),
+      peers_(catalog.peers),
       run_(entry.id),
       hooks_(std::move(hooks)),
       writer_(entry.id, entry.epoch, std::move(adopted)),
@@ -139,14 +130,16 @@ LeadLog::LeadLog(Peers& peers, const RunEntry& entry, std::vector<LogAppend> ado
 Result<std::unique_ptr<LeadLog>> LeadLog::Open(const Catalog& catalog, const RunEntry& entry, Hooks hooks,
                                                const std::stop_token& stop) {
   std::vector<LogAppend> adopted;
-  if (entry.log) adopted = TRY(Recover(catalog.peers, entry.id, *entry.log, hooks, stop));
+  if (entry.log)
+    adopted = TRY(Recover(catalog.peers, entry.id, *entry.log, entry.handovers < kMaxHandovers, hooks, stop));
+  hooks.say_wait(std::nullopt);
   if (adopted.size() < entry.shown_appends) {
     return Fail(ErrorKind::kAbort,
                 "every copy of the run's input log is cut short, so it could not repeat the text that it has shown; "
                 "run the job again");
   }
   const bool has_adopted = !adopted.empty();
-  std::unique_ptr<LeadLog> log(new LeadLog(catalog.peers, entry, std::move(adopted), std::move(hooks)));
+  std::unique_ptr<LeadLog> log(new LeadLog(catalog, entry, std::move(adopted), std::move(hooks)));
   if (has_adopted) {
     const std::lock_guard lock(log->mutex_);
     log->KickLocked();
@@ -251,7 +244,7 @@ void LeadLog::KickLocked() {
 }
 
 void LeadLog::Replicate(const std::stop_token& stop) {
-  WaitForRoom room;
+  WaitForRoom room(catalog_, hooks_.say_wait);
   LogWriter::Position safe = 0;
   while (!stop.stop_requested()) {
     std::unique_lock lock(mutex_);
@@ -259,11 +252,18 @@ void LeadLog::Replicate(const std::stop_token& stop) {
       waiters_.extract(waiters_.begin()).mapped().wake(true);
     }
     const Result<LogWriter::Step> step = writer_.Next(*peers_.view());
-    if (std::exchange(safe, writer_.safe()) < writer_.safe()) room = {};
+    const bool has_advanced = std::exchange(safe, writer_.safe()) < writer_.safe();
+    const bool is_idle = step && std::holds_alternative<LogWriter::Idle>(*step);
+    const std::uint64_t bytes = writer_.size_bytes();
     lock.unlock();
+    if (has_advanced || is_idle) room.Reset();
     const Result<> done = step ? Perform(*step, stop) : std::unexpected(step.error());
     if (done) continue;
-    if (!step && step.error().kind == ErrorKind::kAbort && (room.Pause(stop) || stop.stop_requested())) continue;
+    if (!step && step.error().kind == ErrorKind::kAbort) {
+      const Result<> paused = room.Pause(step.error(), {.bytes = bytes, .own_bytes = bytes}, stop);
+      if (paused || stop.stop_requested()) continue;
+      return hooks_.abort(paused.error());
+    }
     if (done.error().kind == ErrorKind::kAbort) return hooks_.abort(done.error());
     spdlog::debug("run {}: the input log waits: {}", ToString(run_), done.error().message);
     Sleep(kRetryPause, stop);
@@ -279,6 +279,11 @@ Result<> LeadLog::Perform(const LogWriter::Step& step, const std::stop_token& st
                     ExtendLog{{run_, write->place.generation}, write->offset, write->bytes, write->place.replicas});
     Failures failures;
     NoteFailures(nodes, replies, failures);
+    // Or each try of a long wait for room would leave one more copy behind.
+    const auto is_refusal = [](const auto& failure) { return failure.second.kind == ErrorKind::kAbort; };
+    if (!write->is_named && std::ranges::any_of(failures, is_refusal)) {
+      Errand(peers_, stop).AskAll(nodes, DropLog{{run_, write->place.generation}});
+    }
     const std::lock_guard lock(mutex_);
     writer_.OnWritten(failures);
   } else if (const auto* name = std::get_if<LogWriter::Name>(&step)) {

@@ -8,8 +8,12 @@
 #include "base/wakeup.h"
 #include "catalog/log_writer.h"
 #include "node/catalog.h"
+#include "node/wait_for_room.h"
 
 namespace tine {
+
+// How often a run is passed on because of trouble on its lead, such as a full disk.
+inline constexpr std::uint32_t kMaxHandovers = 3;
 
 // The input log of a run that this node leads: drives a LogWriter, and answers the run's tasks on every node. A run
 // that makes no logged call costs no thread, no message and no write. Thread-safe; only Open, Close and Save block.
@@ -19,7 +23,7 @@ class LeadLog {
     std::function<Result<>(const LogPlace&)> name;            // See LogWriter::Name.
     std::function<Result<>(LogWriter::Position)> note_shown;  // Raises RunEntry::shown_appends in etcd.
     std::function<void(const Error&)> abort;
-    std::function<void(std::string)> say_wait;  // What Open is waiting for, once that has taken some seconds.
+    WaitForRoom::SayWait say_wait;  // Also what Open is waiting for, once that has taken some seconds.
   };
 
   // Seals and adopts what earlier leads left.
@@ -50,7 +54,7 @@ class LeadLog {
     std::function<void(bool safe)> wake;
   };
 
-  LeadLog(Peers& peers, const RunEntry& entry, std::vector<LogAppend> adopted, Hooks hooks);
+  LeadLog(const Catalog& catalog, const RunEntry& entry, std::vector<LogAppend> adopted, Hooks hooks);
 
   void AwaitLocked(LogWriter::Position position, std::function<void(bool safe)> wake);
   void KickLocked();
@@ -58,6 +62,7 @@ class LeadLog {
   void NoteShown(const std::stop_token& stop);
   Result<> Perform(const LogWriter::Step& step, const std::stop_token& stop);
 
+  const Catalog& catalog_;
   Peers& peers_;
   const RunId run_;
   const Hooks hooks_;

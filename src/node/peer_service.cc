@@ -68,6 +68,10 @@ void PeerService::Serve(ShowLoad /*request*/, Respond<ShowLoad> respond) {
   RespondFrom(reads_, std::move(respond), [this] { return gauge_.Read(); });
 }
 
+void PeerService::Serve(MeasureDisk /*request*/, Respond<MeasureDisk> respond) {
+  RespondFrom(reads_, std::move(respond), [this] { return catalog_.vault.DiskBytes(); });
+}
+
 void PeerService::Serve(OfferFiles request, Respond<OfferFiles> respond) {
   std::uint64_t bytes = 0;
   for (const FileRef& file : request.files) bytes += file.size;
@@ -140,6 +144,11 @@ void PeerService::Serve(RecallRun request, Respond<RecallRun> respond) {
   });
 }
 
+void PeerService::Serve(NoteRemoval request, Respond<NoteRemoval> respond) {
+  RespondFrom(writes_, std::move(respond),
+              [this, stored = std::move(request.stored)] { return AsDone(catalog_.holdings.NoteRemoval(stored)); });
+}
+
 void PeerService::Serve(ReviewRun request, const Respond<ReviewRun>& respond) {
   collector_.Hint(request.run);
   respond(Done());
@@ -168,6 +177,13 @@ void PeerService::Serve(SealLog request, Respond<SealLog> respond) {
     return PassOn(catalog_.peers, *replica, request, respond);
   RespondFrom(log_writes_, std::move(respond), [this, request] {
     return logs_.With([&](LogReplica& logs) { return logs.Seal(request.name, request.offset); });
+  });
+}
+
+void PeerService::Serve(DropLog request, Respond<DropLog> respond) {
+  RespondFrom(log_writes_, std::move(respond), [this, request] {
+    logs_.With([&](LogReplica& logs) { logs.Remove(request.name); });
+    return Done();
   });
 }
 

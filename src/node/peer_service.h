@@ -36,6 +36,9 @@ class PeerService {
   void Serve(KeepRun request, Respond<KeepRun> respond);
   void Serve(MendRuns request, Respond<MendRuns> respond);
   void Serve(RecallRun request, Respond<RecallRun> respond);
+  void Serve(NoteRemoval request, Respond<NoteRemoval> respond);
+  void Serve(MeasureDisk request, Respond<MeasureDisk> respond);
+  void Serve(DropLog request, Respond<DropLog> respond);
   void Serve(ReviewRun request, const Respond<ReviewRun>& respond);
   void Serve(RepairSoon request, const Respond<RepairSoon>& respond);
   void Serve(ExtendLog request, Respond<ExtendLog> respond);

@@ -30,11 +30,12 @@ health::Judge::Need NeedOf(const PeerRequest& request) {
 // short ones are for requests that another node could answer as well, or that will be made again.
 std::chrono::seconds Patience(const PeerRequest& request) {
   constexpr std::uint64_t kSlowestProofBytesPerSecond = 10 << 20;
-  if (IsOneOf<ShowConfig, Vouch, ReadClock, RecallRun, WatchRun, TellLead, ReviewRun, CountLeads, DoubtLead, ShowLoad>(
-          request))
+  if (IsOneOf<ShowConfig, Vouch, ReadClock, RecallRun, WatchRun, TellLead, ReviewRun, CountLeads, DoubtLead, ShowLoad,
+              MeasureDisk>(request))
     return 3s;
   if (IsOneOf<Ping>(request)) return 4s;
-  if (IsOneOf<GetBlobs, SealLog, ShowRun, ObserveRun, ReadChain, AppendChain, SampleWorld>(request)) return 15s;
+  if (IsOneOf<GetBlobs, SealLog, ShowRun, ObserveRun, ReadChain, AppendChain, SampleWorld, NoteRemoval>(request))
+    return 15s;
   // Each file is read by itself, however small.
   constexpr std::uint64_t kSlowestProofsPerSecond = 4;
   std::uint64_t bytes = 0;

@@ -816,6 +816,65 @@ TEST(Recovery, OneHolderAnswersWithoutEtcdAfterTheClusterHasGrown) {
   });
 }
 
+TEST(Recovery, AHolderOfAnyRankIsFoundWithoutEtcd) {
+  constexpr std::uint32_t kNodes = 48;
+  CheckScenario(1, kNodes, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(1, 1));
+    const std::vector<NodeId> ranked = Rank(KeyOf(client.run()), cluster.config().AllNodes());
+    // The node with the highest id was never among the best ranked of the few that were there before it.
+    const NodeId holder = std::ranges::max(std::span(ranked).last(kCopies));
+    for (const NodeId node : std::span(ranked).first(kNodes - kCopies)) {
+      cluster.config().inactive[node] = NodeState::kDraining;
+    }
+    ++cluster.config().generation;
+    cluster.RunFor(10s);
+    scenario.Finish("the cluster is changed", [&] {
+      std::ignore = cluster.Ask(NodeId{0}, EncodeRequest(UserRequest(WriteConfig{cluster.config()})), kAdministrator);
+    });
+    cluster.RunFor(5s);
+    scenario.Finish("it is acknowledged", [&] { client.Submit(), client.Wait(); });
+    cluster.RunFor(3s);
+    cluster.etcd().Kill(cluster.etcd_host());
+    for (const NodeId node : scenario.EntryOf(client).Keepers()) {
+      if (node != holder) cluster.Crash(node, 10min);
+    }
+    const auto is_found = [&](NodeId node, const UserRequest& request) {
+      return DecodeReply<RunEntry>(cluster.Ask(node, EncodeRequest(request)).value_or(Bytes())).has_value();
+    };
+    scenario.Finish("it is sought", [&] {
+      const FindRun find{client.run()};
+      if (!is_found(holder, find)) cluster.Breach("its holder did not ask itself");
+      if (is_found(ranked[0], find)) cluster.Breach("every node was asked at the first try");
+      if (!is_found(ranked[0], SearchForRun{find})) cluster.Breach("its holder was not asked");
+    });
+  });
+}
+
+TEST(Recovery, AHolderThatLosesPowerJustAfterARemovalDoesNotServeTheRun) {
+  CheckScenario(4, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.SaveRun();
+    const std::vector<NodeId> holders = scenario.EntryOf(client).Holders();
+    cluster.Crash(holders[1], 10min);
+    scenario.Finish("it is removed", [&] {
+      client.Stop(/*remove=*/true);
+      const Result<Bytes> reply = cluster.Ask(holders[2], EncodeRequest(UserRequest(SpreadRemoval{client.run()})));
+      if (DecodeReply<SpreadRemoval::Reply>(reply.value_or(Bytes())) != std::vector{holders[1]}) {
+        cluster.Breach("the holder that is down was not named, or another was");
+      }
+    });
+    cluster.etcd().Kill(cluster.etcd_host());
+    for (const NodeId node : cluster.config().AllNodes()) {
+      if (node != holders[1]) cluster.Crash(node, node == holders[0] ? 1s : 10min);
+    }
+    cluster.disk(holders[0]).LoseUnsyncedWrites();
+    cluster.RunFor(10s);
+    scenario.Finish("it is sought", [&] {
+      const Result<Bytes> reply = cluster.Ask(holders[0], EncodeRequest(UserRequest(FindRun{client.run()})));
+      if (!reply || DecodeReply<RunEntry>(*reply)) cluster.Breach("it was served");
+    });
+  });
+}
+
 // As by a node that was paused for ten minutes between its holders' last answer and its write.
 TEST(Recovery, AJobThatIsWrittenAfterItsHoldersHaveLetGoIsAbortedOrAnsweredOnThreeDisks) {
   CheckScenario(3, 5, [](SimulatedCluster& cluster, Scenario& scenario) {

@@ -17,20 +17,27 @@ constexpr std::size_t kLikelyReplacements = 2 * kCopies;
 struct Recollection {
   std::optional<RunEntry> settled;
   std::vector<NodeId> unaware;  // They answered, and do not have it as settled.
+  std::set<NodeId> asked;
 };
+
+// Adds what those of `nodes` say that have not been asked yet. Returns whether there were any.
+bool AskMore(const Catalog& catalog, RunId run, std::vector<NodeId> nodes, Recollection& found) {
+  std::erase_if(nodes, [&](NodeId node) { return !found.asked.insert(node).second; });
+  const auto replies = Errand(catalog.peers).AskAll(nodes, RecallRun{run});
+  for (std::size_t i = 0; i < nodes.size(); ++i) {
+    if (replies[i] && (!found.settled || Supersedes(*replies[i], *found.settled))) found.settled = *replies[i];
+    if (!replies[i] && replies[i].error().kind == ErrorKind::kNotFound) found.unaware.push_back(nodes[i]);
+  }
+  return !nodes.empty();
+}
 
 // Asks the `holders`, and the best ranked `count` of `others`.
 Recollection Ask(const Catalog& catalog, RunId run, std::vector<NodeId> holders, std::vector<NodeId> others,
                  std::size_t count) {
   others = Rank(KeyOf(run), std::move(others));
   others.resize(std::min(others.size(), count));
-  const std::vector<NodeId> nodes = catalog.peers.view()->LiveFirst(std::move(holders), others);
-  const auto replies = Errand(catalog.peers).AskAll(nodes, RecallRun{run});
   Recollection found;
-  for (std::size_t i = 0; i < nodes.size(); ++i) {
-    if (replies[i] && (!found.settled || Supersedes(*replies[i], *found.settled))) found.settled = *replies[i];
-    if (!replies[i] && replies[i].error().kind == ErrorKind::kNotFound) found.unaware.push_back(nodes[i]);
-  }
+  AskMore(catalog, run, catalog.peers.view()->LiveFirst(std::move(holders), others), found);
   return found;
 }
 
@@ -59,10 +66,26 @@ std::vector<NodeId> OnceBestRanked(const Catalog& catalog, RunId run) {
   return nodes;
 }
 
-std::optional<RunEntry> Recall(const Catalog& catalog, const RunEntry& known) {
+// A few at a time, as in Catalog::RecallFromAll, until one has an answer.
+void AskTheRest(const Catalog& catalog, RunId run, Recollection& found) {
+  const std::shared_ptr<const ClusterView> view = catalog.peers.view();
+  std::vector<NodeId> nodes = view->LiveFirst(Rank(KeyOf(run), EveryNode(catalog)));
+  std::erase_if(nodes, [&](NodeId node) { return found.asked.contains(node) || view->removed.contains(node); });
+  for (std::span<const NodeId> rest = nodes; !rest.empty() && !(found.settled && IsAnswer(found.settled->status));) {
+    const std::span<const NodeId> some = rest.first(std::min(rest.size(), kNodesToRecallFrom));
+    rest = rest.subspan(some.size());
+    AskMore(catalog, run, {some.begin(), some.end()}, found);
+  }
+}
+
+std::optional<RunEntry> Recall(const Catalog& catalog, const RunEntry& known, Search search) {
   std::vector<NodeId> holders = catalog.peers.view()->LiveFirst(known.Holders(), OnceBestRanked(catalog, known.id));
   Recollection found = Ask(catalog, known.id, std::move(holders), EveryNode(catalog), kNodesToRecallFrom);
+  AskMore(catalog, known.id, {catalog.peers.self()}, found);
+  if (search == Search::kEveryNode) AskTheRest(catalog, known.id, found);
   if (!found.settled) return std::nullopt;
+  // That copy may be an old one, and the holders that it names may know better.
+  while (AskMore(catalog, known.id, found.settled->Holders(), found)) continue;
   // Only an answer outranks what etcd has settled. To spread anything else would give back copies that were let go.
   if (known.stage == RunStage::kSettled && !IsAnswer(found.settled->status)) return std::nullopt;
   return Spread(catalog, std::move(found));
@@ -142,7 +165,10 @@ std::unexpected<Error> NoTraceOf(RunId run, bool was_accepted, const Census& cen
 
 }  // namespace
 
-Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted) {
+Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted, Search search) {
+  if (search == Search::kEveryNode && catalog.peers.view()->hosts.size() <= kNodesToRecallFrom) {
+    return Fail(ErrorKind::kUnavailable, "there are no other nodes to ask");
+  }
   const Result<StoredEntry> stored = catalog.table.Read(run);
   const RunEntry known = stored ? stored->entry : RunEntry{.id = run};
   if (known.removed()) return ConfirmRemoved(catalog, run);
@@ -153,7 +179,7 @@ Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted)
     return ConfirmRecorded(catalog, *stored);
   }
 
-  if (std::optional<RunEntry> recalled = Recall(catalog, known)) {
+  if (std::optional<RunEntry> recalled = Recall(catalog, known, search)) {
     if (stored) catalog.peers.Tell(recalled->Holders(), ReviewRun{run});
     if (recalled->removed()) return stored ? ConfirmRemoved(catalog, run) : std::unexpected(stored.error());
     return *std::move(recalled);

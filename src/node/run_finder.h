@@ -6,10 +6,14 @@
 
 namespace tine {
 
+// Who is asked for a run that etcd does not give. See SearchForRun.
+enum class Search : bool { kLikelyHolders, kEveryNode };
+
 // kNotFound only if the run has been removed, or is known never to have been acknowledged. A settled run is found
 // without etcd too. A removal leaves a tombstone for good, so a run that `was_accepted` and has left no trace shows
 // that something has been forgotten, whatever this node believes.
-Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted = false);
+Result<RunEntry> FindEntry(const Catalog& catalog, RunId run, bool was_accepted = false,
+                           Search search = Search::kLikelyHolders);
 
 // The runs that a user may see, from `first` on, as far as LowestIds keeps them.
 Result<ListRunsFrom::Reply> ListSummaries(const Catalog& catalog, RunId first);

@@ -291,13 +291,54 @@ TEST(StuckNodes, AJobWaitsForTheLastReplicaOfItsLogToStartAgain) {
   });
 }
 
-TEST(StuckNodes, AJobDoesNotWaitForEverForAReplicaOfItsLog) {
+TEST(StuckNodes, AJobWaitsForAReplicaOfItsLogForOverAnHour) {
   CheckScenario(1, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient client(cluster, WithLoggedCalls(schedule::testing::FlatProgram(60, 3000)));
-    CutPowerUnderLog(cluster, scenario, client, 10h);
-    cluster.RunFor(1h);
+    CutPowerUnderLog(cluster, scenario, client, 65min);
+    cluster.RunFor(65min);
+    scenario.Await("it is acknowledged", [&] { return IsAnswer(scenario.EntryOf(client).status); });
+  });
+}
+
+TEST(StuckNodes, AJobDoesNotWaitForAReplicaOfItsLogThatIsLeaving) {
+  CheckScenario(1, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, WithLoggedCalls(schedule::testing::FlatProgram(60, 3000)));
+    const NodeId lost = CutPowerUnderLog(cluster, scenario, client, 10h);
+    cluster.RunFor(2min);
+    // The wait outlasts its lead.
+    cluster.Crash(scenario.EntryOf(client).lead.node, 1s);
+    cluster.RunFor(2min);
+    if (scenario.EntryOf(client).stage != RunStage::kOpen) cluster.Breach("it did not wait");
+    cluster.config().inactive[lost] = NodeState::kDraining;  // As a removal begins.
+    ++cluster.config().generation;
+    scenario.Finish("the cluster is changed", [&] {
+      const Bytes request = EncodeRequest(UserRequest(WriteConfig{cluster.config()}));
+      std::ignore = cluster.Ask(scenario.EntryOf(client).lead.node, request, kAdministrator);
+    });
     scenario.Await("it is aborted", [&] { return scenario.EntryOf(client).status == RunStatus::kAborted; });
   });
+}
+
+// They all reach etcd, so the replicas count as failed or as live, and never as down.
+TEST(StuckNodes, AJobOutlastsALongSplitThatKeepsItsLeadFromItsLog) {
+  for (const bool is_total : {false, true}) {
+    CheckScenario(2, 9, [=](SimulatedCluster& cluster, Scenario& scenario) {
+      ModelClient client(cluster, WithLoggedCalls(schedule::testing::FlatProgram(60, 3000)));
+      const NodeId lead = StartLongJob(cluster, scenario, client);
+      scenario.Await("it has a log", [&] { return scenario.EntryOf(client).log.has_value(); });
+      const std::vector<NodeId> replicas = NodesOf(scenario.EntryOf(client).log->replicas);
+      const auto is_far = [=](NodeId node) { return std::ranges::count(replicas, node) > 0; };
+      for (const NodeId node : replicas) cluster.Crash(node, 100ms);
+      if (!is_far(lead)) cluster.Crash(lead, 100ms);
+      cluster.Partition(
+          [=](NodeId from, NodeId to) {
+            return from != to && from < NodeId{9} && to < NodeId{9} && (is_total || is_far(from) != is_far(to));
+          },
+          6min);
+      cluster.RunFor(6min);
+      scenario.Await("it is acknowledged", [&] { return IsAnswer(scenario.EntryOf(client).status); });
+    });
+  }
 }
 
 TEST(StuckNodes, ALateFirstWriteOfALogMakesNoCopyOnADiskThatHasBeenEmptiedSince) {

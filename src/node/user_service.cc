@@ -309,10 +309,14 @@ StoredEntry UserService::Assign(const StoredEntry& stored) {
   return moved.value_or(stored);
 }
 
-Result<RunEntry> UserService::Serve(const std::string& /*user*/, FindRun request) {
-  RunEntry entry = TRY(FindEntry(catalog_, request.run, request.was_accepted));
+Result<RunEntry> UserService::Serve(const std::string& /*user*/, FindRun request, Search search) {
+  RunEntry entry = TRY(FindEntry(catalog_, request.run, request.was_accepted, search));
   if (entry.removed()) return NoSuchRun(ToString(request.run));
   return entry;
+}
+
+Result<RunEntry> UserService::Serve(const std::string& user, SearchForRun request) {
+  return Serve(user, request.find, Search::kEveryNode);
 }
 
 // A listing takes much memory, so there is one at a time. It serves all who had asked for the same when it began.
@@ -413,6 +417,10 @@ Result<Done> UserService::Serve(const std::string& user, StopRun request) {
   catalog_.TellLeadOf(after);
   catalog_.peers.Tell(holders, ReviewRun{request.run.id});
   return Done();
+}
+
+Result<SpreadRemoval::Reply> UserService::Serve(const std::string& /*user*/, SpreadRemoval request) {
+  return catalog_.bin.TellHoldersOfRemoval(request.run);
 }
 
 Result<ListBin::Reply> UserService::Serve(const std::string& user, ListBin /*request*/) {

@@ -43,9 +43,11 @@ class UserService {
   Result<std::vector<Member>> Serve(const std::string& user, const PlaceFile& request);
   Result<etcd::Era> Serve(const std::string& user, ReadEra request);
   Result<RunEntry> Serve(const std::string& user, SubmitRun request);
-  Result<RunEntry> Serve(const std::string& user, FindRun request);
+  Result<RunEntry> Serve(const std::string& user, FindRun request, Search search = Search::kLikelyHolders);
+  Result<RunEntry> Serve(const std::string& user, SearchForRun request);
   Result<SurveyNodes::Reply> Serve(const std::string& user, SurveyNodes request);
   Result<Done> Serve(const std::string& user, StopRun request);
+  Result<SpreadRemoval::Reply> Serve(const std::string& user, SpreadRemoval request);
   Result<ListBin::Reply> Serve(const std::string& user, ListBin request);
   Result<ListBinFrom::Reply> Serve(const std::string& user, ListBinFrom request);
   Result<Done> Serve(const std::string& user, RestoreRun request);

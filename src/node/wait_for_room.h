@@ -1,26 +1,37 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <stop_token>
-#include <utility>
 
-#include "base/wakeup.h"
+#include "node/catalog.h"
 
 namespace tine {
 
-// For a job under way that finds too few disks with room. It tries again for about a minute, and only a few times,
-// since each try leaves files behind on the disks that do have room.
+// For a job under way that finds too few disks with room. It waits as it would for nodes that are down: until there is
+// room, or it is stopped. It does not wait for what cannot come.
 class WaitForRoom {
  public:
-  // False once it is time to give up, or to stop.
-  bool Pause(const std::stop_token& stop) {
-    return pause_ <= kLastPause && Sleep(std::exchange(pause_, 2 * pause_), stop);
-  }
+  // Is told what the job waits for, and nothing once the wait has ended.
+  using SayWait = std::function<void(std::optional<std::string>)>;
+
+  WaitForRoom(const Catalog& catalog, SayWait say) : catalog_(catalog), say_(std::move(say)) {}
+  ~WaitForRoom() { Reset(); }
+
+  struct Need {
+    std::uint64_t bytes = 0;      // On each of the disks.
+    std::uint64_t own_bytes = 0;  // How much of that this node has yet to save too.
+  };
+  // Returns when it is time for the next try. After the first minute it gives kAbort if the disks are too small for the
+  // job, and kUnavailable if another node had better lead it.
+  Result<> Pause(const Error& refusal, const Need& need, const std::stop_token& stop);
+  // For when a try has succeeded.
+  void Reset();
 
  private:
-  static constexpr std::chrono::seconds kLastPause{32};
-
-  std::chrono::seconds pause_{1};
+  const Catalog& catalog_;
+  const SayWait say_;
+  std::chrono::seconds waited_{};
 };
 
 }  // namespace tine

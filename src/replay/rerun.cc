@@ -154,7 +154,7 @@ Result<RerunOutcome> Rerun(SavedRun& saved, RunService& service, const RerunOpti
     TRY(service.Cancel(run));  // That of an aborted run is still going.
     return RerunOutcome{.kept = run};
   }
-  const Result<> removed = service.Remove(run);
+  const auto removed = service.Remove(run);
   TRY(followed);
   TRY(removed);
   if (follower.abort()) {

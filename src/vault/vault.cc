@@ -148,6 +148,11 @@ std::uint64_t Vault::FreeBytes() const {
   return std::filesystem::space(folder_, unknown).available;
 }
 
+std::uint64_t Vault::DiskBytes() const {
+  std::error_code unknown;
+  return std::filesystem::space(folder_, unknown).capacity;
+}
+
 Result<Hash> Vault::Put(ByteView bytes) {
   const std::shared_ptr<VaultFiles> open = files();
   TRY(open->alarm->Check());

@@ -58,6 +58,7 @@ class Vault : public BlobSource, public BlobSink {
 
   // What its disk has left. If that cannot be found out, the largest number.
   std::uint64_t FreeBytes() const;
+  std::uint64_t DiskBytes() const;
 
   // This Vault can read the blob at once. It is durable only when a saved manifest pins it.
   Result<Hash> Put(ByteView bytes) override;

@@ -77,14 +77,16 @@ class Ordeal {
     if (!Reaches(condition)) cluster_.Breach(complaint());
   }
 
-  // Such a job would wait an hour for a node that stays away, and only then be aborted. Returns whether there was any.
+  // Such a job waits for as long as a node stays away, or until that is removed. Returns whether there was any.
   bool CancelJobsThatWaitForALog() {
     const auto found = std::make_shared<bool>();
     for (ModelClient& client : clients_) {
       const auto entry = cluster_.entries().find(client.run());
       if (entry == cluster_.entries().end() || !injector_.may_abort() || !entry->second.log) continue;
-      const auto is_up = [&](const Member& replica) { return cluster_.process(replica.node) != nullptr; };
-      if (std::ranges::all_of(entry->second.log->replicas, is_up)) continue;
+      const auto is_sound = [&](const Member& replica) {
+        return cluster_.process(replica.node) != nullptr && !budget_.broken().contains(replica.node);
+      };
+      if (std::ranges::all_of(entry->second.log->replicas, is_sound)) continue;
       cluster_.threads().Start(cluster_.client_host(), [&client, found, lead = entry->second.lead.node] {
         if (!client.SaysThatItWaitsForItsLog(lead)) return;
         *found = true;
