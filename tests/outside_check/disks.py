@@ -9,6 +9,8 @@ import fcntl
 import os
 import struct
 import subprocess
+import tempfile
+import threading
 import time
 
 SIZE_MIB = 1536
@@ -61,6 +63,32 @@ class RealDisk:
         except OSError:
             return False
         return True
+
+    @contextlib.contextmanager
+    def full(self):
+        """The file system itself, so that a write fails at once. What is freed meanwhile is taken again."""
+        is_over = threading.Event()
+
+        def fill():
+            step = 1 << 28
+            while step >= 4096:
+                try:
+                    os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, step)
+                except OSError:
+                    step //= 4
+
+        def keep_full():
+            while not is_over.wait(0.2):
+                fill()
+
+        with tempfile.TemporaryFile(dir=self._path) as file:
+            fill()
+            (keeper := threading.Thread(target=keep_full)).start()
+            try:
+                yield
+            finally:
+                is_over.set()
+                keeper.join()
 
     @contextlib.contextmanager
     def dry(self):
