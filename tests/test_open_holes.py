@@ -145,7 +145,6 @@ def test_a_capture_that_two_children_changed_is_not_closed_again_in_silence(tine
     assert outcome.code == 0 or "two children" in str(outcome.result["failure"])
 
 
-@pytest.mark.xfail(reason="NNK3: nothing shows that the class is a handle", strict=True)
 def test_a_count_that_a_child_dropped_is_not_dropped_again_if_its_copy_is_elsewhere(tine, compile_program, tmp_path):
     counted = """
     #include <tine/tine.h>
@@ -218,10 +217,59 @@ def test_children_may_walk_a_pointer_in_a_class_with_a_destructor(tine, compile_
     assert tine.run(compile_program(CHANGES_A_CAPTURE.replace("CHANGE", "handle.at = places[i]"))).code == 0
 
 
-@pytest.mark.xfail(reason="K26: a destructor that the compiler cannot see may free any pointer in its object", strict=True)
 def test_children_may_walk_a_pointer_in_a_class_whose_destructor_is_elsewhere(tine, compile_program):
     source = CHANGES_A_CAPTURE.replace("~Handle() {}", "~Handle();") + "[[gnu::weak]] Handle::~Handle() {}"
     assert tine.run(compile_program(source.replace("CHANGE", "handle.at = places[i]"))).code == 0
+
+
+LIST = """
+#include <tine/tine.h>
+#include <string>
+struct List {
+  List();
+  List(List&& other);
+  ~List();
+  int *owned, *at;
+  std::string name;
+};
+"""
+
+LISTS_OWN_FILE = LIST + """
+List::List() : owned(new int), at(new int) {}
+List::List(List&& other) : owned(std::exchange(other.owned, nullptr)), at(other.at) {}
+[[gnu::weak]] List::~List() { delete owned; }
+"""
+
+WALKS_A_LIST = LIST + """
+int main() {
+  int* const places[] = {new int, new int};
+  tine::parallel_for(2, [&, list = List()](std::size_t i) mutable { list.at = places[i]; });
+}
+"""
+
+
+@pytest.mark.parametrize("optimisation", ["-O0", "-O2"])
+def test_children_may_walk_a_pointer_in_a_class_from_another_file(tine, compile_program, tmp_path, optimisation):
+    (tmp_path / "list.cc").write_text(LISTS_OWN_FILE.replace("[[gnu::weak]]", ""))
+    assert tine.run(compile_program(WALKS_A_LIST, tmp_path / "list.cc", optimisation)).code == 0
+
+
+@pytest.mark.parametrize("is_prebuilt", [False, True])
+def test_children_may_not_both_take_a_pointer_that_another_file_frees(tine, compile_program, tmp_path, is_prebuilt):
+    """That destructor replaces one that does not free it."""
+    (tmp_path / "list.cc").write_text(LISTS_OWN_FILE)
+    (tmp_path / "frees.cc").write_text(LIST.replace("#include <tine/tine.h>", "") + "List::~List() { if (owned) delete at; }")
+    if is_prebuilt:
+        subprocess.run(["clang++-19", "-c", "frees.cc"], cwd=tmp_path, check=True)
+    program = compile_program(WALKS_A_LIST, tmp_path / "list.cc", tmp_path / ("frees.o" if is_prebuilt else "frees.cc"))
+    assert "two children each took" in tine.run(program).result["failure"]["reason"]
+
+
+@pytest.mark.xfail(reason="K26: a prebuilt destructor may free any pointer in its object", strict=True)
+def test_children_may_walk_a_pointer_in_a_prebuilt_class(tine, compile_program, tmp_path):
+    (tmp_path / "list.cc").write_text(LISTS_OWN_FILE.replace("<tine/tine.h>", "<utility>"))
+    subprocess.run(["clang++-19", "-c", "list.cc"], cwd=tmp_path, check=True)
+    assert tine.run(compile_program(WALKS_A_LIST, tmp_path / "list.o")).code == 0
 
 
 def test_children_that_first_use_a_prebuilt_librarys_facets_do_not_conflict(tine, compile_program, tmp_path):

@@ -6,13 +6,11 @@
 
 **Cause:** The parent took a child's closure only if a pointer in it changed, the child freed something, or a capture was moved from or released ([W19](W19-writes-lost-in-silence.md)). None of these is.
 
-**Fix:** A member is a handle if the closure's move resets it and its destructor may read it. The parent destroys it as the child that changed it left it, however that child did so. If two change one and either leaves it empty, the parent fails, unless empty is zero. Failing then was tried, and failed ordinary programs ([NNR5](NNR5-a-count-was-taken-for-a-handle.md)). A class that is copied instead of moved has a handle in each member that its copy constructor does more with than copy, as to count a reference. See [closures.md](../closures.md#handles).
-
-A handle shows itself only by what its move or its copy does. If that copy is in another file, and the class has no move, it looks like a model whose destructor prints a counter, and rule 3 forbids merging that.
+**Fix:** A member is a handle if the closure's move resets it and its destructor may read it. The parent destroys it as the child that changed it left it, however that child did so. If two change one and either leaves it empty, the parent fails, unless empty is zero. Failing then was tried, and failed ordinary programs ([NNR5](NNR5-a-count-was-taken-for-a-handle.md)). A class that is copied instead of moved has a handle in each member that its copy constructor does more with than copy, as to count a reference, in whichever file that is. See [closures.md](../closures.md#handles).
 
 **Test:** `tests/test_open_holes.py::test_a_capture_that_a_child_closed_is_not_closed_again`, `tests/programs/fork/closure_does_not_close_what_a_child_closed.cc`, `closure_does_not_drop_a_count_that_a_child_dropped.cc`, and the `stored` cases of `closure_whose_number_two_children_release_fails.cc`, which fail at e3333e2. `closure_whose_children_change_their_own_state.cc` holds ordinary state to what it did before.
-`tests/test_open_holes.py::test_a_count_that_a_child_dropped_is_not_dropped_again_if_its_copy_is_elsewhere` and `::test_a_capture_that_two_children_changed_is_not_closed_again_in_silence` are expected to fail.
+`tests/test_open_holes.py::test_a_count_that_a_child_dropped_is_not_dropped_again_if_its_copy_is_elsewhere` fails at e3333e2 too. `::test_a_capture_that_two_children_changed_is_not_closed_again_in_silence` is expected to fail.
 
 **Cost:** Two children that both close one captured descriptor now fail their parent, though closing it twice may be harmless. If only one child changes a count that a move resets, the destructor sees it. A program has 28 bytes for each member of a closure that owns something, and a fork with a handle keeps one more copy of its closure.
 
-**Known issue:** If the closure of a `fork_each` cannot be copied, and a child resets a captured handle that holds no pointer, has no move constructor, and whose copy constructor is in another file, the parent's closure releases it again, in silence. So it does if two children both change a handle that is 0 when empty. Move it to a local first.
+**Known issue:** If the closure of a `fork_each` cannot be copied, and two children both change a captured handle that holds no pointer and is 0 when empty, or both replace one, the parent's closure closes the old one again, in silence. So it does if one child resets a prebuilt class that has no move constructor. Move the handle to a local first.

@@ -18,7 +18,22 @@ struct ClosurePart {
   Kind kind = kNumber;
   std::uint32_t object_at = 0, object_bytes = 0;
   std::uint32_t at = 0, element_bytes = 0, count = 0;
-  std::uint32_t is_counted = 0;  // A copy constructor does more with it than copy it, as to count a reference.
+  // Not null if a copy constructor, in any file, does more with it than copy it, as to count a reference.
+  const void* counted = nullptr;
+};
+
+// What a constructor or a destructor may do to some bytes of its object.
+struct ByteUse {
+  enum Kind : std::uint32_t { kFilled, kRead };
+
+  Kind kind;
+  std::uint32_t at, size_bytes;
+};
+
+// Followed by the uses.
+struct ByteUses {
+  const void* function;  // Another may have replaced it at the link.
+  std::uint64_t count;
 };
 
 }  // namespace tine::abi

@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cstring>
 #include <functional>
+#include <utility>
+
+#include "guest/heap/range_set.h"
 
 namespace tine::guest {
 namespace {
@@ -43,6 +46,13 @@ bool IsInAString(const ClosureNotes& notes, std::uint64_t word_at) {
 
 }  // namespace
 
+void ClosureNotes::FindUnread() {
+  RangeSet bytes(PrivateMemory());
+  for (const Range part : std::exchange(filled, {})) bytes.Add(part);
+  for (const Range part : std::exchange(read, {})) bytes.Remove(part);
+  for (const Range part : bytes.ToVector()) unread.push_back(part);
+}
+
 bool ClosureNotes::IsUnread(Range member) const {
   const auto part = std::ranges::upper_bound(unread, member.begin, {}, &Range::end);
   return part != unread.end() && part->begin <= member.begin && member.end <= part->end;
@@ -69,7 +79,7 @@ void CapturedHandles::AddObject(std::span<const ClosurePart> parts, std::span<co
   const Range object = {parts[0].object_at, parts[0].object_at + parts[0].object_bytes};
   if (object.end > closure.size()) return;
   const bool was_copied = !Differ(notes.before_move, notes.moved_from, object);
-  if (was_copied && std::ranges::none_of(parts, &ClosurePart::is_counted)) return;
+  if (was_copied && std::ranges::none_of(parts, &ClosurePart::counted)) return;
   const auto start = reinterpret_cast<Address>(closure.data());
   const auto is_read = [&](Range member) { return !notes.IsUnread({start + member.begin, start + member.end}); };
   const std::size_t first = handles_.size();
@@ -81,7 +91,7 @@ void CapturedHandles::AddObject(std::span<const ClosurePart> parts, std::span<co
       if (part.kind == ClosurePart::kTag || (is_storage && IsInAString(notes, word_at))) return;
       if (part.kind != ClosurePart::kNumber && kProgramHeap.Contains(WordAt(closure, word_at))) {
         has_a_buffer |= WordAt(closure, word_at) != WordAt(notes.moved_from, word_at);
-      } else if ((was_copied ? part.is_counted : Differ(notes.before_move, notes.moved_from, member)) &&
+      } else if ((was_copied ? part.counted != nullptr : Differ(notes.before_move, notes.moved_from, member)) &&
                  is_read(member)) {
         handles_.push_back({.member = member, .object = object, .is_pointer = part.kind == ClosurePart::kPointer});
         stores_a_handle |= is_storage;

@@ -13,12 +13,15 @@ namespace tine::guest {
 
 // What the making of a closure showed. Any may be empty. See compiler/pass/captures.h.
 struct ClosureNotes {
-  abi::Address source = 0;           // The closure that it was moved from,
-  PrivateVector<char> before_move;   // as that was,
-  PrivateVector<char> moved_from;    // and as it was left.
-  PrivateVector<abi::Range> unread;  // The parts that its destructor cannot read, in order.
+  abi::Address source = 0;                 // The closure that it was moved from,
+  PrivateVector<char> before_move;         // as that was,
+  PrivateVector<char> moved_from;          // and as it was left.
+  PrivateVector<abi::Range> filled, read;  // By its move, and by that or its destructor.
+  PrivateVector<abi::Range>
+      unread;  // What FindUnread makes of those: the parts that its destructor cannot read, in order.
   std::span<const abi::ClosurePart> parts;
 
+  void FindUnread();
   bool IsUnread(abi::Range member) const;
 };
 

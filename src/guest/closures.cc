@@ -207,8 +207,15 @@ extern "C" void __tine_closure_moved(const char* source, std::uint64_t size_byte
   task.closure_notes->moved_from.assign(source, source + size_bytes);
 }
 
-extern "C" void __tine_unread_capture(Address capture, std::uint64_t size_bytes) {
-  task.closure_notes->unread.push_back({capture, capture + size_bytes});
+// A function whose file has exported nothing may read all of its object.
+extern "C" void __tine_closure_uses(Address object, std::uint64_t size_bytes, const void* function,
+                                    const abi::ByteUses* uses) {
+  ClosureNotes& notes = *task.closure_notes;
+  if (uses == nullptr || uses->function != function) return notes.read.push_back({object, object + size_bytes});
+  for (const abi::ByteUse use : std::span(reinterpret_cast<const abi::ByteUse*>(uses + 1), uses->count)) {
+    (use.kind == abi::ByteUse::kFilled ? notes.filled : notes.read)
+        .push_back({object + use.at, object + use.at + use.size_bytes});
+  }
 }
 
 ClosureNotes TakeClosureNotes() {
@@ -220,6 +227,7 @@ void RememberClosure(Fork& fork, ClosureNotes notes) {
   if (!fork.keeps_heap || fork.body.destroy == nullptr) return;
   const std::span<const char> closure = ClosureOf(fork);
   fork.closure_at_fork.assign(closure.begin(), closure.end());
+  notes.FindUnread();
   fork.handles = CapturedHandles(closure, notes);
   notes.before_move = PrivateVector<char>();
   fork.closure_notes = std::move(notes);

@@ -1,12 +1,14 @@
 #include "compiler/pass/captures.h"
 
 #include <llvm/ADT/BitVector.h>
+#include <llvm/ADT/SmallVectorExtras.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/IntrinsicInst.h>
 #include <llvm/IR/Module.h>
 
 #include <optional>
 
+#include "abi/closure_parts.h"
 #include "compiler/pass/closure_parts.h"
 #include "compiler/pass/library_reports.h"
 
@@ -20,9 +22,11 @@ using Offset = std::optional<std::uint64_t>;
 
 constexpr llvm::StringLiteral kReleased = "__tine_released";
 constexpr llvm::StringLiteral kEmptied = "__tine_emptied";
+constexpr llvm::StringLiteral kUsesPrefix = "__tine_uses.";
 constexpr int kMostDepth = 16;
 constexpr int kMostSteps = 100'000;
 constexpr std::uint64_t kMostClosureBytes = 1 << 24;
+constexpr std::uint64_t kMostExportedBytes = 1 << 16;
 
 // What a local is given, if that happens in just one place. Otherwise null.
 Value* OnlyValueOf(Value* local) {
@@ -65,25 +69,63 @@ bool IsAMember(const Value* pointer) {
   return step != nullptr && step->getSourceElementType()->isStructTy();
 }
 
-// The bytes of a closure that its move is seen to fill, and its destructor cannot read. One whose address is given away
-// may be read.
-class UnreadBytes {
+// A move constructor or a destructor of the program's. Each inline one is in every file that uses it.
+bool ExportsItsUses(llvm::StringRef name) {
+  return name.starts_with("_ZN") && !name.starts_with("_ZNS") &&
+         (name.ends_with("D1Ev") || name.ends_with("D2Ev") || name.contains("C1EOS") || name.contains("C2EOS"));
+}
+
+// The bytes of an object that some functions are seen to fill, and those that they may read. One whose address is given
+// away may be read.
+class UsedBytes {
  public:
   struct Object {
     std::uint64_t at;
     std::uint64_t size_bytes;
   };
 
-  explicit UnreadBytes(std::uint64_t size_bytes) : filled_(size_bytes), read_(size_bytes) {}
+  // A member that is given to a function of another file, which may have exported its uses.
+  struct Elsewhere {
+    llvm::GlobalValue* function;
+    Object object;
+  };
+
+  UsedBytes(std::uint64_t size_bytes, std::vector<Elsewhere>* elsewhere)
+      : filled_(size_bytes), read_(size_bytes), elsewhere_(elsewhere) {}
 
   // The argument points to `at`, in `object`.
-  void Visit(llvm::Function* function, unsigned argument, std::uint64_t at, Object object, int depth = 0) {
-    const bool is_known = function != nullptr && !function->isDeclaration() && !function->isInterposable();
-    if (!is_known || argument >= function->arg_size() || depth == kMostDepth) return Set(read_, object);
-    Follow(function->getArg(argument), at, object, depth);
+  void Visit(Value* callee, unsigned argument, std::uint64_t at, Object object, bool is_whole, int depth) {
+    auto* const name = dyn_cast<llvm::GlobalValue>(callee);
+    auto* const function = name != nullptr ? llvm::dyn_cast_or_null<llvm::Function>(name->getAliaseeObject()) : nullptr;
+    const bool is_known = function != nullptr && !function->isDeclaration() && !name->isInterposable();
+    if (is_known && argument < function->arg_size() && depth < kMostDepth)
+      return Follow(function->getArg(argument), at, object, depth);
+    // It takes its object for the whole, which a base class is not.
+    if (elsewhere_ != nullptr && function != nullptr && argument == 0 && ExportsItsUses(name->getName()) &&
+        at == object.at && is_whole)
+      return elsewhere_->push_back({name, object});
+    Set(read_, object);
   }
 
-  llvm::BitVector Result() { return filled_.reset(read_); }
+  void VisitDefinition(llvm::Function& function) { Follow(function.getArg(0), 0, {0, read_.size()}, 0); }
+
+  bool has_left_the_object() const { return has_left_the_object_; }
+
+  // An abi::ByteUses.
+  llvm::Constant* Result(llvm::Constant* function) const {
+    std::vector<std::uint32_t> uses;
+    for (const auto kind : {abi::ByteUse::kFilled, abi::ByteUse::kRead}) {
+      const llvm::BitVector& bytes = kind == abi::ByteUse::kFilled ? filled_ : read_;
+      for (int begin = bytes.find_first(), end = 0; begin >= 0; begin = bytes.find_next(end - 1)) {
+        for (end = begin; end < static_cast<int>(bytes.size()) && bytes[end];) ++end;
+        uses.insert(uses.end(), {kind, static_cast<std::uint32_t>(begin), static_cast<std::uint32_t>(end - begin)});
+      }
+    }
+    llvm::LLVMContext& context = function->getContext();
+    return llvm::ConstantStruct::getAnon({function,
+                                          llvm::ConstantInt::get(llvm::Type::getInt64Ty(context), uses.size() / 3),
+                                          llvm::ConstantDataArray::get(context, uses)});
+  }
 
  private:
   static void Set(llvm::BitVector& bytes, Object object) {
@@ -93,7 +135,10 @@ class UnreadBytes {
 
   void Follow(Value* pointer, std::uint64_t at, Object object, int depth) {
     // A virtual base lies past its object's end, and is reached by an offset that is not known here.
-    if (at - object.at >= object.size_bytes) return Set(read_, {std::min(at, object.at), read_.size()});
+    if (at - object.at >= object.size_bytes) {
+      has_left_the_object_ = true;
+      return Set(read_, {std::min(at, object.at), read_.size()});
+    }
     for (llvm::Use& use : pointer->uses()) {
       if (++steps_ > kMostSteps || !IsUnderstood(use, at, object, depth)) Set(read_, object);
     }
@@ -117,8 +162,8 @@ class UnreadBytes {
     } else if (auto* call = dyn_cast<llvm::CallBase>(user); call != nullptr && call->isArgOperand(&use)) {
       if (ReportsARelease(*call)) return true;
       const std::uint64_t size_bytes = IsAMember(use) ? call->getParamDereferenceableBytes(use.getOperandNo()) : 0;
-      Visit(call->getCalledFunction(), use.getOperandNo(), at, size_bytes == 0 ? object : Object{at, size_bytes},
-            depth + 1);
+      Visit(call->getCalledOperand(), use.getOperandNo(), at, size_bytes == 0 ? object : Object{at, size_bytes},
+            size_bytes != 0, depth + 1);
     } else {
       return isa<llvm::ICmpInst>(user);
     }
@@ -139,6 +184,8 @@ class UnreadBytes {
 
   llvm::BitVector filled_;
   llvm::BitVector read_;
+  std::vector<Elsewhere>* elsewhere_;
+  bool has_left_the_object_ = false;
   int steps_ = 0;
 };
 
@@ -196,16 +243,24 @@ void ReportEmptying(llvm::Function& function) {
   }
 }
 
-void ReportParts(llvm::IRBuilder<>& builder, llvm::Type* closure) {
-  llvm::Module& module = *builder.GetInsertBlock()->getModule();
-  const std::vector<abi::ClosurePart> parts = PartsOfClosure(closure, module);
-  if (parts.empty()) return;
-  const llvm::StringRef bytes(reinterpret_cast<const char*>(parts.data()), parts.size() * sizeof(parts[0]));
-  llvm::GlobalVariable* table = builder.CreateGlobalString(bytes, "__tine_parts", 0, &module, /*AddNull=*/false);
-  table->setAlignment(llvm::Align::Of<abi::ClosurePart>());
-  const auto report =
-      module.getOrInsertFunction("__tine_closure_parts", builder.getVoidTy(), builder.getPtrTy(), builder.getInt64Ty());
-  builder.CreateCall(report, {table, builder.getInt64(parts.size())})->setDoesNotThrow();
+llvm::Constant* AddTable(llvm::Module& module, llvm::Constant* contents) {
+  return new llvm::GlobalVariable(module, contents->getType(), /*isConstant=*/true, llvm::GlobalValue::PrivateLinkage,
+                                  contents, "__tine_closure_table");
+}
+
+// Unlike a Report, the runtime reads what it is given.
+void Show(llvm::IRBuilder<>& builder, llvm::StringRef name, llvm::ArrayRef<Value*> arguments) {
+  const auto types = llvm::map_to_vector(arguments, [](const Value* value) { return value->getType(); });
+  auto* type = llvm::FunctionType::get(builder.getVoidTy(), types, /*isVarArg=*/false);
+  builder.CreateCall(builder.GetInsertBlock()->getModule()->getOrInsertFunction(name, type), arguments)
+      ->setDoesNotThrow();
+}
+
+llvm::GlobalVariable* ImportUses(llvm::GlobalValue& function) {
+  const std::string name = (kUsesPrefix + function.getName()).str();
+  if (llvm::GlobalVariable* known = function.getParent()->getNamedGlobal(name)) return known;
+  return new llvm::GlobalVariable(*function.getParent(), llvm::Type::getInt8Ty(function.getContext()), true,
+                                  llvm::GlobalValue::ExternalWeakLinkage, nullptr, name);
 }
 
 }  // namespace
@@ -220,27 +275,53 @@ void ReportClosure(llvm::Function& function) {
   if (function.size() != 1 || move == nullptr || move->arg_size() != 2 ||
       OffsetIn(function, 0, move->getArgOperand(0)) != 0)
     return;
+  llvm::Module& module = *function.getParent();
   llvm::IRBuilder<> builder(move);
-  const auto show_source = [&](llvm::StringRef callee) {
-    const auto show = function.getParent()->getOrInsertFunction(callee, builder.getVoidTy(), builder.getPtrTy(),
-                                                                builder.getInt64Ty());
-    builder.CreateCall(show, {function.getArg(1), builder.getInt64(size_bytes)})->setDoesNotThrow();
-  };
-  if (destructor != nullptr) show_source("__tine_closure_moving");
+  Value* const size = builder.getInt64(size_bytes);
+  if (destructor != nullptr) Show(builder, "__tine_closure_moving", {function.getArg(1), size});
   builder.SetInsertPoint(move->getNextNode());
-  show_source("__tine_closure_moved");
+  Show(builder, "__tine_closure_moved", {function.getArg(1), size});
   if (destructor == nullptr) return;
-  if (const auto* member = dyn_cast<llvm::GetElementPtrInst>(move->getArgOperand(0)))
-    ReportParts(builder, member->getSourceElementType());
+  const auto* member = dyn_cast<llvm::GetElementPtrInst>(move->getArgOperand(0));
+  if (llvm::Constant* parts = member != nullptr ? PartsOfClosure(member->getSourceElementType(), module) : nullptr) {
+    Show(builder, "__tine_closure_parts",
+         {AddTable(module, parts), builder.getInt64(parts->getType()->getArrayNumElements())});
+  }
   if (size_bytes > kMostClosureBytes) return;
-  UnreadBytes analysis(size_bytes);
-  analysis.Visit(move->getCalledFunction(), 0, 0, {0, size_bytes});
-  analysis.Visit(destructor, 0, 0, {0, size_bytes});
-  const llvm::BitVector unread = analysis.Result();
-  for (int begin = unread.find_first(), end = 0; begin >= 0; begin = unread.find_next(end - 1)) {
-    for (end = begin; end < static_cast<int>(unread.size()) && unread[end];) ++end;
-    Report(builder, "__tine_unread_capture",
-           {builder.CreateConstGEP1_64(builder.getInt8Ty(), function.getArg(0), begin), builder.getInt64(end - begin)});
+  std::vector<UsedBytes::Elsewhere> elsewhere;
+  UsedBytes analysis(size_bytes, &elsewhere);
+  for (Value* user : std::initializer_list<Value*>{move->getCalledOperand(), destructor})
+    analysis.Visit(user, 0, 0, {0, size_bytes}, /*is_whole=*/true, /*depth=*/0);
+  llvm::Constant* const null = llvm::ConstantPointerNull::get(builder.getPtrTy());
+  Show(builder, "__tine_closure_uses", {function.getArg(0), size, null, AddTable(module, analysis.Result(null))});
+  for (const auto& [user, object] : elsewhere) {
+    Show(builder, "__tine_closure_uses",
+         {builder.CreateConstGEP1_64(builder.getInt8Ty(), function.getArg(0), object.at),
+          builder.getInt64(object.size_bytes), user, ImportUses(*user)});
+  }
+}
+
+void ExportUses(llvm::Module& module) {
+  std::vector<llvm::GlobalValue*> names;
+  for (llvm::GlobalValue& name : module.global_values()) {
+    if ((name.hasExternalLinkage() || name.hasWeakAnyLinkage()) && ExportsItsUses(name.getName()))
+      names.push_back(&name);
+  }
+  for (llvm::GlobalValue* name : names) {
+    auto* function = llvm::dyn_cast_or_null<llvm::Function>(name->getAliaseeObject());
+    if (function == nullptr || function->isDeclaration() || function->arg_empty()) continue;
+    // An alias of a base class's destructor is of a larger object than this is known to be.
+    if (name->getName().drop_back(3) != function->getName().drop_back(3) && name->getName().ends_with("Ev")) continue;
+    const std::uint64_t size_bytes = function->getParamDereferenceableBytes(0);
+    if (size_bytes == 0 || size_bytes > kMostExportedBytes) continue;
+    UsedBytes analysis(size_bytes, nullptr);
+    analysis.VisitDefinition(*function);
+    if (analysis.has_left_the_object()) continue;
+    llvm::Constant* uses = analysis.Result(llvm::GlobalAlias::create(llvm::GlobalValue::PrivateLinkage, "", function));
+    auto* table = new llvm::GlobalVariable(module, uses->getType(), /*isConstant=*/true, name->getLinkage(), uses,
+                                           kUsesPrefix + name->getName());
+    table->setComdat(function->getComdat());
+    table->setSection((".data.rel.ro." + table->getName()).str());  // So that it keeps no unused function.
   }
 }
 

@@ -12,6 +12,10 @@ namespace tine {
 // of its bytes its destructor cannot read.
 void ReportClosure(llvm::Function& function);
 
+// Says the same of each move constructor and destructor that is not inline, for the closures of other files. Call it
+// first.
+void ExportUses(llvm::Module& module);
+
 // Makes code that gives a member's value away and resets the object, as `release()` does, say what it resets.
 // So does an `optional` that destroys its value.
 void ReportReleases(llvm::Function& function);

@@ -1,11 +1,14 @@
 #include "compiler/pass/closure_parts.h"
 
+#include <llvm/ADT/StringExtras.h>
 #include <llvm/IR/Constants.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/Instructions.h>
 
 #include <algorithm>
-#include <set>
+#include <vector>
+
+#include "abi/closure_parts.h"
 
 namespace tine {
 namespace {
@@ -29,8 +32,22 @@ bool IsTheLibrarysOwn(llvm::StringRef name) {
          !name.starts_with("std::shared_lock");
 }
 
-// Members by their class and position.
-using Members = std::set<std::pair<const llvm::Type*, std::uint64_t>>;
+// Without the number that tells apart the types of one name in a file.
+llvm::StringRef ClassOf(const llvm::Type* type) { return NameOf(type).split('.').second.split('.').first; }
+
+// The file that has the copy constructor defines it, and a closure's refers to it weakly.
+std::string CountedSymbol(const llvm::Type* type, std::uint64_t position) {
+  std::string name = ("__tine_counted." + ClassOf(type) + "." + llvm::Twine(position)).str();
+  std::ranges::replace_if(name, [](char c) { return !llvm::isAlnum(c) && c != '.'; }, '_');
+  return name;
+}
+
+llvm::GlobalVariable* FindOrDeclare(llvm::Module& module, const std::string& symbol) {
+  llvm::GlobalVariable* known = module.getNamedGlobal(symbol);
+  return known != nullptr ? known
+                          : new llvm::GlobalVariable(module, llvm::Type::getInt8Ty(module.getContext()), true,
+                                                     llvm::GlobalValue::ExternalWeakLinkage, nullptr, symbol);
+}
 
 bool IsOnlyCopied(const llvm::LoadInst& load) {
   return llvm::all_of(load.users(), [](const llvm::User* user) {
@@ -45,33 +62,32 @@ bool IsTheProgramsOwn(const llvm::Function* function) {
          !function->getName().starts_with("_ZNS") && !function->getName().starts_with("_ZNKS");
 }
 
-// Adds those that `function`, or one that it calls, does more with than copy.
-void AddUsedMembers(const llvm::Function& function, int calls_left, Members& used) {
+// Those members of the constructor's class that `function`, or one that it calls, does more with than copy.
+void DefineCounted(llvm::Function& constructor, const llvm::Function& function, int calls_left) {
   for (const llvm::Instruction& instruction : llvm::instructions(function)) {
     if (const auto* call = dyn_cast<llvm::CallBase>(&instruction)) {
       if (calls_left > 0 && IsTheProgramsOwn(call->getCalledFunction()))
-        AddUsedMembers(*call->getCalledFunction(), calls_left - 1, used);
+        DefineCounted(constructor, *call->getCalledFunction(), calls_left - 1);
     }
     const auto* load = dyn_cast<llvm::LoadInst>(&instruction);
     const auto* member = load != nullptr ? dyn_cast<llvm::GetElementPtrInst>(load->getPointerOperand()) : nullptr;
     if (member == nullptr || member->getNumIndices() != 2 || IsOnlyCopied(*load)) continue;
-    if (const auto* position = dyn_cast<llvm::ConstantInt>(member->getOperand(2)))
-      used.emplace(member->getSourceElementType(), position->getZExtValue());
+    const auto* position = dyn_cast<llvm::ConstantInt>(member->getOperand(2));
+    const llvm::StringRef full = ClassOf(member->getSourceElementType()), name = full.substr(full.rfind(':') + 1);
+    if (position == nullptr || name.empty() || !constructor.getName().contains((llvm::Twine(name.size()) + name).str()))
+      continue;
+    llvm::Module& module = *constructor.getParent();
+    llvm::GlobalVariable* flag =
+        FindOrDeclare(module, CountedSymbol(member->getSourceElementType(), position->getZExtValue()));
+    flag->setInitializer(llvm::Constant::getNullValue(flag->getValueType()));
+    flag->setLinkage(llvm::GlobalValue::WeakODRLinkage);
+    flag->setComdat(module.getOrInsertComdat(flag->getName()));
   }
-}
-
-Members CountedMembers(const llvm::Module& module) {
-  Members counted;
-  for (const llvm::Function& function : module) {
-    if (IsTheProgramsOwn(&function) && function.arg_size() == 2 && function.getName().contains("C2ERKS"))
-      AddUsedMembers(function, /*calls_left=*/2, counted);
-  }
-  return counted;
 }
 
 class Walk {
  public:
-  explicit Walk(const llvm::Module& module) : layout_(module.getDataLayout()), counted_(CountedMembers(module)) {}
+  explicit Walk(llvm::Module& module) : module_(module), layout_(module.getDataLayout()) {}
 
   // Adds to `members` those that belong to the enclosing object. `copies` is how many of it the closure has.
   void Visit(llvm::Type* type, std::uint32_t at, std::uint64_t copies, Parts& members) {
@@ -109,7 +125,8 @@ class Walk {
     Parts members;
     for (unsigned i = 0; i < type->getNumElements(); ++i) {
       Visit(type->getElementType(i), at + layout_.getStructLayout(type)->getElementOffset(i), copies, members);
-      if (type->getElementType(i)->isIntOrPtrTy()) members.back().is_counted = counted_.contains({type, i});
+      if (type->getElementType(i)->isIntOrPtrTy() && !ClassOf(type).starts_with("std::"))
+        members.back().counted = FindOrDeclare(module_, CountedSymbol(type, i));
     }
     const auto is_storage = [](const ClosurePart& part) { return part.kind == ClosurePart::kStorage; };
     // Storage belongs with the number that says what is in it.
@@ -122,19 +139,33 @@ class Walk {
     AddObject(type, at, members);
   }
 
+  llvm::Module& module_;
   const llvm::DataLayout& layout_;
-  const Members counted_;
   Parts reversed_;
 };
 
 }  // namespace
 
-Parts PartsOfClosure(llvm::Type* type, const llvm::Module& module) {
+void DefineCountedMembers(llvm::Function& function) {
+  if (IsTheProgramsOwn(&function) && function.arg_size() == 2 && function.getName().contains("C2ERKS"))
+    DefineCounted(function, function, /*calls_left=*/2);
+}
+
+llvm::Constant* PartsOfClosure(llvm::Type* type, llvm::Module& module) {
   Walk walk(module);
   Parts members;
   walk.Visit(type, 0, 1, members);
   walk.AddObject(type, 0, members);
-  return walk.Result();
+  llvm::Constant* const null = llvm::ConstantPointerNull::get(llvm::PointerType::getUnqual(module.getContext()));
+  std::vector<llvm::Constant*> rows;
+  for (const ClosurePart& part : walk.Result()) {
+    const llvm::StringRef numbers(reinterpret_cast<const char*>(&part), offsetof(ClosurePart, counted));
+    auto* const counted = static_cast<llvm::GlobalVariable*>(const_cast<void*>(part.counted));  // Until the link.
+    rows.push_back(llvm::ConstantStruct::getAnon(
+        {llvm::ConstantDataArray::getString(module.getContext(), numbers, /*AddNull=*/false),
+         counted ? counted : null}));
+  }
+  return rows.empty() ? nullptr : llvm::ConstantArray::get(llvm::ArrayType::get(rows[0]->getType(), rows.size()), rows);
 }
 
 }  // namespace tine

@@ -2,13 +2,13 @@
 
 #include <llvm/IR/Module.h>
 
-#include <vector>
-
-#include "abi/closure_parts.h"
-
 namespace tine {
 
-// The members of a closure that could be handles, or say something of one. `type` is as clang wrote it.
-std::vector<abi::ClosurePart> PartsOfClosure(llvm::Type* type, const llvm::Module& module);
+// An array of abi::ClosurePart: the members of a closure that could be handles, or say something of one. Null if there
+// are none. `type` is as clang wrote it.
+llvm::Constant* PartsOfClosure(llvm::Type* type, llvm::Module& module);
+
+// If it is a copy constructor, tells the closures of all files which members it counts.
+void DefineCountedMembers(llvm::Function& function);
 
 }  // namespace tine

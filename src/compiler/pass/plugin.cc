@@ -7,6 +7,7 @@
 
 #include "compiler/pass/assembly.h"
 #include "compiler/pass/captures.h"
+#include "compiler/pass/closure_parts.h"
 #include "compiler/pass/copies.h"
 #include "compiler/pass/facet_ids.h"
 #include "compiler/pass/library_calls.h"
@@ -30,12 +31,14 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
   static llvm::PreservedAnalyses run(llvm::Module& module, llvm::ModuleAnalysisManager& /*analyses*/) {
     if (with_marks) KeepLibraryCalls(module);
     NumberFacetsAtStart(module);
+    ExportUses(module);
     for (llvm::Function& function : module) {
       ExemptReferenceCounts(function);
       ReportStreamBufferUse(function);
       if (with_marks) ReportLibraryUse(function);
       ReportMoves(function);
       ReportReleases(function);
+      DefineCountedMembers(function);
       ReportClosure(function);
     }
     return llvm::PreservedAnalyses::none();

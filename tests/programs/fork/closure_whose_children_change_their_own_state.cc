@@ -1,4 +1,4 @@
-// Every child may change and clear what its closure holds, though a move resets it and the destructor is out of sight.
+// Every child may change and clear what its closure holds, though a move resets it and the destructor may read anything.
 // The parent destroys the counters as they were.
 
 #include <tine/tine.h>
@@ -57,7 +57,8 @@ struct Model {
 
 long cycles_at_the_end;
 
-[[gnu::weak]] Model::~Model() {
+Model::~Model() {
+  asm volatile("" : : "r"(this));
   if (owned != nullptr) cycles_at_the_end = cycles;
 }
 
