@@ -8,6 +8,8 @@
 
 **Fix:** A member is a handle if the closure's move resets it and its destructor may read it. The parent destroys it as the child that changed it left it, however that child did so. If two change one and either leaves it empty, the parent fails, unless empty is zero. Failing then was tried, and failed ordinary programs ([NNR5](NNR5-a-count-was-taken-for-a-handle.md)). A class that is copied instead of moved has a handle in each member that its copy constructor does more with than copy, as to count a reference, in whichever file that is. See [closures.md](../closures.md#handles).
 
+A handle that was empty at the fork shows nothing when it is moved. What a child puts in it is never merged, as rule 3 says, and so is never closed.
+
 **Test:** `tests/test_open_holes.py::test_a_capture_that_a_child_closed_is_not_closed_again`, `tests/programs/fork/closure_does_not_close_what_a_child_closed.cc`, `closure_does_not_drop_a_count_that_a_child_dropped.cc`, and the `stored` cases of `closure_whose_number_two_children_release_fails.cc`, which fail at e3333e2. `closure_whose_children_change_their_own_state.cc` holds ordinary state to what it did before.
 `tests/test_open_holes.py::test_a_count_that_a_child_dropped_is_not_dropped_again_if_its_copy_is_elsewhere` fails at e3333e2 too. `::test_a_capture_that_two_children_changed_is_not_closed_again_in_silence` is expected to fail.
 

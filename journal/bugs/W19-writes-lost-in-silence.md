@@ -21,7 +21,7 @@ member and stores only constants (`compiler/pass/captures.h`). So does an `optio
 
 What is left cannot be caught without breaking rule 4, or reporting every load. Rule 4 lets a store lie beside a free: `conflict/freeing_writes_nothing_else.cc` demands it.
 So a free may write more only if the block was read, and loads leave no trace. A child that gets each element from a function in another file, and one that makes the same values up,
-make the same calls, the same stores and the same free. Following calls was tried, and works as far as the compiler can see. A vector's pointer that holds no address could be read only by running its class's code, which the program did not ask for.
+make the same calls, the same stores and the same free. Following calls was tried, and works as far as the compiler can see. A vector's pointer that holds no address could be read only by running its class's code, which the program did not ask for, and that was not tried.
 A member that no destructor reads is no handle, since `handle.number = -1` is then the same store as `model.state = -1`, which [NNF5](NNF5-guessed-releases-failed-valid-programs.md) must allow.
 
 **Test:** `tests/programs/conflict/growing_a_buffer_writes_all_of_it.cc`, `fork/closure_whose_number_two_children_take_fails.cc`,
