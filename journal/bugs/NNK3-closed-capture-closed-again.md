@@ -13,6 +13,6 @@ A handle that was empty at the fork shows nothing when it is moved. What a child
 **Test:** `tests/test_open_holes.py::test_a_capture_that_a_child_closed_is_not_closed_again`, `tests/programs/fork/closure_does_not_close_what_a_child_closed.cc`, `closure_does_not_drop_a_count_that_a_child_dropped.cc`, and the `stored` cases of `closure_whose_number_two_children_release_fails.cc`, which fail at e3333e2. `closure_whose_children_change_their_own_state.cc` holds ordinary state to what it did before.
 `tests/test_open_holes.py::test_a_count_that_a_child_dropped_is_not_dropped_again_if_its_copy_is_elsewhere` fails at e3333e2 too. `::test_a_capture_that_two_children_changed_is_not_closed_again_in_silence` is expected to fail.
 
-**Cost:** Two children that both close one captured descriptor now fail their parent, though closing it twice may be harmless. If only one child changes a count that a move resets, the destructor sees it. A program has 28 bytes for each member of a closure that owns something, and a fork with a handle keeps one more copy of its closure.
+**Cost:** Two children that both close one captured descriptor now fail their parent, though closing it twice may be harmless. If only one child changes a count that a move resets, the destructor sees it. A program has 32 bytes for each member of a closure that owns something, and a fork with a handle keeps one more copy of its closure.
 
 **Known issue:** If the closure of a `fork_each` cannot be copied, and two children both change a captured handle that holds no pointer and is 0 when empty, or both replace one, the parent's closure closes the old one again, in silence. So it does if one child resets a prebuilt class that has no move constructor. Move the handle to a local first.
