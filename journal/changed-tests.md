@@ -435,6 +435,13 @@ The reader wrote none of them. Three were weaker, and have been mended.
 | The crawling lead's `running.wait(1)` in `test_waits.py`; `remaking` is no default family of `make promises` | The first is stricter. The second takes out only faults that were added after cb8a028 |
 | `test_more_runs_than_a_node_can_hold_at_once_are_all_listed` | It wrote its removals by hand, and said in them that the runs had never been restored. Since NNG1 an import has such a time, so they were rightly refused. They now give the present time, and it demands the same. A second reader confirmed the cause, and found its assertions and its earlier retries as strict, but read a draft that used `tine rm` |
 
+## With NNT1 to NNT3
+
+| Test | Change | Why it is as strict |
+|---|---|---|
+| `sealed_store_test.cc` | `Correct` returns one of three values, not two | True became `kMade`, and false the narrower `kImpossible` |
+| The ordeals | A new kind of fault, `old-configuration` | No existing mix draws it, and no check changed |
+
 ## A test that depended on its path
 
 | Change | Verdict |

@@ -307,7 +307,9 @@ std::set<RunId> RunTable::TakeUnreadable() {
   return std::exchange(unreadable_, {});
 }
 
-Result<bool> RunTable::Correct(RunId run) { return store_.Correct(Key(kAll, run), etcd::KeyValueStore::Strays::kSeek); }
+Result<etcd::Correction> RunTable::Correct(RunId run) {
+  return store_.Correct(Key(kAll, run), etcd::KeyValueStore::Strays::kSeek);
+}
 
 Result<std::optional<etcd::Revision>> RunTable::Mend(RunId run) {
   // In this order, so that a write between the two reads makes the one below fail.

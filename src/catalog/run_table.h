@@ -65,7 +65,7 @@ class RunTable {
   std::set<RunId> TakeUnreadable();
   std::uint64_t unreadable_count() const { return unreadable_count_; }
   // See KeyValueStore::Correct. It seeks strays.
-  Result<bool> Correct(RunId run);
+  Result<etcd::Correction> Correct(RunId run);
   // An unsettled run's entry is stored twice, and this mends either from the other. If it is still damaged, returns the
   // revision on top of which one of the run's holders can put it back.
   Result<std::optional<etcd::Revision>> Mend(RunId run);

@@ -31,7 +31,7 @@ class EraStore final : public KeyValueStore {
   std::unique_ptr<Watch> WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) override {
     return store_.WatchPrefix(std::move(prefix), std::move(handler));
   }
-  Result<bool> Correct(const std::string& key, Strays strays) override { return store_.Correct(key, strays); }
+  Result<Correction> Correct(const std::string& key, Strays strays) override { return store_.Correct(key, strays); }
 
   // As of the last transaction.
   Era era() const;

@@ -82,6 +82,12 @@ class Watch {
   virtual ~Watch() = default;
 };
 
+enum class Correction : std::uint8_t {
+  kNone,  // What it read was sound, or has been written since. Another member may still serve it damaged.
+  kMade,
+  kImpossible,
+};
+
 // Thread-safe. Calls block, for a few seconds at most; kUnavailable means that no quorum answered.
 class KeyValueStore {
  public:
@@ -98,11 +104,11 @@ class KeyValueStore {
   // Returns at once, and outlasts any fault. The handler is called on the watch's own thread, and may use the store.
   virtual std::unique_ptr<Watch> WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) = 0;
 
-  // For a store with checksums: undoes one wrong byte in `key`, or in its value if that is small. True if it has
-  // written anything. A member that restarts with a wrong byte in a key keeps the value under that key, as a *stray*.
-  // To seek those takes some hundred calls, and is only for a key that is never deleted.
+  // For a store with checksums: undoes one wrong byte in `key`, or in its value if that is small. A member that
+  // restarts with a wrong byte in a key keeps the value under that key, as a *stray*. To seek those takes some hundred
+  // calls, and is only for a key that is never deleted.
   enum class Strays : bool { kIgnore, kSeek };
-  virtual Result<bool> Correct(const std::string& /*key*/, Strays /*strays*/) { return false; }
+  virtual Result<Correction> Correct(const std::string& /*key*/, Strays /*strays*/) { return Correction::kImpossible; }
 
   Result<std::optional<Entry>> Read(std::string key) {
     Outcome outcome = TRY(Commit({.then = {Get{std::move(key)}}}));

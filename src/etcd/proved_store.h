@@ -26,7 +26,7 @@ class ProvedStore final : public KeyValueStore {
   std::unique_ptr<Watch> WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) override {
     return store_.WatchPrefix(std::move(prefix), std::move(handler));
   }
-  Result<bool> Correct(const std::string& key, Strays strays) override { return store_.Correct(key, strays); }
+  Result<Correction> Correct(const std::string& key, Strays strays) override { return store_.Correct(key, strays); }
 
   Stretch stretch() const { return stretch_(); }
   // The present stretch, if it has been proved. Otherwise the error says what is missing.

@@ -40,21 +40,22 @@ std::optional<std::string> AsWritten(std::string_view key, const std::string& se
 
 }  // namespace
 
-Result<bool> SealedStore::Correct(const std::string& key, Strays strays) {
+Result<Correction> SealedStore::Correct(const std::string& key, Strays strays) {
   const std::string whole = key_prefix_ + key;
   const std::optional<Entry> found = TRY(store_.Read(whole));
   const Unchanged as_found{whole, found ? found->modified : 0};
   if (found && (found->key != whole || !IsSealedFor(whole, found->value))) {
     const std::optional<std::string> written = AsWritten(whole, found->value);
-    return written && TRY(store_.Commit({{as_found}, {Put{whole, *written}}})).succeeded;
+    if (!written) return Correction::kImpossible;
+    return TRY(store_.Commit({{as_found}, {Put{whole, *written}}})).succeeded ? Correction::kMade : Correction::kNone;
   }
-  if (strays == Strays::kIgnore) return false;
+  if (strays == Strays::kIgnore) return Correction::kNone;
   const std::vector<Entry> all = TRY(FindStrays(whole));
-  if (all.empty()) return false;
+  if (all.empty()) return Correction::kNone;
   const Entry& stray = *std::ranges::max_element(all, {}, &Entry::modified);
   Transaction move{{as_found, {stray.key, stray.modified}}, {Delete{stray.key}}};
   if (stray.modified > as_found.modified) move.then.emplace_back(Put{whole, stray.value});
-  return TRY(store_.Commit(move)).succeeded;
+  return TRY(store_.Commit(move)).succeeded ? Correction::kMade : Correction::kNone;
 }
 
 // The checksum proves under which key a value was written.

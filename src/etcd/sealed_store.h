@@ -18,7 +18,7 @@ class SealedStore final : public KeyValueStore {
   Result<LeaseId> GrantLease(std::chrono::seconds time_to_live) override { return store_.GrantLease(time_to_live); }
   Result<> RenewLease(LeaseId lease) override { return store_.RenewLease(lease); }
   std::unique_ptr<Watch> WatchPrefix(std::string prefix, std::function<void(const Changes&)> handler) override;
-  Result<bool> Correct(const std::string& key, Strays strays) override;
+  Result<Correction> Correct(const std::string& key, Strays strays) override;
 
  private:
   // `key` has the prefix.

@@ -34,11 +34,11 @@ TEST(SealedStore, OneWrongByteInASmallValueIsPutRight) {
     std::string wrong = sound;
     wrong[place] = static_cast<char>(wrong[place] + 1 + 11 * place);
     PutSurely(raw, "/a/key", wrong);
-    EXPECT_TRUE(Must(store.Correct("key", KeyValueStore::Strays::kIgnore)));
+    EXPECT_EQ(Must(store.Correct("key", KeyValueStore::Strays::kIgnore)), Correction::kMade);
     EXPECT_EQ(Must(store.Read("key"))->value, "value");
   }
   PutSurely(raw, "/a/key", "VAlue" + sound.substr(5));
-  EXPECT_FALSE(Must(store.Correct("key", KeyValueStore::Strays::kSeek)));
+  EXPECT_EQ(Must(store.Correct("key", KeyValueStore::Strays::kSeek)), Correction::kImpossible);
 }
 
 TEST(SealedStore, AStrayGoesBackUnderItsKeyUnlessThatHasBeenWrittenSince) {
@@ -52,7 +52,7 @@ TEST(SealedStore, AStrayGoesBackUnderItsKeyUnlessThatHasBeenWrittenSince) {
       PutSurely(store, "kex", "another's");
       PutSurely(raw, stray, second);
       if (is_written_since) PutSurely(store, "key", "third");
-      EXPECT_TRUE(Must(store.Correct("key", KeyValueStore::Strays::kSeek)));
+      EXPECT_EQ(Must(store.Correct("key", KeyValueStore::Strays::kSeek)), Correction::kMade);
       EXPECT_EQ(Must(store.Read("key"))->value, is_written_since ? "third" : "second");
       EXPECT_THAT(Must(raw.List("")).entries, testing::SizeIs(2));
     }

@@ -253,11 +253,17 @@ Result<> Collector::Offer(const StoredEntry& current) {
 }
 
 Result<> Collector::MendEntry(RunId run, bool tell_others) {
-  if (TRY(catalog_.table.Correct(run)))
+  const etcd::Correction correction = TRY(catalog_.table.Correct(run));
+  if (correction == etcd::Correction::kMade)
     spdlog::error("run {}: its entry in etcd is damaged; put it right", ToString(run));
   const std::optional<etcd::Revision> damaged = TRY(catalog_.table.Mend(run));
   if (!damaged) return {};
   if (const auto held = catalog_.holdings.Find(run); held && held->entry.stage == RunStage::kSettled) {
+    // The two reads came from different members. It may be a tombstone, which a second try can put right.
+    if (correction != etcd::Correction::kImpossible) {
+      Hint(run);
+      return {};
+    }
     spdlog::error("run {}: its entry in etcd is damaged; putting back the copy that is kept here", ToString(run));
     return Restore({{.id = run}, *damaged});
   }

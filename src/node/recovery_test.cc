@@ -712,6 +712,22 @@ TEST(Recovery, ATombstoneAloneShowsThatEtcdHasGoneBack) {
 
 TEST(Recovery, ATombstoneOutlastsAPowerCut) { CheckStaysPurged(/*was_under_way=*/true, /*loses_power=*/true); }
 
+// Some reads of it are sound and some are not, as when they go to different members.
+TEST(Recovery, AHolderThatMissedAPurgeDoesNotOverwriteATombstoneWithOneWrongBit) {
+  CheckScenario(30, 4, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.SaveRun();
+    const NodeId holder = scenario.EntryOf(client).results()->holders.back().node;
+    cluster.disk(holder).TakeCopy();
+    scenario.Finish("it is purged", [&] { client.Stop(/*remove=*/true), client.Purge(); });
+    cluster.RunFor(3s);
+    cluster.Crash(holder, 100ms);
+    cluster.disk(holder).RollBack();
+    scenario.DamageEntry(client.run());
+    cluster.RunFor(10s);
+    if (scenario.EntryOf(client).stage != RunStage::kRemoved) cluster.Breach("it has not stayed purged");
+  });
+}
+
 TEST(Recovery, ACopyOfAPurgedRunGoesOnlyOnceItsTombstoneIsSaved) {
   CheckScenario(2, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient client(cluster, schedule::testing::FlatProgram(4, 2000));

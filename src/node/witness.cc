@@ -220,7 +220,7 @@ Result<> Witness::CompareVaultWithEtcd() {
   const auto search_for_strays = [&](StoredEntry& read) -> Result<> {
     if (searches_left == 0) return {};
     --searches_left;
-    if (TRY(unproved_table_.Correct(read.entry.id))) {
+    if (TRY(unproved_table_.Correct(read.entry.id)) == etcd::Correction::kMade) {
       spdlog::error("run {}: its key in etcd is damaged; put it right", ToString(read.entry.id));
     }
     read = TRY(unproved_table_.Read(read.entry.id));
