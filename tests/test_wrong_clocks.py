@@ -8,7 +8,7 @@ import pytest
 
 from harness.build import REPO, compile_tool
 from harness.etcd import SiteEtcd
-from harness.forgetting import all_ready, back_up, data_of
+from harness.forgetting import all_ready, back_up, data_of, restart_together
 from harness.processes import wait_until
 
 DAY_S = 86400
@@ -157,6 +157,36 @@ def test_two_old_disks_do_not_bring_back_a_shorter_retention(start_cluster, job,
     wait_until(lambda: cluster("ls").code == 0, "etcd has been proved")
     await_sweeps(cluster, compile_program)
     assert cluster.wait(run).code == 0
+
+
+def test_nodes_that_keep_a_shorter_retention_which_etcd_forgot_expire_no_run(start_cluster, job, compile_program, tmp_path):
+    """Each of two copies of the administrator's folder has made a first change. The nodes were away with the earlier."""
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        file = cluster.dir / "cluster.toml"
+
+        def retain(days):
+            cluster.check("cluster", "retain", "--days", days, "--not-ok-days", 1 / DAY_S)
+            return file.read_text()
+
+        def stop_with(configuration):
+            cluster.down()
+            for copy in cluster.dir.glob("**/cluster.toml"):
+                copy.write_text(configuration)
+
+        first = file.read_text()
+        site.back_up()
+        forgotten = retain(1 / DAY_S)
+        stop_with(first)
+        site.restore()
+        cluster.up(3)
+        present = retain(30)
+        run = cluster.run(*job).result["run"]
+        stop_with(forgotten)
+        file.write_text(present)
+        restart_together(cluster, "n0", "n1", "n2")
+        await_sweeps(cluster, compile_program)
+        assert cluster.wait(run).code == 0
 
 
 def test_a_run_that_is_restored_by_a_slow_clock_alone_does_not_expire_again(start_cluster, job, compile_program, tmp_path):

@@ -8,6 +8,8 @@
 
 **Fix:** once etcd has been started over, a member speaks only of the log that it gave up, and never takes that back.
 
-**Test:** `EtcdMembers.NoJobIsTakenBesideTwoOfThreeOldVotersWhoseSeatsHaveMoved` in `src/node`, which fails without the fix.
+A sibling had the same outcome. A second `recover` started etcd empty, so the unfinished census was lost, with what it knew of the first etcd. Three members then came back, and vouched for the second. Now only one member may be away from a census that finds none before it, unless its era is the first.
 
-**Cost:** availability, and rarely. If an etcd that was once started over opens another era without `recover`, jobs may wait until all members but one are heard.
+**Test:** `EtcdMembers.NoJobIsTakenBesideTwoOfThreeOldVotersWhoseSeatsHaveMoved` and `NoJobIsTakenBesideTwoOfThreeOldVotersAfterEtcdHasBeenStartedEmpty` in `src/node`. Each fails without its half of the fix.
+
+**Cost:** availability, and rarely. If an etcd that was once started over opens another era without `recover`, or if etcd is started empty, jobs may wait until all members but one are heard.

@@ -6,10 +6,11 @@
 
 **Cause:** Nobody can tell whether etcd forgot that write or never had it, so it is made; and a run that has been recorded is never computed again.
 
-**Fix:** the holder first has the other holders keep the result, as its lead would have, and then writes. Every node may be waiting for its proof, so it spends 5 s on that at most. Results that take longer to copy are left to the next lead, and rest on one disk until then. To open the run again would risk a second answer after three losses.
+**Fix:** the holder first has the other holders keep the result, as its lead would have, and then writes. At first it gave that 5 s; now it takes as long as it needs.
+If too few nodes can take a copy, it writes all the same. The other ways were weighed by argument only. To wait until they can would stop the whole cluster while disks are full, and nothing could be removed to free them. To open the run again would risk a second answer after three losses.
 
-**Test:** `Recovery.AJobOutlastsTheOnlyDiskThatHadItsProposalWhenEtcdRestarted` in `src/node`, which fails at cb8a028. `tests/test_admitted_holes.py::test_a_job_outlasts_the_only_disk_with_a_result_that_is_slow_to_copy` is expected to fail.
+**Test:** `Recovery.AJobOutlastsTheOnlyDiskThatHadItsProposalWhenEtcdRestarted` in `src/node`, which fails at cb8a028, and `AJobOutlastsTheOnlyDiskThatHadAProposalWhichIsSlowToCopy`, which fails at e3333e2. `tests/test_admitted_holes.py::test_a_job_outlasts_the_only_disk_with_a_result_that_no_other_node_could_take` is expected to fail.
 
-**Cost:** up to 5 s more before a site's etcd, or one of few members, is used after a restart.
+**Cost:** availability. After a restart, a site's etcd, or one of few members, is not used until the results of the jobs that were just ending have been copied.
 
-**Known issue:** If etcd restarts and a job's lead crashes just as the job ends, and its results take over 5 s to copy, they rest on one disk until the next lead has copied them. If that disk is lost meanwhile, the job is aborted. No answer had been given. Submit it again.
+**Known issue:** With a site's etcd, or fewer than five members: if etcd restarts and a job's lead crashes just as the job ends, while fewer than three nodes are up with room for its results, those can rest on one disk until the next lead has copied them. If that disk is lost meanwhile, the job is aborted. No answer had been given. Submit it again.

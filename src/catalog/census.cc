@@ -109,6 +109,8 @@ Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::func
       // Members will speak of the latest history from now on. What is not yet known of the one before never will be.
       census.most_away = std::min(before.most_away, before.informed < kCopies ? kMostAwayOfThreeVoters : UINT32_MAX);
     }
+    // The last census is lost, and it may have been waiting for the members of an etcd before the last.
+    if (before.era == etcd::Era::kUnknown && !store_.is_first_era()) census.most_away = kMostAwayOfThreeVoters;
     if (is_new) {
       // A node that is leaving may only just have lost its seat, or its vote.
       const std::vector<NodeId> leaving = cluster.NodesIn(NodeState::kDraining);

@@ -92,7 +92,12 @@ bool Council::IsOutdated() const {
     return is_stranger(other) && own().lineage.restorations > 0 &&
            other.lineage.restorations > own().lineage.restorations;
   };
-  return Count(knows_better) > 0 || Count(started_over_later) > 0 || Most(is_stranger);
+  // Not those that give way to us by that rule, or all would give up their logs at once.
+  const auto stands_against = [&](const Charter& other) {
+    const bool gives_way = other.lineage.restorations > 0 && own().lineage.restorations > other.lineage.restorations;
+    return is_stranger(other) && !gives_way;
+  };
+  return Count(knows_better) > 0 || Count(started_over_later) > 0 || Most(stands_against);
 }
 
 // Only once the first founder has its log. A new etcd asks the others about itself before it answers anyone, so those

@@ -77,6 +77,13 @@ TEST(Council, OfTwoThatStartedOverApartTheLaterPrevails) {
   EXPECT_EQ(Council(1, {earlier, later, kUnheard}).NextStep(), Step::kRun);
 }
 
+TEST(Council, OneThatStartedOverLaterStaysWhileTheMajorityGivesWayToIt) {
+  const Charter earlier = Council(0, {Settled(), kUnheard, kUnheard}).Restoring(1000);
+  const Charter later = Council(2, {kUnheard, kUnheard, Empty(99)}).Restoring(2000);
+  EXPECT_EQ(Council(0, {earlier, earlier, later}).NextStep(), Step::kForget);
+  EXPECT_EQ(Council(2, {earlier, earlier, later}).NextStep(), Step::kRun);
+}
+
 TEST(Council, OneOfTwoThatStartedOverApartPrevailsThoughTheLastClockWasAhead) {
   Charter common = Settled();
   common.lineage.restorations = 9'000'000'000;

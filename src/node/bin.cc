@@ -188,6 +188,7 @@ Result<> Bin::Sweep(std::span<const unsigned> shards, CensusTable& census, const
     latest = std::max(latest, now);
     agreed = Longer(agreed, retention);
   }
+  agreed = Longer(agreed, TRY(configs_.Read()).retention);
   if (const std::size_t spared = std::erase_if(runs, is_not_due)) {
     spdlog::info("{} runs are due to go by this node, but not by the clock or the configuration of another", spared);
   }

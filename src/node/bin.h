@@ -8,6 +8,7 @@
 #include "base/mutex.h"
 #include "catalog/census.h"
 #include "catalog/run_table.h"
+#include "cluster/config_table.h"
 #include "node/peers.h"
 
 namespace tine {
@@ -20,8 +21,8 @@ class Bin {
     std::uint64_t bytes = 0;
   };
 
-  Bin(RunTable& table, Peers& peers, const Retention& retention)
-      : table_(table), peers_(peers), retention_(retention) {}
+  Bin(RunTable& table, Peers& peers, ConfigTable& configs, const Retention& retention)
+      : table_(table), peers_(peers), configs_(configs), retention_(retention) {}
 
   void SetRetention(const Retention& retention);
   Retention retention() const;
@@ -44,7 +45,8 @@ class Bin {
   Result<std::vector<RunId>> Purge(std::span<const SeenRun> seen);
 
   // Bins those of the shards' runs that have expired, and purges those that have waited for long enough. One wrong
-  // clock or configuration must not cost a run, so three nodes must each find that its time has come.
+  // clock or configuration must not cost a run, so three nodes must each find that its time has come, and
+  // so must etcd's configuration: theirs may be one that etcd has forgotten, and has replaced in the same generation.
   Result<> Sweep(std::span<const unsigned> shards, CensusTable& census, const std::stop_token& stop);
   // Of the shards' part of the bin, at the last Sweep.
   Size size() const;
@@ -64,6 +66,7 @@ class Bin {
 
   RunTable& table_;
   Peers& peers_;
+  ConfigTable& configs_;
 
   mutable Mutex mutex_;
   Retention retention_ GUARDED_BY(mutex_);

@@ -485,26 +485,52 @@ TEST(EtcdMembers, NoJobIsTakenBesideTwoOfThreeOldVoters) {
   });
 }
 
+// Those are n1 and n2, which stay paused. Nobody has saved that n3 and n4 had no vote.
+void RecoverBesideTwoOfThreeVoters(SimulatedCluster& cluster, Scenario& scenario) {
+  cluster.RunEtcdOnNodes();
+  scenario.SaveRun();
+  for (const std::uint32_t id : {3, 4}) {
+    scenario.Empty(NodeId{id});
+    scenario.Await("it gives up its vote", [&] { return CountVoters(cluster, NodeId{0}) == 7 - id; });
+    cluster.Crash(NodeId{id}, 15s);
+  }
+  for (const NodeId node : {NodeId{1}, NodeId{2}}) cluster.Pause(node, 20min);
+  cluster.RunFor(20s);
+  scenario.Recover();
+  scenario.Await("three vote",
+                 [&] { return cluster.process(NodeId{3})->votes() && cluster.process(NodeId{4})->votes(); });
+}
+
+void CheckNoJobIsTaken(SimulatedCluster& cluster, Scenario& scenario, Duration time) {
+  ModelClient& client = scenario.NewClient();
+  cluster.threads().Start(cluster.client_host(), [&] { client.Submit(); });
+  cluster.RunFor(time);
+  if (cluster.entries().contains(client.run())) cluster.Breach("a job was taken");
+}
+
 // The nodes that take the seats of the two have only ever voted in the new etcd, and know nothing of the old.
 TEST(EtcdMembers, NoJobIsTakenBesideTwoOfThreeOldVotersWhoseSeatsHaveMoved) {
   CheckScenario(4, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
-    cluster.RunEtcdOnNodes();
-    scenario.SaveRun();
-    for (const std::uint32_t id : {3, 4}) {
-      scenario.Empty(NodeId{id});
-      scenario.Await("it gives up its vote", [&] { return CountVoters(cluster, NodeId{0}) == 7 - id; });
-      cluster.Crash(NodeId{id}, 15s);
-    }
-    for (const NodeId node : {NodeId{1}, NodeId{2}}) cluster.Pause(node, 20min);
-    cluster.RunFor(20s);
-    scenario.Recover();
-    scenario.Await("three vote",
-                   [&] { return cluster.process(NodeId{3})->votes() && cluster.process(NodeId{4})->votes(); });
+    RecoverBesideTwoOfThreeVoters(cluster, scenario);
     scenario.Finish("their seats move", [&] { scenario.administrator().Drain({NodeId{1}, NodeId{2}}); });
-    ModelClient& client = scenario.NewClient();
-    cluster.threads().Start(cluster.client_host(), [&] { client.Submit(); });
-    cluster.RunFor(30s);
-    if (cluster.entries().contains(client.run())) cluster.Breach("a job was taken");
+    CheckNoJobIsTaken(cluster, scenario, 30s);
+  });
+}
+
+// What the first census knew of the old voters is lost, since the second `recover` starts etcd empty. The three that
+// come back with their logs know only that the etcd in between had enough voters.
+TEST(EtcdMembers, NoJobIsTakenBesideTwoOfThreeOldVotersAfterEtcdHasBeenStartedEmpty) {
+  CheckScenario(2, 6, [](SimulatedCluster& cluster, Scenario& scenario) {
+    RecoverBesideTwoOfThreeVoters(cluster, scenario);
+    scenario.Finish("a seat moves", [&] { scenario.administrator().Drain({NodeId{1}}); });
+    cluster.RunFor(5s);
+    for (const std::uint32_t id : {0, 3, 4}) cluster.Crash(NodeId{id}, 40s);
+    cluster.Crash(NodeId{5}, 1s);
+    cluster.disk(NodeId{5}).Erase("etcd/charter");
+    cluster.RunFor(10s);
+    scenario.Recover();
+    scenario.Await("they rejoin", [&] { return CountVoters(cluster, NodeId{5}) == 4; });
+    CheckNoJobIsTaken(cluster, scenario, 30s);
   });
 }
 

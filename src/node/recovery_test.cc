@@ -513,7 +513,20 @@ TEST(Recovery, AJobOutlastsTheOnlyDiskThatHadItsProposalWhenEtcdRestarted) {
 }
 
 // NX7, which is open. tests/test_admitted_holes.py runs it, as expected to fail.
-TEST(Recovery, DISABLED_AJobOutlastsTheOnlyDiskThatHadAProposalWhichIsSlowToCopy) {
+TEST(Recovery, DISABLED_AJobOutlastsTheOnlyDiskThatHadAProposalWhileTheOtherNodesWereDown) {
+  CheckScenario(1, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));
+    const NodeId holder = ProposeToOneHolder(cluster, scenario, client);
+    for (const NodeId node : cluster.config().AllNodes()) cluster.Crash(node, node == holder ? 1s : 1min);
+    scenario.Await("the holder writes it", [&] { return scenario.EntryOf(client).stage != RunStage::kOpen; });
+    scenario.Empty(holder);
+    scenario.Finish("it ends", [&] {
+      if (!client.Wait().acknowledged()) cluster.Breach("a job was aborted needlessly");
+    });
+  });
+}
+
+TEST(Recovery, AJobOutlastsTheOnlyDiskThatHadAProposalWhichIsSlowToCopy) {
   CheckScenario(1, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));
     const NodeId holder = ProposeToOneHolder(cluster, scenario, client);

@@ -91,7 +91,7 @@ class Roles {
   health::Monitor health_;
   Peers peers_;
   ConfigRelay config_relay_;
-  Bin bin_{table_, peers_, cluster_.retention};
+  Bin bin_{table_, peers_, configs_, cluster_.retention};
   const Catalog catalog_{table_, peers_, *vault_, holdings_, tombstones_, census_, bin_};
   TaskServices task_services_{catalog_};
   std::unique_ptr<Engine> engine_;

@@ -23,7 +23,6 @@ constexpr std::size_t kNodesAskedAtOnce = 8;
 // After etcd has restarted, every node needs a proof. Only the first few ask all the others, and the rest ask them.
 constexpr std::size_t kCanvassers = 3;
 constexpr auto kTimeToPassOn = 2s;
-constexpr auto kTimeToCopyProposals = 5s;           // For all of them together, since every node may be waiting.
 constexpr std::size_t kMostSearchesForStrays = 16;  // After a restore, thousands of runs may be behind.
 constexpr std::size_t kAnswerThreads = 4;
 constexpr std::size_t kMaxQueued = 1024;
@@ -53,15 +52,12 @@ bool IsFromBeforePurge(const RunEntry& entry, const RunEntry& tombstone) {
 }
 
 // The other holders may never have had the files, and a run that etcd has recorded is never computed again. So they get
-// them now, if there is time. None of their copies counts.
-RunEntry CopyProposal(const Catalog& catalog, RunEntry proposed, Deadline give_up) {
-  if (RunEntry copied = proposed; !Passed(give_up)) {
-    std::stop_source late;
-    const std::jthread timer = StartThread([&](const std::stop_token& stop) {
-      if (Sleep(std::chrono::ceil<std::chrono::milliseconds>(give_up - After(0s)), stop)) late.request_stop();
-    });
-    if (catalog.Secure(copied, Catalog::Sources::kOwnVaultFirst, late.get_token())) AddHolders(proposed, copied);
-  }
+// them now, unless too few nodes can take them. None of their copies counts.
+Result<RunEntry> CopyProposal(const Catalog& catalog, RunEntry proposed, const std::stop_token& stop) {
+  RunEntry copied = proposed;
+  const Result<> secured = catalog.Secure(copied, Catalog::Sources::kOwnVaultFirst, stop);
+  if (secured) AddHolders(proposed, copied);
+  if (!secured && secured.error().kind == ErrorKind::kCancelled) return std::unexpected(secured.error());
   proposed.ForgetProofs();
   return proposed;
 }
@@ -130,7 +126,7 @@ Result<> Witness::SeekProof(Stretch stretch, bool is_late, const std::stop_token
                 "them{}, or go on without proof by `tine cluster recover`",
                 NameNodes(*unheard), etcd_is_sites_ ? " on this same etcd" : "");
   }
-  TRY(CompareVaultWithEtcd());
+  TRY(CompareVaultWithEtcd(stop));
   const MutexLock lock(mutex_);
   compared_in_ = stretch;
   return {};
@@ -203,7 +199,7 @@ bool Witness::Reaches(std::span<const NodeId> nodes, const std::stop_token& stop
 }
 
 // What the node remembers of etcd would not do: it is saved only now and then, and a holder need not have read etcd.
-Result<> Witness::CompareVaultWithEtcd() {
+Result<> Witness::CompareVaultWithEtcd(const std::stop_token& stop) {
   const etcd::Era era = eras_.era();
   const bool has_all_been_put_back = catalog_.census.ReadComplete().has_value();
   const auto is_missed = [&](const RunEntry& held, const StoredEntry& current) {
@@ -212,7 +208,6 @@ Result<> Witness::CompareVaultWithEtcd() {
     if (held.stage != RunStage::kSettled) return false;
     return Judge(catalog_.peers.self(), held, current) == Verdict::kRestore || Contradicts(current.entry, held);
   };
-  std::optional<Deadline> copy_until;
   // Nobody outvotes a lone member's wrong key, for which it shows the value before the last, or none.
   const ClusterConfig cluster = configs_.config();
   const bool is_lone_member = (cluster.site_etcd ? cluster.site_etcd->Urls().size() : cluster.etcd.size()) == 1;
@@ -236,8 +231,7 @@ Result<> Witness::CompareVaultWithEtcd() {
       TRY(search_for_strays(read));
     if (held->entry.era() == era && IsNextWrite(catalog_.peers.self(), held->entry, read)) {
       // Nobody can tell whether etcd has forgotten this write or never had it, and either way it may be made now.
-      if (!copy_until) copy_until = After(kTimeToCopyProposals);
-      TRY(unproved_table_.Replace({{CopyProposal(catalog_, held->entry, *copy_until), read.revision}}));
+      TRY(unproved_table_.Replace({{TRY(CopyProposal(catalog_, held->entry, stop)), read.revision}}));
       return true;
     }
     // It is read again, since it may have been settled only just now.

@@ -47,7 +47,7 @@ class Witness {
   void PassOn(Stretch stretch, std::vector<NodeId> nodes, const std::stop_token& stop);
   // Whether the first few of them answer.
   bool Reaches(std::span<const NodeId> nodes, const std::stop_token& stop);
-  Result<> CompareVaultWithEtcd();
+  Result<> CompareVaultWithEtcd(const std::stop_token& stop);
   // Reads etcd, so that any break until now is noticed.
   Result<Stretch> Touch();
   Result<Vouch::Reply> Testify(const Vouch& request);
