@@ -3,6 +3,9 @@
 import os
 import signal
 
+import pytest
+
+from harness.half_working import HalfWorkingCluster, can_cut
 from harness.processes import wait_until
 from test_bin import new_job
 from test_histories import HELLO, SMALL
@@ -23,3 +26,19 @@ def test_the_last_holder_serves_a_run_that_was_placed_while_most_nodes_were_down
         os.killpg(node["pid"], signal.SIGKILL)
     waits = [cluster.start("wait", run) for run in kept]
     assert [outcome.stderr for outcome in (wait.wait(90) for wait in waits) if outcome.code != 0] == []
+
+
+@pytest.mark.skipif(not can_cut(), reason="needs root, and nftables")
+def test_a_client_finds_the_last_holder_among_hosts_that_say_nothing(tmp_path):
+    with HalfWorkingCluster(tmp_path / "c", own_network=True) as cluster:
+        cluster.up(16, *SMALL)
+        result = cluster.run(HELLO).result
+        for node in cluster.nodes():
+            if node["id"] != result["replicas"][0]:
+                os.killpg(node["pid"], signal.SIGKILL)
+                cluster.close_port(node["id"])
+        waits = [cluster.start("wait", result["run"]) for _ in range(8)]
+        try:
+            assert [outcome.stderr for outcome in (wait.wait() for wait in waits) if outcome.code != 0] == []
+        finally:
+            cluster.mend_network()

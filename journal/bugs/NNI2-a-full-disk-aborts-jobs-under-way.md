@@ -12,6 +12,6 @@
 - A job that must save over half of a disk's whole size does not fit. It is aborted after a minute, and says so. Otherwise it could keep that disk full for good.
 - A node frees nothing that came since it began to lead a run, so a purge may make no room there. A lead whose own disk is still full after a minute hands the run over. After three handovers the run is aborted, as when a lead cannot save its results.
 
-**Test:** `tests/test_full_input_logs.py`. All but the test of `--timeout` fail without the fix.
+**Test:** `tests/test_full_input_logs.py`. Those of a purge and of `cancel` were seen to fail with the first fix alone.
 
 **Cost:** Two new messages between nodes. A waiting job keeps its memory and its place among the runs that its lead leads, and `tine logs` gives the reason in place of its text.

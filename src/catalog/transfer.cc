@@ -179,8 +179,11 @@ Result<> RemoteBlobs::Fetch(const Hash& hash) {
     if (!blobs) {
       error = {ErrorKind::kUnavailable, "cannot read a saved file: " + blobs.error().message};
       unreached.push_back(*node);
+      doubted_.insert(*node);
     } else if (take(*std::move(blobs))) {
+      doubted_.erase(*node);
       std::rotate(nodes_.begin(), node, nodes_.end());
+      std::ranges::stable_partition(nodes_, [&](NodeId one) { return !doubted_.contains(one); });
       return {};
     }
   }

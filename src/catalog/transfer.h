@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <mutex>
+#include <set>
 #include <unordered_map>
 
 #include "catalog/courier.h"
@@ -34,6 +35,7 @@ class RemoteBlobs : public BlobSource {
 
   std::mutex mutex_;
   std::vector<NodeId> nodes_;  // The one that last had a blob comes first.
+  std::set<NodeId> doubted_;   // They did not answer. They come last, or each blob would wait for them anew.
   std::deque<Hash> wanted_;
   std::unordered_map<Hash, Blob> recent_;
   std::deque<Hash> recent_order_;

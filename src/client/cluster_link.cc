@@ -17,6 +17,7 @@ constexpr std::chrono::milliseconds kLongestConnectTime = 3s;
 // A host that is off, or whose port is closed, says nothing at all. Dialling another as well costs next to nothing.
 constexpr std::chrono::milliseconds kDialStagger = 15ms;
 constexpr std::size_t kMostDialsAtOnce = 3;
+constexpr std::chrono::milliseconds kWideDialStagger = 5ms;  // So that a sweep gets through a thousand hosts.
 constexpr auto kSweepTime = 10s;
 // Long enough for etcd to elect a leader; and for a client that has a run to lose, for a whole cluster to restart.
 constexpr auto kPatience = 6s;
@@ -121,7 +122,9 @@ Result<> ClusterLink::Connect() {
   std::chrono::milliseconds time = kFirstConnectTime;
   for (std::size_t left = nodes_.size(); left > 0 && !Passed(end) && !stop_.stop_requested(); --left) {
     const Deadline deadline = After(time);
-    Result<ClientConnection> opened = Dial(deadline);
+    // After a silence, as many as there is time for: of hundreds of hosts, only one may be on.
+    const std::size_t count = time == kFirstConnectTime ? kMostDialsAtOnce : time / kWideDialStagger * 3 / 4;
+    Result<ClientConnection> opened = Dial(count, deadline);
     generation_of_node_ = 0;
     if (opened && PassesOver(*opened, deadline)) {
       left = nodes_.size() + 1;  // It comes round to this node again, if no other will do.
@@ -145,11 +148,15 @@ Result<> ClusterLink::Connect() {
   return Fail(ErrorKind::kUnavailable, "cannot reach the cluster ({}); start it with `tine cluster up`", last.message);
 }
 
-Result<ClientConnection> ClusterLink::Dial(Deadline deadline) {
+Result<ClientConnection> ClusterLink::Dial(std::size_t count, Deadline deadline) {
   std::vector<HostPort> addresses;
-  for (const NodeId next : nodes_ | std::views::take(kMostDialsAtOnce))
-    addresses.push_back(config_.cluster.address(next));
-  auto dialled = ConnectToAny(addresses, kDialStagger, deadline);
+  for (const NodeId next : nodes_ | std::views::take(count)) addresses.push_back(config_.cluster.address(next));
+  auto dialled = ConnectToAny(addresses, count > kMostDialsAtOnce ? kWideDialStagger : kDialStagger, deadline);
+  // None of those needs another turn yet.
+  if (!dialled && Passed(deadline) && count > kMostDialsAtOnce && count < nodes_.size()) {
+    std::ranges::rotate(nodes_, nodes_.begin() + count - 1);
+    return std::unexpected(dialled.error());
+  }
   const std::size_t position = dialled ? dialled->first : 0;
   // One that has refused does not take the turn of those before it, which may only be far away.
   std::rotate(nodes_.begin(), nodes_.begin() + position, nodes_.begin() + position + 1);

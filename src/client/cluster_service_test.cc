@@ -97,6 +97,27 @@ TEST_F(RecordedRunTest, IsStillReadAfterALookupHasUsedUpTheClientsPatience) {
   EXPECT_EQ(manifest->record.step_count, 7);
 }
 
+TEST_F(RecordedRunTest, IsNotAskedOfASilentHolderAgainForEachBlob) {
+  entry_.stage = RunStage::kSettled;
+  std::ranges::sort(entry_.parts[0].holders, {}, &Member::node);
+  std::uint64_t number = 0;
+  unsigned silences = 0;
+  // n1 is silent, and the others have every second blob.
+  const auto door = [&](ByteView bytes) {
+    const UserRequest request = *DecodeRequest<UserRequest>(bytes);
+    const auto* relay = std::get_if<Relay>(&request);
+    if (relay == nullptr) return EncodeReply(Result<RunEntry>(entry_));
+    Relay::Reply reply = {EncodeReply(Result<GetBlobs::Reply>())};
+    if (relay->nodes[0] == NodeId(number % 2 * 2)) reply = Answer(*relay);
+    if (relay->nodes[0] == NodeId{1}) ++silences, reply = {EncodeError({ErrorKind::kUnavailable, "no answer"})};
+    return EncodeReply(Result<Relay::Reply>(reply));
+  };
+  const std::unique_ptr<RunService> service = ClusterFromInside(NodeId{0}, door);
+  const std::shared_ptr<BlobSource> source = Must(service->OpenBlobs({.id = entry_.id}));
+  for (; number < 20; ++number) EXPECT_TRUE(source->Get({Must(blobs_.Put(Encode(number)))}));
+  EXPECT_EQ(silences, 1);
+}
+
 // One node, whose reply to each request is `answer`'s.
 class OneNode {
  public:
