@@ -474,8 +474,24 @@ Fixes were then taken out, one at a time, to see their tests fail.
 | NNA2; both halves of K60; NND4's bin; NU1's list and repair; K15's three checks; the count of nested forks; NW10, NNC3 and NNC4; K35's allowance and page tables | Each test failed |
 | NU1's batches; both halves of NP1; K35's audit before a wait | **No test failed.** Each has a new one, which does |
 | NND4's mending, 128 runs at a time | No test measures it |
-| `finish_elsewhere` in `test_waits.py` starts another job if the lead got no task ([NNU3](bugs/NNU3-lead-got-no-task-to-hold-back.md)); NK11's test gains a case and an assertion ([NNU2](bugs/NNU2-moved-run-was-called-lost.md)) | Not yet read |
-| `Program.SurvivesForgedSymbolsAndDebugInformation` lets the scan refuse a false symbol ([NNU1](bugs/NNU1-test-depended-on-the-path-of-the-build.md)) | Not yet read |
+
+## After e3333e2
+
+| Change | Verdict |
+|---|---|
+| `finish_elsewhere` in `test_waits.py` starts another job if the lead got no task ([NNU3](bugs/NNU3-lead-got-no-task-to-hold-back.md)); NK11's test gains a case and an assertion ([NNU2](bugs/NNU2-moved-run-was-called-lost.md)) | As strict. It starts again only if the fault was never made and the job was `ok`, and the 27 s and the 1 s are the same. NK11's old case is unchanged, and demands more |
 | `StuckNodes.AJobDoesNotWaitForEverForAReplicaOfItsLog` is now `AJobDoesNotWaitForAReplicaOfItsLogThatIsLeaving` | It demanded an abort after an hour, which breaks P70 (K55). Its successor demands the abort once the node is drained or removed, and another test demands the answer after 65 minutes |
 | The random faults also cancel a job that waits for a replica of its log whose disk or links are broken for good | They did so for one that was down. As then, the job must be one that was allowed to be aborted, and must say that it waits for its log |
 | `test_far_holder.py` takes a run's holders from its `replicas` | It was expected to fail, and looked for the output on the disks. That also finds a lead that is no holder and has yet to free it, of which P39 says nothing. It still fails without the fix |
+
+The same reader, up to 3788eb3:
+
+| Change | Verdict |
+|---|---|
+| The cancel of a job that waits for a broken replica | **Weaker**: it also excused a wait for one whose disk is only slow, and so answers. **Mended.** The rest is the cost of K55 |
+| The two successors of `AJobDoesNotWaitForEver...`; `test_far_holder.py` | The old tests were wrong, as their rows say. The successors have the same power cut, and the last has the same limit |
+| `moved_by_a_helper.cc` lost its case `only` (NNR4) | **Weaker.** That case loses a store again, as at e3333e2. W19 lists it as open, with a test that is expected to fail |
+| `make test cluster-test` | CI still runs every test: named together, they pass no filter. Each alone takes its part of the 1,696 |
+| The simulator's `old-configuration`; `sealed_store_test.cc`; the outside check's new families; marks that were taken off | As strict. The old mixes do not draw the new fault |
+| The planted bugs whose patches were changed | Three are caught, at seeds 1, 8 and 75. `acknowledge_onto_a_broken_index` is missed in 2,400 seeds, where at 04c87ab 3 of 1,500 caught it, each by a flipped bit. L16's fix may be what now undoes those. `VaultDamage.NothingIsSavedToAFileThatHasBeenDeletedOrReplaced` catches it |
+| `closure_whose_children_change_their_own_state.cc` hides its destructor by assembly | As strict: a weak one is no longer hidden. The old program passes too |

@@ -342,6 +342,7 @@ void FaultInjector::RestoreSiteEtcd(bool keeps_id) {
 void FaultInjector::Afflict(NodeId node, Fault fault) {
   if (budget_.broken().contains(node) || (fault == Fault::kFailingDisk && !budget_.Damage(node))) return;
   const Duration time = LongTime(node, /*still_holds=*/fault == Fault::kSlowDisk);
+  if (fault == Fault::kSlowDisk && time == kForever) slow_for_good_.insert(node);
   DiskTrouble trouble{.until = cluster_.now() + time, .fails = fault == Fault::kFailingDisk};
   if (fault == Fault::kSlowDisk) trouble.delay = 200ms * (1 << dice_.Below(8));
   if (fault == Fault::kHungDisk) trouble.delay = kForever;

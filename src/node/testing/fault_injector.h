@@ -30,6 +30,8 @@ class FaultInjector {
   Time calm_at() const { return calm_at_; }
   bool has_restored_etcd() const { return has_restored_etcd_; }
   bool has_cut() const { return has_cut_; }
+  // Unlike one whose disk is only slow, it may never answer a lead again.
+  bool MayStaySilent(NodeId node) const { return budget_.broken().contains(node) && !slow_for_good_.contains(node); }
   // Whether a run can have lost its input log: to damage, or to a node that stayed away while others restarted.
   bool may_abort() const { return budget_.has_damaged() || (has_kept_away_ && has_crashed_); }
 
@@ -63,6 +65,7 @@ class FaultInjector {
   const std::function<RunId()> start_job_;
   Time calm_at_{};
   bool has_restored_etcd_ = false;
+  std::set<NodeId> slow_for_good_;
   bool has_cut_ = false;
   bool has_crashed_ = false;
   bool has_kept_away_ = false;

@@ -84,7 +84,7 @@ class Ordeal {
       const auto entry = cluster_.entries().find(client.run());
       if (entry == cluster_.entries().end() || !injector_.may_abort() || !entry->second.log) continue;
       const auto is_sound = [&](const Member& replica) {
-        return cluster_.process(replica.node) != nullptr && !budget_.broken().contains(replica.node);
+        return cluster_.process(replica.node) != nullptr && !injector_.MayStaySilent(replica.node);
       };
       if (std::ranges::all_of(entry->second.log->replicas, is_sound)) continue;
       cluster_.threads().Start(cluster_.client_host(), [&client, found, lead = entry->second.lead.node] {
