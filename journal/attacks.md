@@ -141,11 +141,11 @@ and two were valid programs that new fixes stopped. These held:
 
 - A Verilated model with classes, queues, DPI, `--timing`, coverage, VCD files, `$fscanf`, `$readmemh` and `$fatal`, under `only(...)` and merged. It replayed, and gdb agreed with `peek`.
 - HDF5, BuDDy, MiniSat, PicoSAT, Crypto++, libgcrypt, Tcl, Capstone, libpng, Snappy, PCRE2, Jansson, libconfig, Abseil, spdlog, GoogleTest, and Boost's iostreams, log, filesystem, options and fibers.
-  Children that each use RE2, GLib or Boost's regex conflict, as at 04c87ab, in the library's own memory.
+  Children that each use RE2, GLib or Boost's regex conflict, as at 04c87ab.
 - Forks inside a `ucontext` or a coroutine, and children that yield to their parent's scheduler, as SystemC's threads would.
 - 12 runs of 1,500 to 2,500 random calls on descriptors, `FILE`s and `fstream`s, with forks between them. Only `tellp` on a stream that appends differed, since a fork flushes it.
 - Ten random trees of forks that changed containers, string streams, locales and memory streams. Two gave the same hash on three nodes of 64 MiB, but took 15 to 30 times as long on a busy host.
-- 36 sets of flags for the linker and 11 for the compiler, after K24's list of labels. `--shuffle-sections` with a fresh seed makes that list wrong.
+- Some 30 sets of flags for the linker and 11 for the compiler, after K24's list of labels. `--shuffle-sections` with a fresh seed makes that list wrong.
 - Thread keys that children made for OpenSSL, Tcl, Boost and 900 pools; and 35 kinds of capture, once NNR5 was fixed.
 
 Only read: W18's abort, NNK1, NNK2, NNC1 to NNC3, NNC5, NNF1 and NW8. NND1 to NND6 and NW2 were not looked at.
