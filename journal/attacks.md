@@ -136,8 +136,8 @@ Reading the analysis found [NNK1](bugs/NNK1-owner-reached-through-a-base.md). Th
 
 ## Ordinary programs and the debugger
 
-A reader who had written none of the code compared some 200 small programs with plain builds and with 04c87ab. NNR1 to NNR7 were real. Three were false answers of `peek` or `blame`, two were readers that a join tore in silence,
-and two were valid programs that new fixes stopped. These held:
+A reader who had written none of the code compared some 200 small programs with plain builds and with 04c87ab. NNR1 to NNR9 were real. Four were false answers of `peek` or `blame`, and two were readers that a join tore in silence.
+Three stopped valid programs: two came of new fixes, and random trees of forks that hand file streams on found the third. These held:
 
 - A Verilated model with classes, queues, DPI, `--timing`, coverage, VCD files, `$fscanf`, `$readmemh` and `$fatal`, under `only(...)` and merged. It replayed, and gdb agreed with `peek`.
 - HDF5, BuDDy, MiniSat, PicoSAT, Crypto++, libgcrypt, Tcl, Capstone, libpng, Snappy, PCRE2, Jansson, libconfig, Abseil, spdlog, GoogleTest, and Boost's iostreams, log, filesystem, options and fibers.
@@ -147,6 +147,7 @@ and two were valid programs that new fixes stopped. These held:
 - Ten random trees of forks that changed containers, string streams, locales and memory streams. Two gave the same hash on three nodes of 64 MiB, but took 15 to 30 times as long on a busy host.
 - Some 30 sets of flags for the linker and 11 for the compiler, after K24's list of labels. `--shuffle-sections` with a fresh seed makes that list wrong.
 - Thread keys that children made for OpenSSL, Tcl, Boost and 900 pools; and 35 kinds of capture, once NNR5 was fixed.
+- Ticks in files of assembly kept their values, with macros, `.rept` and eight sets of flags.
 
 Only read: W18's abort, NNK1, NNK2, NNC1 to NNC3, NNC5, NNF1 and NW8. NND1 to NND6 and NW2 were not looked at.
 

@@ -250,6 +250,34 @@ def test_peek_shows_the_members_that_dwarf_2_describes(tine, compile_program):
     assert tine.check("peek", run, "--step", 1, "derived").strip() == '{first = 1, name = "two", low = -3, high = 44}'
 
 
+@pytest.mark.parametrize("stream", ["std::ofstream", "std::ostream"])
+def test_peek_and_blame_see_what_a_child_put_in_a_streams_place(tine, compile_program, stream):
+    code = """#include <tine/tine.h>
+    #include <array>
+    #include <fstream>
+    #include <numeric>
+    #include <variant>
+    struct Stream : STREAM { Stream() : STREAM(ARGUMENT) {} };
+    std::variant<Stream, std::array<long, 70>> sink;
+    std::array<long, 70>* numbers;
+    int main() {
+      tine::fork([] { numbers = &sink.emplace<1>(), std::iota(numbers->begin(), numbers->end(), 0); }).join();
+    }""".replace("STREAM", stream).replace("ARGUMENT", '"/dev/null"' if "ofs" in stream else "nullptr")
+    run = tine.run(compile_program(code)).result["run"]
+    assert tine.check("peek", run, "--step", 1, "numbers[0]").strip() == "{" + ", ".join(map(str, range(70))) + "}"
+    assert blame(tine, run, "numbers[0][3]") == [(1, "0.0", "merged")]
+
+
+@pytest.mark.xfail(reason="NNR8: the parent's runtime sets a stream's format only after the step", strict=True)
+def test_peek_sees_a_format_that_a_join_brought(tine, compile_program):
+    code = """#include <tine/tine.h>
+    #include <ostream>
+    std::ostream stream(nullptr);
+    int main() { tine::fork([] { stream.precision(17); }).join(); }"""
+    run = tine.run(compile_program(code)).result["run"]
+    assert tine.check("peek", run, "--step", 1, "stream+16:1").strip().endswith(": 11")
+
+
 def test_blame_names_both_writers_of_a_conflict(tine, compile_program):
     result = tine.run(compile_program(REPO / "tests/programs/conflict/different_bytes_of_one_int.cc")).result
     conflict = result["conflict"]

@@ -81,9 +81,12 @@ std::uint64_t Combine(std::uint64_t at_fork, std::uint64_t parents, std::uint64_
   return (halves(parents) & halves(childs)) == 0 ? parents ^ childs ^ at_fork : childs;
 }
 
-constexpr ClaimKind kFormat = {
-    .is_sound = [](Address stream) { return WasDestroyed(stream) || Constants().Contains(WordAt(stream)); },
-    .forget = [](Address stream) { streams->erase(stream); }};
+// Where one was destroyed, and no other made, the bytes are the program's again.
+bool IsSound(Address stream) {
+  return WasDestroyed(stream) ? streams->contains(stream) : Constants().Contains(WordAt(stream));
+}
+
+constexpr ClaimKind kFormat = {.is_sound = IsSound, .forget = [](Address stream) { streams->erase(stream); }};
 
 }  // namespace
 

@@ -34,6 +34,7 @@ extern "C" void _IO_doallocbuf(std::FILE* file);
 [[gnu::weak]] extern std::wostream wide_error asm("_ZSt5wcerr");
 [[gnu::weak]] extern std::wostream wide_log asm("_ZSt5wclog");
 [[gnu::weak]] extern std::wistream wide_input asm("_ZSt4wcin");
+[[gnu::weak]] extern const void* const narrow_filebuf_vtable[] asm("_ZTVSt13basic_filebufIcSt11char_traitsIcEE");
 
 namespace tine::guest {
 namespace {
@@ -71,6 +72,9 @@ bool IsOpen(const std::FILE* wanted) {
   return false;
 }
 
+// Of one that this task inherited, whose memory it cannot have reused. It is in no list if it came with a join.
+bool IsStillOpen(const std::FILE* file) { return IsOpen(file) || (file != &kChildsFile && file->_fileno != kClosed); }
+
 bool HasVtable(Address object) {
   return IsVariable(object) && Constants().Contains(*reinterpret_cast<const Address*>(object));
 }
@@ -105,13 +109,14 @@ bool StillExists(const std::filebuf* buffer) {
 std::filebuf* FilebufAt(Address address) { return reinterpret_cast<std::filebuf*>(address); }
 
 // One of another class is hard to know once it is closed, and closing it is no reason to merge it.
-bool IsSoundOrDestroyed(Address filebuf) {
+// Where one was destroyed, the bytes are the program's again.
+bool IsSound(Address filebuf) {
   const std::filebuf* buffer = FilebufAt(filebuf);
-  if (!filebufs->contains(FilebufAt(filebuf))) return true;
+  if (!filebufs->contains(FilebufAt(filebuf))) return false;
   return VtableOf(buffer) == plain_filebuf_vtable ? IsConsistent(*buffer) : HasVtable(filebuf);
 }
 
-constexpr ClaimKind kFileStream = {IsSoundOrDestroyed, [](Address filebuf) { filebufs->erase(FilebufAt(filebuf)); }};
+constexpr ClaimKind kFileStream = {IsSound, [](Address filebuf) { filebufs->erase(FilebufAt(filebuf)); }};
 
 StreamFile Describe(const std::filebuf* buffer, Address ios) {
   const std::uint32_t state = ios == 0 ? 0 : reinterpret_cast<const std::ios_base*>(ios)->_M_streambuf_state;
@@ -307,6 +312,11 @@ PrivateVector<StreamFile> RemoveStreams(RangeSet& kept, Claims& claims) {
     if (const Range ios = listing.left_out[kIosPart]; !ios.empty()) {
       RemoveExtensions(*reinterpret_cast<const std::ios_base*>(ios.begin), kept);
     }
+    // One that a joined child opened is not in the C library's list.
+    if (const std::FILE* file = buffer->_M_file._M_cfile; file != nullptr && buffer->_M_file._M_cfile_created) {
+      kept.Remove(Allocation(file));
+      kept.Remove(Between(file->_IO_buf_base, file->_IO_buf_end));
+    }
     kept.Remove(Allocation(buffer->_M_ext_buf));
     GiveOwnBuffer(*buffer);
     if (buffer->_M_buf_allocated) kept.Remove(Allocation(buffer->_M_buf));
@@ -331,7 +341,7 @@ PrivateVector<StreamFile> ChangedStreams(std::span<const StreamFile> at_fork, Mo
     const bool has_other_state = before->file == nullptr && now.state != before->state;
     // Its file has moved to another stream, or the child's last open of it failed.
     const bool was_emptied = now.file == nullptr && before->file != nullptr &&
-                             (IsOpen(before->file) || listing.emptied > std::max(forked, listing.opened));
+                             (IsStillOpen(before->file) || listing.emptied > std::max(forked, listing.opened));
     if (has_other_file || has_other_state || was_emptied) changed.push_back(now);
   }
   return changed;
@@ -340,9 +350,13 @@ PrivateVector<StreamFile> ChangedStreams(std::span<const StreamFile> at_fork, Mo
 void AdoptStream(const StreamFile& changed, std::span<const StreamFile> at_fork, Moment forked) {
   auto* buffer = reinterpret_cast<std::filebuf*>(changed.filebuf);
   const StreamFile* before = Find(at_fork, changed.filebuf);
+  // This task may never have made one itself.
+  if (plain_filebuf_vtable == nullptr && VtableOf(buffer) == static_cast<const void*>(narrow_filebuf_vtable + 2))
+    plain_filebuf_vtable = VtableOf(buffer);
   if (before == nullptr) return OnMade(buffer);
   const auto entry = filebufs->find(buffer);
   if (entry == filebufs->end() || entry->second.opened > forked) return;
+  if (!IsSound(changed.filebuf)) return;  // A later child has destroyed it, and that is merged already.
   std::FILE* const file = buffer->_M_file._M_cfile;
   if (file != before->file && file != &kChildsFile && entry->second.emptied < forked) return;
   if (file != nullptr && buffer->_M_file._M_cfile_created) std::fclose(file);
