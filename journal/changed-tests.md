@@ -481,7 +481,7 @@ Fixes were then taken out, one at a time, to see their tests fail.
 |---|---|
 | `finish_elsewhere` in `test_waits.py` starts another job if the lead got no task ([NNU3](bugs/NNU3-lead-got-no-task-to-hold-back.md)); NK11's test gains a case and an assertion ([NNU2](bugs/NNU2-moved-run-was-called-lost.md)) | As strict. It starts again only if the fault was never made and the job was `ok`, and the 27 s and the 1 s are the same. NK11's old case is unchanged, and demands more |
 | `StuckNodes.AJobDoesNotWaitForEverForAReplicaOfItsLog` is now `AJobDoesNotWaitForAReplicaOfItsLogThatIsLeaving` | It demanded an abort after an hour, which breaks P70 (K55). Its successor demands the abort once the node is drained or removed, and another test demands the answer after 65 minutes |
-| The random faults also cancel a job that waits for a replica of its log whose disk or links are broken for good | They did so for one that was down. As then, the job must be one that was allowed to be aborted, and must say that it waits for its log |
+| The random faults also cancel a job that waits for a replica of its log whose disk or links are broken for good | They did so for one that was down. As then, the job must be one that was allowed to be aborted, and must say that it waits for its log. It is looser than it need be: a replica whose disk is only slow counts as broken too |
 | `test_far_holder.py` takes a run's holders from its `replicas` | It was expected to fail, and looked for the output on the disks. That also finds a lead that is no holder and has yet to free it, of which P39 says nothing. It still fails without the fix |
 
 The same reader, up to 3788eb3:
