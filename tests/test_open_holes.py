@@ -3,6 +3,8 @@
 import subprocess
 from pathlib import Path
 
+import subprocess
+
 import pytest
 
 RECURSION_OF_FORKS = """
@@ -196,15 +198,16 @@ def test_unmarked_stores_where_a_stream_was_abandoned_are_merged(tine, compile_p
     assert tine.run(compile_program(source, "-fno-tine-marks")).code == 0
 
 
-@pytest.mark.xfail(reason="H10: only the compiler's pass adds ticks, and a file of assembly does not go through it", strict=True)
-def test_max_ticks_stops_a_loop_in_a_file_of_assembly(tine, compile_program, tmp_path):
+@pytest.mark.xfail(reason="H10: prebuilt code has no room for a tick", strict=True)
+def test_max_ticks_stops_a_loop_in_prebuilt_code(tine, compile_program, tmp_path):
     (tmp_path / "spin.s").write_text(".globl Spin; .type Spin, @function; Spin: pause; jmp Spin\n")
     source = """
     #include <tine/tine.h>
     extern "C" void Spin();
     int main() { return tine::fork_each(1, [](std::size_t) { Spin(); }, {.max_ticks = 1000}).join_all().size() != 1; }
     """
-    assert tine.run("--timeout", 5, compile_program(source, tmp_path / "spin.s")).code == 0
+    subprocess.run(["as", "--noexecstack", "spin.s", "-o", "spin.o"], cwd=tmp_path, check=True)
+    assert tine.run("--timeout", 5, compile_program(source, tmp_path / "spin.o")).code == 0
 
 
 @pytest.mark.xfail(reason="W19: a member that no destructor reads is not known for a handle", strict=True)

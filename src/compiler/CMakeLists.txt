@@ -1,13 +1,13 @@
 set(LLVM_DIR /usr/lib/llvm-19 CACHE PATH "Where clang, lld and LLVM's headers are")
 set(SUPPORT_DIR ${PROJECT_BINARY_DIR}/lib/tine)
 
-tine_library(compiler SOURCES clang_command.cc link_command.cc namesakes.cc old_constructors.cc response_files.cc toolchain.cc
+tine_library(compiler SOURCES assembly_files.cc assembly_text.cc clang_command.cc link_command.cc namesakes.cc old_constructors.cc response_files.cc toolchain.cc
              LINKS tine_base ${LLVM_DIR}/lib/libLLVMSupport.a ${LLVM_DIR}/lib/libLLVMDemangle.a)
 target_include_directories(tine_compiler SYSTEM PUBLIC ${LLVM_DIR}/include)
 target_compile_definitions(tine_compiler PRIVATE TINE_LLVM_DIR="${LLVM_DIR}")
 
 # Loaded into clang, so it is never sanitized.
-add_library(tine_pass MODULE pass/assembly.cc pass/captures.cc pass/closure_parts.cc pass/copies.cc pass/facet_ids.cc pass/library_calls.cc pass/library_reports.cc pass/loop_length.cc pass/marks.cc pass/plugin.cc
+add_library(tine_pass MODULE assembly_text.cc pass/assembly.cc pass/captures.cc pass/closure_parts.cc pass/copies.cc pass/facet_ids.cc pass/library_calls.cc pass/library_reports.cc pass/loop_length.cc pass/marks.cc pass/plugin.cc
             pass/shared_definitions.cc pass/stream_buffers.cc pass/ticks.cc pass/visible_stores.cc pass/whole_variables.cc)
 target_include_directories(tine_pass PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_include_directories(tine_pass SYSTEM PRIVATE ${LLVM_DIR}/include)

@@ -4,6 +4,7 @@
 
 #include <cstdio>
 
+#include "compiler/assembly_files.h"
 #include "compiler/clang_command.h"
 #include "compiler/response_files.h"
 
@@ -23,16 +24,17 @@ The program is always static. -flto, -mrecip and any -march beyond x86-64-v3 are
 For the other arguments, see clang++ --help.
 )";
 
-// Returns only if there is no need to run clang, or no way.
-Result<> BecomeClang(std::string_view name, std::span<const char* const> arguments) {
+// Returns, with the exit code, only if clang has nothing left to do, or cannot be run.
+Result<int> BecomeClang(std::string_view name, std::span<const char* const> arguments) {
   Arguments given = TRY(ExpandResponseFiles(arguments));
   if (given == Arguments{"--help"} || given == Arguments{"-h"}) {
     fmt::print("{}", kHelp);
-    return {};
+    return 0;
   }
   if (name.ends_with("tine-cc")) given.emplace(given.begin(), kAsCCompiler);
   ClangCommand command = TRY(MakeClangCommand(Toolchain::AroundThisExecutable(1), given));
   for (const std::string& warning : command.warnings) fmt::print(stderr, "tine-c++: warning: {}\n", warning);
+  if (const std::optional<int> exit_code = TRY(RunIfItAssembles(command.arguments))) return *exit_code;
   std::vector<char*> argv;
   for (std::string& argument : command.arguments) argv.push_back(argument.data());
   argv.push_back(nullptr);
@@ -44,7 +46,7 @@ Result<> BecomeClang(std::string_view name, std::span<const char* const> argumen
 }  // namespace tine
 
 int main(int argc, char** argv) {
-  const tine::Result<> result = tine::BecomeClang(argv[0], {argv + 1, argv + argc});
+  const tine::Result<int> result = tine::BecomeClang(argv[0], {argv + 1, argv + argc});
   if (!result) fmt::print(stderr, "tine-c++: {}\n", result.error().message);
-  return result ? 0 : 2;
+  return result.value_or(2);
 }

@@ -5,22 +5,17 @@
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/Intrinsics.h>
 #include <llvm/IR/Module.h>
-#include <llvm/Support/Regex.h>
 
 #include <string>
 
 #include "abi/only_code.h"
-#include "abi/ticks.h"
+#include "compiler/assembly_text.h"
 
 namespace tine {
 namespace {
 
 using llvm::dyn_cast;
 using llvm::InlineAsm;
-
-bool Matches(llvm::StringRef text, const std::string& pattern) {
-  return llvm::Regex(pattern, llvm::Regex::IgnoreCase).match(text);
-}
 
 bool IsAlsoRead(const llvm::CallBase& call, const InlineAsm::ConstraintInfoVector& constraints,
                 const llvm::Value* address) {
@@ -31,72 +26,6 @@ bool IsAlsoRead(const llvm::CallBase& call, const InlineAsm::ConstraintInfoVecto
       return true;
   }
   return false;
-}
-
-// It changes no flag and no register, and uses no stack. The swaps bring the counter's sign into the low byte.
-constexpr char kTick[] =
-    "movq %rcx, __tine_saved_register(%rip); movq __tine_work_left(%rip), %rcx; leaq -64(%rcx), %rcx\n"
-    "movq %rcx, __tine_work_left(%rip); bswapq %rcx; movsbq %cl, %rcx; bswapq %rcx; movzbl %cl, %ecx\n"
-    "jrcxz 71937f; call __tine_out_of_ticks_unaligned; ud2\n"
-    "71937: movq __tine_saved_register(%rip), %rcx\n";
-static_assert(abi::kWorkPerTick == 64);
-
-// Follows a text, to tell whether it has come to code that may grow. Elsewhere its bytes may be read, as those of a
-// program for a simulated processor are, or be found by arithmetic, as in a table of stubs.
-class Place {
- public:
-  Place(llvm::StringRef whole, bool is_inline) : whole_(whole), is_inline_(is_inline) {}
-
-  bool may_grow() const { return is_text_ && (is_inline_ || is_in_function_); }
-
-  void Pass(llvm::StringRef text) {
-    for (llvm::SmallVector<llvm::StringRef, 8> parts; landmark_.match(text, &parts);) {
-      const llvm::StringRef directive = parts[3], label = parts[5];
-      if (!directive.empty()) {
-        is_text_ = Matches(directive, "^(text|popsection|previous)|[ \t][.]text");
-      } else if (!label.empty()) {
-        is_in_function_ |= !is_inline_ && Matches(whole_, "[.]type[ \t]+" + label.str() + "[ \t,]+[@%]function");
-      } else {
-        is_in_function_ = false;
-      }
-      text = text.substr(parts[2].end() - text.begin());
-    }
-  }
-
- private:
-  // A change of section, a label, or the first way out of a function.
-  const llvm::Regex landmark_{
-      "(^|[;:\n])[ \t]*([.](text|popsection|previous|data|bss|rodata|(push)?section[ \t]+[.a-z_]+)|"
-      "([a-z_][a-z_0-9]*):|ret|ud2|hlt|jmpq?[ \t]+([a-z_]|[0-9]+b))",
-      llvm::Regex::IgnoreCase};
-  llvm::StringRef whole_;
-  bool is_inline_;
-  bool is_text_ = true;
-  bool is_in_function_ = false;
-};
-
-std::string WithTicks(llvm::StringRef text, InlineAsm::AsmDialect dialect, bool is_inline) {
-  if (dialect != InlineAsm::AD_ATT || text.contains(".intel_syntax")) return text.str();
-  // These reach only 127 bytes, which the added code could pass.
-  if (Matches(text, "(^|[^.a-z_0-9])(loopn?[ez]?|j[er]cxz)[ \t]+[^:]")) return text.str();
-  // These may depend on where each instruction lies, as a table of jumps does; or the text may be only a string.
-  if (Matches(text, "jmpq?[ \t]*[*]|[^.a-z_0-9][.][ \t]*[-+]|[.]org|[.]code(16|32)|\"")) return text.str();
-  if (Matches(text, "[^.a-z_0-9][0-9]+[bf][ \t]*[-+(]")) return text.str();  // Its own address, or a distance.
-  Place place(text, is_inline);
-  const llvm::Regex jump("(^|[;:\n])[ \t]*(j[a-z]+[ \t]+([^ \t\n;#]+))", llvm::Regex::IgnoreCase);
-  std::string result;
-  llvm::SmallVector<llvm::StringRef, 4> parts;
-  for (; jump.match(text, &parts); text = text.substr(parts[2].end() - text.begin())) {
-    result.append(text.begin(), parts[2].begin());
-    place.Pass(text.take_front(parts[2].begin() - text.begin()));
-    const llvm::StringRef before = result;
-    const bool is_comment = before.substr(before.rfind('\n') + 1).contains('#');
-    const bool goes_back = Matches(parts[3], "^[0-9]+b$") || before.contains((parts[3] + ":").str());
-    if (goes_back && !is_comment && place.may_grow()) result += kTick;
-    result += parts[2];
-    place.Pass(parts[2]);
-  }
-  return result + text.str();
 }
 
 }  // namespace
@@ -145,7 +74,8 @@ void AddTicksToAssembly(llvm::Function& function) {
     auto* call = dyn_cast<llvm::CallBase>(&instruction);
     const auto* old = call == nullptr ? nullptr : dyn_cast<InlineAsm>(call->getCalledOperand());
     if (old == nullptr || !llvm::StringRef(old->getAsmString()).contains(':')) continue;
-    const std::string text = WithTicks(old->getAsmString(), old->getDialect(), /*is_inline=*/true);
+    if (old->getDialect() != InlineAsm::AD_ATT) continue;
+    const std::string text = WithTicks(old->getAsmString(), /*is_inline=*/true);
     call->setCalledOperand(InlineAsm::get(old->getFunctionType(), text, old->getConstraintString(),
                                           old->hasSideEffects(), old->isAlignStack(), old->getDialect(),
                                           old->canThrow()));
@@ -156,7 +86,7 @@ void AddTicksToAssembly(llvm::Module& module) {
   for (llvm::Function& function : module) AddTicksToAssembly(function);
   // Nothing but its registers tells the syntax of what is outside any function.
   if (!Matches(module.getModuleInlineAsm(), "%[re]([a-d]x|[sd]i|[sbi]p|[0-9])")) return;
-  module.setModuleInlineAsm(WithTicks(module.getModuleInlineAsm(), InlineAsm::AD_ATT, /*is_inline=*/false));
+  module.setModuleInlineAsm(WithTicks(module.getModuleInlineAsm(), /*is_inline=*/false));
 }
 
 }  // namespace tine
