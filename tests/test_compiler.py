@@ -54,6 +54,16 @@ def test_each_stage_runs_by_itself_without_a_warning(tine, sources):
     assert tine.run(sources / "a.out").result["status"] == "conflict"
 
 
+def test_the_links_on_the_way_leave_no_trace(tmp_path):
+    (tmp_path / "main.cc").write_text("int Missing(); int main() { return BODY; }")
+    sh(tmp_path, COMPILER, "-DBODY=0", "main.cc", "-o", "prog", "-Wl,--dependency-file=prog.d")
+    dependencies = (tmp_path / "prog.d").read_text()
+    assert dependencies.startswith("prog:") and "labels" not in dependencies, dependencies
+    for flags, error in [(["-DBODY=Missing()"], "undefined symbol"), (["-DBODY=0", "-Wl,--shuffle-sections=.text*=0"], "different places")]:
+        done = subprocess.run([COMPILER, *flags, "main.cc", "-o", "prog"], cwd=tmp_path, capture_output=True, text=True, timeout=600)
+        assert done.returncode != 0 and error in done.stderr and not (tmp_path / "prog").exists(), done
+
+
 def test_compiles_c(tine, tmp_path):
     (tmp_path / "prog.c").write_text('#include <stdio.h>\nint main(void) { int new = 7; printf("%d", new); }\n')
     sh(tmp_path, COMPILER, "-x", "c", "prog.c", "-o", "prog")

@@ -2,6 +2,7 @@
 
 #include <llvm/Support/MemoryBuffer.h>
 #include <llvm/Support/Program.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
@@ -34,12 +35,17 @@ bool AsksForMap(std::string_view argument) {
   return argument.starts_with("-Map") || argument == "-M" || argument == "-print-map" || argument == "-cref";
 }
 
-Result<> WriteScriptForLabels(const std::filesystem::path& program, const std::filesystem::path& script) {
+// Calls `look` with the program.
+auto Inspect(const std::filesystem::path& program, auto look) -> decltype(look(ElfFile())) {
   const auto file = llvm::MemoryBuffer::getFile(program.string());
   if (!file) return Fail(ErrorKind::kUnavailable, "{}: {}", program.native(), file.getError().message());
-  const ElfFile elf = TRY(ElfFile::Parse(AsBytes(std::string_view((*file)->getBuffer()))));
-  if (!(std::ofstream(script) << ScriptForLabels(elf) << std::flush)) return FailWithErrno(script.native());
-  return {};
+  return look(TRY(ElfFile::Parse(AsBytes(std::string_view((*file)->getBuffer())))));
+}
+
+// The unwinder's index, which says where each function lies.
+Result<Bytes> LayoutOf(const ElfFile& program) {
+  const ElfFile::Section* index = program.FindSection(".eh_frame_hdr");
+  return index == nullptr ? Bytes() : ToBytes(index->bytes);
 }
 
 Result<int> Link(std::span<const char* const> arguments) {
@@ -64,15 +70,25 @@ Result<int> Link(std::span<const char* const> arguments) {
   std::ifstream trace(trace_file);
   for (std::string line; std::getline(trace, line);) namesakes.Note(line);
   const Arguments flags = namesakes.SparingFlags();
-  Arguments with_relocations = quietly;
-  with_relocations.insert(with_relocations.end(), {"--emit-relocs", "--strip-debug"});
+  // This link has the program's own name and inputs, so it is the one to write any list of dependencies.
+  const Arguments with_relocations = {"--unresolved-symbols=ignore-all", "--no-warnings", "--emit-relocs", "--strip-debug"};
   if (const int exit_code = TRY(link(flags, with_relocations, trace_file))) return exit_code;
   const std::string labels = scratch.path() / "labels.ld";
-  TRY(WriteScriptForLabels(scratch.path() / "trial", labels));
-  if (const int exit_code = TRY(link(flags, {labels, "-Map=" + map_file.string()}))) return exit_code;
+  const std::string aside = "--dependency-file=" + (scratch.path() / "dependencies").string();
+  const Result<Bytes> layout = Inspect(*command.program, [&](const ElfFile& program) -> Result<Bytes> {
+    if (!(std::ofstream(labels) << ScriptForLabels(program) << std::flush)) return FailWithErrno(labels);
+    return LayoutOf(program);
+  });
+  unlink(command.program->c_str());  // It would pass for up to date, should the next link fail.
+  TRY(layout);
+  if (const int exit_code = TRY(link(flags, {labels, aside, "-Map=" + map_file.string()}))) return exit_code;
+  if (TRY(Inspect(*command.program, LayoutOf)) != *layout) {
+    unlink(command.program->c_str());
+    return Fail(ErrorKind::kBadInput, "two links of the program put its code in different places; give --shuffle-sections a seed other than 0");
+  }
   // lld writes only the last map that it is asked for.
   if (std::ranges::any_of(given, AsksForMap)) {
-    if (const int exit_code = TRY(link(flags, {labels}))) return exit_code;
+    if (const int exit_code = TRY(link(flags, {labels, aside}))) return exit_code;
   }
   // It has every symbol's name spelt out, and so is no small file.
   const auto text = llvm::MemoryBuffer::getFile(map_file.string());
