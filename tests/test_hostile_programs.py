@@ -1,7 +1,9 @@
 """No program, however hostile, crashes its node or touches the host. Standalone, `tine run` itself is the node."""
 
+import contextlib
 import os
 import re
+import signal
 import socket
 import subprocess
 import time
@@ -11,7 +13,7 @@ import pytest
 
 from harness.build import REPO
 from harness.command import TIMEOUT_S
-from harness.processes import descendants, is_running, memory_bytes, peak_memory_bytes, sampling
+from harness.processes import descendants, is_running, memory_bytes, peak_memory_bytes, sampling, wait_until
 
 EXIT_CODES = {"ok": 0, "failed": 1, "conflict": 3, "aborted": 4}
 
@@ -121,12 +123,30 @@ def test_a_little_memory_taken_in_each_of_many_sandboxes_counts_too(tine, hostil
     assert max(samples) <= 64 << 20, outcome
 
 
-@pytest.mark.xfail(reason="K35: what a sandbox takes through its monitor is measured only afterwards", strict=False)
+@pytest.mark.xfail(reason="K35: what a sandbox takes through its monitor is measured only afterwards", strict=True)
 def test_a_program_cannot_take_memory_between_two_looks(tine, hostile):
-    running = tine.start("run", "--memory", "128M", "--timeout", 20, hostile("help_oneself"), "--", "private")
-    with sampling(lambda: memory_bytes(running.pid), period_s=0.001) as samples:
-        outcome = running.wait()
-    assert max(samples) <= 128 << 20, outcome
+    """The node is stopped meanwhile, so that it does not matter how fast the host hands out pages."""
+    byte_offset = 32 << 20
+    running = tine.start("run", "--memory", "128M", "--slots", 1, hostile("help_oneself"), "--", "when_told")
+
+    def scratch_file_with(byte):
+        for path in Path(f"/proc/{running.pid}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                if "tine-scratch" in os.readlink(path):
+                    with open(path, "rb", buffering=0) as file:
+                        if os.pread(file.fileno(), 1, byte_offset) == byte:
+                            return path
+
+    wait_until(lambda: scratch_file_with(b"\1"), "the program is ready")
+    os.kill(running.pid, signal.SIGSTOP)
+    try:
+        with open(scratch_file_with(b"\1"), "r+b", buffering=0) as file:
+            os.pwrite(file.fileno(), b"\2", byte_offset)
+        wait_until(lambda: scratch_file_with(b"\3") or not any(map(is_running, descendants(running.pid))), "it has taken what it can")
+        taken_bytes = memory_bytes(running.pid)
+    finally:
+        running.process.kill()
+    assert taken_bytes <= 128 << 20
 
 
 def test_a_wrecked_monitor_costs_only_its_job(tine, hostile):

@@ -5,13 +5,14 @@
 #include <tine/tine.h>
 
 #include <cstdlib>
+#include <ctime>
 #include <string_view>
 
 #include "abi/calls.h"
 #include "sandbox/control.h"
 #include "system_call.h"
 
-void Take(std::size_t size_bytes, int protection, int flags, int file) {
+[[gnu::noinline]] void Take(std::size_t size_bytes, int protection, int flags, int file) {
   auto* const view = reinterpret_cast<volatile char*>(tine::abi::kMonitor.end);
   system_call_site = SiteInMonitor();
   if (Syscall(SYS_mmap, view, size_bytes, protection, MAP_FIXED | flags, file, 0) < 0) abort();
@@ -41,10 +42,25 @@ void TakePageTables() {
   for (std::size_t at = 0; at < kSizeBytes; at += kBytesPerTable) static_cast<void>(+view[at]);
 }
 
+// It talks with the test through a byte of its scratch file: 1 for ready, 2 for go, 3 for done. It needs its node for nothing after 1.
+void TakeWhenTold() {
+  constexpr std::size_t kByteOffset = 32 << 20;
+  auto* const byte = reinterpret_cast<volatile char*>(tine::abi::kMonitor.end + (1UL << 40));
+  const itimerspec never = {};
+  Take(4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1);
+  if (Syscall(SYS_mmap, byte, 4096, PROT_READ | PROT_WRITE, MAP_FIXED | MAP_SHARED, tine::monitor::kScratchFile, kByteOffset) < 0) abort();
+  Syscall(SYS_timer_settime, 0, TIMER_ABSTIME, &never);
+  asm volatile("movb $1, (%0)" : : "r"(byte));
+  while (*byte != 2) continue;
+  Take(250 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1);
+  asm volatile("movb $3, (%0)" : : "r"(byte));
+}
+
 int main(int, char** argv) {
   const std::string_view where = argv[1];
   if (where == "scratch") TakeScratch(12);
   if (where == "a_little_in_each") TakeALittle(30);
+  if (where == "when_told") TakeWhenTold();
   if (where == "page_tables") TakePageTables();
   if (where == "arena") Take(512 << 20, PROT_READ, MAP_SHARED, tine::monitor::kArenaFile);
   if (where == "private") Take(250 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1);
