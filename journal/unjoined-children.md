@@ -19,8 +19,8 @@ any of it.
 We first held tasks back when five eighths of the node were firm. On a node of 64 MiB that left too little for the awaited tasks' sandboxes,
 and one run of the test was still aborted. It is now a quarter for the run, or an eighth when the node is half full.
 
-**The price.** Children that are joined one at a time run one at a time on a node where their run is that large. And what a hog took before it was held back
-stays taken, so a job that needs nearly all of a node may still be aborted because of it.
+**The price.** Children that are joined one at a time run one at a time on a node where their run is that large. And not all that a hog took before it was held back
+is given back, so a job that needs nearly all of a node may still be aborted because of it ([K51](bugs/K51-hog-that-is-never-joined.md)).
 
 ## The budget
 

@@ -55,7 +55,18 @@ def test_a_disk_that_hangs_just_after_gigabytes_were_written_is_found_out_as_soo
     subprocess.run([BUILD / "src/health/health_test", "--gtest_also_run_disabled_tests", "--gtest_filter=*JustAfterGigabytes*"], check=True)
 
 
-@pytest.mark.xfail(reason="K51: what they took before they were held back stays taken", strict=False)
+@pytest.mark.parametrize("hog", [
+    "Name(1'000'000, 'x')",
+    pytest.param("Name(25'000, 'x'), tine::fork([] { Name(1'000'000, 'z'); }).join()", marks=pytest.mark.xfail(
+        reason="K51: a task that waits for a child of its own keeps what it took", strict=False)),
+], ids=["held_back", "joining"])
+def test_one_large_child_that_is_never_joined_cannot_abort_such_a_job(hog, tine, compile_program):
+    # It leaves without destroying the group, which would stop the child before the job needs most.
+    program = compile_program(NEARLY_FILLS_A_NODE.replace("Name(100, 'x')", hog).replace("'y');", "'y'), exit(0);"))
+    outcome = tine("run", "--memory", "128M", "--slots", 2, program, "--", 1)
+    assert outcome.code == 0, outcome.stderr
+
+
 def test_children_that_are_never_joined_cannot_abort_a_job_that_nearly_fills_its_node(tine, compile_program):
     for children in 0, 4000, 4000, 4000:  # How much they take is a race.
         outcome = tine("run", "--memory", "128M", "--slots", 2, compile_program(NEARLY_FILLS_A_NODE), "--", children)

@@ -1,16 +1,18 @@
 # K51: a child that is never joined can still have its job aborted
 
-**Status:** open, after a real attempt
+**Status:** partly fixed
 
 **Showed:** A job that nearly fills a node of 128 MiB is mostly aborted if it also forks 4,000 children that it never joins.
 
-**Cause:** such a child is held back once its run has a quarter of the node's memory, but what it took until then stays taken.
+**Cause:** such a child is held back once its run has a quarter of the node's memory, but what it took until then stayed taken. Measured at the abort, that was 9 MiB of results, all in use on the heap, and no waste.
+An earlier attempt dropped the results that waited for a join, and failed: the lineage shares their bytes.
 
-**Fix:** none. We had a full node drop the results of every fork that no join had begun on, stop its attempts, and lend no more of it until then. The test still failed, whether that began at three quarters of `--memory`, five eighths or a half.
-So it was taken out. The children's small blobs probably lie among the run's bookkeeping, where freeing them gives no page back; we did not measure that. Not tried: to run such a job once more, starting only children that a join waits for.
+**Fix:** before a node stops a run, it gives up the results that no join has asked for, in both places, and ends each attempt that has run and is now held back. They are made again if a join wants them.
+A task that waits at a join of its own is not held back, so it keeps its memory; and what a child has logged cannot be taken out of the log.
 
-**Test:** `tests/test_admitted_holes.py::test_children_that_are_never_joined_cannot_abort_a_job_that_nearly_fills_its_node`, expected to fail. It is a race, so it may pass.
+**Test:** in `tests/test_admitted_holes.py`, `test_children_that_are_never_joined_cannot_abort_a_job_that_nearly_fills_its_node` and `test_one_large_child_that_is_never_joined_cannot_abort_such_a_job`, which fail at e3333e2.
+The second's case `joining` is expected to fail. `Lead.ShedsOnlyResultsThatNoJoinHasAskedForAndTakesThemAgain`. Seven of the scheduler's tests of random faults also passed, once, with results shed at every seventh tick.
 
-**Cost:** none.
+**Cost:** at seven eighths of `--memory`, each run on the node whose results take over a 128th of it loses those that are ahead of its joins, and those that would have spared work after a failure. A run is stopped up to one tick later.
 
-**Known issue:** A child that is never joined can take up to a quarter of a node's `--memory`, so a job that needs nearly all of it may be aborted because of that child. Raise `--memory`, or do not fork it.
+**Known issue:** A child that is never joined, and that waits for a child of its own or makes many logged calls, can keep up to a quarter of a node's `--memory`. So a job that needs nearly all of it may be aborted because of that child. Raise `--memory`, or do not fork it.

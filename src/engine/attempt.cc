@@ -50,6 +50,7 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
   }
   outcome.ending = answer ? schedule::Ending(*std::move(answer)) : std::move(answer).error();
   log_.reset();
+  loan_.reset();
   StopTiming(outcome);
   return outcome;
 }
@@ -264,6 +265,7 @@ bool Attempt::IsRunShort() {
 Result<> Attempt::AwaitTurn() {
   // Killing the sandbox does not end a call that the node is serving, and one call can take hours.
   if (stop_.stop_requested()) return Stopped();
+  const bool has_run = std::exchange(has_had_turn_, true);
   if (is_awaited_ || !IsRunShort()) return {};
   const auto ask = [&] {
     return is_awaited_ = driver_.Tell([&](Scheduler& scheduler) { return scheduler.IsAwaited(id()); });
@@ -272,7 +274,15 @@ Result<> Attempt::AwaitTurn() {
   driver_.Start(std::move(held_));
   const PhaseScope phase(Phase::kJoin);
   SetFetching(true);
-  while (Sleep(kPauseWhileShort, stop_.get_token()) && !ask() && (IsRunShort() || site_->cache->IsCramped())) continue;
+  // Rather than have a run stopped, it gives back what it has taken. The next attempt waits here before it takes any.
+  MemoryBudget& budget = site_->cache->account().budget();
+  if (has_run) loan_.emplace(budget, [] {});
+  while (Sleep(kPauseWhileShort, stop_.get_token()) && !ask() && (IsRunShort() || site_->cache->IsCramped())) {
+    if (!has_run || !budget.IsNearLimit(0)) continue;
+    SetFetching(false);
+    return Fail(ErrorKind::kUnavailable, "its node was short of memory before any join was waiting for it");
+  }
+  loan_.reset();
   SetFetching(false);
   if (stop_.stop_requested()) return Stopped();
   return {};

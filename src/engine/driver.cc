@@ -22,6 +22,7 @@ using schedule::Scheduler;
 
 constexpr std::chrono::seconds kIdleUntilProgramsGo{10};
 constexpr std::uint64_t kMemoryPerWaitingRemake = 48 << 20;
+constexpr std::uint64_t kShareOfMemoryWorthShedding = 128;
 constexpr std::chrono::milliseconds kBetweenLooksAtSandboxes{250};
 
 std::uint64_t WindowBytes(const Engine::Options& options) {
@@ -306,6 +307,20 @@ void Driver::BreakUpSlowLanes() {
   }
 }
 
+// So that children which are never joined do not have a job aborted.
+void Driver::ShedResultsIfShort() {
+  MemoryBudget& budget = cache_.budget();
+  const bool is_short = budget.IsNearLimit(0);
+  bool can_shed = false;
+  for (const auto& [run, site] : sites_) {
+    if (scheduler_.BytesToShed(run) < budget.limit_bytes() / kShareOfMemoryWorthShedding) continue;
+    if (is_short) scheduler_.ShedResults(run);
+    can_shed |= !is_short;
+  }
+  if (!can_shed) return results_loan_.reset();
+  if (!results_loan_) results_loan_.emplace(budget, [] {});  // The next tick sees for itself.
+}
+
 void Driver::AbortRunsOverBudget() {
   for (const auto& [run, site] : sites_) {
     if (const Result<> going = site->cache->account().Check(); !going) scheduler_.Abort(run, going.error().message);
@@ -378,6 +393,7 @@ void Driver::KeepTime(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     Tell([&](Scheduler& scheduler) {
       BreakUpSlowLanes();
+      ShedResultsIfShort();
       AbortRunsOverBudget();
       LookAtSandboxes();
       scheduler.Tick();

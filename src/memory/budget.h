@@ -38,6 +38,7 @@ class MemoryBudget {
 
   // For a window that has pinned more than its share. While this lives, `recall` is called again and again, from any
   // thread, whenever memory is tight; and no run is stopped before the window has had some time to shrink.
+  // The same goes for whatever else can be given back.
   class Loan {
    public:
     Loan(MemoryBudget& budget, std::function<void()> recall);
@@ -61,6 +62,8 @@ class MemoryBudget {
 
   std::uint64_t limit_bytes() const { return limit_bytes_; }
   Pressure pressure() const;
+  // Whether a run would be stopped, if that much more were wanted.
+  bool IsNearLimit(std::uint64_t wanted_bytes) const;
   // Whether windows may pin more frames than their shares, as a table that all of them read at random needs.
   bool MayPinMore() const { return FirmBytes() < Sixteenths(13); }
   // Whether they may map more of those that are pinned already.
@@ -104,7 +107,6 @@ class MemoryBudget {
   std::int64_t UsedBytes() const;
   std::int64_t FirmBytes() const;
   std::int64_t EstimateExcess(std::uint64_t wanted_bytes) const;
-  bool IsNearLimit(std::uint64_t wanted_bytes) const;
 
   void Watch(const std::stop_token& stop);
   void Measure();

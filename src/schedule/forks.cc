@@ -117,6 +117,7 @@ std::vector<TaskId> Forks::Close(const TaskId& parent, std::uint32_t first, std:
       loan = ends ? loans_.erase(loan) : std::next(loan);
     }
     for (const auto& [index, ending] : fork.ready) ready_bytes_ -= SizeOf(ending);
+    ready_bytes_ -= fork.shed_bytes;
     link_.progress().forked -= icl::length(fork.unfinished);
     fork.pending.clear();
     UpdateBacklog(fork);
@@ -134,7 +135,12 @@ bool Forks::CanTake(const TaskId& parent, const Join& join, bool in_bulk) const 
 }
 
 std::vector<Ending> Forks::Take(const TaskId& parent, const Join& join) {
-  auto& ready = open_.at({parent, join.first_child}).ready;
+  Fork& fork = open_.at({parent, join.first_child});
+  if (const std::uint32_t end = std::max(join.end, join.ahead.end); end > fork.asked_end) {
+    fork.asked_end = end;
+    ready_bytes_ -= std::exchange(fork.shed_bytes, 0);
+  }
+  auto& ready = fork.ready;
   std::vector<Ending> taken;
   auto it = ready.find(join.index);
   while (it != ready.end() && it->first == join.index + taken.size() && it->first < join.end) {
@@ -181,6 +187,24 @@ void Forks::Grant(const ForkId& id, std::uint32_t index, Range grant) {
   fork.unfinished.add(index);
   MarkAgain(fork.family->ChildId(index));
   Requeue(fork.family->ChildId(index));
+}
+
+void Forks::ShedResultsAhead() {
+  for (auto& [id, fork] : open_) {
+    if (!fork.family->spec) continue;
+    for (auto it = fork.ready.lower_bound(fork.asked_end); it != fork.ready.end();) {
+      const std::uint32_t index = it->first;
+      if (Interrupts(it->second)) {
+        ++it;
+        continue;
+      }
+      fork.shed_bytes += SizeOf(it->second);
+      it = fork.ready.erase(it);
+      --link_.progress().done;
+      fork.unfinished.add(index);
+      Requeue(fork.family->ChildId(index));
+    }
+  }
 }
 
 std::optional<std::size_t> Forks::DeepestPending() const {

@@ -50,6 +50,9 @@ class Forks {
   void Skip(const TaskId& parent, const Join& join);
   // Makes a child that was taken pending again.
   void Grant(const ForkId& id, std::uint32_t index, Range grant);
+  // Makes pending again each child that is ready, and that no join has asked for. Their results still count in
+  // ready_bytes until a join asks for more of that fork, so that they do not just come back.
+  void ShedResultsAhead();
 
   // The depth of the deepest pending child that this node should run, if there is any.
   std::optional<std::size_t> DeepestPending() const;
@@ -115,6 +118,8 @@ class Forks {
     Indexes pending;     // Unfinished, and not lent.
     std::map<std::uint32_t, Ending> ready;
     std::map<std::uint32_t, std::vector<Range>> grants;
+    std::uint32_t asked_end = 0;  // Of all that joins have asked for.
+    std::uint64_t shed_bytes = 0;
     Pace pace;
     std::uint32_t rank = 0;                // See Rounds::Shape.
     std::unique_ptr<Placement> placement;  // Null once all have finished, and on a node that is alone.

@@ -64,6 +64,16 @@ void Lineage::KeepSpare(const Finished& finished, NodeId holder) {
   family.records.at({finished.task.number() - finished.first_child, finished.grants.size()}).spare = true;
 }
 
+void Lineage::ShedAnswers() {
+  for (auto& [id, family] : families_) {
+    for (auto& [key, record] : family.records) {
+      record.answer.bytes = nullptr;
+      record.answer.path = nullptr;
+    }
+  }
+  shed_bytes_ = answer_bytes_;
+}
+
 std::optional<Lineage::Done> Lineage::FindDone(const TaskId& task) const {
   const auto found = FindForkOf(families_, task);
   if (found == families_.end()) return std::nullopt;

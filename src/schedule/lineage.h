@@ -66,6 +66,9 @@ class Lineage {
   // `finished` holds an Answer. The first holder stands, unless this one is `preferred`.
   bool Note(const Finished& finished, NodeId holder, bool preferred);
   void KeepSpare(const Finished& finished, NodeId holder);
+  // Keeps the records, but not their answers' bytes, whose room is not used again.
+  void ShedAnswers();
+  std::uint64_t answer_bytes() const { return answer_bytes_ - shed_bytes_; }
 
   std::optional<Done> FindDone(const TaskId& task) const;
   // The results that this node made, or keeps as spares, for the children of `parent`.
@@ -80,6 +83,7 @@ class Lineage {
   Link& link_;
   std::map<ForkId, Family> families_;
   std::uint64_t answer_bytes_ = 0;
+  std::uint64_t shed_bytes_ = 0;  // Of those.
 };
 
 }  // namespace tine::schedule

@@ -193,6 +193,15 @@ bool Scheduler::IsAwaited(const AttemptId& id) const {
   return run != nullptr && run->tasks().IsAwaited(id.task);
 }
 
+std::uint64_t Scheduler::BytesToShed(RunId id) const {
+  const Run* run = Find(id);
+  return run != nullptr ? run->tasks().lineage().answer_bytes() : 0;
+}
+
+void Scheduler::ShedResults(RunId id) {
+  if (Run* run = Find(id)) run->tasks().ShedResults();
+}
+
 void Scheduler::SetFetching(const AttemptId& id, bool fetching) {
   if (Run* run = Find(id.run)) run->tasks().SetFetching(id, fetching);
 }

@@ -60,6 +60,9 @@ class Scheduler {
   void Abandon(const AttemptId& id, std::uint32_t first_child);
   bool IsUnderWay(const AttemptId& id) const;
   bool IsAwaited(const AttemptId& id) const;  // See Tasks::IsAwaited.
+  // See Tasks::ShedResults. The bytes are those of the lineage, which has the first results to arrive.
+  std::uint64_t BytesToShed(RunId run) const;
+  void ShedResults(RunId run);
   // An attempt holds no slot while it waits for a slow fetch.
   void SetFetching(const AttemptId& id, bool fetching);
   // The same, for a wait that may rightly last for ever. SetFetching ends it.

@@ -170,6 +170,25 @@ TEST_F(Lead, ShowsAWaitingParentTheResultsBeyondTheGapWithoutHandingThemOver) {
   EXPECT_THAT(Await(397, 1000), ElementsAre("397", "398"));
 }
 
+TEST_F(Lead, ShedsOnlyResultsThatNoJoinHasAskedForAndTakesThemAgain) {
+  Fork(3);
+  EXPECT_THAT(Await(0, 2), IsEmpty());
+  ReportFrom(kWorker, 1, AnswerOf("b"));
+  Answer ahead = AnswerOf("c");
+  const std::weak_ptr<const Bytes> bytes = ahead.bytes;
+  ReportFrom(kWorker, 2, std::move(ahead));
+  EXPECT_GT(scheduler_.BytesToShed(kRun), 0);
+  scheduler_.ShedResults(kRun);
+  EXPECT_TRUE(bytes.expired());
+  EXPECT_EQ(scheduler_.BytesToShed(kRun), 0);
+
+  ReportFrom(kWorker, 0, AnswerOf("a"));
+  EXPECT_THAT(Await(0, 3), ElementsAre("a", "b"));
+  EXPECT_THAT(PullFor(kOtherWorker), ElementsAre(2));
+  ReportFrom(kOtherWorker, 2, AnswerOf("c"));
+  EXPECT_THAT(Await(2, 3), ElementsAre("c"));
+}
+
 TEST_F(Lead, AWaitingParentGivesItsSlotToItsChild) {
   Fork(1);
   EXPECT_THAT(Take<StartAttempt>(), IsEmpty());

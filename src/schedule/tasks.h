@@ -66,6 +66,12 @@ class Tasks {
   // Stops the task's attempt, as if it had ended with that error.
   void FailAttempt(const TaskId& task, Error error);
 
+  // Gives up the results that no join is waiting for. Those that are wanted after all are made again.
+  void ShedResults() {
+    lineage_.ShedAnswers();
+    forks_.ShedResultsAhead();
+  }
+
   void ForgetFailures() { forks_.ForgetFailures(); }
 
   void Tick();
