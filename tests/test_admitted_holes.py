@@ -57,12 +57,13 @@ def test_a_disk_that_hangs_just_after_gigabytes_were_written_is_found_out_as_soo
 
 @pytest.mark.parametrize("hog", [
     "Name(1'000'000, 'x')",
-    pytest.param("Name(25'000, 'x'), tine::fork([] { Name(1'000'000, 'z'); }).join()", marks=pytest.mark.xfail(
+    pytest.param("Descend()", marks=pytest.mark.xfail(
         reason="K51: a task that waits for a child of its own keeps what it took", strict=False)),
 ], ids=["held_back", "joining"])
 def test_one_large_child_that_is_never_joined_cannot_abort_such_a_job(hog, tine, compile_program):
     # It leaves without destroying the group, which would stop the child before the job needs most.
-    program = compile_program(NEARLY_FILLS_A_NODE.replace("Name(100, 'x')", hog).replace("'y');", "'y'), exit(0);"))
+    source = NEARLY_FILLS_A_NODE.replace("Name(100, 'x')", hog).replace("'y');", "'y'), exit(0);")
+    program = compile_program(source.replace("int main", "void Descend() { Name(500, 'x'), tine::fork(Descend).join(); }\nint main"))
     outcome = tine("run", "--memory", "128M", "--slots", 2, program, "--", 1)
     assert outcome.code == 0, outcome.stderr
 
