@@ -24,7 +24,7 @@ SPINS = {
     "plain.s": ".globl Spin; .type Spin, @function; Spin: pause; jmp Spin\n",
     "with a space.s": '# A "loop" that\n/* has no end */\n.text\n.globl Spin\n.type Spin, @function\nSpin:\n'
                       ".Lagain:\n  xor %eax, %eax  // jmp *%rax\n  jz .Lagain\n  ret\n" + FOOTER,
-    "preprocessed.S": "#define BEGIN(name) .globl name; .type name, @function; name:\nBEGIN(Spin)\n1: jmp 1b\n" + FOOTER,
+    "preprocessed.S": "#define BEGIN(name) .globl name; .type name, @function; name:\nBEGIN(Spin)\n1: jmp 1b\n.size Spin, .-Spin\n" + FOOTER,
 }
 
 SUM = ".text\n.globl Sum\n.type Sum, @function\nSum:\n  xor %eax, %eax\n  mov %rdi, %rcx\n{}\n  ret\n" + FOOTER
@@ -47,6 +47,12 @@ def test_max_ticks_stops_a_loop_in_a_file_of_assembly(name, tine, compile_progra
 def test_ticks_change_no_result(name, tine, compile_program, tmp_path):
     (tmp_path / "sum.s").write_text(SUMS[name])
     assert tine.check("run", compile_program(PRINTS, tmp_path / "sum.s")) == "5050"
+
+
+def test_code_whose_end_is_exported_keeps_its_length(tine, compile_program, tmp_path):
+    (tmp_path / "code.s").write_text(".globl code, code_end; .type code, @function; code: 1: dec %ecx; jnz 1b; ret; code_end:\n")
+    source = 'extern "C" const char code[], code_end[]; const char* volatile last = code_end; int main() { return last - code != 5; }'
+    assert tine.run(compile_program(source, tmp_path / "code.s")).code == 0
 
 
 @pytest.mark.parametrize("name", ["sum.s", "sum.S"])

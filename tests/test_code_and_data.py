@@ -2,6 +2,8 @@
 
 import hashlib
 import random
+import re
+import subprocess
 
 import pytest
 
@@ -334,12 +336,19 @@ BY_CHANCE = {  # The program calls 2, and has a number that equals 1.
 def test_a_number_is_no_way_into_padding_or_an_instruction(place, tine, compile_program):
     source = f"""
     asm(".text; .type f, @function; f: .cfi_startproc; {BY_CHANCE[place]}; .cfi_endproc; .size f, . - f;"
-        ".section .rodata; .balign 8; number: .quad 1b; pointer: .quad 2b; .text");
+        ".section .rodata; .balign 8; number: .quad 1b - f + ADDRESS; pointer: .quad 2b; .text");
     extern "C" const volatile long number;
     extern "C" int (*const volatile pointer)();
     int main() {{ return number == 0 || pointer() == 0; }}
     """
-    outcome = tine.run(compile_program(source))
+
+    def address_of_f(program):
+        return "0x" + re.search(r"^(\w+) t f$", subprocess.check_output(["nm", program], text=True), re.M)[1]
+
+    address = address_of_f(compile_program(source.replace("ADDRESS", "0")))  # So that the linker takes it for no address.
+    program = compile_program(source.replace("ADDRESS", address))
+    assert address_of_f(program) == address
+    outcome = tine.run(program)
     assert outcome.code == 0, outcome
 
 

@@ -23,4 +23,4 @@ Prebuilt code has no room for a tick, a trap at each turn would be thousands of 
 **Cost:** A few comparisons in each small allocation, a `strlen` in each `strcpy`, and ten instructions in each turn of a loop in
 assembly. A build with a file of assembly starts clang once more. Rules version 10: a sound tree of forks under a cap can now fail, if it is bushy below 32 levels or has millions of tasks: see [NNQ1](NNQ1-a-deep-sound-tree-fails-under-a-cap.md).
 
-**Known issue:** `max_ticks` does not stop a loop in a prebuilt library, or in a rare string function such as `strverscmp`. Nor in assembly that is in Intel's syntax, lies in a section of data, or has `loop`, `jrcxz`, a computed jump, a distance from `.`, the address of a numbered label or a string; nor in a file of assembly that has a computed call, a jump to a label plus a distance, or a jump spelt in `.byte`. Outside a C++ function, only the part from a label of type `@function` to its first way out is counted. Give such jobs a `--timeout`.
+**Known issue:** `max_ticks` does not stop a loop in a prebuilt library, or in a rare string function such as `strverscmp`. Nor in assembly that is in Intel's syntax, lies in a section of data, or has `loop`, `jrcxz`, a computed jump, a distance from `.`, the address of a numbered label or a string; nor in a file of assembly that has an exported label with no `.type`, a computed call, a jump to a label plus a distance, or a jump spelt in `.byte`. Outside a C++ function, only the part from a label of type `@function` to its first way out is counted. Give such jobs a `--timeout`.

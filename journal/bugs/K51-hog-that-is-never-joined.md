@@ -11,7 +11,7 @@ An earlier attempt dropped the results that waited for a join, and failed: the l
 A task that waits at a join of its own is not held back, so it keeps its memory; and what a child has logged cannot be taken out of the log.
 
 **Test:** in `tests/test_admitted_holes.py`, `test_children_that_are_never_joined_cannot_abort_a_job_that_nearly_fills_its_node` and `test_one_large_child_that_is_never_joined_cannot_abort_such_a_job`, which fail at e3333e2.
-The second's case `joining` is expected to fail. `Lead.ShedsOnlyResultsThatNoJoinHasAskedForAndTakesThemAgain`. Seven of the scheduler's tests of random faults also passed, once, with results shed at every seventh tick.
+The second's case `joining` is expected to fail; it is a race, and did so in one run of three. `Lead.ShedsOnlyResultsThatNoJoinHasAskedForAndTakesThemAgain`. Seven of the scheduler's tests of random faults also passed, once, with results shed at every seventh tick.
 
 **Cost:** at seven eighths of `--memory`, each run on the node whose results take over a 128th of it loses those that are ahead of its joins, and those that would have spared work after a failure. A run is stopped up to one tick later.
 

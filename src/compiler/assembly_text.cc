@@ -93,13 +93,14 @@ std::string Inserted(llvm::StringRef text, const std::vector<std::size_t>& place
   return result.append(text.substr(from));
 }
 
-// With spaces in place of its comments, and of the strings that only name a file or describe a section.
+// With spaces in place of its comments, its `.size`s, and the strings that only name a file or describe a section.
 std::string Blanked(llvm::StringRef file) {
   std::string text = file.str();
   for (std::size_t at = 0, line = 0; at < file.size();) {
     const llvm::StringRef rest = file.substr(at);
     std::size_t end = at;
     if (rest.starts_with("#") || rest.starts_with("//")) end = file.find('\n', at);
+    if (rest.starts_with(".size ") || rest.starts_with(".size\t")) end = file.find_first_of(";\n", at);
     if (rest.starts_with("/*")) end = std::min(file.find("*/", at + 2), file.size()) + 2;
     if (rest.starts_with("\"")) {
       if (!Matches(file.slice(line, at), "(^|;)[ \t]*[.]((push)?section|file|ident)[ \t][^;]*$")) break;
@@ -110,6 +111,20 @@ std::string Blanked(llvm::StringRef file) {
     for (; at < std::min(end, file.size()); ++at) text[at] = file[at] == '\n' ? '\n' : ' ';
   }
   return text;
+}
+
+// Such a label may mark the end of code that is copied, or otherwise read.
+bool ExportsBareLabel(llvm::StringRef text) {
+  const llvm::Regex directive("[.](globa?l|weak|type)[ \t]+([^;\n]*)", llvm::Regex::IgnoreCase);
+  std::set<llvm::StringRef> exported, typed;
+  for (llvm::SmallVector<llvm::StringRef, 3> parts; directive.match(text, &parts);) {
+    llvm::SmallVector<llvm::StringRef> names;
+    parts[2].split(names, ',');
+    const bool is_type = parts[1].equals_insensitive("type");
+    for (const llvm::StringRef name : names) (is_type ? typed : exported).insert(name.trim());
+    text = text.substr(parts[0].end() - text.begin());
+  }
+  return !std::ranges::includes(typed, exported);
 }
 
 }  // namespace
@@ -125,9 +140,11 @@ std::string WithTicks(llvm::StringRef text, bool is_inline) {
 std::optional<std::string> FileWithTicks(llvm::StringRef file) {
   if (file.contains("__tine_work_left")) return std::nullopt;  // Our own compiler wrote it.
   const std::string text = Blanked(file);
+  if (ExportsBareLabel(text)) return std::nullopt;
   // A jump that is spelt in bytes would not be moved, nor would a place that is found from a label by adding.
-  if (Matches(text, "[.]byte[ \t]+(0x0f[ \t,]+0x8|0x(7[0-9a-f]|e[0-389b]))|"
-                    "(j[a-z]+|callq?)[ \t]+[.a-z_0-9]+[ \t]*[-+]|callq?[ \t]*[*]")) {
+  if (Matches(text,
+              "[.]byte[ \t]+(0x0f[ \t,]+0x8|0x(7[0-9a-f]|e[0-389b]))|"
+              "(j[a-z]+|callq?)[ \t]+[.a-z_0-9]+[ \t]*[-+]|callq?[ \t]*[*]")) {
     return std::nullopt;
   }
   const std::vector<std::size_t> places = PlacesForTicks(text, /*is_inline=*/false);

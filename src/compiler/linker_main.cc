@@ -71,7 +71,8 @@ Result<int> Link(std::span<const char* const> arguments) {
   for (std::string line; std::getline(trace, line);) namesakes.Note(line);
   const Arguments flags = namesakes.SparingFlags();
   // This link has the program's own name and inputs, so it is the one to write any list of dependencies.
-  const Arguments with_relocations = {"--unresolved-symbols=ignore-all", "--no-warnings", "--emit-relocs", "--strip-debug"};
+  const Arguments with_relocations = {"--unresolved-symbols=ignore-all", "--no-warnings", "--emit-relocs",
+                                      "--strip-debug"};
   if (const int exit_code = TRY(link(flags, with_relocations, trace_file))) return exit_code;
   const std::string labels = scratch.path() / "labels.ld";
   const std::string aside = "--dependency-file=" + (scratch.path() / "dependencies").string();
@@ -84,7 +85,9 @@ Result<int> Link(std::span<const char* const> arguments) {
   if (const int exit_code = TRY(link(flags, {labels, aside, "-Map=" + map_file.string()}))) return exit_code;
   if (TRY(Inspect(*command.program, LayoutOf)) != *layout) {
     unlink(command.program->c_str());
-    return Fail(ErrorKind::kBadInput, "two links of the program put its code in different places; give --shuffle-sections a seed other than 0");
+    return Fail(
+        ErrorKind::kBadInput,
+        "two links of the program put its code in different places; give --shuffle-sections a seed other than 0");
   }
   // lld writes only the last map that it is asked for.
   if (std::ranges::any_of(given, AsksForMap)) {

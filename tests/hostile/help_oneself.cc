@@ -42,13 +42,16 @@ void TakePageTables() {
   for (std::size_t at = 0; at < kSizeBytes; at += kBytesPerTable) static_cast<void>(+view[at]);
 }
 
-// It talks with the test through a byte of its scratch file: 1 for ready, 2 for go, 3 for done. It needs its node for nothing after 1.
+// It talks with the test through a byte of its scratch file: 1 for ready, 2 for go, 3 for done. It needs its node for
+// nothing after 1.
 void TakeWhenTold() {
   constexpr std::size_t kByteOffset = 32 << 20;
   auto* const byte = reinterpret_cast<volatile char*>(tine::abi::kMonitor.end + (1UL << 40));
   const itimerspec never = {};
   Take(4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1);
-  if (Syscall(SYS_mmap, byte, 4096, PROT_READ | PROT_WRITE, MAP_FIXED | MAP_SHARED, tine::monitor::kScratchFile, kByteOffset) < 0) abort();
+  if (Syscall(SYS_mmap, byte, 4096, PROT_READ | PROT_WRITE, MAP_FIXED | MAP_SHARED, tine::monitor::kScratchFile,
+              kByteOffset) < 0)
+    abort();
   Syscall(SYS_timer_settime, 0, TIMER_ABSTIME, &never);
   asm volatile("movb $1, (%0)" : : "r"(byte));
   while (*byte != 2) continue;
