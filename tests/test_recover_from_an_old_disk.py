@@ -1,7 +1,5 @@
 """`cluster recover` goes on from the best log that it can find, though that may be on an old disk."""
 
-import pytest
-
 from harness.build import BUILD
 from harness.forgetting import all_ready, assert_kept, back_up, data_of
 from harness.processes import wait_until
@@ -9,7 +7,6 @@ from harness.processes import wait_until
 HELLO = BUILD / "examples/hello"
 
 
-@pytest.mark.xfail(reason="NNV1: the member gives up the log that it has started over from", strict=False)
 def test_members_that_return_after_recover_do_not_depose_one_whose_disk_was_old(start_cluster):
     cluster = start_cluster(5, "--slots", 1, "--memory", "256M")
     restore = back_up(cluster, ["n0", "n1"])

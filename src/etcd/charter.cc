@@ -1,6 +1,7 @@
 #include "etcd/charter.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace tine::etcd {
 namespace {
@@ -17,7 +18,7 @@ Charter Charter::Empty(std::size_t members, std::uint64_t nonce) {
 }
 
 void Charter::LearnStamps(const Charter& other) {
-  if (other.lineage.founders != lineage.founders) return;
+  if (other.lineage.founders != lineage.founders || other.lineage.restorations < lineage.restorations) return;
   std::ranges::transform(stamps, other.stamps, stamps.begin(), std::ranges::max);
 }
 
@@ -82,7 +83,8 @@ Charter Council::Restoring(std::uint64_t now_us) const {
 bool Council::IsOutdated() const {
   const auto knows_better = [&](const Charter& other) {
     return other.lineage.founders == own().lineage.founders &&
-           (other.lineage.restorations > own().lineage.restorations || other.stamps[self_] > own().stamps[self_]);
+           std::tie(other.lineage.restorations, other.stamps[self_]) >
+               std::tie(own().lineage.restorations, own().stamps[self_]);
   };
   const auto is_stranger = [&](const Charter& other) {
     return !IsEmpty(other) && other.lineage.founders != own().lineage.founders;

@@ -47,7 +47,8 @@ struct Charter {
   bool operator==(const Charter&) const = default;
 
   static Charter Empty(std::size_t members, std::uint64_t nonce);
-  // Keeps the later of each two stamps, if they can be compared.
+  // Keeps the later of each two stamps, if they can be compared. Those from before etcd was started over cannot: it may
+  // have been started from an old disk.
   void LearnStamps(const Charter& other);
   bool has_log() const { return phase == Phase::kMember; }
   // It has no other seat, or the administrator has had it start over with no log.

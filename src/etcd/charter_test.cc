@@ -92,6 +92,14 @@ TEST(Council, OneOfTwoThatStartedOverApartPrevailsThoughTheLastClockWasAhead) {
   EXPECT_NE(Council(0, {one, other, kUnheard}).NextStep(), Council(1, {one, other, kUnheard}).NextStep());
 }
 
+TEST(Council, StampsFromBeforeARecoveryDoNotProveItsLogOld) {
+  const Charter restored = Council(0, {Settled(5), kUnheard, kUnheard}).Restoring(1000);
+  const Charter joined = Council(1, {restored, Empty(99), Settled(20)}).Rejoined();
+  const Charter informed = Council(1, {restored, joined, Settled(20)}).Informed();
+  EXPECT_EQ(Council(0, {restored, informed, Settled(20)}).NextStep(), Step::kRun);
+  EXPECT_EQ(Council(2, {restored, informed, Settled(20)}).NextStep(), Step::kForget);
+}
+
 TEST(Council, TheBestSurvivorRestoresAndTheOthersFollowIt) {
   Charter behind = Charter::Empty(5, 1), ahead = behind;
   behind.phase = ahead.phase = Phase::kMember;
