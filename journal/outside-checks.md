@@ -25,6 +25,42 @@ No record of the testers' own faults is judged more mildly than before. These al
 | P71, P69 | A `recover` in the random walk may fail, and after such a walk the recorder may run `recover` once more | It may find every node down, or go on with a disk that is then lost |
 | P72 | One try more, if it began while another fault lasted | The three that count come after that fault |
 
+## Runs since e3333e2
+
+Every run is here, each made once, three at a time, at a load of 60 to 170.
+
+| Commit | Arguments | Faults | Runs acknowledged | Verdict | Notes |
+|---|---|---|---|---|---|
+| d4bb736 | `--seed 9002 --nodes 3 --seconds 130 --faults power,dry,errors --real-disks --writers 2` | 10 | 74 of 115 | Held (59 checks) |  |
+| d4bb736 | `--seed 9000 --nodes 5 --seconds 130 --faults site,wander --site-etcd 3 --writers 2` | 10 | 75 of 111 | Held (58 checks) |  |
+| d4bb736 | `--seed 9001 --nodes 4 --seconds 130 --faults admin,changes,restart_after_recover,recover_twice --writers 2` | 15 | 56 of 93 | Held (59 checks) |  |
+| d4bb736 | `--seed 9010 --nodes 5 --seconds 150 --faults removals --writers 2 --owning` | 2 | 44 of 70 | **Broke P69 P71** | [NNV1](bugs/NNV1-a-recovered-member-is-deposed-by-old-stamps.md). The cluster stayed down, so most of the audit was not made |
+| d4bb736 | `--seed 9011 --nodes 4 --seconds 150 --faults rivals --writers 2 --owning --weights` | 14 | 90 of 137 | Held (58 checks) |  |
+| d4bb736 | `--seed 9012 --nodes 3 --seconds 130 --faults full --real-disks --writers 2 --owning` | 6 | 23 of 43 | **Broke P64 P70** | [NNI2](bugs/NNI2-a-full-disk-aborts-jobs-under-way.md): jobs under way were aborted after a minute |
+| c237d8c | `--seed 9013 --nodes 9 --seconds 150 --faults waits,two_drains --writers 2 --owning --weights` | 7 | 85 of 130 | Held (59 checks) |  |
+| c237d8c | `--seed 9014 --nodes 5 --seconds 150 --faults removals_then_etcd_goes_back,holder_misses_rm,site_goes_back --site-etcd 3 --writers 2 --owning --weights` | 13 | 97 of 133 | **Broke P58 P60 P74** | P58, P60: a holder that was down during `rm` and `purge` served the run alone ([NNI5](bugs/NNI5-a-lone-holder-serves-a-removed-run.md)). P74: a weight went back with etcd ([K63](bugs/K63-undone-by-etcd.md)) |
+| c237d8c | `--seed 9015 --nodes 3 --seconds 150 --faults removals,two_recovers --real-disks --writers 2 --owning` | 11 | 60 of 101 | Held (57 checks) | The logs show NNV1 too. The recorder runs `recover` again when most members have lost their disks, which hid it |
+| 0e7d689 | `--seed 9003 --nodes 9 --seconds 130 --faults stale,severe --writers 2` | 10 | 52 of 87 | Held (56 checks) |  |
+| ad803f7 | `--seed 9016 --nodes 3 --seconds 130 --faults full --real-disks --writers 2 --owning` | 6 | 49 of 85 | Held (55 checks) | The case of 9012, after the second fix of NNI2 |
+| ad803f7 | `--seed 9017 --nodes 5 --seconds 130 --faults full,holder_dies_after_rm,holder_returns_after_rm --real-disks --writers 2 --owning` | 5 | 54 of 83 | Held (56 checks) |  |
+| ad803f7 | `--seed 9018 --nodes 5 --seconds 150 --faults rivals --writers 2 --owning --weights` | 11 | 68 of 109 | Held (59 checks) |  |
+| ad803f7 | `--seed 9019 --nodes 5 --seconds 150 --faults waits,removals_then_disks_go_back --site-etcd 3 --writers 2 --owning` | 6 | 110 of 157 | Held (57 checks) |  |
+| ad803f7 | `--seed 9004 --nodes 5 --seconds 130 --faults engine,leads,spill --nested --memory 128M --writers 2` | 22 | 68 of 103 | Held (53 checks) |  |
+| ad803f7 | `--seed 9005 --nodes 4 --seconds 130 --faults brief,disks,clocks --retain --writers 2` | 12 | 73 of 109 | Held (54 checks) |  |
+| 9d1ea1a | `--seed 9006 --nodes 5 --seconds 170 --faults lasting,wandering --writers 2` | 6 | 218 of 275 | Held (57 checks) |  |
+| 9d1ea1a | `--seed 9007 --nodes 3 --seconds 130 --faults site,two_old_disks,kill_all --site-etcd 1 --writers 2` | 13 | 100 of 143 | Held (56 checks) |  |
+| 2d0e357 | `--seed 9020 --nodes 9 --seconds 130 --faults power,admin --real-disks --writers 2 --wide` | 21 | 86 of 119 | Held (60 checks) |  |
+| 2d0e357 | `--seed 9021 --nodes 4 --seconds 130 --faults wandering,removals_then_disks_go_back --real-disks --writers 2 --owning` | 7 | 55 of 81 | Held (54 checks) |  |
+| 2d0e357 | `--seed 9022 --nodes 5 --seconds 130 --faults severe,changes,disks --noise --writers 3 --owning` | 23 | 152 of 206 | Held (62 checks) |  |
+| 2d0e357 | `--seed 9023 --nodes 3 --seconds 130 --faults admin,stale,errors --grow-from 1 --writers 2 --wide` | 12 | 47 of 83 | Held (55 checks) |  |
+| 838bb2c | `--seed 9026 --nodes 5 --seconds 150 --faults removals_then_etcd_goes_back --writers 2 --owning` | 9 | 106 of 152 | Held (56 checks) | The fault of 9010, after the fix of NNV1 |
+
+That is 23 records, 35,602 commands, 1,842 acknowledged runs and 251 faults.
+
+New in these runs are the faults of [ordeals.py](../tests/outside_check/ordeals.py), `--owning` and `--weights`; checks of P15 (frees, statics and files), P74 (a weight is kept) and P76 (a dead node is not `up`);
+and more demands of P13, P34, P58, P59, P60 and P72. The allowance for a job that begins while fewer than three disks have room now covers `full` as well as `dry`. No other was added.
+`doctor.py` falsified one event for each check, and for each new part of one, in the records of seeds 9000 to 9002, 9011 and 9013 to 9015. All 71 that those records exercise complained.
+
 ## Runs since cb8a028
 
 Every run is here, each made once, with the verdict that it got then. Three ran at a time, on a host of 32 cores that other work kept at a load of 50 to 130.
