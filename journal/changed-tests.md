@@ -444,7 +444,8 @@ The reader wrote none of them. Three were weaker, and have been mended.
 | Test | Change | Why it is as strict |
 |---|---|---|
 | `sealed_store_test.cc` | `Correct` returns one of three values, not two | True became `kMade`, and false the narrower `kImpossible` |
-| The ordeals | A new kind of fault, `old-configuration` | No existing mix draws it, and no check changed |
+| The ordeals | Two new kinds of fault, `old-configuration` and `smear` | No existing mix draws them, and no check changed |
+| Two planted bugs | They name `smear`, and not `rot,vanish` | The index now corrects one wrong byte, so one was missed in 2,000 seeds and the other needed 1,605. Both are caught within 300 again |
 
 ## A test that depended on its path
 

@@ -188,7 +188,9 @@ void FaultInjector::Inject(Fault fault) {
   spdlog::info("fault: {}", NameOf(fault));
   switch (fault) {
     case Fault::kRot:
-      return Rot(AnyHolder());
+      return Rot(AnyHolder(), 1);
+    case Fault::kSmear:
+      return Rot(AnyHolder(), 4);
     case Fault::kVanish:
       return Vanish(AnyHolder());
     case Fault::kEtcdFlip:
@@ -227,15 +229,17 @@ void FaultInjector::Inject(Fault fault) {
   }
 }
 
-void FaultInjector::Rot(NodeId node) {
+void FaultInjector::Rot(NodeId node, std::size_t bytes) {
   Disk::Files files = cluster_.disk(node).Current();
   // That one is SQLite's shared memory, and is made anew at each start.
   std::erase_if(files, [](const auto& file) { return file.second.empty() || file.first.native().ends_with("-shm"); });
   if (files.empty() || !budget_.Damage(node)) return;
   const auto& [name, contents] = AnyOf(dice_, files);
-  const std::size_t byte = ByteThatMatters(dice_, contents);
-  spdlog::info("a bit flips in byte {} of {} on {}", byte, name.native(), ToString(node));
-  cluster_.disk(node).FlipBit(name, 8 * byte + dice_.Below(8));
+  const std::size_t first = ByteThatMatters(dice_, contents);
+  for (std::size_t byte = first; byte < std::min(first + bytes, contents.size()); ++byte) {
+    spdlog::info("a bit flips in byte {} of {} on {}", byte, name.native(), ToString(node));
+    cluster_.disk(node).FlipBit(name, 8 * byte + dice_.Below(8));
+  }
 }
 
 void FaultInjector::Vanish(NodeId node) {

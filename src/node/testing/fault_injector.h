@@ -47,7 +47,7 @@ class FaultInjector {
   void LoseDisk(NodeId node, Duration time, void (Disk::*lose)());
   void SplitBriefly(Duration time);
 
-  void Rot(NodeId node);
+  void Rot(NodeId node, std::size_t bytes);
   void Vanish(NodeId node);
   void FlipInEtcd();
   void ReturnOldToMinority();

@@ -10,11 +10,17 @@
 namespace tine::simulation {
 namespace {
 
-constexpr auto kNames = std::to_array<std::string_view>(
-    {"rot",          "vanish",           "etcd-flip",   "old-minority", "slow-disk",     "hung-disk",
-     "failing-disk", "closed-port",      "partial-cut", "split",        "never-returns", "changes",
-     "bin",          "etcd-restored",    "catastrophe", "failed-sync",  "etcd-rewound",  "interrupted-change",
-     "growth",       "old-configuration"});
+constexpr auto kNames = std::to_array<std::string_view>({"rot",           "vanish",
+                                                         "etcd-flip",     "old-minority",
+                                                         "slow-disk",     "hung-disk",
+                                                         "failing-disk",  "closed-port",
+                                                         "partial-cut",   "split",
+                                                         "never-returns", "changes",
+                                                         "bin",           "etcd-restored",
+                                                         "catastrophe",   "failed-sync",
+                                                         "etcd-rewound",  "interrupted-change",
+                                                         "growth",        "old-configuration",
+                                                         "smear"});
 static_assert(kNames.size() == std::to_underlying(Fault::kLast) + 1);
 
 std::set<Fault> UnlessNamed(std::set<Fault> drawn) {

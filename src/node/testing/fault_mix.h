@@ -31,9 +31,10 @@ enum class Fault : std::uint8_t {
   kEtcdRewound,        // As kEtcdRestored, but under the same cluster id.
   kInterruptedChange,  // With kChanges: a command is killed while a node is down, and is given again later.
   kGrowth,             // With kChanges: the cluster begins with one to four nodes.
-  // Neither mix draws this one.
+  // Neither mix draws these.
   kOldConfiguration,  // With kChanges: one of two nodes sleeps while the cluster grows, and is then the only witness.
-  kLast = kOldConfiguration,
+  kSmear,             // As kRot, but in a few bytes on end, which no checksum can put right.
+  kLast = kSmear,
 };
 
 // A few kinds, so that some seeds dwell on one and others mix several. TINE_FAULTS=NAME,NAME... chooses them instead;
