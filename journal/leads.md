@@ -19,7 +19,8 @@ these messages arriving. A lead that has heard nothing of a run for 6 s asks etc
 that it missed.
 
 Being named is not leading. A node claims an epoch when the run's turn comes in its own queue, so each epoch is one
-execution, and a node that was merely cut off keeps its runs if nobody has replaced it. The queue lets the user with the
+execution, and a node that was merely cut off keeps its runs if nobody has replaced it. A run that had been started before is the exception: it is
+claimed at once, and is queued only when it has its input log ([NNX1](bugs/NNX1-waiting-jobs-hold-their-lead.md)). The queue lets the user with the
 fewest running go first, and has a reserve, so that a user with none running need not wait behind another's night.
 
 A running lead used to be replaced only when its lease ran out (5 s), since each wrong guess runs a root again. But a job then

@@ -9,9 +9,10 @@ namespace tine {
 
 Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, Engine& engine, const RunEntry& entry,
                                                         bool head_start, LeadLog::Hooks hooks,
-                                                        const std::stop_token& stop) {
+                                                        const AwaitTurn& await_turn, const std::stop_token& stop) {
   // The log comes first: results that earlier epochs left may be used only with the entries that they rest on.
   std::unique_ptr<LeadLog> log = TRY(LeadLog::Open(catalog, entry, std::move(hooks), stop));
+  TRY(await_turn(stop));
   RunTicket ticket = TicketFor(entry, head_start);
   ticket.job = TRY(FetchJob(catalog, entry, stop));
   std::unique_ptr<LedRun> run = TRY(engine.Lead(std::move(ticket)));

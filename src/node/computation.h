@@ -13,8 +13,12 @@ namespace tine {
 // writes to the vault is not pinned. Thread-safe.
 class Computation {
  public:
+  // Blocks until the run may use this node's memory and vault.
+  using AwaitTurn = std::function<Result<>(const std::stop_token&)>;
+
   static Result<std::shared_ptr<Computation>> Start(const Catalog& catalog, Engine& engine, const RunEntry& entry,
-                                                    bool head_start, LeadLog::Hooks hooks, const std::stop_token& stop);
+                                                    bool head_start, LeadLog::Hooks hooks, const AwaitTurn& await_turn,
+                                                    const std::stop_token& stop);
 
   // Blocks until the root ends, showing its text to `visit` as it comes. The errors are LedRun::Compute's, or the
   // vault's. An excerpt that comes to its end is kAbort.

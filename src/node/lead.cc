@@ -98,8 +98,9 @@ Lead::Lead(const Catalog& catalog, Engine& engine, StoredEntry assigned)
       epoch_(known_.entry.epoch),
       audience_(known_.entry.spec, After(0s)) {}
 
-void Lead::Run(bool head_start) {
+void Lead::Run(bool head_start, Computation::AwaitTurn await_turn) {
   head_start_ = head_start;
+  await_turn_ = std::move(await_turn);
   if (const Result<> done = Conduct(); !done) {
     spdlog::info("run {}: no longer leading it: {}", ToString(run_), done.error().message);
   }
@@ -184,7 +185,8 @@ Result<> Lead::ComputeAnswer(const RunEntry& claimed) {
   hooks.note_shown = [=](std::uint64_t appends) {
     return write_open([&](RunEntry& entry) { entry.shown_appends = std::max(entry.shown_appends, appends); });
   };
-  const auto computation = TRY(Computation::Start(catalog_, engine_, claimed, head_start_, std::move(hooks), stop));
+  const auto computation =
+      TRY(Computation::Start(catalog_, engine_, claimed, head_start_, std::move(hooks), await_turn_, stop));
   {
     const std::lock_guard lock(mutex_);
     computation_ = computation;

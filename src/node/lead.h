@@ -18,7 +18,7 @@ class Lead {
   Lead(const Catalog& catalog, Engine& engine, StoredEntry assigned);
 
   // Call it once, unless the run is over while it is still queued; and then Close.
-  void Run(bool head_start);
+  void Run(bool head_start, Computation::AwaitTurn await_turn);
   void Close();
   // For when the node has left the network to stop, or etcd has lost the run.
   void Quit();
@@ -64,6 +64,7 @@ class Lead {
   Engine& engine_;
   const RunId run_;
   bool head_start_ = false;
+  Computation::AwaitTurn await_turn_;
 
   std::stop_source life_;  // Stopped when the run is settled, removed or another's.
   std::stop_source work_;  // Stopped then too, or to abort the run.

@@ -12,6 +12,7 @@ constexpr auto kTickInterval = 200ms;
 // A run's steward sends news of it much more often than this, unless it is no longer ours.
 constexpr auto kSilence = 6s;
 constexpr std::size_t kMaxWaitingPerUser = 2000;
+constexpr std::size_t kMostRecovering = 1000;
 
 // Enough that the slots stay busy while some runs are starting or being saved.
 LeadQueue::Limits LimitsFor(unsigned slots) {
@@ -28,7 +29,7 @@ Leads::Leads(const Catalog& catalog, Engine& engine, unsigned slots)
       limits_(LimitsFor(slots)),
       queue_(limits_),
       chores_(1, kMaxWaitingPerUser),
-      running_(limits_.total(), limits_.total()),
+      running_(limits_.total() + kMostRecovering),
       ticker_(std::bind_front(&Leads::Tick, this)) {}
 
 Leads::~Leads() {
@@ -54,9 +55,14 @@ void Leads::Learn(const StoredEntry& news) {
   if (entry.lead.node != catalog_.peers.self() || entry.stage >= RunStage::kSettled) return;
   const RunSpec& spec = entry.spec;
   const LeadQueue::Place place{spec.user, entry.status != RunStatus::kQueued, spec.priority, spec.submit_time};
-  if (!queue_.Add(entry.id, place, After(0s))) return Refuse(news);
-  turns_[entry.id] = {.lead = std::make_shared<Lead>(catalog_, engine_, news), .last_news = After(0s)};
-  StartDueLocked();
+  // A run that is taken up again may wait for its input log without end, so it joins the queue only once it has that.
+  // Meanwhile it needs its thread, which is also what ends it if it is cancelled or its time runs out.
+  const bool is_resumed = place.started_before && entry.stage == RunStage::kOpen;
+  if (!is_resumed && !queue_.Add(entry.id, place, After(0s))) return Refuse(news);
+  turns_[entry.id] = {.lead = std::make_shared<Lead>(catalog_, engine_, news),
+                      .place_to_take = is_resumed ? std::optional(place) : std::nullopt,
+                      .last_news = After(0s)};
+  is_resumed ? GiveThreadLocked({entry.id}) : StartDueLocked();
   if (turns_.size() == 1) wakeup_.Ring();
 }
 
@@ -109,20 +115,37 @@ void Leads::Inquire(std::vector<RunId> runs) {
 
 void Leads::StartDueLocked() {
   while (const std::optional<LeadQueue::Start> start = queue_.Next()) {
-    Turn& turn = turns_.at(start->run);
-    turn.started = After(0s);
-    running_.Post([this, start = *start, lead = turn.lead] {
-      const CrashLog::Suspect suspect(start.run);
-      lead->Run(start.head_start);
-      const std::lock_guard lock(mutex_);
-      ForgetLocked(start.run);
-    });
+    turns_.at(start->run).started = After(0s);
+    GiveThreadLocked(*start);
   }
 }
 
+void Leads::GiveThreadLocked(const LeadQueue::Start& start) {
+  Turn& turn = turns_.at(start.run);
+  if (std::exchange(turn.has_thread, true)) return;
+  running_.Post([this, start, lead = turn.lead] {
+    const CrashLog::Suspect suspect(start.run);
+    lead->Run(start.head_start, std::bind_front(&Leads::AwaitTurn, this, start.run));
+    const std::lock_guard lock(mutex_);
+    ForgetLocked(start.run);
+  });
+}
+
+Result<> Leads::AwaitTurn(RunId run, const std::stop_token& stop) {
+  do {
+    const std::lock_guard lock(mutex_);
+    Turn& turn = turns_.at(run);
+    if (auto place = std::exchange(turn.place_to_take, std::nullopt)) {
+      std::ignore = queue_.Add(run, *std::move(place), After(0s));  // It was started before, so it is not refused.
+      StartDueLocked();
+    }
+    if (turn.started) return {};
+  } while (Sleep(kTickInterval, stop));
+  return Fail(ErrorKind::kCancelled, "stopped");
+}
+
 void Leads::ForgetLocked(RunId run) {
-  turns_.erase(run);
-  queue_.Remove(run);
+  if (!turns_.extract(run).mapped().place_to_take) queue_.Remove(run);
   StartDueLocked();
 }
 
@@ -140,7 +163,7 @@ void Leads::Tick(const std::stop_token& stop) {
       }
       if (!silent.empty()) Inquire(std::move(silent));
       for (const auto& [run, lead] : leads) {
-        if (!lead->over() || turns_.at(run).started) continue;
+        if (!lead->over() || turns_.at(run).has_thread) continue;
         lead->Close();
         ForgetLocked(run);
       }

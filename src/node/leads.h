@@ -29,13 +29,17 @@ class Leads {
  private:
   struct Turn {
     std::shared_ptr<Lead> lead;
-    std::optional<Deadline> started;
+    std::optional<LeadQueue::Place> place_to_take;  // Until it joins the queue.
+    bool has_thread = false;
+    std::optional<Deadline> started;  // When the queue let it.
     Deadline last_news;
   };
 
   void Refuse(const StoredEntry& stored);
   void Inquire(std::vector<RunId> runs);
   void StartDueLocked();
+  void GiveThreadLocked(const LeadQueue::Start& start);
+  Result<> AwaitTurn(RunId run, const std::stop_token& stop);
   void ForgetLocked(RunId run);
   void Tick(const std::stop_token& stop);
 
