@@ -8,6 +8,7 @@
 #include "engine/driver.h"
 #include "engine/site_folds.h"
 #include "run/run_id.h"
+#include "schedule/lead_trouble.h"
 
 namespace tine::engine {
 namespace {
@@ -50,7 +51,7 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
   }
   outcome.ending = answer ? schedule::Ending(*std::move(answer)) : std::move(answer).error();
   log_.reset();
-  loan_.reset();
+  offer_.reset();
   StopTiming(outcome);
   return outcome;
 }
@@ -275,16 +276,15 @@ Result<> Attempt::AwaitTurn() {
   const PhaseScope phase(Phase::kJoin);
   SetFetching(true);
   // Rather than have a run stopped, it gives back what it has taken. The next attempt waits here before it takes any.
-  MemoryBudget& budget = site_->cache->account().budget();
-  if (has_run) loan_.emplace(budget, [] {});
+  if (has_run) offer_.emplace(site_->cache->account().budget());
   while (Sleep(kPauseWhileShort, stop_.get_token()) && !ask() && (IsRunShort() || site_->cache->IsCramped())) {
-    if (!has_run || !budget.IsNearLimit(0)) continue;
+    if (!offer_ || !offer_->is_wanted()) continue;
     SetFetching(false);
-    return Fail(ErrorKind::kUnavailable, "its node was short of memory before any join was waiting for it");
+    return Fail(ErrorKind::kUnavailable, "{}", schedule::kGaveWay);
   }
-  loan_.reset();
   SetFetching(false);
   if (stop_.stop_requested()) return Stopped();
+  offer_.reset();
   return {};
 }
 

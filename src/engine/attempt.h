@@ -115,7 +115,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   bool is_behind_ = false;  // The last look ahead was long, so there may be more to see at once.
   bool is_awaited_ = false;
   bool has_had_turn_ = false;
-  std::optional<MemoryBudget::Loan> loan_;  // While it is held back, and until it has then given back its memory.
+  std::optional<MemoryBudget::Offer> offer_;  // While it is held back, and until it has then given back its memory.
   std::uint32_t turns_ = 0;
   schedule::MadeBlobs made_;
   std::vector<Hash> remade_;  // All that it has made, if it is a remake.

@@ -65,6 +65,7 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
           })),
       task_threads_(options.slots),
       timer_(StartThread([this](const std::stop_token& stop) { KeepTime(stop); })) {
+  cache_.budget().set_shed([this] { ShedResults(); });
   if (transport == nullptr) return;
   transport->Listen(Channel::kSchedule, [this](NodeId from, const Bytes& bytes) {
     const auto site = FindSite(RunOnWire(bytes));
@@ -307,18 +308,13 @@ void Driver::BreakUpSlowLanes() {
   }
 }
 
-// So that children which are never joined do not have a job aborted.
-void Driver::ShedResultsIfShort() {
-  MemoryBudget& budget = cache_.budget();
-  const bool is_short = budget.IsNearLimit(0);
-  bool can_shed = false;
+// So that children which are never joined do not have a job aborted. The next turn has them run again.
+void Driver::ShedResults() {
+  const std::uint64_t least_bytes = cache_.budget().limit_bytes() / kShareOfMemoryWorthShedding;
+  const std::lock_guard lock(mutex_);
   for (const auto& [run, site] : sites_) {
-    if (scheduler_.BytesToShed(run) < budget.limit_bytes() / kShareOfMemoryWorthShedding) continue;
-    if (is_short) scheduler_.ShedResults(run);
-    can_shed |= !is_short;
+    if (scheduler_.BytesToShed(run) >= least_bytes) scheduler_.ShedResults(run);
   }
-  if (!can_shed) return results_loan_.reset();
-  if (!results_loan_) results_loan_.emplace(budget, [] {});  // The next tick sees for itself.
 }
 
 void Driver::AbortRunsOverBudget() {
@@ -393,7 +389,6 @@ void Driver::KeepTime(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     Tell([&](Scheduler& scheduler) {
       BreakUpSlowLanes();
-      ShedResultsIfShort();
       AbortRunsOverBudget();
       LookAtSandboxes();
       scheduler.Tick();

@@ -89,7 +89,7 @@ class Driver final : public Engine {
   std::shared_ptr<Site> SiteOf(RunId run) const;
   void Report(Lane::Contents& contents);
   void BreakUpSlowLanes();
-  void ShedResultsIfShort();
+  void ShedResults();
   void AbortRunsOverBudget();
   void LookAtSandboxes();
 
@@ -124,7 +124,6 @@ class Driver final : public Engine {
   std::condition_variable_any tick_period_shortened_;
   std::chrono::steady_clock::time_point looked_at_sandboxes_;
   bool closing_ = false;
-  std::optional<MemoryBudget::Loan> results_loan_;  // While there are results to give up before any run is stopped.
 
   TaskThreads task_threads_;
   WorkerPool purger_{SIZE_MAX};  // Ends the sandboxes of runs that are over.

@@ -30,6 +30,8 @@ constexpr std::int64_t kFastestGrowthBytesPerMs = 2 * kMib;
 constexpr auto kLongestRecall = 500ms;
 // Likewise, the thread that waits may hold a blob of the run that has ended.
 constexpr auto kLongestLeaving = 5s;
+// An offer is taken up within milliseconds. But a sandbox that is stuck in the kernel cannot even die.
+constexpr auto kLongestShedding = 30s;
 
 constinit std::atomic<std::int64_t> peak_bytes;
 constinit std::atomic<std::uint64_t> buffer_bytes = UINT64_MAX;
@@ -234,8 +236,19 @@ void MemoryBudget::Relieve(Account* asker, std::uint64_t wanted_bytes) {
     std::this_thread::sleep_for(1ms);
     if (release_idle_) release_idle_();
   }
+  if (IsNearLimit(wanted_bytes)) Shed(wanted_bytes);
   if (IsNearLimit(wanted_bytes)) StopLargest(asker, wanted_bytes);
   next_relief_ = Clock::now() + 1ms;
+}
+
+void MemoryBudget::Shed(std::uint64_t wanted_bytes) {
+  if (shed_) shed_();
+  const Clock::time_point deadline = Clock::now() + kLongestShedding;
+  while (offers_ > 0 && IsNearLimit(wanted_bytes) && Clock::now() < deadline) {
+    wants_offers_ = true;
+    std::this_thread::sleep_for(1ms);
+  }
+  wants_offers_ = false;
 }
 
 // If that run has been stopped already, its memory is on its way back. If it is small, all are, and they can wait.

@@ -38,7 +38,6 @@ class MemoryBudget {
 
   // For a window that has pinned more than its share. While this lives, `recall` is called again and again, from any
   // thread, whenever memory is tight; and no run is stopped before the window has had some time to shrink.
-  // The same goes for whatever else can be given back.
   class Loan {
    public:
     Loan(MemoryBudget& budget, std::function<void()> recall);
@@ -51,19 +50,33 @@ class MemoryBudget {
     std::function<void()> recall_;
   };
 
+  // Memory that is given up only to save a run. No run is stopped while this lives, so its holder must end it soon
+  // after it is wanted, and must not call MakeRoom meanwhile.
+  class Offer {
+   public:
+    explicit Offer(MemoryBudget& budget) : budget_(budget) { ++budget_.offers_; }
+    Offer(const Offer&) = delete;
+    ~Offer() { --budget_.offers_; }
+
+    bool is_wanted() const { return budget_.wants_offers_; }
+
+   private:
+    MemoryBudget& budget_;
+  };
+
   explicit MemoryBudget(std::uint64_t limit_bytes);
 
-  // Both are called from any thread, and must stay callable until Stop. Set them before there is an Account.
+  // These are called from any thread, and must stay callable until Stop. Set them before there is an Account.
   // `evict(bytes)` is to go on until Excess(bytes) is gone, or the cache is down to its least.
   void set_evict(std::function<void(std::uint64_t)> evict) { evict_ = std::move(evict); }
   void set_release_idle(std::function<void()> release) { release_idle_ = std::move(release); }
+  // `shed` is called before a run is stopped, to free whatever can be made again.
+  void set_shed(std::function<void()> shed) { shed_ = std::move(shed); }
   // Ends the thread that watches the heap.
   void Stop() { watcher_ = {}; }
 
   std::uint64_t limit_bytes() const { return limit_bytes_; }
   Pressure pressure() const;
-  // Whether a run would be stopped, if that much more were wanted.
-  bool IsNearLimit(std::uint64_t wanted_bytes) const;
   // Whether windows may pin more frames than their shares, as a table that all of them read at random needs.
   bool MayPinMore() const { return FirmBytes() < Sixteenths(13); }
   // Whether they may map more of those that are pinned already.
@@ -107,17 +120,20 @@ class MemoryBudget {
   std::int64_t UsedBytes() const;
   std::int64_t FirmBytes() const;
   std::int64_t EstimateExcess(std::uint64_t wanted_bytes) const;
+  bool IsNearLimit(std::uint64_t wanted_bytes) const;
 
   void Watch(const std::stop_token& stop);
   void Measure();
   void NotePeak() const;
   void Relieve(Account* asker, std::uint64_t wanted_bytes);
   bool RecallLoans();  // False if there are none.
+  void Shed(std::uint64_t wanted_bytes);
   void StopLargest(Account* asker, std::uint64_t wanted_bytes);
 
   const std::int64_t limit_bytes_;
   std::function<void(std::uint64_t)> evict_;
   std::function<void()> release_idle_;
+  std::function<void()> shed_;
 
   std::atomic<std::int64_t> private_bytes_ = 0;    // As last measured.
   std::atomic<std::int64_t> uncounted_bytes_ = 0;  // Private memory beyond the ledger's heap: stacks, waste, C code.
@@ -137,6 +153,8 @@ class MemoryBudget {
 
   std::mutex loans_mutex_;
   std::set<Loan*> loans_;
+  std::atomic<int> offers_ = 0;
+  std::atomic<bool> wants_offers_ = false;
 
   std::mutex accounts_mutex_;
   std::map<ledger::Tag, Account*> accounts_;

@@ -57,6 +57,21 @@ TEST_F(BudgetTest, StopsARunBeforeItTakesTooMuchAtOnce) {
   EXPECT_EQ(MakeRoom(UINT64_MAX).error().kind, ErrorKind::kAbort);
 }
 
+TEST_F(BudgetTest, StopsNoRunUntilWhatIsOfferedHasGoneHoweverSlowly) {
+  Account account(budget_);
+  std::optional<ledger::Charge> shed(std::in_place, ledger::Tag::kNobody, 40 * kMib);
+  std::optional<ledger::Charge> offered(std::in_place, ledger::Tag::kNobody, 40 * kMib);
+  budget_.set_shed([&] { shed.reset(); });
+  std::optional<MemoryBudget::Offer> offer(budget_);
+  const std::jthread holder([&](const std::stop_token& stop) {
+    while (!offer->is_wanted() && !stop.stop_requested()) std::this_thread::yield();
+    std::this_thread::sleep_for(std::chrono::seconds(1));
+    offered.reset();
+    offer.reset();
+  });
+  EXPECT_TRUE(budget_.MakeRoom(account, 75 * kMib));
+}
+
 TEST_F(BudgetTest, MakesSmallRunsWait) {
   Account account(budget_);
   {

@@ -548,7 +548,7 @@ std::optional<Error> Forks::RetryOrGiveUp(const TaskId& task, const Error& error
       IsLeadOutOfReach(error) ||
       (link_.unanswered_since() && link_.now() - *link_.unanswered_since() > link_.peers().patience());
   int& failures = failures_[task];
-  if (!leaderless || failures < kMostFailures / 2) ++failures;
+  if (error.message != kGaveWay && (!leaderless || failures < kMostFailures / 2)) ++failures;
   if (failures > kMostFailures) {
     // The root has been tried only on this node, and another lead may do better.
     return Error{task.is_root() ? ErrorKind::kUnavailable : ErrorKind::kAbort,
@@ -556,7 +556,7 @@ std::optional<Error> Forks::RetryOrGiveUp(const TaskId& task, const Error& error
   }
   ++link_.progress().retried;
   MarkAgain(task);
-  retries_.emplace(link_.now() + kFirstRetryPause * (1 << (failures - 1)), task);
+  retries_.emplace(link_.now() + kFirstRetryPause * (1 << std::max(failures - 1, 0)), task);
   return std::nullopt;
 }
 

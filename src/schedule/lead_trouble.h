@@ -22,6 +22,9 @@ inline constexpr std::string_view kRootCrawls = "its root gets only a small shar
 
 inline bool IsRootCrawling(const Error& error) { return error.message == kRootCrawls; }
 
+// Nor does this say anything against the task, and the memory may have gone to another run.
+inline constexpr std::string_view kGaveWay = "its node was short of memory before any join was waiting for it";
+
 inline bool IsLeadOutOfReach(const Error& error) { return error.message.contains(kLeadOutOfReach); }
 
 }  // namespace tine::schedule

@@ -262,6 +262,15 @@ TEST_F(Lead, GivesUpOnATaskThatCanNeverBeRun) {
   EXPECT_EQ(error.kind, ErrorKind::kUnavailable) << "so that the lead hands the run over";
 }
 
+TEST_F(Lead, NeverGivesUpOnATaskForGivingWay) {
+  Fork(1);
+  for (int i = 0; i < 20; ++i) {
+    ASSERT_THAT(PullFor(kWorker), ElementsAre(0)) << i;
+    ReportFrom(kWorker, 0, Error{ErrorKind::kUnavailable, std::string(kGaveWay)});
+    Pass(20s);
+  }
+}
+
 TEST_F(Lead, ARootThatIsMissingABlobStartsAgainOnceForEachFaultOfTheSpillFile) {
   const auto starts_again = [&] {
     Take<StopAttempt>();
