@@ -8,9 +8,9 @@ All figures were taken at a load of 60 to 110 on 32 cores.
 
 | Change | Verdict |
 |---|---|
-| `test_a_program_cannot_take_memory_between_two_looks` stops the node while the program takes memory ([K35](bugs/K35-taken-over-monitor.md)) | Stricter: the same bound and the same 125 MiB, but the node can no longer win a race, so it shows its bug every time. Not yet read by another |
-| `test_max_ticks_stops_a_loop_in_a_file_of_assembly` has moved to `test_assembly_files.py`, and its `--timeout` is 60 s, not 5 ([H10](bugs/H10-hangs-past-max-ticks.md)) | As strict: the loop never ends, so any timeout fails it. The old test, with a prebuilt object, is still expected to fail. Not yet read by another |
-| `test_a_number_is_no_way_into_padding_or_an_instruction` spells its number as a number, where it used a label ([K24](bugs/K24-what-the-scan-cannot-see.md)) | As strict: the word has the same value, and the test checks that. The linker now tells the scan that a label is a true address, and a flag that is read there must trap. Not yet read by another |
+| `test_a_program_cannot_take_memory_between_two_looks` stops the node while the program takes memory ([K35](bugs/K35-taken-over-monitor.md)) | Stricter: the same bound and the same 125 MiB, but the node can no longer win a race, so it shows its bug every time. |
+| `test_max_ticks_stops_a_loop_in_a_file_of_assembly` has moved to `test_assembly_files.py`, and its `--timeout` is 60 s, not 5 ([H10](bugs/H10-hangs-past-max-ticks.md)) | As strict: the loop never ends, so any timeout fails it. The old test, with a prebuilt object, is still expected to fail. |
+| `test_a_number_is_no_way_into_padding_or_an_instruction` spells its number as a number, where it used a label ([K24](bugs/K24-what-the-scan-cannot-see.md)) | As strict: the word has the same value, and the test checks that. The linker now tells the scan that a label is a true address, and a flag that is read there must trap. |
 | `test_admitted_holes.py` no longer runs the scenarios of [NF1](bugs/NF1-two-voters-lacked-a-second-late.md) and of a slow copy ([NX7](bugs/NX7-proposal-on-one-disk.md)) as expected to fail | Both are unchanged, and `node_test` now runs them and demands that they pass. NX7 has a new scenario that is expected to fail |
 | The model's `written()` | Overtaken: a `shared_ptr` count stays a net change at any depth. The old rule is now one of the wrong models that must be caught |
 | The model's `_nudged_at_a_step` | As strict, since it still names exactly one `other`. But it was fitted to the system after seed 322, where rule 4 can be read both ways. The contract now says which |
@@ -500,3 +500,17 @@ The same reader, up to 3788eb3:
 | The simulator's `old-configuration`; `sealed_store_test.cc`; the outside check's new families; marks that were taken off | As strict. The old mixes do not draw the new fault |
 | The planted bugs whose patches were changed | Three are caught, at seeds 1, 8 and 75. `acknowledge_onto_a_broken_index` is missed in 2,400 seeds, where at 04c87ab 3 of 1,500 caught it, each by a flipped bit. L16's fix may be what now undoes those. `VaultDamage.NothingIsSavedToAFileThatHasBeenDeletedOrReplaced` catches it |
 | `closure_whose_children_change_their_own_state.cc` hides its destructor by assembly | As strict: a weak one is no longer hidden. The old program passes too |
+
+A third reader, who wrote none of them, read all that was changed from e3333e2 to d717f7b. No assertion had been lost.
+
+| Change | Verdict |
+|---|---|
+| `test_a_number_is_no_way_into_padding...` | The test was wrong: its "number" was a true address, to which a jump may bring an undefined flag. The new one gives the scan the same word. But the old program is sound, ran at e3333e2, and now fails. **That cost was not recorded, and the program had left the tests.** K24's page now has it, and the test runs both spellings |
+| K35's test | Stricter. It fails at its last assertion, with 134 MiB, and no step of it is a race |
+| The loop in a file of assembly has 60 s, not 5 | As strict. The 5 s only ended a run that was expected to hang. The loop has no way out but `max_ticks` |
+| The successors of `AJobDoesNotWaitForEver...`; the cancel of a job that waits for its log; `test_far_holder.py`; `sealed_store_test.cc`; `finish_elsewhere` | The verdicts above stand |
+| The simulator's `old-configuration` and `smear`; its notices of eviction | As strict. The old mixes draw neither, and `rot` rolls the same dice. The notices follow the shipped code |
+| `NoJobIsTakenBesideTwoOfThreeOldVotersWhoseSeatsHaveMoved`; `pager_test.cc` | Their steps moved into helpers, with the same seeds, times and demands |
+| The second reader's mends (d6ab355, 0340b12, dd609ed, 2d0e357) | Each is stricter. Only one scenario may lose a proposal |
+| The outside check (dcaf6e9) | Its checks only gained demands. The allowance for full disks now covers a new fault, and no old fault has such a name |
+| Marks taken off K51's, NX7's and NNV1's tests | Stricter. Their bodies are the same |

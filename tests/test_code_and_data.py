@@ -351,6 +351,10 @@ def test_a_number_is_no_way_into_padding_or_an_instruction(place, tine, compile_
     outcome = tine.run(program)
     assert outcome.code == 0, outcome
 
+    # A true address may be jumped to, with any flags. But none is a way into an instruction.
+    outcome = tine.run(compile_program(source.replace("1b - f + ADDRESS", "1b")))
+    assert outcome.code == (1 if place == "padding" else 0), outcome
+
 
 @pytest.mark.parametrize("step", [1, 20])
 def test_numbers_that_look_like_addresses_of_code_get_no_program_refused(step, tine, compile_program):

@@ -17,7 +17,7 @@ To define the flags there takes room that prebuilt code does not have. Refusing 
 `tests/test_host.py::test_no_task_runs_on_a_host_whose_vsyscall_page_can_be_read`. All fail at e3333e2. The cases named `unseen` are expected to fail.
 
 **Cost:** a third run of the linker, about 0.3 s of processor time for a small program, and 4 bytes in the file for each such place. None at run time. Over 100 of Debian's archives were each linked whole, with and without symbols, beside libc and libstdc++:
-none was refused, and none had a byte more patched. A table in `.text` that spells such a function is now refused if a function that makes any call takes its address. A host booted with `vsyscall=emulate` is of no use. A link that shuffles the code anew each time is refused.
+none was refused, and none had a byte more patched. A table in `.text` that spells such a function is now refused if a function that makes any call takes its address. A host booted with `vsyscall=emulate` is of no use. Assembly that holds the address of a label after which it reads a flag now fails there, even if it only ever jumps there directly, unless that function has an indirect jump. A link that shuffles the code anew each time is refused.
 
 **Known issue:** Assembly or a smashed pointer can still get an answer that differs between processors, if it reads an undefined flag after a jump to an address that was worked out at run time, or into another function that itself jumps indirectly.
 So can assembly that calls through a pointer into bytes that it declares to be data, if they have a `jmp` or the pointer is a function's result. Declare code with a `.type` of `@function`, and set the flags after each label that a pointer leads to.
