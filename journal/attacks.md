@@ -151,6 +151,14 @@ Three stopped valid programs: two came of new fixes, and random trees of forks t
 
 Only read: W18's abort, NNK1, NNK2, NNC1 to NNC3, NNC5, NNF1 and NW8. NND1 to NND6 and NW2 were not looked at.
 
+## An attack on the last fixes to the compiler and to streams
+
+Four bugs, three of them silent: [NNZ1](bugs/NNZ1-ticks-changed-files-of-assembly.md), [NNZ2](bugs/NNZ2-ticks-changed-assembly-that-is-measured.md), [NNZ3](bugs/NNZ3-a-logged-member-was-merged.md) and [NNZ4](bugs/NNZ4-a-seeded-shuffle-was-refused.md). These held:
+
+- 18 other flags for the linker, `-r`, `strip`, and CMake with a file of assembly. The list of dependencies names no scratch file, and a second build does nothing.
+- 22 programs whose siblings reopen, format, replace or destroy one stream, in either order, or close one from `fopencookie`. None is worse than at 04c87ab.
+- Captures whose base class, virtual function or tail padding holds a handle, with the destructor in another file. Thread keys that children make, share and delete.
+
 ## Still open
 
 [The list of bugs](bugs/README.md) has every one, with its status. Of those that these passes left, the lead that dropped large packets is [fixed](bugs/H12-large-packets.md). These are not:

@@ -11,6 +11,9 @@ All figures were taken at a load of 60 to 110 on 32 cores.
 | `test_a_program_cannot_take_memory_between_two_looks` stops the node while the program takes memory ([K35](bugs/K35-taken-over-monitor.md)) | Stricter: the same bound and the same 125 MiB, but the node can no longer win a race, so it shows its bug every time. |
 | `test_max_ticks_stops_a_loop_in_a_file_of_assembly` has moved to `test_assembly_files.py`, and its `--timeout` is 60 s, not 5 ([H10](bugs/H10-hangs-past-max-ticks.md)) | As strict: the loop never ends, so any timeout fails it. The old test, with a prebuilt object, is still expected to fail. |
 | `test_a_number_is_no_way_into_padding_or_an_instruction` spells its number as a number, where it used a label ([K24](bugs/K24-what-the-scan-cannot-see.md)) | As strict: the word has the same value, and the test checks that. The linker now tells the scan that a label is a true address, and a flag that is read there must trap. |
+| `test_a_program_cannot_take_memory_between_two_looks` stops the node while the program takes memory ([K35](bugs/K35-taken-over-monitor.md)) | Stricter: the same bound and the same 125 MiB, but the node can no longer win a race, so it shows its bug every time. Not yet read by another |
+| `test_max_ticks_stops_a_loop_in_a_file_of_assembly` passed for a while, in `test_assembly_files.py`. It is again as at e3333e2, and expected to fail. `test_its_object_is_the_same_each_time_and_names_its_lines` no longer looks for a tick | The fix that they tested was undone, since it gave wrong values ([NNZ1](bugs/NNZ1-ticks-changed-files-of-assembly.md)). As strict as at e3333e2. Not yet read by another |
+| `test_a_number_is_no_way_into_padding_or_an_instruction` spells its number as a number, where it used a label ([K24](bugs/K24-what-the-scan-cannot-see.md)) | As strict: the word has the same value, and the test checks that. The linker now tells the scan that a label is a true address, and a flag that is read there must trap. Not yet read by another |
 | `test_admitted_holes.py` no longer runs the scenarios of [NF1](bugs/NF1-two-voters-lacked-a-second-late.md) and of a slow copy ([NX7](bugs/NX7-proposal-on-one-disk.md)) as expected to fail | Both are unchanged, and `node_test` now runs them and demands that they pass. NX7 has a new scenario that is expected to fail |
 | The model's `written()` | Overtaken: a `shared_ptr` count stays a net change at any depth. The old rule is now one of the wrong models that must be caught |
 | The model's `_nudged_at_a_step` | As strict, since it still names exactly one `other`. But it was fitted to the system after seed 322, where rule 4 can be read both ways. The contract now says which |

@@ -1,4 +1,4 @@
-"""A file of assembly that `tine c++` builds counts ticks, and computes what it did without them."""
+"""A file of assembly that `tine c++` builds keeps its bytes, as does any assembly that is seen to be read."""
 
 import os
 import subprocess
@@ -7,12 +7,6 @@ import pytest
 
 from harness.build import COMPILER
 
-CAPPED = """
-#include <tine/tine.h>
-extern "C" void Spin();
-int main() { return tine::fork_each(1, [](std::size_t) { Spin(); }, {.max_ticks = 1000}).join_all().size() != 1; }
-"""
-
 PRINTS = """
 #include <cstdio>
 extern "C" long Sum(long);
@@ -20,12 +14,6 @@ int main() { printf("%ld", Sum(100)); }
 """
 
 FOOTER = '.section .note.GNU-stack, "", @progbits\n'
-SPINS = {
-    "plain.s": ".globl Spin; .type Spin, @function; Spin: pause; jmp Spin\n",
-    "with a space.s": '# A "loop" that\n/* has no end */\n.text\n.globl Spin\n.type Spin, @function\nSpin:\n'
-                      ".Lagain:\n  xor %eax, %eax  // jmp *%rax\n  jz .Lagain\n  ret\n" + FOOTER,
-    "preprocessed.S": "#define BEGIN(name) .globl name; .type name, @function; name:\nBEGIN(Spin)\n1: jmp 1b\n.size Spin, .-Spin\n" + FOOTER,
-}
 
 SUM = ".text\n.globl Sum\n.type Sum, @function\nSum:\n  xor %eax, %eax\n  mov %rdi, %rcx\n{}\n  ret\n" + FOOTER
 SUMS = {
@@ -36,11 +24,35 @@ SUMS = {
 }
 
 
-@pytest.mark.parametrize("name", SPINS)
-def test_max_ticks_stops_a_loop_in_a_file_of_assembly(name, tine, compile_program, tmp_path):
-    (tmp_path / name).write_text(SPINS[name])
-    outcome = tine.run("--timeout", 60, compile_program(CAPPED, tmp_path / name))
-    assert outcome.code == 0, outcome
+# Its loop is four bytes long.
+LOOP = ".text; .globl Loop; .type Loop, @function; Loop: 1: dec %ecx; jnz 1b; ret"
+LENGTH = ".text; .globl Length; .type Length, @function; Length: mov $3, %ecx; .La: dec %ecx; jnz .La; .Lb: mov $(.Lb-.La), %eax; ret"
+READERS = {
+    "bytes": (LOOP, 'extern "C" const unsigned char Loop[]; int main() { return Loop[4] != 0xc3; }'),
+    "stubs": (LOOP + "; .balign 16; xor %eax, %eax; ret",
+              'extern "C" int Loop(); int main(int n, char**) { return ((volatile unsigned char*)Loop)[16 * n] != 0x31; }'),
+    "distance": (LENGTH, 'extern "C" int Length(); int main() { return Length() != 4; }'),
+}
+
+
+@pytest.mark.parametrize("is_a_file", [True, False])
+@pytest.mark.parametrize("name", READERS)
+def test_a_function_that_is_read_or_measured_keeps_its_bytes(name, is_a_file, tine, compile_program, tmp_path):
+    assembly, reader = READERS[name]
+    (tmp_path / "code.s").write_text(assembly + "\n" + FOOTER)
+    program = compile_program(reader, tmp_path / "code.s") if is_a_file else compile_program(f'asm("{assembly}"); {reader}')
+    assert tine.run(program).code == 0
+
+
+def test_inline_assembly_that_measures_itself_keeps_its_length(tine, compile_program):
+    text = "mov $3, %%ecx; .La%=: dec %%ecx; jnz .La%=; .Lb%=: mov $(.Lb%= - .La%=), %0"
+    assert tine.run(compile_program(f'int main() {{ int n; asm("{text}" : "=r"(n) :: "ecx", "cc"); return n != 4; }}')).code == 0
+
+
+@pytest.mark.xfail(reason="NNZ2: the compiler does not see what other files do with a function", strict=True)
+def test_a_function_in_an_asm_that_only_another_file_reads_keeps_its_bytes(tine, compile_program, tmp_path):
+    (tmp_path / "code.cc").write_text(f'asm("{LOOP}");')
+    assert tine.run(compile_program(READERS["bytes"][1], tmp_path / "code.cc")).code == 0
 
 
 @pytest.mark.parametrize("name", SUMS)
@@ -63,7 +75,7 @@ def test_its_object_is_the_same_each_time_and_names_its_lines(name, tmp_path):
     assert sorted(os.listdir(tmp_path)) == ["a.o", "b.o", name]
     assert (tmp_path / "a.o").read_bytes() == (tmp_path / "b.o").read_bytes()
     lines = subprocess.check_output(["objdump", "-dlr", "a.o"], cwd=tmp_path, text=True)
-    assert "__tine_work_left" in lines and f"{name}:13\n" in lines and f"{name}:14" not in lines, lines
+    assert f"{name}:13\n" in lines and f"{name}:14" not in lines, lines
 
 
 def test_an_error_names_its_line(tmp_path):

@@ -230,3 +230,9 @@ def test_verilator_can_use_it_for_a_whole_timed_testbench(tine, tmp_path):
     outcome = tine.run(tmp_path / "obj_dir/Vtop")
     assert outcome.code == 0 and outcome.stdout.startswith("at 9\n"), outcome
     assert b"b1000 " in outcome.files["top.vcd"]
+
+
+@pytest.mark.parametrize("shuffle", ["*=7", "*=-1", ".text*=7"])
+def test_a_program_may_have_its_sections_shuffled(shuffle, tine, compile_program):
+    source = 'int main(int n, char**) { static void* const places[] = {&&bad, &&good}; goto *places[n]; bad: return 1; good: return 0; }'
+    assert tine.run(compile_program(source, f"-Wl,--shuffle-sections={shuffle}")).code == 0

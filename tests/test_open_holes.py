@@ -198,6 +198,39 @@ def test_unmarked_stores_where_a_stream_was_abandoned_are_merged(tine, compile_p
     assert tine.run(compile_program(source, "-fno-tine-marks")).code == 0
 
 
+@pytest.mark.xfail(reason="H10: ticks in a file of assembly changed what other files read of it", strict=True)
+def test_max_ticks_stops_a_loop_in_a_file_of_assembly(tine, compile_program, tmp_path):
+    (tmp_path / "spin.s").write_text(".globl Spin; .type Spin, @function; Spin: pause; jmp Spin\n")
+    source = """
+    #include <tine/tine.h>
+    extern "C" void Spin();
+    int main() { return tine::fork_each(1, [](std::size_t) { Spin(); }, {.max_ticks = 1000}).join_all().size() != 1; }
+    """
+    assert tine.run("--timeout", 5, compile_program(source, tmp_path / "spin.s")).code == 0
+
+
+@pytest.mark.xfail(reason="NNZ3: a function of another file may count a reference by the number that it is given", strict=True)
+def test_a_member_that_a_copy_logs_by_another_files_function_is_not_merged(tine, compile_program, tmp_path):
+    (tmp_path / "log.cc").write_text("int most; void Log(int number) { if (number > most) most = number; }")
+    source = """
+    #include <tine/tine.h>
+    #include <memory>
+    extern int most;
+    void Log(int);
+    struct Traced {
+      Traced() {}
+      Traced(const Traced& other) : number(other.number) { Log(number); }
+      ~Traced() { Log(number); }
+      int number = 1;
+    };
+    int main() {
+      tine::parallel_for(2, [owned = std::make_unique<int>(), traced = Traced()](std::size_t i) mutable { traced.number += i; });
+      return most != 1;
+    }
+    """
+    assert tine.run(compile_program(source, tmp_path / "log.cc")).code == 0
+
+
 @pytest.mark.xfail(reason="H10: prebuilt code has no room for a tick", strict=True)
 def test_max_ticks_stops_a_loop_in_prebuilt_code(tine, compile_program, tmp_path):
     (tmp_path / "spin.s").write_text(".globl Spin; .type Spin, @function; Spin: pause; jmp Spin\n")

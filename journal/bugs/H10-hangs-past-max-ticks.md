@@ -13,14 +13,14 @@ tick. A recursion of forks is counted apart from ticks, from the steps that each
 ([limits.md](../../docs/limits.md#ticks-and-wild-addresses)). A task stops at the join that passes the bound, and so then does each capped
 ancestor, without waiting for other children. A bound on depth would not do: 255 levels are promised, and 60 never end.
 Prebuilt code has no room for a tick, a trap at each turn would be thousands of times slower, and a timer cannot give a repeatable failure.
-`tine c++` now adds the same ticks to a file of assembly, on its way to the assembler. It leaves out a file whose meaning may depend on where its instructions lie, since a wrong answer is worse than a hang.
+Adding the same ticks to a file of assembly was tried. It gave wrong values, and was undone ([NNZ1](NNZ1-ticks-changed-files-of-assembly.md)).
 
 **Test:** `tests/programs/heap/store_past_a_block_fails_and_never_hangs.cc` and
 `ticks/hangs_in_searches_callbacks_and_assembly.cc`; their reproducers hang at 04c87ab.
 `tests/test_open_holes.py::test_max_ticks_stops_a_recursion_of_forks`, which fails at cb8a028, and
-`Children.ARecursionOfForksStopsAtTheSameJoinInAnyOrder`. `tests/test_assembly_files.py`, whose loops hang at e3333e2. `tests/test_open_holes.py::test_max_ticks_stops_a_loop_in_prebuilt_code` is expected to fail.
+`Children.ARecursionOfForksStopsAtTheSameJoinInAnyOrder`. `tests/test_open_holes.py::test_max_ticks_stops_a_loop_in_prebuilt_code` and `::test_max_ticks_stops_a_loop_in_a_file_of_assembly` are expected to fail.
 
 **Cost:** A few comparisons in each small allocation, a `strlen` in each `strcpy`, and ten instructions in each turn of a loop in
-assembly. A build with a file of assembly starts clang once more. Rules version 10: a sound tree of forks under a cap can now fail, if it is bushy below 32 levels or has millions of tasks: see [NNQ1](NNQ1-a-deep-sound-tree-fails-under-a-cap.md).
+assembly. Rules version 10: a sound tree of forks under a cap can now fail, if it is bushy below 32 levels or has millions of tasks: see [NNQ1](NNQ1-a-deep-sound-tree-fails-under-a-cap.md).
 
-**Known issue:** `max_ticks` does not stop a loop in a prebuilt library, or in a rare string function such as `strverscmp`. Nor in assembly that is in Intel's syntax, lies in a section of data, or has `loop`, `jrcxz`, a computed jump, a distance from `.`, the address of a numbered label or a string; nor in a file of assembly that has an exported label with no `.type`, a computed call, a jump to a label plus a distance, or a jump spelt in `.byte`. Outside a C++ function, only the part from a label of type `@function` to its first way out is counted. Give such jobs a `--timeout`.
+**Known issue:** `max_ticks` does not stop a loop in a prebuilt library, a file of assembly, or a rare string function such as `strverscmp`. Nor in assembly that is in Intel's syntax, lies in a section of data, or has `loop`, `jrcxz`, a computed jump, a distance from `.`, the address of a label or a string. Outside a C++ function, only the part from a label of type `@function` to its first way out is counted, and nothing if the file takes its address. Give such jobs a `--timeout`.

@@ -6,7 +6,7 @@
 
 **Cause:** The parent took a child's closure only if a pointer in it changed, the child freed something, or a capture was moved from or released ([W19](W19-writes-lost-in-silence.md)). None of these is.
 
-**Fix:** A member is a handle if the closure's move resets it and its destructor may read it. The parent destroys it as the child that changed it left it, however that child did so. If two change one and either leaves it empty, the parent fails, unless empty is zero. Failing then was tried, and failed ordinary programs ([NNR5](NNR5-a-count-was-taken-for-a-handle.md)). A class that is copied instead of moved has a handle in each member that its copy constructor does more with than copy, as to count a reference, in whichever file that is. See [closures.md](../closures.md#handles).
+**Fix:** A member is a handle if the closure's move resets it and its destructor may read it. The parent destroys it as the child that changed it left it, however that child did so. If two change one and either leaves it empty, the parent fails, unless empty is zero. Failing then was tried, and failed ordinary programs ([NNR5](NNR5-a-count-was-taken-for-a-handle.md)). A class that is copied instead of moved has a handle in each member by which its copy constructor may pick a count of references ([NNZ3](NNZ3-a-logged-member-was-merged.md)), in whichever file that is. See [closures.md](../closures.md#handles).
 
 A handle that was empty at the fork shows nothing when it is moved. What a child puts in it is never merged, as rule 3 says, and so is never closed.
 
@@ -15,4 +15,4 @@ A handle that was empty at the fork shows nothing when it is moved. What a child
 
 **Cost:** Two children that both close one captured descriptor now fail their parent, though closing it twice may be harmless. If only one child changes a count that a move resets, the destructor sees it. A program has 32 bytes for each member of a closure that owns something, and a fork with a handle keeps one more copy of its closure.
 
-**Known issue:** If the closure of a `fork_each` cannot be copied, and two children both change a captured handle that holds no pointer and is 0 when empty, or both replace one, the parent's closure closes the old one again, in silence. So it does if one child resets a prebuilt class that has no move constructor. Move the handle to a local first.
+**Known issue:** If the closure of a `fork_each` cannot be copied, and two children both change a captured handle that holds no pointer and is 0 when empty, or both replace one, the parent's closure closes the old one again, in silence. So it does if one child resets a class that has no move constructor, and is prebuilt or only tests or adds up the handle when it is copied. Move the handle to a local first.

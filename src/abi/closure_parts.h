@@ -18,7 +18,7 @@ struct ClosurePart {
   Kind kind = kNumber;
   std::uint32_t object_at = 0, object_bytes = 0;
   std::uint32_t at = 0, element_bytes = 0, count = 0;
-  // Not null if a copy constructor, in any file, does more with it than copy it, as to count a reference.
+  // Not null if a copy constructor, in any file, may use it to pick a count of references.
   const void* counted = nullptr;
 };
 

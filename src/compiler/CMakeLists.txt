@@ -1,7 +1,7 @@
 set(LLVM_DIR /usr/lib/llvm-19 CACHE PATH "Where clang, lld and LLVM's headers are")
 set(SUPPORT_DIR ${PROJECT_BINARY_DIR}/lib/tine)
 
-tine_library(compiler SOURCES assembly_files.cc assembly_text.cc clang_command.cc link_command.cc namesakes.cc old_constructors.cc response_files.cc toolchain.cc
+tine_library(compiler SOURCES clang_command.cc link_command.cc namesakes.cc old_constructors.cc response_files.cc toolchain.cc
              LINKS tine_base ${LLVM_DIR}/lib/libLLVMSupport.a ${LLVM_DIR}/lib/libLLVMDemangle.a)
 target_include_directories(tine_compiler SYSTEM PUBLIC ${LLVM_DIR}/include)
 target_compile_definitions(tine_compiler PRIVATE TINE_LLVM_DIR="${LLVM_DIR}")

@@ -1,9 +1,9 @@
 #include "compiler/assembly_text.h"
 
 #include <llvm/ADT/SmallVector.h>
+#include <llvm/ADT/StringExtras.h>
 #include <llvm/Support/Regex.h>
 
-#include <algorithm>
 #include <set>
 #include <vector>
 
@@ -60,6 +60,28 @@ class Place {
   bool is_in_function_ = false;
 };
 
+// Without what LLVM puts in the place of `%=`.
+std::string WithPlainNames(llvm::StringRef assembly) {
+  llvm::SmallVector<llvm::StringRef> pieces;
+  assembly.split(pieces, "${:uid}");
+  return llvm::join(pieces, "_");
+}
+
+// Whether it names a label of its code for more than to define it, declare it or go there.
+bool TakesAddressOfCode(llvm::StringRef assembly) {
+  const std::set<std::string> labels = LabelsOfCode(assembly);
+  const std::string whole = WithPlainNames(assembly);
+  const llvm::Regex name(
+      "#[^\n]*|(^|[;:\n])[ \t]*(j[a-z]+|callq?|[.](globa?l|weak|hidden|type))[ \t][^-+;\n]*|"
+      "%?[.a-z_0-9]+:?",
+      llvm::Regex::IgnoreCase);
+  llvm::SmallVector<llvm::StringRef, 4> parts;
+  for (llvm::StringRef text = whole; name.match(text, &parts); text = text.substr(parts[0].end() - text.begin())) {
+    if (labels.contains(parts[0].str())) return true;
+  }
+  return false;
+}
+
 // Where each jump backwards begins, in order.
 std::vector<std::size_t> PlacesForTicks(const llvm::StringRef whole, bool is_inline) {
   if (whole.contains(".intel_syntax")) return {};
@@ -80,6 +102,7 @@ std::vector<std::size_t> PlacesForTicks(const llvm::StringRef whole, bool is_inl
     if (goes_back && !is_comment && place.may_grow()) places.push_back(before.size());
     place.Pass(parts[2]);
   }
+  if (!places.empty() && TakesAddressOfCode(whole)) return {};
   return places;
 }
 
@@ -93,40 +116,6 @@ std::string Inserted(llvm::StringRef text, const std::vector<std::size_t>& place
   return result.append(text.substr(from));
 }
 
-// With spaces in place of its comments, its `.size`s, and the strings that only name a file or describe a section.
-std::string Blanked(llvm::StringRef file) {
-  std::string text = file.str();
-  for (std::size_t at = 0, line = 0; at < file.size();) {
-    const llvm::StringRef rest = file.substr(at);
-    std::size_t end = at;
-    if (rest.starts_with("#") || rest.starts_with("//")) end = file.find('\n', at);
-    if (rest.starts_with(".size ") || rest.starts_with(".size\t")) end = file.find_first_of(";\n", at);
-    if (rest.starts_with("/*")) end = std::min(file.find("*/", at + 2), file.size()) + 2;
-    if (rest.starts_with("\"")) {
-      if (!Matches(file.slice(line, at), "(^|;)[ \t]*[.]((push)?section|file|ident)[ \t][^;]*$")) break;
-      end = std::min(file.find('"', at + 1), file.size()) + 1;
-    }
-    if (rest.starts_with("\n")) line = at + 1;
-    if (end == at) ++at;
-    for (; at < std::min(end, file.size()); ++at) text[at] = file[at] == '\n' ? '\n' : ' ';
-  }
-  return text;
-}
-
-// Such a label may mark the end of code that is copied, or otherwise read.
-bool ExportsBareLabel(llvm::StringRef text) {
-  const llvm::Regex directive("[.](globa?l|weak|type)[ \t]+([^;\n]*)", llvm::Regex::IgnoreCase);
-  std::set<llvm::StringRef> exported, typed;
-  for (llvm::SmallVector<llvm::StringRef, 3> parts; directive.match(text, &parts);) {
-    llvm::SmallVector<llvm::StringRef> names;
-    parts[2].split(names, ',');
-    const bool is_type = parts[1].equals_insensitive("type");
-    for (const llvm::StringRef name : names) (is_type ? typed : exported).insert(name.trim());
-    text = text.substr(parts[0].end() - text.begin());
-  }
-  return !std::ranges::includes(typed, exported);
-}
-
 }  // namespace
 
 bool Matches(llvm::StringRef text, const std::string& pattern) {
@@ -137,21 +126,17 @@ std::string WithTicks(llvm::StringRef text, bool is_inline) {
   return Inserted(text, PlacesForTicks(text, is_inline), kTick);
 }
 
-std::optional<std::string> FileWithTicks(llvm::StringRef file) {
-  if (file.contains("__tine_work_left")) return std::nullopt;  // Our own compiler wrote it.
-  const std::string text = Blanked(file);
-  if (ExportsBareLabel(text)) return std::nullopt;
-  // A jump that is spelt in bytes would not be moved, nor would a place that is found from a label by adding.
-  if (Matches(text,
-              "[.]byte[ \t]+(0x0f[ \t,]+0x8|0x(7[0-9a-f]|e[0-389b]))|"
-              "(j[a-z]+|callq?)[ \t]+[.a-z_0-9]+[ \t]*[-+]|callq?[ \t]*[*]")) {
-    return std::nullopt;
+std::set<std::string> LabelsOfCode(llvm::StringRef assembly) {
+  const std::string whole = WithPlainNames(assembly);
+  const llvm::Regex label("(^|[;:\n])[ \t]*([.a-z_][.a-z_0-9]*):", llvm::Regex::IgnoreCase);
+  Place place(whole, /*is_inline=*/true);
+  std::set<std::string> labels;
+  llvm::SmallVector<llvm::StringRef, 3> parts;
+  for (llvm::StringRef text = whole; label.match(text, &parts); text = text.substr(parts[2].end() - text.begin())) {
+    place.Pass(text.take_front(parts[2].begin() - text.begin()));
+    if (place.may_grow()) labels.insert(parts[2].str());
   }
-  const std::vector<std::size_t> places = PlacesForTicks(text, /*is_inline=*/false);
-  if (places.empty()) return std::nullopt;
-  std::string on_one_line = kTick;
-  std::ranges::replace(on_one_line, '\n', ';');
-  return Inserted(file, places, on_one_line);
+  return labels;
 }
 
 }  // namespace tine

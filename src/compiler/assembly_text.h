@@ -3,7 +3,7 @@
 
 #include <llvm/ADT/StringRef.h>
 
-#include <optional>
+#include <set>
 #include <string>
 
 namespace tine {
@@ -14,7 +14,7 @@ bool Matches(llvm::StringRef text, const std::string& pattern);
 // For an `asm` in AT&T's syntax. `is_inline` if it is inside a C++ function.
 std::string WithTicks(llvm::StringRef text, bool is_inline);
 
-// For a file that has been preprocessed. Its lines keep their numbers. Nothing, if it gets no tick.
-std::optional<std::string> FileWithTicks(llvm::StringRef file);
+// Those with names, outside sections of data.
+std::set<std::string> LabelsOfCode(llvm::StringRef assembly);
 
 }  // namespace tine

@@ -4,7 +4,6 @@
 
 #include <cstdio>
 
-#include "compiler/assembly_files.h"
 #include "compiler/clang_command.h"
 #include "compiler/response_files.h"
 
@@ -24,17 +23,16 @@ The program is always static. -flto, -mrecip and any -march beyond x86-64-v3 are
 For the other arguments, see clang++ --help.
 )";
 
-// Returns, with the exit code, only if clang has nothing left to do, or cannot be run.
-Result<int> BecomeClang(std::string_view name, std::span<const char* const> arguments) {
+// Returns only if there is no need to run clang, or no way.
+Result<> BecomeClang(std::string_view name, std::span<const char* const> arguments) {
   Arguments given = TRY(ExpandResponseFiles(arguments));
   if (given == Arguments{"--help"} || given == Arguments{"-h"}) {
     fmt::print("{}", kHelp);
-    return 0;
+    return {};
   }
   if (name.ends_with("tine-cc")) given.emplace(given.begin(), kAsCCompiler);
   ClangCommand command = TRY(MakeClangCommand(Toolchain::AroundThisExecutable(1), given));
   for (const std::string& warning : command.warnings) fmt::print(stderr, "tine-c++: warning: {}\n", warning);
-  if (const std::optional<int> exit_code = TRY(RunIfItAssembles(command.arguments))) return *exit_code;
   std::vector<char*> argv;
   for (std::string& argument : command.arguments) argv.push_back(argument.data());
   argv.push_back(nullptr);
@@ -46,7 +44,7 @@ Result<int> BecomeClang(std::string_view name, std::span<const char* const> argu
 }  // namespace tine
 
 int main(int argc, char** argv) {
-  const tine::Result<int> result = tine::BecomeClang(argv[0], {argv + 1, argv + argc});
+  const tine::Result<> result = tine::BecomeClang(argv[0], {argv + 1, argv + argc});
   if (!result) fmt::print(stderr, "tine-c++: {}\n", result.error().message);
-  return result.value_or(2);
+  return result ? 0 : 2;
 }

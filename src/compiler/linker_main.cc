@@ -48,9 +48,24 @@ Result<Bytes> LayoutOf(const ElfFile& program) {
   return index == nullptr ? Bytes() : ToBytes(index->bytes);
 }
 
+// Each link must shuffle alike, so `*` leaves out the relocations and debugging sections that only some of them have.
+Arguments WithSameShuffle(const Arguments& given) {
+  constexpr std::string_view kShuffleAll = "--shuffle-sections=*=";
+  Arguments result;
+  for (const std::string& argument : given) {
+    if (!argument.starts_with(kShuffleAll)) {
+      result.push_back(argument);
+      continue;
+    }
+    for (const char* kind : {"text", "rodata", "data", "bss", "init_array", "fini_array"})
+      result.push_back(fmt::format("--shuffle-sections=.{}*={}", kind, argument.substr(kShuffleAll.size())));
+  }
+  return result;
+}
+
 Result<int> Link(std::span<const char* const> arguments) {
   const Toolchain toolchain = Toolchain::AroundThisExecutable(2);
-  const Arguments given = TRY(ExpandResponseFiles(arguments));
+  const Arguments given = WithSameShuffle(TRY(ExpandResponseFiles(arguments)));
   const std::string flags_file = "@" + toolchain.SupportFile("link_flags.txt");
   const Arguments usual_flags = TRY(ExpandResponseFiles(std::array{flags_file.c_str()}));
   const LinkCommand command = MakeLinkCommand(toolchain, usual_flags, given);

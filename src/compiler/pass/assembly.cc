@@ -86,6 +86,12 @@ void AddTicksToAssembly(llvm::Module& module) {
   for (llvm::Function& function : module) AddTicksToAssembly(function);
   // Nothing but its registers tells the syntax of what is outside any function.
   if (!Matches(module.getModuleInlineAsm(), "%[re]([a-d]x|[sd]i|[sbi]p|[0-9])")) return;
+  // Code whose address is taken may be read, or entered at a distance from its label.
+  for (const std::string& label : LabelsOfCode(module.getModuleInlineAsm())) {
+    const llvm::GlobalValue* value = module.getNamedValue(label);
+    const auto* function = llvm::dyn_cast_or_null<llvm::Function>(value);
+    if (function != nullptr ? function->hasAddressTaken() : value != nullptr) return;
+  }
   module.setModuleInlineAsm(WithTicks(module.getModuleInlineAsm(), /*is_inline=*/false));
 }
 

@@ -1,5 +1,6 @@
 #include "compiler/pass/closure_parts.h"
 
+#include <llvm/ADT/SmallPtrSet.h>
 #include <llvm/ADT/StringExtras.h>
 #include <llvm/IR/Constants.h>
 #include <llvm/IR/InstIterator.h>
@@ -49,20 +50,45 @@ llvm::GlobalVariable* FindOrDeclare(llvm::Module& module, const std::string& sym
                                                      llvm::GlobalValue::ExternalWeakLinkage, nullptr, symbol);
 }
 
-bool IsOnlyCopied(const llvm::LoadInst& load) {
-  return llvm::all_of(load.users(), [](const llvm::User* user) {
-    const auto* store = dyn_cast<llvm::StoreInst>(user);
-    // A bool is narrowed and widened again.
-    return store != nullptr ? !llvm::isa<llvm::LoadInst>(store->getPointerOperand()) : llvm::isa<llvm::TruncInst>(user);
-  });
-}
-
 bool IsTheProgramsOwn(const llvm::Function* function) {
   return function != nullptr && !function->isDeclaration() && !function->getName().starts_with("_ZS") &&
          !function->getName().starts_with("_ZNS") && !function->getName().starts_with("_ZNKS");
 }
 
-// Those members of the constructor's class that `function`, or one that it calls, does more with than copy.
+bool PrintsOrAllocates(llvm::StringRef name) {
+  return name.contains("printf") || name.starts_with("_ZNSo") || name.starts_with("_ZStls") ||
+         name.starts_with("_Zn") || name.contains("9to_string") ||
+         llvm::is_contained({"puts", "fputs", "malloc", "calloc"}, name);
+}
+
+// Whether `value` may pick what is written, as in `++counts[value]`, or is given to code that cannot be seen. One that
+// is only copied, compared, added up or printed names nothing. `is_local` if it is the address of a copy of that.
+bool MayPickACount(const llvm::Value& value, bool is_local, llvm::SmallPtrSetImpl<const llvm::Value*>& seen) {
+  constexpr unsigned kMostValues = 1000;
+  if (!seen.insert(&value).second) return false;
+  return seen.size() > kMostValues || llvm::any_of(value.uses(), [&](const llvm::Use& use) {
+           const llvm::User* user = use.getUser();
+           if (const auto* store = dyn_cast<llvm::StoreInst>(user)) {
+             const llvm::Value* place = store->getPointerOperand();
+             if (place == &value) return !is_local;
+             return llvm::isa<llvm::AllocaInst>(place) ? MayPickACount(*place, true, seen)
+                                                       : llvm::isa<llvm::LoadInst>(place);
+           }
+           if (const auto* call = dyn_cast<llvm::CallBase>(user)) {
+             const llvm::Function* callee = call->getCalledFunction();
+             if (callee == nullptr) return true;
+             if (callee->isIntrinsic()) return MayPickACount(*call, false, seen);
+             if (PrintsOrAllocates(callee->getName())) return false;
+             if (!IsTheProgramsOwn(callee) || use.getOperandNo() >= callee->arg_size()) return !is_local;
+             return MayPickACount(*callee->getArg(use.getOperandNo()), false, seen);
+           }
+           if (llvm::isa<llvm::CmpInst, llvm::SwitchInst>(user) || user->getType()->isIntegerTy(1)) return false;
+           return llvm::isa<llvm::AtomicRMWInst, llvm::AtomicCmpXchgInst, llvm::ReturnInst>(user) ||
+                  MayPickACount(*user, false, seen);
+         });
+}
+
+// Those members of the constructor's class by which `function`, or one that it calls, may pick a count.
 void DefineCounted(llvm::Function& constructor, const llvm::Function& function, int calls_left) {
   for (const llvm::Instruction& instruction : llvm::instructions(function)) {
     if (const auto* call = dyn_cast<llvm::CallBase>(&instruction)) {
@@ -71,11 +97,12 @@ void DefineCounted(llvm::Function& constructor, const llvm::Function& function, 
     }
     const auto* load = dyn_cast<llvm::LoadInst>(&instruction);
     const auto* member = load != nullptr ? dyn_cast<llvm::GetElementPtrInst>(load->getPointerOperand()) : nullptr;
-    if (member == nullptr || member->getNumIndices() != 2 || IsOnlyCopied(*load)) continue;
+    if (member == nullptr || member->getNumIndices() != 2) continue;
     const auto* position = dyn_cast<llvm::ConstantInt>(member->getOperand(2));
     const llvm::StringRef full = ClassOf(member->getSourceElementType()), name = full.substr(full.rfind(':') + 1);
     if (position == nullptr || name.empty() || !constructor.getName().contains((llvm::Twine(name.size()) + name).str()))
       continue;
+    if (llvm::SmallPtrSet<const llvm::Value*, 16> seen; !MayPickACount(*load, /*is_local=*/false, seen)) continue;
     llvm::Module& module = *constructor.getParent();
     llvm::GlobalVariable* flag =
         FindOrDeclare(module, CountedSymbol(member->getSourceElementType(), position->getZExtValue()));
