@@ -448,6 +448,7 @@ The reader wrote none of them. Three were weaker, and have been mended.
 |---|---|---|
 | `sealed_store_test.cc` | `Correct` returns one of three values, not two | True became `kMade`, and false the narrower `kImpossible` |
 | The ordeals | Two new kinds of fault, `old-configuration` and `smear` | No existing mix draws them, and no check changed |
+| `ModelClient::Hear`, in `catastrophe` | Once three disks are emptied and no disk has the result's files, an earlier lead's result may take its place, once | **Looser, in that case alone**, which [K8](bugs/K8-replaced-leads-proposal.md) allows. Both leads must have computed the same bytes, status, cause and counts of tasks. Only the statistics may differ. Seed 80035032 of 838bb2c keeps its course, and passes |
 | Two planted bugs | They name `smear`, and not `rot,vanish` | The index now corrects one wrong byte, so one was missed in 2,000 seeds and the other needed 1,605. Both are caught within 300 again |
 
 ## A test that depended on its path

@@ -2,7 +2,7 @@
 
 **Status:** dismissed
 
-**Showed:** by reading: the winner's three disks are gone, and etcd has forgotten it.
+**Showed:** by reading: the winner's three disks are gone, and etcd has forgotten it. Later also in seed 80035032 of `unclean`, at 838bb2c, where both leads had computed the same bytes.
 
 **Cause:** nothing that is left can tell such a proposal from a result that was chosen.
 

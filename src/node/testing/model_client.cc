@@ -175,10 +175,15 @@ void ModelClient::OnDisksLost(std::size_t emptied) {
   const std::vector<NodeId> nodes = cluster_.config().AllNodes();
   Census census(cluster_, nodes);
   // With three disks gone, nobody can tell a result that was only proposed from one that lost to another.
+  bool any_has_files = false;
   const auto has_copy = [&](NodeId node) {
-    return census.CheckCopy(node, run_, *answer_->results()) && (emptied < kCopies || census.IsSettledOn(node, run_));
+    const bool has_files = census.CheckCopy(node, run_, *answer_->results()).has_value();
+    any_has_files |= has_files;
+    return has_files && (emptied < kCopies || census.IsSettledOn(node, run_));
   };
-  if (std::ranges::none_of(nodes, has_copy) || losses_ != loss) return;
+  const bool is_kept = std::ranges::any_of(nodes, has_copy);
+  has_lost_every_copy_ = emptied >= kCopies && !any_has_files;
+  if (!is_kept || losses_ != loss) return;
   acknowledged_ = true;
   is_served_ = false;
 }
@@ -225,6 +230,15 @@ void ModelClient::Hear(const RunEntry& entry, bool was_promised) {
   if (!IsAnswer(entry.status)) {
     if (was_promised) Breach("it was acknowledged, and a client was told that it has no answer");
     return;
+  }
+  // A replaced lead's proposal may be all that is left (K8). Only its statistics may differ, and it must then stay.
+  const auto substance = [](const RunEntry& told) {
+    return Encode(told.id, told.spec, told.status, told.gist.cause, told.gist.tasks, told.gist.failed_tasks);
+  };
+  if (has_lost_every_copy_ && entry.epoch < answer_->epoch && substance(entry) == substance(*answer_) &&
+      cluster_.HaveSameAnswer(run_, entry.epoch, answer_->epoch)) {
+    has_lost_every_copy_ = false;
+    answer_ = entry;
   }
   const auto essence = [](const RunEntry& told) {
     return Encode(told.id, told.spec, told.status, told.gist, told.results() ? told.results()->file : FileRef());

@@ -78,6 +78,7 @@ class ModelClient : private Courier {
   bool may_be_purged_ = false;
   unsigned losses_ = 0;
   bool is_served_ = true;
+  bool has_lost_every_copy_ = false;  // Of `answer_`'s results, with three disks or more.
 };
 
 }  // namespace tine::simulation

@@ -193,7 +193,14 @@ void SimulatedCluster::WithEngine(NodeId node, std::function<void(ModelEngine&)>
   });
 }
 
+bool SimulatedCluster::HaveSameAnswer(RunId run, Epoch one, Epoch other) const {
+  return answers_.contains({run, one}) && answers_.contains({run, other}) &&
+         answers_.at({run, one}) == answers_.at({run, other});
+}
+
 void SimulatedCluster::OnRootEnded(NodeId lead, const schedule::RootEnded& ended) {
+  if (const auto* answer = std::get_if<schedule::Answer>(&ended.ending))
+    answers_[{ended.run, ended.epoch}] = *answer->bytes;
   WithEngine(lead, [=](ModelEngine& engine) { engine.OnRootEnded(ended); });
 }
 

@@ -62,6 +62,9 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   // Whether the census that was last written waits for it.
   bool IsAwaited(NodeId node) const { return !census_ || std::ranges::count(census_->unheard, node) > 0; }
 
+  // Whether the leads of both epochs finished the run, and with the same bytes.
+  bool HaveSameAnswer(RunId run, Epoch one, Epoch other) const;
+
   // The first broken promise ends the simulation.
   void Breach(std::string what);
   const std::optional<std::string>& breach() const { return breach_; }
@@ -101,6 +104,7 @@ class SimulatedCluster : public schedule::testing::ComputeWorld {
   std::map<RunId, RunEntry> entries_;
   std::optional<tine::Census> census_;
   std::map<std::tuple<RunId, TaskId, std::uint32_t>, Duration> used_readings_;
+  std::map<std::pair<RunId, Epoch>, Bytes> answers_;
   std::optional<std::string> breach_;
 };
 
