@@ -158,6 +158,17 @@ Four bugs, three of them silent: [NNZ1](bugs/NNZ1-ticks-changed-files-of-assembl
 - 18 other flags for the linker, `-r`, `strip`, and CMake with a file of assembly. The list of dependencies names no scratch file, and a second build does nothing.
 - 22 programs whose siblings reopen, format, replace or destroy one stream, in either order, or close one from `fopencookie`. None is worse than at 04c87ab.
 - Captures whose base class, virtual function or tail padding holds a handle, with the destructor in another file. Thread keys that children make, share and delete.
+## Waits without a timer
+
+A reader who had written none of it attacked the fixes of NNI2 and K55. Jobs that waited for a replica [held up their leads](bugs/NNX1-waiting-jobs-hold-their-lead.md), and NNX2 to NNX4 were found beside that. None lost a run or changed an answer. These held:
+
+- Some 280 jobs on five nodes of 64 or 128 MiB, with nested rounds, bulky text, logged calls and more data than memory. Two nodes at a time, mostly with the lead, were killed, paused or cut off. None hung.
+  One with nested rounds was aborted for its bookkeeping, on 64 MiB that three jobs shared, before [K51](bugs/README.md)'s last fix. That was not traced.
+- Five answers of 35 MiB that competed for a disk of 96 MiB, with each purged as it ended. A log that outgrew the room left no stray copies. `cluster add` ended a wait for room, and the full node could then be drained.
+- `rm` with a holder paused took under 2 s, and named it.
+
+Only read: a `DropLog` names only a copy that etcd was never asked to name, and a late `NoteRemoval` yields to a restore. Any user may send `SpreadRemoval`, but it acts only on a run that is in the bin.
+We saw no hole in `SearchForRun`, NNI4 or NNP1. NNP2's wide dial does not help with hosts that accept a connection and then say nothing. NJ2, NT1, NT2, NNB4, NNH1, NNI1, NNI3 and K47 were not attacked.
 
 ## Still open
 

@@ -518,3 +518,4 @@ A third reader, who wrote none of them, read all that was changed from e3333e2 t
 | The second reader's mends (d6ab355, 0340b12, dd609ed, 2d0e357) | Each is stricter. Only one scenario may lose a proposal |
 | The outside check (dcaf6e9) | Its checks only gained demands. The allowance for full disks now covers a new fault, and no old fault has such a name |
 | Marks taken off K51's, NX7's and NNV1's tests | Stricter. Their bodies are the same |
+In `test_full_input_logs.py`, four tests' logs grew from 20,000 bytes to 8 MiB, and stdin is fed from a thread. Two had failed now and then: a node frees a little by itself on a disk that has been filled, so the small log fitted and the job ended without the wait. No assertion or limit is weaker.

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import subprocess
+import threading
 from pathlib import Path
 
 import pytest
@@ -87,6 +88,8 @@ int main(int, char** argv) {
 }
 """
 
+LARGE_LOG = 8 << 20  # More than a node can free by itself on a disk that has been filled.
+
 
 @pytest.fixture
 def small_disk(start_cluster, tmp_path):
@@ -111,8 +114,11 @@ def begin(cluster, leads, *args):
 
 
 def end(client, stdin_bytes=0):
-    os.write(client.process.stdin.fileno(), b"x" * stdin_bytes)
-    client.process.stdin.close()
+    def feed():  # A job whose log waits reads no more.
+        with contextlib.suppress(BrokenPipeError), client.process.stdin as stdin:
+            stdin.write(b"x" * stdin_bytes)
+
+    threading.Thread(target=feed, daemon=True).start()
 
 
 def await_wait(cluster, client):
@@ -125,7 +131,7 @@ def test_jobs_wait_for_as_long_as_a_disk_is_full(small_disk, compile_program):
     saves_log, saves_answer = (begin(cluster, ("n1", "n2"), program, "--", size) for size in (0, 8))
     on_full_disk = begin(cluster, ("n0",), program, "--", 0)
     filler = fill(disk)
-    end(saves_log, 20_000), end(saves_answer), end(on_full_disk, 20_000)
+    end(saves_log, LARGE_LOG), end(saves_answer), end(on_full_disk, LARGE_LOG)
     for client in saves_log, saves_answer:
         await_wait(cluster, client)
     # That takes a minute, and the others were given no longer.
@@ -133,13 +139,13 @@ def test_jobs_wait_for_as_long_as_a_disk_is_full(small_disk, compile_program):
     await_wait(cluster, on_full_disk)
     assert len(list(cluster.dir.glob(f"nodes/n1/data/input-logs/{saves_log.run_id()}*"))) <= 4  # And not one for each try.
     filler.unlink()
-    for client, total in (saves_log, 20_001), (saves_answer, 1):
+    for client, total in (saves_log, LARGE_LOG + 1), (saves_answer, 1):
         outcome = client.wait()
         assert (outcome.code, outcome.stdout) == (0, f"begun\n{total}\n"), outcome
     assert on_full_disk.wait().result["acknowledged"]
 
 
-@pytest.mark.parametrize("stdin_bytes, output_mib", [(20_000, 0), (0, 8)], ids=["log", "answer"])
+@pytest.mark.parametrize("stdin_bytes, output_mib", [(LARGE_LOG, 0), (0, 8)], ids=["log", "answer"])
 def test_a_wait_for_room_can_be_cancelled_and_outlasts_its_lead(small_disk, compile_program, stdin_bytes, output_mib):
     cluster, disk = small_disk
     job = compile_program(READS_THEN_WRITES), "--", output_mib
@@ -156,7 +162,7 @@ def test_a_wait_for_room_can_be_cancelled_and_outlasts_its_lead(small_disk, comp
     assert orphan.wait().result["acknowledged"]
 
 
-@pytest.mark.parametrize("stdin_bytes, output_mib", [(20_000, 0), (0, 8)], ids=["log", "answer"])
+@pytest.mark.parametrize("stdin_bytes, output_mib", [(LARGE_LOG, 0), (0, 8)], ids=["log", "answer"])
 def test_a_timeout_ends_a_wait_for_room(small_disk, compile_program, stdin_bytes, output_mib):
     cluster, disk = small_disk
     client = begin(cluster, ("n1", "n2"), "--timeout", 30, compile_program(READS_THEN_WRITES), "--", output_mib)
@@ -171,7 +177,7 @@ def test_a_purge_ends_a_wait_for_room(small_disk, compile_program):
     client = begin(cluster, ("n1", "n2"), program, "--", 0)
     large = cluster.run(program, "--", 32).result["run"]
     fill(disk)
-    end(client, 20_000)
+    end(client, LARGE_LOG)
     await_wait(cluster, client)
     cluster.check("rm", large)
     cluster.check("bin", "purge", large)
@@ -183,3 +189,16 @@ def test_a_job_that_is_too_large_for_a_disk_does_not_wait_for_ever(small_disk, c
     client = begin(cluster, ("n1", "n2"), compile_program(READS_THEN_WRITES), "--", 100)
     end(client)
     assert "too few nodes have a disk of twice that size" in client.wait(240).result["reason"]
+
+
+@pytest.mark.xfail(reason="NNX4: each try of a waiting job fills what room there is", strict=False)
+def test_a_job_that_waits_for_room_leaves_what_there_is_to_small_jobs(small_disk, compile_program):
+    cluster, disk = small_disk
+    program = compile_program(READS_THEN_WRITES)
+    client = begin(cluster, ("n1", "n2"), program, "--", 40)
+    filler = fill(disk)
+    os.truncate(filler, filler.stat().st_size - (25 << 20))
+    end(client)
+    await_wait(cluster, client)
+    for _ in range(5):
+        assert cluster.run(program, "--", 1, stdin=b"x", timeout_s=30).code == 0
