@@ -125,6 +125,41 @@ def test_the_sites_members_restart_in_turn_at_no_cost_while_a_node_is_down(start
             wait_until(lambda: cluster.run(*job).code == 0, "it takes jobs", timeout_s=60)
 
 
+def test_an_election_in_a_full_etcd_costs_nothing_while_a_node_is_down(start_cluster, job, tmp_path):
+    with SiteEtcd(tmp_path / "etcd", members=3) as site:
+        cluster = start_cluster(4, *SMALL, *site.flags)
+        cluster.kill("n3")
+        before = cluster.run(*job)
+        site.set_full(True)
+        site.hand_over()
+        for _ in range(20):  # So that every node hears of the new term.
+            cluster.check("ls")
+        site.set_full(False)
+        assert_kept(cluster, before, cluster.run(*job))
+
+
+def test_a_restore_to_a_term_that_began_while_etcd_was_full_is_not_believed(start_cluster, job, tmp_path):
+    with contextlib.ExitStack() as running:
+        site = SiteEtcd(tmp_path / "etcd", members=3)
+        site.advertised_urls = [running.enter_context(HidingProxy(url)).url for url in site.urls]
+        running.enter_context(site)
+        cluster = start_cluster(6, *SMALL, "--etcd", ",".join(site.advertised_urls))
+        cluster.check("ls")
+        send = sender(cluster)
+        site.copy_files()
+        site.set_full(True)
+        site.hand_over()
+        for _ in range(20):
+            cluster.check("ls")
+        send(signal.SIGSTOP, "n3", "n4", "n5")
+        site.set_full(False)
+        before = cluster.run(*job)
+        send(signal.SIGKILL, "n0", "n1", "n2")
+        site.put_files_back()
+        send(signal.SIGCONT, "n3", "n4", "n5")
+        assert_cannot_tell(cluster, [("ls",), ("wait", before.result["run"][:8])], naming="n0, n1, n2")
+
+
 def test_no_job_is_taken_after_recover_while_the_old_members_could_go_on(start_cluster, job):
     cluster = start_cluster(6, *SMALL)
     before, send = cluster.run(*job), sender(cluster)

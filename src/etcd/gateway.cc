@@ -103,26 +103,38 @@ void Gateway::SeekSurvivorIfNew(std::uint64_t term, NodeId answerer, const std::
   };
   if (!is_sites() || reach_ != Reach::kDirect || term_before() == 0) return;
   const std::lock_guard spares_lock(spares_mutex_);
+  if (const std::uint64_t before = term_before(); before != 0) FindSurvivor(before, term, answerer, stop);
+}
+
+bool Gateway::FindSurvivor(std::uint64_t term_before, std::uint64_t term, NodeId answerer,
+                           const std::stop_token& stop) {
+  const Mark before = mark();
+  if (before.revision != 0) term_before = std::min(term_before, before.term);  // A later one may have come twice.
   std::vector<NodeId> members = this->members();
   std::ranges::partition(members, [&](NodeId member) { return member == answerer; });  // Another may be hung.
   for (const NodeId member : members) {
     const auto found = spares_.find(member);
     if (found == spares_.end() || !found->second.connection->Reusable()) continue;
     const Spare& spare = found->second;
-    if (spare.process.empty() || spare.term > term_before()) continue;
-    const Mark before = mark();
-    const Json renewal = ToJsonOrLater({{{mark_key_, before.revision}}, {Put{mark_key_, ""}}});
-    const Result<Json> renewed = spare.connection->Call("kv/txn", renewal, kPatience / 2, stop);
-    if (!renewed || !ToOutcome(*renewed).succeeded || TermOf(*renewed) < term) continue;
+    if (spare.process.empty() || spare.term > term_before) continue;
+    const auto if_marked = [&](Operation operation) {
+      const Json request = ToJsonOrLater({{{mark_key_, before.revision}}, {std::move(operation)}});
+      return spare.connection->Call("kv/txn", request, kPatience / 2, stop);
+    };
+    Result<Json> answer = if_marked(Put{mark_key_, ""});
+    const bool is_refused = answer && ToRefusal(*answer);
+    if (is_refused) answer = if_marked(Get{mark_key_});
+    if (!answer || !ToOutcome(*answer).succeeded || TermOf(*answer) < term) continue;
     if (ProcessOf(*spare.connection) != spare.process) {
       spares_.erase(found);
       continue;
     }
     const std::lock_guard lock(mutex_);
-    survived_term_ = term;
-    if (mark_ == before) mark_ = {TermOf(*renewed), RevisionOf(*renewed)};
-    return;
+    survived_term_ = std::max(survived_term_, term);
+    if (!is_refused && mark_ == before) mark_ = {TermOf(*answer), RevisionOf(*answer)};
+    return true;
   }
+  return false;
 }
 
 // Returns the term. Only a member that is part of a quorum answers.
@@ -309,11 +321,16 @@ Gateway::Mark Gateway::mark() {
 Result<> Gateway::CheckMark() {
   while (true) {
     const Mark before = mark();
-    const Json read = TRY(Call("kv/txn", ToJson({.then = {Get{mark_key_}}}), Repeat::kAlways));
+    const auto [member, read] = TRY(Ask("kv/txn", ToJson({.then = {Get{mark_key_}}}), Repeat::kAlways, {}));
     const std::vector<Entry> found = ToOutcome(read).entries;
     const bool is_there = before.revision != 0 && !found.empty() && found.front().modified >= before.revision;
     if (is_there && TermOf(read) == before.term) return {};
     const std::lock_guard marking(marking_mutex_);
+    if (is_there && reach_ == Reach::kDirect) {
+      const std::lock_guard spares_lock(spares_mutex_);
+      if (mark() != before) continue;
+      if (FindSurvivor(before.term, TermOf(read), member, cancel_.get_token())) return {};
+    }
     {
       const std::lock_guard lock(mutex_);
       if (mark_ != before) continue;

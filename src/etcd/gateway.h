@@ -102,6 +102,7 @@ class Gateway {
   Result<> FindReach();
   // Files that are restored start a new term, but that may be one which we have seen. So we leave a mark in each term.
   // A backup that has it leads to a later term; and it is a break if the mark is gone, or is not of the present term.
+  // An etcd that is full takes no new mark. Until it does, each check must find a survivor from the term of the old one.
   Result<> CheckMark();
   Mark mark();
   // An election can cost a client every connection that it was using, and with them all proof that some member of a
@@ -111,6 +112,8 @@ class Gateway {
   // A member may advertise a proxy as itself. So a new term is an election only if some member is found to be the same
   // process as before it. That one takes the new mark.
   void SeekSurvivorIfNew(std::uint64_t term, NodeId answerer, const std::stop_token& stop);
+  // Whether a member has run from `term_before` into `term`. Needs `spares_mutex_`.
+  bool FindSurvivor(std::uint64_t term_before, std::uint64_t term, NodeId answerer, const std::stop_token& stop);
   Result<std::uint64_t> ReadThrough(GatewayConnection& spare, const std::stop_token& stop);
   void NoteAnswerLocked(Deadline opened, Deadline began, std::uint64_t term);
   void Keep(Line line, Deadline began, std::uint64_t term);

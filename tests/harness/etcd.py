@@ -156,6 +156,11 @@ class SiteEtcd:
         follower = next(one["header"]["member_id"] for one in statuses if one["header"]["member_id"] != one["leader"])
         assert self._control("move-leader", f"{follower:x}").returncode == 0
 
+    def set_full(self, is_full):
+        """Raises or ends the alarm with which it takes no write. Not with TLS."""
+        request = {"action": "ACTIVATE" if is_full else "DEACTIVATE", "alarm": "NOSPACE", "memberID": 1}
+        urllib.request.urlopen(f"{self.urls[0]}/v3/maintenance/alarm", json.dumps(request).encode()).close()
+
     def compact(self):
         """Leaves one version of each key in its database."""
         revision = json.loads(self._control("get", "any", "-w", "json").stdout)["header"]["revision"]
