@@ -4,7 +4,7 @@ import json
 
 from harness.build import REPO
 from harness.etcd import SiteEtcd, key_of
-from harness.forgetting import assert_kept
+from harness.forgetting import assert_kept, data_of, listed
 from harness.processes import wait_until
 
 
@@ -45,3 +45,25 @@ def test_a_tombstone_that_is_put_back_spares_a_run_that_was_imported_since(start
         site.restore()
         wait_until(lambda: cluster("ls").code == 0, "every node has been heard")
         assert_kept(cluster, before)
+
+
+def test_a_tombstone_that_cannot_be_read_holds_up_nothing_while_etcd_has_it(start_cluster, compile_program, tmp_path):
+    job = compile_program(REPO / "tests/faults/stamped.cc"), "--", 0
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 1, *site.flags)
+        kept, run = cluster.run(*job), cluster.run(*job).result["run"]
+        cluster.check("rm", run)
+        cluster.check("bin", "purge", run)
+        file = data_of(cluster, "n0") / "tombstones" / run
+        wait_until(file.exists, "n0 has saved the tombstone")
+        file.unlink()
+        file.mkdir()  # Reading it gives an error, as from a bad sector.
+        site.back_up()
+        site.kill(0)
+        site.start()
+        wait_until(lambda: cluster("ls").code == 0, "the nodes have their proof", timeout_s=90)
+        later = cluster.run(*job)
+        site.restore()
+        wait_until(lambda: cluster("ls").code == 0, "the census is over", timeout_s=90)
+        assert_kept(cluster, kept, later)
+        assert run not in listed(cluster)

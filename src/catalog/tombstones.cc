@@ -1,5 +1,7 @@
 #include "catalog/tombstones.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/small_file.h"
 #include "run/run_id.h"
@@ -36,17 +38,22 @@ Result<> Tombstones::Save(const RunEntry& tombstone) {
   return WriteSyncedFile(folder_ / ToString(tombstone.id), AsText(Encode(Sealed{EncodeEntry(tombstone)})));
 }
 
-Result<std::map<RunId, RunEntry>> Tombstones::Load() const {
-  std::map<RunId, RunEntry> tombstones;
+Result<std::vector<RunId>> Tombstones::List() const {
+  std::vector<RunId> runs;
   std::error_code error;
   for (std::filesystem::directory_iterator file(folder_, error); file != end(file); file.increment(error)) {
-    if (file->path().has_extension()) continue;  // A draft.
-    if (const Result<RunEntry> entry = Unseal(TRY(ReadSmallFile(*file)))) tombstones[entry->id] = *entry;
+    if (const std::optional<RunId> run = ParseRunId(file->path().filename().native())) runs.push_back(*run);
   }
   if (error && error != std::errc::no_such_file_or_directory) {
     return Fail(ErrorKind::kUnavailable, "cannot list {}: {}", folder_.native(), error.message());
   }
-  return tombstones;
+  std::ranges::sort(runs);
+  return runs;
+}
+
+Result<std::optional<RunEntry>> Tombstones::Load(RunId run) const {
+  const Result<RunEntry> entry = Unseal(TRY(ReadSmallFile(folder_ / ToString(run))));
+  return entry && entry->id == run ? std::optional(*entry) : std::nullopt;
 }
 
 }  // namespace tine

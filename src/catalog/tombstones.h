@@ -6,7 +6,8 @@
 #pragma once
 
 #include <filesystem>
-#include <map>
+#include <optional>
+#include <vector>
 
 #include "catalog/run_entry.h"
 
@@ -25,8 +26,10 @@ class Tombstones {
 
   // Synced, so that no power cut takes both it and the copy.
   Result<> Save(const RunEntry& tombstone);
-  // Without those that are damaged, which are as lost as on an emptied disk.
-  Result<std::map<RunId, RunEntry>> Load() const;
+  Result<std::vector<RunId>> List() const;
+  // Nothing if it is damaged, and so as lost as on an emptied disk. Do not ask while etcd has the run as purged: there
+  // are many, and one that cannot be read would hold up the cluster.
+  Result<std::optional<RunEntry>> Load(RunId run) const;
 
  private:
   const std::filesystem::path folder_;

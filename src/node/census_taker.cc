@@ -120,12 +120,13 @@ Result<> CensusTaker::PutBackAll(etcd::Era era) {
 }
 
 Result<> CensusTaker::PutBackTombstones() {
-  const std::map<RunId, RunEntry> tombstones = TRY(catalog_.tombstones.Load());
-  std::vector<RunId> runs;
-  for (const auto& [run, tombstone] : tombstones) runs.push_back(run);
-  TRY(catalog_.table.UpdateAll(std::move(runs), [&](const StoredEntry& read) -> Result<std::optional<RunEntry>> {
-    return Tombstones::PutBack(tombstones.at(read.entry.id), read.entry, catalog_.census.IsInDoubt(read.entry));
-  }));
+  const auto put_back = [&](const StoredEntry& read) -> Result<std::optional<RunEntry>> {
+    if (read.entry.stage == RunStage::kRemoved) return std::nullopt;
+    const std::optional<RunEntry> tombstone = TRY(catalog_.tombstones.Load(read.entry.id));
+    if (!tombstone) return std::nullopt;
+    return Tombstones::PutBack(*tombstone, read.entry, catalog_.census.IsInDoubt(read.entry));
+  };
+  TRY(catalog_.table.UpdateAll(TRY(catalog_.tombstones.List()), put_back));
   return {};
 }
 

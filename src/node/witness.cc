@@ -241,16 +241,14 @@ Result<> Witness::CompareVaultWithEtcd(const std::stop_token& stop) {
     return false;
   }));
   // Read after the vault, since a copy gives way to its tombstone. Those of earlier eras are the census's to put back.
-  const std::map<RunId, RunEntry> tombstones = TRY(catalog_.tombstones.Load());
-  std::vector<RunId> purged;
-  for (const auto& [run, tombstone] : tombstones) {
-    if (tombstone.era() == era) purged.push_back(run);
-  }
-  TRY(unproved_table_.ReadEach(purged, [&](StoredEntry read) -> Result<bool> {
+  TRY(unproved_table_.ReadEach(TRY(catalog_.tombstones.List()), [&](StoredEntry read) -> Result<bool> {
     if (store_.Check()) return false;
-    const RunEntry& tombstone = tombstones.at(read.entry.id);
-    if (IsFromBeforePurge(read.entry, tombstone)) TRY(search_for_strays(read));
-    if (!IsFromBeforePurge(read.entry, tombstone)) return true;
+    if (read.revision == 0 || read.entry.stage == RunStage::kRemoved) return true;
+    const std::optional<RunEntry> tombstone = TRY(catalog_.tombstones.Load(read.entry.id));
+    if (!tombstone || tombstone->era() != era || !IsFromBeforePurge(read.entry, *tombstone)) return true;
+    TRY(search_for_strays(read));
+    // It is read again, since it may have been purged once more just now.
+    if (!IsFromBeforePurge(TRY(unproved_table_.Read(read.entry.id)).entry, *tombstone)) return true;
     spdlog::warn("run {}: it has been purged, but etcd has forgotten that", ToString(read.entry.id));
     eras_.End(era);
     return false;
