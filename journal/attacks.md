@@ -169,6 +169,18 @@ A reader who had written none of it attacked the fixes of NNI2 and K55. Jobs tha
 
 Only read: a `DropLog` names only a copy that etcd was never asked to name, and a late `NoteRemoval` yields to a restore. Any user may send `SpreadRemoval`, but it acts only on a run that is in the bin.
 We saw no hole in `SearchForRun`, NNI4 or NNP1. NNP2's wide dial does not help with hosts that accept a connection and then say nothing. NJ2, NT1, NT2, NNB4, NNH1, NNI1, NNI3 and K47 were not attacked.
+## Marks, notices, tombstones and hand-overs
+
+A reader who had written none of them read the later fixes to etcd, and staged what looked weak on real nodes. Two stalls were real, and both came of those fixes: [NNW1](bugs/NNW1-election-in-a-full-etcd.md) and [NNW2](bugs/NNW2-one-unreadable-tombstone-stops-the-cluster.md).
+No run was lost or denied, or got a second answer. These held:
+
+- A site's etcd of three members, with a node down: 14 bursts of up to four elections, with compactions between; and its leader killed or paused 16 times under 164 jobs. No job failed, and no era began.
+- Runs were restored, purged, imported and purged again, with a node down for part of that. Two restarts of the site's etcd and one of every node then began no era, and a job in flight ended well.
+- Of seven nodes, two dead members were removed at once and a third was replaced. A power cut then aborted no job.
+- Five members with one or two cut links, a drain, pauses, or a member that no other reached. etcd's leader moved four times at most, and then stayed.
+- Twice each, on five nodes: `recover` from one old disk; from that and then from another member; from an empty disk; and with three members, and then a power cut. When the rest came back, all were ready and every run was kept.
+
+Only read: NNT3, NNU2, NNM1, NNM2, NNJ1, NNL1, NNO2, NF2 and NX7. A site's etcd with restricted permissions, a slow disk or more than six nodes was not tried.
 
 ## Still open
 

@@ -102,7 +102,8 @@ class Gateway {
   Result<> FindReach();
   // Files that are restored start a new term, but that may be one which we have seen. So we leave a mark in each term.
   // A backup that has it leads to a later term; and it is a break if the mark is gone, or is not of the present term.
-  // An etcd that is full takes no new mark. Until it does, each check must find a survivor from the term of the old one.
+  // An etcd that is full takes no new mark. Until it does, each check must find a survivor from the term of the old
+  // one.
   Result<> CheckMark();
   Mark mark();
   // An election can cost a client every connection that it was using, and with them all proof that some member of a
