@@ -10,7 +10,7 @@
 
 In another file, `Log(number)` and `Retain(number)` look alike. To take both for logging would drop a count twice, as at e3333e2.
 
-**Test:** `tests/programs/fork/closure_whose_copy_only_reads_a_member_is_not_merged.cc`, which fails without the fix. `tests/test_open_holes.py::test_a_member_that_a_copy_logs_by_another_files_function_is_not_merged` is expected to fail.
+**Test:** `tests/programs/fork/closure_whose_copy_only_reads_a_member_is_not_merged.cc`, which fails without the fix. `closure_does_not_drop_a_count_that_is_kept_by_key.cc` holds it to real counts, which our first version missed. `tests/test_open_holes.py::test_a_member_that_a_copy_logs_by_another_files_function_is_not_merged` is expected to fail.
 
 **Cost:** A member that a copy only tests or adds to a total is no handle, as at e3333e2.
 

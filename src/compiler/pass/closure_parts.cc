@@ -71,15 +71,15 @@ bool MayPickACount(const llvm::Value& value, bool is_local, llvm::SmallPtrSetImp
            if (const auto* store = dyn_cast<llvm::StoreInst>(user)) {
              const llvm::Value* place = store->getPointerOperand();
              if (place == &value) return !is_local;
-             return llvm::isa<llvm::AllocaInst>(place) ? MayPickACount(*place, true, seen)
-                                                       : llvm::isa<llvm::LoadInst>(place);
+             if (llvm::isa<llvm::AllocaInst>(place)) return MayPickACount(*place, true, seen);
+             return llvm::isa<llvm::LoadInst>(place) || llvm::isa<llvm::AllocaInst>(place->stripInBoundsOffsets());
            }
            if (const auto* call = dyn_cast<llvm::CallBase>(user)) {
              const llvm::Function* callee = call->getCalledFunction();
              if (callee == nullptr) return true;
              if (callee->isIntrinsic()) return MayPickACount(*call, false, seen);
              if (PrintsOrAllocates(callee->getName())) return false;
-             if (!IsTheProgramsOwn(callee) || use.getOperandNo() >= callee->arg_size()) return !is_local;
+             if (!IsTheProgramsOwn(callee) || use.getOperandNo() >= callee->arg_size()) return true;
              return MayPickACount(*callee->getArg(use.getOperandNo()), false, seen);
            }
            if (llvm::isa<llvm::CmpInst, llvm::SwitchInst>(user) || user->getType()->isIntegerTy(1)) return false;
