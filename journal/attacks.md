@@ -198,3 +198,13 @@ Only read: NNT3, NNU2, NNM1, NNM2, NNJ1, NNL1, NNO2, NF2 and NX7. A site's etcd 
   believed about. A site's etcd alone had a part in ten findings, since it has no witness of its own.
 - **Small and changing clusters were our blind spot.** One member, four nodes, and a cluster that has grown each broke an argument made for five.
 - We guessed that leaks of timing would be the danger. None was found; the wrong answers were all repeatable, and came from the optimiser and the libraries.
+
+## Shedding memory
+
+A reader who had not written [K51](bugs/README.md)'s fix found NNY1 and NNY2 in it. Neither changed an answer. These held, on nodes of 128 MiB beside jobs that filled them:
+
+- 3,000 children that were joined late, some of which forked or read the clock. In two runs of three, a worker or the lead was killed too. Each replayed, and the one without a clock had the hash of a roomy node.
+- A child that read the clock gave way eleven times, and its run replayed.
+- K51's two programs ran 12 times each at a load of up to 250, and one 3 times more with its node stopped again and again. None was aborted.
+
+Children that read stdin, or that need more heap, were only read.

@@ -518,4 +518,14 @@ A third reader, who wrote none of them, read all that was changed from e3333e2 t
 | The second reader's mends (d6ab355, 0340b12, dd609ed, 2d0e357) | Each is stricter. Only one scenario may lose a proposal |
 | The outside check (dcaf6e9) | Its checks only gained demands. The allowance for full disks now covers a new fault, and no old fault has such a name |
 | Marks taken off K51's, NX7's and NNV1's tests | Stricter. Their bodies are the same |
+
 In `test_full_input_logs.py`, four tests' logs grew from 20,000 bytes to 8 MiB, and stdin is fed from a thread. Two had failed now and then: a node frees a little by itself on a disk that has been filled, so the small log fitted and the job ended without the wait. No assertion or limit is weaker.
+
+The same reader, up to 79539b3:
+
+| Change | Verdict |
+|---|---|
+| `ModelClient::Hear` lets an earlier lead's result stand once every copy is lost | **A loosening after a failure**, but the old check was wrong: it compared statistics, which are no part of the answer. It needs three emptied disks, which is beyond P31, and demands the same bytes from both leads |
+| `test_full_input_logs.py` has logs of 8 MiB | The old tests were wrong when the log fitted, since the fault was then never made. The demands are the same |
+| `test_max_ticks_stops_a_loop_in_a_file_of_assembly` is expected to fail again | Its fix was undone (NNZ1). It is the test of e3333e2, with its 5 s |
+| Two planted bugs name `smear` | As strict. The bugs are the same, and are caught sooner |

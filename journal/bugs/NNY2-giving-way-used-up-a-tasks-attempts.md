@@ -2,7 +2,8 @@
 
 **Status:** fixed
 
-**Showed:** by reading [K51](K51-hog-that-is-never-joined.md)'s fix, and then in a test. A paused child that gave up its memory eleven times had its job aborted at the join, though the memory may have gone to other jobs.
+**Showed:** by reading [K51](K51-hog-that-is-never-joined.md)'s fix, and then in a test. A paused child that gave up its memory eleven times was out of attempts, though the memory had gone to other jobs.
+A cluster then begins the whole job again under another lead, and aborts it the second time.
 
 **Cause:** it counted as a failed attempt.
 
