@@ -27,7 +27,7 @@ No record of the testers' own faults is judged more mildly than before. These al
 
 ## Runs since e3333e2
 
-Every run is here, each made once, three at a time, at a load of 60 to 170.
+Every run is here, each made once, three at a time, at a load of 30 to 240. A short run does not draw every fault that it names.
 
 | Commit | Arguments | Faults | Runs acknowledged | Verdict | Notes |
 |---|---|---|---|---|---|
@@ -54,12 +54,31 @@ Every run is here, each made once, three at a time, at a load of 60 to 170.
 | 2d0e357 | `--seed 9022 --nodes 5 --seconds 130 --faults severe,changes,disks --noise --writers 3 --owning` | 23 | 152 of 206 | Held (62 checks) |  |
 | 2d0e357 | `--seed 9023 --nodes 3 --seconds 130 --faults admin,stale,errors --grow-from 1 --writers 2 --wide` | 12 | 47 of 83 | Held (55 checks) |  |
 | 838bb2c | `--seed 9026 --nodes 5 --seconds 150 --faults removals_then_etcd_goes_back --writers 2 --owning` | 9 | 106 of 152 | Held (56 checks) | The fault of 9010, after the fix of NNV1 |
+| 838bb2c | `--seed 9024 --nodes 9 --seconds 130 --faults rivals,holder_dies_after_rm --writers 2 --owning` | 12 | 29 of 52 | Held (55 checks) |  |
+| 838bb2c | `--seed 9025 --nodes 5 --seconds 130 --faults spill,full_disks_and_a_restart,leads --real-disks --memory 96M --heavy --writers 2` | 5 | 27 of 41 | Held (52 checks) |  |
+| 838bb2c | `--seed 9027 --nodes 4 --seconds 130 --faults full,waits --real-disks --writers 2 --owning` | 4 | 22 of 37 | Held (50 checks) |  |
+| 88665d7 | `--seed 9030 --nodes 9 --seconds 120 --faults removals,site --site-etcd 3 --writers 2 --owning` | 10 | 62 of 93 | Held (56 checks) |  |
+| 88665d7 | `--seed 9031 --nodes 3 --seconds 130 --faults removals,two_recovers,power --real-disks --writers 2 --owning` | 14 | 89 of 128 | Held (57 checks) |  |
+| 88665d7 | `--seed 9032 --nodes 5 --seconds 130 --faults wandering,two_recovers,missed_rm --real-disks --writers 2 --weights` | 8 | 50 of 65 | Held (54 checks) |  |
+| 88665d7 | `--seed 9033 --nodes 4 --seconds 130 --faults admin,rivals,stale --writers 2 --owning` | 10 | 22 of 41 | Held (54 checks) |  |
+| 88665d7 | `--seed 9034 --nodes 5 --seconds 130 --faults all --noise --writers 3 --owning --wide` | 16 | 64 of 101 | Held (56 checks) |  |
+| 88665d7 | `--seed 9035 --nodes 9 --seconds 110 --faults wandering,removals_then_etcd_goes_back --writers 2` | 6 | 74 of 103 | Held (55 checks) |  |
+| d717f7b | `--seed 9036 --nodes 5 --seconds 110 --faults clocks,errors,engine --retain --nested --memory 128M --writers 2` | 13 | 71 of 106 | Held (55 checks) |  |
+| 63fe555 | `--seed 9037 --nodes 3 --seconds 110 --faults full,dry,holder_misses_rm --real-disks --writers 2 --owning` | 5 | 56 of 96 | Held (57 checks) |  |
+| 63fe555 | `--seed 9038 --nodes 4 --seconds 110 --faults site,removals_then_etcd_goes_back --site-etcd 1 --writers 2 --weights` | 11 | 122 of 170 | **Broke P74** | [K63](bugs/K63-undone-by-etcd.md): a weight was lost when etcd was emptied, and went back with its files |
+| 129ef1e | `--seed 9039 --nodes 9 --seconds 100 --faults log_replica_stays_away,leads,kill_all --site-etcd 3 --writers 2 --owning` | 4 | 72 of 114 | Held (60 checks) |  |
+| 3f24ead | `--seed 9040 --nodes 5 --seconds 110 --faults severe,leads,disks --writers 3 --owning --wide` | 11 | 109 of 159 | **Broke P39** | [NNV2](bugs/NNV2-a-node-hangs-up-on-a-new-client.md): one fetch of 295 from a lone holder |
+| 79539b3 | `--seed 9041 --nodes 4 --seconds 120 --faults dry,power,two_drains --real-disks --writers 2 --owning --weights` | 14 | 110 of 148 | Held (60 checks) |  |
+| 79539b3 | `--seed 9042 --nodes 5 --seconds 120 --faults engine,spill,leads --nested --heavy --memory 96M --writers 2` | 24 | 89 of 121 | Held (58 checks) |  |
+| e55a20e | `--seed 9043 --nodes 9 --seconds 70 --faults removals_then_etcd_goes_back,leads,disks --writers 2 --owning` | 6 | 56 of 87 | Held (57 checks) |  |
+| e55a20e | `--seed 9044 --nodes 3 --seconds 80 --faults stale,changes,brief --writers 2 --owning` | 8 | 32 of 52 | Held (54 checks) |  |
+| e55a20e | `--seed 9045 --nodes 5 --seconds 70 --faults site,wander --site-etcd 3 --writers 2 --owning` | 7 | 79 of 104 | Held (55 checks) |  |
 
-That is 23 records, 35,602 commands, 1,842 acknowledged runs and 251 faults.
+That is 42 records, 59,994 commands, 3,077 acknowledged runs and 439 faults.
 
 New in these runs are the faults of [ordeals.py](../tests/outside_check/ordeals.py), `--owning` and `--weights`; checks of P15 (frees, statics and files), P74 (a weight is kept) and P76 (a dead node is not `up`);
 and more demands of P13, P34, P58, P59, P60 and P72. The allowance for a job that begins while fewer than three disks have room now covers `full` as well as `dry`. No other was added.
-`doctor.py` falsified one event for each check, and for each new part of one, in the records of seeds 9000 to 9002, 9011 and 9013 to 9015. All 71 that those records exercise complained.
+`doctor.py` falsified one event for each check, and for each new part of one, in the records of seeds 9000 to 9002, 9006, 9011, 9013 to 9015, 9022 and 9036. All 74 complained.
 
 ## Runs since cb8a028
 
