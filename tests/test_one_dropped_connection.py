@@ -6,8 +6,6 @@ import socket
 import threading
 import time
 
-import pytest
-
 from harness.build import BUILD
 
 
@@ -24,7 +22,6 @@ def relay_all_but_the_first(listener, address):
         threading.Thread(target=relay, args=listener.accept()[:1], daemon=True).start()
 
 
-@pytest.mark.xfail(reason="NNV2: a command dials each node only once", strict=False)
 def test_a_run_is_fetched_though_the_only_node_hangs_up_once(start_cluster, tmp_path):
     cluster = start_cluster(1, "--slots", 1, "--memory", "256M")
     run, address = cluster.run(BUILD / "examples/hello").result["run"], cluster.node("n0")["address"]
@@ -39,7 +36,6 @@ def test_a_run_is_fetched_though_the_only_node_hangs_up_once(start_cluster, tmp_
     assert first.code == 0, first
 
 
-@pytest.mark.xfail(reason="NNV2: woken for one connection, a node hangs up on the next", strict=False)
 def test_a_node_does_not_hang_up_on_a_client_that_is_about_to_speak(start_cluster):
     host, port = start_cluster(1, "--slots", 1, "--memory", "256M").node("n0")["address"].split(":")
     for _ in range(300):

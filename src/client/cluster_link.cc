@@ -3,6 +3,7 @@
 #include <random>
 #include <ranges>
 #include <thread>
+#include <utility>
 
 #include "net/socket.h"
 
@@ -120,11 +121,13 @@ Result<> ClusterLink::Connect() {
   const Deadline end = After(kSweepTime);
   Error last;
   std::chrono::milliseconds time = kFirstConnectTime;
+  bool was_hung_up_on = false;
   for (std::size_t left = nodes_.size(); left > 0 && !Passed(end) && !stop_.stop_requested(); --left) {
     const Deadline deadline = After(time);
     // After a silence, as many as there is time for: of hundreds of hosts, only one may be on.
     const std::size_t count = time == kFirstConnectTime ? kMostDialsAtOnce : time / kWideDialStagger * 3 / 4;
-    Result<ClientConnection> opened = Dial(count, deadline);
+    bool accepted = false;
+    Result<ClientConnection> opened = Dial(count, deadline, accepted);
     generation_of_node_ = 0;
     if (opened && PassesOver(*opened, deadline)) {
       left = nodes_.size() + 1;  // It comes round to this node again, if no other will do.
@@ -142,13 +145,15 @@ Result<> ClusterLink::Connect() {
     if (Passed(deadline) && time < kLongestConnectTime) {
       time = std::min(3 * time, kLongestConnectTime);
       left = nodes_.size() + 1;  // It may be that all are slow.
+    } else if (accepted && !Passed(deadline) && !std::exchange(was_hung_up_on, true)) {
+      left = nodes_.size() + 1;  // That node is up, and may be the only one.
     }
     std::ranges::rotate(nodes_, nodes_.begin() + 1);
   }
   return Fail(ErrorKind::kUnavailable, "cannot reach the cluster ({}); start it with `tine cluster up`", last.message);
 }
 
-Result<ClientConnection> ClusterLink::Dial(std::size_t count, Deadline deadline) {
+Result<ClientConnection> ClusterLink::Dial(std::size_t count, Deadline deadline, bool& accepted) {
   std::vector<HostPort> addresses;
   for (const NodeId next : nodes_ | std::views::take(count)) addresses.push_back(config_.cluster.address(next));
   auto dialled = ConnectToAny(addresses, count > kMostDialsAtOnce ? kWideDialStagger : kDialStagger, deadline);
@@ -157,6 +162,7 @@ Result<ClientConnection> ClusterLink::Dial(std::size_t count, Deadline deadline)
     std::ranges::rotate(nodes_, nodes_.begin() + count - 1);
     return std::unexpected(dialled.error());
   }
+  accepted = dialled.has_value();
   const std::size_t position = dialled ? dialled->first : 0;
   // One that has refused does not take the turn of those before it, which may only be far away.
   std::rotate(nodes_.begin(), nodes_.begin() + position, nodes_.begin() + position + 1);

@@ -69,7 +69,8 @@ class ClusterLink : public Courier {
   // A node that has missed a change of the cluster, or lost it with its disk, may take itself for all of it. Then it
   // would deny runs, and acknowledge others with too few copies.
   Result<> CheckNodeIsCurrent();
-  Result<ClientConnection> Dial(std::size_t count, Deadline deadline);
+  // Sets `accepted` if a node took the connection, whatever came of the handshake.
+  Result<ClientConnection> Dial(std::size_t count, Deadline deadline, bool& accepted);
   bool PassesOver(ClientConnection& connection, Deadline deadline);
   // Adds for whom etcd is waiting, if one of its members says.
   Error Explained(Error error) const;

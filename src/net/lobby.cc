@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <cerrno>
 
 namespace tine {
 namespace {
@@ -24,6 +25,12 @@ std::string HostOf(const Fd& socket) {
 bool HasSpoken(int socket) {
   char byte = 0;
   return recv(socket, &byte, 1, MSG_PEEK | MSG_DONTWAIT) > 0;
+}
+
+// It has neither spoken nor hung up.
+bool IsStillSilent(int socket) {
+  char byte = 0;
+  return recv(socket, &byte, 1, MSG_PEEK | MSG_DONTWAIT) < 0 && errno == EAGAIN;
 }
 
 }  // namespace
@@ -59,12 +66,18 @@ void Lobby::Enter(Fd socket) {
   Visitor visitor{.host = HostOf(socket), .socket = std::move(socket)};
   visitor.descriptor = visitor.socket.get();
   visitor.waiter = std::make_unique<SocketWaiter>(loop_, visitor.descriptor);
-  const Ticket ticket = silent_.Add(std::move(visitor));
+  AwaitSpeech(silent_.Add(std::move(visitor)));
+  Advance();
+}
+
+// A waiter may be woken for an event of a connection that has just gone.
+void Lobby::AwaitSpeech(Ticket ticket) {
   silent_.visitors.at(ticket).waiter->WhenReadable([this, ticket] {
+    const auto found = silent_.visitors.find(ticket);
+    if (found != silent_.visitors.end() && IsStillSilent(found->second.descriptor)) return AwaitSpeech(ticket);
     EndSilence(ticket);
     Advance();
   });
-  Advance();
 }
 
 void Lobby::Clear() {

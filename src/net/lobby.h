@@ -54,6 +54,7 @@ class Lobby {
     Ticket last_ticket = 0;
   };
 
+  void AwaitSpeech(Ticket ticket);
   void EndSilence(Ticket ticket);
   void Advance();
   Deadline GreetThoseThatFit();
