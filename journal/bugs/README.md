@@ -115,7 +115,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [ND3](ND3-own-gzopen-with-zlib.md) | A program with its own `gzopen` does not link with `-lz` | fixed |
 | [ND4](ND4-own-archive-named-libc.md) | A program's own `libc.a` is taken for the system's | fixed |
 | [NE1](NE1-rolling-restart-of-a-sites-etcd.md) | Restarting a site's members in turn stopped a cluster that had a node down | fixed |
-| [NF1](NF1-two-voters-lacked-a-second-late.md) | That two seats had no vote was saved a second late | partly fixed |
+| [NF1](NF1-two-voters-lacked-a-second-late.md) | That two seats had no vote was saved a second late | fixed |
 | [NF2](NF2-two-changes-with-one-generation.md) | Two changes of the cluster could have one generation | partly fixed |
 | [NF3](NF3-blank-nodes-on-an-etcd-that-was-left.md) | Blank nodes took jobs on an etcd that the cluster had left | fixed |
 | [NF4](NF4-wrong-key-shows-the-version-before.md) | A wrong key in a lone member showed the version before the last | fixed |
@@ -220,20 +220,56 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NNG1](NNG1-a-tombstone-purges-an-import.md) | A tombstone that is put back purges a run that was imported since | fixed |
 | [NNG2](NNG2-three-voters-that-nobody-remembers.md) | `recover` takes jobs beside two of three voters, if nobody remembers that there were three | fixed |
 | [NNG3](NNG3-slurm-forgets-the-retention.md) | `tine-slurm` forgets how long to keep runs | fixed |
-| [NNG4](NNG4-holders-far-down-the-ranking.md) | Without etcd, a holder is not found in a cluster that has grown | partly fixed |
+| [NNG4](NNG4-holders-far-down-the-ranking.md) | Without etcd, a holder is not found in a cluster that has grown | fixed |
 | [NNH1](NNH1-stopped-reader-aborts-runs.md) | A command that was stopped in the middle of a read aborted the runs in TINE_HOME | fixed |
 | [NNI1](NNI1-a-node-that-starts-on-a-failing-disk-exits.md) | A node that is started while its disk gives errors exits | fixed |
 | [NNI2](NNI2-a-full-disk-aborts-jobs-under-way.md) | One of three disks that is full for a moment aborts jobs under way | fixed |
 | [NNI3](NNI3-a-leads-damaged-spill-stalls-its-job.md) | A lead's damaged spill file stalls its job for 12 s | fixed |
-| [NNI4](NNI4-an-export-crawls-amid-a-partition.md) | An export of many inputs neither ends nor gives up while the nodes are cut off from each other | open, not tried |
-| [NNI5](NNI5-a-lone-holder-serves-a-removed-run.md) | Without etcd, a holder that missed an `rm` serves the run | open, not tried |
+| [NNI4](NNI4-an-export-crawls-amid-a-partition.md) | An export of many inputs neither ends nor gives up while the nodes are cut off from each other | fixed |
+| [NNI5](NNI5-a-lone-holder-serves-a-removed-run.md) | Without etcd, a holder that missed an `rm` serves the run | partly fixed |
 | [NNJ1](NNJ1-a-late-founder-on-an-etcd-that-was-left.md) | A blank node completed the founding of an etcd that the others had left | fixed |
 | [NNK1](NNK1-owner-reached-through-a-base.md) | A handle that its destructor reached through a base class was released twice | fixed |
 | [NNK2](NNK2-debug-stopped-at-xalloc.md) | `debug` could not take an unjoined child past `xalloc` | fixed |
-| [NNK3](NNK3-closed-capture-closed-again.md) | A captured handle that a child closed is closed again | open, not tried |
+| [NNK3](NNK3-closed-capture-closed-again.md) | A captured handle that a child closed is closed again | partly fixed |
 | [NNL1](NNL1-recover-starts-empty-beside-a-sound-log.md) | `recover` started etcd empty beside a sound log | fixed |
 | [NNM1](NNM1-a-second-recover-forgets-three-voters.md) | A second `recover` forgets that the first etcd may have had three voters | fixed |
-| [NNM2](NNM2-a-seat-gets-a-paused-members-ports.md) | On one host, a new seat gets the ports of a member that is only paused | open, not tried |
+| [NNM2](NNM2-a-seat-gets-a-paused-members-ports.md) | On one host, a new seat gets the ports of a member that is only paused | fixed |
+| [NNN1](NNN1-emptied-vector-conflicted.md) | A vector that was emptied and shrunk conflicted with a store to its old block | fixed |
+| [NNO1](NNO1-new-members-vouch-for-the-old-voters.md) | Members that were seated after `recover` vouched for the voters before it | fixed |
+| [NNO2](NNO2-two-recovers-start-etcd-empty.md) | Two `recover` commands at once started etcd empty beside a sound log | fixed |
+| [NNO3](NNO3-all-members-give-up-their-logs-at-once.md) | All members gave up their logs at once | fixed |
+| [NNP1](NNP1-each-blob-waits-for-a-silent-holder.md) | Without etcd, each blob waits anew for a holder that is silent | fixed |
+| [NNP2](NNP2-a-client-dials-too-few-hosts.md) | A client does not find the last holder among hosts that are off | fixed |
+| [NNQ1](NNQ1-a-deep-sound-tree-fails-under-a-cap.md) | A deep tree of forks that would end can fail under `max_ticks` | open, after a real attempt |
+| [NNR1](NNR1-peek-shows-a-references-address.md) | `peek` showed a reference's address as its value, and `blame` found no writer | fixed |
+| [NNR2](NNR2-reader-with-two-buffers.md) | A reader with two buffers repeated data in silence | fixed |
+| [NNR3](NNR3-stream-from-fopencookie-is-torn.md) | A stream from `fopencookie` skipped data after a child had read it | partly fixed |
+| [NNR4](NNR4-lists-of-copies-ended-jobs.md) | Children's lists of what they had copied ended their job | fixed |
+| [NNR5](NNR5-a-count-was-taken-for-a-handle.md) | The size of a container with its room inside was taken for a handle | fixed |
+| [NNR6](NNR6-blame-ignores-a-vectors-elements.md) | `blame` said that no step wrote a vector that children had filled | fixed |
+| [NNR7](NNR7-peek-shows-a-string-empty.md) | With `-gdwarf-2`, `peek` showed a string or a struct as `{}` | fixed |
+| [NNR8](NNR8-peek-misses-what-a-will-brings.md) | `peek` showed a dead stream's bytes in place of what a child had put there | partly fixed |
+| [NNR9](NNR9-childs-stream-freed-twice.md) | A file stream that one child had made was freed twice when a later child closed it | fixed |
+| [NNT1](NNT1-a-purged-run-is-computed-again.md) | A purged run came back, and was computed again | fixed |
+| [NNT2](NNT2-census-waits-across-a-split.md) | After `recover`, the census waited for ever across a split | fixed |
+| [NNT3](NNT3-a-copy-replaces-a-damaged-tombstone.md) | A copy replaced a tombstone that had one wrong bit | fixed |
+| [NNU1](NNU1-test-depended-on-the-path-of-the-build.md) | A test of forged symbols passed or failed by the path of the build | fixed |
+| [NNU2](NNU2-moved-run-was-called-lost.md) | A run that had only moved was called lost | fixed |
+| [NNU3](NNU3-lead-got-no-task-to-hold-back.md) | A test waited for a task that its lead never got | fixed |
+| [NNV1](NNV1-a-recovered-member-is-deposed-by-old-stamps.md) | After `recover` from an old disk, the returning members end the new etcd | fixed |
+| [NNV2](NNV2-a-node-hangs-up-on-a-new-client.md) | A node may hang up on a new client, which then gives up | fixed |
+| [NNW1](NNW1-election-in-a-full-etcd.md) | An election in a full etcd passed for a restore | fixed |
+| [NNW2](NNW2-one-unreadable-tombstone-stops-the-cluster.md) | One tombstone that could not be read stopped the cluster | fixed |
+| [NNX1](NNX1-waiting-jobs-hold-their-lead.md) | Jobs that wait for a replica of their log stop other jobs, and keep a disk full | fixed |
+| [NNX2](NNX2-a-queued-run-cannot-be-cancelled.md) | A run that waits for its turn on a new lead cannot be cancelled | fixed |
+| [NNX3](NNX3-a-long-job-delays-a-purge.md) | A purge frees nothing on a node that leads an older job | open, not tried |
+| [NNX4](NNX4-a-waiting-job-crowds-out-small-ones.md) | A job that waits for room keeps filling what room there is | open, not tried |
+| [NNY1](NNY1-a-run-was-stopped-before-the-shed.md) | A run could be stopped before the node had shed what K51 gives up | fixed |
+| [NNY2](NNY2-giving-way-used-up-a-tasks-attempts.md) | Giving way to other jobs used up a task's attempts | fixed |
+| [NNZ1](NNZ1-ticks-changed-files-of-assembly.md) | Ticks changed a file of assembly that was read or measured | fixed |
+| [NNZ2](NNZ2-ticks-changed-assembly-that-is-measured.md) | Ticks changed an `asm` that was read or measured | partly fixed |
+| [NNZ3](NNZ3-a-logged-member-was-merged.md) | A member that a copy constructor logged was merged from a closure | partly fixed |
+| [NNZ4](NNZ4-a-seeded-shuffle-was-refused.md) | A link that shuffled all sections by a fixed seed was refused | fixed |
 | [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |
 | [K8](K8-replaced-leads-proposal.md) | A replaced lead's proposal may be adopted | dismissed |
 | [K11](K11-results-given-up.md) | Results were given up, and a client was told of one that was lost | fixed |
@@ -248,7 +284,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [K24](K24-what-the-scan-cannot-see.md) | An undefined flag can reach a reader by a computed address | partly fixed |
 | [K26](K26-walked-pointer.md) | Two children that walk a captured pointer failed their parent | partly fixed |
 | [K28](K28-slurm-builds-a-cluster-round-old-disks.md) | A Slurm allocation built a new cluster round old disks | fixed |
-| [K29](K29-proofs-that-rest-on-time.md) | Two proofs rested on time | partly fixed |
+| [K29](K29-proofs-that-rest-on-time.md) | Two proofs rested on time | fixed |
 | [K32](K32-credentials-do-not-expire.md) | Credentials never expire | dismissed |
 | [K33](K33-libdw-in-the-node.md) | Libdw parsed a user's file inside the node | fixed |
 | [K34](K34-requests-outside-the-budget.md) | Large requests could take a node over its budget | fixed |
@@ -258,7 +294,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [K45](K45-seat-dropped-beside-a-late-member.md) | Etcd lost its quorum as a seat was dropped | partly fixed |
 | [K46](K46-repair-rewrites-for-ever.md) | Repair rewrote a run's entry for ever | fixed |
 | [K47](K47-half-working-nodes-not-judged.md) | Some half-working nodes are never judged | partly fixed |
-| [K51](K51-hog-that-is-never-joined.md) | A child that is never joined can still have its job aborted | open, after a real attempt |
+| [K51](K51-hog-that-is-never-joined.md) | A child that is never joined can still have its job aborted | partly fixed |
 | [K55](K55-log-on-restarted-replicas.md) | A job is aborted though two copies of its input log are whole | fixed |
 | [K57](K57-full-disk-is-not-freed.md) | A full disk may not be freed | fixed |
 | [K59](K59-stalls-that-were-never-traced.md) | Stalls that were never traced | dismissed |
