@@ -73,8 +73,9 @@ Every run is here, each made once, three at a time, at a load of 30 to 240. A sh
 | e55a20e | `--seed 9043 --nodes 9 --seconds 70 --faults removals_then_etcd_goes_back,leads,disks --writers 2 --owning` | 6 | 56 of 87 | Held (57 checks) |  |
 | e55a20e | `--seed 9044 --nodes 3 --seconds 80 --faults stale,changes,brief --writers 2 --owning` | 8 | 32 of 52 | Held (54 checks) |  |
 | e55a20e | `--seed 9045 --nodes 5 --seconds 70 --faults site,wander --site-etcd 3 --writers 2 --owning` | 7 | 79 of 104 | Held (55 checks) |  |
+| 36eeb06 | `--seed 9046 --nodes 4 --seconds 35 --faults missed_rm --writers 2 --owning` | 9 | 51 of 79 | **Broke P58 P60** | What is left of [NNI5](bugs/NNI5-a-lone-holder-serves-a-removed-run.md): a holder that was down during `rm`, and once a `purge`, served the run alone. No record was made after the fix of NNV2 |
 
-That is 42 records, 59,994 commands, 3,077 acknowledged runs and 439 faults.
+That is 43 records, 60,956 commands, 3,128 acknowledged runs and 448 faults.
 
 New in these runs are the faults of [ordeals.py](../tests/outside_check/ordeals.py), `--owning` and `--weights`; checks of P15 (frees, statics and files), P74 (a weight is kept) and P76 (a dead node is not `up`);
 and more demands of P13, P34, P58, P59, P60 and P72. The allowance for a job that begins while fewer than three disks have room now covers `full` as well as `dry`. No other was added.
