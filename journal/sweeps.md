@@ -151,3 +151,45 @@ Then we swept fresh seeds, on a shared host at a load of 60 to 210. Most sweeps 
 | f690c34 | 70,500,000 | 1,100 | 71,500,000 | 650 | 0 |
 
 That is 14,700 seeds over six commits, and far from 100,000 at one. The first two commits still had NNB4, and 7,250 seeds did not show it. So a bug as rare as that may well be left.
+
+## From 80,000,000
+
+These ran at the lowest priority on a shared host, at 3 to 22 seeds a second, and moved to each new commit.
+
+| Commit | Sweep | First seed | Run | Failed |
+|---|---|---|---|---|
+| e3333e2 | `unclean` | 80,000,000 | 4,800 | 1 |
+| cd33d1c | `unclean` | 80,004,800 | 4,800 | 0 |
+| d6ab355 | `unclean` | 80,009,600 | 2,400 | 0 |
+| c25de5c | `unclean` | 80,012,000 | 2,400 | 1 |
+| 5353b96 | `unclean` | 80,014,400 | 2,400 | 0 |
+| d4bb736 | `unclean` | 80,016,800 | 2,400 | 0 |
+| a28ddd2 | `unclean` | 80,019,200 | 2,400 | 0 |
+| a5ba88e | `unclean` | 80,021,600 | 2,400 | 0 |
+| 0e7d689 | `unclean` | 80,024,000 | 2,400 | 0 |
+| 919c352 | `unclean` | 80,026,400 | 2,400 | 0 |
+| ae76c6c | `unclean` | 80,028,800 | 2,400 | 0 |
+| ca1520f | `unclean` | 80,031,200 | 2,400 | 0 |
+| 838bb2c | `unclean` | 80,033,600 | 4,800 | 1 |
+| d717f7b | `unclean` | 80,038,400 | 2,400 | 0 |
+| 1948869 | `unclean` | 80,040,800 | 800 | 0 |
+| cc4d55e | `unclean` | 80,041,600 | 1,600 | 0 |
+| 3f24ead | `unclean` | 80,043,200 | 800 | 0 |
+| 79539b3 | `unclean` | 80,044,000 | 12,800 | 0 |
+| 362faa2 | `unclean` | 80,056,800 | 1,600 | 0 |
+| ae76c6c | `further` | 81,000,000 | 2,400 | 0 |
+| 79539b3 | `further` | 81,100,000 | 800 | 0 |
+| 5353b96 | `further`, only `old-configuration` | 82,000,000 | 1,000 | 0 |
+| 6c9be4b | `large` | 83,000,000 | 1,000 | 0 |
+| ca1520f | `nodes` | 84,000,000 | 4,000 | 0 |
+| 79539b3 | `unclean`, only `smear` | 85,000,000 | 600 | 0 |
+
+That is 58,400 seeds of `unclean`, so the 100,000 are not done. The last 22,400 had no failure, and 1,600 of them were at 362faa2. Each failure was traced at its own commit.
+
+| Seed, commit | What | Now |
+|---|---|---|
+| 80003927, e3333e2 | After `recover`, the census waited for ever across a split | Mended: [NNT2](bugs/NNT2-census-waits-across-a-split.md) |
+| 80013520, c25de5c | A copy replaced a tombstone that had one wrong bit | Mended: [NNT3](bugs/NNT3-a-copy-replaces-a-damaged-tombstone.md) |
+| 80035032, 838bb2c | "A second answer". All three holders were emptied, and a replaced lead's proposal was adopted | That is [K8](bugs/K8-replaced-leads-proposal.md). The check now compares the two leads' bytes in that case. The seed keeps its course, and they are equal |
+| A draft of `old-configuration`, on e3333e2 | **A purged run was computed again, and had a second answer** | Mended: [NNT1](bugs/NNT1-a-purged-run-is-computed-again.md). Its 11 other failures were all on three nodes, where the draft left no administrator. We did not trace those |
+| 91000029, a tree on e3333e2 | A job waited for a replica of its log that was up, but cut off for good | The check allowed that wait only for a node that was down. See [K55](bugs/K55-log-on-restarted-replicas.md) |
