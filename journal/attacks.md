@@ -208,3 +208,5 @@ A reader who had not written [K51](bugs/README.md)'s fix found NNY1 and NNY2 in 
 - K51's two programs ran 12 times each at a load of up to 250, and one 3 times more with its node stopped again and again. None was aborted.
 
 Children that read stdin, or that need more heap, were only read.
+
+The same reader tried NNV2's fix. Clients that were silent, sent urgent data, closed half or reset did not make the node spin. A command whose only node always hung up dialled twice, and gave up at once.

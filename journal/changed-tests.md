@@ -529,3 +529,5 @@ The same reader, up to 79539b3:
 | `test_full_input_logs.py` has logs of 8 MiB | The old tests were wrong when the log fitted, since the fault was then never made. The demands are the same |
 | `test_max_ticks_stops_a_loop_in_a_file_of_assembly` is expected to fail again | Its fix was undone (NNZ1). It is the test of e3333e2, with its 5 s |
 | Two planted bugs name `smear` | As strict. The bugs are the same, and are caught sooner |
+| The outside check's allowance for a job that begins on full disks | Sound. operations.md said so at e3333e2. The job must have begun during the fault, and its reason must name `tine bin purge`. A job that was under way is not excused: seed 9012 caught that |
+| All else up to a15f5e5 | It only adds tests, or takes marks off |
