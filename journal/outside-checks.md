@@ -27,7 +27,7 @@ No record of the testers' own faults is judged more mildly than before. These al
 
 ## Runs since e3333e2
 
-Every run is here, each made once, three at a time, at a load of 30 to 240. A short run does not draw every fault that it names.
+Every run is here, each made once but for the case of NNV2, three at a time, at a load of 30 to 240. A short run does not draw every fault that it names.
 
 | Commit | Arguments | Faults | Runs acknowledged | Verdict | Notes |
 |---|---|---|---|---|---|
@@ -74,8 +74,10 @@ Every run is here, each made once, three at a time, at a load of 30 to 240. A sh
 | e55a20e | `--seed 9044 --nodes 3 --seconds 80 --faults stale,changes,brief --writers 2 --owning` | 8 | 32 of 52 | Held (54 checks) |  |
 | e55a20e | `--seed 9045 --nodes 5 --seconds 70 --faults site,wander --site-etcd 3 --writers 2 --owning` | 7 | 79 of 104 | Held (55 checks) |  |
 | 36eeb06 | `--seed 9046 --nodes 4 --seconds 35 --faults missed_rm --writers 2 --owning` | 9 | 51 of 79 | **Broke P58 P60** | What is left of [NNI5](bugs/NNI5-a-lone-holder-serves-a-removed-run.md): a holder that was down during `rm`, and once a `purge`, served the run alone. No record was made after the fix of NNV2 |
+| 362faa2 | `--seed 9040 --nodes 5 --seconds 110 --faults severe,leads,disks --writers 3 --owning --wide` | 11 | 84 of 127 | Held (59 checks) | The case of NNV2, after its fix. Made by the author of that fix, as was the next |
+| 362faa2 | `--seed 9100 --nodes 4 --seconds 100 --faults admin,brief,engine --writers 2 --owning` | 12 | 62 of 92 | Held (55 checks) | |
 
-That is 43 records, 60,956 commands, 3,128 acknowledged runs and 448 faults.
+That is 45 records, 63,877 commands, 3,274 acknowledged runs and 471 faults.
 
 New in these runs are the faults of [ordeals.py](../tests/outside_check/ordeals.py), `--owning` and `--weights`; checks of P15 (frees, statics and files), P74 (a weight is kept) and P76 (a dead node is not `up`);
 and more demands of P13, P34, P58, P59, P60 and P72. The allowance for a job that begins while fewer than three disks have room now covers `full` as well as `dry`. No other was added.
