@@ -5,6 +5,9 @@ set(CMAKE_CXX_STANDARD 23)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+# Sanitizers find memory errors and races in the node. They are off because they slow it, by how much was not measured,
+# and the simulator cannot be built with them. Turn them on, by PRESET=asan or tsan, to fuzz or after a change to
+# parsing or threads. See journal/security.md.
 set(TINE_SANITIZE "" CACHE STRING "The value of -fsanitize for the node's own code")
 
 find_program(CCACHE ccache)

@@ -73,6 +73,9 @@ Reducer bit_xor(detail::IntegerPlace auto&& place) { return {detail::Operation::
 struct ForkOptions {
   Keep keep = everything();
   std::vector<Reducer> reduce = {};
+  // The caps turn a child that leaks or hangs into a failure that is the same on every run; there is no gain to
+  // measure. They are off because no one limit fits all programs. Set them for children that may run away, such as
+  // tests. See journal/guest-heap.md and journal/ticks.md.
   std::size_t heap_bytes = 0;   // A cap on what each child and its descendants hold allocated. 0: none.
   std::uint64_t max_ticks = 0;  // A cap on each child's ticks(). 0: the parent's cap; the root has none.
 };

@@ -177,6 +177,9 @@ void AddClusterChangeCommands(CommandLine& command_line) {
       ->excludes(AddNewNodeOptions(more, *flags));
   of_nodes(add("drain", "Move nodes' runs, copies and members of etcd elsewhere, and wait for that", &Change::Drain));
   of_nodes(add("resume", "Let drained nodes work again", &Change::Resume));
+  // --force ends a removal that would wait for a dead node; there is no gain to measure. It is off because that node
+  // may have the last copy of a run, which is then lost. Give it only for a node that is gone for good. See
+  // journal/bugs/H19-changes-that-never-end.md.
   of_nodes(add("remove", "Drain nodes, living or dead, and shut them out for good", &Change::Remove))
       .add_flag("--force", flags->force, "Do not wait for their runs and copies");
   AddNewNodeOptions(of_nodes(add("replace", "Add nodes, wait for them, and remove others", &Change::Replace)), *flags);

@@ -70,6 +70,9 @@ void AddExportCommands(CommandLine& command_line) {
   CLI::App& write = command_line.Add(command_line.root(), "export", "Write one file that holds all of a run",
                                      [flags] { return Export(*flags); });
   AddRunArgument(write, flags->run);
+  // It gains a smaller file: a run of 21 core-minutes had a trail of 2,839 MB. It is off because with the trail, peek
+  // and blame answered in about a second, and without it they run tasks again. Turn it on when size matters more, or
+  // for an import into a cluster, which drops the trail. See journal/trail.md.
   write.add_flag("--no-trail", flags->no_trail, "Leave out what only makes peek, blame and debug quicker");
   CLI::App& read = command_line.Add(command_line.root(), "import", "Add an exported run, and print its id",
                                     [flags] { return Import(*flags); });

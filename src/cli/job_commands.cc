@@ -113,6 +113,9 @@ void AddJobOptions(CLI::App& command, Flags& flags) {
   command.add_option("--priority", job.priority, "Among your own runs on a cluster, higher goes first; by default 0")
       ->type_name("N")
       ->check(CLI::Range(-kMaxPriority, kMaxPriority));
+  // It ends a hang that max_ticks cannot, as in a prebuilt library; there is no gain to measure. It is off because an
+  // abort by the clock is not repeatable, and no one limit fits all jobs. Set it for jobs that nobody watches. See
+  // journal/bugs/H10-hangs-past-max-ticks.md.
   command.add_option("--timeout", job.timeout_seconds, "Abort the run if it takes longer")
       ->type_name("SECONDS")
       ->check(CheckTimeout);
@@ -128,6 +131,8 @@ void AddDestinationOptions(CLI::App& command, Destinations& destinations) {
       ->type_name("FILE");
   command.add_option("--junit", destinations.junit_file, "Write one JUnit test case for each child of the root")
       ->type_name("FILE");
+  // It gains up to 5 s after a failure or a conflict; the usual gain was not measured. It is off because the source
+  // lines are what one wants next. Turn it on in a script that reads only the result. See journal/debugger.md.
   command.add_flag("--no-backtrace", destinations.no_backtrace,
                    "After a failure or a conflict, do not run tasks again to find source lines");
 }

@@ -69,6 +69,9 @@ void AddNodeCommand(CommandLine& command_line) {
   command.add_option("--config", flags->config_file, "A node.toml, as written by `tine cluster init`")
       ->required()
       ->type_name("FILE");
+  // It lets a cluster of one or two nodes begin; there is no gain to measure. It is off because n0 cannot tell a first
+  // start from a lost disk, and would deny the runs of a cluster that has since grown. Give it at the first start, or
+  // after n0 lost its disk if the cluster never grew. See journal/bugs/L10-emptied-first-node-founds-a-cluster.md.
   command.add_flag("--found", flags->found,
                    "Let n0 of a cluster that never had three nodes start with an empty data folder, and exit");
   command.add_option("--log-format", flags->log_format, "Of what it writes to stderr")

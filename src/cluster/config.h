@@ -36,6 +36,9 @@ enum class NodeState : std::uint8_t {
 // For how long after its end a run is kept, and then for how long it waits in the bin. 0: for ever.
 struct Retention {
   static constexpr std::chrono::seconds kLongest = std::chrono::days(36'500);
+  // Expiry gains room: in etcd about 960 bytes for a small run, and on disk the run's three copies, which was not
+  // measured. It is off because a wrong period deletes results. Turn it on, with `tine cluster retain`, before disks or
+  // etcd fill. See journal/bin.md, and journal/bugs/S5-etcd-fills-for-good.md for the figure.
   std::chrono::seconds ok{};
   std::chrono::seconds not_ok{};
   std::chrono::seconds bin = std::chrono::days(7);

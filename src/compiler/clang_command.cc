@@ -87,7 +87,8 @@ bool NamesC(const Arguments& given) {
 
 // These come before the user's arguments, which may override them.
 Arguments Defaults(const Arguments& given) {
-  // Without fused multiply-adds, arithmetic gives what a plain build for x86-64 gives.
+  // Fused multiply-adds may gain speed, which was not measured. They are off so that arithmetic gives what a plain
+  // build for x86-64 gives. Pass -ffp-contract=fast if it need not. See journal/compiler-driver.md.
   // A run can be debugged only as it was built. Unless it is standalone, debug information lacks even std::string.
   Arguments defaults = {"-march=x86-64-v3", "-ffp-contract=off", "-g", "-fstandalone-debug", "-fno-pic"};
   if (!NamesC(given)) defaults.emplace_back("-std=gnu++20");
@@ -134,6 +135,10 @@ Result<ClangCommand> MakeClangCommand(const Toolchain& toolchain, const Argument
     if (it->starts_with("-mavx512") || it->starts_with("-mavx10") || it->starts_with("-mamx")) {
       command.warnings.push_back(*it + " goes beyond x86-64-v3: a task that reaches such an instruction fails");
     }
+    // -fno-tine-marks gains speed: with marks, store-heavy loops took 1.96 to 2.18 times a plain build's time, and
+    // without them 1.09 to 1.11. It is off because unmarked code is merged by net change, so a store of the value that
+    // is already there is not seen. Turn it on for a hot file whose writes only(...) drops, such as a Verilated model.
+    // See journal/marks.md, and journal/overhead.md for the figures.
     if (*it == "-ftine-marks" || *it == "-fno-tine-marks") {
       marks = *it == "-ftine-marks";
     } else if (IsOneOf(*it, kTakesValue)) {

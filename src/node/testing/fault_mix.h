@@ -31,7 +31,9 @@ enum class Fault : std::uint8_t {
   kEtcdRewound,        // As kEtcdRestored, but under the same cluster id.
   kInterruptedChange,  // With kChanges: a command is killed while a node is down, and is given again later.
   kGrowth,             // With kChanges: the cluster begins with one to four nodes.
-  // Neither mix draws these.
+  // Neither mix draws these, so that old seeds keep their course. The first catches the planted L2 in 17 seeds of 100,
+  // which the mixes miss, and the second two planted bugs within 300. Name them in TINE_FAULTS after a change to the
+  // census or to checksums. See journal/simulator.md and journal/changed-tests.md.
   kOldConfiguration,  // With kChanges: one of two nodes sleeps while the cluster grows, and is then the only witness.
   kSmear,             // As kRot, but in a few bytes on end, which no checksum can put right.
   kLast = kSmear,

@@ -26,6 +26,8 @@ class TraceSink : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
 
 void PrepareProcess(std::uint32_t nodes) {
   spdlog::set_default_logger(std::make_shared<spdlog::logger>("", std::make_shared<TraceSink>()));
+  // TINE_TRACE shows the nodes' logs; there is no gain to measure. It is off because a sweep runs thousands of seeds.
+  // Turn it on to follow one that failed. See journal/simulator.md.
   const char* trace = std::getenv("TINE_TRACE");
   spdlog::set_level(trace == nullptr ? spdlog::level::off
                     : *trace == '2'  ? spdlog::level::trace
