@@ -139,7 +139,6 @@ def test_a_grandchild_may_copy_from_millions_of_places(tine, compile_program, ke
     assert outcome.code == 0, outcome
 
 
-@pytest.mark.xfail(reason="NNK3: two children's changes to a number that a move leaves at zero are taken for a model's state", strict=True)
 def test_a_capture_that_two_children_changed_is_not_closed_again_in_silence(tine, compile_program):
     source = CLOSES_A_CAPTURE.replace("parallel_for(1,", "parallel_for(2,").replace("CAPTURE", "Handle").replace(
         "(std::size_t)", "(std::size_t i)").replace("CHANGE", "i == 0 ? handle.Close() : void(handle.number = 0)")
@@ -209,7 +208,6 @@ def test_max_ticks_stops_a_loop_in_a_file_of_assembly(tine, compile_program, tmp
     assert tine.run("--timeout", 5, compile_program(source, tmp_path / "spin.s")).code == 0
 
 
-@pytest.mark.xfail(reason="NNZ3: a function of another file may count a reference by the number that it is given", strict=True)
 def test_a_member_that_a_copy_logs_by_another_files_function_is_not_merged(tine, compile_program, tmp_path):
     (tmp_path / "log.cc").write_text("int most; void Log(int number) { if (number > most) most = number; }")
     source = """
@@ -229,6 +227,78 @@ def test_a_member_that_a_copy_logs_by_another_files_function_is_not_merged(tine,
     }
     """
     assert tine.run(compile_program(source, tmp_path / "log.cc")).code == 0
+
+
+COPY_CALLS_OUT = """
+#include <tine/tine.h>
+#include <memory>
+extern int numbers[3];
+void Note(int number, int change);
+struct Value {
+  Value() { Note(number, 1); }
+  Value(const Value& other) : number(other.number) { Note(number, 1); }
+  ~Value() { Note(number, -1); }
+  int number = 1;
+};
+int main() {
+  tine::parallel_for(2, [owned = std::make_unique<int>(), value = Value()](std::size_t i) mutable { if (i == 1) CHANGE; });
+  return numbers[1] != 0 || numbers[2] != 0;
+}
+"""
+COUNTS = "int numbers[3]; void Note(int number, int change) { numbers[number] += change; }"
+LOGS = "int numbers[3]; void Note(int number, int) { numbers[2] |= number == 2; }"
+REPLACES = COPY_CALLS_OUT.replace("CHANGE", "Note(value.number, -1), Note(value.number = 2, 1)")
+STORES = COPY_CALLS_OUT.replace("CHANGE", "value.number = 2")
+
+
+def prebuilt(source, folder):
+    (folder / "prebuilt.cc").write_text(source)
+    subprocess.run(["clang++-19", "-c", "prebuilt.cc"], cwd=folder, check=True)
+    return folder / "prebuilt.o"
+
+
+@pytest.mark.parametrize("optimisation", ["-O0", "-O2"])
+@pytest.mark.parametrize("source, note", [(REPLACES, COUNTS), (STORES, LOGS)], ids=["counts", "logs"])
+def test_a_copy_is_followed_through_two_other_files(tine, compile_program, tmp_path, source, note, optimisation):
+    (tmp_path / "near.cc").write_text("void Far(int, int); void Note(int number, int change) { Far(number, change); }")
+    (tmp_path / "far.cc").write_text(note.replace("Note", "Far"))
+    assert tine.run(compile_program(source, tmp_path / "near.cc", tmp_path / "far.cc", optimisation)).code == 0
+
+
+@pytest.mark.parametrize("source, note", [(REPLACES, COUNTS), (STORES, LOGS)], ids=["counts", "logs"])
+def test_what_a_prebuilt_function_does_for_a_copy_is_not_guessed(tine, compile_program, tmp_path, source, note):
+    outcome = tine.run(compile_program(source, prebuilt(note, tmp_path)))
+    assert outcome.code == 0 or "change a local copy" in outcome.result["failure"]["reason"], outcome
+
+
+@pytest.mark.xfail(reason="NNZ3: a prebuilt function may count a reference by the number that it is given", strict=True)
+def test_a_child_may_change_a_member_that_a_copy_logs_by_a_prebuilt_function(tine, compile_program, tmp_path):
+    assert tine.run(compile_program(STORES, prebuilt(LOGS, tmp_path))).code == 0
+
+
+@pytest.mark.parametrize("is_prebuilt", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="NNK3: nothing shows that a prebuilt destructor closes a member that its move only copies", strict=True))])
+def test_a_slot_that_a_child_replaced_beside_its_owner_is_not_closed_again(tine, compile_program, tmp_path, is_prebuilt):
+    lease = """
+    inline int closings[3];
+    struct Lease {
+      Lease() = default;
+      Lease(Lease&& other) : owns(other.owns), slot(other.slot) { other.owns = false; }
+      ~Lease();
+      bool owns = true;
+      int slot = 1;
+    };
+    """
+    destructor = lease + "Lease::~Lease() { if (owns) ++closings[slot]; }"
+    (tmp_path / "lease.cc").write_text(destructor)
+    source = "#include <tine/tine.h>" + lease + """
+    int main() {
+      tine::parallel_for(1, [lease = Lease()](std::size_t) mutable { ++closings[lease.slot], lease.slot = 2; });
+      return closings[1] != 1;
+    }
+    """
+    outcome = tine.run(compile_program(source, prebuilt(destructor, tmp_path) if is_prebuilt else tmp_path / "lease.cc"))
+    assert outcome.code == 0 or "change a local copy" in outcome.result["failure"]["reason"], outcome
 
 
 @pytest.mark.xfail(reason="H10: prebuilt code has no room for a tick", strict=True)

@@ -18,8 +18,9 @@ struct ClosurePart {
   Kind kind = kNumber;
   std::uint32_t object_at = 0, object_bytes = 0;
   std::uint32_t at = 0, element_bytes = 0, count = 0;
-  // Not null if a copy constructor, in any file, may use it to pick a count of references.
-  const void* counted = nullptr;
+  // The NumberUses of its class's own copy constructor, if the closure's move may call that, and destructor. Or null.
+  const void* by_copy = nullptr;
+  const void* by_destructor = nullptr;
 };
 
 // What a constructor or a destructor may do to some bytes of its object.

@@ -1,6 +1,7 @@
 // A capture may own something without a pointer to the heap, as a descriptor or a slot of a pool does. A member is such
-// a handle if the closure's move reset it, or a copy constructor counted it, and its destructor may read it. However a
-// child changes one, the parent destroys it as that child left it. See journal/closures.md.
+// a handle if the closure's move reset it and its destructor may read it, or if a copy raised the count that it picks
+// and the destructor lowers that. However a child changes one, the parent destroys it as that child left it. Where the
+// compiler can show neither that nor the contrary, the parent fails rather than guess. See journal/closures.md.
 #pragma once
 
 #include <cstdint>
@@ -34,14 +35,15 @@ class CapturedHandles {
 
   bool AnyChanged(std::span<const char> at_fork, std::span<const char> version) const;
 
-  // False if this child and an earlier one both changed a handle, and one of them left it empty: each may have given it
-  // to another owner. But a count is empty at zero, and a flag is, so that shows nothing, and any other number that two
-  // children change is taken for their own state. `is_alone` says that nothing else is taken from this version, which
-  // has changed no pointer.
+  // False if this child and an earlier one both changed a handle that names something, or one of them left it empty:
+  // each may have given it to another owner. But a count is empty at zero, and a flag is, so that shows nothing, and
+  // any other number that two children change is taken for their own state. `is_alone` says that nothing else is taken
+  // from this version, which has changed no pointer.
   [[nodiscard]] bool Join(std::span<const char> at_fork, std::span<const char> version, bool is_alone);
 
-  // After the last join. What children did to the closure's pointers is already there, and goes first.
-  void Apply(std::span<const char> at_fork, std::span<char> closure) const;
+  // After the last join. What children did to the closure's pointers is already there, and goes first. False if
+  // one child changed a member that is in doubt.
+  [[nodiscard]] bool Apply(std::span<const char> at_fork, std::span<char> closure) const;
 
  private:
   struct Handle {
@@ -49,6 +51,8 @@ class CapturedHandles {
     abi::Range object;
     bool is_count;  // The size of a container or the tag of a union. It means nothing without the rest of its object.
     bool is_pointer = false;
+    bool names_something = false;  // The destructor looks something up by it, or may, and it is the size of nothing.
+    bool is_in_doubt = false;      // It may be a handle, or only be logged.
   };
   struct Change {
     PrivateVector<char> bytes;  // Of the whole object if it may be taken whole, or else of the member.

@@ -97,7 +97,7 @@ PrivateVector<Release> TakenCaptures() {
 [[noreturn]] void FailTwoOwners() {
   FailTask(
       "two children each took or replaced the same capture of their closure, so both may own it: give each child "
-      "its own element, or if it is a pointer that owns nothing, change a local copy");
+      "its own element, or if it owns nothing, change a local copy");
 }
 
 // Fails the task if an earlier child released one of the same words: each may have moved that object to somewhere that
@@ -199,7 +199,7 @@ extern "C" void __tine_closure_moving(const char* source, std::uint64_t size_byt
   task.closure_notes->before_move.assign(source, source + size_bytes);
 }
 
-extern "C" void __tine_closure_parts(const abi::ClosurePart* parts, std::uint64_t count) {
+extern "C" void __tine_closure_members(const abi::ClosurePart* parts, std::uint64_t count) {
   task.closure_notes->parts = {parts, count};
 }
 
@@ -280,6 +280,11 @@ void JoinClosure(Fork& fork, std::span<const char> bytes, bool child_freed_memor
   AdoptClosure(fork, bytes, child_freed_memory, releases);
 }
 
-void SettleClosure(const Fork& fork) { fork.handles.Apply(fork.closure_at_fork, ClosureOf(fork)); }
+void SettleClosure(const Fork& fork) {
+  if (fork.handles.Apply(fork.closure_at_fork, ClosureOf(fork))) return;
+  FailTask(
+      "a child changed a member of a captured object, and nothing shows whether that member owns something: change a "
+      "local copy of the object, or give its class a move constructor that resets each member that does");
+}
 
 }  // namespace tine::guest

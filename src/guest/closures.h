@@ -40,7 +40,7 @@ PrivateVector<Release> ReleasesOfClosure();
 // capture, or if their versions cannot be combined.
 void JoinClosure(Fork& fork, std::span<const char> bytes, bool child_freed_memory, std::span<const Release> releases);
 
-// In the parent, just before it destroys the closure.
+// In the parent, just before it destroys the closure. Fails the task if it cannot tell which version to destroy.
 void SettleClosure(const Fork& fork);
 
 }  // namespace tine::guest

@@ -265,7 +265,7 @@ llvm::GlobalVariable* ImportUses(llvm::GlobalValue& function) {
 
 }  // namespace
 
-void ReportClosure(llvm::Function& function) {
+void ReportClosure(llvm::Function& function, const NumberUses& numbers) {
   const llvm::StringRef name = function.getName();
   if (function.isDeclaration() || !name.starts_with("_ZN4tine6detail11KeptClosureI") || !name.contains("EC2ER")) return;
   llvm::Function* destructor = function.getParent()->getFunction((name.rsplit("EC2ER").first + "ED2Ev").str());
@@ -283,8 +283,11 @@ void ReportClosure(llvm::Function& function) {
   Show(builder, "__tine_closure_moved", {function.getArg(1), size});
   if (destructor == nullptr) return;
   const auto* member = dyn_cast<llvm::GetElementPtrInst>(move->getArgOperand(0));
-  if (llvm::Constant* parts = member != nullptr ? PartsOfClosure(member->getSourceElementType(), module) : nullptr) {
-    Show(builder, "__tine_closure_parts",
+  llvm::Constant* const parts =
+      member != nullptr ? PartsOfClosure(member->getSourceElementType(), *move->getCalledOperand(), numbers, module)
+                        : nullptr;
+  if (parts != nullptr) {
+    Show(builder, "__tine_closure_members",
          {AddTable(module, parts), builder.getInt64(parts->getType()->getArrayNumElements())});
   }
   if (size_bytes > kMostClosureBytes) return;

@@ -4,13 +4,15 @@
 #include <llvm/IR/Function.h>
 #include <llvm/IR/InstrTypes.h>
 
+#include "compiler/pass/number_uses.h"
+
 namespace tine {
 
 // These read code as clang wrote it, so call them before the optimiser.
 
 // Makes the constructor of a kept closure show what its move did to the source, and say what members it has, and which
 // of its bytes its destructor cannot read.
-void ReportClosure(llvm::Function& function);
+void ReportClosure(llvm::Function& function, const NumberUses& numbers);
 
 // Says the same of each move constructor and destructor that is not inline, for the closures of other files. Call it
 // first.

@@ -1,10 +1,6 @@
 #include "compiler/pass/closure_parts.h"
 
-#include <llvm/ADT/SmallPtrSet.h>
-#include <llvm/ADT/StringExtras.h>
 #include <llvm/IR/Constants.h>
-#include <llvm/IR/InstIterator.h>
-#include <llvm/IR/Instructions.h>
 
 #include <algorithm>
 #include <vector>
@@ -33,88 +29,10 @@ bool IsTheLibrarysOwn(llvm::StringRef name) {
          !name.starts_with("std::shared_lock");
 }
 
-// Without the number that tells apart the types of one name in a file.
-llvm::StringRef ClassOf(const llvm::Type* type) { return NameOf(type).split('.').second.split('.').first; }
-
-// The file that has the copy constructor defines it, and a closure's refers to it weakly.
-std::string CountedSymbol(const llvm::Type* type, std::uint64_t position) {
-  std::string name = ("__tine_counted." + ClassOf(type) + "." + llvm::Twine(position)).str();
-  std::ranges::replace_if(name, [](char c) { return !llvm::isAlnum(c) && c != '.'; }, '_');
-  return name;
-}
-
-llvm::GlobalVariable* FindOrDeclare(llvm::Module& module, const std::string& symbol) {
-  llvm::GlobalVariable* known = module.getNamedGlobal(symbol);
-  return known != nullptr ? known
-                          : new llvm::GlobalVariable(module, llvm::Type::getInt8Ty(module.getContext()), true,
-                                                     llvm::GlobalValue::ExternalWeakLinkage, nullptr, symbol);
-}
-
-bool IsTheProgramsOwn(const llvm::Function* function) {
-  return function != nullptr && !function->isDeclaration() && !function->getName().starts_with("_ZS") &&
-         !function->getName().starts_with("_ZNS") && !function->getName().starts_with("_ZNKS");
-}
-
-bool PrintsOrAllocates(llvm::StringRef name) {
-  return name.contains("printf") || name.starts_with("_ZNSo") || name.starts_with("_ZStls") ||
-         name.starts_with("_Zn") || name.contains("9to_string") ||
-         llvm::is_contained({"puts", "fputs", "malloc", "calloc"}, name);
-}
-
-// Whether `value` may pick what is written, as in `++counts[value]`, or is given to code that cannot be seen. One that
-// is only copied, compared, added up or printed names nothing. `is_local` if it is the address of a copy of that.
-bool MayPickACount(const llvm::Value& value, bool is_local, llvm::SmallPtrSetImpl<const llvm::Value*>& seen) {
-  constexpr unsigned kMostValues = 1000;
-  if (!seen.insert(&value).second) return false;
-  return seen.size() > kMostValues || llvm::any_of(value.uses(), [&](const llvm::Use& use) {
-           const llvm::User* user = use.getUser();
-           if (const auto* store = dyn_cast<llvm::StoreInst>(user)) {
-             const llvm::Value* place = store->getPointerOperand();
-             if (place == &value) return !is_local;
-             if (llvm::isa<llvm::AllocaInst>(place)) return MayPickACount(*place, true, seen);
-             return llvm::isa<llvm::LoadInst>(place) || llvm::isa<llvm::AllocaInst>(place->stripInBoundsOffsets());
-           }
-           if (const auto* call = dyn_cast<llvm::CallBase>(user)) {
-             const llvm::Function* callee = call->getCalledFunction();
-             if (callee == nullptr) return true;
-             if (callee->isIntrinsic()) return MayPickACount(*call, false, seen);
-             if (PrintsOrAllocates(callee->getName())) return false;
-             if (!IsTheProgramsOwn(callee) || use.getOperandNo() >= callee->arg_size()) return true;
-             return MayPickACount(*callee->getArg(use.getOperandNo()), false, seen);
-           }
-           if (llvm::isa<llvm::CmpInst, llvm::SwitchInst>(user) || user->getType()->isIntegerTy(1)) return false;
-           return llvm::isa<llvm::AtomicRMWInst, llvm::AtomicCmpXchgInst, llvm::ReturnInst>(user) ||
-                  MayPickACount(*user, false, seen);
-         });
-}
-
-// Those members of the constructor's class by which `function`, or one that it calls, may pick a count.
-void DefineCounted(llvm::Function& constructor, const llvm::Function& function, int calls_left) {
-  for (const llvm::Instruction& instruction : llvm::instructions(function)) {
-    if (const auto* call = dyn_cast<llvm::CallBase>(&instruction)) {
-      if (calls_left > 0 && IsTheProgramsOwn(call->getCalledFunction()))
-        DefineCounted(constructor, *call->getCalledFunction(), calls_left - 1);
-    }
-    const auto* load = dyn_cast<llvm::LoadInst>(&instruction);
-    const auto* member = load != nullptr ? dyn_cast<llvm::GetElementPtrInst>(load->getPointerOperand()) : nullptr;
-    if (member == nullptr || member->getNumIndices() != 2) continue;
-    const auto* position = dyn_cast<llvm::ConstantInt>(member->getOperand(2));
-    const llvm::StringRef full = ClassOf(member->getSourceElementType()), name = full.substr(full.rfind(':') + 1);
-    if (position == nullptr || name.empty() || !constructor.getName().contains((llvm::Twine(name.size()) + name).str()))
-      continue;
-    if (llvm::SmallPtrSet<const llvm::Value*, 16> seen; !MayPickACount(*load, /*is_local=*/false, seen)) continue;
-    llvm::Module& module = *constructor.getParent();
-    llvm::GlobalVariable* flag =
-        FindOrDeclare(module, CountedSymbol(member->getSourceElementType(), position->getZExtValue()));
-    flag->setInitializer(llvm::Constant::getNullValue(flag->getValueType()));
-    flag->setLinkage(llvm::GlobalValue::WeakODRLinkage);
-    flag->setComdat(module.getOrInsertComdat(flag->getName()));
-  }
-}
-
 class Walk {
  public:
-  explicit Walk(llvm::Module& module) : module_(module), layout_(module.getDataLayout()) {}
+  Walk(const llvm::DataLayout& layout, const NumberUses& uses, const llvm::Value& move)
+      : layout_(layout), uses_(uses), in_the_move_(ReachedFrom(move)) {}
 
   // Adds to `members` those that belong to the enclosing object. `copies` is how many of it the closure has.
   void Visit(llvm::Type* type, std::uint32_t at, std::uint64_t copies, Parts& members) {
@@ -149,11 +67,15 @@ class Walk {
   std::uint32_t BytesOf(llvm::Type* type) const { return layout_.getTypeAllocSize(type); }
 
   void VisitObject(llvm::StructType* type, std::uint32_t at, std::uint64_t copies, Parts& outer) {
+    const auto [known, is_new] = may_be_copied_.try_emplace(type);
+    if (is_new) known->second = MayCopy(in_the_move_, type);
+    const bool may_be_copied = known->second;
     Parts members;
     for (unsigned i = 0; i < type->getNumElements(); ++i) {
       Visit(type->getElementType(i), at + layout_.getStructLayout(type)->getElementOffset(i), copies, members);
-      if (type->getElementType(i)->isIntOrPtrTy() && !ClassOf(type).starts_with("std::"))
-        members.back().counted = FindOrDeclare(module_, CountedSymbol(type, i));
+      if (!type->getElementType(i)->isIntOrPtrTy() || NameOf(type).contains(".std::")) continue;
+      if (may_be_copied) members.back().by_copy = uses_.Of(NumberUses::By::kCopy, type, i);
+      members.back().by_destructor = uses_.Of(NumberUses::By::kDestructor, type, i);
     }
     const auto is_storage = [](const ClosurePart& part) { return part.kind == ClosurePart::kStorage; };
     // Storage belongs with the number that says what is in it.
@@ -166,31 +88,32 @@ class Walk {
     AddObject(type, at, members);
   }
 
-  llvm::Module& module_;
   const llvm::DataLayout& layout_;
+  const NumberUses& uses_;
+  const ReachedFunctions in_the_move_;
+  llvm::DenseMap<const llvm::Type*, bool> may_be_copied_;
   Parts reversed_;
 };
 
 }  // namespace
 
-void DefineCountedMembers(llvm::Function& function) {
-  if (IsTheProgramsOwn(&function) && function.arg_size() == 2 && function.getName().contains("C2ERKS"))
-    DefineCounted(function, function, /*calls_left=*/2);
-}
-
-llvm::Constant* PartsOfClosure(llvm::Type* type, llvm::Module& module) {
-  Walk walk(module);
+llvm::Constant* PartsOfClosure(llvm::Type* type, const llvm::Value& move, const NumberUses& uses,
+                               llvm::Module& module) {
+  Walk walk(module.getDataLayout(), uses, move);
   Parts members;
   walk.Visit(type, 0, 1, members);
   walk.AddObject(type, 0, members);
   llvm::Constant* const null = llvm::ConstantPointerNull::get(llvm::PointerType::getUnqual(module.getContext()));
+  // Until the link, a part points to the compiler's own constants.
+  const auto table = [&](const void* uses) {
+    return uses != nullptr ? static_cast<llvm::Constant*>(const_cast<void*>(uses)) : null;
+  };
   std::vector<llvm::Constant*> rows;
   for (const ClosurePart& part : walk.Result()) {
-    const llvm::StringRef numbers(reinterpret_cast<const char*>(&part), offsetof(ClosurePart, counted));
-    auto* const counted = static_cast<llvm::GlobalVariable*>(const_cast<void*>(part.counted));  // Until the link.
+    const llvm::StringRef numbers(reinterpret_cast<const char*>(&part), offsetof(ClosurePart, by_copy));
     rows.push_back(llvm::ConstantStruct::getAnon(
-        {llvm::ConstantDataArray::getString(module.getContext(), numbers, /*AddNull=*/false),
-         counted ? counted : null}));
+        {llvm::ConstantDataArray::getString(module.getContext(), numbers, /*AddNull=*/false), table(part.by_copy),
+         table(part.by_destructor)}));
   }
   return rows.empty() ? nullptr : llvm::ConstantArray::get(llvm::ArrayType::get(rows[0]->getType(), rows.size()), rows);
 }

@@ -7,12 +7,12 @@
 
 #include "compiler/pass/assembly.h"
 #include "compiler/pass/captures.h"
-#include "compiler/pass/closure_parts.h"
 #include "compiler/pass/copies.h"
 #include "compiler/pass/facet_ids.h"
 #include "compiler/pass/library_calls.h"
 #include "compiler/pass/library_reports.h"
 #include "compiler/pass/marks.h"
+#include "compiler/pass/number_uses.h"
 #include "compiler/pass/shared_definitions.h"
 #include "compiler/pass/stream_buffers.h"
 #include "compiler/pass/ticks.h"
@@ -32,14 +32,14 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
     if (with_marks) KeepLibraryCalls(module);
     NumberFacetsAtStart(module);
     ExportUses(module);
+    const NumberUses numbers(module);
     for (llvm::Function& function : module) {
       ExemptReferenceCounts(function);
       ReportStreamBufferUse(function);
       if (with_marks) ReportLibraryUse(function);
       ReportMoves(function);
       ReportReleases(function);
-      DefineCountedMembers(function);
-      ReportClosure(function);
+      ReportClosure(function, numbers);
     }
     return llvm::PreservedAnalyses::none();
   }

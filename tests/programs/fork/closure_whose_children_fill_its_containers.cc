@@ -1,0 +1,36 @@
+// One child, or each, may fill and empty a captured container whose destructor hands its size to the library.
+
+#include <tine/tine.h>
+
+#include <cassert>
+#include <memory>
+#include <string>
+#include <utility>
+
+std::string flushed;
+
+template <class Room>
+struct Writer {
+  Writer(Room room, size_t size) : room(std::move(room)), size(size) {}
+  Writer(Writer&& other) : room(std::move(other.room)), size(std::exchange(other.size, 0)) {}
+  ~Writer() {
+    if (size != 0) flushed.append(&room[0], size);
+  }
+  Room room;
+  size_t size;
+};
+
+template <class Room>
+void Check(Room make()) {
+  for (const size_t children : {1, 2}) {
+    for (const size_t size : {0, 3}) {
+      tine::parallel_for(children, [writer = Writer(make(), size)](size_t i) mutable { writer.size = i + 1; });
+      assert(std::exchange(flushed, "").size() == (children == 1 && size != 0 ? 1 : size));
+    }
+  }
+}
+
+int main() {
+  Check(+[] { return std::make_unique<char[]>(8); });
+  Check(+[] { return std::string(8, 'x'); });
+}
