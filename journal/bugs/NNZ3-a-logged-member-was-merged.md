@@ -2,16 +2,20 @@
 
 **Status:** partly fixed
 
+**Found by:** a tester of NNK3's fix
+
 **Showed:** A captured object's copy constructor printed a member, added 1 to it, or sized a buffer by it. One child changed that member, and the parent's destructor saw the child's value. The job was `ok`. Rule 3 says that a closure is never merged, and so it was at e3333e2.
 
-**Cause:** [NNK3](NNK3-closed-capture-closed-again.md)'s fix took a member for a counted handle if a copy did anything with it but copy it.
+**Cause:** [NNK3](NNK3-closed-capture-closed-again.md)'s fix took a member for a counted handle if a copy did anything with it but copy it. Its first repair still guessed so of whatever the compiler could not follow.
 
-**Fix:** It is one only if it may pick what is written, as in `++counts[number]`, or goes to code that the compiler cannot see, but for that which prints or allocates. The value is followed through locals and the file's own functions.
+**Fix:** There are three answers now, not two ([closures.md](../closures.md#handles)). A member is a counted handle only if the copy is seen to raise a count that it picks, and the destructor to lower one. It is plain if the copy is seen to do nothing of the kind. Otherwise a child's change to it fails the parent, with the remedy.
+Each file exports what its functions do with the numbers that they are given, so the value is followed through getters and three other files (`compiler/pass/number_uses.h`).
 
-In another file, `Log(number)` and `Retain(number)` look alike. To take both for logging would drop a count twice, as at e3333e2.
+What is left is an error, and no longer a wrong value. A prebuilt `Log(number)` and `Retain(number)` differ only in their machine code, and `names.push_back(number)` may be a log or a list of owners. To merge was tried, and is this bug. Not to merge was tried, and is NNK3.
 
-**Test:** `tests/programs/fork/closure_whose_copy_only_reads_a_member_is_not_merged.cc`, which fails without the fix. `closure_does_not_drop_a_count_that_is_kept_by_key.cc` holds it to real counts, which our first version missed. `tests/test_open_holes.py::test_a_member_that_a_copy_logs_by_another_files_function_is_not_merged` is expected to fail.
+**Test:** `tests/programs/fork/closure_whose_copy_only_reads_a_member_is_not_merged.cc` fails without the first repair. `closure_whose_copy_counts_nothing_is_not_merged.cc`, `closure_whose_copy_may_count_a_member_fails.cc`, and in `tests/test_open_holes.py`, `test_a_member_that_a_copy_logs_by_another_files_function_is_not_merged`, `test_a_copy_is_followed_through_two_other_files` and `test_what_a_prebuilt_function_does_for_a_copy_is_not_guessed` fail at 17e3f3b.
+`closure_does_not_drop_a_count_that_is_kept_by_key.cc` holds it to real counts. `tests/test_open_holes.py::test_a_child_may_change_a_member_that_a_copy_logs_by_a_prebuilt_function` is expected to fail.
 
-**Cost:** A member that a copy only tests or adds to a total is no handle, as at e3333e2.
+**Cost:** A real count that is kept by prebuilt code, through a function pointer or as the members of a set, and that one child drops, now fails the parent. At 17e3f3b the guess was right for it. An object file has a table of 8 bytes or so for each integer argument of its external functions, which the link drops unless a closure needs it. Objects that fork must be compiled again: old ones no longer link.
 
-**Known issue:** If a closure cannot be copied, a captured class has no move constructor, and its copy constructor gives a member to a function of another file or gets it from a getter, then one child's change to that object is seen by the parent's destructor. Give the class a move constructor, or change a local copy.
+**Known issue:** If a closure cannot be copied, a captured class has no move constructor, and its copy constructor gives a member to prebuilt code, a function pointer or a container, then one child's change to that member fails the parent, even if it is only logged. Give the class a move constructor, or change a local copy.
