@@ -91,6 +91,13 @@ class RealDisk:
                 keeper.join()
 
     @contextlib.contextmanager
+    def nearly_full(self, room_mib):
+        with tempfile.TemporaryFile(dir=self._path) as file:
+            space = os.statvfs(self._path)
+            os.posix_fallocate(file.fileno(), 0, space.f_bavail * space.f_frsize - (room_mib << 20))
+            yield
+
+    @contextlib.contextmanager
     def dry(self):
         _do("fstrim", self._path, check=False)
         with open(filler := self._pool / "filler", "wb", buffering=0) as file:
