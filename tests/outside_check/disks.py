@@ -94,7 +94,7 @@ class RealDisk:
     def nearly_full(self, room_mib):
         with tempfile.TemporaryFile(dir=self._path) as file:
             space = os.statvfs(self._path)
-            os.posix_fallocate(file.fileno(), 0, space.f_bavail * space.f_frsize - (room_mib << 20))
+            os.posix_fallocate(file.fileno(), 0, space.f_bfree * space.f_frsize - ((room_mib + 16) << 20))  # ext4 keeps 16.
             yield
 
     @contextlib.contextmanager
