@@ -49,10 +49,54 @@ def test_inline_assembly_that_measures_itself_keeps_its_length(tine, compile_pro
     assert tine.run(compile_program(f'int main() {{ int n; asm("{text}" : "=r"(n) :: "ecx", "cc"); return n != 4; }}')).code == 0
 
 
-@pytest.mark.xfail(reason="NNZ2: the compiler does not see what other files do with a function", strict=True)
 def test_a_function_in_an_asm_that_only_another_file_reads_keeps_its_bytes(tine, compile_program, tmp_path):
     (tmp_path / "code.cc").write_text(f'asm("{LOOP}");')
     assert tine.run(compile_program(READERS["bytes"][1], tmp_path / "code.cc")).code == 0
+
+
+UNEXPORTED = LOOP.replace(".globl Loop;", "")
+OWN_FILE_READS = {
+    "from_other_assembly": f'''asm("{UNEXPORTED}");
+        int main() {{ int last; asm("movzbl Loop+4(%%rip), %0" : "=r"(last)); return last != 0xc3; }}''',
+    "labels_in_a_function": '''extern "C" const char first[], last[];
+        const char* volatile end = last;
+        int main() { asm volatile("mov $3, %%ecx; first: dec %%ecx; jnz first; last:" ::: "ecx", "cc"); return end - first != 4; }''',
+    "naked_function": '''[[gnu::naked]] static void Loop() { asm("1: dec %ecx; jnz 1b; ret"); }
+        int main() { return ((volatile unsigned char*)Loop)[4] != 0xc3; }''',
+}
+MEASURES = {  # Each leaves 4 in eax.
+    "jump_by_adding": "mov $4, %eax; .La: dec %ecx; jz .Lb+2; .Lb: jmp .La",
+    "jump_in_bytes": "mov $4, %eax; 1: dec %ecx; .byte 0x74, 2; jmp 1b",
+    "numbered_addresses": "1: dec %ecx; jnz 1b; 2: mov $2b, %eax; sub $1b, %eax",
+    "assigned_places": "from = .; 1: dec %ecx; jnz 1b; to = .; mov $(to - from), %eax",
+    "spaced_labels": ".La : 1: dec %ecx; jnz 1b; .Lb : mov $(.Lb - .La), %eax",
+    "pushed_addresses": "call .La; .La: dec %ecx; jnz .La; call .Lb; .Lb: pop %rax; pop %rdx; sub %edx, %eax; sub $5, %eax",
+    "next_instruction": "lea (%rip), %rdx; 1: dec %ecx; jnz 1b; lea -7(%rip), %rax; sub %edx, %eax",
+}
+
+
+@pytest.mark.parametrize("name", OWN_FILE_READS)
+def test_assembly_that_the_rest_of_its_file_reads_keeps_its_bytes(name, tine, compile_program):
+    assert tine.run(compile_program(OWN_FILE_READS[name])).code == 0
+
+
+def test_a_function_that_is_exported_by_a_weak_declaration_keeps_its_bytes(tine, compile_program, tmp_path):
+    (tmp_path / "code.cc").write_text(f'asm("{UNEXPORTED}"); extern "C" [[gnu::weak]] void Loop(); void Call() {{ Loop(); }}')
+    assert tine.run(compile_program(READERS["bytes"][1], tmp_path / "code.cc")).code == 0
+
+
+@pytest.mark.parametrize("name", MEASURES)
+def test_assembly_that_measures_itself_in_other_ways_keeps_its_length(name, tine, compile_program):
+    source = f'asm(".text; .type Four, @function; Four: mov $3, %ecx; {MEASURES[name]}; ret"); extern "C" int Four();'
+    assert tine.run(compile_program(source + "int main() { return Four() != 4; }")).code == 0
+
+
+def test_a_loop_that_nothing_can_read_still_counts_beside_an_export(tine, compile_program):
+    source = """#include <tine/tine.h>
+    asm(".text; .globl other; .type Spin, @function; Spin: test %edi, %edi; jz Spin; ret");
+    extern "C" void Spin(int);
+    int main() { tine::fork([] { Spin(0); }, {.max_ticks = 1000}).join(); }"""
+    assert "max_ticks" in tine.run(compile_program(source)).result["failure"]["reason"]
 
 
 @pytest.mark.parametrize("name", SUMS)

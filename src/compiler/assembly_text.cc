@@ -67,29 +67,20 @@ std::string WithPlainNames(llvm::StringRef assembly) {
   return llvm::join(pieces, "_");
 }
 
-// Whether it names a label of its code for more than to define it, declare it or go there.
-bool TakesAddressOfCode(llvm::StringRef assembly) {
-  const std::set<std::string> labels = LabelsOfCode(assembly);
-  const std::string whole = WithPlainNames(assembly);
-  const llvm::Regex name(
-      "#[^\n]*|(^|[;:\n])[ \t]*(j[a-z]+|callq?|[.](globa?l|weak|hidden|type))[ \t][^-+;\n]*|"
-      "%?[.a-z_0-9]+:?",
-      llvm::Regex::IgnoreCase);
-  llvm::SmallVector<llvm::StringRef, 4> parts;
-  for (llvm::StringRef text = whole; name.match(text, &parts); text = text.substr(parts[0].end() - text.begin())) {
-    if (labels.contains(parts[0].str())) return true;
-  }
-  return false;
-}
-
 // Where each jump backwards begins, in order.
 std::vector<std::size_t> PlacesForTicks(const llvm::StringRef whole, bool is_inline) {
   if (whole.contains(".intel_syntax")) return {};
   // These reach only 127 bytes, which the added code could pass.
   if (Matches(whole, "(^|[^.a-z_0-9])(loopn?[ez]?|j[er]cxz)[ \t]+[^:]")) return {};
   // These may depend on where each instruction lies, as a table of jumps does; or the text may be only a string.
-  if (Matches(whole, "jmpq?[ \t]*[*]|[^.a-z_0-9][.][ \t]*[-+]|[.]org|[.]code(16|32)|\"")) return {};
-  if (Matches(whole, "[^.a-z_0-9][0-9]+[bf][ \t]*[-+(]")) return {};  // Its own address, or a distance.
+  if (Matches(whole, "jmpq?[ \t]*[*]|[^.a-z_0-9][.]([^.a-z_0-9]|$)|[.]org|[.]code(16|32)|\"")) return {};
+  // Its own address, or a distance.
+  if (Matches(whole, "[^.a-z_0-9][0-9]+[bf][ \t]*[-+()]|([-+$=,]|callq?)[ \t]*[0-9]+[bf]([^a-z_0-9]|$)")) return {};
+  if (Matches(whole, "[ \t,]([-+]?[0-9][0-9a-fx]*)?[(]%rip")) return {};
+  // Bytes may spell a jump over the added code.
+  if (Matches(whole, "[.]([248]?byte|short|value|word|int|long|quad|octa|fill|dc[.a-z]*)[ \t]")) return {};
+  // A call of the next line gives its address. What a macro makes may be measured where it is used.
+  if (Matches(WithPlainNames(whole), "callq?[ \t]+[.a-z_0-9]+[; \t\n]+[.a-z_0-9]+[ \t]*:|[.](macro|irpc?)[ \t]")) return {};
   Place place(whole, is_inline);
   const llvm::Regex jump("(^|[;:\n])[ \t]*(j[a-z]+[ \t]+([^ \t\n;#]+))", llvm::Regex::IgnoreCase);
   std::vector<std::size_t> places;
@@ -102,7 +93,6 @@ std::vector<std::size_t> PlacesForTicks(const llvm::StringRef whole, bool is_inl
     if (goes_back && !is_comment && place.may_grow()) places.push_back(before.size());
     place.Pass(parts[2]);
   }
-  if (!places.empty() && TakesAddressOfCode(whole)) return {};
   return places;
 }
 
@@ -128,7 +118,7 @@ std::string WithTicks(llvm::StringRef text, bool is_inline) {
 
 std::set<std::string> LabelsOfCode(llvm::StringRef assembly) {
   const std::string whole = WithPlainNames(assembly);
-  const llvm::Regex label("(^|[;:\n])[ \t]*([.a-z_][.a-z_0-9]*):", llvm::Regex::IgnoreCase);
+  const llvm::Regex label("(^|[^%.a-z_0-9])([.a-z_][.a-z_0-9]*)[ \t]*:", llvm::Regex::IgnoreCase);
   Place place(whole, /*is_inline=*/true);
   std::set<std::string> labels;
   llvm::SmallVector<llvm::StringRef, 3> parts;
@@ -137,6 +127,20 @@ std::set<std::string> LabelsOfCode(llvm::StringRef assembly) {
     if (place.may_grow()) labels.insert(parts[2].str());
   }
   return labels;
+}
+
+std::set<std::string> NamesTaken(llvm::StringRef assembly) {
+  const std::string whole = WithPlainNames(assembly);
+  const llvm::Regex name(
+      "#[^\n]*|(^|[;:\n])[ \t]*(j[a-z]+|callq?|[.](hidden|type))[ \t][^-+*;\n#]*([;\n]|#[^\n]*|$)|"
+      "%?[.a-z_0-9]+:?",
+      llvm::Regex::IgnoreCase);
+  std::set<std::string> names;
+  llvm::SmallVector<llvm::StringRef, 5> parts;
+  for (llvm::StringRef text = whole; name.match(text, &parts); text = text.substr(parts[0].end() - text.begin())) {
+    names.insert(parts[0].str());
+  }
+  return names;
 }
 
 }  // namespace tine

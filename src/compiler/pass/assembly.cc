@@ -6,6 +6,7 @@
 #include <llvm/IR/Intrinsics.h>
 #include <llvm/IR/Module.h>
 
+#include <optional>
 #include <string>
 
 #include "abi/only_code.h"
@@ -27,6 +28,54 @@ bool IsAlsoRead(const llvm::CallBase& call, const InlineAsm::ConstraintInfoVecto
   }
   return false;
 }
+
+void ForEachAssembly(llvm::Module& module, llvm::function_ref<void(llvm::CallBase&, const InlineAsm&)> visit) {
+  for (llvm::Function& function : module) {
+    for (llvm::Instruction& instruction : llvm::instructions(function)) {
+      auto* call = dyn_cast<llvm::CallBase>(&instruction);
+      if (const auto* assembly = call == nullptr ? nullptr : dyn_cast<InlineAsm>(call->getCalledOperand())) {
+        visit(*call, *assembly);
+      }
+    }
+  }
+}
+
+// Spares code whose address anything in the file takes, since it may be read, or entered at a distance from its label.
+class TickAdder {
+ public:
+  explicit TickAdder(llvm::Module& module) : module_(module) {}
+
+  std::string Add(llvm::StringRef text, bool is_inline) {
+    std::string counted = WithTicks(text, is_inline);
+    if (counted == text) return counted;
+    const auto is_taken = [&](const std::string& label) { return IsTaken(label); };
+    return llvm::any_of(LabelsOfCode(text), is_taken) ? text.str() : counted;
+  }
+
+  bool IsTaken(const std::string& label) { return IsTakenByCode(label) || IsTakenByAssembly(label); }
+
+ private:
+  // To declare it weak exports it.
+  bool IsTakenByCode(const std::string& label) const {
+    const llvm::GlobalValue* value = module_.getNamedValue(label);
+    const auto* function = llvm::dyn_cast_or_null<llvm::Function>(value);
+    return function != nullptr ? function->hasAddressTaken() || function->hasExternalWeakLinkage() : value != nullptr;
+  }
+
+  bool IsTakenByAssembly(const std::string& label) {
+    if (!taken_) {
+      taken_ = NamesTaken(module_.getModuleInlineAsm());
+      llvm::SmallPtrSet<const InlineAsm*, 8> seen;
+      ForEachAssembly(module_, [&](llvm::CallBase& /*call*/, const InlineAsm& assembly) {
+        if (seen.insert(&assembly).second) taken_->merge(NamesTaken(assembly.getAsmString()));
+      });
+    }
+    return taken_->contains(label);
+  }
+
+  llvm::Module& module_;
+  std::optional<std::set<std::string>> taken_;  // Made when first needed.
+};
 
 }  // namespace
 
@@ -69,30 +118,21 @@ void VouchForCode(llvm::Function& function) {
   if (has_label) function.setPrologueData(llvm::ConstantDataArray::get(function.getContext(), abi::kOnlyCodeFollows));
 }
 
-void AddTicksToAssembly(llvm::Function& function) {
-  for (llvm::Instruction& instruction : llvm::instructions(function)) {
-    auto* call = dyn_cast<llvm::CallBase>(&instruction);
-    const auto* old = call == nullptr ? nullptr : dyn_cast<InlineAsm>(call->getCalledOperand());
-    if (old == nullptr || !llvm::StringRef(old->getAsmString()).contains(':')) continue;
-    if (old->getDialect() != InlineAsm::AD_ATT) continue;
-    const std::string text = WithTicks(old->getAsmString(), /*is_inline=*/true);
-    call->setCalledOperand(InlineAsm::get(old->getFunctionType(), text, old->getConstraintString(),
-                                          old->hasSideEffects(), old->isAlignStack(), old->getDialect(),
-                                          old->canThrow()));
-  }
-}
-
 void AddTicksToAssembly(llvm::Module& module) {
-  for (llvm::Function& function : module) AddTicksToAssembly(function);
+  TickAdder adder(module);
+  ForEachAssembly(module, [&](llvm::CallBase& call, const InlineAsm& old) {
+    if (!llvm::StringRef(old.getAsmString()).contains(':') || old.getDialect() != InlineAsm::AD_ATT) return;
+    // A naked function is its assembly and no more, so its bytes are the program's to read.
+    const llvm::Function& function = *call.getFunction();
+    const bool is_naked = function.hasFnAttribute(llvm::Attribute::Naked);
+    if (is_naked && (!function.hasLocalLinkage() || adder.IsTaken(function.getName().str()))) return;
+    call.setCalledOperand(InlineAsm::get(old.getFunctionType(), adder.Add(old.getAsmString(), /*is_inline=*/true),
+                                         old.getConstraintString(), old.hasSideEffects(), old.isAlignStack(),
+                                         old.getDialect(), old.canThrow()));
+  });
   // Nothing but its registers tells the syntax of what is outside any function.
   if (!Matches(module.getModuleInlineAsm(), "%[re]([a-d]x|[sd]i|[sbi]p|[0-9])")) return;
-  // Code whose address is taken may be read, or entered at a distance from its label.
-  for (const std::string& label : LabelsOfCode(module.getModuleInlineAsm())) {
-    const llvm::GlobalValue* value = module.getNamedValue(label);
-    const auto* function = llvm::dyn_cast_or_null<llvm::Function>(value);
-    if (function != nullptr ? function->hasAddressTaken() : value != nullptr) return;
-  }
-  module.setModuleInlineAsm(WithTicks(module.getModuleInlineAsm(), /*is_inline=*/false));
+  module.setModuleInlineAsm(adder.Add(module.getModuleInlineAsm(), /*is_inline=*/false));
 }
 
 }  // namespace tine

@@ -17,8 +17,7 @@ llvm::SmallVector<MemoryOutput, 1> MemoryOutputsOf(const llvm::Instruction& inst
 // Says that a function holds no data, if the scan might think so: see abi/only_code.h.
 void VouchForCode(llvm::Function& function);
 
-// Counts a tick before each jump backwards.
-void AddTicksToAssembly(llvm::Function& function);
+// Counts a tick before each jump backwards, in assembly whose bytes and distances nothing can see.
 void AddTicksToAssembly(llvm::Module& module);
 
 }  // namespace tine
