@@ -132,6 +132,23 @@ def test_joins_that_are_split_or_watched_leave_the_task_on_the_recorded_path(tin
     assert_in_order(text, "New value = 8", "value 26", "exited normally")
 
 
+def test_the_middle_of_a_join_all_shows_the_streams_as_its_children_left_them(tine, compile_program):
+    code = """#include <tine/tine.h>
+    #include <fstream>
+    std::ostream stream(nullptr);
+    std::ofstream file;
+    long Precision() { return stream.precision(); }
+    int main() {
+      tine::parallel_for(3, [](size_t i) { i == 0 ? file.open("/dev/null") : (void)stream.precision(10 + i); });
+      tine::fork([] { tine::fork([] {}).join(); }).join();
+      return Precision() != 12;
+    }"""
+    run, show = tine.run(compile_program(code, "-O0")).result["run"], "print ((long*)&stream)[2]"
+    text = gdb(tine, run, 2, show, "print ((long*)&file)[14]", "continue")
+    assert_in_order(text, "$1 = 11\n", "exited normally", "Cannot access memory")
+    assert_in_order(gdb(tine, run, 2, "print Precision()", show, "continue"), "$1 = 11\n", "$2 = 11\n", "exited normally")
+
+
 LARGE_REDUCER = """#include <tine/tine.h>
 long sums[1600];
 int main() {

@@ -1,17 +1,21 @@
 # NNR8: `peek` showed a dead stream's bytes in place of what a child had put there
 
-**Status:** partly fixed
+**Status:** fixed
 
-**Showed:** A child gave a `variant` of an `ofstream` an array. The parent read 103 from it, `peek` showed 4398046658624, and `blame` found no writer.
+**Found by:** a tester of the fixes for streams.
+
+**Showed:** A child gave a `variant` of an `ofstream` an array. The parent read 103 from it, `peek` showed 4398046658624, and `blame` found no writer. So too for a precision that a child had set.
 
 **Cause:** Those bytes travelled only in the child's will, which the parent's runtime carries out after the step.
 
 **Fix:** A child that has destroyed a stream gives up the fork's claim to its bytes ([W4](W4-stores-lost-where-a-stream-was.md)), so they are merged like any others.
 
-The format of a living stream still comes by the will. It cannot be merged, since two children that each use `setw` would then conflict.
+The format of a living stream cannot be merged, since two children that each use `setw` would then conflict. So the will now begins with a list of what the parent's runtime will store (`abi/late_writes.h`).
+`peek`, `blame` and gdb apply it by the runtime's own rule, unless the parent's record shows that it has since destroyed that stream (`replay/late_writes.h`).
+What becomes of a file stream that a child opened or moved takes more of the runtime than that, so `peek` and gdb refuse its bytes until the call returns.
 
-**Test:** `tests/test_peek.py::test_peek_and_blame_see_what_a_child_put_in_a_streams_place`, which fails without the fix. `::test_peek_sees_a_format_that_a_join_brought` is expected to fail.
+**Test:** `tests/test_peek.py::test_peek_and_blame_see_what_a_child_put_in_a_streams_place` fails without the first part. The three tests after it, and
+`tests/test_debug.py::test_the_middle_of_a_join_all_shows_the_streams_as_its_children_left_them`, fail at 17e3f3b.
 
-**Cost:** A child that destroys a stream now conflicts with a parent that has used it since the fork.
-
-**Known issue:** If a child changes the format or state of an inherited stream, such as its precision, `peek` of those bytes at that step shows the old value, and `blame` lists no step. So does gdb in the middle of a `join_all`. Look at a later step, once that call has returned.
+**Cost:** 64 bytes in a will for each word of a format that the child changed. At those steps a place that holds such a file stream is refused whole; and a function that gdb calls there finds that stream as it still is, not yet opened.
+A program that was built earlier has no list, and is shown as before.

@@ -64,9 +64,11 @@ class Debuggee final : private Inspector {
 
   // Any of the task's memory, mapped or not, up to the first byte that it could not read itself.
   Result<Bytes> ReadSome(abi::Address address, std::uint64_t size_bytes) const;
+  // How many of those bytes, from the first, are known. In the middle of a call to join, a file stream's may not be.
+  std::uint64_t KnownBytes(abi::Address address, std::uint64_t size_bytes) const;
   ReadMemory reader() const;
   // False if the task could not write there.
-  Result<bool> Write(abi::Address address, ByteView bytes) const;
+  Result<bool> Write(abi::Address address, ByteView bytes);
   // Call this on changing its memory or registers. Its children will still do what they did in the run.
   void NoteAltered() { altered_ = true; }
 
@@ -79,12 +81,21 @@ class Debuggee final : private Inspector {
 
  private:
   using Next = Result<std::optional<Stop>>;
+  // A late write that was made early, for a function that the debugger may call. The runtime will make it again.
+  struct LentWord {
+    abi::Address address;
+    Bytes before;
+    Bytes after;
+  };
   // A gate call shows no registers. So to pause at one, we return from it at once, and later have it made again.
   struct PutOffCall {
     GateCall call;
     Pause pause;
     abi::Address return_address = 0;  // 0 until the task is back there.
     abi::Address stack = 0;
+    // Of the children that it has joined already. They are only shown, until the debugger changes memory.
+    LateWrites late;
+    std::vector<LentWord> lent;
   };
 
   Debuggee(PastRun& past, const DebugTarget& target, Driver& driver);
@@ -95,6 +106,11 @@ class Debuggee final : private Inspector {
 
   // If this attempt may differ from the recorded one, has an untouched one make the same fork or grant before it.
   void LetOriginalGoFirst(const TaskEvent& event) const;
+
+  // Without late writes.
+  Result<Bytes> ReadStored(abi::Address address, std::uint64_t size_bytes) const;
+  Result<> LendLateWrites();
+  Result<> TakeBackLateWrites();
 
   Next OnCall(const GateCall& call);
   Result<std::optional<Pause>> PauseBefore(const GateCall& call);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "replay/late_writes.h"
 #include "task/children.h"
 #include "task/event.h"
 
@@ -25,6 +26,9 @@ class SplitJoin {
   // Then the task has the recorded bytes, but made by other edits, so its later snapshots may have other hashes.
   bool has_reduced_in_parts() const { return reduces_ && rest_ > 0; }
 
+  // Those of the first part, once JoinFirstPart has returned true.
+  LateWrites TakeLateWrites() { return std::exchange(late_, {}); }
+
  private:
   const std::uint32_t child_;
   std::optional<std::uint32_t> fork_;  // The first child of its fork, once there is one.
@@ -35,6 +39,8 @@ class SplitJoin {
   std::optional<Children::Joined> first_part_;
   std::uint64_t rest_ = 0;
   bool all_merged_ = true;
+  bool is_in_first_part_ = false;
+  LateWrites late_;
 };
 
 }  // namespace tine

@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <cstddef>
 #include <istream>
+#include <optional>
+#include <utility>
 
 #include "guest/gate.h"
 #include "guest/image.h"
@@ -26,7 +28,7 @@ constexpr std::array kWordOffsets = {kFirst, kFirst + kWordBytes, kFirst + 2 * k
 static_assert(offsetof(std::ios, _M_callbacks) == kFirst + 4 * kWordBytes);
 static_assert(offsetof(std::wios, _M_streambuf) == kWordOffsets.back() + kWordBytes);
 
-// Every ios_base, and when it was made.
+// Every ios_base, and when it was made. Each entry is an abi::StreamRecord's words.
 constinit Lazy<PrivateMap<Address, Moment>> streams;
 
 std::uint64_t& WordAt(Address address) { return *reinterpret_cast<std::uint64_t*>(address); }
@@ -64,21 +66,22 @@ bool ExistsSince(Address stream, Moment forked) {
 
 bool WasDestroyed(Address stream) { return task.destroyed_streams.made() && task.destroyed_streams->contains(stream); }
 
-void OnDestroyed(Address stream) {
-  NoteLibraryUse(stream);
+// Returns when it was made. Its entry is wiped, so that the freed memory cannot pass for its record.
+std::optional<Moment> Forget(Address stream) {
   const auto entry = streams->extract(stream);
-  if (entry && !task.is_root() && task.origin->keeps_heap && entry.mapped() < task.origin->moment) {
-    task.destroyed_streams->insert(stream);
-  }
+  if (!entry) return std::nullopt;
+  volatile Moment& made = entry.mapped();
+  const Moment moment = made;
+  made = Moment{};
+  return moment;
 }
 
-// The child's, unless it changed one half and the parent has only the other changed. Those are two fields, or two
-// numbers of a program that has reused the place. No finer split is safe: a count of 256 and one of 5 would give 261.
-std::uint64_t Combine(std::uint64_t at_fork, std::uint64_t parents, std::uint64_t childs) {
-  const auto halves = [&](std::uint64_t word) {
-    return ((word ^ at_fork) << 32 != 0) + 2 * ((word ^ at_fork) >> 32 != 0);
-  };
-  return (halves(parents) & halves(childs)) == 0 ? parents ^ childs ^ at_fork : childs;
+void OnDestroyed(Address stream) {
+  NoteLibraryUse(stream);
+  const std::optional<Moment> made = Forget(stream);
+  if (made && !task.is_root() && task.origin->keeps_heap && *made < task.origin->moment) {
+    task.destroyed_streams->insert(stream);
+  }
 }
 
 // Where one was destroyed, and no other made, the bytes are the program's again.
@@ -86,7 +89,7 @@ bool IsSound(Address stream) {
   return WasDestroyed(stream) ? streams->contains(stream) : Constants().Contains(WordAt(stream));
 }
 
-constexpr ClaimKind kFormat = {.is_sound = IsSound, .forget = [](Address stream) { streams->erase(stream); }};
+constexpr ClaimKind kFormat = {.is_sound = IsSound, .forget = [](Address stream) { Forget(stream); }};
 
 }  // namespace
 
@@ -95,7 +98,8 @@ PrivateVector<StreamFormat> RemoveFormats(RangeSet& kept, Claims& claims) {
   if (!streams.made()) return formats;
   for (const auto& [stream, made] : *streams) {
     if (!kept.Overlaps({stream + kFirst, stream + kFirst + 1}) || !NeedsWatching(stream)) continue;
-    const StreamFormat format = FormatOf(stream, IstreamOf(reinterpret_cast<const std::ios_base*>(stream)));
+    StreamFormat format = FormatOf(stream, IstreamOf(reinterpret_cast<const std::ios_base*>(stream)));
+    format.record = {AddressOf(&stream), {stream, std::to_underlying(made)}};
     if (claims.Add(kFormat, stream, PlacesOf(format), std::array{stream, format.input}, kept))
       formats.push_back(format);
   }
@@ -142,9 +146,23 @@ void AdoptFormat(const FormatChange& change, std::span<const StreamFormat> at_fo
     if ((change.changed_words >> i & 1) == 0 || places[i].empty()) continue;
     std::uint64_t& word = WordAt(places[i].begin);
     const std::uint64_t childs = change.format.words[i];
-    word = change.kind == FormatChange::kChanged ? Combine(before->words[i], word, childs) : childs;
+    word = change.kind == FormatChange::kChanged ? abi::CombineFormat(before->words[i], word, childs) : childs;
   }
   if (change.kind == FormatChange::kDestroyed) OnDestroyed(stream);
+}
+
+void ListLateWrites(const FormatChange& change, std::span<const StreamFormat> at_fork,
+                    PrivateVector<abi::LateWrite>& writes) {
+  using enum abi::LateWrite::Kind;
+  if (change.changed_words == 0) return;
+  const StreamFormat& before = *std::ranges::lower_bound(at_fork, change.format.stream, {}, &StreamFormat::stream);
+  const bool is_destroyed = change.kind == FormatChange::kDestroyed;
+  const auto places = PlacesOf(change.format);
+  for (std::size_t i = 0; i < places.size(); ++i) {
+    if ((change.changed_words >> i & 1) == 0 || places[i].empty()) continue;
+    writes.push_back({is_destroyed ? kReplace : kCombine, places[i], before.record, before.words[i], change.format.words[i]});
+  }
+  if (is_destroyed) writes.push_back({.kind = kEnd, .record = before.record});
 }
 
 extern "C" {

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <span>
 
+#include "abi/late_writes.h"
 #include "guest/claims.h"
 #include "guest/heap/range_set.h"
 #include "guest/moment.h"
@@ -18,6 +19,7 @@ struct StreamFormat {
   Address stream;  // Its ios_base.
   Address input;   // Its basic_istream, whose gcount is the last word. Or 0.
   std::array<std::uint64_t, 6> words;
+  abi::StreamRecord record;  // Only at the fork.
 };
 
 struct FormatChange {
@@ -34,5 +36,8 @@ PrivateVector<StreamFormat> RemoveFormats(RangeSet& kept, Claims& claims);
 // In a child that is ending, and then in its parent.
 PrivateVector<FormatChange> ChangedFormats(std::span<const StreamFormat> at_fork, Moment forked);
 void AdoptFormat(const FormatChange& change, std::span<const StreamFormat> at_fork, Moment forked);
+// Adds what AdoptFormat will do.
+void ListLateWrites(const FormatChange& change, std::span<const StreamFormat> at_fork,
+                    PrivateVector<abi::LateWrite>& writes);
 
 }  // namespace tine::guest

@@ -13,7 +13,7 @@
 namespace tine::guest {
 namespace {
 
-// Followed by those lists, in order, with the bytes of each former stream after their list, and then the value.
+// After any late writes. Followed by those lists, in order, with the bytes of each former stream after their list, and then the value.
 struct Header {
   std::int64_t allocated_bytes = 0;
   std::uint64_t kept_blocks = 0;
@@ -86,6 +86,21 @@ LibraryChanges FindLibraryChanges() {
   if (!origin.keeps_heap) return {};
   return {ChangedStreams(origin.files, origin.moment), ChangedFormats(origin.formats, origin.moment), OwnLocales(),
           MovedCaptures(), KeptThreadKeys()};
+}
+
+void AppendLateWrites(PrivateVector<char>& message, const LibraryChanges& library) {
+  PrivateVector<abi::LateWrite> writes;
+  for (const StreamFile& file : library.files) ListLateWrites(file, task.origin->files, writes);
+  for (const FormatChange& change : library.formats) ListLateWrites(change, task.origin->formats, writes);
+  if (writes.empty()) return;
+  const abi::LateWritesHeader header = {.count = writes.size()};
+  Append(message, std::span(&header, 1));
+  Append<abi::LateWrite>(message, writes);
+}
+
+void SkipLateWrites(std::span<const char>& message) {
+  if (reinterpret_cast<const abi::LateWritesHeader*>(message.data())->tag != abi::LateWritesHeader::kTag) return;
+  Consume<abi::LateWrite>(message, Consume<abi::LateWritesHeader>(message, 1).front().count);
 }
 
 // What the parent must know of the child's files, because memory that refers to them comes with the join.
@@ -162,6 +177,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
       .copied = copied.size(),
       .closure_releases = releases.size(),
       .closure_bytes = closure.size()};
+  AppendLateWrites(will.message, library);
   Append(will.message, std::span(&header, 1));
   Append<Range>(will.message, legacy.kept_blocks);
   Append<Range>(will.message, legacy.scraps);
@@ -189,6 +205,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
 }
 
 std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, const BorrowedObjects& borrowed) {
+  SkipLateWrites(message);
   const Header header = Consume<Header>(message, 1).front();
   const auto kept_blocks = Consume<Range>(message, header.kept_blocks);
   task.heap.space().Adopt(kept_blocks, Consume<Range>(message, header.scraps));

@@ -1,5 +1,7 @@
 #include "replay/blame.h"
 
+#include "replay/late_writes.h"
+
 namespace tine {
 namespace {
 
@@ -7,7 +9,7 @@ Result<std::optional<Blame::Effect>> EffectOn(std::span<const Range> places, con
                                               BlobSource& blobs) {
   bool stored = false, reduced = false;
   for (const Range place : places) {
-    stored = stored || TRY(joined.result->Writes(place, blobs));
+    stored = stored || LateWrites::Touch(*joined.result, place) || TRY(joined.result->Writes(place, blobs));
     reduced = reduced || (!stored && TRY(joined.result->contributions.Touch(place, blobs)));
   }
   if (!stored && !reduced) return std::nullopt;

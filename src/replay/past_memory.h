@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "replay/late_writes.h"
 #include "replay/past_run.h"
 #include "task/address_map.h"
 #include "task/attempt_blobs.h"
@@ -20,11 +21,13 @@ class PastMemory {
   const TaskId& task() const { return task_; }
   // The step's own event, whether or not this memory shows it.
   const event::Joined& join() const { return *join_; }
-  // What that child wrote or contributed to, a range for each block.
+  // What that child wrote or contributed to, a range for each block; and the formats that this call has brought.
   std::vector<Range> RangesOfJoin() const;
 
   // kBadInput if the task could not have read all of it.
   Result<Bytes> Read(Range range);
+  // kBadInput if Read would give, for some of it, only what was there before this call to join.
+  Result<> CheckKnown(Range range) const;
   bool CanRead(BlockIndex block) const { return map_.KindOf(block, task_.depth()) != AddressMap::Kind::kNothing; }
   // The writable blocks that may not be zero, each with a hash. Equal hashes mean equal contents; it reads none of
   // them.
@@ -37,13 +40,15 @@ class PastMemory {
 
   PastMemory(PastRun& past, AddressMap map, TaskId task, Ref snapshot, std::vector<TaskEvent> events);
 
-  void Apply(const event::Wrote& wrote) { edits_[wrote.edit.block].emplace_back(&wrote.edit); }
+  void Apply(const event::Wrote& wrote);
   void Apply(const event::Discarded& discarded);
   void Apply(const event::Forked& forked) { forks_.emplace(forked.fork->first_child, forked.fork.get()); }
   void Apply(const event::Joined& joined);
   void Apply(const event::Reduced& reduced);
   void Apply(const auto& /*about the heap*/) {}
 
+  // Without `late_`.
+  Result<Bytes> ReadMerged(Range range);
   Result<Leaf> LeafOf(BlockIndex block);
   // Each gets right at least the part of `range` that is in the block.
   Result<> ReadBlock(BlockIndex block, Range range, Block& out);
@@ -66,6 +71,7 @@ class PastMemory {
   std::map<std::uint32_t, const ForkSpec*> forks_;  // By first child.
   std::span<const Reducer> reducers_;
   std::vector<const TaskResult*> unreduced_;  // Joined, by a call that has yet to apply `reducers_`.
+  LateWrites late_;
 };
 
 }  // namespace tine
