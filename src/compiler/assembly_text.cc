@@ -80,7 +80,8 @@ std::vector<std::size_t> PlacesForTicks(const llvm::StringRef whole, bool is_inl
   // Bytes may spell a jump over the added code.
   if (Matches(whole, "[.]([248]?byte|short|value|word|int|long|quad|octa|fill|dc[.a-z]*)[ \t]")) return {};
   // A call of the next line gives its address. What a macro makes may be measured where it is used.
-  if (Matches(WithPlainNames(whole), "callq?[ \t]+[.a-z_0-9]+[; \t\n]+[.a-z_0-9]+[ \t]*:|[.](macro|irpc?)[ \t]")) return {};
+  if (Matches(WithPlainNames(whole), "callq?[ \t]+[.a-z_0-9]+[; \t\n]+[.a-z_0-9]+[ \t]*:|[.](macro|irpc?)[ \t]"))
+    return {};
   Place place(whole, is_inline);
   const llvm::Regex jump("(^|[;:\n])[ \t]*(j[a-z]+[ \t]+([^ \t\n;#]+))", llvm::Regex::IgnoreCase);
   std::vector<std::size_t> places;

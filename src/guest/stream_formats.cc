@@ -160,7 +160,8 @@ void ListLateWrites(const FormatChange& change, std::span<const StreamFormat> at
   const auto places = PlacesOf(change.format);
   for (std::size_t i = 0; i < places.size(); ++i) {
     if ((change.changed_words >> i & 1) == 0 || places[i].empty()) continue;
-    writes.push_back({is_destroyed ? kReplace : kCombine, places[i], before.record, before.words[i], change.format.words[i]});
+    writes.push_back(
+        {is_destroyed ? kReplace : kCombine, places[i], before.record, before.words[i], change.format.words[i]});
   }
   if (is_destroyed) writes.push_back({.kind = kEnd, .record = before.record});
 }

@@ -366,9 +366,12 @@ void AdoptStream(const StreamFile& changed, std::span<const StreamFile> at_fork,
   reinterpret_cast<std::ios_base*>(changed.ios)->_M_streambuf_state = static_cast<std::ios::iostate>(changed.state);
 }
 
-void ListLateWrites(const StreamFile& changed, std::span<const StreamFile> at_fork, PrivateVector<abi::LateWrite>& writes) {
+void ListLateWrites(const StreamFile& changed, std::span<const StreamFile> at_fork,
+                    PrivateVector<abi::LateWrite>& writes) {
   if (Find(at_fork, changed.filebuf) == nullptr) return;
-  const auto add = [&](const auto* object) { writes.push_back({abi::LateWrite::kUnknown, Between(object, object + 1)}); };
+  const auto add = [&](const auto* object) {
+    writes.push_back({abi::LateWrite::kUnknown, Between(object, object + 1)});
+  };
   add(FilebufAt(changed.filebuf));
   if (changed.ios != 0) add(&reinterpret_cast<const std::ios_base*>(changed.ios)->_M_streambuf_state);
 }

@@ -59,7 +59,8 @@ PrivateVector<StreamFile> ChangedStreams(std::span<const StreamFile> at_fork, Mo
 // opened or closed it since the fork. The file stays the child's, so reading or writing it fails the task.
 void AdoptStream(const StreamFile& changed, std::span<const StreamFile> at_fork, Moment forked);
 // Adds what that may change.
-void ListLateWrites(const StreamFile& changed, std::span<const StreamFile> at_fork, PrivateVector<abi::LateWrite>& writes);
+void ListLateWrites(const StreamFile& changed, std::span<const StreamFile> at_fork,
+                    PrivateVector<abi::LateWrite>& writes);
 
 // A file stream that a child inherited and destroyed. Its place is ordinary memory again, and may now hold something
 // else, as in a variant. But the fork does not keep that place, so the child's will must carry its bytes.

@@ -13,7 +13,8 @@
 namespace tine::guest {
 namespace {
 
-// After any late writes. Followed by those lists, in order, with the bytes of each former stream after their list, and then the value.
+// After any late writes. Followed by those lists, in order, with the bytes of each former stream after their list, and
+// then the value.
 struct Header {
   std::int64_t allocated_bytes = 0;
   std::uint64_t kept_blocks = 0;

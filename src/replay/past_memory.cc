@@ -109,10 +109,11 @@ Result<Bytes> PastMemory::Read(Range range) {
 Result<> PastMemory::CheckKnown(Range range) const {
   const std::optional<Address> unknown = late_.FirstUnknownIn(range);
   if (!unknown) return {};
-  return Fail(ErrorKind::kBadInput,
-              "{} ({:#x}) is in a file stream that a child opened or moved, and cannot be known until this call to join "
-              "has returned; look at a step of a later call, or at a place without that stream",
-              NameOf(*unknown), *unknown);
+  return Fail(
+      ErrorKind::kBadInput,
+      "{} ({:#x}) is in a file stream that a child opened or moved, and cannot be known until this call to join "
+      "has returned; look at a step of a later call, or at a place without that stream",
+      NameOf(*unknown), *unknown);
 }
 
 Result<Bytes> PastMemory::ReadMerged(Range range) {
