@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** reading the limits that the journal admitted
+
 **Showed:** two children of a closure that cannot be copied each moved a captured pointer, or an iterator of a list, to another node. The second's join failed the parent: "two children each took or replaced the same capture".
 The other half of K26, a capture with two owners, is [W19](W19-writes-lost-in-silence.md).
 
@@ -10,7 +12,8 @@ The other half of K26, a capture with two owners, is [W19](W19-writes-lost-in-si
 **Fix:** the compiler follows the closure's address through its move and its destructor. A word that the move left as it was, and that no destructor can read, owns nothing, and a child's changes to it are dropped (`compiler/pass/captures.h`).
 A file that defines a move constructor or a destructor exports what that fills and reads, for the closures of other files. A pointer that a destructor reads still counts,
 and so do all in an object whose destructor or move is prebuilt, or is a base class's in another file. That code may free it, and two owners would be a wrong answer in silence.
-Nothing but its machine code says what a prebuilt destructor reads.
+What is left is a clear error, never a wrong value, and no fix is possible from what the compiler sees. `test_children_may_walk_a_pointer_in_a_prebuilt_class` and the prebuilt case of `test_children_may_not_both_take_a_pointer_that_another_file_frees` have the same source, and their children make the same stores. They differ only in the machine code of a destructor, which frees the pointer in one. To let both pass would be a wrong answer.
+To learn it by running the destructor would do whatever else that does, and would show one path of it. That was not tried.
 
 **Test:** `tests/programs/fork/closure_whose_children_walk_a_pointer*.cc` and `tests/test_open_holes.py::test_children_may_walk_a_pointer_in_a_class_with_a_destructor`, which fail at cb8a028.
 `closure_whose_own_class_owns_a_pointer_fails.cc` and `closure_frees_what_a_child_put_in_it.cc` hold the check to real owners.

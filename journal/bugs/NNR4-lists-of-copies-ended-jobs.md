@@ -6,7 +6,7 @@
 
 **Cause:** [W19](W19-writes-lost-in-silence.md)'s third fix had each child send every run of bytes that it had copied, even under `only(...)`.
 
-**Fix:** A child sends its eight longest runs. One under `only(...)` notes none.
+**Fix:** A child sends its eight longest runs. One under `only(...)` notes only what it copies to a place that is kept.
 
 **Test:** `tests/test_open_holes.py::test_a_grandchild_may_copy_from_millions_of_places`, which fails without the fix.
 

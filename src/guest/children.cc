@@ -73,7 +73,7 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
                   .keep = Ranges(PrivateMemory()),
                   .true_bools = BoolsThatStartTrue(options.reduce),
                   .keeps_heap = options.keep.all,
-                  .wants_copies = options.keep.all && MindsCopies(),
+                  .wants_copies = MindsCopies(),
                   .heap_budget_bytes = CapOr(options.heap_bytes, task.heap.budget_bytes(), task.heap.budget_bytes()),
                   .tick_cap = CapOr(options.max_ticks, task.tick_cap, kNoTickCap),
                   .mxcsr = Mxcsr(),

@@ -99,6 +99,11 @@ void FreeForChild(Address object) {
   if (!task.heap.Free(object)) FailBadFree(object);
 }
 
+void StoreWhatWasCopiedAndFreed() {
+  if (!task.freed_inherited.made()) return;
+  for (const Address object : *task.freed_inherited) TakeCopiedBytes(object, /*owned=*/false, StoreAgain);
+}
+
 void FailBadFree(Address object) {
   FailTask("invalid or double free of 0x" + NumberText(object, 16) + ": it is not an allocated block");
 }
@@ -139,7 +144,16 @@ CountedAllocations::~CountedAllocations() { --counting_scopes; }
 
 extern "C" {
 
-// Called by the wrappers in marked/strings.cc, and by the code that compiler/pass/copies.h adds.
+// Called by the wrappers in marked/strings.cc. Under only(...), just a copy to a place that is kept outlives the task.
+void __tine_copied_to(const void* to, const void* from, std::size_t size_bytes) {
+  const Range bytes = {AddressOf(from), AddressOf(from) + size_bytes};
+  if (task.is_root() || MindsCopies()) return NoteCopied(bytes);
+  if (task.origin->wants_copies && kProgramHeap.Contains(bytes.begin) && !task.heap.Owns(bytes.begin) &&
+      task.Keeps(AddressOf(to)))
+    task.copied_inherited->Add(bytes);
+}
+
+// Called by the code that compiler/pass/copies.h adds.
 void __tine_copied(const void* from, std::size_t size_bytes) {
   NoteCopied({AddressOf(from), AddressOf(from) + size_bytes});
 }

@@ -14,6 +14,9 @@ std::uint64_t AllocatedBytesAt(abi::Address object);
 // Frees an inherited object that a joined child freed. The write to its first byte came with the join.
 void FreeForChild(abi::Address object);
 
+// In a child that is ending. One of its own children may have freed an inherited block that it, or another, copied.
+void StoreWhatWasCopiedAndFreed();
+
 // While one lives, each allocation is a tick. A search that backtracks allocates as it goes, and calls nothing else.
 class CountedAllocations {
  public:

@@ -142,6 +142,7 @@ bool HasAnythingToLeave() {
 
 std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   RestorePlainCaptures();
+  StoreWhatWasCopiedAndFreed();
   const LibraryChanges library = FindLibraryChanges();
   const FileChanges files = FindFileChanges();
   const PrivateVector<Range> copied = CopiedForTheParent();

@@ -31,6 +31,7 @@ constexpr llvm::StringLiteral kFillers[] = {"8do_widenE", "9do_narrowE"};
 constexpr llvm::StringLiteral kConverters[] = {"5do_inER", "6do_outER", "10do_unshiftER", "9do_lengthER"};
 constexpr llvm::StringLiteral kString = "_ZNSt7__cxx1112basic_stringI";
 constexpr llvm::StringLiteral kVector = "_ZNSt6vectorI";
+constexpr llvm::StringLiteral kRelocate = "_ZSt14__relocate_a_1I";
 constexpr llvm::StringLiteral kShrink = "16_M_shrink_to_fitEv";
 constexpr llvm::StringLiteral kMovingBuffer = "__tine_moving_buffer";
 
@@ -109,6 +110,24 @@ void ReportGrowth(llvm::Function& function) {
   }
 }
 
+// A vector with any other kind of pointer moves its elements one by one, if nothing can throw, and there their
+// addresses are plain.
+void ReportRelocation(llvm::Function& function) {
+  for (llvm::Instruction& instruction : llvm::instructions(function)) {
+    if (!CalleeOf(instruction).starts_with("_ZSt19__relocate_object_aI")) continue;
+    auto& call = llvm::cast<llvm::CallBase>(instruction);
+    // It gives the allocator's `construct` a reference to the element, which has its size.
+    for (const llvm::Instruction& inner : llvm::instructions(*call.getCalledFunction())) {
+      if (!CalleeOf(inner).contains("9constructI") || call.arg_size() != 3) continue;
+      const auto& construct = llvm::cast<llvm::CallBase>(inner);
+      llvm::IRBuilder<> builder(&call);
+      Report(
+          builder, kMovingBuffer,
+          {call.getArgOperand(1), builder.getInt64(construct.getParamDereferenceableBytes(construct.arg_size() - 1))});
+    }
+  }
+}
+
 // As in `other.descriptor = -1`, or `std::swap(descriptor, other.descriptor)`.
 bool ResetsANumber(const llvm::Instruction& instruction) {
   if (const auto* store = llvm::dyn_cast<llvm::StoreInst>(&instruction))
@@ -135,6 +154,8 @@ void ReportMoves(llvm::Function& function) {
   const llvm::StringRef name = function.getName();
   if (function.isDeclaration() || !IsPointer(function, 0)) return;
   if (name.starts_with(kVector) || name.starts_with(kString)) return ReportGrowth(function);
+  if (name.starts_with(kRelocate) && !name.drop_front(kRelocate.size()).starts_with("P"))
+    return ReportRelocation(function);
   if (name.starts_with("_ZNS") || function.arg_size() != 2 || !IsPointer(function, 1) ||
       !HasAnyOf(name, {"C2EOS", "aSEOS"}))
     return;

@@ -16,7 +16,7 @@ extern "C" [[noreturn]] void __chk_fail();
 extern "C" char* __tine_strtok_rest;
 
 // See guest/copied_bytes.h.
-extern "C" void __tine_copied(const void* from, size_t size_bytes);
+extern "C" void __tine_copied_to(const void* to, const void* from, size_t size_bytes);
 
 namespace tine::marked {
 namespace {
@@ -24,7 +24,7 @@ namespace {
 // Returns `result`.
 template <class Char>
 Char* Copied(Char* result, const Char* from, size_t count) {
-  __tine_copied(from, count * sizeof(Char));
+  __tine_copied_to(result, from, count * sizeof(Char));
   return result;
 }
 
@@ -90,7 +90,7 @@ void* MARKED(memcpy)(void* to, const void* from, size_t size) {
   FillInPieces(to, size, [=](char* piece, size_t offset, size_t count) {
     memcpy(piece, static_cast<const char*>(from) + offset, count);
   });
-  __tine_copied(from, size);
+  __tine_copied_to(to, from, size);
   return to;
 }
 void* MARKED(memmove)(void* to, const void* from, size_t size) {
@@ -99,7 +99,7 @@ void* MARKED(memmove)(void* to, const void* from, size_t size) {
   FillInPieces(to, size, [=](char* piece, size_t offset, size_t count) {
     memmove(piece, static_cast<const char*>(from) + offset, count);
   });
-  __tine_copied(from, size);
+  __tine_copied_to(to, from, size);
   return to;
 }
 void* MARKED(memset)(void* to, int byte, size_t size) {
