@@ -30,7 +30,7 @@ disk, and is given up if that takes 700 ms. Of 16 trivial jobs submitted just af
 under 0.1 s, 6 took 1.1 s and 2 took 2.0 s.
 
 **Another: one grace period for the vault.** Sparing all that was used since a node's oldest lead began would have kept
-`tine rm` from freeing anything beside a long job. Only blobs that were put since then are spared now.
+`tine rm` from freeing anything beside a long job. Sparing only what was put since then did the same for later runs. Now just the blobs that a lead has put are spared.
 
 **Measured** on local clusters, on a 32-core VM at a load of about 30, whose fsync is cheap (see vault.md).
 

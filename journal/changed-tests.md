@@ -531,3 +531,5 @@ The same reader, up to 79539b3:
 | Two planted bugs name `smear` | As strict. The bugs are the same, and are caught sooner |
 | The outside check's allowance for a job that begins on full disks | Sound. operations.md said so at e3333e2. The job must have begun during the fault, and its reason must name `tine bin purge`. A job that was under way is not excused: seed 9012 caught that |
 | All else up to a15f5e5 | It only adds tests, or takes marks off |
+
+`test_a_job_that_is_too_large_for_a_disk_does_not_wait_for_ever` expects the abort's new words, "too few nodes have one of that size", since the bound on an answer is now the whole disk and not half (NNI2). Its job and its limits are the same.

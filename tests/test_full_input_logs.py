@@ -188,10 +188,9 @@ def test_a_job_that_is_too_large_for_a_disk_does_not_wait_for_ever(small_disk, c
     cluster, _ = small_disk
     client = begin(cluster, ("n1", "n2"), compile_program(READS_THEN_WRITES), "--", 100)
     end(client)
-    assert "too few nodes have a disk of twice that size" in client.wait(240).result["reason"]
+    assert "too few nodes have one of that size" in client.wait(240).result["reason"]
 
 
-@pytest.mark.xfail(reason="NNX4: each try of a waiting job fills what room there is", strict=False)
 def test_a_job_that_waits_for_room_leaves_what_there_is_to_small_jobs(small_disk, compile_program):
     cluster, disk = small_disk
     program = compile_program(READS_THEN_WRITES)
@@ -202,3 +201,47 @@ def test_a_job_that_waits_for_room_leaves_what_there_is_to_small_jobs(small_disk
     await_wait(cluster, client)
     for _ in range(5):
         assert cluster.run(program, "--", 1, stdin=b"x", timeout_s=30).code == 0
+
+
+WRITES = """
+#include <tine/tine.h>
+#include <random>
+int main(int, char** argv) {
+  std::vector<std::uint64_t> words(atoi(argv[1]) << 17);
+  std::generate(words.begin(), words.end(), std::mt19937_64(words.size()));
+  tine::output("words", std::as_bytes(std::span(words)));
+}
+"""
+
+
+def test_a_job_waits_for_room_if_no_lead_can_save_its_answer(start_cluster, compile_program, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(1, "--slots", 1, "--memory", "512M", *site.flags)
+        data_dir = cluster.kill("n0")
+        script = 'mount -t tmpfs -o size=96m disk "$1" && exec "$0" cluster restart --node n0'
+        subprocess.run(["unshare", "-rm", "sh", "-c", script, TINE, data_dir], env=cluster.env, check=True)
+        program = compile_program(WRITES)
+        assert cluster.run(program, "--", 1).code == 0
+        filler = fill(Path(f"/proc/{cluster.node('n0')['pid']}/root{data_dir}"))
+        os.truncate(filler, filler.stat().st_size - (12 << 20))
+        client = cluster.start_run(program, "--", 32)
+        wait_until(lambda: "waits for room" in cluster.node_logs() or client.process.poll() is not None, "it has its answer")
+        filler.unlink()
+        assert client.wait().code == 0, client.wait()
+
+
+@pytest.mark.parametrize("stdin_mib, output_mib", [
+    (0, 52),
+    pytest.param(52, 0, marks=pytest.mark.xfail(reason="NNI2: a log is copied afresh beside its old copy", strict=False)),
+], ids=["answer", "log"])
+def test_a_job_that_needs_over_half_of_a_disk_waits_for_it(small_disk, compile_program, stdin_mib, output_mib):
+    cluster, disk = small_disk
+    client = begin(cluster, ("n1", "n2"), compile_program(READS_THEN_WRITES), "--", output_mib)
+    client.process.stdin.write(b"x" * (stdin_mib << 20))
+    filler = fill(disk)
+    end(client, LARGE_LOG if stdin_mib else 0)
+    await_wait(cluster, client)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        client.process.wait(70)  # Whether it can fit is asked after 63 s.
+    filler.unlink()
+    assert client.wait().code == 0, client.wait()

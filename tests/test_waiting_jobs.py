@@ -87,11 +87,45 @@ def test_a_job_that_waits_for_a_replica_does_not_keep_its_leads_disk_full(three,
     check_that_a_purge_frees_space(three, three.lead_of(client.run_id()), compile_program("int main() {}"), tmp_path / "data")
 
 
-@pytest.mark.xfail(reason="NNX3: a lead frees nothing that came since its oldest run began", strict=True)
 def test_a_long_job_does_not_keep_its_leads_disk_full(start_cluster, compile_program, tmp_path):
     cluster = start_cluster(1, "--slots", 1, "--memory", "256M")
     begin(cluster, compile_program(READS_STDIN))
     check_that_a_purge_frees_space(cluster, "n0", compile_program("int main() {}"), tmp_path / "data", timeout_s=40)
+
+
+PRINTS_THEN_WRITES = """
+#include <tine/tine.h>
+#include <unistd.h>
+#include <cstdio>
+#include <random>
+int main() {
+  tine::fork([] { for (int i = 0; i < 100'000; ++i) printf("%d\\n", i); }).join();
+  for (char byte; read(0, &byte, 1) > 0;) continue;
+  std::vector<std::uint64_t> words(4 << 20);
+  std::generate(words.begin(), words.end(), std::mt19937_64());
+  tine::output("words", std::as_bytes(std::span(words)));
+}
+"""
+
+
+def test_a_lead_frees_the_outputs_of_a_purged_run_and_keeps_the_text_of_an_older_one(start_cluster, compile_program):
+    cluster = start_cluster(1, "--slots", 1, "--memory", "256M")
+    program, text = compile_program(PRINTS_THEN_WRITES), "".join(f"{i}\n" for i in range(100_000))
+    older = cluster.start_run(program, stdin=subprocess.PIPE)
+    wait_until(lambda: older.text_so_far() == text, "the job has printed")
+    packs = cluster.dir / "nodes/n0/data/vault/packs"
+
+    def used_mib():
+        return int(subprocess.run(["du", "-sm", packs], capture_output=True).stdout.split()[0])
+
+    run = cluster.run(program, stdin=b"x").result["run"]
+    before_mib = used_mib()
+    cluster.check("rm", run)
+    cluster.check("bin", "purge", run)
+    wait_until(lambda: used_mib() < before_mib - 24, "the space is freed")
+    cluster.check("cancel", older.run_id())
+    older.wait()
+    assert cluster("logs", older.run_id()).stdout == text
 
 
 def test_a_job_that_waits_for_its_turn_on_a_new_lead_can_be_cancelled(start_cluster, compile_program):

@@ -255,11 +255,12 @@ void Holdings::ExpectRepair(const std::vector<FileRef>& files, Time now) {
   }
 }
 
-Result<> Holdings::Collect(Time busy_since, Time now) {
+Result<> Holdings::Collect(Time now) {
   std::unique_lock lock(mutex_);
   std::erase_if(expected_, [&](const auto& file) { return file.second.until < now; });
   const std::map<FileRef, Expected> all = expected_;
   lock.unlock();
+  Time busy_since = now;
   for (const auto& [file, expected] : all) {
     busy_since = std::min(busy_since, expected.since);
     std::ignore = vault_.HasFile(file);  // Which counts as using it.

@@ -68,8 +68,8 @@ class Holdings {
   void Expect(const std::vector<FileRef>& files, Time now);
   // The same for a repair, which may be tried for ever. So no blob is spared for longer than the files should take.
   void ExpectRepair(const std::vector<FileRef>& files, Time now);
-  // Frees what is not pinned, but spares what was put after `busy_since`, and what was used in the last kGrace.
-  Result<> Collect(Time busy_since, Time now);
+  // Frees what is not pinned, but spares what is expected or in a Hold, and what was used in the last kGrace.
+  Result<> Collect(Time now);
 
  private:
   struct Expected {

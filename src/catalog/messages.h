@@ -76,6 +76,12 @@ struct MeasureDisk {
   TINE_FIELDS()
 };
 
+// How many of those it may still write.
+struct MeasureRoom {
+  using Reply = std::uint64_t;
+  TINE_FIELDS()
+};
+
 // Which of these files does it lack? It frees nothing of them until they are pinned, or long overdue.
 struct OfferFiles {
   using Reply = std::vector<FileRef>;
@@ -296,7 +302,7 @@ struct WatchRun {
 using PeerRequest =
     std::variant<Ping, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun, ExtendLog, SealLog,
                  TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun, MendRuns, CountLeads, DoubtLead,
-                 ShowLoad, ObserveRun, RepairSoon, ReadClock, ShowConfig, Vouch, NoteRemoval, MeasureDisk, DropLog>;
+                 ShowLoad, ObserveRun, RepairSoon, ReadClock, ShowConfig, Vouch, NoteRemoval, MeasureDisk, DropLog, MeasureRoom>;
 
 // ---- From a client, to any node.
 

@@ -88,10 +88,9 @@ Result<> KeepTombstone(const Catalog& catalog, const RunEntry& held, const Store
 
 }  // namespace
 
-Collector::Collector(const Catalog& catalog, SharedLogReplica& logs, const Leads& leads, CensusTaker& census_taker)
+Collector::Collector(const Catalog& catalog, SharedLogReplica& logs, CensusTaker& census_taker)
     : catalog_(catalog),
       logs_(logs),
-      leads_(leads),
       census_taker_(census_taker),
       thread_(std::bind_front(&Collector::Run, this)) {}
 
@@ -120,7 +119,7 @@ Result<> Collector::CollectIfDue() {
   const Deadline now = After(0s);
   const bool owed = last_collected_ < last_unpinned_ + Holdings::kGrace + 1s;
   if (now < last_collected_ + (owed ? 1s : kSweepInterval)) return {};
-  TRY(catalog_.holdings.Collect(leads_.BusySince(now), now));
+  TRY(catalog_.holdings.Collect(now));
   last_collected_ = now;
   return {};
 }

@@ -9,7 +9,6 @@
 #include "base/wakeup.h"
 #include "node/catalog.h"
 #include "node/census_taker.h"
-#include "node/leads.h"
 #include "node/log_folder.h"
 
 namespace tine {
@@ -18,7 +17,7 @@ namespace tine {
 // runs that it has lost.
 class Collector {
  public:
-  Collector(const Catalog& catalog, SharedLogReplica& logs, const Leads& leads, CensusTaker& census_taker);
+  Collector(const Catalog& catalog, SharedLogReplica& logs, CensusTaker& census_taker);
 
   // Looks at this run soon. Without a hint, each is looked at now and then.
   void Hint(RunId run);
@@ -40,7 +39,6 @@ class Collector {
 
   const Catalog& catalog_;
   SharedLogReplica& logs_;
-  const Leads& leads_;
   CensusTaker& census_taker_;
 
   Mutex abandoning_;  // Held from deciding to abandon a run until it has gone.

@@ -23,7 +23,7 @@ Result<std::shared_ptr<Computation>> Computation::Start(const Catalog& catalog, 
   return std::shared_ptr<Computation>(new Computation(catalog.vault, std::move(log), std::move(run), entry.spec));
 }
 
-Result<RunRecord> Computation::Compute(const std::stop_token& stop, const TextVisitor& visit) {
+Result<TaskResult> Computation::Compute(const std::stop_token& stop, const TextVisitor& visit) {
   const auto publish = [&](const Transcript& addition) {
     const std::lock_guard lock(mutex_);
     // After an error it stays as it was, rather than go on with a gap. The answer does not depend on it.
@@ -33,13 +33,23 @@ Result<RunRecord> Computation::Compute(const std::stop_token& stop, const TextVi
   const std::stop_callback pass_on(stop, [&] { root_stop.request_stop(); });
   std::optional<TrailKeeper::End> end;
   if (spec_.excerpt) end = {spec_.excerpt->end, root_stop};
-  TrailKeeper keeper(*run_, vault_, spec_.trail_bytes, std::move(end));
-  const Result<TaskResult> root = run_->Compute(root_stop.get_token(), publish, keeper.witness());
+  TrailKeeper keeper(*run_, hold_, spec_.trail_bytes, std::move(end));
+  Result<TaskResult> root = run_->Compute(root_stop.get_token(), publish, keeper.witness());
   const Result<Trail> trail = keeper.Finish();
   if (!trail) spdlog::warn("a run's trail is lost: {}", trail.error().message);
   trail_ = trail.value_or(Trail());
   if (root_stop.stop_requested() && !stop.stop_requested()) return Fail(ErrorKind::kAbort, "the excerpt is complete");
-  return RecordBuilder::ForAnswer(TRY(root), *run_, vault_, stop);
+  return root;
+}
+
+Result<RunRecord> Computation::SaveAnswer(const TaskResult& root, const std::stop_token& stop) {
+  return RecordBuilder::ForAnswer(root, *run_, results_hold_, stop);
+}
+
+Result<> Computation::Rehearse(const TaskResult& root, BlobSink& sink, const std::stop_token& stop) {
+  TRY(RecordBuilder::ForAnswer(root, *run_, sink, stop));
+  TRY(log_->Save(sink));
+  return {};
 }
 
 Result<RunRecord> Computation::SoFar(RunStatus status, std::string reason) {
@@ -66,8 +76,8 @@ Result<RunRecord> Computation::Show() {
 Result<FileRef> Computation::SaveResults(RunRecord& record, std::chrono::nanoseconds wall_time) {
   const Activity activity = run_->Observe();
   record.SetStats(wall_time, activity.progress.task_cpu, activity.progress.attempts,
-                  TRY(WriteFile(vault_, Encode(activity.timeline))), activity.profile());
-  const FileRef saved = TRY(SavedResults{record, TRY(log_->Save(vault_))}.Save(vault_));
+                  TRY(WriteFile(results_hold_, Encode(activity.timeline))), activity.profile());
+  const FileRef saved = TRY(SavedResults{record, TRY(log_->Save(results_hold_))}.Save(results_hold_));
   TRY(RecordBuilder::CheckIntact(TRY(SavedResults::Load(vault_, saved)).record));
   return saved;
 }

@@ -10,7 +10,7 @@
 namespace tine {
 
 // One epoch's computing of a run, on its lead: the engine's run, the input log, and the transcript so far. What it
-// writes to the vault is not pinned. Thread-safe.
+// writes to the vault is not pinned, but is held for as long as this lives. Thread-safe.
 class Computation {
  public:
   // Blocks until the run may use this node's memory and vault.
@@ -20,9 +20,15 @@ class Computation {
                                                     bool head_start, LeadLog::Hooks hooks, const AwaitTurn& await_turn,
                                                     const std::stop_token& stop);
 
-  // Blocks until the root ends, showing its text to `visit` as it comes. The errors are LedRun::Compute's, or the
-  // vault's. An excerpt that comes to its end is kAbort.
-  Result<RunRecord> Compute(const std::stop_token& stop, const TextVisitor& visit);
+  // Blocks until the root ends, showing its text to `visit` as it comes. The errors are LedRun::Compute's. An
+  // excerpt that comes to its end is kAbort.
+  Result<TaskResult> Compute(const std::stop_token& stop, const TextVisitor& visit);
+  // Writes the files of the root's answer.
+  Result<RunRecord> SaveAnswer(const TaskResult& root, const std::stop_token& stop);
+  // Puts in `sink` what SaveAnswer and SaveResults would write, but for a few small blobs.
+  Result<> Rehearse(const TaskResult& root, BlobSink& sink, const std::stop_token& stop);
+  // Lets the vault free what those two have written.
+  void ReleaseResults() { results_hold_.Release(); }
   // What the root has published.
   Result<RunRecord> SoFar(RunStatus status, std::string reason = {});
   // The same for a client, once LeadLog::MayShow it. If that takes long, a record that has only a reason.
@@ -37,9 +43,11 @@ class Computation {
 
  private:
   Computation(Vault& vault, std::unique_ptr<LeadLog> log, std::unique_ptr<LedRun> run, RunSpec spec)
-      : vault_(vault), spec_(std::move(spec)), log_(std::move(log)), run_(std::move(run)), published_(*run_, vault) {}
+      : vault_(vault), hold_(vault), results_hold_(vault), spec_(std::move(spec)), log_(std::move(log)), run_(std::move(run)), published_(*run_, hold_) {}
 
   Vault& vault_;
+  Hold hold_;  // The trail, and what has been published.
+  Hold results_hold_;
   const RunSpec spec_;
   const std::unique_ptr<LeadLog> log_;
   const std::unique_ptr<LedRun> run_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "catalog/transfer.h"
+#include "node/room.h"
 #include "node/wait_for_room.h"
 #include "run/run_id.h"
 #include "schedule/lead_trouble.h"
@@ -41,11 +42,13 @@ bool IsTroubleOnThisNode(const Error& error) {
   return error.kind == ErrorKind::kUnavailable || error.kind == ErrorKind::kNotFound;
 }
 
-Error NameFullDisk(Error error, const Vault& vault) {
+bool IsFull(const Vault& vault) {
   constexpr std::uint64_t kLeastUsefulBytes = 16 << 20;
-  if (error.kind == ErrorKind::kNotFound && vault.FreeBytes() < kLeastUsefulBytes) {
-    error.message = "its lead's disk is full";
-  }
+  return vault.FreeBytes() < kLeastUsefulBytes;
+}
+
+Error NameFullDisk(Error error, const Vault& vault) {
+  if (error.kind == ErrorKind::kNotFound && IsFull(vault)) error.message = "its lead's disk is full";
   return error;
 }
 
@@ -202,18 +205,47 @@ Result<> Lead::ComputeAnswer(const RunEntry& claimed) {
     audience_.AddText(stream, text, /*is_held_back=*/rests_on > known_.entry.shown_appends);
     return {};
   };
-  return Record(TRY(computation->Compute(stop, show)), stop);
+  return RecordAnswer(*computation, TRY(computation->Compute(stop, show)), stop);
+}
+
+// An answer that this node's disk refuses is left to another lead. The last lead waits for room instead.
+Result<> Lead::RecordAnswer(Computation& computation, const TaskResult& root, const std::stop_token& stop) {
+  Vault& vault = catalog_.vault;
+  for (WaitForRoom room(catalog_, /*may_hand_over=*/false, std::bind_front(&Lead::SayWait, this));; room.Reset()) {
+    Result<RunRecord> record = computation.SaveAnswer(root, stop);
+    const Result<> done = record ? Record(*std::move(record), stop) : std::unexpected(record.error());
+    if (done || may_hand_over() || !IsTroubleOnThisNode(done.error()) || !vault.state() || !IsFull(vault)) return done;
+    computation.ReleaseResults();
+    const Error refusal = NameFullDisk(done.error(), vault);
+    // It is measured afresh just before a try, since what the last one wrote is freed meanwhile.
+    std::uint64_t room_bytes = 0;
+    do {
+      TRY(room.Pause(refusal, {}, stop));
+      if (vault.FreeBytes() < room_bytes) continue;
+      TrialSink trial(vault);
+      TRY(computation.Rehearse(root, trial, stop));
+      if (trial.disk_bytes() > vault.DiskBytes()) return done;
+      room_bytes = trial.room_bytes();
+    } while (vault.FreeBytes() < room_bytes);
+  }
 }
 
 Result<> Lead::Record(RunRecord record, const std::stop_token& stop) {
   const RunStatus status = record.status;
   const FileRef saved = TRY(TRY(computation())->SaveResults(record, After(0s) - start_));
   Part results = TRY(Part::OfResults(saved, catalog_.vault));
-  // Sent ahead, so that every holder syncs in the same round.
-  results.holders = Place(*catalog_.peers.view(), KeyOf(run_));
+  const std::vector<FileRef> files = TRY(ListFiles(results, catalog_.vault));
   Errand errand(catalog_.peers, stop);
-  Failures failures =
-      TRY(PushFiles(errand, NodesOf(results.holders), TRY(ListFiles(results, catalog_.vault)), catalog_.vault));
+  const auto find_nodes_without_room = [&] {
+    if (!IsAnswer(status)) return Failures();  // It does not wait, and makes do with the copies that it gets.
+    return FindNodesWithoutRoom(errand, *catalog_.peers.view(), KeyOf(run_), results.holders, files, catalog_.vault);
+  };
+  std::optional<Failures> known_failures = find_nodes_without_room();
+  results.holders = Place(*catalog_.peers.view(), KeyOf(run_), {}, *known_failures);
+  // Sent ahead, so that every holder syncs in the same round.
+  if (known_failures->empty() || results.holders.size() >= catalog_.peers.view()->copies()) {
+    known_failures->merge(TRY(PushFiles(errand, NodesOf(results.holders), files, catalog_.vault)));
+  }
 
   const Trail trail = TRY(computation())->trail();
   const auto write = [&] {
@@ -223,14 +255,17 @@ Result<> Lead::Record(RunRecord record, const std::stop_token& stop) {
       entry.gist = record.gist();
       entry.parts.push_back(results);
       if (trail.size_bytes() > 0) entry.trail = {trail, catalog_.peers.self()};
-      return catalog_.Secure(entry, Catalog::Sources::kOwnVaultFirst, stop, std::exchange(failures, {}));
+      const Failures failures = known_failures ? *std::exchange(known_failures, {}) : find_nodes_without_room();
+      return catalog_.Secure(entry, Catalog::Sources::kOwnVaultFirst, stop, failures);
     });
   };
-  for (WaitForRoom room(catalog_, std::bind_front(&Lead::SayWait, this));;) {
+  std::optional<std::uint64_t> least_bytes;
+  for (WaitForRoom room(catalog_, may_hand_over(), std::bind_front(&Lead::SayWait, this));;) {
     const Result<> written = Persist(run_, stop, TriesFor(status), write);
     if (written) break;
     if (written.error().kind != ErrorKind::kAbort || !IsAnswer(status)) return written;
-    TRY(room.Pause(written.error(), {.bytes = results.bytes()}, stop));
+    if (!least_bytes) least_bytes = TRY(LeastBytesOf(files, catalog_.vault));
+    TRY(room.Pause(written.error(), {.disk_bytes = *least_bytes}, stop));
   }
   // A holder has pinned its trail along with its share.
   if (const RunEntry entry = known().entry; entry.Keepers() != entry.Holders())

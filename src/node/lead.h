@@ -46,6 +46,7 @@ class Lead {
   Result<> Conduct();
   Result<RunEntry> Claim();
   Result<> ComputeAnswer(const RunEntry& claimed);
+  Result<> RecordAnswer(Computation& computation, const TaskResult& root, const std::stop_token& stop);
   Result<> Record(RunRecord record, const std::stop_token& stop);
   Result<> RecordAbort(const Error& why);
   Result<> HandOver(bool counts);  // Towards the most that a run may have.
@@ -58,6 +59,7 @@ class Lead {
   void Abort(Error why);
   void SayWait(std::optional<std::string> what);
   StoredEntry known() const;
+  bool may_hand_over() const { return known().entry.handovers < kMaxHandovers; }
   std::optional<std::string> waiting_for() const;
 
   const Catalog& catalog_;

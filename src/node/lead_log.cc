@@ -123,6 +123,7 @@ LeadLog::LeadLog(const Catalog& catalog, const RunEntry& entry, std::vector<LogA
     : catalog_(catalog),
       peers_(catalog.peers),
       run_(entry.id),
+      may_hand_over_(entry.handovers < kMaxHandovers),
       hooks_(std::move(hooks)),
       writer_(entry.id, entry.epoch, std::move(adopted)),
       noted_(entry.shown_appends) {}
@@ -244,7 +245,7 @@ void LeadLog::KickLocked() {
 }
 
 void LeadLog::Replicate(const std::stop_token& stop) {
-  WaitForRoom room(catalog_, hooks_.say_wait);
+  WaitForRoom room(catalog_, may_hand_over_, hooks_.say_wait);
   LogWriter::Position safe = 0;
   while (!stop.stop_requested()) {
     std::unique_lock lock(mutex_);
@@ -260,7 +261,8 @@ void LeadLog::Replicate(const std::stop_token& stop) {
     const Result<> done = step ? Perform(*step, stop) : std::unexpected(step.error());
     if (done) continue;
     if (!step && step.error().kind == ErrorKind::kAbort) {
-      const Result<> paused = room.Pause(step.error(), {.bytes = bytes, .own_bytes = bytes}, stop);
+      // The log is there twice while it is being copied.
+      const Result<> paused = room.Pause(step.error(), {.disk_bytes = 2 * bytes, .room_bytes = bytes}, stop);
       if (paused || stop.stop_requested()) continue;
       return hooks_.abort(paused.error());
     }

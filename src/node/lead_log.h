@@ -65,6 +65,7 @@ class LeadLog {
   const Catalog& catalog_;
   Peers& peers_;
   const RunId run_;
+  const bool may_hand_over_;
   const Hooks hooks_;
   std::optional<InputLog> given_;
 

@@ -78,16 +78,10 @@ double Leads::RunsPerSlot() const {
   return static_cast<double>(turns_.size()) / slots_;
 }
 
-Deadline Leads::BusySince(Deadline now) const {
-  const std::lock_guard lock(mutex_);
-  for (const auto& [run, turn] : turns_) now = std::min(now, turn.started.value_or(now));
-  return now;
-}
-
 std::pair<std::size_t, std::size_t> Leads::Count() const {
   const std::lock_guard lock(mutex_);
   const std::size_t started =
-      std::ranges::count_if(turns_, [](const auto& turn) { return turn.second.started.has_value(); });
+      std::ranges::count_if(turns_, [](const auto& turn) { return turn.second.started; });
   return {started, turns_.size() - started};
 }
 
@@ -115,7 +109,7 @@ void Leads::Inquire(std::vector<RunId> runs) {
 
 void Leads::StartDueLocked() {
   while (const std::optional<LeadQueue::Start> start = queue_.Next()) {
-    turns_.at(start->run).started = After(0s);
+    turns_.at(start->run).started = true;
     GiveThreadLocked(*start);
   }
 }

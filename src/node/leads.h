@@ -21,8 +21,6 @@ class Leads {
   void Learn(const StoredEntry& news);
   Result<std::shared_ptr<Lead>> Find(RunId run) const;
   double RunsPerSlot() const;
-  // When the oldest running lead began to put blobs in the vault; `now` if there is none.
-  Deadline BusySince(Deadline now) const;
   // How many runs have been started, and how many have not.
   std::pair<std::size_t, std::size_t> Count() const;
 
@@ -31,7 +29,7 @@ class Leads {
     std::shared_ptr<Lead> lead;
     std::optional<LeadQueue::Place> place_to_take;  // Until it joins the queue.
     bool has_thread = false;
-    std::optional<Deadline> started;  // When the queue let it.
+    bool started = false;  // The queue has let it.
     Deadline last_news;
   };
 

@@ -72,6 +72,10 @@ void PeerService::Serve(MeasureDisk /*request*/, Respond<MeasureDisk> respond) {
   RespondFrom(reads_, std::move(respond), [this] { return catalog_.vault.DiskBytes(); });
 }
 
+void PeerService::Serve(MeasureRoom /*request*/, Respond<MeasureRoom> respond) {
+  RespondFrom(reads_, std::move(respond), [this] { return catalog_.vault.FreeBytes(); });
+}
+
 void PeerService::Serve(OfferFiles request, Respond<OfferFiles> respond) {
   std::uint64_t bytes = 0;
   for (const FileRef& file : request.files) bytes += file.size;

@@ -38,6 +38,7 @@ class PeerService {
   void Serve(RecallRun request, Respond<RecallRun> respond);
   void Serve(NoteRemoval request, Respond<NoteRemoval> respond);
   void Serve(MeasureDisk request, Respond<MeasureDisk> respond);
+  void Serve(MeasureRoom request, Respond<MeasureRoom> respond);
   void Serve(DropLog request, Respond<DropLog> respond);
   void Serve(ReviewRun request, const Respond<ReviewRun>& respond);
   void Serve(RepairSoon request, const Respond<RepairSoon>& respond);

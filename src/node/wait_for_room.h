@@ -15,21 +15,23 @@ class WaitForRoom {
   // Is told what the job waits for, and nothing once the wait has ended.
   using SayWait = std::function<void(std::optional<std::string>)>;
 
-  WaitForRoom(const Catalog& catalog, SayWait say) : catalog_(catalog), say_(std::move(say)) {}
+  WaitForRoom(const Catalog& catalog, bool may_hand_over, SayWait say)
+      : catalog_(catalog), may_hand_over_(may_hand_over), say_(std::move(say)) {}
   ~WaitForRoom() { Reset(); }
 
   struct Need {
-    std::uint64_t bytes = 0;      // On each of the disks.
-    std::uint64_t own_bytes = 0;  // How much of that this node has yet to save too.
+    std::uint64_t disk_bytes = 0;  // A smaller disk can never take it.
+    std::uint64_t room_bytes = 0;  // A try would only fill a disk that has less left.
   };
   // Returns when it is time for the next try. After the first minute it gives kAbort if the disks are too small for the
-  // job, and kUnavailable if another node had better lead it.
+  // job, and kUnavailable if another node had better lead it, and may.
   Result<> Pause(const Error& refusal, const Need& need, const std::stop_token& stop);
   // For when a try has succeeded.
   void Reset();
 
  private:
   const Catalog& catalog_;
+  const bool may_hand_over_;
   const SayWait say_;
   std::chrono::seconds waited_{};
 };

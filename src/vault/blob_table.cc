@@ -44,17 +44,15 @@ auto RowsOf(const Hash& hash) {
 
 }  // namespace
 
-Result<Hash> BlobTable::Put(ByteView bytes) {
-  const Hash hash = HashBytes(bytes);
-  if (TRY(Reuse(hash))) return hash;
+Result<> BlobTable::Put(const Hash& hash, ByteView bytes) {
+  if (TRY(Reuse(hash))) return {};
   Blob blob(ToBytes(bytes));
   std::unique_lock lock(mutex_);
   gathering_.emplace(hash, std::move(blob));
   gathered_bytes_ += bytes.size();
-  if (gathered_bytes_ < 4 * BufferBytes(kGroupBytes / 4)) return hash;
+  if (gathered_bytes_ < 4 * BufferBytes(kGroupBytes / 4)) return {};
   lock.unlock();
-  TRY(Flush());
-  return hash;
+  return Flush();
 }
 
 Result<bool> BlobTable::Reuse(const Hash& hash) {
@@ -265,25 +263,32 @@ Result<> BlobTable::TakeBack(std::uint64_t pack, std::span<const Hash> chunks) {
   });
 }
 
-Result<> BlobTable::Collect(std::uint64_t cutoff_ms, const Unread& unread) {
+Result<> BlobTable::Collect(std::uint64_t cutoff_ms, const Unread& unread, const std::function<std::vector<Hold::Key>()>& list_held) {
+  std::unique_lock collecting(collect_mutex_);
+  const std::vector<Hold::Key> held = list_held();
+  Bytes last_suspect{0};  // Before every hash.
+  std::vector<std::tuple<Bytes>> suspects;
   std::vector<std::tuple<std::uint64_t, std::uint64_t>> deleted;
   const auto step = [&](Database& database, std::uint64_t most_rows) -> Result<bool> {
     for (const auto& [hash, ms] : reused_ms_) TRY(NotePut(database, hash, ms));
-    deleted = TRY(database.Rows<std::uint64_t, std::uint64_t>(
-        "DELETE FROM blobs WHERE hash IN (SELECT hash FROM suspects WHERE put_ms <= ? ORDER BY hash LIMIT ?) "
-        "AND NOT EXISTS (SELECT 1 FROM contents WHERE contents.hash = blobs.hash) RETURNING pack, position",
-        cutoff_ms, most_rows));
-    return most_rows ==
-           TRY(database.Change(
-               "DELETE FROM suspects WHERE hash IN (SELECT hash FROM suspects WHERE put_ms <= ? ORDER BY hash LIMIT ?)",
-               cutoff_ms, most_rows));
+    suspects = TRY(database.Rows<Bytes>("SELECT hash FROM suspects WHERE hash > ? AND put_ms <= ? ORDER BY hash LIMIT ?",
+                                        last_suspect, cutoff_ms, most_rows));
+    deleted.clear();
+    for (const auto& [hash] : suspects) {
+      if (std::ranges::binary_search(held, Hold::KeyOf(hash))) continue;
+      const auto slots = TRY(database.Rows<std::uint64_t, std::uint64_t>(
+          "DELETE FROM blobs WHERE hash = ?1 AND NOT EXISTS (SELECT 1 FROM contents WHERE hash = ?1) RETURNING pack, position", hash));
+      deleted.insert(deleted.end(), slots.begin(), slots.end());
+      TRY(database.Run("DELETE FROM suspects WHERE hash = ?", hash));
+    }
+    return suspects.size() == most_rows;
   };
   std::vector<PackSlot> freed;
   std::set<std::uint64_t> thinned;
-  std::unique_lock collecting(collect_mutex_);
   // Synced before any space is given back, or a power cut could bring back rows that name holes.
   const Result<> collected = index_.DeleteInSteps(kSynced, step, [&] {
     reused_ms_.clear();
+    if (!suspects.empty()) last_suspect = std::get<0>(suspects.back());
     for (const auto& [pack, position] : deleted) {
       if (pack != 0) freed.push_back({pack, position}), thinned.insert(pack);
     }

@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "store/blob.h"
+#include "vault/hold.h"
 #include "vault/index.h"
 #include "vault/pack_folder.h"
 #include "vault/unread.h"
@@ -24,7 +25,7 @@ class BlobTable {
   BlobTable(VaultIndex& index, PackFolder& packs, std::atomic<std::uint64_t>& damaged_blobs)
       : index_(index), packs_(packs), damaged_blobs_(damaged_blobs) {}
 
-  Result<Hash> Put(ByteView bytes);
+  Result<> Put(const Hash& hash, ByteView bytes);
   Result<Blob> Get(const Hash& hash);
   Result<bool> Contains(const Hash& hash);
 
@@ -48,8 +49,9 @@ class BlobTable {
   // Enters all that has been put in the index. After an error those blobs are gone.
   Result<> Flush();
   // Frees the blobs that belong to no file and were put no later than `cutoff_ms`, and the packs that no row names,
-  // unless they are unread, or a run lacks something that they may have.
-  Result<> Collect(std::uint64_t cutoff_ms, const Unread& unread);
+  // unless they are unread, or a run lacks something that they may have. Held blobs are spared; their sorted keys are
+  // asked for once, while no Put can begin.
+  Result<> Collect(std::uint64_t cutoff_ms, const Unread& unread, const std::function<std::vector<Hold::Key>()>& list_held);
 
  private:
   using Group = std::unordered_map<Hash, Blob>;

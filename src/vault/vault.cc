@@ -154,12 +154,28 @@ std::uint64_t Vault::DiskBytes() const {
 }
 
 Result<Hash> Vault::Put(ByteView bytes) {
+  const Hash hash = HashBytes(bytes);
+  TRY(Put(hash, bytes));
+  return hash;
+}
+
+Result<> Vault::Put(const Hash& hash, ByteView bytes) {
   const std::shared_ptr<VaultFiles> open = files();
   TRY(open->alarm->Check());
   // A node reads its copies back before it vouches for them. Elsewhere this is the last sight of these bytes, so the
   // index is not believed: reading forgets a copy that is damaged.
-  if (!open->alarm->is_watched()) std::ignore = open->blobs->Get(HashBytes(bytes));
-  return open->Doubted(open->blobs->Put(bytes));
+  if (!open->alarm->is_watched()) std::ignore = open->blobs->Get(hash);
+  return open->Doubted(open->blobs->Put(hash, bytes));
+}
+
+std::vector<Hold::Key> Vault::SortedHeldKeys() const {
+  std::vector<Hold::Key> keys;
+  {
+    const MutexLock lock(holds_mutex_);
+    for (const Hold* hold : holds_) hold->AppendKeysTo(keys);
+  }
+  std::ranges::sort(keys);
+  return keys;
 }
 
 Result<Blob> Vault::Get(const Ref& ref) { return WithDoubt(files()->Get(ref)); }
@@ -369,7 +385,7 @@ Result<> Vault::Collect(std::chrono::seconds grace, std::chrono::seconds put_gra
   TRY(open->index->DeleteInSteps(kUnsynced, [&](Database& database, std::uint64_t most_rows) {
     return DropUnusedFiles(database, most_rows, cutoff_ms, first_id);
   }));
-  TRY(open->blobs->Collect(put_cutoff_ms, unread));
+  TRY(open->blobs->Collect(put_cutoff_ms, unread, [this] { return SortedHeldKeys(); }));
   first_id != 0 ? open->index->FitReserve() : open->index->Reserve();
   return {};
 }

@@ -6,6 +6,7 @@
 #include <chrono>
 #include <filesystem>
 #include <memory>
+#include <set>
 #include <stop_token>
 #include <vector>
 
@@ -13,6 +14,7 @@
 #include "run/manifest.h"
 #include "store/file.h"
 #include "vault/durability.h"
+#include "vault/hold.h"
 
 namespace tine {
 
@@ -104,14 +106,17 @@ class Vault : public BlobSource, public BlobSink {
 
   // Frees what no manifest pins, except blobs put and files asked for in the last `grace`, whose manifest may be on its
   // way. Too short a grace can make a SaveManifest fail, but can never harm a saved run.
-  // Blobs that were put are spared for `put_grace`, if that is longer.
+  // Blobs that were put are spared for `put_grace`, if that is longer, and for as long as a Hold has them.
   Result<> Collect(std::chrono::seconds grace, std::chrono::seconds put_grace = {});
 
  private:
+  friend class Hold;
   friend class VaultScrub;
 
   explicit Vault(std::filesystem::path folder) : folder_(std::move(folder)) {}
   Result<> OpenFiles(bool is_watched);
+  Result<> Put(const Hash& hash, ByteView bytes);
+  std::vector<Hold::Key> SortedHeldKeys() const;
   // A call takes these once, so that it never mixes those from before a recovery with those from after.
   std::shared_ptr<VaultFiles> files() const;
   // Adds to a kNotFound that the last salvage could not read everything, if that is so.
@@ -123,6 +128,8 @@ class Vault : public BlobSource, public BlobSink {
   std::atomic<bool> has_unread_ = false;
   mutable Mutex mutex_;
   std::shared_ptr<VaultFiles> files_ GUARDED_BY(mutex_);
+  mutable Mutex holds_mutex_;
+  std::set<const Hold*> holds_ GUARDED_BY(holds_mutex_);
 };
 
 }  // namespace tine

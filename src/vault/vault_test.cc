@@ -122,6 +122,26 @@ TEST_F(VaultTest, SparesAnUploadDuringItsGraceAndNeverSavesARunWithoutItsBlobs) 
   EXPECT_TRUE(vault->ListManifests()->empty());
 }
 
+TEST_F(VaultTest, FreesAllButWhatIsHeldWhoeverElseHasPutIt) {
+  const auto vault = Open();
+  const Bytes shared = RandomBytes(3 * kChunkBytes, 1);
+  const Bytes own = RandomBytes(3 * kChunkBytes + 1, 2);
+  ASSERT_TRUE(SaveRun(*vault, 1, shared));
+  Hold hold(*vault);
+  const FileRef shared_file = *WriteFile(hold, shared);
+  const FileRef own_file = *WriteFile(hold, own);
+  ASSERT_TRUE(SaveRun(*vault, 2, RandomBytes(20 * kChunkBytes, 3)));
+  ASSERT_TRUE(vault->RemoveManifest(RunId{1}) && vault->RemoveManifest(RunId{2}) && vault->Collect(0s));
+  EXPECT_LT(PackedBytes(), 7 * kChunkBytes);
+  ASSERT_TRUE(vault->Recover({}) && vault->Collect(-48h, -48h) && vault->Collect(-48h, -48h));
+  EXPECT_TRUE(FileReader(*vault, shared_file).ReadAll() == shared);
+  EXPECT_TRUE(FileReader(*vault, own_file).ReadAll() == own);
+
+  hold.Release();
+  ASSERT_TRUE(vault->Collect(-48h, -48h));
+  EXPECT_TRUE(fs::is_empty(folder_ / "packs"));
+}
+
 TEST_F(VaultTest, TakesStockOfManyFilesWithOneWrite) {
   const auto vault = Open();
   std::vector<FileRef> files;
