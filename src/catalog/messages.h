@@ -299,10 +299,10 @@ struct WatchRun {
   TINE_FIELDS(run, stdout_offset, stderr_offset, attendant, answers, pondering)
 };
 
-using PeerRequest =
-    std::variant<Ping, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun, ExtendLog, SealLog,
-                 TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun, MendRuns, CountLeads, DoubtLead,
-                 ShowLoad, ObserveRun, RepairSoon, ReadClock, ShowConfig, Vouch, NoteRemoval, MeasureDisk, DropLog, MeasureRoom>;
+using PeerRequest = std::variant<Ping, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun,
+                                 ExtendLog, SealLog, TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun,
+                                 MendRuns, CountLeads, DoubtLead, ShowLoad, ObserveRun, RepairSoon, ReadClock,
+                                 ShowConfig, Vouch, NoteRemoval, MeasureDisk, DropLog, MeasureRoom>;
 
 // ---- From a client, to any node.
 

@@ -89,10 +89,7 @@ Result<> KeepTombstone(const Catalog& catalog, const RunEntry& held, const Store
 }  // namespace
 
 Collector::Collector(const Catalog& catalog, SharedLogReplica& logs, CensusTaker& census_taker)
-    : catalog_(catalog),
-      logs_(logs),
-      census_taker_(census_taker),
-      thread_(std::bind_front(&Collector::Run, this)) {}
+    : catalog_(catalog), logs_(logs), census_taker_(census_taker), thread_(std::bind_front(&Collector::Run, this)) {}
 
 void Collector::Hint(RunId run) {
   const std::lock_guard lock(mutex_);

@@ -43,7 +43,13 @@ class Computation {
 
  private:
   Computation(Vault& vault, std::unique_ptr<LeadLog> log, std::unique_ptr<LedRun> run, RunSpec spec)
-      : vault_(vault), hold_(vault), results_hold_(vault), spec_(std::move(spec)), log_(std::move(log)), run_(std::move(run)), published_(*run_, hold_) {}
+      : vault_(vault),
+        hold_(vault),
+        results_hold_(vault),
+        spec_(std::move(spec)),
+        log_(std::move(log)),
+        run_(std::move(run)),
+        published_(*run_, hold_) {}
 
   Vault& vault_;
   Hold hold_;  // The trail, and what has been published.

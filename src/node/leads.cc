@@ -80,8 +80,7 @@ double Leads::RunsPerSlot() const {
 
 std::pair<std::size_t, std::size_t> Leads::Count() const {
   const std::lock_guard lock(mutex_);
-  const std::size_t started =
-      std::ranges::count_if(turns_, [](const auto& turn) { return turn.second.started; });
+  const std::size_t started = std::ranges::count_if(turns_, [](const auto& turn) { return turn.second.started; });
   return {started, turns_.size() - started};
 }
 

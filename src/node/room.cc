@@ -12,7 +12,8 @@ using FindLacking = std::function<Result<std::vector<Hash>>(std::vector<Hash>)>;
 std::uint64_t WithIndex(std::uint64_t bytes) { return bytes + bytes / 256 + kSmallBytes; }
 
 // Each blob that is there already, or came earlier, spares at most a chunk. One file's hashes are in memory at a time.
-Result<std::uint64_t> LackingBytes(const std::vector<FileRef>& files, BlobSource& source, const FindLacking& find_lacking) {
+Result<std::uint64_t> LackingBytes(const std::vector<FileRef>& files, BlobSource& source,
+                                   const FindLacking& find_lacking) {
   std::vector<Hold::Key> lacking;
   std::vector<Hash> batch;
   const auto ask = [&]() -> Result<> {
@@ -57,13 +58,16 @@ Failures FindNodesWithoutRoom(Courier& courier, const ClusterView& view, Placeme
     const std::vector<Result<std::uint64_t>> rooms = courier.AskAll(nodes, MeasureRoom());
     for (std::size_t i = 0; i < nodes.size(); ++i) {
       if (rooms[i].value_or(UINT64_MAX) >= WithIndex(most_bytes)) continue;
-      const auto find_lacking = [&](std::vector<Hash> hashes) { return courier.Ask(nodes[i], OfferBlobs{std::move(hashes)}); };
+      const auto find_lacking = [&](std::vector<Hash> hashes) {
+        return courier.Ask(nodes[i], OfferBlobs{std::move(hashes)});
+      };
       const std::uint64_t bytes = LackingBytes(files, source, find_lacking).value_or(0);
       if (bytes <= kSmallBytes || *rooms[i] >= WithIndex(bytes)) continue;
-      failures[nodes[i]] = {ErrorKind::kAbort,
-                            fmt::format("{} cannot save: the disk is full, with {} MiB left where {} are needed; free some "
-                                        "space, or remove runs with `tine rm` and `tine bin purge`",
-                                        ToString(nodes[i]), *rooms[i] >> 20, (WithIndex(bytes) >> 20) + 1)};
+      failures[nodes[i]] = {
+          ErrorKind::kAbort,
+          fmt::format("{} cannot save: the disk is full, with {} MiB left where {} are needed; free some "
+                      "space, or remove runs with `tine rm` and `tine bin purge`",
+                      ToString(nodes[i]), *rooms[i] >> 20, (WithIndex(bytes) >> 20) + 1)};
     }
   }
   return failures;

@@ -263,7 +263,8 @@ Result<> BlobTable::TakeBack(std::uint64_t pack, std::span<const Hash> chunks) {
   });
 }
 
-Result<> BlobTable::Collect(std::uint64_t cutoff_ms, const Unread& unread, const std::function<std::vector<Hold::Key>()>& list_held) {
+Result<> BlobTable::Collect(std::uint64_t cutoff_ms, const Unread& unread,
+                            const std::function<std::vector<Hold::Key>()>& list_held) {
   std::unique_lock collecting(collect_mutex_);
   const std::vector<Hold::Key> held = list_held();
   Bytes last_suspect{0};  // Before every hash.
@@ -271,13 +272,16 @@ Result<> BlobTable::Collect(std::uint64_t cutoff_ms, const Unread& unread, const
   std::vector<std::tuple<std::uint64_t, std::uint64_t>> deleted;
   const auto step = [&](Database& database, std::uint64_t most_rows) -> Result<bool> {
     for (const auto& [hash, ms] : reused_ms_) TRY(NotePut(database, hash, ms));
-    suspects = TRY(database.Rows<Bytes>("SELECT hash FROM suspects WHERE hash > ? AND put_ms <= ? ORDER BY hash LIMIT ?",
-                                        last_suspect, cutoff_ms, most_rows));
+    suspects =
+        TRY(database.Rows<Bytes>("SELECT hash FROM suspects WHERE hash > ? AND put_ms <= ? ORDER BY hash LIMIT ?",
+                                 last_suspect, cutoff_ms, most_rows));
     deleted.clear();
     for (const auto& [hash] : suspects) {
       if (std::ranges::binary_search(held, Hold::KeyOf(hash))) continue;
-      const auto slots = TRY(database.Rows<std::uint64_t, std::uint64_t>(
-          "DELETE FROM blobs WHERE hash = ?1 AND NOT EXISTS (SELECT 1 FROM contents WHERE hash = ?1) RETURNING pack, position", hash));
+      const auto slots =
+          TRY(database.Rows<std::uint64_t, std::uint64_t>("DELETE FROM blobs WHERE hash = ?1 AND NOT EXISTS (SELECT 1 "
+                                                          "FROM contents WHERE hash = ?1) RETURNING pack, position",
+                                                          hash));
       deleted.insert(deleted.end(), slots.begin(), slots.end());
       TRY(database.Run("DELETE FROM suspects WHERE hash = ?", hash));
     }

@@ -51,7 +51,8 @@ class BlobTable {
   // Frees the blobs that belong to no file and were put no later than `cutoff_ms`, and the packs that no row names,
   // unless they are unread, or a run lacks something that they may have. Held blobs are spared; their sorted keys are
   // asked for once, while no Put can begin.
-  Result<> Collect(std::uint64_t cutoff_ms, const Unread& unread, const std::function<std::vector<Hold::Key>()>& list_held);
+  Result<> Collect(std::uint64_t cutoff_ms, const Unread& unread,
+                   const std::function<std::vector<Hold::Key>()>& list_held);
 
  private:
   using Group = std::unordered_map<Hash, Blob>;
