@@ -71,8 +71,17 @@ int main() {
 """
 
 
-@pytest.mark.xfail(reason="NNR3: the global comes with the join, and the stream's buffer does not", strict=True)
 def test_a_cookie_stream_whose_place_is_elsewhere_reads_in_order_or_fails(tine, tmp_path):
     (tmp_path / "cookie.cc").write_text(COUNTS_IN_A_GLOBAL)
     outcome = tine.run(compile_program(tmp_path / "cookie.cc"))
     assert outcome.result["status"] != "ok" or outcome.stdout in ("a", "b")
+
+
+@pytest.mark.xfail(reason="NNR3: a read that moves a private position may also move one that is merged", strict=True)
+def test_a_cookie_stream_with_a_second_buffer_reads_in_order_or_fails(tine, tmp_path):
+    source = READS_AHEAD_THROUGH_A_FILE.replace("tine::fork([] { Get(), Get(); })", """
+      FILE* outer = fopencookie(nullptr, "r", {[](void*, char* bytes, size_t) -> ssize_t { return *bytes = Get(), 1; }});
+      tine::fork([=] { std::fgetc(outer), std::fgetc(outer); })""").replace("putchar(Get())", "putchar(std::fgetc(outer))")
+    (tmp_path / "cookie.cc").write_text(source)
+    outcome = tine.run(compile_program(tmp_path / "cookie.cc"))
+    assert outcome.result["status"] != "ok" or outcome.stdout in ("abcd", "cdef")

@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** a tester of the fixes for streams.
+
 **Showed:** A parent read the number 0 from such a stream, and a child read 3,000 more. The parent's numbers then jumped from 1,169 to 3,510, and the job was `ok`. It is so at 04c87ab too.
 
 **Cause:** It is [W17](W17-reader-torn-by-a-join.md) the other way round. The `FILE`'s buffer is private, and the position is in the program's memory, which is merged.
@@ -9,10 +11,14 @@
 **Fix:** A child compares the cookie before and after each of its reads and seeks. If a byte has changed that its join brings, the parent's next refill fails, unless it has sought (`guest/cookie_readers.cc`).
 A cookie that only leads to a `FILE`, a `gzFile` or a descriptor works as before.
 
-A position that is kept elsewhere is not seen. To merge the `FILE` would mend that, but tear each stream whose cookie leads to another file. To fail after any refill would fail those too, though rule 8 promises them.
+A position in a global or behind a pointer is found by elimination: if a child's first refill moved no private position (of a descriptor, `FILE`, file stream, `gzFile` or `DIR`), and the child has written inherited memory, that counts as a move too.
 
-**Test:** `tests/programs/files/cookie_that_a_child_moved_fails.cc`, which fails without the fix. `tests/test_torn_readers.py::test_a_cookie_stream_whose_place_is_elsewhere_reads_in_order_or_fails` is expected to fail.
+A stream that does read another file may have a merged position besides, as a decompressor has. That is W17's first open case: its stores cannot be told from a count of bytes read, which rule 8 allows.
+To merge the `FILE` would tear each stream whose cookie leads to another file. To judge a seek by elimination would fail a `rewind` of a file that is at its start.
 
-**Cost:** That comparison, of up to 1 MiB. The parent also fails if what changed was only a statistic.
+**Test:** `tests/programs/files/cookie_that_a_child_moved_fails.cc`, which fails without the first part. `cookie_whose_place_is_elsewhere_fails.cc` and `tests/test_torn_readers.py::test_a_cookie_stream_whose_place_is_elsewhere_reads_in_order_or_fails` fail at 17e3f3b.
+`::test_a_cookie_stream_with_a_second_buffer_reads_in_order_or_fails` is expected to fail.
 
-**Known issue:** If a child reads on in an inherited stream from `fopencookie`, and the stream's position is not in the cookie itself but in a global or behind a pointer, the parent skips data after the join. Fork with `only(...)`, or seek before reading again.
+**Cost:** That comparison, of up to 1 MiB, and one call to the node. The parent also fails if what changed in the cookie was only a statistic; or if the stream has no position at all, as one of zeros, and the child had written inherited memory or forked before its first refill.
+
+**Known issue:** If a child reads on in an inherited stream from `fopencookie` that reads another file and also keeps a buffer or position of its own outside the cookie, as a decompressor may, the parent skips data after the join. So it does if the child only seeks in a stream whose position is outside the cookie. Fork with `only(...)`, or seek before reading again.

@@ -1,14 +1,17 @@
 // The buffer of a FILE is each task's own, but the cookie behind one from fopencookie is memory, which is merged. If
 // that is where the reader keeps its place, then the parent of a child that moved it would skip what the child read.
-// Its next refill fails instead. See journal/bugs/NNR3.
+// Its next refill fails instead. So it does if the place can only be in other memory. See journal/bugs/NNR3.
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
+#include <tuple>
 
 #include "guest/exit.h"
 #include "guest/gate.h"
 #include "guest/image.h"
+#include "guest/library_objects.h"
 #include "guest/malloc.h"
+#include "guest/streams.h"
 #include "guest/task.h"
 
 extern "C" [[gnu::weak]] std::FILE* __real_fopencookie(void* cookie, const char* mode, cookie_io_functions_t functions);
@@ -26,6 +29,7 @@ struct Reader {
 struct Listing {
   std::uint32_t depth;      // Of the task that made the FILE, or that last added a move.
   std::uint64_t moves = 0;  // Those that this task's FILE has followed.
+  bool has_no_place_elsewhere = false;  // As a child's first refill has shown.
 };
 
 // Only those whose FILE is private. One that a joined child made is merged whole.
@@ -45,19 +49,55 @@ std::span<const char> BytesOf(const void* cookie) {
   return {static_cast<const char*>(cookie), block_bytes == 0 ? kUsualBytes : std::min(block_bytes, kMostBytes)};
 }
 
+// Whether it is an inherited stream to which this task's join would bring a move that is not yet noted.
+bool MayTear(const Listing* listing) {
+  return listing != nullptr && listing->depth != task.depth && task.origin->keeps_heap;
+}
+
+void NoteMove(Reader& reader, Listing& listing) {
+  listing = {task.depth, listing.moves + 1};
+  ++reader.moves;
+}
+
 // Makes a call of the program's, and notes whether that changed a byte of the cookie that this task's join will bring.
 auto Watching(Reader& reader, auto call) {
   Listing* listing = ListingOf(reader);
-  if (listing == nullptr || listing->depth == task.depth || !task.origin->keeps_heap) return call();
+  if (!MayTear(listing)) return call();
   const std::span<const char> bytes = BytesOf(reader.cookie);
   const PrivateVector<char> before(bytes.begin(), bytes.end());
   const auto result = call();
   for (std::size_t i = 0; i < bytes.size(); ++i) {
     if (bytes[i] == before[i] || !task.Keeps(AddressOf(&bytes[i]))) continue;
-    *listing = {task.depth, listing->moves + 1};
-    ++reader.moves;
+    NoteMove(reader, *listing);
     break;
   }
+  return result;
+}
+
+auto PrivatePositions() {
+  return std::tuple(task.reads_of_inherited_files, DigestOfReadPositions(), library_objects.DigestOfPositions());
+}
+
+bool MayHaveWrittenInheritedMemory() {
+  if (task.children_forked != 0) return true;
+  RangeSet inherited(PrivateMemory());
+  for (const Range range : task.origin->keep) inherited.Add(range);
+  inherited.Remove(task.heap.slice());
+  const Ranges ranges = inherited.ToVector();
+  return CallNode(Call::kHasWritten, ArrayOf(ranges)) != 0;
+}
+
+// Bytes that came from no private reader came from memory, so the place is in a global or behind a pointer, if anywhere.
+ssize_t Refill(Reader& reader, char* bytes, std::size_t size) {
+  const auto read = [&] { return reader.functions.read(reader.cookie, bytes, size); };
+  Listing* listing = ListingOf(reader);
+  const bool reads_ahead = size > 1;
+  if (!MayTear(listing) || listing->has_no_place_elsewhere || !reads_ahead) return Watching(reader, read);
+  const auto before = PrivatePositions();
+  const ssize_t result = Watching(reader, read);
+  if (result <= 0 || !MayTear(listing)) return result;
+  listing->has_no_place_elsewhere = PrivatePositions() != before || !MayHaveWrittenInheritedMemory();
+  if (!listing->has_no_place_elsewhere) NoteMove(reader, *listing);
   return result;
 }
 
@@ -65,10 +105,10 @@ ssize_t Read(void* self, char* bytes, std::size_t size) {
   Reader& reader = *static_cast<Reader*>(self);
   if (const Listing* listing = ListingOf(reader); listing != nullptr && listing->moves != reader.moves) {
     FailTask(
-        "a child read on in a stream from fopencookie, and its join brought the cookie but not the stream's buffer: "
+        "a child read on in a stream from fopencookie, and its join brought its place but not the stream's buffer: "
         "seek before reading again, fork with only(...), or give the child a stream of its own");
   }
-  return Watching(reader, [&] { return reader.functions.read(reader.cookie, bytes, size); });
+  return Refill(reader, bytes, size);
 }
 
 ssize_t Write(void* self, const char* bytes, std::size_t size) {

@@ -17,6 +17,7 @@
 #include "guest/linux/descriptors.h"
 #include "guest/linux/mappings.h"
 #include "guest/malloc.h"
+#include "guest/numbers.h"
 #include "guest/own_buffers.h"
 #include "guest/stream_buffers.h"
 #include "guest/task.h"
@@ -260,6 +261,18 @@ bool HasStream(int descriptor) {
     if (file->_fileno == descriptor) return true;
   }
   return false;
+}
+
+std::uint64_t DigestOfReadPositions() {
+  std::uint64_t digest = 0;
+  const auto add = [&](const void* position) { digest = Scramble(digest + AddressOf(position)); };
+  for (const std::FILE* file = _IO_list_all; file != nullptr; file = file->_chain) {
+    add(file->_IO_read_ptr);
+    if (file->_mode > 0) add(reinterpret_cast<const WideData*>(file->_wide_data)->read_position);
+  }
+  if (!filebufs.made()) return digest;
+  for (const auto& [buffer, listing] : *filebufs) add(buffer->gptr());
+  return digest;
 }
 
 std::array<const std::ios*, 8> StandardStreams() {

@@ -31,6 +31,9 @@ void ForgetStandardPositions();
 // Whether a FILE or a file stream reads from it.
 bool HasStream(int descriptor);
 
+// Changes when a FILE or a file stream is read, even from its buffer.
+std::uint64_t DigestOfReadPositions();
+
 // cin, cout and the rest, each null unless it has been constructed. A wide one's pointers lie where a narrow one's do.
 std::array<const std::ios*, 8> StandardStreams();
 

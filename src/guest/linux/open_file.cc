@@ -89,6 +89,7 @@ long OpenFile::Read(int descriptor, std::span<char> bytes) {
   if (result == 0 && !bytes.empty() && LastRefilled().begin == RangeOf(bytes).begin) ForgetRefillIfNoReader();
   if (result <= 0) return result;
   position_ += result;
+  if (!task.is_root() && opened_ < task.origin->moment) ++task.reads_of_inherited_files;
   moved_at_depth_ = task.depth;
   if (file_.is_regular() && bytes.size() >= kLeastBufferBytes && !HasStream(descriptor)) NoteRefill(RangeOf(bytes));
   return result;
@@ -197,6 +198,7 @@ long OpenFile::ReadEntries(std::span<char> bytes) {
     std::memcpy(&bytes[used_bytes + kHeaderBytes], name.c_str(), name.size() + 1);
     used_bytes += entry_bytes;
   }
+  if (!task.is_root() && opened_ < task.origin->moment) ++task.reads_of_inherited_files;
   if (used_bytes != 0) NoteRefill(RangeOf(bytes));
   return used_bytes == 0 && position_ < entries_.size() ? -EINVAL : static_cast<long>(used_bytes);
 }
