@@ -141,6 +141,20 @@ def test_only_the_administrator_can_import_under_the_id_of_a_run_that_may_be_los
     assert cluster.check("import", tmp_path / "export").strip() == run
 
 
+def test_a_user_imports_a_removed_run_though_runs_may_be_lost(cluster, compile_program, tmp_path):
+    start(cluster, 3)
+    lose_etcd(cluster)
+    for node in "n0", "n1", "n2":
+        shutil.rmtree(data_of(cluster, node) / "vault")
+    cluster.up(3)
+    wait_until(lambda: cluster("ls").code == 0, "every node has been heard")
+    alice = as_user(cluster, "alice")
+    run = cluster.run(compile_program(SAYS), "--", "kept", **alice).result["run"]
+    cluster.check("export", run, tmp_path / "export")
+    cluster.check("rm", run)
+    assert cluster.wait(cluster.check("import", tmp_path / "export", **alice).strip()).stdout == "kept\n"
+
+
 def test_a_job_that_names_anothers_input_with_other_sizes_does_not_stall_its_repair(cluster, compile_program, tmp_path):
     mallory, chunk_bytes, chunks = start(cluster, 5), 64 << 10, 64
     (tmp_path / "netlist").write_bytes(b"".join(bytes([place]) * chunk_bytes for place in range(chunks)))

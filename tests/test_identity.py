@@ -132,6 +132,22 @@ def test_new_credentials_do_not_split_a_cluster(tmp_path):
         assert_kept(old, before, old.run(HELLO))
 
 
+def test_a_client_passes_over_a_host_that_now_serves_another_cluster(tmp_path):
+    hosts = new_hosts(4)
+    with Cluster(tmp_path / "ours") as ours, Cluster(tmp_path / "other") as other:
+        ours.check("cluster", "init", "--hosts", ",".join(hosts))
+        other.check("cluster", "init", "--hosts", hosts[3])
+        before = ours.up(4, *SMALL).run(HELLO)
+        ours.kill("n3")
+        other.up(1, *SMALL)
+        for _ in range(16):
+            assert ours.wait(before.result["run"]).answer == before.answer
+        for node in "n0", "n1", "n2":
+            ours.kill(node)
+        down = ours("ls")
+        assert down.code == 4 and "different clusters" in down.stderr, down
+
+
 def test_an_emptied_first_node_does_not_found_a_cluster_of_its_own(start_cluster, tmp_path):
     cluster = start_cluster(1, *SMALL)
     first_days = shutil.copytree(cluster.dir, tmp_path / "first", ignore=shutil.ignore_patterns("data"))

@@ -46,7 +46,9 @@ Result<RunId> AddRun(RunService& service, ExportFile& file) {
   const auto essence = [](const Manifest& run) { return Encode(run.spec.job, run.record, run.input_log); };
   if (present && essence(*present) != essence(manifest)) manifest.id = service.NewId();
   Result<> added = service.Import(manifest, file);
-  if (!added && added.error().kind == ErrorKind::kNotFound) {
+  // The old id may be in the bin, and the next one be refused until the service has learnt to draw for this era.
+  constexpr unsigned kMostDraws = 4;
+  for (unsigned draws = 0; draws < kMostDraws && !added && added.error().kind == ErrorKind::kNotFound; ++draws) {
     manifest.id = service.NewId();
     added = service.Import(manifest, file);
   }

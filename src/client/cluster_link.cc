@@ -118,6 +118,17 @@ Result<> ClusterLink::CheckNodeIsCurrent() {
 }
 
 Result<> ClusterLink::Connect() {
+  Refusals refusals;
+  const Result<> connected = Sweep(refusals);
+  const bool most_refused = refusals.nodes.size() > nodes_.size();
+  const bool all_refused = nodes_.empty();
+  nodes_.insert(nodes_.end(), refusals.nodes.begin(), refusals.nodes.end());
+  if (connected || refusals.nodes.empty()) return connected;
+  if (all_refused || (most_refused && !ever_connected_)) return std::unexpected(refusals.last);
+  return Fail(ErrorKind::kUnavailable, "{}; also, {}", connected.error().message, refusals.last.message);
+}
+
+Result<> ClusterLink::Sweep(Refusals& refusals) {
   const Deadline end = After(kSweepTime);
   Error last;
   std::chrono::milliseconds time = kFirstConnectTime;
@@ -140,7 +151,13 @@ Result<> ClusterLink::Connect() {
       next_check_ = After(kCheckPeriod);
       return {};
     }
-    if (opened.error().kind != ErrorKind::kUnavailable) return std::unexpected(opened.error());
+    if (opened.error().kind != ErrorKind::kUnavailable) {
+      refusals.nodes.push_back(node());
+      refusals.last = opened.error();
+      nodes_.erase(nodes_.begin());
+      if (nodes_.empty()) break;
+      continue;
+    }
     last = opened.error();
     if (Passed(deadline) && time < kLongestConnectTime) {
       time = std::min(3 * time, kLongestConnectTime);

@@ -61,11 +61,19 @@ class ClusterLink : public Courier {
   NodeId node() const { return nodes_.front(); }
 
  private:
+  // One says little of the cluster: a host that has been removed may now serve another.
+  struct Refusals {
+    std::vector<NodeId> nodes;
+    Error last;
+  };
+
   std::vector<Bytes> Exchange(std::span<const NodeId> nodes, PeerRequest request) override;
   Result<Bytes> CallOnce(ByteView request, bool first_try, bool any_node_will_do);
   // The last try at a FindRun.
   std::optional<RunEntry> Search(FindRun request);
   Result<> Connect();
+  // Moves each node that refuses us from `nodes_` to `refusals`, or it could be the first to answer at every dial.
+  Result<> Sweep(Refusals& refusals);
   // A node that has missed a change of the cluster, or lost it with its disk, may take itself for all of it. Then it
   // would deny runs, and acknowledge others with too few copies.
   Result<> CheckNodeIsCurrent();
