@@ -27,8 +27,8 @@ struct Reader {
 };
 
 struct Listing {
-  std::uint32_t depth;      // Of the task that made the FILE, or that last added a move.
-  std::uint64_t moves = 0;  // Those that this task's FILE has followed.
+  std::uint32_t depth;                  // Of the task that made the FILE, or that last added a move.
+  std::uint64_t moves = 0;              // Those that this task's FILE has followed.
   bool has_no_place_elsewhere = false;  // As a child's first refill has shown.
 };
 
@@ -87,7 +87,8 @@ bool MayHaveWrittenInheritedMemory() {
   return CallNode(Call::kHasWritten, ArrayOf(ranges)) != 0;
 }
 
-// Bytes that came from no private reader came from memory, so the place is in a global or behind a pointer, if anywhere.
+// Bytes that came from no private reader came from memory, so the place is in a global or behind a pointer, if
+// anywhere.
 ssize_t Refill(Reader& reader, char* bytes, std::size_t size) {
   const auto read = [&] { return reader.functions.read(reader.cookie, bytes, size); };
   Listing* listing = ListingOf(reader);

@@ -33,7 +33,8 @@ std::uint64_t LibraryObjects::DigestOfPositions() {
   std::uint64_t digest = 0;
   if (!objects_.made()) return digest;
   for (const Address object : *objects_) {
-    const std::span words(reinterpret_cast<const std::uint64_t*>(object), std::min(kMostWords, AllocatedBytesAt(object) / sizeof digest));
+    const std::span words(reinterpret_cast<const std::uint64_t*>(object),
+                          std::min(kMostWords, AllocatedBytesAt(object) / sizeof digest));
     for (const std::uint64_t word : words) digest = Scramble(digest + word);
   }
   return digest;

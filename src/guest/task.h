@@ -72,7 +72,7 @@ struct ThisTask {
   std::uint64_t indices_granted = 0;
   std::uint64_t children_forked = 0;
   bool has_written_beside_a_buffer = false;      // See linux/open_file.cc.
-  std::uint64_t reads_of_inherited_files = 0;  // Those that moved a descriptor's position.
+  std::uint64_t reads_of_inherited_files = 0;    // Those that moved a descriptor's position.
   Lazy<PrivateMap<std::uint64_t, Fork>> forks;   // By Fork::first_child.
   Lazy<PrivateVector<Address>> freed_inherited;  // For the parent to free.
   Lazy<CopiedBytes> copied_inherited;

@@ -34,10 +34,12 @@ int main() {
   inner = fopen("/tmp/letters", "r"), stream.open("/tmp/letters"), folder = opendir("/");
   descriptor = fileno(fopen("/tmp/letters", "r"));
   fgetc(inner), stream.get(), readdir(folder);
-  assert(ReadTwice(Open([](void*, char* bytes, size_t) -> ssize_t { return ++refills, fread(bytes, 1, 2, inner); })) == 'b');
+  assert(ReadTwice(Open([](void*, char* bytes, size_t) -> ssize_t { return ++refills, fread(bytes, 1, 2, inner); })) ==
+         'b');
   assert(ReadTwice(Open([](void*, char* bytes, size_t) { return ++refills, stream.readsome(bytes, 2); })) == 'b');
   assert(ReadTwice(Open([](void*, char* bytes, size_t) { return ++refills, read(descriptor, bytes, 2); })) == 'a');
-  assert(ReadTwice(Open([](void*, char* bytes, size_t) -> ssize_t { return ++refills, *bytes = !readdir(folder), 1; })) == 0);
+  assert(ReadTwice(
+             Open([](void*, char* bytes, size_t) -> ssize_t { return ++refills, *bytes = !readdir(folder), 1; })) == 0);
   assert(ReadTwice(Open([](void*, char* bytes, size_t) -> ssize_t { return memset(bytes, 'y', 2), 2; })) == 'y');
 
   FILE* unbuffered = Open(Count);
