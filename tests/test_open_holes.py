@@ -345,6 +345,31 @@ def test_a_slot_that_a_child_replaced_beside_its_owner_is_not_closed_again(tine,
     assert outcome.code == 0 or "change a local copy" in outcome.result["failure"]["reason"], outcome
 
 
+@pytest.mark.parametrize("destructor", [
+    "if (destructions++ == 0 && number == 1) delete block",  # The fork's copy is destroyed first.
+    pytest.param("seen += number == 2", marks=pytest.mark.xfail(
+        reason="NOC1: the member that a child changed may be what says that it has freed the block", strict=True)),
+], ids=["owner", "counter"])
+def test_a_child_that_frees_a_block_changes_only_the_capture_that_owned_it(tine, compile_program, destructor):
+    source = """
+    #include <tine/tine.h>
+    #include <memory>
+    int *block = new int, destructions, seen;
+    struct Capture {
+      ~Capture() { DESTRUCTOR; }
+      int number = 1;
+    };
+    int main() {
+      tine::parallel_for(2, [owned = std::make_unique<int>(), capture = Capture()](std::size_t i) mutable {
+        if (i == 1) delete block, capture.number = 2;
+      });
+      return seen;
+    }
+    """
+    outcome = tine.run(compile_program(source.replace("DESTRUCTOR", destructor)))
+    assert outcome.code == 0, outcome
+
+
 @pytest.mark.xfail(reason="H10: prebuilt code has no room for a tick", strict=True)
 def test_max_ticks_stops_a_loop_in_prebuilt_code(tine, compile_program, tmp_path):
     (tmp_path / "spin.s").write_text(".globl Spin; .type Spin, @function; Spin: pause; jmp Spin\n")
