@@ -23,8 +23,9 @@ using By = NumberUses::By;
 using Uses = NumberUses::Uses;
 using enum abi::NumberUses::Kind;
 
-constexpr unsigned kMostFunctions = 2000;
-constexpr unsigned kMostValues = 2000;
+constexpr unsigned kMostInAMove = 2000;  // Functions.
+constexpr unsigned kMostThatReadMembers = 64;
+constexpr unsigned kMostValues = 500;
 constexpr int kMostIndirections = 4;
 
 const llvm::Function* FunctionAt(const Value* callee) {
@@ -76,6 +77,19 @@ const Value* WithoutCasts(const Value* value) {
   return value;
 }
 
+// As the two sides of `counts[number] = counts[number] + 1` are.
+bool AreAlike(const Value* one, const Value* other, int depth_left = 6) {
+  if (one == other) return true;
+  const auto *first = dyn_cast<llvm::Instruction>(one), *second = dyn_cast<llvm::Instruction>(other);
+  if (first == nullptr || second == nullptr || depth_left == 0 || isa<llvm::AllocaInst>(first) ||
+      !first->isSameOperationAs(second))
+    return false;
+  for (unsigned i = 0; i < first->getNumOperands(); ++i) {
+    if (!AreAlike(first->getOperand(i), second->getOperand(i), depth_left - 1)) return false;
+  }
+  return true;
+}
+
 // As in `place += amount`. It has no place if the instruction is anything else.
 struct Addition {
   explicit Addition(const Value& instruction) {
@@ -86,7 +100,7 @@ struct Addition {
     } else if (const auto* store = dyn_cast<llvm::StoreInst>(&instruction)) {
       const auto* sum = dyn_cast<llvm::BinaryOperator>(WithoutCasts(store->getValueOperand()));
       const auto* old = sum != nullptr ? dyn_cast<llvm::LoadInst>(WithoutCasts(sum->getOperand(0))) : nullptr;
-      if (old == nullptr || old->getPointerOperand() != store->getPointerOperand()) return;
+      if (old == nullptr || !AreAlike(old->getPointerOperand(), store->getPointerOperand())) return;
       subtracts = sum->getOpcode() == llvm::Instruction::Sub;
       if (!subtracts && sum->getOpcode() != llvm::Instruction::Add) return;
       place = store->getPointerOperand(), amount = sum->getOperand(1);
@@ -113,19 +127,26 @@ struct Addition {
 // Follows a number through arithmetic, locals and calls.
 class Flow {
  public:
-  // A function returns only to those `callers`. `indirections` is 0 for the number, and 1 for its address.
+  // A function returns only to those `callers`, and to the calls that gave it the number. `indirections` is 0 for the
+  // number, and 1 for its address.
   Flow(const Value& start, int indirections, const ReachedFunctions& callers, Uses& uses)
       : callers_(callers), uses_(uses) {
     Add(start, indirections);
-    for (std::size_t i = 0; i < values_.size(); ++i) {
+    for (std::size_t i = 0; i < values_.size() && values_.size() < kMostValues; ++i) {
       const auto [value, depth] = values_[i];
       for (const llvm::Use& use : value->uses()) Follow(use, depth);
     }
+    if (values_.size() >= kMostValues) uses_.kinds |= kMayName;
   }
 
  private:
+  struct Callee {
+    llvm::SmallVector<const llvm::CallBase*> calls;
+    llvm::SmallSetVector<int, 2> results;  // The indirections of what it returns.
+  };
+
   void Add(const Value& value, int indirections) {
-    if (indirections > kMostIndirections || values_.size() >= kMostValues) {
+    if (indirections > kMostIndirections) {
       uses_.kinds |= kMayName;
     } else {
       values_.insert({&value, indirections});
@@ -148,15 +169,30 @@ class Flow {
     } else if (const auto* call = dyn_cast<llvm::CallBase>(user); call && !isa<llvm::IntrinsicInst>(call)) {
       Pass(*call, use.getOperandNo(), indirections);
     } else if (const auto* end = dyn_cast<llvm::ReturnInst>(user)) {
-      for (const llvm::User* caller : end->getFunction()->users()) {
-        const auto* back = dyn_cast<llvm::CallBase>(caller);
-        if (back != nullptr && callers_.contains(back->getFunction())) Add(*back, indirections);
-      }
+      Return(*end->getFunction(), indirections);
     } else if (isa<llvm::CmpInst, llvm::SwitchInst>(user) || user->getType()->isIntegerTy(1)) {
       if (indirections == 0) Test(*llvm::cast<llvm::Instruction>(user)->getFunction());
     } else {
       Add(*user, indirections);
     }
+  }
+
+  void Return(const llvm::Function& function, int indirections) {
+    Callee& callee = callees_[&function];
+    if (!callee.results.insert(indirections)) return;
+    for (const llvm::CallBase* call : callee.calls) Add(*call, indirections);
+    if (!callers_.contains(&function)) return;
+    for (const llvm::User* user : function.users()) {
+      const auto* call = dyn_cast<llvm::CallBase>(user);
+      if (call != nullptr && callers_.contains(call->getFunction())) Add(*call, indirections);
+    }
+  }
+
+  void Enter(const llvm::CallBase& call, const llvm::Argument& argument, int indirections) {
+    Add(argument, indirections);
+    Callee& callee = callees_[argument.getParent()];
+    callee.calls.push_back(&call);
+    for (const int result : callee.results) Add(call, result);
   }
 
   void WriteThrough(const Value& write, int indirections) {
@@ -194,7 +230,7 @@ class Flow {
     const bool is_here = has_argument && !callee->isDeclaration() && !callee->isInterposable();
     const bool is_elsewhere = has_argument && callee->isDeclaration() && !IsTheLibrarys(name) &&
                               callee->getArg(argument)->getType()->isIntegerTy();
-    if (is_here) Add(*callee->getArg(argument), indirections);
+    if (is_here) Enter(call, *callee->getArg(argument), indirections);
     if (is_here && (!IsTheLibrarys(name) || name.starts_with("_ZSt3minI") || name.starts_with("_ZSt3maxI"))) return;
     if (is_elsewhere) {
       uses_.callees.insert(SymbolOf(*callee, argument));
@@ -208,12 +244,13 @@ class Flow {
   Uses& uses_;
   llvm::SetVector<std::pair<const Value*, int>> values_;
   llvm::DenseSet<const llvm::Function*> testers_;
+  llvm::DenseMap<const llvm::Function*, Callee> callees_;
 };
 
-ReachedFunctions Reach(const llvm::Function* start, bool through_the_library) {
+ReachedFunctions Reach(const llvm::Function* start, bool through_the_library, unsigned most) {
   ReachedFunctions functions;
   if (start != nullptr) functions.insert(start);
-  for (std::size_t i = 0; i < functions.size() && functions.size() < kMostFunctions; ++i) {
+  for (std::size_t i = 0; i < functions.size() && functions.size() < most; ++i) {
     for (const llvm::Instruction& instruction : llvm::instructions(*functions[i])) {
       const auto* call = dyn_cast<llvm::CallBase>(&instruction);
       const llvm::Function* callee = call != nullptr ? FunctionAt(call->getCalledOperand()) : nullptr;
@@ -226,11 +263,11 @@ ReachedFunctions Reach(const llvm::Function* start, bool through_the_library) {
 }  // namespace
 
 ReachedFunctions ReachedFrom(const Value& function) {
-  return Reach(FunctionAt(&function), /*through_the_library=*/true);
+  return Reach(FunctionAt(&function), /*through_the_library=*/true, kMostInAMove);
 }
 
 bool MayCopy(const ReachedFunctions& functions, const llvm::Type* type) {
-  return functions.size() >= kMostFunctions || llvm::any_of(functions, [&](const llvm::Function* function) {
+  return functions.size() >= kMostInAMove || llvm::any_of(functions, [&](const llvm::Function* function) {
            const llvm::StringRef name = function->getName();
            if (IsTheLibrarys(name)) return false;
            if (function->isDeclaration()) return name.contains("C1E") || name.contains("C2E");
@@ -246,10 +283,9 @@ NumberUses::NumberUses(llvm::Module& module) : module_(module) {
     if (function.arg_size() == 2 && name.contains("C2ERKS")) ReadMembers(function, By::kCopy);
     if (name.starts_with("_Z") && name.ends_with("D2Ev")) ReadMembers(function, By::kDestructor);
     const auto is_a_number = [](const llvm::Argument& argument) { return argument.getType()->isIntegerTy(); };
-    if (!function.hasExternalLinkage() || llvm::none_of(function.args(), is_a_number)) continue;
-    const ReachedFunctions callers = Reach(&function, /*through_the_library=*/false);
+    if (!function.hasExternalLinkage()) continue;
     for (const llvm::Argument& argument : llvm::make_filter_range(function.args(), is_a_number))
-      Flow(argument, 0, callers, exports[SymbolOf(function, argument.getArgNo())]);
+      Flow(argument, 0, {}, exports[SymbolOf(function, argument.getArgNo())]);
   }
   for (const auto& [member, uses] : members_) {
     if (uses.kinds == 0 && uses.callees.empty()) continue;
@@ -262,7 +298,7 @@ NumberUses::NumberUses(llvm::Module& module) : module_(module) {
 }
 
 void NumberUses::ReadMembers(const llvm::Function& function, By by) {
-  const ReachedFunctions functions = Reach(&function, /*through_the_library=*/false);
+  const ReachedFunctions functions = Reach(&function, /*through_the_library=*/false, kMostThatReadMembers);
   for (const llvm::Function* reached : functions) {
     for (const llvm::Instruction& instruction : llvm::instructions(*reached)) {
       const auto* member = dyn_cast<llvm::GetElementPtrInst>(&instruction);
