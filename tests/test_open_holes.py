@@ -484,8 +484,15 @@ def test_children_that_each_keep_a_thread_key_do_not_conflict(tine, compile_prog
     assert tine.run(compile_program(TAKES_A_KEY)).code == 0
 
 
-@pytest.mark.xfail(reason="K68: a key has 31 bits, so some names pick the same one", strict=True)
 def test_children_whose_names_pick_one_thread_key_do_not_conflict(tine, compile_program):
     source = TAKES_A_KEY.replace("parallel_for(2,", "parallel_for(27238,").replace(
         "pthread_key_create(&keys[i], nullptr)", "if (i == 9013 || i == 27237) pthread_key_create(&keys[i == 27237], nullptr)")
+    assert tine.run(compile_program(source)).code == 0
+
+
+@pytest.mark.xfail(reason="K68: a key has 31 bits, so the names of some cousins pick the same one", strict=True)
+def test_cousins_whose_names_pick_one_thread_key_do_not_conflict(tine, compile_program):
+    source = TAKES_A_KEY.replace("parallel_for(2,", "parallel_for(27238,").replace(
+        "pthread_key_create(&keys[i], nullptr)",
+        "if (i == 9013 || i == 27237) tine::fork([i] { pthread_key_create(&keys[i == 27237], nullptr); }).join()")
     assert tine.run(compile_program(source)).code == 0

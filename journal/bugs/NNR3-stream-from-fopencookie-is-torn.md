@@ -2,7 +2,7 @@
 
 **Status:** partly fixed
 
-**Found by:** a tester of the fixes for streams.
+**Found by:** a tester.
 
 **Showed:** A parent read the number 0 from such a stream, and a child read 3,000 more. The parent's numbers then jumped from 1,169 to 3,510, and the job was `ok`. It is so at 04c87ab too.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by:** a tester of the fixes for streams.
+**Found by:** a tester.
 
 **Showed:** A child gave a `variant` of an `ofstream` an array. The parent read 103 from it, `peek` showed 4398046658624, and `blame` found no writer. So too for a precision that a child had set.
 

@@ -2,7 +2,7 @@
 
 **Status:** fixed
 
-**Found by:** a tester of H10's fix.
+**Found by:** a tester of the last fixes to the compiler.
 
 **Showed:** In an `asm`, a distance of 4 between two named labels was 58. A function that an `asm` defined had other bytes when C++ read it. The jobs were `ok`. It is so at e3333e2, but not at 04c87ab.
 

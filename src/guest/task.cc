@@ -62,6 +62,8 @@ void BecomeChild(const Fork& origin, std::uint64_t index) {
   task = {.origin = &origin,
           .depth = task.depth + 1,
           .identity = Scramble(Scramble(task.identity) + number),
+          .parents_identity = task.identity,
+          .number = number,
           .tick_cap = origin.tick_cap,
           .heap = Heap(heap_host, origin.loan.SliceOf(index), borrowed, origin.heap_budget_bytes)};
   task.common_cursor.random = task.identity;

@@ -64,6 +64,8 @@ struct ThisTask {
   const Fork* origin = nullptr;  // The fork that made it. The root has none.
   std::uint32_t depth = 0;
   std::uint64_t identity = 1;  // A hash of its name.
+  std::uint64_t parents_identity = 0;
+  std::uint64_t number = 0;  // k, for T.k.
   std::int64_t tick_cap = kNoTickCap;
   Heap heap;
   CommonHeap::Cursor common_cursor;

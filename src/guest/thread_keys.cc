@@ -86,7 +86,8 @@ extern "C" {
 
 int __wrap_pthread_key_create(pthread_key_t* key, Destructor destructor) {
   if (task.is_root() || !task.origin->keeps_heap) return __real_pthread_key_create(key, destructor);
-  const std::uint64_t first = kFirstKey + task.identity % (kEndOfKeys - kFirstKey - PTHREAD_KEYS_MAX);
+  constexpr std::uint64_t kPlaces = kEndOfKeys - kFirstKey - PTHREAD_KEYS_MAX;
+  const std::uint64_t first = kFirstKey + (task.parents_identity % kPlaces + task.number * PTHREAD_KEYS_MAX) % kPlaces;
   for (std::uint64_t next = first; next < first + PTHREAD_KEYS_MAX; ++next) {
     if (IsAChilds(next)) continue;
     SlotOf(next) = {destructor != nullptr ? destructor : DoNothing};
