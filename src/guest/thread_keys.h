@@ -1,6 +1,7 @@
 // The keys of pthread_key_create. A child may keep one, so it must be nobody else's, and the library's table has only
 // 1,024. So a child takes one that its name picks, in a sparse table of two thousand million: siblings lie side by
-// side, from a place that their parent's name picks. The table is merged, so two tasks that do keep the same key conflict.
+// side, from a place that their parent's name picks. The table is merged, so two tasks that do keep the same key
+// conflict.
 #pragma once
 
 #include <cstdint>
