@@ -18,4 +18,4 @@ What becomes of a file stream that a child opened or moved takes more of the run
 `tests/test_debug.py::test_the_middle_of_a_join_all_shows_the_streams_as_its_children_left_them`, fail at 17e3f3b.
 
 **Cost:** 64 bytes in a will for each word of a format that the child changed. At those steps a place that holds such a file stream is refused whole; and a function that gdb calls there finds that stream as it still is, not yet opened.
-A program that was built earlier has no list, and is shown as before.
+A watchpoint that is set there on a format sees it go back, and then the runtime make those stores. A program that was built earlier has no list, and is shown as before.
