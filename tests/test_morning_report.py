@@ -110,3 +110,17 @@ def test_a_node_can_log_in_json(tmp_path, bugs):
     claim = next(entry for entry in entries if entry.get("run") == made)
     assert re.fullmatch(r"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{3}Z", claim.pop("time"))
     assert claim == {"level": "info", "node": "n0", "run": made, "message": "leading it in epoch 1"}
+
+
+def test_verilators_errors_are_grouped_by_their_assertions(tine, compile_program):
+    program = compile_program(r"""#include <tine/tine.h>
+    #include <cstdio>
+    #include <cstdlib>
+    int main(int, char** argv) {
+      tine::fork([&] { std::printf("reset\n%s%%Error: top.v:9: Verilog $stop\nAborting...\n", argv[1]), std::abort(); }).join();
+    }""")
+    said = {"": "%Error: top.v:9: Verilog $stop", "[5] %Error: top.v:4: fifo overflow\n": "%Error: top.v:4: fifo overflow"}
+    for message in said:
+        assert tine.run(program, "--", message).code == 1
+    report = tine.check("ls")
+    assert all(f"1 failed: abort was called, for {error}\n" in report for error in said.values()), report

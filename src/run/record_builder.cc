@@ -44,9 +44,36 @@ Cause FindCause(std::string_view reason, const std::vector<Step>& steps) {
   return first == steps.end() ? cause : Cause{first->task, *first->failure};
 }
 
+// Verilator ends a simulation on stdout, with the message of the assertion, if it has one; the place of the $stop; and
+// "Aborting...". Empty if the task's text does not end so.
+Result<std::string> VerilatorsError(const TaskId& task, const std::vector<TextPiece>& text, BlobSource& source) {
+  constexpr std::size_t kMostBytes = 2 * Step::kMostFailureBytes;
+  constexpr std::string_view kLastLine = "\nAborting...\n";
+  std::string end;
+  for (auto piece = text.rbegin(); piece != text.rend() && end.size() < kMostBytes; ++piece) {
+    if (piece->task != task || piece->stream != abi::Stream::kStdout) continue;
+    const Blob blob = TRY(piece->text.Read(source));
+    end.insert(0, AsText(blob.bytes().last(std::min(blob.bytes().size(), kMostBytes - end.size()))));
+  }
+  if (!end.ends_with(kLastLine)) return std::string();
+  std::string_view rest = std::string_view(end).substr(0, end.size() - kLastLine.size()), error;
+  for (int lines = 0; lines < 2; ++lines) {
+    const std::size_t begin = rest.rfind('\n') + 1;
+    const std::size_t mark = std::min(rest.find("%Error", begin), rest.find("%Fatal", begin));
+    if (mark == rest.npos) break;
+    error = rest.substr(mark, Step::kMostFailureBytes);
+    rest = rest.substr(0, begin == 0 ? 0 : begin - 1);
+  }
+  return std::string(error);
+}
+
 // A task that exits or aborts has usually just said why.
 Result<Cause> WithLastWords(Cause cause, const std::vector<TextPiece>& text, BlobSource& source) {
   if (!IsExit(cause.reason) && !cause.reason.starts_with("abort")) return cause;
+  if (cause.reason.starts_with("abort")) {
+    const std::string error = TRY(VerilatorsError(cause.task, text, source));
+    if (!error.empty()) cause.reason += fmt::format(", for {}", error);
+  }
   const auto last = std::find_if(text.rbegin(), text.rend(), [&](const TextPiece& piece) {
     return piece.task == cause.task && piece.stream == abi::Stream::kStderr;
   });
