@@ -46,6 +46,9 @@ Our first tests showed that even `print Square(3)` changes a task: it leaves oth
 fork's children no longer match the record. Children whose results were kept would not notice, and the rest would. So
 once gdb has written anything, an untouched execution of the task makes its forks, and its grants of heap.
 
+That is right only while the task's objects are where they were. If it has allocated otherwise, its children are executed from its own
+snapshot ([NOH5](bugs/NOH5-joins-landed-in-other-objects.md)).
+
 We believed that a split join needed no such care, since it leaves the same bytes. A random program showed otherwise: 3
 of 18 sessions that went on from a step ended with "differs from the record". Totals that are merged in two parts are
 two edits, and a snapshot's hash names the edits. Small ones are combined at the next fork, which is why our test, with

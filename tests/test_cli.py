@@ -156,6 +156,11 @@ def test_the_seed_is_fresh_unless_given(tine, program):
     assert draws[2] == draws[3] and len(set(draws)) == 3
 
 
+def test_a_number_that_is_padded_with_zeros_is_decimal(tine, program):
+    for given, seed in [("010", 10), ("009", 9), ("000", 0), ("0x10", 16)]:
+        assert tine.run("--seed", given, program, "--", "random").result["seed"] == seed
+
+
 def test_stdin_is_left_alone_unless_the_program_reads_it(tine, program):
     script = f"{TINE} run {program} -- echo && cat"
     assert subprocess.check_output(script, shell=True, input=b"unread", env=tine.env, timeout=120) == b"unread"

@@ -411,3 +411,21 @@ def test_peek_and_blame_make_again_what_a_small_host_has_let_go(tine, compile_pr
         command = "-rm", "sh", "-c", script, "sh", TINE
         assert small.check(*command, "peek", run, "--step", 1490, "coverage[0][0]") == "1490\n"
         assert len(small.check(*command, "blame", run, "coverage[0][0]").splitlines()) == 1500
+
+
+REVERSED = """
+#include <array>
+struct Reversed : std::array<int, 4> {
+  int& operator[](auto i) { return data()[3 - i]; }
+};
+"""
+
+
+@pytest.mark.parametrize("defined_apart", [False, True])
+def test_an_index_operator_that_is_a_template_is_not_taken_for_the_librarys(tine, compile_program, tmp_path, defined_apart):
+    (tmp_path / "lanes.cc").write_text(REVERSED + "Reversed lanes;")
+    user = "#include <tine/tine.h>\nint main() { tine::parallel_for(4, [](std::size_t i) { lanes[i] = 10 + i; }); }"
+    source = REVERSED + ("extern " if defined_apart else "") + "Reversed lanes;\n" + user
+    run = tine.run(compile_program(source, *[str(tmp_path / "lanes.cc")] * defined_apart)).result["run"]
+    assert tine("peek", run, "--step", 4, "lanes[0]").code == 2
+    assert tine("blame", run, "lanes[0]").code == 2

@@ -120,3 +120,9 @@ def test_an_output_that_cannot_be_written_does_not_keep_back_the_others(tine, sa
     (folder / "report").mkdir()
     assert tine("run", "--out", folder, saver, "--", "report", "summary").code == 4
     assert (folder / "summary").exists()
+
+
+def test_a_folder_that_cannot_be_made_for_an_output_is_not_called_bad_usage(tine, saver, tmp_path):
+    (tmp_path / "logs").touch()
+    outcome = tine("run", "--out", tmp_path, saver, "--", "logs/a")
+    assert outcome.code == 4 and "cannot make the folder" in outcome.stderr, outcome

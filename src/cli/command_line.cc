@@ -13,6 +13,20 @@ std::string DeepestCommand(const CLI::App& app) {
   return chosen.empty() ? app.get_name() : app.get_name() + " " + DeepestCommand(*chosen.front());
 }
 
+// CLI11 takes 010 for 8, but a script that pads its seeds means 10.
+void ReadNumbersAsDecimal(CLI::App& app) {
+  for (CLI::Option* option : app.get_options()) {
+    const std::string type = option->get_type_name();
+    if (!type.starts_with("INT") && !type.starts_with("UINT") && type != "N" && type != "K") continue;
+    option->transform([](std::string text) {
+      const std::size_t first = text.starts_with('-') ? 1 : 0;
+      while (text.size() > first + 1 && text[first] == '0' && std::isdigit(text[first + 1]) != 0) text.erase(first, 1);
+      return text;
+    });
+  }
+  for (CLI::App* command : app.get_subcommands({})) ReadNumbersAsDecimal(*command);
+}
+
 }  // namespace
 
 CommandLine::CommandLine()
@@ -30,6 +44,7 @@ CLI::App& CommandLine::Add(CLI::App& parent, const std::string& name, const std:
 ExitCode CommandLine::Run(int argc, char** argv) {
   char** const dashes = std::find(argv + 1, argv + argc, std::string_view("--"));
   if (dashes != argv + argc) program_arguments_.assign(dashes + 1, argv + argc);
+  ReadNumbersAsDecimal(root_);
   try {
     root_.parse(static_cast<int>(dashes - argv), argv);
     if (!chosen_) throw CLI::RequiredError("a command");

@@ -47,7 +47,10 @@ fs::path WithShortParts(const fs::path& name) {
 
 // The outer error is the source's, and the inner one this host's.
 Result<Result<>> WriteOutput(const fs::path& path, const FileRef& contents, BlobSource& blobs) {
-  if (Result<> made = MakeFolder(path.parent_path()); !made) return Result<Result<>>(std::in_place, made);
+  if (const Result<> made = MakeFolder(path.parent_path()); !made) {
+    // kBadInput would say that no run was made.
+    return Result<Result<>>(std::in_place, Fail(ErrorKind::kUnavailable, "{}", made.error().message));
+  }
   Result<> read;
   const Result<> written = WriteUnsyncedUserFile(path, [&](std::ostream& file) {
     const Result<> copied = FileReader(blobs, contents).ForEachChunk([&](ByteView chunk) -> Result<> {

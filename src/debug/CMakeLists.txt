@@ -1,5 +1,5 @@
 tine_library(debug
-  SOURCES debuggee.cc gdb_link.cc gdb_process.cc gdb_registers.cc gdb_server.cc gdb_session.cc gdb_setup.S
+  SOURCES altered_host.cc debuggee.cc gdb_link.cc gdb_process.cc gdb_registers.cc gdb_server.cc gdb_session.cc gdb_setup.S
           post_mortem.cc split_join.cc watchpoints.cc
   LINKS tine_dwarf tine_replay)
 set(GDB_SETUP ${CMAKE_CURRENT_SOURCE_DIR}/gdb_setup.py)

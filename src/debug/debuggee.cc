@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "debug/altered_host.h"
+
 namespace tine {
 namespace {
 
@@ -13,8 +15,8 @@ constexpr std::uint64_t kMostReasonBytes = 4096;
 
 }  // namespace
 
-std::optional<int> SignalFor(std::int64_t exit_code) {
-  if (exit_code <= 128 || exit_code > 128 + SIGSYS) return std::nullopt;
+std::optional<int> SignalFor(std::int64_t exit_code, std::string_view reason) {
+  if (exit_code <= 128 || exit_code > 128 + SIGSYS || reason.starts_with("exit with status ")) return std::nullopt;
   return exit_code - 128;
 }
 
@@ -24,30 +26,23 @@ Result<TaskResult> Debuggee::Run(PastRun& past, const DebugTarget& target, Drive
   Debuggee debuggee(past, target, driver);
   RunContext context = past.context();
   context.inspector = &debuggee;
-  const std::unique_ptr<TaskHost> host = past.HostFor(target.task, stop, [&](const TaskEvent& event) {
+  const auto is_altered = [&] {
+    return debuggee.altered_ || (debuggee.split_join_ && debuggee.split_join_->has_reduced_in_parts());
+  };
+  const auto on_event = [&](const TaskEvent& event) {
     if (debuggee.split_join_) debuggee.split_join_->Witness(event);
-    debuggee.LetOriginalGoFirst(event);
     return driver.OnEvent(debuggee, event);
-  });
-  return TRY(Runner::Create(context))->Run(spec, *host, stop);
+  };
+  AlteredHost host(past, target.task, stop, {is_altered, on_event, std::bind_front(&Driver::OnNotice, &driver)});
+  return TRY(Runner::Create(context))->Run(spec, host, stop);
 }
 
 Debuggee::Debuggee(PastRun& past, const DebugTarget& target, Driver& driver)
-    : past_(past), program_(*past.context().program), task_(target.task), driver_(driver) {
+    : program_(*past.context().program), task_(target.task), driver_(driver) {
   if (target.after_join) split_join_.emplace(*target.after_join);
   const auto& symbols = program_.elf().symbols;
   const auto unsent = std::ranges::find(symbols, abi::kUnsentTextSymbol, &ElfFile::Symbol::name);
   if (unsent != symbols.end()) unsent_text_ = unsent->address;
-}
-
-// The first attempt to make a fork or a grant decides it for all. If the run has no such thing, that is this one.
-void Debuggee::LetOriginalGoFirst(const TaskEvent& event) const {
-  if (!altered_ && !(split_join_ && split_join_->has_reduced_in_parts())) return;
-  if (const auto* forked = std::get_if<event::Forked>(&event)) {
-    std::ignore = past_.Reach(forked->fork->ChildId(0));
-  } else if (const auto* granted = std::get_if<event::Granted>(&event)) {
-    std::ignore = past_.AwaitJoinOf(task_.Child(granted->child));
-  }
 }
 
 Result<Bytes> Debuggee::ReadSome(abi::Address address, std::uint64_t size_bytes) const {
@@ -180,13 +175,12 @@ Result<std::optional<Pause>> Debuggee::PauseBefore(const GateCall& call) try {
 }
 
 Result<std::optional<Pause>> Debuggee::PauseBefore(const abi::Exit& exit) const {
-  const std::optional<int> signal = SignalFor(exit.exit_code);
+  if (exit.failed == 0) return std::nullopt;
+  std::string reason = TRY(subject_->memory.ReadText({exit.reason.address, std::min(exit.reason.size, kMostReasonBytes)}));
+  const std::optional<int> signal = SignalFor(exit.exit_code, reason);
   // When main has returned, there is no cause left to see.
-  if (exit.failed == 0 || (task_.is_root() && !signal)) return std::nullopt;
-  return Pause{
-      .why = Why::kFailure,
-      .signal = signal.value_or(SIGABRT),
-      .reason = TRY(subject_->memory.ReadText({exit.reason.address, std::min(exit.reason.size, kMostReasonBytes)}))};
+  if (task_.is_root() && !signal) return std::nullopt;
+  return Pause{.why = Why::kFailure, .signal = signal.value_or(SIGABRT), .reason = std::move(reason)};
 }
 
 Debuggee::Next Debuggee::PutOffLastCall(Pause pause) {
@@ -235,12 +229,14 @@ Debuggee::Next Debuggee::OnTrap() {
     put_off_->stack = registers[REG_RSP];
     return PauseFor(Pause(put_off_->pause));
   }
+  abi::Range stored = {};
   if (returned && last_call_.call == std::to_underlying(abi::Call::kStoreZeros)) {
-    const auto stored = TRY(subject_->memory.Read<abi::Range>(last_call_.arguments));
-    if (const auto watched = watchpoints_->HitIn(stored)) return PauseFor({Why::kWatch, *watched});
+    stored = TRY(subject_->memory.Read<abi::Range>(last_call_.arguments));
   }
-  if (const auto watched = watchpoints_->Hit()) return PauseFor({joined ? Why::kMerge : Why::kWatch, *watched});
-  return stepping_ ? PauseFor({Why::kStep}) : GoOn();
+  const std::set<abi::Address> hits = watchpoints_->Hits(stored);
+  if (hits.empty()) return stepping_ ? PauseFor({Why::kStep}) : GoOn();
+  unreported_ = {hits, joined ? Why::kMerge : Why::kWatch, registers[REG_RIP], registers[REG_RSP]};
+  return GoOn();
 }
 
 void Debuggee::ShowUnsentText() {
@@ -267,6 +263,10 @@ Debuggee::Next Debuggee::PauseFor(const Pause& pause) {
 Debuggee::Next Debuggee::GoOn() {
   monitor::Registers& registers = tracer().registers();
   // The debugger may first send the task elsewhere, to call a function.
+  while (!unreported_.watched.empty() && registers[REG_RIP] == unreported_.at && registers[REG_RSP] == unreported_.stack) {
+    const abi::Address watched = unreported_.watched.extract(unreported_.watched.begin()).value();
+    if (watchpoints_->Has(watched)) stepping_ = TRY(AskDriver({unreported_.why, watched})).step;
+  }
   if (put_off_ && registers[REG_RIP] == put_off_->return_address && registers[REG_RSP] == put_off_->stack) {
     registers.Set(REG_RIP, abi::kGate);
     registers.Set(REG_RSP, put_off_->stack - sizeof(abi::Address));  // The return address is still there.

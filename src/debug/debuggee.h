@@ -36,7 +36,7 @@ struct Pause {
 };
 
 // The signal that a task's exit code stands for, if any.
-std::optional<int> SignalFor(std::int64_t exit_code);
+std::optional<int> SignalFor(std::int64_t exit_code, std::string_view reason);
 
 struct Resume {
   bool step = false;
@@ -52,6 +52,7 @@ class Debuggee final : private Inspector {
     virtual Result<Resume> OnPause(Debuggee& debuggee, const Pause& pause) = 0;
     virtual Result<> OnEvent(Debuggee& /*debuggee*/, const TaskEvent& /*event*/) { return {}; }
     virtual void OnText(abi::Stream /*stream*/, ByteView /*text*/) {}  // The task's own, once it is flushed.
+    virtual void OnNotice(std::string_view /*line*/) {}
   };
 
   // The result's blobs are in `past`.
@@ -69,7 +70,7 @@ class Debuggee final : private Inspector {
   ReadMemory reader() const;
   // False if the task could not write there.
   Result<bool> Write(abi::Address address, ByteView bytes);
-  // Call this on changing its memory or registers. Its children will still do what they did in the run.
+  // Call this on changing its memory or registers. See AlteredHost for what follows.
   void NoteAltered() { altered_ = true; }
 
   // One that is not in the code is hit by a jump to it. That is how gdb regains control from a function that it calls.
@@ -97,15 +98,19 @@ class Debuggee final : private Inspector {
     LateWrites late;
     std::vector<LentWord> lent;
   };
+  // One instruction or join may touch several watched places, and a pause names only one.
+  struct Hits {
+    std::set<abi::Address> watched;
+    Pause::Why why = Pause::Why::kWatch;
+    abi::Address at = 0;
+    abi::Address stack = 0;
+  };
 
   Debuggee(PastRun& past, const DebugTarget& target, Driver& driver);
 
   void Begin(const Subject& subject) override;
   Next Intercept(const Stop& stop) override;
   Result<Children::Joined> Join(const abi::Join& join) override;
-
-  // If this attempt may differ from the recorded one, has an untouched one make the same fork or grant before it.
-  void LetOriginalGoFirst(const TaskEvent& event) const;
 
   // Without late writes.
   Result<Bytes> ReadStored(abi::Address address, std::uint64_t size_bytes) const;
@@ -123,7 +128,6 @@ class Debuggee final : private Inspector {
   Next PauseFor(const Pause& pause);
   Next GoOn();
 
-  PastRun& past_;
   const Program& program_;
   const TaskId task_;
   Driver& driver_;
@@ -141,6 +145,7 @@ class Debuggee final : private Inspector {
   bool failing_ = false;    // The driver has seen the failure, and let it go ahead.
   GateCall last_call_;
   std::optional<PutOffCall> put_off_;
+  Hits unreported_;
 };
 
 }  // namespace tine

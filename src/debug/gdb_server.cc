@@ -95,7 +95,7 @@ void GdbServer::ReportEnd(const Result<TaskResult>& result) {
     Say("the task ends with a conflict, at the join of " + result->conflict->task.ToString());
     return link_.Send("W03");
   }
-  const std::optional<int> signal = SignalFor(result->exit_code);
+  const std::optional<int> signal = SignalFor(result->exit_code, result->reason);
   link_.Send(signal ? fmt::format("X{:02x}", GdbSignal(*signal)) : fmt::format("W{:02x}", result->exit_code & 0xff));
 }
 

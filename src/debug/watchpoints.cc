@@ -27,18 +27,21 @@ void Watchpoints::Arm() {
   for (const Tracer::Watch& watch : watches_) copies_.emplace_back(watch.range, Contents(watch.range));
 }
 
-std::optional<abi::Address> Watchpoints::Hit() const {
+std::set<abi::Address> Watchpoints::Hits(abi::Range stored) const {
+  std::set<abi::Address> hits;
   for (const auto& [range, copy] : copies_) {
-    if (Contents(range) != copy) return range.begin;
+    if ((range.begin < stored.end && stored.begin < range.end) || Contents(range) != copy) hits.insert(range.begin);
   }
-  return tracer_.WatchThatTrapped();
+  for (const abi::Address trapped : tracer_.WatchesThatTrapped()) {
+    for (const auto& [range, reads_too] : watches_) {
+      if (range.Contains(trapped)) hits.insert(range.begin);
+    }
+  }
+  return hits;
 }
 
-std::optional<abi::Address> Watchpoints::HitIn(abi::Range stored) const {
-  for (const auto& [range, reads_too] : watches_) {
-    if (range.begin < stored.end && stored.begin < range.end) return range.begin;
-  }
-  return std::nullopt;
+bool Watchpoints::Has(abi::Address start) const {
+  return std::ranges::any_of(watches_, [&](const Tracer::Watch& watch) { return watch.range.begin == start; });
 }
 
 // A watch may be on what a pointer will come to point to. Until then it has no contents.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "dwarf/place.h"
 #include "sandbox/tracer.h"
 
@@ -19,12 +21,12 @@ class Watchpoints {
 
   // Before the task goes on from a pause.
   void Arm();
-  // Whether Hit() must be asked after every instruction.
+  // Whether Hits() must be asked after every instruction.
   bool need_steps() const { return need_steps_; }
-  // After a debug trap: a watched address that has been touched since Arm().
-  std::optional<abi::Address> Hit() const;
-  // One in a range that the node has stored to for the task.
-  std::optional<abi::Address> HitIn(abi::Range stored) const;
+  // After a debug trap: the start of each watch that has been touched since Arm(), or that meets a range which the node
+  // has `stored` to for the task.
+  std::set<abi::Address> Hits(abi::Range stored) const;
+  bool Has(abi::Address start) const;
 
  private:
   Bytes Contents(abi::Range range) const;

@@ -42,6 +42,12 @@ Executions::Executions(const SavedRun& saved, const RunContext& context, std::ve
   }
 }
 
+Executions::Executions(const SavedRun& saved, const RunContext& context, const TaskId& parent, HostMaker make_host)
+    : Executions(saved, context, std::vector<TaskEvent>(), std::move(make_host)) {
+  apart_ = true;
+  tasks_[parent].started = true;
+}
+
 void Executions::Stop() {
   stop_.request_stop();
   threads_.Stop();
@@ -317,7 +323,7 @@ void Executions::Believe(const TaskEvent& event) {
 
 Result<> Executions::Compare(const TaskId& id, const TaskEvent& event) const {
   const auto* joined = std::get_if<event::Joined>(&event);
-  if (joined == nullptr) return {};
+  if (joined == nullptr || apart_) return {};
   const TaskId child = id.Child(joined->child);
   // The record has none of the joins of a task that was not joined itself, nor the last ones of an aborted run.
   const std::optional<StepNumber> number = saved_.StepOf(child);

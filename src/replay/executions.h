@@ -28,6 +28,9 @@ class Executions {
 
   // `trail` is the start of the root's journal, as it was saved. It is believed as far as it agrees with the record.
   Executions(const SavedRun& saved, const RunContext& context, std::vector<TaskEvent> trail, HostMaker make_host);
+  // For the descendants of an attempt at `parent` that has left the record. Only that attempt speaks for `parent`, and
+  // nothing is compared.
+  Executions(const SavedRun& saved, const RunContext& context, const TaskId& parent, HostMaker make_host);
   // Ends every execution. It must be called before what the hosts use is destroyed.
   void Stop();
 
@@ -108,6 +111,7 @@ class Executions {
   const HostMaker make_host_;
   const std::size_t cores_;
   std::stop_source stop_;
+  bool apart_ = false;
 
   std::mutex mutex_;
   Journal trail_;

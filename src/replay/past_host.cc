@@ -6,6 +6,7 @@ namespace tine {
 namespace {
 
 constexpr std::size_t kChildrenAheadPerCore = 4;
+constexpr std::uint32_t kMostWishedApart = 100'000;
 
 }  // namespace
 
@@ -14,11 +15,18 @@ PastHost::PastHost(const Past& past, TaskId task, Executions::Caller caller, OnE
       task_(std::move(task)),
       caller_(std::move(caller)),
       on_event_(std::move(on_event)),
-      blobs_(past.saved, past.trail, past.cache, past.executions, caller_),
+      blobs_(past.saved, past.trail, past.cache, past.recorded,
+ {caller_.stop, caller_.is_execution && &past.recorded == &past.executions}),
       log_(ReplayingLog(task_, past.log)) {}
 
 Result<> PastHost::Fork(std::shared_ptr<const ForkSpec> fork) {
-  past_.executions.Fork(std::move(fork));
+  past_.executions.Fork(fork);
+  // The record does not say which of these will be joined.
+  if (&past_.executions != &past_.recorded) {
+    for (std::uint32_t index = 0; index < std::min(fork->count, kMostWishedApart); ++index) {
+      past_.executions.Wish(fork->ChildId(index));
+    }
+  }
   return {};
 }
 

@@ -16,6 +16,7 @@ class PastHost final : public TaskHost {
     TrailReader& trail;
     RunCache& cache;
     Executions& executions;
+    Executions& recorded;  // They make blobs again. The same, unless the attempt has left the record.
   };
 
   PastHost(const Past& past, TaskId task, Executions::Caller caller, OnEvent on_event = {});

@@ -4,6 +4,7 @@
 
 #include <unordered_set>
 
+#include "base/check.h"
 #include "base/quoted.h"
 #include "cluster/config.h"
 #include "run/record_builder.h"
@@ -84,7 +85,8 @@ struct PastRun::State {
       : saved(run), caller{std::move(stop)}, trail(run.trail(), run.manifest().trail), memory_bytes(most_bytes) {}
   State(SavedRun& run, const Trail& files, std::shared_ptr<BlobSource> source)
       : saved(run), trail_source(std::move(source)), trail(*trail_source, files) {}
-  PastHost::Past past() { return {saved, log, trail, *run_cache, *executions}; }
+  PastHost::Past past() { return {saved, log, trail, *run_cache, *executions, *executions}; }
+  PastHost::Past past_apart() { return {saved, log, trail, *run_cache, *executions_apart, *executions}; }
 
   SavedRun& saved;
   const Executions::Caller caller;
@@ -97,6 +99,7 @@ struct PastRun::State {
   std::optional<RunContext> context;
   Ref first_snapshot;
   std::optional<Executions> executions;
+  std::optional<Executions> executions_apart;
   std::optional<PastBlobs> blobs;
 };
 
@@ -133,7 +136,9 @@ Result<std::unique_ptr<PastRun>> PastRun::Open(std::unique_ptr<State> state) {
 }
 
 PastRun::PastRun(std::unique_ptr<State> state) : state_(std::move(state)) {}
-PastRun::~PastRun() { state_->executions->Stop(); }
+PastRun::~PastRun() {
+ if (state_->executions_apart) state_->executions_apart->Stop();
+ state_->executions->Stop(); }
 
 SavedRun& PastRun::saved() const { return state_->saved; }
 const RunContext& PastRun::context() const { return *state_->context; }
@@ -144,6 +149,23 @@ Result<TaskSpec> PastRun::Reach(const TaskId& task) { return state_->executions-
 
 std::unique_ptr<TaskHost> PastRun::HostFor(const TaskId& task, std::stop_token stop, PastHost::OnEvent on_event) {
   return std::make_unique<PastHost>(state_->past(), task, Executions::Caller{std::move(stop)}, std::move(on_event));
+}
+
+std::unique_ptr<TaskHost> PastRun::HostApartFor(const TaskId& task, std::stop_token stop) {
+  CHECK(!state_->executions_apart);
+  const auto make_host = [&s = *state_](const TaskId& each, const Executions::Caller& caller) {
+    return std::make_unique<PastHost>(s.past_apart(), each, caller);
+  };
+  state_->executions_apart.emplace(saved(), context(), task, make_host);
+  return make_host(task, {std::move(stop)});
+}
+
+bool PastRun::ReadsClock(const TaskId& task) const {
+  GivenLog::Chain chain = state_->log.ChainOf(task);
+  while (const std::optional<LogEntry> entry = chain.Next()) {
+    if (entry->request.kind == LogRequest::Kind::kNow) return true;
+  }
+  return false;
 }
 
 Result<std::vector<TaskEvent>> PastRun::EventsThroughJoinOf(const TaskId& child) {

@@ -37,6 +37,11 @@ class PastRun {
   // results. `on_event` is called on the Runner's thread, while the task is inside a gate call, and may block it. Step
   // K has just been joined when it is given an event::Joined for the child saved().StepAt(K)->task.
   std::unique_ptr<TaskHost> HostFor(const TaskId& task, std::stop_token stop, PastHost::OnEvent on_event = {});
+  // The same for the forks of an attempt that has left the record: its children are executed from its own snapshots.
+  // At most once.
+  std::unique_ptr<TaskHost> HostApartFor(const TaskId& task, std::stop_token stop);
+  // Whether the task has a reading in the input log.
+  bool ReadsClock(const TaskId& task) const;
 
   // The events of the task that joined `child`, as Journal::ThroughJoinOf gives them.
   Result<std::vector<TaskEvent>> EventsThroughJoinOf(const TaskId& child);

@@ -111,12 +111,13 @@ bool Tracer::SetWatches(const std::vector<Watch>& watches) {
   return fit && can_watch_;
 }
 
-std::optional<abi::Address> Tracer::WatchThatTrapped() const {
+std::vector<abi::Address> Tracer::WatchesThatTrapped() const {
+  std::vector<abi::Address> trapped;
   const std::uint64_t status = armed_.empty() ? 0 : DebugRegisters(pid_).Get(kStatusRegister);
   for (std::size_t i = 0; i < armed_.size(); ++i) {
-    if ((status >> i & 1) != 0) return armed_[i].range.begin;
+    if ((status >> i & 1) != 0) trapped.push_back(armed_[i].range.begin);
   }
-  return std::nullopt;
+  return trapped;
 }
 
 }  // namespace tine

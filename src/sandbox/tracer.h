@@ -45,8 +45,8 @@ class Tracer {
   // Makes the processor trap after an instruction that touches one of these. False, and none is watched, if they need
   // more than its four registers, or if the host forbids ptrace.
   bool SetWatches(const std::vector<Watch>& watches);
-  // Which of them the latest trap was for, as an address in it.
-  std::optional<abi::Address> WatchThatTrapped() const;
+  // Which of them the latest trap was for, as an address in each.
+  std::vector<abi::Address> WatchesThatTrapped() const;
 
  private:
   Tracer(const Program& program, monitor::Control& control) : program_(program), control_(control) {}

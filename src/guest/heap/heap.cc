@@ -7,7 +7,15 @@
 #include <utility>
 
 namespace tine::guest {
+
+constinit std::uint64_t heap_history asm("__tine_heap_history") = 0;  // See abi::kHeapHistorySymbol.
+
 namespace {
+
+std::uint64_t Noted(std::uint64_t value) {
+  heap_history = (std::rotl(heap_history, 29) + value) * 0x9E3779B97F4A7C15;
+  return value;
+}
 
 std::size_t SizeClassOf(std::uint64_t size_bytes) {
   return kSizeClassOfUnits[(size_bytes + kMinAlignment - 1) / kMinAlignment];
@@ -77,7 +85,7 @@ Address Heap::AllocateGrowing(std::uint64_t size_bytes) {
     span->words_with_room &= span->words_with_room - 1;
     if (span->words_with_room == 0) Unlist(span);
   }
-  return reinterpret_cast<Address>(span) + sizes.first_offset + index * sizes.size_bytes;
+  return Noted(reinterpret_cast<Address>(span) + sizes.first_offset + index * sizes.size_bytes);
 }
 
 Address Heap::AllocateLarge(std::uint64_t size_bytes, std::uint64_t capacity_bytes, std::uint64_t alignment,
@@ -90,7 +98,8 @@ Address Heap::AllocateLarge(std::uint64_t size_bytes, std::uint64_t capacity_byt
   const Address object = RoundUp(extent.begin + sizeof(LargeSpan), alignment);
   *HeaderOf<LargeSpan>(object) = {SpanKind::kLarge, object, size_bytes, extent};
   if (zeroed && !zero) std::memset(reinterpret_cast<void*>(object), 0, size_bytes);
-  return object;
+  Noted(size_bytes);
+  return Noted(object);
 }
 
 bool Heap::Affords(std::uint64_t size_bytes) const {
@@ -106,6 +115,7 @@ std::uint64_t Heap::SizeOf(Address object) {
 }
 
 bool Heap::Free(Address object) {
+  Noted(object);
   auto* span = HeaderOf<SmallSpan>(object);
   if (span->kind != SpanKind::kSmall) [[unlikely]] {
     return FreeLarge(object);
@@ -138,10 +148,12 @@ bool Heap::FreeUnseen(Address object, std::uint64_t size_bytes) {
   if (space().IsPartlyFree(extent)) return false;
   budget_bytes_ += size_bytes;
   space().Release(extent);
+  Noted(object);
   return true;
 }
 
 bool Heap::Resize(Address object, std::uint64_t size_bytes) {
+  Noted(size_bytes);
   LargeSpan* span = LargeSpanOf(object);
   if (span == nullptr) {
     const std::uint64_t room_bytes = SizeOf(object);

@@ -1,0 +1,92 @@
+"""What is done in gdb makes no session show what the program could not have computed."""
+
+import pytest
+
+from harness.build import compile_program
+from harness.debugger import assert_in_order, gdb
+
+ALLOCATING = r"""
+#include <tine/tine.h>
+#include <cstdio>
+#include <memory>
+#include <numeric>
+volatile bool record_waveform;
+volatile int step = 1;
+std::vector<char> waveform_buffer;
+void* volatile kept;
+extern "C" [[gnu::used, gnu::retain]] int IsTest(const char* name) { return name != nullptr; }
+int main() {
+  static int early;
+  auto before = tine::fork([] { early = 5; });
+  if (record_waveform) waveform_buffer.resize(400);
+  std::vector<int> results(100);
+  std::unique_ptr<long> made;
+  for (int round = 0; round < 2; ++round) {
+    tine::parallel_for(10, [&](std::size_t i) {
+      tine::parallel_for(10, [&](std::size_t j) { results[10 * i + j] += step * (10 * i + j); });
+      if (i == 0) made = std::make_unique<long>(7 + round);
+      if (i == 1) kept = std::malloc(1ULL << 43);  // More than it starts with.
+    });
+    std::free(kept);
+  }
+  before.join();
+  std::printf("sum %d, %ld, %d\n", std::accumulate(results.begin(), results.end(), 0), *made, early);
+}
+"""
+
+
+@pytest.mark.parametrize("trail", ["0", "64M"])
+def test_childrens_writes_find_their_objects_whatever_gdb_has_allocated(tine, trail):
+    outcome = tine.run("--trail", trail, compile_program(ALLOCATING, "-O0"))
+    assert outcome.stdout == "sum 9900, 8, 5\n"
+    for command, anew in [("print IsTest(0)", 0), ("set var step = 2", 0), ('print IsTest("alu")', 1), ("set var record_waveform = 1", 1)]:
+        text = gdb(tine, outcome.result["run"], "0", command, "continue")
+        assert outcome.stdout in text and text.count("its children run anew") == anew, text
+
+
+CLOCK = r"""
+#include <tine/tine.h>
+#include <cstdio>
+#include <ctime>
+volatile bool record_waveform;
+int main() {
+  tine::parallel_for(2, [](std::size_t i) {
+    if (record_waveform) std::printf("dated: %d\n", std::time(nullptr) > 1'600'000'000);
+    if (i == 1) std::printf("%d\n", std::time(nullptr) != 0);
+  });
+}
+"""
+
+
+def test_a_waveform_that_gdb_switches_on_has_a_date_unless_it_would_take_the_programs(tine):
+    run = tine.run(compile_program(CLOCK, "-O0")).result["run"]
+    assert_in_order(gdb(tine, run, "0.0", "set var record_waveform = 1", "continue"), "dated: 1", "exited normally")
+    debugged = tine("debug", run, "--task", "0.1", "--", "-nx", "-batch", "-ex", "set var record_waveform = 1", "-ex", "continue")
+    assert debugged.code == 4 and "reads the clock where it did not" in debugged.stderr, debugged
+
+
+WATCHED = r"""
+#include <tine/tine.h>
+#include <cstring>
+long first, second, third;
+alignas(64) char bytes[1 << 20];
+int main() {
+  std::memset(bytes, 1, sizeof bytes);
+  tine::parallel_for(3, [](std::size_t i) { (i == 0 ? first : i == 1 ? second : third) = 10 + i; });
+  std::memset(bytes, 0, sizeof bytes);
+}
+"""
+
+
+def test_each_watchpoint_sees_what_one_join_or_call_changes(tine):
+    run = tine.run(compile_program(WATCHED, "-O0")).result["run"]
+    text = gdb(tine, run, "0", "watch first if first == 99", "watch second", "watch third", *["continue"] * 3)
+    assert "New value = 11" in text and "New value = 12" in text and "exited normally" in text, text
+    text = gdb(tine, run, 3, "watch bytes[300000]", "watch bytes[700000]", *["continue"] * 3)
+    assert text.count("New value = 0") == 2 and "exited normally" in text, text
+
+
+def test_an_exit_status_is_not_called_a_signal(tine):
+    program = compile_program("#include <tine/tine.h>\n#include <cstdlib>\nint main() { tine::fork([] { std::exit(139); }).join(); }")
+    text = gdb(tine, tine.run(program).result["run"], "0.0", "continue", "continue")
+    assert "exited with code 0213" in text and "SIGSEGV" not in text, text
