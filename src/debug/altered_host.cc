@@ -49,7 +49,8 @@ AlteredHost::AlteredHost(PastRun& past, TaskId task, std::stop_token stop, Callb
 Result<> AlteredHost::Fork(std::shared_ptr<const ForkSpec> fork) {
   if (!callbacks_.is_altered() || (!own_ && TRY(FitsRecord(*fork)))) return recorded_->Fork(std::move(fork));
   if (!own_) {
-    callbacks_.on_notice("the task has not allocated or forked as it did in the run, so from here its children run anew");
+    callbacks_.on_notice(
+        "the task has not allocated or forked as it did in the run, so from here its children run anew");
     own_ = past_.HostApartFor(task_, stop_);
   }
   own_forks_.insert(fork->first_child);

@@ -176,7 +176,8 @@ Result<std::optional<Pause>> Debuggee::PauseBefore(const GateCall& call) try {
 
 Result<std::optional<Pause>> Debuggee::PauseBefore(const abi::Exit& exit) const {
   if (exit.failed == 0) return std::nullopt;
-  std::string reason = TRY(subject_->memory.ReadText({exit.reason.address, std::min(exit.reason.size, kMostReasonBytes)}));
+  std::string reason =
+      TRY(subject_->memory.ReadText({exit.reason.address, std::min(exit.reason.size, kMostReasonBytes)}));
   const std::optional<int> signal = SignalFor(exit.exit_code, reason);
   // When main has returned, there is no cause left to see.
   if (task_.is_root() && !signal) return std::nullopt;
@@ -263,7 +264,8 @@ Debuggee::Next Debuggee::PauseFor(const Pause& pause) {
 Debuggee::Next Debuggee::GoOn() {
   monitor::Registers& registers = tracer().registers();
   // The debugger may first send the task elsewhere, to call a function.
-  while (!unreported_.watched.empty() && registers[REG_RIP] == unreported_.at && registers[REG_RSP] == unreported_.stack) {
+  while (!unreported_.watched.empty() && registers[REG_RIP] == unreported_.at &&
+         registers[REG_RSP] == unreported_.stack) {
     const abi::Address watched = unreported_.watched.extract(unreported_.watched.begin()).value();
     if (watchpoints_->Has(watched)) stepping_ = TRY(AskDriver({unreported_.why, watched})).step;
   }

@@ -42,7 +42,9 @@ class GdbDriver final : public Debuggee::Driver {
     if (gdb_) session_.on_text(stream, text);
   }
 
-  void OnNotice(std::string_view line) override { OnText(abi::Stream::kStderr, AsBytes(fmt::format("tine: {}\n", line))); }
+  void OnNotice(std::string_view line) override {
+    OnText(abi::Stream::kStderr, AsBytes(fmt::format("tine: {}\n", line)));
+  }
 
  private:
   Result<> StartGdb(Debuggee& debuggee, const Pause& first) {

@@ -61,11 +61,11 @@ std::optional<std::uint64_t> BitOffsetOf(Dwarf_Die member) {
 
 bool HasIndexTemplateIn(Dwarf_Die scope, std::string_view record, int depth_left) {
   return depth_left > 0 && std::ranges::any_of(ChildrenOf(scope), [&](Dwarf_Die child) {
-    const int tag = dwarf_tag(&child);
-    if (tag == DW_TAG_subprogram) return NameOf(child).starts_with("operator[]<") && NameOf(scope) == record;
-    const bool is_scope = tag == DW_TAG_namespace || tag == DW_TAG_class_type || tag == DW_TAG_structure_type;
-    return is_scope && HasIndexTemplateIn(child, record, depth_left - 1);
-  });
+           const int tag = dwarf_tag(&child);
+           if (tag == DW_TAG_subprogram) return NameOf(child).starts_with("operator[]<") && NameOf(scope) == record;
+           const bool is_scope = tag == DW_TAG_namespace || tag == DW_TAG_class_type || tag == DW_TAG_structure_type;
+           return is_scope && HasIndexTemplateIn(child, record, depth_left - 1);
+         });
 }
 
 // A template is described only by its instances, in the files that use them.
@@ -173,7 +173,8 @@ bool Type::Declares(std::string_view name, int& records_left) const {
 }
 
 void Type::AddOwners(std::string_view name, const Member& self, int& records_left, std::vector<Member>& owners) const {
-  if (!is_complete() || Declares(name, records_left) || records_left < 0 || (name == "operator[]" && HasIndexTemplate(entry_))) {
+  if (!is_complete() || Declares(name, records_left) || records_left < 0 ||
+      (name == "operator[]" && HasIndexTemplate(entry_))) {
     owners.push_back(self);
     owners.back().opaque |= !is_complete() || records_left < 0;
     return;

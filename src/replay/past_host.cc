@@ -16,7 +16,7 @@ PastHost::PastHost(const Past& past, TaskId task, Executions::Caller caller, OnE
       caller_(std::move(caller)),
       on_event_(std::move(on_event)),
       blobs_(past.saved, past.trail, past.cache, past.recorded,
- {caller_.stop, caller_.is_execution && &past.recorded == &past.executions}),
+             {caller_.stop, caller_.is_execution && &past.recorded == &past.executions}),
       log_(ReplayingLog(task_, past.log)) {}
 
 Result<> PastHost::Fork(std::shared_ptr<const ForkSpec> fork) {

@@ -137,8 +137,9 @@ Result<std::unique_ptr<PastRun>> PastRun::Open(std::unique_ptr<State> state) {
 
 PastRun::PastRun(std::unique_ptr<State> state) : state_(std::move(state)) {}
 PastRun::~PastRun() {
- if (state_->executions_apart) state_->executions_apart->Stop();
- state_->executions->Stop(); }
+  if (state_->executions_apart) state_->executions_apart->Stop();
+  state_->executions->Stop();
+}
 
 SavedRun& PastRun::saved() const { return state_->saved; }
 const RunContext& PastRun::context() const { return *state_->context; }
