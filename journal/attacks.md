@@ -210,3 +210,24 @@ A reader who had not written [K51](bugs/README.md)'s fix found NNY1 and NNY2 in 
 Children that read stdin, or that need more heap, were only read.
 
 The same reader tried NNV2's fix. Clients that were silent, sent urgent data, closed half or reset did not make the node spin. A command whose only node always hung up dialled twice, and gave up at once.
+
+## The commands, the debugger and the compiler
+
+At 17e3f3b, a reader who had written none of the code used what a user touches. No run gave a wrong result. Eleven reports came of it, each with a test and a control:
+
+- **False answers in silence.** After gdb or a waveform has allocated, later joins land in the wrong objects (NOH5). Of two watched places that one join changes, only one is reported (NOH2).
+  `blame` mixes up the tenants of a vector's block (NOH11). `peek` misses an `operator[]` that is a template (NOH1).
+- **Debugging that fails.** An aborted run lacks the logged values of the task that hung (NOH7). An FST waveform cannot be switched on (NOH3). On an aborted run, `--out` loses children's files, and a task that was never forked is waited for (NOH8).
+- **The rest.** A signal during a submission leaves the run going (NOH9). All of Verilog's assertions are one first error (NOH6). An exit code, octal seeds and a false signal (NOH4). Two errors at the link (NOH10).
+
+These held:
+
+- 13 random trees of 23 to 113 steps, with reducers, `only(...)`, failures and clocks. At sampled steps `peek`, gdb, `blame` and `replay` agreed with the program. Six ran on five nodes, of which one or two were killed or paused again and again.
+  So did `replay`, `peek`, `blame` and `debug` succeed on 13 that were aborted at random.
+- The contract's programs, but for `spread`: all 631 cases at `-O3` with hardening flags and C++23, and 628 at `-O0`. The other three are W19 and a count of ticks.
+- 139 of Verilator's own tests matched plain builds, also when passed through five children in turn; three more met documented limits. 79 of glibc's matched, and the few others need the host's files, times or addresses.
+- SQLite, ICU, MPFR, libxml2, libjpeg, Lua, LuaJIT's interpreter, LMDB, libsodium, zstd, LAPACK, libffi and OpenSSL, before, in and after children. Protobuf's maps and `FFTW_MEASURE` fail for `rdtsc`, and Boehm's collector for want of a signal handler.
+- Odd names and arguments, 9 MB of stdin, export and import in both directions, four `peek`s by two users that replace each other's excerpts, the page's API under parallel requests, and signals to the process group.
+- A gdb session across two lost holders, and across a restart of the cluster.
+
+Not followed up: with `SIGCHLD` ignored, backtraces lose their lines and `debug` exits with 1. `peek` cannot index pointers to member functions, and shows few types under `-fdebug-types-section`. `-fsanitize=safe-stack` makes children conflict. The page was not opened in a browser.
