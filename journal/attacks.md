@@ -231,3 +231,26 @@ These held:
 - A gdb session across two lost holders, and across a restart of the cluster.
 
 Not followed up: with `SIGCHLD` ignored, backtraces lose their lines and `debug` exits with 1. `peek` cannot index pointers to member functions, and shows few types under `-fdebug-types-section`. `-fsanitize=safe-stack` makes children conflict. The page was not opened in a browser.
+## The operator's tools
+
+A tester who had written none of them read the commands that change a cluster, the bin, import and retention, and ran them on real nodes at 17e3f3b. No answer was wrong, and no run was lost within the promise of two disks. Seven things were real:
+
+- NOI5: jobs that fill the disks to their last block kill etcd, so `rm` and `bin purge` cannot free them. A seat is also given to a node that has no room for it.
+- NOI6: two imports of one file at once, or one that fails, undo a later `rm` or purge.
+- NOI1: in one TINE_HOME, a command of 04c87ab aborts a later release's job that has `--trail`, and the other way round.
+- NOI2: a removed host that now serves another cluster makes a user's commands exit with 2, at random.
+- NOI3: `replace` with the node's own host removes it, adds none, and succeeds.
+- NOI4: after `recover` and `remove --force`, a user cannot import a run that is in the bin.
+- NOI7, which is beyond the promise: if every disk is restored and the site's etcd is not, nodes delete the last copies of runs that had moved.
+
+These held:
+
+- Four records of five to eight minutes, with some 900 jobs whose answers were worked out without Tine, and exports, imports, removals and restores among them. Meanwhile nodes were added, drained, replaced and removed, living or dead,
+  on addresses that were used again, while the command or a node was killed, a node was paused or emptied, or all were restarted. One cluster grew from one node. Each ended by fetching every run.
+- In two of those, a site's etcd was restored, emptied and compacted. A member was replaced through a learner, or came back as an empty etcd of its own at the same URL.
+- Three disks of ext4 that another program filled again and again for six minutes, with kills. All 57 runs were kept. One `submit` exited with 2, saying that a file was lost, and one job was aborted for its lead's full disk.
+- 300 jobs and 80 imports with a retention of two seconds, beside 23 runs that shared their files and were kept, under kills and drains.
+- New credentials with a job in flight; and runs that were ok, failed, aborted, refused or given a log, through export and import. A run of 04c87ab is fetched and imported, and its replay is refused.
+
+Seen, and not followed up: `import` waits behind its lead's running jobs; `retain --days` alone also resets `--not-ok-days`; and if the nodes and etcd go back behind the administrator's folder, that folder's commands seem to stall.
+Only read: copies that came to share a host are never spread again, a drain does not move tombstones, and `tine-slurm`.
