@@ -8,6 +8,7 @@ All figures were taken at a load of 60 to 110 on 32 cores.
 
 | Change | Verdict |
 |---|---|
+| In `ANewLossOvertakesABacklog` each run of the backlog has a file of its own, where all shared one ([NOA1](bugs/NOA1-repair-falls-behind.md)) | Its demands are the same. Runs that only follow a shared file no longer fill a holder's four messages, which the test needs before the loss |
 | `test_a_program_cannot_take_memory_between_two_looks` stops the node while the program takes memory ([K35](bugs/K35-taken-over-monitor.md)) | Stricter: the same bound and the same 125 MiB, but the node can no longer win a race, so it shows its bug every time. |
 | `test_max_ticks_stops_a_loop_in_a_file_of_assembly` has moved to `test_assembly_files.py`, and its `--timeout` is 60 s, not 5 ([H10](bugs/H10-hangs-past-max-ticks.md)) | As strict: the loop never ends, so any timeout fails it. The old test, with a prebuilt object, is still expected to fail. |
 | `test_a_number_is_no_way_into_padding_or_an_instruction` spells its number as a number, where it used a label ([K24](bugs/K24-what-the-scan-cannot-see.md)) | As strict: the word has the same value, and the test checks that. The linker now tells the scan that a label is a true address, and a flag that is read there must trap. |

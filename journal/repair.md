@@ -161,3 +161,19 @@ That run had pages of 256, was at a load of 65 to 110, and was stopped before it
 
 We considered keeping the table in each node's memory, up to date by a watch. That would make all listings free, but a watch is believed from one member alone, and each node would hold every run.
 **A restart of a node that holds a common program still rewrites the entry of every run of it.** Only an entry for each file, in place of one for each run, would end that.
+
+## Restarts drowned the losses
+
+Seed 9301 then lost a run ([NOA1](bugs/NOA1-repair-falls-behind.md)). The trivial runs above had hidden the cost: a real one has about eight small files, each read from the index past the page cache.
+So we stored 4,376 of the checker's own jobs, and let 26 kills, pauses and emptied disks fall, with four clients and nodes that timed each step. Each build was run once, on 32 cores, and the first three were stopped early.
+
+| Build | Load | Repairs over 60 s | Runs short then | Requests to holders for each repair |
+|---|---|---|---|---|
+| 17e3f3b | 170 to 205 | 6 of 6; nodes reported 16 runs lost | 122 to 739 | 17 |
+| Losses first, and fewer readings | 200 to 225 | 10 of 10; three runs were lost | 3 to 30 | 10 |
+| And one message for what can wait, which starts afresh | 240 | 7 of 7; three runs were lost | 4 to 172 | 17 |
+| And a pause ranks below a loss, and four connections prove | 120 to 180 | None of 11; the slowest was last seen short at 15 s | | 5 |
+
+The loads differ, so the rows do not show how much each change gave. In the first three, reading back took four fifths of the holders' time, and their threads mostly waited for that one connection.
+
+We did not part a program's repair from that of its runs' results, which would end most of this work. It needs an entry for each file, and so a new format.

@@ -24,13 +24,24 @@ void SortAndDeduplicate(std::vector<FileRef>& files) {
   files.erase(std::unique(files.begin(), files.end()), files.end());
 }
 
+// A node's copy of an entry names it in its present life only for parts that it has proved in that life.
+bool HasSameProof(const RunEntry& held, const Part& part, NodeId self) {
+  const auto own = std::ranges::find(part.holders, self, &Member::node);
+  if (own == part.holders.end() || own->incarnation == kUnproven) return false;
+  return std::ranges::any_of(held.parts, [&](const Part& before) {
+    return before.file == part.file && before.role == part.role && std::ranges::count(before.holders, *own) > 0 &&
+           std::ranges::is_permutation(NodesOf(before.holders), NodesOf(part.holders));
+  });
+}
+
 Manifest ManifestOf(const RunEntry& entry, std::vector<FileRef> pins) {
   return {.id = entry.id, .share = Share{std::move(pins), EncodeEntry(entry)}};
 }
 
 }  // namespace
 
-Result<std::vector<FileRef>> Holdings::Lacking(const std::vector<FileRef>& files, const Proofs::Freshness& freshness) {
+Result<std::vector<FileRef>> Holdings::Lacking(const std::vector<FileRef>& files, const Proofs::Freshness& freshness,
+                                               const std::set<FileRef>& proved) {
   if (const Result<> sound = vault_.Check(); !sound) return Refusal(sound.error());
   const Result<std::vector<FileRef>> absent = vault_.Lacking(files);
   if (!absent) return Refusal(absent.error());
@@ -38,6 +49,7 @@ Result<std::vector<FileRef>> Holdings::Lacking(const std::vector<FileRef>& files
   auto next_absent = absent->begin();
   for (const FileRef& file : files) {
     const bool is_absent = next_absent != absent->end() && *next_absent == file;
+    if (!is_absent && proved.contains(file)) continue;
     if (is_absent) ++next_absent;
     const Result<bool> whole = is_absent ? false : proofs_.Prove(file, freshness);
     if (!whole) return Refusal(whole.error());
@@ -84,7 +96,8 @@ std::vector<FileRef> Holdings::WithTrail(std::vector<FileRef> files, const RunEn
 }
 
 std::vector<Result<Holdings::Stock>> Holdings::TakeStock(std::span<const RunEntry> entries,
-                                                         const Proofs::Freshness& freshness) {
+                                                         const Proofs::Freshness& freshness,
+                                                         const std::set<FileRef>& proved) {
   std::vector<Result<Stock>> stocks;
   std::vector<FileRef> files;
   for (const RunEntry& entry : entries) {
@@ -93,7 +106,7 @@ std::vector<Result<Holdings::Stock>> Holdings::TakeStock(std::span<const RunEntr
     if (share) std::ranges::copy(*share, std::back_inserter(files));
   }
   SortAndDeduplicate(files);
-  const Result<std::vector<FileRef>> lacking = Lacking(files, freshness);
+  const Result<std::vector<FileRef>> lacking = Lacking(files, freshness, proved);
   if (!lacking) return {entries.size(), std::unexpected(lacking.error())};
   for (Result<Stock>& stock : stocks) {
     if (!stock) continue;
@@ -107,6 +120,24 @@ std::vector<Result<Holdings::Stock>> Holdings::TakeStock(std::span<const RunEntr
     if (share && *share != stock->files) stock = TakeStock({&stock->entry, 1}, freshness).front();
   }
   return stocks;
+}
+
+std::set<FileRef> Holdings::StillProved(std::span<const RunEntry> entries) {
+  std::set<FileRef> proved;
+  std::vector<FileRef> to_read;
+  for (const RunEntry& entry : entries) {
+    const Result<Held> held = Find(entry.id);
+    RunEntry unchanged = entry;
+    RunEntry changed = entry;
+    for (std::size_t i = 0; i < entry.parts.size(); ++i) {
+      const bool stands = held && held->entry.era() == entry.era() && HasSameProof(held->entry, entry.parts[i], self_);
+      (stands ? changed : unchanged).parts[i].holders.clear();
+    }
+    for (const FileRef& file : ShareOf(unchanged).value_or(std::vector<FileRef>())) proved.insert(file);
+    std::ranges::copy(ShareOf(changed).value_or(std::vector<FileRef>()), std::back_inserter(to_read));
+  }
+  for (const FileRef& file : to_read) proved.erase(file);
+  return proved;
 }
 
 Result<> Holdings::Pin(std::span<const Stock> stocks, const std::function<Result<>()>& may_pin) {
@@ -181,8 +212,11 @@ Result<Verdict> Holdings::Review(const StoredEntry& current) {
   const std::vector<FileRef> files = TRY(ShareOf(current.entry));
   const std::vector<FileRef> pins = WithTrail(files, current.entry);
   if (pins == held.pins && EncodeEntry(held.entry) == EncodeEntry(current.entry)) return Verdict::kLeave;
-  // While part of the share is missing, it may not all be known.
-  if (!TRY(Lacking(files)).empty() || TRY(ShareOf(current.entry)) != files) return Verdict::kLeave;
+  // While part of the share is missing, it may not all be known. It is read only if something is to be let go.
+  const std::vector<FileRef> lacking =
+      TRY(pins == held.pins ? vault_.Lacking(files)
+                            : Lacking(files, {.is_recent = false}, StillProved({&current.entry, 1})));
+  if (!lacking.empty() || TRY(ShareOf(current.entry)) != files) return Verdict::kLeave;
   TRY(Save(std::array{ManifestOf(current.entry, pins)}, Durability::kUnsynced));
   return pins == held.pins ? Verdict::kLeave : Verdict::kTrim;
 }

@@ -22,9 +22,11 @@ class Holdings {
 
   Holdings(NodeId self, Vault& vault) : self_(self), vault_(vault) {}
 
-  // Those of `files` that cannot be proved to be here. By default, any reading of this process's will do.
+  // Those of `files` that cannot be proved to be here. By default, any reading of this process's will do. For those
+  // that are already `proved`, the index is believed.
   Result<std::vector<FileRef>> Lacking(const std::vector<FileRef>& files,
-                                       const Proofs::Freshness& freshness = {.is_recent = false});
+                                       const Proofs::Freshness& freshness = {.is_recent = false},
+                                       const std::set<FileRef>& proved = {});
   // Reads all of the file again. What is damaged is forgotten.
   bool Scrub(const FileRef& file) { return vault_.ReadBack(file).value_or(nullptr) != nullptr; }
   Proofs& proofs() { return proofs_; }
@@ -37,7 +39,11 @@ class Holdings {
     std::vector<FileRef> lacking;  // Those of them that cannot be proved to be here, pinned or not.
   };
   // One for each entry.
-  std::vector<Result<Stock>> TakeStock(std::span<const RunEntry> entries, const Proofs::Freshness& freshness = {});
+  std::vector<Result<Stock>> TakeStock(std::span<const RunEntry> entries, const Proofs::Freshness& freshness = {},
+                                       const std::set<FileRef>& proved = {});
+  // The files that repairs to these entries need not read again: this node has proved their parts as the incarnation
+  // that is named, and their holders stay the same. Or else to move a program would have all its runs' results read.
+  std::set<FileRef> StillProved(std::span<const RunEntry> entries);
   // Syncs and pins shares that lack nothing, all or none. Pins are only ever added, since an earlier Proposal may be
   // counting on them. That goes for a damaged file too: its pin is how the node knows that the copy must not count.
   // `may_pin` is asked last, since proofs can take minutes.

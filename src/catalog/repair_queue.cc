@@ -49,16 +49,19 @@ class RepairQueue::Batch {
   std::set<Hash> files_;
 };
 
-RepairQueue::Urgency RepairQueue::UrgencyOf(const RunEntry& entry, const ClusterView& view, Covered& covered) {
+RepairQueue::Urgency RepairQueue::UrgencyOf(const RunEntry& entry, const ClusterView& view, Covered& covered) const {
   // If it is forgotten, one more run stands for each shared file.
   constexpr std::size_t kMostCovered = 1 << 16;
   if (covered.size() >= kMostCovered) covered.clear();
   Urgency urgency;
   for (const Part& part : entry.parts) {
     const Copies copies = CopiesOf(part, view);
+    const Inventory::Estimate estimate = inventory_.EstimateOf(part, view, lost_);
     urgency.any = std::min(urgency.any, copies);
+    urgency.any_estimate = std::min(urgency.any_estimate, estimate);
     if (copies < Urgency().own && covered.insert(HashValues("copies", part.file.root, NodesOf(part.holders))).second) {
       urgency.own = std::min(urgency.own, copies);
+      urgency.own_estimate = std::min(urgency.own_estimate, estimate);
     }
   }
   return urgency;
@@ -74,7 +77,9 @@ bool RepairQueue::Shortlist::Add(const RunEntry& entry) {
   const std::uint64_t bytes = (2 << 10) + 12 * EncodeEntry(entry).size();
   ++count_;
   bytes_ += bytes;
-  if (!queue_.IsPutOff(entry.id, now_)) candidates_.push_back({UrgencyOf(entry, view_, covered_), entry.id, bytes});
+  queue_.inventory_.Note(entry, view_);
+  if (!queue_.IsPutOff(entry.id, now_))
+    candidates_.push_back({queue_.UrgencyOf(entry, view_, covered_), entry.id, bytes});
   return bytes_ <= memory_bytes_;
 }
 
@@ -93,29 +98,65 @@ std::optional<std::vector<RunId>> RepairQueue::Shortlist::Choose() {
 std::size_t RepairQueue::Plan(std::span<const StoredEntry> runs, const ClusterView& view, const std::set<NodeId>& lost,
                               Time now, bool are_only_some) {
   std::map<RunId, Attempt> earlier = std::exchange(attempts_, {});
-  std::vector<std::pair<Urgency, RunId>> ranking;
+  const auto live = std::make_shared<const etcd::LiveNodes>(view.live);
+  lost_ = lost;
   std::set<RunId> needy;
-  Covered covered;
   for (const StoredEntry& stored : runs) {
     const RunEntry& entry = stored.entry;
     if (!NeedsRepair(entry, view, lost)) continue;
     needy.insert(entry.id);
     if (IsPutOff(entry.id, now)) continue;
-    if (auto kept = earlier.extract(entry.id); kept && kept.mapped().repair.before().revision == stored.revision) {
+    // One that is still waiting for its turn starts afresh, or it would replace each holder that was ever silent.
+    auto kept = earlier.extract(entry.id);
+    if (kept && kept.mapped().has_asked && kept.mapped().repair.before().revision == stored.revision) {
+      kept.mapped().bytes = BytesInDoubt(entry, view);
+      kept.mapped().repair.Step(view);
       attempts_.insert(std::move(kept));
     } else {
-      attempts_.emplace(entry.id, Attempt{RunRepair(stored), ++numbers_, EncodeEntry(entry).size()});
+      attempts_.emplace(entry.id, Begin(stored, view, live));
     }
-    Attempt& attempt = attempts_.at(entry.id);
-    attempt.bytes = BytesInDoubt(entry, view);
-    attempt.repair.Step(view);
-    ranking.emplace_back(UrgencyOf(entry, view, covered), entry.id);
   }
   if (!are_only_some) std::erase_if(failed_, [&](const auto& failed) { return !needy.contains(failed.first); });
+  Rank(view);
+  return needy.size();
+}
+
+RepairQueue::Attempt RepairQueue::Begin(const StoredEntry& stored, const ClusterView& view,
+                                        std::shared_ptr<const etcd::LiveNodes> live) {
+  Attempt attempt{RunRepair(stored), ++numbers_, EncodeEntry(stored.entry).size(), std::move(live)};
+  attempt.bytes = BytesInDoubt(stored.entry, view);
+  attempt.repair.Step(view);
+  return attempt;
+}
+
+void RepairQueue::Rank(const ClusterView& view) {
+  const auto live = std::make_shared<const etcd::LiveNodes>(view.live);
+  // Of equals, the one that has waited longest: the others may need repair again before the turn of the last has come.
+  std::vector<std::tuple<Urgency, etcd::Revision, RunId>> ranking;
+  Covered covered;
+  for (auto& [run, attempt] : attempts_) {
+    const Urgency urgency = UrgencyOf(attempt.repair.before().entry, view, covered);
+    const bool can_wait = urgency.own_estimate.likely >= view.copies();
+    const auto has_come_back = [&](NodeId node) {
+      const auto earlier = attempt.began_with->find(node);
+      return view.IsWilling(node) && (earlier == attempt.began_with->end() || earlier->second != view.live.at(node));
+    };
+    // To move a copy takes a word from every holder of the run, and to prove it again takes one.
+    if (can_wait && !attempt.repair.is_over() && std::ranges::any_of(attempt.repair.relieved(), has_come_back)) {
+      attempt = Begin(attempt.repair.before(), view, live);
+    }
+    attempt.can_wait = can_wait;
+    ranking.emplace_back(urgency, attempt.repair.before().revision, run);
+  }
   std::ranges::sort(ranking);
   order_.clear();
-  for (const auto& [urgency, run] : ranking) order_.push_back(run);
-  return needy.size();
+  for (const auto& [urgency, revision, run] : ranking) order_.push_back(run);
+}
+
+void RepairQueue::OnAnswer(const Inventory::Question& question, const Result<std::vector<Hash>>& lacking,
+                           const ClusterView& view) {
+  inventory_.OnAnswer(question, lacking);
+  if (lacking) Rank(view);
 }
 
 std::vector<RepairQueue::Message> RepairQueue::TakeMessages() {
@@ -127,8 +168,13 @@ std::vector<RepairQueue::Message> RepairQueue::TakeMessages() {
     Attempt& attempt = found->second;
     for (const NodeId holder : attempt.repair.wanted()) {
       if (!attempt.repair.Wants(holder)) continue;
-      if (!open.contains(holder) || !open[holder].second.TryAdd(attempt)) {
-        if (unanswered_[holder] == kMessagesPerHolder) continue;
+      // Until the holder has said what it lacks, any run may be one that can wait.
+      const bool can_wait = attempt.can_wait || inventory_.IsAsking(holder);
+      const bool has_enough = can_wait && given_what_can_wait_.contains(holder);
+      const bool may_join =
+          open.contains(holder) && (!has_enough || sent_[messages[open[holder].first].id].has_any_that_can_wait);
+      if (!may_join || !open[holder].second.TryAdd(attempt)) {
+        if (has_enough || unanswered_[holder] == kMessagesPerHolder) continue;
         ++unanswered_[holder];
         open[holder] = {messages.size(), Batch()};
         CHECK(open[holder].second.TryAdd(attempt));
@@ -138,6 +184,9 @@ std::vector<RepairQueue::Message> RepairQueue::TakeMessages() {
       Message& message = messages[open[holder].first];
       message.request.runs.push_back(attempt.repair.Ask(holder));
       sent_[message.id].attempts.emplace_back(run, attempt.number);
+      attempt.has_asked = true;
+      sent_[message.id].has_any_that_can_wait |= can_wait;
+      if (can_wait) given_what_can_wait_.insert(holder);
     }
   }
   return messages;
@@ -146,7 +195,8 @@ std::vector<RepairQueue::Message> RepairQueue::TakeMessages() {
 void RepairQueue::OnReply(MessageId message, const Result<MendRuns::Reply>& reply, const ClusterView& view) {
   const auto sent = sent_.extract(message);
   CHECK(sent);
-  const auto& [holder, attempts] = sent.mapped();
+  const auto& [holder, attempts, has_any_that_can_wait] = sent.mapped();
+  if (has_any_that_can_wait) given_what_can_wait_.erase(holder);
   --unanswered_[holder];
   const bool is_whole = reply && reply->size() == attempts.size();
   const Error failure{ErrorKind::kUnavailable, reply ? "malformed reply" : reply.error().message};

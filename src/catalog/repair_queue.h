@@ -6,6 +6,7 @@
 #include <span>
 #include <unordered_set>
 
+#include "catalog/inventory.h"
 #include "catalog/run_repair.h"
 #include "catalog/upkeep.h"
 
@@ -14,6 +15,9 @@ namespace tine {
 // The repairs of one steward's runs. Each holder is sent work at its own pace, so a slow one delays only the runs that
 // need it. A message takes the runs with the fewest copies first, and many small ones together, since it costs its
 // holder one sync. A run whose repair fails is tried again less and less often, for ever. Not thread-safe.
+//
+// Most repairs can wait: they only prove copies again, or follow a shared file that another run stands for. A holder
+// serves its messages in turn, so it is sent only one at a time that has any of those.
 class RepairQueue {
  public:
   using Time = std::chrono::steady_clock::time_point;
@@ -34,6 +38,9 @@ class RepairQueue {
   // that are put off. If `runs` are only some, it remembers which of the others are put off.
   std::size_t Plan(std::span<const StoredEntry> runs, const ClusterView& view, const std::set<NodeId>& lost, Time now,
                    bool are_only_some = false);
+  // For after a Shortlist has seen a listing. Each is to end with OnAnswer, which puts the runs in order again.
+  std::vector<Inventory::Question> TakeQuestions() { return inventory_.TakeQuestions(); }
+  void OnAnswer(const Inventory::Question& question, const Result<std::vector<Hash>>& lacking, const ClusterView& view);
   // Each is to end with OnReply.
   std::vector<Message> TakeMessages();
   void OnReply(MessageId message, const Result<MendRuns::Reply>& reply, const ClusterView& view);
@@ -48,23 +55,31 @@ class RepairQueue {
   // The lesser goes first. A program that a thousand runs share is saved by repairing any one of them, so it must not
   // make them all look as urgent as a run whose own results are down to one copy.
   struct Urgency {
+    // By the inventory. These come first, or a lost disk would wait behind every node that has only restarted.
+    Inventory::Estimate own_estimate;
+    Inventory::Estimate any_estimate;
     Copies own{kCopies, kCopies};  // The fewest of any part for which no other waiting run stands.
     Copies any{kCopies, kCopies};
     auto operator<=>(const Urgency&) const = default;
   };
   using Covered = std::unordered_set<Hash>;  // Each stands for a file and its holders.
-  static Urgency UrgencyOf(const RunEntry& entry, const ClusterView& view, Covered& covered);
+  Urgency UrgencyOf(const RunEntry& entry, const ClusterView& view, Covered& covered) const;
+  void Rank(const ClusterView& view);
   bool IsPutOff(RunId run, Time now) const;
 
   struct Attempt {
     RunRepair repair;
     std::uint64_t number;  // So that a reply to an attempt that was dropped is not taken for the next one's.
     std::size_t entry_bytes;
+    std::shared_ptr<const etcd::LiveNodes> began_with;
+    bool has_asked = false;
+    bool can_wait = false;
     std::map<Hash, std::uint64_t> bytes;  // Of the parts that may have to be read or copied, by their files' roots.
   };
   struct Sent {
     NodeId holder;
     std::vector<std::pair<RunId, std::uint64_t>> attempts;
+    bool has_any_that_can_wait = false;
   };
   struct Failed {
     Time not_before;
@@ -72,17 +87,22 @@ class RepairQueue {
   };
   class Batch;
 
+  Attempt Begin(const StoredEntry& stored, const ClusterView& view, std::shared_ptr<const etcd::LiveNodes> live);
+
+  Inventory inventory_;
+  std::set<NodeId> lost_;  // As of the last Plan.
   std::map<RunId, Attempt> attempts_;
   std::vector<RunId> order_;  // The most urgent first. Some may have finished.
   std::map<MessageId, Sent> sent_;
   std::map<NodeId, std::size_t> unanswered_;
+  std::set<NodeId> given_what_can_wait_;  // In a message that is unanswered.
   std::map<RunId, Failed> failed_;
   std::uint64_t numbers_ = 0;
 };
 
 class RepairQueue::Shortlist {
  public:
-  Shortlist(const RepairQueue& queue, const ClusterView& view, std::uint64_t memory_bytes, Time now)
+  Shortlist(RepairQueue& queue, const ClusterView& view, std::uint64_t memory_bytes, Time now)
       : queue_(queue), view_(view), memory_bytes_(memory_bytes), now_(now) {}
 
   // For a run that needs repair. Returns whether all so far fit.
@@ -99,7 +119,7 @@ class RepairQueue::Shortlist {
     auto operator<=>(const Candidate&) const = default;
   };
 
-  const RepairQueue& queue_;
+  RepairQueue& queue_;
   const ClusterView& view_;
   const std::uint64_t memory_bytes_;
   const Time now_;

@@ -29,6 +29,15 @@ class RepairQueueTest : public testing::Test {
 
   std::size_t Plan(RepairQueue::Time now = {}) { return queue_.Plan(runs_, view_, lost_, now); }
 
+  // As a steward does. Each holder that is asked has every root but the `lacking`.
+  void Survey(const std::vector<Hash>& lacking = {}) {
+    RepairQueue::Shortlist list(queue_, view_, 1 << 30, {});
+    for (const StoredEntry& run : runs_) list.Add(run.entry);
+    const std::vector<Inventory::Question> questions = queue_.TakeQuestions();
+    Plan();
+    for (const Inventory::Question& question : questions) queue_.OnAnswer(question, lacking, view_);
+  }
+
   // The runs of each message that goes to the holder. The messages stay unanswered, in `sent_`.
   std::vector<std::vector<RunId>> Send(std::uint32_t holder) {
     std::vector<std::vector<RunId>> batches;
@@ -93,13 +102,72 @@ TEST_F(RepairQueueTest, ASharedProgramDoesNotHideTheRunsWhoseOwnResultsAreInDang
 }
 
 TEST_F(RepairQueueTest, ANewLossOvertakesABacklog) {
-  for (std::uint64_t run = 1; run < 1000; ++run) Add(run, {2, 3, 4});
+  for (std::uint64_t run = 1; run < 1000; ++run) Add(run, {2, 3, 4}, FileNamed(std::to_string(run)));
   Plan();
   EXPECT_THAT(Send(2), AllOf(SizeIs(RepairQueue::kMessagesPerHolder), Each(SizeIs(RepairQueue::kBatchRuns))));
   Add(1000, {0, 1, 2});
   Plan();
   queue_.OnReply(sent_.front().id, MendRuns::Reply(RepairQueue::kBatchRuns), view_);
   EXPECT_EQ(Send(2).at(0).front(), RunId{1000});
+}
+
+TEST_F(RepairQueueTest, ACopyThatIsGoneOrDamagedGoesBeforeAllThatAreOnlyUnproved) {
+  Restart(view_, NodeId{3});
+  for (std::uint64_t run = 1; run <= 1000; ++run) Add(run, {2, 3, 4}, FileNamed(std::to_string(run)));
+  Add(1001, {2, 4, 5}, FileNamed("gone"));
+  Add(1002, {2, 4, 5}, FileNamed("1"));
+  runs_.back().entry.parts[0].holders[0].incarnation = kUnproven;
+  Survey({FileNamed("gone").root});
+  std::vector<RunId> first = Send(2).at(0);
+  first.resize(2);
+  EXPECT_THAT(first, ElementsAre(RunId{1001}, RunId{1002}));
+}
+
+TEST_F(RepairQueueTest, ALossFindsRoomBesideWhatCanWaitAndIsNotWeighedDownWithIt) {
+  for (std::uint64_t run = 1; run <= 1000; ++run) Add(run, {2, 3, 4}, FileNamed(std::to_string(run)));
+  Survey();
+  EXPECT_THAT(Send(2), ElementsAre(SizeIs(RepairQueue::kBatchRuns)));
+  Add(1001, {2, 4, 5}, FileNamed("gone"));
+  Survey({FileNamed("gone").root});
+  EXPECT_THAT(Send(2), ElementsAre(ElementsAre(RunId{1001})));
+  Answer(Done());
+  EXPECT_THAT(Finished(), SizeIs(1001));
+}
+
+TEST_F(RepairQueueTest, WhatAHolderHadInAnEarlierLifeSaysNothing) {
+  for (const std::uint64_t run : {1, 2}) Add(run, {2, 3, 4}, FileNamed(std::to_string(run)));
+  Survey();
+  Restart(view_, NodeId{2});
+  Survey({FileNamed("2").root});
+  EXPECT_THAT(Send(2), ElementsAre(ElementsAre(RunId{2}, RunId{1})));
+}
+
+TEST_F(RepairQueueTest, OfEqualsTheOneThatHasWaitedLongestGoesFirst) {
+  for (const std::uint64_t run : {1, 2}) Add(run, {2, 3, 4}, FileNamed(std::to_string(run)));
+  runs_[0].revision = 5;
+  Survey();
+  EXPECT_THAT(Send(2), ElementsAre(ElementsAre(RunId{2}, RunId{1})));
+}
+
+TEST_F(RepairQueueTest, AHolderThatWasSilentWhileARunAwaitedItsTurnKeepsItsCopy) {
+  Add(1, {2, 3, 4});
+  view_.silent = {NodeId{3}};
+  Survey();
+  view_.silent.clear();
+  Survey();
+  Answer(Done());
+  EXPECT_THAT(Finished(), ElementsAre(Pair(RunId{1}, testing::UnorderedElementsAre(NodeId{2}, NodeId{3}, NodeId{4}))));
+}
+
+TEST_F(RepairQueueTest, SoDoesOneThatIsKilledInTheMiddleOfARepairAndComesBackWithIt) {
+  Add(1, {2, 3, 4});
+  Survey();
+  Send(2);
+  queue_.OnReply(std::exchange(sent_, {}).at(0).id, Fail(ErrorKind::kUnavailable, "gone"), view_);
+  Restart(view_, NodeId{2});
+  Survey();
+  Answer(Done());
+  EXPECT_THAT(Finished(), ElementsAre(Pair(RunId{1}, testing::UnorderedElementsAre(NodeId{2}, NodeId{3}, NodeId{4}))));
 }
 
 TEST_F(RepairQueueTest, ALargeFileGoesWithOnlyTheRunsThatShareIt) {

@@ -92,6 +92,8 @@ void RunRepair::OnReply(NodeId node, const MendRuns::Outcome& outcome) {
   }
 }
 
+std::vector<NodeId> RunRepair::relieved() const { return Relieved(before_.entry, proposal_.entry()); }
+
 std::optional<RunEntry> RunRepair::Outcome() const {
   RunEntry entry = proposal_.entry();
   if (entry.stage == RunStage::kSettled && IsAnswer(entry.status)) {

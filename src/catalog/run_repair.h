@@ -26,6 +26,9 @@ class RunRepair {
 
   bool is_over() const { return wanted_.empty(); }
 
+  // By the holders that it has chosen for now.
+  std::vector<NodeId> relieved() const;
+
   const StoredEntry& before() const { return before_; }
   // Once it is over: what to write in place of the entry, if anything; and if nothing, why.
   std::optional<RunEntry> Outcome() const;

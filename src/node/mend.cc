@@ -64,6 +64,8 @@ class Mending {
   Mending(const Catalog& catalog, std::span<const MendRuns::Run> runs, const std::stop_token& stop)
       : catalog_(catalog), runs_(runs), errand_(catalog.peers, stop), outcomes_(runs.size()) {
     for (std::size_t run = 0; run < runs.size(); ++run) open_[run] = {WithoutLeftParts(runs[run])};
+    // A node that mends its own copy is credited with nothing, and has reason to read it all.
+    if (!runs.empty() && !runs.front().credited.empty()) proved_ = catalog.holdings.StillProved(OpenEntries());
   }
 
   MendRuns::Reply Run() {
@@ -86,11 +88,15 @@ class Mending {
   }
 
  private:
-  // Whether anything is lacking.
-  bool TakeStock() {
+  std::vector<RunEntry> OpenEntries() const {
     std::vector<RunEntry> entries;
     for (const auto& [run, stock] : open_) entries.push_back(stock.entry);
-    std::vector<Result<Holdings::Stock>> stocks = catalog_.holdings.TakeStock(entries);
+    return entries;
+  }
+
+  // Whether anything is lacking.
+  bool TakeStock() {
+    std::vector<Result<Holdings::Stock>> stocks = catalog_.holdings.TakeStock(OpenEntries(), {}, proved_);
     auto next = stocks.begin();
     bool lacks = false;
     CloseIf([&](std::size_t /*run*/, Holdings::Stock& stock) -> std::optional<MendRuns::Outcome> {
@@ -100,6 +106,10 @@ class Mending {
       lacks |= !stock.lacking.empty();
       return std::nullopt;
     });
+    for (const auto& [run, stock] : open_) proved_.insert(stock.files.begin(), stock.files.end());
+    for (const auto& [run, stock] : open_) {
+      for (const FileRef& file : stock.lacking) proved_.erase(file);
+    }
     return lacks;
   }
 
@@ -196,6 +206,7 @@ class Mending {
   const std::span<const MendRuns::Run> runs_;
   Errand errand_;
   Stocks open_;
+  std::set<FileRef> proved_;  // These are not read again in each round.
   MendRuns::Reply outcomes_;
   std::size_t fetched_files_ = 0;
   std::uint64_t fetched_bytes_ = 0;

@@ -412,6 +412,34 @@ TEST(Recovery, RepairWritesNothingWhileItCanDoNothing) {
   });
 }
 
+// In a real cluster that part is a program, and the others are the results of all its runs.
+TEST(Recovery, ToReplaceAHolderOfOnePartReadsNoOtherPartAgain) {
+  CheckScenario(3, 12, [](SimulatedCluster& cluster, Scenario& scenario) {
+    const ModelClient& client = scenario.SaveRun();
+    cluster.RunFor(1min);
+    const RunEntry before = scenario.EntryOf(client);
+    const NodeId victim = before.results()->holders.front().node;
+    const auto is_named = [&](NodeId node, const RunEntry& entry, const auto& is_wanted) {
+      return std::ranges::any_of(entry.parts, [&](const Part& part) {
+        return is_wanted(part) && std::ranges::count(part.holders, node, &Member::node) > 0;
+      });
+    };
+    std::map<NodeId, std::uint64_t> bytes_read;
+    for (const NodeId node : before.Holders()) bytes_read[node] = cluster.roles(node)->holdings().proofs().bytes_read();
+    cluster.Destroy(victim);
+    cluster.RunFor(1min);
+    const RunEntry after = scenario.EntryOf(client);
+    if (std::ranges::count(after.Holders(), victim) > 0) cluster.Breach("it was not repaired");
+    const auto has_moved = [&](const Part& part) { return std::ranges::count(before.parts, part) == 0; };
+    std::erase_if(bytes_read,
+                  [&](const auto& one) { return one.first == victim || is_named(one.first, after, has_moved); });
+    for (const auto& [node, bytes] : bytes_read) {
+      if (cluster.roles(node)->holdings().proofs().bytes_read() != bytes)
+        cluster.Breach(ToString(node) + " read again");
+    }
+  });
+}
+
 TEST(Recovery, ACopyThatWasProposedIsFreedThoughItsRunHasLostAPart) {
   CheckScenario(3, 12, [](SimulatedCluster& cluster, Scenario& scenario) {
     const ModelClient& client = scenario.SaveRun();

@@ -49,13 +49,16 @@ void Repairer::Run(const std::stop_token& stop) {
   Deadline rested;
   for (Deadline next_survey = After(1h); inbox_->wakeup.Sleep(next_survey - After(0s), stop);) {
     Replies replies;
+    Answers answers;
     {
       const MutexLock lock(inbox_->mutex);
       replies.swap(inbox_->replies);
+      answers.swap(inbox_->answers);
       if (std::exchange(inbox_->view_changed, false))
         next_survey = std::min(next_survey, std::max(After(kLeastPause), rested));
     }
     for (const auto& [message, reply] : replies) queue_.OnReply(message, reply, *catalog_.peers.view());
+    for (const auto& [question, lacking] : answers) queue_.OnAnswer(question, lacking, *catalog_.peers.view());
     if (Passed(next_survey)) {
       const Deadline start = After(0s);
       const std::chrono::nanoseconds stands = Survey();
@@ -97,6 +100,7 @@ std::chrono::nanoseconds Repairer::Survey() {
     return NeedsRepair(entry, *view, lost) && needy.Add(entry);
   };
   if (!shards.empty()) runs = catalog_.table.List(shards, RunTable::Scope::kAll, nullptr, is_wanting);
+  if (runs) SendQuestions();
   const std::optional<std::vector<RunId>> chosen = runs ? needy.Choose() : std::nullopt;
   if (chosen) runs = catalog_.table.Read(*chosen);
 
@@ -131,6 +135,17 @@ std::set<NodeId> Repairer::TrackSlowness(const ClusterView& view, Deadline now) 
     if (now - since >= kSlownessGrace && lasting.size() < kMostSlowNodesRelieved) lasting.insert(node);
   }
   return lasting;
+}
+
+void Repairer::SendQuestions() {
+  for (const Inventory::Question& question : queue_.TakeQuestions()) {
+    const auto post = [inbox = inbox_, question](const std::vector<Bytes>& replies) {
+      const MutexLock lock(inbox->mutex);
+      inbox->answers.emplace_back(question, DecodeReply<OfferBlobs::Reply>(replies.front()));
+      inbox->wakeup.Ring();
+    };
+    catalog_.peers.Scatter({&question.holder.node, 1}, OfferBlobs{question.roots}, post);
+  }
 }
 
 void Repairer::SendMessages() {

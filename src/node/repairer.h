@@ -28,12 +28,14 @@ class Repairer {
 
  private:
   using Replies = std::vector<std::pair<RepairQueue::MessageId, Result<MendRuns::Reply>>>;
+  using Answers = std::vector<std::pair<Inventory::Question, Result<OfferBlobs::Reply>>>;
   // What other threads tell this one. A reply may come after the Repairer is gone.
   struct Inbox {
     Wakeup wakeup;
     Mutex mutex;
     bool view_changed GUARDED_BY(mutex) = false;
     Replies replies GUARDED_BY(mutex);
+    Answers answers GUARDED_BY(mutex);
   };
 
   void Run(const std::stop_token& stop);
@@ -43,6 +45,7 @@ class Repairer {
   std::set<NodeId> TrackAbsences(const ClusterView& view, Deadline now);
   // Likewise, those that have been slow.
   std::set<NodeId> TrackSlowness(const ClusterView& view, Deadline now);
+  void SendQuestions();
   void SendMessages();
   void Commit(const std::vector<RunRepair>& finished);
 

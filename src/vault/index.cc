@@ -110,10 +110,13 @@ Result<> VaultIndex::StartWatching() {
   }
   writer_.Keep(ledgers_);
   reader_.Keep(ledgers_);
-  const MutexLock lock(prover_mutex_);
-  prover_ = TRY(Database::Open(file_, alarm_, Sharing::kOneProcess));
-  prover_.Keep(ledgers_);
-  prover_.ReadFrom(uncached_);
+  for (Prover& prover : provers_) {
+    const MutexLock lock(prover.mutex);
+    prover.database = TRY(Database::Open(file_, alarm_, Sharing::kOneProcess));
+    TRY(prover.database.RunScript("PRAGMA cache_size = -512"));  // KiB.
+    prover.database.Keep(ledgers_);
+    prover.database.ReadFrom(uncached_);
+  }
   // On a full disk this has to wait for the first write. Until then the node can still give out what it has.
   std::ignore = TakeOverLog();
   return {};
@@ -156,7 +159,7 @@ Result<> VaultIndex::TakeOverLog() {
 }
 
 void VaultIndex::DropCaches() {
-  is_prover_stale_ = true;
+  for (Prover& prover : provers_) prover.is_stale = true;
   const MutexLock lock(reader_mutex_);
   reader_.DropCache();
 }
@@ -366,8 +369,10 @@ Result<> VaultIndex::Checkpoint() {
 void VaultIndex::Abandon() {
   const MutexLock writing(writer_mutex_);
   const MutexLock reading(reader_mutex_);
-  const MutexLock proving(prover_mutex_);
-  prover_.Abandon();
+  for (Prover& prover : provers_) {
+    const MutexLock proving(prover.mutex);
+    prover.database.Abandon();
+  }
   reader_.Abandon();
   writer_.Abandon();
 }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
+#include <atomic>
 #include <chrono>
 
 #include "base/mutex.h"
@@ -35,9 +38,13 @@ class VaultIndex {
   // If it is watched, this sees only pages that were read from the disk itself since the last DropCaches.
   auto ReadUncached(const auto& body) {
     if (!alarm_->is_watched()) return Read(body);
-    const MutexLock lock(prover_mutex_);
-    if (is_prover_stale_.exchange(false)) prover_.DropCache();
-    return body(prover_);
+    Prover& prover = *std::ranges::min_element(provers_, {}, [](const Prover& one) { return one.users.load(); });
+    ++prover.users;
+    const MutexLock lock(prover.mutex);
+    if (prover.is_stale.exchange(false)) prover.database.DropCache();
+    auto result = body(prover.database);
+    --prover.users;
+    return result;
   }
   Result<> Write(Durability durability, const std::function<Result<>(Database&)>& body);
   // So that later reads are of the files.
@@ -76,6 +83,13 @@ class VaultIndex {
     std::uint64_t inode = 0;
   };
 
+  struct Prover {
+    Mutex mutex;
+    Database database GUARDED_BY(mutex);
+    std::atomic<bool> is_stale = false;
+    std::atomic<unsigned> users = 0;  // Those that wait for it too.
+  };
+
   Result<> StartWatching() REQUIRES(writer_mutex_, reader_mutex_);
   Result<> NoteAllPages();
   Result<> TakeOverLog() REQUIRES(writer_mutex_);
@@ -107,9 +121,8 @@ class VaultIndex {
   Mutex writer_mutex_;
   Database writer_ GUARDED_BY(writer_mutex_);
   bool has_taken_over_log_ GUARDED_BY(writer_mutex_) = false;
-  Mutex prover_mutex_;
-  Database prover_ GUARDED_BY(prover_mutex_);
-  std::atomic<bool> is_prover_stale_ = false;
+  // Each waits for the disk at every page. With one, all of a node's proofs would go no faster than that.
+  std::array<Prover, 4> provers_;
 };
 
 // A time as the index stores it.
