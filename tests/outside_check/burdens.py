@@ -44,7 +44,7 @@ class Burdens(ordeals.Ordeals):
 
     def stock_up(self, count):
         """Before the clients begin. Each run has a log and results of its own. To ask each node alone for all would take an hour."""
-        job, client = {"kind": "logged", "salt": 3, "a": 1, "b": 1, "c": 0}, self.bob()
+        job, client = {"kind": "logged", "salt": 3, "a": 2, "b": 1, "c": 0}, self.bob()
         together(*[lambda: [client.start("run", job) for _ in range(count // 12)]] * 12)
         self.unaudited = set(self.world.answered) - set(self.world.answered[::25])
 
