@@ -1,6 +1,7 @@
 """Faults that meet what a cluster has piled up: many runs, purged ones, a huge job, or an answer that does not fit. Not for `--noise`."""
 
 import contextlib
+import signal
 import threading
 import time
 
@@ -16,7 +17,7 @@ ROOM_MIB = 64
 
 faults.FAMILIES |= {
     "stock": "losses_in_a_row loss_amid_repair loss_amid_removals".split(),  # Best with --stock.
-    "purges": "purge_beside_long_jobs purge_a_twin".split(),
+    "purges": "purge_beside_long_jobs purge_after_an_interrupted_submit purge_a_twin".split(),
     "crowding": ["small_jobs_beside_a_waiting_one"],  # With --real-disks.
     "extremes": "cancel_as_the_lead_dies two_lost_after_submit kills_amid_60000_tasks kills_amid_the_deepest_forks".split(),
 }
@@ -97,8 +98,19 @@ class Burdens(ordeals.Ordeals):
         return self._rm(run) and self.admin.tine("bin", "purge", run, run=run)["code"] == 0
 
     def purge_beside_long_jobs(self):
-        """Older jobs are under way all the while. The purged run's bytes are looked for in every vault."""
+        """Older jobs are under way all the while."""
         long = [self._begin(self.outputs(1, FREEING_S + 20)) for _ in range(len(self.farm.nodes) // 2 + 1)]
+        self._purge_and_look()
+        together(*(lambda run=run: self.bob().wait(run) for run in filter(None, long)))
+
+    def purge_after_an_interrupted_submit(self):
+        job = {"kind": "inputs", "salt": self.rng.getrandbits(40), "a": 8, "b": 100_000_000, "c": 0}
+        (self.farm.folder / f"inputs/{job['salt']}").write_bytes(model.input_of(job))
+        self.bob().start("submit", job, interrupt=(0.5, signal.SIGINT))
+        self._purge_and_look()
+
+    def _purge_and_look(self):
+        """The purged run's bytes are looked for in every vault."""
         job, before = self.outputs(32), {}
         pieces = [model.output_of(job["salt"], index)[5000:5032] for index in range(0, job["a"], 2)]
         counts = lambda: {node.name: count_pieces(node, pieces) for node in self.farm.nodes}
@@ -106,7 +118,6 @@ class Burdens(ordeals.Ordeals):
             start = self.recorder.now()
             met = until(lambda: max(counts().values()) <= len(pieces) // 4, FREEING_S, 3)
             self.recorder.write("freed", start=start, met=met, before=before, after=counts())
-        together(*(lambda run=run: self.bob().wait(run) for run in filter(None, long)))
 
     def purge_a_twin(self):
         """Runs with the very files of a job under way are purged until it ends. Then two of its holders may be lost."""
