@@ -254,3 +254,23 @@ These held:
 
 Seen, and not followed up: `import` waits behind its lead's running jobs; `retain --days` alone also resets `--not-ok-days`; and if the nodes and etcd go back behind the administrator's folder, that folder's commands seem to stall.
 Only read: copies that came to share a host are never spread again, a drain does not move tombstones, and `tine-slurm`.
+
+## The core under load
+
+From 17e3f3b on, a tester who had written none of the code read the leads, the input log, the scheduler, the vault and repair, and ran [the outside check](outside-checks.md#runs-since-17e3f3b). No result was lost or wrong. Three reports came of it, each with a test and a control:
+
+- **NOG1.** A run that is cancelled just as it loses its lead keeps none of the text and steps that it had shown. They were only in that lead.
+- **NOG2.** Between leads, `logs` and `steps` print nothing, and succeed.
+- **NOG3.** After one interrupted `submit`, a purge frees nothing of later runs for ten minutes, and a second more for each MiB that was offered. The vault still spares blobs by time for an upload, as it did for a lead (NNX3).
+
+These held, besides the records:
+
+- About 120 jobs and replays of bulk data and of random trees, with late, reversed and missing joins, on three to five nodes of 96 to 256 MiB. Three of the four clusters had a node killed, paused or sent SIGTERM every few seconds.
+  One job ran into its `--timeout` of 200 s. It takes 137 s alone on that memory.
+- Three nodes of five paused, and in another cluster killed, for eight minutes. All twelve submitted jobs then finished.
+- Inputs of 0 bytes to 4 GiB and outputs of up to 256 MiB, mostly zeros, at each edge of a file's index, while all five disks were emptied in turn.
+- Reasons of 5 MB, a live read of 20 MB, half a million readings of the clock, and an unjoined child that logs without end: each run, replayed, exported and imported.
+- Five users of one TINE_HOME who ran, removed and imported runs with equal files, 49 times.
+
+Not followed up: `--timeout` beside a lost lead, which should do as NOG1; a job that waits for room behind an interrupted upload; and an answer to a live read that is sent twice, and so might serve the next read too.
+30 MB of stdin by `getchar` took over a minute on a cluster, and so did fetching 40,000 files, both at a load of 200.

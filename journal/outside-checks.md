@@ -25,6 +25,64 @@ No record of the testers' own faults is judged more mildly than before. These al
 | P71, P69 | A `recover` in the random walk may fail, and after such a walk the recorder may run `recover` once more | It may find every node down, or go on with a disk that is then lost |
 | P72 | One try more, if it began while another fault lasted | The three that count come after that fault |
 
+## Runs since 17e3f3b
+
+Every run is here, each made once, three or four at a time, at a load of 60 to 270. A short run does not draw every fault that it names.
+
+| Commit | Arguments | Faults | Runs acknowledged | Verdict | Notes |
+|---|---|---|---|---|---|
+| 17e3f3b | `--seed 10000 --nodes 5 --seconds 130 --faults all --noise --writers 3 --owning --wide` | 9 | 127 of 179 | Held (58 checks) |  |
+| 17e3f3b | `--seed 10001 --nodes 4 --seconds 120 --faults purges,extremes --memory 1G --writers 2` | 9 | 69 of 105 | Held (54 checks) |  |
+| 17e3f3b | `--seed 10002 --nodes 3 --seconds 100 --faults crowding,power --real-disks --writers 1` | 10 | 23 of 33 | Held (51 checks) | It did not draw `crowding` |
+| 17e3f3b | `--seed 10003 --nodes 5 --seconds 120 --faults stock --stock 1500 --writers 2` | 8 | 1,594 of 1,639 | Incomplete | **Cut short** by a limit of 900 s, while each node was asked alone for 1,594 runs. What had been recorded held. That step now asks for a sample of a stock |
+| 17e3f3b | `--seed 10004 --nodes 9 --seconds 120 --faults wandering,removals --writers 2 --owning` | 7 | 57 of 86 | Held (56 checks) |  |
+| 17e3f3b | `--seed 10005 --nodes 3 --seconds 120 --faults site,missed_rm --site-etcd 3 --writers 2 --weights` | 12 | 45 of 78 | **Broke P58** | [NNI5](bugs/NNI5-a-lone-holder-serves-a-removed-run.md): a holder that was down during `rm` served the run alone |
+| 17e3f3b | `--seed 10006 --nodes 4 --seconds 120 --faults admin,rivals,stale --writers 2 --owning` | 12 | 48 of 77 | Held (60 checks) |  |
+| 17e3f3b | `--seed 10007 --nodes 5 --seconds 120 --faults engine,spill,leads --nested --memory 128M --writers 2` | 22 | 56 of 89 | Held (57 checks) |  |
+| 17e3f3b | `--seed 10008 --nodes 4 --seconds 120 --faults clocks,errors,dry --real-disks --retain --writers 2` | 9 | 117 of 153 | Held (54 checks) |  |
+| 17e3f3b | `--seed 10009 --nodes 5 --seconds 130 --faults full,waits --real-disks --writers 2` | 5 | 28 of 48 | Held (53 checks) |  |
+| 17e3f3b | `--seed 10010 --nodes 4 --seconds 130 --faults kill,pause,leads,engine --medley --memory 128M --writers 2` | 16 | 24 of 45 | Held (54 checks) |  |
+| 17e3f3b | `--seed 10011 --nodes 4 --seconds 60 --faults purge_beside_long_jobs,kills_amid_the_deepest_forks --memory 512M --writers 1` | 3 | 16 of 32 | **Broke P60** | [NNX3](bugs/NNX3-a-long-job-delays-a-purge.md) |
+| 17e3f3b | `--seed 10012 --nodes 3 --seconds 30 --faults crowding --real-disks --writers 1` | 4 | 22 of 39 | Held (44 checks) | **The fault did not bite:** root could still write in ext4's reserve. See 10021 |
+| 17e3f3b | `--seed 10013 --nodes 5 --seconds 90 --faults cancel_as_the_lead_dies,kills_amid_60000_tasks,pause --probes --memory 1G --writers 1` | 10 | 29 of 43 | Held (61 checks) | The cancels came only after the next lead had caught up. They now come sooner |
+| 17e3f3b | `--seed 10014 --nodes 9 --seconds 100 --faults cancel_as_the_lead_dies,leads,split,cut_partly,two_empty_disks --medley --probes --writers 2 --owning` | 17 | 59 of 92 | **Broke P54 P68** | P54: NOG1. P68: **the job was at fault**; see below |
+| 17e3f3b | `--seed 10015 --nodes 5 --seconds 120 --faults stock --stock 600 --writers 2` | 10 | 695 of 744 | **Broke P10 P35** | **Recorder at fault:** it asked for step 2 of a run with one step. The stock now has two |
+| 17e3f3b | `--seed 10016 --nodes 3 --seconds 100 --faults severe,disks --noise --probes --writers 2` | 17 | 22 of 38 | Held (64 checks) |  |
+| 17e3f3b | `--seed 10017 --nodes 5 --seconds 120 --faults brief,spill --medley --memory 96M --slots 2 --writers 2` | 18 | 18 of 37 | **Broke P66 P68** | **The job was at fault**, by its signs, as in 10014 |
+| 17e3f3b | `--seed 10018 --nodes 4 --seconds 100 --faults site,removals_then_etcd_goes_back --site-etcd 1 --writers 2 --weights` | 10 | 72 of 109 | **Broke P74** | [K63](bugs/K63-undone-by-etcd.md): a weight went back with etcd |
+| 9171346 | `--seed 10019 --nodes 3 --seconds 100 --faults admin,ancient_disk --grow-from 1 --writers 2 --wide` | 15 | 56 of 85 | Held (53 checks) |  |
+| 083a5ca | `--seed 10020 --nodes 5 --seconds 130 --faults lasting --medley --writers 2` | 6 | 95 of 141 | Held (56 checks) |  |
+| 17e3f3b | `--seed 10021 --nodes 3 --seconds 20 --faults crowding --real-disks --writers 1` | 4 | 9 of 17 | **Broke P64** | [NNX4](bugs/NNX4-a-waiting-job-crowds-out-small-ones.md): 7 of 10 small jobs |
+| 083a5ca | `--seed 10022 --nodes 9 --seconds 100 --faults power,extremes --real-disks --memory 512M --writers 2` | 15 | 114 of 160 | **Broke P54** | NOG1 |
+| 083a5ca | `--seed 10023 --nodes 4 --seconds 100 --faults wandering,two_recovers --real-disks --writers 2 --owning --probes` | 8 | 44 of 66 | Held (67 checks) |  |
+| 083a5ca | `--seed 10024 --nodes 4 --seconds 100 --faults purges --memory 512M --writers 3` | 5 | 137 of 202 | Held (56 checks) | The faults of 10011, after the fix of NNX3 |
+| 083a5ca | `--seed 10025 --nodes 3 --seconds 100 --faults crowding,full_disks_and_a_restart --real-disks --writers 1` | 5 | 14 of 29 | Held (51 checks) | The fault of 10021, after the fix of NNX4 |
+| 1dbfce6 | `--seed 10026 --nodes 3 --seconds 20 --faults purge_after_an_interrupted_submit --writers 1` | 3 | 25 of 39 | **Broke P60** | NOG3 |
+
+That is 27 records, 39,874 commands, 3,615 acknowledged runs and 269 faults. No acknowledged run was lost or denied, and no answer was wrong. [attacks.md](attacks.md#the-core-under-load) has NOG1 and NOG3.
+
+New are the faults of [burdens.py](../tests/outside_check/burdens.py), `--medley` and `--probes`; checks of the 14 promises that had none; and more demands of P33, P44, P54, P60 and P64. No allowance was added to an old check.
+The new part of P44 lets a replay be aborted for memory, and that of P54 lets steps be lost if etcd may have gone back. `doctor.py` falsified one event for each check and each part, and all 93 complained.
+
+**The two slow jobs.** In 10014 and 10017 a medley of 32 MiB took 244 and 283 s, and gave the right answer. Both had printed their last phase when the recorder gave up. What follows that is one task that does all the work again
+in plain loops, and writes at random over more than a sixth of `--memory`, which limits.md calls slow. Alone, with no cluster and no fault, the job of 10014 took 120 s on 256 MiB, of which 92 s were in that task; and 12 s on 1 GiB. Long medleys now have 8 or 16 MiB. The judge's limits stay.
+
+### What no record checks
+
+Every promise now has a check, and each was exercised in some record. These parts have none:
+
+| Promise | Unchecked |
+|---|---|
+| P4, P75 | More than a dozen nodes; 200 GB; and any time. P75 asks only for the right answer of 60,000 tasks amid kills |
+| P5 | A second processor. Only `rdtsc` is tried |
+| P6, P12 to P15, P19, P24 | The programs behind the open bugs of the compiler and the runtime: wild loads from Tine's memory, inherited readers, assembly, prebuilt libraries, Verilator. P24 is one line of `<random>`, `<regex>` and `<cmath>` |
+| P10, P34 to P36, P72 | A host that is restored with its old `cluster.toml` (L10), and changes from two folders (NF2) |
+| P21, P47, P50 | That a digest differs if memory does; the step that `diff` names; a replay that differs |
+| P49, P51, P63 | Days later, and gdb beyond one array; backtraces, times and the page; `--since` and the groups of failures |
+| P74, P76 | The bounds of queues, and fair shares; logs and metrics |
+| P78, P79 | The dashboard's address, and a removed node; forged messages, and a program that attacks its monitor |
+| P80, P82 | An upgrade, and another protocol or version of the rules; installing, systemd, Slurm and running without root |
+
 ## Runs since e3333e2
 
 Every run is here, each made once but for the case of NNV2, three at a time, at a load of 30 to 240. A short run does not draw every fault that it names.
