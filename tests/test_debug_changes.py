@@ -1,9 +1,12 @@
 """What is done in gdb makes no session show what the program could not have computed."""
 
+import signal
+
 import pytest
 
 from harness.build import compile_program
 from harness.debugger import assert_in_order, gdb
+from harness.processes import cpu_seconds_below, wait_until
 
 ALLOCATING = r"""
 #include <tine/tine.h>
@@ -90,3 +93,26 @@ def test_an_exit_status_is_not_called_a_signal(tine):
     program = compile_program("#include <tine/tine.h>\n#include <cstdlib>\nint main() { tine::fork([] { std::exit(139); }).join(); }")
     text = gdb(tine, tine.run(program).result["run"], "0.0", "continue", "continue")
     assert "exited with code 0213" in text and "SIGSEGV" not in text, text
+
+
+HUNG = r"""
+#include <tine/tine.h>
+#include <cstdio>
+#include <ctime>
+[[gnu::noinline]] void Hang(long) { for (;;) {} }
+[[gnu::noinline]] void Wait(long) {}
+int main() {
+  auto child = tine::fork([] { Hang(std::time(nullptr)); });
+  Wait(std::time(nullptr));
+  child.join();
+}
+"""
+
+
+def test_tasks_that_hung_after_reading_the_clock_can_be_debugged(tine):
+    running = tine.start_run("--slots", 2, compile_program(HUNG, "-O0"))
+    wait_until(lambda: cpu_seconds_below(running.pid) > 3, "the child to have hung for a while")
+    running.process.send_signal(signal.SIGINT)
+    run = running.wait().result["run"]
+    assert "Breakpoint 1, Hang" in gdb(tine, run, "0.0", "break Hang", "continue")
+    assert "Breakpoint 1, Wait" in gdb(tine, run, "0", "break Wait", "continue")

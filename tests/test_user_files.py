@@ -1,5 +1,7 @@
 """What `export`, `import`, --out and --result leave behind is whole, on the disk, and of the run that was asked for."""
 
+import fcntl
+import os
 import re
 import resource
 import time
@@ -8,7 +10,7 @@ import pytest
 
 from harness.build import TINE
 from harness.command import Tine
-from harness.processes import wait_until
+from harness.processes import cpu_seconds_below, wait_until
 
 SAVER = r"""
 #include <fstream>
@@ -126,3 +128,23 @@ def test_a_folder_that_cannot_be_made_for_an_output_is_not_called_bad_usage(tine
     (tmp_path / "logs").touch()
     outcome = tine("run", "--out", tmp_path, saver, "--", "logs/a")
     assert outcome.code == 4 and "cannot make the folder" in outcome.stderr, outcome
+
+
+def test_no_release_collects_under_another(tine, saver, compile_program):
+    """The previous one locks TINE_HOME itself, as this test does."""
+    assert tine.run(saver).code == 0
+    theirs = os.open(tine.home, os.O_RDONLY)
+    fcntl.flock(theirs, fcntl.LOCK_SH)
+    tine.check("rm", tine.run(saver, "--", "a").result["run"])
+    assert (tine.home / "has-garbage").exists()
+    fcntl.flock(theirs, fcntl.LOCK_UN)
+    tine.check("ls")
+    assert not (tine.home / "has-garbage").exists()
+
+    running = tine.start_run(compile_program("int main() { for (;;) {} }"))
+    wait_until(lambda: cpu_seconds_below(running.pid) > 0.1, "the job runs")
+    with pytest.raises(BlockingIOError):
+        fcntl.flock(theirs, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    running.process.terminate()
+    running.wait()
+    os.close(theirs)

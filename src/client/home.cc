@@ -68,11 +68,17 @@ Result<std::unique_ptr<Home>> Home::Open(const std::filesystem::path& folder) {
                "give that part up by deleting {0}/vault/unread\n",
                folder.native());
   }
-  return std::unique_ptr<Home>(new Home(std::filesystem::absolute(folder), std::move(in_use), std::move(vault)));
+  std::unique_ptr<Home> home(new Home(std::filesystem::absolute(folder), std::move(in_use), std::move(vault)));
+  if (Result<Fd> whole = Fd::Open(folder, O_RDONLY | O_DIRECTORY)) home->whole_in_use_ = *std::move(whole);
+  for (int tries = 0; tries < kTriesToBeAlone && flock(home->whole_in_use_.get(), LOCK_SH | LOCK_NB) != 0; ++tries) {
+    std::this_thread::sleep_for(kPauseBetweenTries);
+  }
+  return home;
 }
 
 Home::~Home() {
   // Letting go first means that of two processes that leave together, the second finds itself alone.
+  flock(whole_in_use_.get(), LOCK_UN);
   flock(in_use_.get(), LOCK_UN);
   const std::filesystem::path note = folder_ / kGarbageNote;
   const bool has_failed = !vault_->state();
@@ -82,6 +88,7 @@ Home::~Home() {
     std::ignore = vault_->Recover({});
     return;
   }
+  if (flock(whole_in_use_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) return;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(scratch_folder(), error); entry != end(entry);
        entry.increment(error)) {

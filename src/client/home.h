@@ -33,6 +33,9 @@ class Home {
   std::filesystem::path folder_;
   Fd in_use_;  // Holds a shared lock on the scratch folder.
   std::unique_ptr<Vault> vault_;
+  // The release before this one locks the folder itself, and must be kept for its runs. Any account may be able to take
+  // that lock, so nothing waits long for it.
+  Fd whole_in_use_;
 };
 
 }  // namespace tine

@@ -102,6 +102,7 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   Result<std::optional<Bytes>> ReadLive(const std::string& name, std::uint64_t offset, std::uint64_t size) override;
   Result<Bytes> ReadStdin(std::uint64_t size) override;
   Result<> Commit() override;
+  bool has_uncommitted() const override { return log_ && log_->has_uncommitted(); }
 
   Driver& driver_;
   std::shared_ptr<Site> site_;

@@ -37,6 +37,7 @@ class AttemptLog : public TaskLog, private LogStore, private World {
   }
   Result<Bytes> ReadStdin(std::uint64_t size) override { return log_->ReadStdin(size); }
   Result<> Commit() override { return log_->Commit(); }
+  bool has_uncommitted() const override { return log_->has_uncommitted(); }
 
  private:
   Result<std::vector<LogEntry>> Read(const TaskId& task) override {

@@ -62,6 +62,7 @@ class Recording : public ChainLog {
     fresh_bytes_ = 0;
     return {};
   }
+  bool has_uncommitted() const override { return !fresh_.empty(); }
 
  private:
   // Entries are committed early once there are this many bytes of them, which bounds the size of an append.

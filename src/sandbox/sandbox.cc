@@ -138,7 +138,13 @@ void Sandbox::RestoreFromTray(abi::Range range, std::uint64_t offset) {
   changes_.push_back({Change::Kind::kRestoreFromTray, range, offset});
 }
 
+void Sandbox::KeepTimerRunning(bool on) {
+  if (std::exchange(keeps_timer_, on) != on && timer_period_.count() == 0) SetTimer(timer_period_);
+}
+
 void Sandbox::SetTimer(std::chrono::nanoseconds period) {
+  timer_period_ = period;
+  if (period.count() == 0 && keeps_timer_) period = std::chrono::milliseconds(50);
   changes_.push_back({Change::Kind::kSetTimer, {}, static_cast<std::uint64_t>(period.count())});
 }
 

@@ -67,6 +67,8 @@ class Sandbox {
   // Stops the program each time that it has used about this much more processor time, which is under a second. 0:
   // never.
   void SetTimer(std::chrono::nanoseconds period);
+  // While this is on it is stopped now and then, even if that period is 0.
+  void KeepTimerRunning(bool on);
 
   // A program that takes over its monitor can touch pages that it was never given. So `audit` is called every few
   // milliseconds while the sandbox is in use, and is told whether all changes have been made. An error ends the
@@ -108,6 +110,8 @@ class Sandbox {
   Mapping scratch_;
   Mapping control_;
   std::vector<monitor::Change> changes_;
+  std::chrono::nanoseconds timer_period_{};
+  bool keeps_timer_ = false;
   abi::Address thread_pointer_ = 0;
   std::function<Result<>(bool)> audit_;
   std::chrono::steady_clock::time_point next_audit_;

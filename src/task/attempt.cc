@@ -78,6 +78,8 @@ Result<std::optional<Stop>> Attempt::Handle(const PageFault& fault) {
 
 Result<std::optional<Stop>> Attempt::Handle(TimerExpired) {
   TRY(stage_.pager.KeepWithinBudget());
+  early_commits_.OnTimer();
+  stage_.sandbox->KeepTimerRunning(host_.log().has_uncommitted());
   return Next(stage_.sandbox->Continue());
 }
 
@@ -99,6 +101,7 @@ Result<std::optional<Stop>> Attempt::Handle(const GateCall& call) {
     return Dispatch(Crash{fault.reason, SIGSYS});
   }
   if (ended_) return std::nullopt;
+  stage_.sandbox->KeepTimerRunning(host_.log().has_uncommitted());
   return Next(stage_.sandbox->Return(value));
 }
 
@@ -241,6 +244,7 @@ Result<> Attempt::Fork(const abi::Fork& fork) {
 }
 
 Result<std::uint64_t> Attempt::Join(const abi::Join& join) {
+  early_commits_.BeforeJoin();
   Children::Joined joined = TRY(inspector_ != nullptr ? inspector_->Join(join) : children_.Join(join));
   if (joined.conflict) {
     result_ = {.outcome = Outcome::kConflict, .conflict = std::move(joined.conflict)};

@@ -4,6 +4,7 @@
 
 #include "sandbox/sandbox.h"
 #include "task/children.h"
+#include "task/early_commits.h"
 #include "task/guest_memory.h"
 #include "task/inspector.h"
 #include "task/runner.h"
@@ -73,6 +74,7 @@ class Attempt {
   const TaskId id_;
   const Ref snapshot_;
   TaskHost& host_;
+  EarlyCommits early_commits_{host_};
   Inspector* const inspector_ = stage_.context.inspector;
 
   GuestMemory guest_;

@@ -26,6 +26,7 @@ class TaskLog {
   // Called before anything that depends on the entries leaves the attempt. Returns once they are safe; kUnavailable if
   // another attempt appended first, in which case this one must start again. Free if there is nothing new.
   virtual Result<> Commit() = 0;
+  virtual bool has_uncommitted() const { return false; }
 };
 
 // The results of consecutive children of one fork.

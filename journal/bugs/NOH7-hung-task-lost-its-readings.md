@@ -1,0 +1,15 @@
+# NOH7: a task that hung could not be debugged, if it had read the clock
+
+**Status:** fixed
+
+**Found by:** a tester of the clients.
+
+**Showed:** After a `--timeout` or `cancel`, gdb ended the hung task at its first `time()`: the input log lacked it.
+
+**Cause:** Logged values were committed only when something that rests on them left the attempt, and from a hung one nothing does.
+
+**Fix:** They are also committed as they age, and before a join (`EarlyCommits`): after half a second, and then at gaps that double up to 16 s. What a task read in its last moments before the abort can still be missing, as debugging.md now says; the session then ends with an error. Only a commit at every reading would close that, at a round trip to three disks each.
+
+**Test:** `tests/test_debug_changes.py::test_tasks_that_hung_after_reading_the_clock_can_be_debugged`, which fails without the fix.
+
+**Cost:** A long task that reads the clock makes a few more appends, and is stopped every 50 ms while it has values that are not committed. Not measured.
