@@ -74,4 +74,4 @@ key no longer held. So it really had gone back, and the nodes rightly said so.
 The ten minutes now follow only on two absent keys, and no one wrong byte starts them. Pauses can: a node may stall that long between pinning a job's files and writing its entry. But its
 client has by then submitted through another, or has been told nothing. A submission that itself takes over ten minutes, copying an input to a replacement, [asks all its holders again](stale-nodes.md).
 
-A damaged weight counts as 1 until it is set again.
+A weight with more than one wrong byte counts as 1 until it is set again.

@@ -84,7 +84,7 @@ If the census then finds that runs may have been lost, the run is aborted, like 
 
 The extra round trip moved a scenario onto an older race, which 8 of its first 200 seeds had hit before. After etcd started over empty, the blank nodes took the era for the first and
 accepted a job; 0.3 s later a node that remembered another era ended it, and the job was aborted. Now a node holds submissions for up to 3 s, once, while a first era's census is
-incomplete, and all 200 seeds pass. A node that comes later than that still aborts the jobs in flight.
+incomplete, and all 200 seeds pass. A node that comes later than that [now joins that era](bugs/K54-late-node-aborts-jobs.md).
 
 ## Six seeds of 20,000, at 624157c
 

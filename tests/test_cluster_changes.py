@@ -145,6 +145,16 @@ def test_hosts_are_replaced_with_no_file_changed_on_the_others(tine, load, tmp_p
         assert members_of(alice) == ["n2", "n3", "n4"]
 
 
+def test_replace_refuses_hosts_with_which_the_cluster_would_shrink(start_cluster):
+    cluster = start_cluster(5, "--slots", 1)
+    own = cluster.node("n1")["address"]
+    spare = own.split(":")[0] + ":7"
+    for nodes, hosts in ("n1", own), ("n1,n2", spare), ("n1,n2", f"{spare},{spare}"):
+        refused = cluster("cluster", "replace", "--node", nodes, "--hosts", hosts)
+        assert refused.code == 2 and "`remove`" in refused.stderr, refused
+    assert [node["draining"] for node in cluster.nodes()] == [False] * 5
+
+
 def test_runs_expire_by_their_status_and_their_space_is_freed(start_cluster, compile_program, tmp_path):
     cluster = start_cluster(3, "--slots", 1)
     (tmp_path / "data").write_bytes(random.randbytes(2 << 20))

@@ -278,10 +278,7 @@ def test_a_key_that_is_wrong_in_its_prefix_hides_no_run_from_remove(start_cluste
         assert_kept(cluster, before)
 
 
-NF2 = pytest.mark.xfail(reason="NF2: another copy of the administrator's folder lacks the mark", strict=True)
-
-
-@pytest.mark.parametrize("folder", ["same", pytest.param("another", marks=NF2)])
+@pytest.mark.parametrize("folder", ["same", "another"])
 def test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next(start_cluster, tmp_path, folder):
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(4, *SMALL, *site.flags)
@@ -307,7 +304,10 @@ def test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next(start_clus
         (cluster.dir / "nodes/n3/cluster.toml").write_text(on_its_host)  # No command rewrites a file on another host.
         cluster.restart("n3")
         checksum = lambda file: tomllib.loads(file.read_text())["checksum"]
-        wait_until(lambda: checksum(saved) == checksum(cluster.dir / "cluster.toml"), "n3 has the later change", timeout_s=20)
+        has_it = lambda: tomllib.loads(saved.read_text())["keep_ok_seconds"] == 90 * 24 * 3600
+        wait_until(has_it, "n3 has the later change", timeout_s=20)
+        cluster.check("cluster", "retain")  # It brings the folder up to date.
+        assert checksum(saved) == checksum(cluster.dir / "cluster.toml")
 
 
 def test_blank_nodes_take_no_job_on_an_etcd_that_the_others_have_left(start_cluster, tmp_path):
@@ -375,7 +375,6 @@ def test_a_purged_run_and_a_removed_one_stay_gone_when_etcd_is_restored(start_cl
         assert [run["run"] for run in json.loads(cluster.check("bin", "list", "--json"))] == [removed]
 
 
-@pytest.mark.xfail(reason="K63: a weight is kept only in etcd", strict=True)
 def test_a_weight_outlasts_a_restore_of_etcd(start_cluster, tmp_path):
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(1, *SMALL, *site.flags)
@@ -384,6 +383,65 @@ def test_a_weight_outlasts_a_restore_of_etcd(start_cluster, tmp_path):
         site.restore()
         wait_until(lambda: cluster("ls").code == 0, "the node has been heard")
         assert cluster.check("cluster", "weights") == before
+
+
+def test_weights_that_etcd_forgot_come_back_with_their_node_and_undo_no_later_one(start_cluster, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(2, *SMALL, *site.flags)
+        weigh = lambda user, weight: cluster.check("cluster", "weights", "--user", user, "--weight", weight)
+        weigh("ann", 2)
+        site.back_up()
+        cluster.kill("n0")
+        weigh("ann", 1), weigh("bob", 3), weigh("carol", 4)
+        cluster.kill("n1")
+        site.restore()
+        cluster.restart("n0")
+        cluster.check("cluster", "recover")
+        weigh("carol", 5)
+        cluster.restart("n1")
+        wait_until(lambda: cluster("ls").code == 0, "every node has been heard")
+        assert json.loads(cluster.check("cluster", "weights", "--json")) == {"bob": 3, "carol": 5}
+
+
+def test_a_purge_that_no_holder_heard_of_outlasts_a_restore_of_etcd(start_cluster, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, *SMALL, *site.flags)
+        run = cluster.run(HELLO).result["run"]
+        cluster.check("cluster", "add")
+        cluster.check("rm", run)
+        site.back_up()
+        sender(cluster)(signal.SIGKILL, "n0", "n1", "n2")
+        cluster.check("bin", "purge", run)
+        cluster.kill("n3")
+        site.restore()
+        restart_together(cluster, "n0", "n1", "n2", "n3")
+        wait_until(lambda: cluster("ls").code == 0, "every node has been heard")
+        assert json.loads(cluster.check("bin", "list", "--json")) == []
+
+
+@pytest.mark.parametrize("change", ["add", pytest.param("remove", marks=pytest.mark.xfail(
+    reason="NF2: of two histories of the configuration, the one with more changes prevails", strict=True))])
+def test_a_change_outlasts_more_changes_that_etcd_forgot(start_cluster, tmp_path, change):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(4, *SMALL, *site.flags)
+        file = cluster.dir / "cluster.toml"
+        first = file.read_text()
+        site.back_up()
+        for days in 1, 2, 3:
+            cluster.check("cluster", "retain", "--days", days)
+        forgotten = file.read_text()
+        cluster.down()
+        site.restore()
+        for copy in cluster.dir.glob("**/cluster.toml"):
+            copy.write_text(first)
+        cluster.up(4)
+        cluster.check("cluster", change, *(["--node", "n3"] if change == "remove" else []))
+        nodes = [node["id"] for node in cluster.nodes()]
+        file.write_text(forgotten)  # As in the first copy of the administrator's folder.
+        wait_until(lambda: cluster("cluster", "retain").code == 0, "that has been put back")
+        saved = cluster.dir / "nodes/n0/data/cluster.toml"
+        wait_until(lambda: tomllib.loads(saved.read_text())["generation"] >= 3, "n0 has it")
+        assert [node["id"] for node in cluster.nodes()] == nodes
 
 
 def test_two_paused_members_on_one_host_can_both_lose_their_seats(start_cluster):

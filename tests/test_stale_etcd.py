@@ -220,3 +220,11 @@ def test_the_roster_is_kept_up_after_a_restore_that_other_users_writes_have_hidd
         send(signal.SIGCONT, "n0", "n1", "n2")
         wait_until(lambda: cluster("ls").code == 0 and all_ready(cluster), "all are ready", timeout_s=60)
         assert_kept(cluster, before, cluster.run(*job))
+
+
+def test_a_node_is_ready_though_the_sites_etcd_is_slow_to_renew_its_lease(start_cluster, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site, HidingProxy(site.urls[0]) as proxy:
+        cluster, renewals = start_cluster(1, *SMALL, "--etcd", proxy.url), []
+        proxy.delay_s = lambda reply: renewals.append(reply) or 1.4 if b'"TTL"' in reply else 0
+        wait_until(lambda: len(renewals) > 5, "the last quick renewal is over a lease ago")
+        wait_until(lambda: all_ready(cluster), "the node is ready", timeout_s=30)

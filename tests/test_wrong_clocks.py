@@ -212,3 +212,41 @@ def test_a_run_that_is_restored_by_a_slow_clock_alone_does_not_expire_again(star
     cluster.check("cluster", "retain", "--days", 7, "--not-ok-days", 1 / DAY_S)
     await_sweeps(cluster, compile_program)
     assert cluster.wait(run).code == 0
+
+
+@pytest.mark.parametrize("later", ["retain", "drain"])
+def test_the_retention_that_was_last_asked_for_outlasts_a_configuration_of_another_history(start_cluster, job, compile_program, tmp_path, later):
+    """The configuration with the shorter retention has had more changes, so it prevails."""
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(4, "--slots", 1, *site.flags)
+        file = cluster.dir / "cluster.toml"
+        retain = lambda days: cluster.check("cluster", "retain", "--days", days, "--not-ok-days", 1 / DAY_S)
+
+        def change_twice():
+            cluster.check("cluster", "drain", "--node", "n3")
+            cluster.check("cluster", "resume", "--node", "n3")
+
+        def restart_with(configuration, restore=lambda: None):
+            cluster.down()
+            restore()
+            for copy in cluster.dir.glob("**/cluster.toml"):
+                copy.write_text(configuration)
+            cluster.up(4)
+
+        retain(1 / DAY_S)
+        first = file.read_text()
+        site.back_up()
+        if later == "retain":
+            change_twice()
+            forgotten = file.read_text()
+            restart_with(first, site.restore)
+            retain(30)
+            restart_with(forgotten)
+        else:
+            retain(30)
+            restart_with(first, site.restore)
+            change_twice()
+        run = cluster.run(*job).result["run"]
+        await_sweeps(cluster, compile_program)
+        assert cluster.wait(run).code == 0
+        assert "ok runs are kept for 30 days" in cluster.check("cluster", "retain")

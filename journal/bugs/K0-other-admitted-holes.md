@@ -67,7 +67,7 @@
 | K51 | A hog that is never joined | Its own page: [K51](K51-hog-that-is-never-joined.md) |
 | K52 | A run's bookkeeping grows without bound | A documented limit: [Memory](../../docs/limits.md#memory). The job is aborted, with that reason |
 | K53 | A late `recover` is obeyed | Fixed by [H17](H17-recover-undone-or-obeyed-late.md) |
-| K54 | A late node aborts the jobs of an emptied etcd | A documented limit: [the cluster waits](../../docs/operations.md#when-the-cluster-waits). Every node that was up had lost its disk |
+| K54 | A late node aborts the jobs of an emptied etcd | Its own page: [K54](K54-late-node-aborts-jobs.md) |
 | K55 | An input log on restarted replicas | Its own page: [K55](K55-log-on-restarted-replicas.md) |
 | K56 | One dead node stops a restarted cluster | A documented limit, and the price of [the rules](../stale-state.md). The cluster names the node |
 | K57 | A full disk is not freed | Its own page: [K57](K57-full-disk-is-not-freed.md) |

@@ -2,23 +2,26 @@
 
 **Status:** partly fixed
 
-**Showed:** by reading, and then on real nodes. A command failed after its write to etcd, and one node saved the change. etcd went back, and another change was made. That node kept the first for good.
+**Found by:** reading, and then a tester on real nodes.
 
-**Cause:** the next generation came from etcd and the administrator's folder, and neither knew of the first change.
+**Showed:** a command failed after its write to etcd, and one node saved the change. etcd went back, and another change was made. That node kept the first for good.
+If the forgotten history had more changes, it replaced the later one on every node: a run expired 30 days early, and a node that had been added was dropped.
 
-**Fix:** the folder has a mark, `unfinished-change`, from before a change is sent until the folder has it. A command that finds the mark first uses that generation up. Two copies of the administrator's folder do not share the mark.
+**Cause:** the next generation came from etcd and the administrator's folder, and neither knew of the first change. So the configuration had two histories, and the longer won.
 
-So that such nodes expire no run early, a run now expires or is purged only if etcd's own configuration says so too.
+**Fix:** there are three parts.
 
-Three ways to end the tie were weighed, by argument only. Each could shorten the retention on every node, where today only some differ.
+- The folder has a mark, `unfinished-change`, from before a change is sent until the folder has it. A command that finds the mark first uses that generation up. Two copies of the folder do not share the mark.
+- `retain` also stores what it asked for as a *setting* (`catalog/settings.h`), which every node keeps and puts back in the census. Settings are ordered by era, and not by generation. No run expires or is purged sooner than that says, or than etcd's own configuration does.
+- A node that finds another configuration of its own generation in etcd, or a later one that lacks some of its nodes, writes the next: with the nodes of both, and the longer retention (`MergeHistories`).
 
-- A generation from the clock: the forgotten change wins if the second folder's host is behind.
-- A leap in the generation while nodes are unheard: a `drain` from the stale folder then undoes a longer retention that only those nodes have.
-- A node takes etcd's configuration in a tie: that etcd may be the old history, or a backup of it.
+Removals are not merged. A forgotten one would take effect at once, on nodes that the later history has given copies to; an undone one loses nothing.
+No merge is possible if both histories have given one id to different hosts: both have a credential for it.
 
-**Test:** `tests/test_histories.py::test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next`, which fails at cb8a028. Its case `[another]`, with a folder that lacks the mark, is expected to fail.
-`tests/test_wrong_clocks.py::test_nodes_that_keep_a_shorter_retention_which_etcd_forgot_expire_no_run` fails at e3333e2, where a run expired 30 days early.
+**Test:** these fail at 17e3f3b: `tests/test_histories.py::test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next[another]` and `test_a_change_outlasts_more_changes_that_etcd_forgot[add]`; and
+`tests/test_wrong_clocks.py::test_the_retention_that_was_last_asked_for_outlasts_a_configuration_of_another_history`.
+The case `[same]` fails at cb8a028, and `test_nodes_that_keep_a_shorter_retention_which_etcd_forgot_expire_no_run` at e3333e2. The case `[remove]` is expected to fail.
 
-**Cost:** one more synced file for each change, and one more generation after one that failed. One read of etcd by a sweep that finds a run due.
+**Cost:** one more synced file for each change, and one more generation after one that failed. Two reads of etcd by a sweep that finds a run due. `retain` has a new request, which nodes of an earlier release refuse, and waits for every live node.
 
-**Known issue:** If etcd goes back to before a change of the cluster, and the next change is made from a second copy of the administrator's folder, a node that was away with the first change keeps that one until the cluster is changed again. If the first copy had made more changes than the second, its changes replace those of the second on every node. Make all changes from one folder.
+**Known issue:** If etcd goes back to before a change of the cluster, no node that is up knows of that change, and the next is made from a second copy of the administrator's folder, then a `drain`, `resume` or `remove` from either copy may be undone when the other's nodes return. If both copies have added nodes, two hosts may have one id. Make all changes from one folder, or check `tine cluster status` and repeat the command.

@@ -2,15 +2,21 @@
 
 **Status:** partly fixed
 
+**Found by:** the simulator.
+
 **Showed:** Seed 972 of the clean faults, at 4a6089a. etcd restarted and the lead crashed when one holder had its result. That holder wrote it to etcd, in seeking proof, and then lost its disk. The job was aborted, where it could have been computed again. No client had been told a result.
 
 **Cause:** Nobody can tell whether etcd forgot that write or never had it, so it is made; and a run that has been recorded is never computed again.
 
 **Fix:** the holder first has the other holders keep the result, as its lead would have, and then writes. At first it gave that 5 s; now it takes as long as it needs.
-If too few nodes can take a copy, it writes all the same. The other ways were weighed by argument only. To wait until they can would stop the whole cluster while disks are full, and nothing could be removed to free them. To open the run again would risk a second answer after three losses.
+If too few nodes can take a copy, it now waits for as long as the proof waits for some node anyway, and 10 s more. That costs nothing, and mends the case of nodes that are down.
 
-**Test:** `Recovery.AJobOutlastsTheOnlyDiskThatHadItsProposalWhenEtcdRestarted` in `src/node`, which fails at cb8a028, and `AJobOutlastsTheOnlyDiskThatHadAProposalWhichIsSlowToCopy`, which fails at e3333e2. `tests/test_admitted_holes.py::test_a_job_outlasts_the_only_disk_with_a_result_that_no_other_node_could_take` is expected to fail.
+If every node is up and too few can take a copy, it writes all the same. No rule can have all three of these, since the holder sees the same whether etcd forgot the write or never had it. If it waits, the whole cluster stops while disks are full, and nothing can be removed to free them.
+If it does not write, or the run is opened again, a run that was acknowledged may get a second answer, by two old disks. If it writes, the job rests on its disk. The last loses no result.
 
-**Cost:** availability. After a restart, a site's etcd, or one of few members, is not used until the results of the jobs that were just ending have been copied.
+**Test:** in `src/node`, `Recovery.AJobOutlastsTheOnlyDiskThatHadItsProposalWhenEtcdRestarted` fails at cb8a028, `AJobOutlastsTheOnlyDiskThatHadAProposalWhichIsSlowToCopy` at e3333e2, and `AJobOutlastsTheOnlyDiskThatHadAProposalWhileTheOtherNodesWereDown` at 17e3f3b.
+`AProposalThatCannotBeCopiedHoldsUpNoProof` shows that the wait ends. `tests/test_admitted_holes.py::test_a_job_outlasts_the_only_disk_with_a_result_that_no_other_node_could_take` is expected to fail.
 
-**Known issue:** With a site's etcd, or fewer than five members: if etcd restarts and a job's lead crashes just as the job ends, while fewer than three nodes are up with room for its results, those can rest on one disk until the next lead has copied them. If that disk is lost meanwhile, the job is aborted. No answer had been given. Submit it again.
+**Cost:** availability. After a restart, a site's etcd, or one of few members, is not used until the results of the jobs that were just ending have been copied; or, if they cannot be, for 10 s.
+
+**Known issue:** With a site's etcd, or fewer than five members: if etcd restarts and a job's lead crashes just as the job ends, while every node is up but the one with its results cannot copy them to two others, for full disks or a cut, those can rest on one disk until the next lead has copied them. If that disk is lost meanwhile, the job is aborted. No answer had been given. Submit it again.

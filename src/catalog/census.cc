@@ -87,12 +87,17 @@ bool CensusTable::IsInDoubt(const RunEntry& entry) const {
   return IsOnlyProposed(entry) || (entry.stage < RunStage::kSettled && entry.era() < era());
 }
 
-Result<CensusTable::Stored> CensusTable::Read() {
-  const std::optional<etcd::Entry> found = TRY(store_.Read(kKey));
+Result<CensusTable::Stored> CensusTable::Read(etcd::KeyValueStore& store) {
+  const std::optional<etcd::Entry> found = TRY(store.Read(kKey));
   if (!found) return Stored();
   const auto decoded = Decode<std::pair<std::uint8_t, Census>>(AsBytes(found->value), "census");
   // One that cannot be read is taken again.
   return Stored{decoded && decoded->first == kVersion ? decoded->second : Census(), found->modified};
+}
+
+Result<bool> CensusTable::Awaits(etcd::KeyValueStore& bare, etcd::Era era, NodeId node) {
+  const Census census = TRY(Read(bare)).census;
+  return census.era == era && std::ranges::count(census.unheard, node) > 0;
 }
 
 Result<Census> CensusTable::Update(const ClusterConfig& cluster, const std::function<void(Census&)>& change) {

@@ -53,6 +53,9 @@ class CensusTable {
   // With a site's etcd, `home_file` remembers which one this node has used.
   CensusTable(etcd::EraStore& store, std::optional<etcd::SiteEtcd> site, std::filesystem::path home_file);
 
+  // Whether the census of `era` has yet to hear `node`. `bare` is what the EraStore is a view of.
+  static Result<bool> Awaits(etcd::KeyValueStore& bare, etcd::Era era, NodeId node);
+
   // As of this node's last call to etcd.
   etcd::Era era() const { return store_.era(); }
   bool is_first_era() const { return store_.is_first_era(); }
@@ -81,7 +84,8 @@ class CensusTable {
     Census census;
     etcd::Revision revision = 0;
   };
-  Result<Stored> Read();
+  static Result<Stored> Read(etcd::KeyValueStore& store);
+  Result<Stored> Read() { return Read(store_); }
   Hash Home() const;
   // Whether this node has used another etcd since all were known to use this one.
   bool HasBeenElsewhere() const;

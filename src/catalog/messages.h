@@ -165,6 +165,20 @@ struct NoteRemoval {
   TINE_FIELDS(stored)
 };
 
+// See Tombstones::SaveIfLater.
+struct SaveTombstone {
+  using Reply = Done;
+  RunEntry entry;
+  TINE_FIELDS(entry)
+  bool Valid() const { return entry.stage == RunStage::kRemoved; }
+};
+
+// See Settings::Exchange.
+struct SaveSettings {
+  using Reply = Done;
+  TINE_FIELDS()
+};
+
 // A hint that it may have something of this run to let go of.
 struct ReviewRun {
   using Reply = Done;
@@ -299,10 +313,11 @@ struct WatchRun {
   TINE_FIELDS(run, stdout_offset, stderr_offset, attendant, answers, pondering)
 };
 
-using PeerRequest = std::variant<Ping, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun,
-                                 ExtendLog, SealLog, TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun,
-                                 MendRuns, CountLeads, DoubtLead, ShowLoad, ObserveRun, RepairSoon, ReadClock,
-                                 ShowConfig, Vouch, NoteRemoval, MeasureDisk, DropLog, MeasureRoom>;
+using PeerRequest =
+    std::variant<Ping, OfferFiles, OfferBlobs, PutBlobs, GetBlobs, KeepRun, RecallRun, ReviewRun, ExtendLog, SealLog,
+                 TellLead, ReadChain, AppendChain, SampleWorld, ShowRun, WatchRun, MendRuns, CountLeads, DoubtLead,
+                 ShowLoad, ObserveRun, RepairSoon, ReadClock, ShowConfig, Vouch, NoteRemoval, MeasureDisk, DropLog,
+                 MeasureRoom, SaveTombstone, SaveSettings>;
 
 // ---- From a client, to any node.
 
@@ -466,6 +481,13 @@ struct WeighUsers {
   TINE_FIELDS(changes, seen)
 };
 
+// See Settings::SetRetention, which is only for the administrator. Answered with Settings::ReadRetention.
+struct NoteRetention {
+  using Reply = std::optional<Retention>;
+  std::optional<Retention> asked;
+  TINE_FIELDS(asked)
+};
+
 // Asks every live node for its load. Answered with every node of the cluster, but those that were drained and
 // have gone.
 struct SurveyNodes {
@@ -522,6 +544,6 @@ struct CountShortRuns {
 using UserRequest =
     std::variant<Relay, PlaceFile, SubmitRun, FindRun, ListRuns, StopRun, WeighUsers, SurveyNodes, ReadConfig,
                  WriteConfig, RecoverEtcd, CountShortRuns, CountDuties, ListBin, RestoreRun, PurgeRuns, ShowCandidate,
-                 ReadEra, ReadWeightsRevision, ListRunsFrom, ListBinFrom, SearchForRun, SpreadRemoval>;
+                 ReadEra, ReadWeightsRevision, ListRunsFrom, ListBinFrom, SearchForRun, SpreadRemoval, NoteRetention>;
 
 }  // namespace tine

@@ -34,6 +34,17 @@ std::optional<RunEntry> Tombstones::PutBack(const RunEntry& tombstone, const Run
 }
 
 Result<> Tombstones::Save(const RunEntry& tombstone) {
+  const MutexLock lock(saving_);
+  return Write(tombstone);
+}
+
+Result<> Tombstones::SaveIfLater(const RunEntry& tombstone) {
+  const MutexLock lock(saving_);
+  const std::optional<RunEntry> saved = Load(tombstone.id).value_or(std::nullopt);
+  return saved && saved->version >= tombstone.version ? Result<>() : Write(tombstone);
+}
+
+Result<> Tombstones::Write(const RunEntry& tombstone) {
   CHECK(tombstone.stage == RunStage::kRemoved);
   return WriteSyncedFile(folder_ / ToString(tombstone.id), AsText(Encode(Sealed{EncodeEntry(tombstone)})));
 }

@@ -9,11 +9,12 @@
 #include <optional>
 #include <vector>
 
+#include "base/mutex.h"
 #include "catalog/run_entry.h"
 
 namespace tine {
 
-// One small file for each. Thread-safe for different runs; calls wait for the disk.
+// One small file for each. Thread-safe; calls wait for the disk.
 class Tombstones {
  public:
   explicit Tombstones(std::filesystem::path folder) : folder_(std::move(folder)) {}
@@ -26,13 +27,18 @@ class Tombstones {
 
   // Synced, so that no power cut takes both it and the copy.
   Result<> Save(const RunEntry& tombstone);
+  // For one that comes from another node, and may have been long on its way.
+  Result<> SaveIfLater(const RunEntry& tombstone);
   Result<std::vector<RunId>> List() const;
   // Nothing if it is damaged, and so as lost as on an emptied disk. Do not ask while etcd has the run as purged: there
   // are many, and one that cannot be read would hold up the cluster.
   Result<std::optional<RunEntry>> Load(RunId run) const;
 
  private:
+  Result<> Write(const RunEntry& tombstone);
+
   const std::filesystem::path folder_;
+  Mutex saving_;
 };
 
 }  // namespace tine

@@ -125,13 +125,6 @@ std::optional<std::chrono::milliseconds> PurgeTime(const RunEntry& entry, const 
   return entry.binned->time + retention.bin;
 }
 
-Retention Longer(const Retention& a, const Retention& b) {
-  const auto longer = [](std::chrono::seconds x, std::chrono::seconds y) {
-    return std::min(x, y).count() == 0 ? std::chrono::seconds(0) : std::max(x, y);
-  };
-  return {longer(a.ok, b.ok), longer(a.not_ok, b.not_ok), longer(a.bin, b.bin)};
-}
-
 bool Supersedes(const RunEntry& offered, const RunEntry& held) {
   const auto standing = [](const RunEntry& entry) {
     return std::tuple(entry.stage, IsAnswer(entry.status) && entry.stage == RunStage::kSettled, entry.version);

@@ -50,8 +50,6 @@ bool GiveUpParts(RunEntry& entry);
 bool HasExpired(const RunEntry& entry, const Retention& retention, std::chrono::milliseconds now);
 // When it is to be purged from there, if ever.
 std::optional<std::chrono::milliseconds> PurgeTime(const RunEntry& entry, const Retention& retention);
-// Keeps each kind of run for as long as either does.
-Retention Longer(const Retention& a, const Retention& b);
 
 // Whether a holder should store `offered` in place of `held`. A fenced lead's late word never undoes a later one.
 bool Supersedes(const RunEntry& offered, const RunEntry& held);

@@ -5,10 +5,12 @@
 #include <algorithm>
 #include <charconv>
 
+#include "catalog/settings.h"
+
 namespace tine {
 namespace {
 
-const std::string kPrefix = "/tine/weights/";
+const std::string kPrefix = kWeightsPrefix;
 const std::string kChangedKey = "/tine/weights-changed";
 constexpr std::size_t kMostChanges = 100;  // They share one transaction.
 
@@ -35,14 +37,15 @@ Result<etcd::Revision> WeightTable::ReadRevision() {
   return found ? found->modified : 0;
 }
 
-Result<Weights> WeightTable::Change(const Weights& changes, etcd::Revision seen) {
+Result<Weights> WeightTable::Change(const Weights& changes, etcd::Revision seen, etcd::Era era) {
   if (changes.size() > kMostChanges) return Fail(ErrorKind::kBadInput, "name at most {} users at once", kMostChanges);
   etcd::Transaction write{{{kChangedKey, seen}}, {etcd::Put{kChangedKey, ""}}};
   for (const auto& [user, weight] : changes) {
     if (weight == 0 || weight > kMax) return Fail(ErrorKind::kBadInput, "a weight is from 1 to {}", kMax);
-    etcd::Operation change = etcd::Delete{kPrefix + user};
-    if (weight != kDefault) change = etcd::Put{kPrefix + user, std::to_string(weight)};
-    write.then.push_back(std::move(change));
+    // Even the default is written, or a node would put an earlier weight back.
+    const etcd::Entry before = TRY(store_.Read(kPrefix + user)).value_or(etcd::Entry());
+    const std::string value = Stamped(std::to_string(weight), before.value, era, seen);
+    write.then.emplace_back(etcd::Put{kPrefix + user, value});
   }
   if (!changes.empty()) TRY(store_.Commit(write));
   Weights weights;

@@ -60,20 +60,22 @@ class Change {
   }
 
   Result<> Replace() {
+    TRY(CheckHostsCanReplace());
     TRY(administrator_.AwaitReady(TRY(AddNodes(nodes_.size()))));
     return DrainAndRemove(Administrator::IfDownAndUnheard::kGiveUp);
   }
 
   Result<> Retain() {
     const auto seconds = [](double days) { return std::chrono::ceil<std::chrono::seconds>(Days(days)); };
-    TRY(administrator_.Retain([&](Retention& retention) {
+    std::function<void(Retention&)> change = [&](Retention& retention) {
       if (flags_.days) {
         retention.ok = seconds(*flags_.days);
         retention.not_ok = seconds(flags_.not_ok_days.value_or(*flags_.days));
       }
       if (flags_.bin_days) retention.bin = seconds(*flags_.bin_days);
-    }));
-    const Retention& retention = cluster().retention;
+    };
+    if (!flags_.days && !flags_.bin_days) change = nullptr;
+    const Retention retention = TRY(administrator_.Retain(change));
     const double ok = Days(retention.ok).count();
     const double not_ok = Days(retention.not_ok).count();
     const double bin = Days(retention.bin).count();
@@ -86,6 +88,22 @@ class Change {
 
  private:
   const ClusterConfig& cluster() const { return administrator_.cluster(); }
+
+  // Or the cluster would shrink. A host that already has a node passes, since the command may have been interrupted.
+  Result<> CheckHostsCanReplace() const {
+    if (flags_.hosts.empty()) return {};
+    std::set<HostPort> addresses;
+    for (const std::string& host : flags_.hosts) addresses.insert(TRY(HostPort::Parse(host, cluster().nodes[0].port)));
+    for (const NodeId node : nodes_) {
+      if (!addresses.contains(cluster().address(node))) continue;
+      return Fail(ErrorKind::kBadInput,
+                  "{1} is the address of {0} itself; start {0} again there, with an empty data folder if need be, or "
+                  "give another port, or `remove` it and then `add`",
+                  ToString(node), cluster().address(node).ToString());
+    }
+    if (addresses.size() >= std::set(nodes_.begin(), nodes_.end()).size()) return {};
+    return Fail(ErrorKind::kBadInput, "give a host or port of its own for each node that is replaced, or use `remove`");
+  }
 
   // On the --hosts; or else `count` of them here. Prints their ids.
   Result<std::vector<NodeId>> AddNodes(unsigned count) {
@@ -114,8 +132,11 @@ class Change {
       addresses.push_back(TRY(HostPort::Parse(host, cluster().nodes[0].port)));
     }
     const auto given = [&](const ClusterConfig& /*latest*/) { return addresses; };
+    const std::size_t known = cluster().nodes.size();
     std::vector<NodeId> added = TRY(administrator_.Add(given, flags_.resources, flags_.data_dir));
     for (const NodeId node : added) {
+      if (std::to_underlying(node) < known)
+        std::cerr << ToString(node) << " is in the cluster already; if it has never run, ";
       std::cerr << fmt::format("copy {} to {}, and there run `tine node --config FOLDER/node.toml`\n",
                                folder_.node_folder(node).string(), cluster().address(node).host);
     }

@@ -77,6 +77,16 @@ Result<> RefreshLocked(const ClusterFolder& folder, ClientConfig& client) {
   return client.cluster == saved ? Result<>() : folder.Update(client.cluster);
 }
 
+// As far as any node can say.
+std::set<NodeId> LackRoomForSeat(const ClientConfig& client) {
+  constexpr std::uint64_t kSeatBytes = 192 << 20;
+  std::set<NodeId> nodes;
+  for (const SurveyedNode& node : ClusterLink(client).Call(SurveyNodes()).value_or(SurveyNodes::Reply())) {
+    if (node.load && node.load->free_disk_bytes < kSeatBytes) nodes.insert(node.id);
+  }
+  return nodes;
+}
+
 Result<> CheckAreDraining(const ClusterConfig& cluster, std::span<const NodeId> nodes) {
   for (const NodeId node : nodes) {
     if (cluster.state(node) != NodeState::kActive) continue;
@@ -189,6 +199,7 @@ Result<> Administrator::SeatEtcd(std::span<const NodeId> draining) {
       TRY(LockLatest());
       if (cluster().generation != before.generation) return {};
       const std::set<NodeId> ready = TRY(Ready(cluster().AllNodes()));
+      unfit_.slow.merge(LackRoomForSeat(client_));
       return Change([&](ClusterConfig& next) {
         return next.generation == before.generation ? ChangeOneSeat(next, ready, vacant_seats_, unfit_) : Result<>();
       });
@@ -263,11 +274,20 @@ Result<> Administrator::Remove(std::span<const NodeId> nodes) {
   return KillNodeProcesses(folder_, nodes);
 }
 
-Result<> Administrator::Retain(const std::function<void(Retention&)>& change) {
-  return Change([&](ClusterConfig& next) -> Result<> {
+Result<Retention> Administrator::Retain(const std::function<void(Retention&)>& change) {
+  // The configuration has a shorter one than was last asked for, if that of another history has replaced it.
+  const auto in_force = [&]() -> Result<Retention> {
+    const Retention& configured = cluster().retention;
+    return Longer(configured, TRY(ClusterLink(client_).Call(NoteRetention())).value_or(configured));
+  };
+  if (!change) return in_force().value_or(cluster().retention);  // While no node can say, no run expires.
+  TRY(Change([&](ClusterConfig& next) -> Result<> {
+    next.retention = TRY(in_force());
     change(next.retention);
     return {};
-  });
+  }));
+  TRY(ClusterLink(client_).Call(NoteRetention{cluster().retention}));
+  return cluster().retention;
 }
 
 Result<Fd> Administrator::LockLatest() {

@@ -48,7 +48,8 @@ class Administrator {
   // For nodes that have been drained. Local ones are also stopped.
   Result<> Remove(std::span<const NodeId> nodes);
 
-  Result<> Retain(const std::function<void(Retention&)>& change);
+  // Returns what holds afterwards. With an empty `change`, it only reads that.
+  Result<Retention> Retain(const std::function<void(Retention&)>& change);
 
  private:
   Administrator(ClusterFolder folder, ClientConfig client, Report report)

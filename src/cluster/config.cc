@@ -149,6 +149,13 @@ std::string TextWithResources(toml::table table, const NodeResources& resources)
 
 }  // namespace
 
+Retention Longer(const Retention& a, const Retention& b) {
+  const auto longer = [](std::chrono::seconds x, std::chrono::seconds y) {
+    return std::min(x, y).count() == 0 ? std::chrono::seconds(0) : std::max(x, y);
+  };
+  return {longer(a.ok, b.ok), longer(a.not_ok, b.not_ok), longer(a.bin, b.bin)};
+}
+
 Result<ClusterConfig> ClusterConfig::Load(const fs::path& path) {
   const TomlFile file = TRY(TomlFile::Parse(path));
   TRY(file.CheckKeys(

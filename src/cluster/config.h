@@ -47,6 +47,9 @@ struct Retention {
   bool operator==(const Retention&) const = default;
 };
 
+// Keeps each kind of run for as long as either does.
+Retention Longer(const Retention& a, const Retention& b);
+
 // cluster.toml: the same for every node and client. Once it has been changed on a running cluster, etcd has the latest.
 struct ClusterConfig {
   ClusterId id{};

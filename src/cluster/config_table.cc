@@ -1,6 +1,9 @@
 #include "cluster/config_table.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/codec.h"
+#include "cluster/plan.h"
 #include "etcd/membership.h"
 
 namespace tine {
@@ -18,6 +21,15 @@ std::optional<ClusterConfig> ConfigTable::Parse(std::string_view value) {
 
 std::string ConfigTable::ValueOf(const ClusterConfig& config) { return std::string(AsText(Encode(kVersion, config))); }
 
+ClusterConfig ConfigTable::Merge(etcd::KeyValueStore& store, const ClusterConfig& own, ClusterConfig found) {
+  std::optional<ClusterConfig> merged = MergeHistories(own, found);
+  if (!merged) return found;
+  spdlog::warn(
+      "the cluster was changed both before and after etcd went back; check `tine cluster status` and `retain`");
+  std::ignore = ConfigTable(store, own).Write(*merged);
+  return *std::move(merged);
+}
+
 Result<ClusterConfig> ConfigTable::Read() {
   const etcd::Entry found = TRY(store_.Read(etcd::kConfigKey)).value_or(etcd::Entry());
   // A node that has been told of a change puts it back as soon as its watch shows the damage.
@@ -32,11 +44,12 @@ Result<> ConfigTable::Write(const ClusterConfig& config) {
   while (true) {
     const etcd::Entry found = TRY(store_.Read(put.key)).value_or(etcd::Entry());
     if (found.value == put.value) return {};
-    if (const std::optional<ClusterConfig> stored = Parse(found.value);
-        stored && stored->generation >= config.generation) {
+    const std::optional<ClusterConfig> stored = Parse(found.value);
+    if (stored && stored->generation >= config.generation) {
       return Fail(ErrorKind::kBadInput, "someone else has just changed the cluster; run the command again");
     }
-    if (TRY(store_.Commit({{{put.key, found.modified}}, {put}})).succeeded) return {};
+    const etcd::Put next{put.key, ValueOf(stored ? MergeHistories(config, *stored).value_or(config) : config)};
+    if (TRY(store_.Commit({{{put.key, found.modified}}, {next}})).succeeded) return {};
   }
 }
 

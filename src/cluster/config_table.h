@@ -15,8 +15,13 @@ class ConfigTable {
   static std::optional<ClusterConfig> Parse(std::string_view value);
   static std::string ValueOf(const ClusterConfig& config);
 
+  // What a node that has `own` should make of `found`, which is in etcd. A merged one is written there too, if it can
+  // be.
+  static ClusterConfig Merge(etcd::KeyValueStore& store, const ClusterConfig& own, ClusterConfig found);
+
   Result<ClusterConfig> Read();
-  // Does nothing if etcd has just this. kBadInput if it has another, of this generation or a later one.
+  // Does nothing if etcd has just this. kBadInput if it has another, of this generation or a later one. If it
+  // has an earlier one that is seen to be of another history, the two are merged: see MergeHistories.
   Result<> Write(const ClusterConfig& config);
 
  private:

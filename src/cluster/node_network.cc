@@ -115,6 +115,7 @@ void NodeNetwork::Connect(const ClusterConfig& cluster) {
 void NodeNetwork::OnConfig(std::string_view value) {
   std::optional<ClusterConfig> cluster = ConfigTable::Parse(value);
   if (cluster && cluster->id != heard_.id) return spdlog::error("etcd has another cluster's configuration");
+  if (cluster) cluster = ConfigTable::Merge(*store_, heard_, *std::move(cluster));
   if (cluster) cluster->site_etcd = heard_.site_etcd;
   const std::uint64_t generation = cluster ? cluster->generation : 0;
   // etcd has been founded afresh, or restored from a member that lagged.

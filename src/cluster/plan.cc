@@ -108,6 +108,28 @@ Result<> DrainNodes(ClusterConfig& cluster, std::span<const NodeId> nodes) {
               kFewestToAcknowledge);
 }
 
+std::optional<ClusterConfig> MergeHistories(const ClusterConfig& own, const ClusterConfig& found) {
+  // A file that no command has changed may have been edited.
+  if (own.id != found.id || own.generation == 0 || found.generation == 0) return std::nullopt;
+  ClusterConfig merged = own.generation > found.generation ? own : found;
+  const ClusterConfig& other = own.generation > found.generation ? found : own;
+  const bool is_tie = own.generation == found.generation && own.Shared() != found.Shared();
+  if (!is_tie && other.nodes.size() <= merged.nodes.size()) return std::nullopt;
+  for (std::uint32_t id = 0; id < other.nodes.size(); ++id) {
+    const NodeState state = other.state(NodeId{id});
+    if (id < merged.nodes.size()) {
+      if (merged.nodes[id] != other.nodes[id]) return std::nullopt;
+      continue;
+    }
+    if (state != NodeState::kRemoved && AddressesOf(merged).contains(other.nodes[id])) return std::nullopt;
+    merged.nodes.push_back(other.nodes[id]);
+    if (state != NodeState::kActive) merged.inactive[NodeId{id}] = state;
+  }
+  merged.retention = Longer(merged.retention, other.retention);
+  ++merged.generation;
+  return merged;
+}
+
 std::vector<NodeId> WitnessesOf(const ClusterConfig& cluster) {
   if (cluster.etcd.size() >= kMostSeats) return {};
   std::vector<NodeId> nodes = cluster.AllNodes();

@@ -21,6 +21,12 @@ Result<NodeId> AddNode(ClusterConfig& cluster, const HostPort& address);
 // kBadInput if fewer than three active nodes would be left.
 Result<> DrainNodes(ClusterConfig& cluster, std::span<const NodeId> nodes);
 
+// After etcd has gone back, the cluster may have been changed in two histories. That shows if `own` and `found` differ
+// in one generation, or if the earlier has nodes that the later lacks. Then this gives a configuration that outranks
+// both: the later, or else `found`, with the nodes of both and the longer retention. Nothing if they have given one id
+// to two hosts, or one address to two uses.
+std::optional<ClusterConfig> MergeHistories(const ClusterConfig& own, const ClusterConfig& found);
+
 // Whether etcd has as many members as it should, all on active nodes.
 bool IsWellSeated(const ClusterConfig& cluster);
 // The nodes that must find their runs in the cluster's own etcd, once its members have lost their quorum by restarting.

@@ -125,5 +125,32 @@ TEST(Plan, ARemovedNodesAddressIsUsedAgainButNotItsId) {
   EXPECT_EQ(AddNode(cluster, {"d", 7420}), NodeId{4});
 }
 
+TEST(Plan, TwoHistoriesAreMergedOnlyIfTheyShowThatTheyAreTwo) {
+  using std::chrono::days;
+  ClusterConfig first = Plan({"a", "b", "c"});
+  first.generation = 1;
+  ClusterConfig grown = first;
+  grown.retention.ok = days(1);
+  grown.generation = 2;
+  ASSERT_TRUE(AddNode(grown, {"d", 7420}));
+  EXPECT_FALSE(MergeHistories(first, first));
+  EXPECT_FALSE(MergeHistories(first, grown));
+  EXPECT_FALSE(MergeHistories(grown, first));
+
+  for (const std::uint64_t generation : {2, 3}) {
+    ClusterConfig other = first;
+    other.retention.ok = days(9);
+    other.generation = generation;
+    ClusterConfig both = grown;
+    both.retention.ok = days(9);
+    both.generation = generation + 1;
+    EXPECT_EQ(MergeHistories(grown, other), both);
+    EXPECT_EQ(MergeHistories(other, grown), both);
+    EXPECT_FALSE(MergeHistories(grown, both));
+    ASSERT_TRUE(AddNode(other, {"e", 7420}));
+    EXPECT_FALSE(MergeHistories(grown, other));
+  }
+}
+
 }  // namespace
 }  // namespace tine

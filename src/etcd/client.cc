@@ -28,7 +28,9 @@ Client::Client(const std::vector<MemberAddress>& members, const Credentials& cre
 Client::Client(const SiteEtcd& site, NodeId self, std::chrono::seconds lease, std::size_t nodes,
                std::function<void(NodeId)> on_disagreement)
     : self_(self),
-      renewal_patience_(std::chrono::milliseconds(lease) / 4),
+      // If it is slow, it may be so on every member. A renewal then gets as long as any other call.
+      renewal_patience_(
+          std::clamp(Gateway::kPatience, std::chrono::milliseconds(lease) / 4, std::chrono::milliseconds(lease) / 2)),
       gateway_(std::make_unique<Gateway>(site.Members(), std::to_underlying(self), site, nodes,
                                          site.prefix + "marks/" + ToString(self))),
       check_(std::make_unique<CrossCheck>(*gateway_, std::move(on_disagreement))) {}

@@ -64,8 +64,8 @@ std::optional<Entry> TakeFront(std::vector<Entry>& entries, std::string_view key
 
 bool AreOfOneEra(Revision a, Revision b) { return a >> kRevisionBits == b >> kRevisionBits; }
 
-EraStore::EraStore(KeyValueStore& store, std::filesystem::path file, std::function<void()> on_open)
-    : store_(store), file_(std::move(file)), on_open_(std::move(on_open)) {
+EraStore::EraStore(KeyValueStore& store, std::filesystem::path file, std::function<void()> on_open, MayJoin may_join)
+    : store_(store), file_(std::move(file)), on_open_(std::move(on_open)), may_join_(std::move(may_join)) {
   const auto sealed = Decode<Sealed<Memory>>(AsBytes(ReadSmallFile(file_).value_or("")), "era");
   if (sealed) known_.memory = saved_ = sealed->value;
 }
@@ -122,6 +122,16 @@ Result<bool> EraStore::Check(const Known& known, Outcome& outcome) {
   const bool is_behind = std::tie(record.era, last_write) < std::tie(memory.era, memory.last_write);
   const bool was_emptied = record.first && memory.era != Era::kUnknown && memory.era != record.era;
   const bool is_namesake = record.era == memory.era && memory.nonce != 0 && record.nonce != memory.nonce;
+  if (was_emptied && !is_behind && record.cluster == outcome.cluster && may_join_ && TRY(may_join_(record.era))) {
+    Record later = record;
+    later.first = false;
+    const Transaction write{{{kRecordKey, found->modified}},
+                            {Put{kRecordKey, Seal(later)}, Put{kLastWriteKey, Seal(later)}}};
+    if (TRY(store_.Commit(write)).succeeded) {
+      spdlog::warn("etcd has gone back to an earlier state, and is not new; every node will put back its runs");
+    }
+    return false;
+  }
   if (!found || record.cluster != outcome.cluster || is_behind || was_emptied || is_namesake) {
     TRY(Open(known, record, found ? found->modified : 0, outcome.cluster));
     return false;

@@ -23,7 +23,10 @@ class EraStore final : public KeyValueStore {
  public:
   // What this node has seen of etcd is remembered in `file`. `on_open` is called when this node has opened an era,
   // other than the first.
-  EraStore(KeyValueStore& store, std::filesystem::path file, std::function<void()> on_open = {});
+  // An era that passed for the first is not, if this node remembers an earlier one. If `may_join` says so of it, it
+  // goes on as a later one, and so do its jobs. Otherwise another is opened. That is asked without this view.
+  using MayJoin = std::function<Result<bool>(Era)>;
+  EraStore(KeyValueStore& store, std::filesystem::path file, std::function<void()> on_open = {}, MayJoin may_join = {});
 
   Result<Outcome> Commit(const Transaction& transaction) override;
   Result<LeaseId> GrantLease(std::chrono::seconds time_to_live) override { return store_.GrantLease(time_to_live); }
@@ -80,6 +83,7 @@ class EraStore final : public KeyValueStore {
   KeyValueStore& store_;
   const std::filesystem::path file_;
   const std::function<void()> on_open_;
+  const MayJoin may_join_;
   Mutex saving_;  // Taken before the other.
   mutable Mutex mutex_;
   Known known_ GUARDED_BY(mutex_);

@@ -20,6 +20,7 @@
 #include "etcd/pause.h"
 #include "etcd/prefix_watch.h"
 #include "etcd/space.h"
+#include "etcd/spare_room.h"
 #include "etcd/strangers.h"
 #include "net/deadline.h"
 #include "net/socket.h"
@@ -77,6 +78,10 @@ off_t SizeOf(int descriptor) {
   return fstat(descriptor, &status) == 0 ? status.st_size : 0;
 }
 
+SpareRoom SpareRoomIn(const fs::path& member_folder) {
+  return {member_folder / kDataFolder / "member/snap/db", member_folder / "ballast"};
+}
+
 std::string InitialCluster(const Bootstrap& bootstrap) {
   std::vector<std::string> peers;
   peers.reserve(bootstrap.peer_urls.size());
@@ -95,6 +100,7 @@ Bootstrap Bootstrap::Of(const std::vector<MemberAddress>& members) {
 std::string Url(const HostPort& address) { return "https://" + address.ToString(); }
 
 void ReleaseUnusedSpace(const fs::path& member_folder) {
+  SpareRoomIn(member_folder).Release();
   std::error_code error;
   for (fs::directory_iterator entry(member_folder / kDataFolder / kLogFolder, error); entry != end(entry);
        entry.increment(error)) {
@@ -181,8 +187,12 @@ bool ServerProcess::Reap() {
   if (!running_) return false;
   FollowLog();
   pollfd ended{.fd = running_->process.handle().get(), .events = POLLIN};
-  if (poll(&ended, 1, 0) <= 0) return false;
+  if (poll(&ended, 1, 0) <= 0) {
+    SpareRoomIn(options_.folder).Keep();
+    return false;
+  }
   was_killed_ = HasEndedBySigkill(running_->process);
+  if (!was_killed_) SpareRoomIn(options_.folder).GiveWay();
   return running_->process.ended() && !std::exchange(running_, nullptr)->was_stopped;
 }
 

@@ -138,19 +138,41 @@ Result<std::vector<RunId>> Bin::Purge(std::span<const SeenRun> seen) {
   for (const SeenRun& run : seen) {
     if (by_id.emplace(run.id, run).second) runs.push_back(run.id);
   }
+  std::map<RunId, std::vector<Member>> holders;
   while (true) {
     std::vector<RunId> gone;
     std::vector<StoredEntry> binned;
     for (StoredEntry& stored : TRY(table_.Read(runs))) {
       if (stored.entry.binned && by_id.at(stored.entry.id).IsOutdatedBy(stored.entry)) continue;
       if (stored.entry.removed()) gone.push_back(stored.entry.id);
+      if (const Part* results = stored.entry.results()) holders[stored.entry.id] = results->holders;
       if (stored.entry.binned) binned.push_back(std::move(stored));
     }
     const std::set<RunId> purged = TRY(Rewrite(binned, MakeTombstone));
     for (const RunId run : purged) spdlog::info("run {}: purged by the administrator", ToString(run));
     // Otherwise one was being repaired or settled just then.
-    if (purged.size() == binned.size()) return gone;
+    if (purged.size() != binned.size()) continue;
+    TRY(SpreadTombstones(gone, std::move(holders)));
+    return gone;
   }
+}
+
+Result<> Bin::SpreadTombstones(const std::vector<RunId>& runs, std::map<RunId, std::vector<Member>> holders) {
+  if (runs.empty()) return {};
+  Failures failures;
+  for (const StoredEntry& stored : TRY(table_.Read(runs))) {
+    const RunEntry& entry = stored.entry;
+    if (stored.revision == 0 || entry.stage != RunStage::kRemoved) continue;
+    for (std::size_t failed = SIZE_MAX; std::exchange(failed, failures.size()) != failures.size();) {
+      const std::vector<NodeId> nodes = NodesOf(Place(*peers_.view(), KeyOf(entry.id), holders[entry.id], failures));
+      if (nodes.empty()) return {};
+      const auto replies = Errand(peers_).AskAll(nodes, SaveTombstone{entry});
+      for (std::size_t i = 0; i < nodes.size(); ++i) {
+        if (!replies[i]) failures[nodes[i]] = replies[i].error();
+      }
+    }
+  }
+  return {};
 }
 
 Result<> Bin::Sweep(std::span<const unsigned> shards, CensusTable& census, const std::stop_token& stop) {
@@ -189,6 +211,7 @@ Result<> Bin::Sweep(std::span<const unsigned> shards, CensusTable& census, const
     agreed = Longer(agreed, retention);
   }
   agreed = Longer(agreed, TRY(configs_.Read()).retention);
+  agreed = Longer(agreed, TRY(settings_.ReadRetention()).value_or(agreed));
   if (const std::size_t spared = std::erase_if(runs, is_not_due)) {
     spdlog::info("{} runs are due to go by this node, but not by the clock or the configuration of another", spared);
   }

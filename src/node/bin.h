@@ -8,6 +8,7 @@
 #include "base/mutex.h"
 #include "catalog/census.h"
 #include "catalog/run_table.h"
+#include "catalog/settings.h"
 #include "cluster/config_table.h"
 #include "node/peers.h"
 
@@ -21,8 +22,8 @@ class Bin {
     std::uint64_t bytes = 0;
   };
 
-  Bin(RunTable& table, Peers& peers, ConfigTable& configs, const Retention& retention)
-      : table_(table), peers_(peers), configs_(configs), retention_(retention) {}
+  Bin(RunTable& table, Peers& peers, ConfigTable& configs, Settings& settings, const Retention& retention)
+      : table_(table), peers_(peers), configs_(configs), settings_(settings), retention_(retention) {}
 
   void SetRetention(const Retention& retention);
   Retention retention() const;
@@ -46,7 +47,8 @@ class Bin {
 
   // Bins those of the shards' runs that have expired, and purges those that have waited for long enough. One wrong
   // clock or configuration must not cost a run, so three nodes must each find that its time has come, and
-  // so must etcd's configuration: theirs may be one that etcd has forgotten, and has replaced in the same generation.
+  // so must etcd's configuration, and the retention that was last asked for: any of the former may be of another
+  // history.
   Result<> Sweep(std::span<const unsigned> shards, CensusTable& census, const std::stop_token& stop);
   // Of the shards' part of the bin, at the last Sweep.
   Size size() const;
@@ -60,6 +62,9 @@ class Bin {
 
   std::vector<NodeId> Witnesses() const;
   Clocks ReadClocks();
+  // Has three nodes save the tombstone of each of these runs, or as many as can: the given ones, or others in their
+  // place.
+  Result<> SpreadTombstones(const std::vector<RunId>& runs, std::map<RunId, std::vector<Member>> holders);
   // Each of `runs` is replaced by what `change` makes of it, unless etcd's has changed meanwhile. Returns those that
   // were.
   Result<std::set<RunId>> Rewrite(std::span<const StoredEntry> runs, const std::function<void(RunEntry&)>& change);
@@ -67,6 +72,7 @@ class Bin {
   RunTable& table_;
   Peers& peers_;
   ConfigTable& configs_;
+  Settings& settings_;
 
   mutable Mutex mutex_;
   Retention retention_ GUARDED_BY(mutex_);

@@ -20,6 +20,7 @@ struct Catalog {
   Tombstones& tombstones;
   CensusTable& census;
   Bin& bin;
+  Settings& settings;
 
   // Only a lead has files that no holder has. Nobody can give up on this node's own disk, so all others stay off it.
   enum class Sources : bool { kHolders, kOwnVaultFirst };

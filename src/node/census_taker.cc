@@ -39,6 +39,8 @@ void CensusTaker::Run(const std::stop_token& stop) {
     // Others may be waiting for this node's member.
     if (census->AwaitsMemberOf(catalog_.peers.self()) || put_back_in_ == census->era) pause = kAdmissionPollInterval;
     if (const Result<> saved = eras_.Save(); !saved) spdlog::debug("cannot save the era: {}", saved.error().message);
+    // Some may have been set while this node was down.
+    if (!has_settings_) has_settings_ = catalog_.settings.Exchange().has_value();
     if (std::exchange(unheard, census->unheard) == census->unheard || eras_.is_first_era()) continue;
     if (const Result<Census> complete = catalog_.census.ReadComplete(); !complete) {
       spdlog::warn("{}", complete.error().message);
@@ -103,6 +105,8 @@ Result<> CensusTaker::Enrol(etcd::Era era, bool was_counted) {
 // Many at a time, since no run can be listed or removed until every node has finished.
 Result<> CensusTaker::PutBackAll(etcd::Era era) {
   catalog_.holdings.AwaitPins();  // Any later one knows of this era.
+  TRY(catalog_.settings.Exchange());
+  has_settings_ = true;
   TRY(PutBackTombstones());
   const auto put_back = [&](const StoredEntry& read) -> Result<std::optional<RunEntry>> {
     const Result<Holdings::Held> held = catalog_.holdings.Find(read.entry.id);

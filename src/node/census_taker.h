@@ -47,7 +47,8 @@ class CensusTaker {
   const bool started_blank_ = eras_.era() == etcd::Era::kUnknown;
   std::atomic<etcd::Era> reported_in_ = etcd::Era::kUnknown;
   std::atomic<etcd::Era> admits_in_ = etcd::Era::kUnknown;
-  bool is_enrolled_ = false;                     // These belong to `thread_`.
+  bool is_enrolled_ = false;  // These belong to `thread_`.
+  bool has_settings_ = false;
   etcd::Era put_back_in_ = etcd::Era::kUnknown;  // While it only waits for its member to vote.
   Wakeup wakeup_;
   std::jthread thread_;

@@ -569,6 +569,32 @@ TEST(EtcdMembers, TwoOrdersToRecoverDoNotStartEtcdEmptyBesideASoundLog) {
   }
 }
 
+TEST(EtcdMembers, ANodeThatComesLateToAnEmptiedEtcdAbortsNoJob) {
+  CheckScenario(3, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    ModelClient& earlier = scenario.SaveRun();
+    for (const NodeId node : cluster.config().AllNodes()) {
+      if (cluster.config().EtcdPosition(node)) scenario.Empty(node);
+      if (!cluster.config().EtcdPosition(node)) cluster.Crash(node, 30s);
+    }
+    ModelClient client(cluster, schedule::testing::FlatProgram(4, 40'000));
+    scenario.Finish("it is submitted", [&] { client.Submit(); });
+    if (cluster.up(NodeId{6})) cluster.Breach("the node was not late");
+    scenario.Finish("it ends", [&] {
+      if (!client.Wait().acknowledged()) cluster.Breach("a job was aborted needlessly");
+    });
+    if (!cluster.up(NodeId{6})) cluster.Breach("the job was too short");
+    const Result<Bytes> reply = [&] {
+      Result<Bytes> found;
+      scenario.Finish("it is asked for",
+                      [&] { found = cluster.Ask(NodeId{0}, EncodeRequest(UserRequest(FindRun{earlier.run()}))); });
+      return found;
+    }();
+    const Result<RunEntry> found = DecodeReply<RunEntry>(reply.value_or(Bytes()));
+    if (!found && found.error().kind == ErrorKind::kNotFound) cluster.Breach("the earlier run was denied");
+  });
+}
+
 // K45, which is open. tests/test_admitted_holes.py runs it, as expected to fail.
 TEST(EtcdMembers, DISABLED_ADiskThatIsLostWhileOneOfThreeSeatsMovesLeavesAQuorum) {
   CheckScenario(1, 4, [](SimulatedCluster& cluster, Scenario& scenario) {

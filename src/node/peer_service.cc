@@ -153,6 +153,15 @@ void PeerService::Serve(NoteRemoval request, Respond<NoteRemoval> respond) {
               [this, stored = std::move(request.stored)] { return AsDone(catalog_.holdings.NoteRemoval(stored)); });
 }
 
+void PeerService::Serve(SaveTombstone request, Respond<SaveTombstone> respond) {
+  RespondFrom(writes_, std::move(respond),
+              [this, entry = std::move(request.entry)] { return AsDone(catalog_.tombstones.SaveIfLater(entry)); });
+}
+
+void PeerService::Serve(SaveSettings /*request*/, Respond<SaveSettings> respond) {
+  RespondFrom(writes_, std::move(respond), [this] { return AsDone(catalog_.settings.Exchange()); });
+}
+
 void PeerService::Serve(ReviewRun request, const Respond<ReviewRun>& respond) {
   collector_.Hint(request.run);
   respond(Done());

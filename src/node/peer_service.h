@@ -37,6 +37,8 @@ class PeerService {
   void Serve(MendRuns request, Respond<MendRuns> respond);
   void Serve(RecallRun request, Respond<RecallRun> respond);
   void Serve(NoteRemoval request, Respond<NoteRemoval> respond);
+  void Serve(SaveTombstone request, Respond<SaveTombstone> respond);
+  void Serve(SaveSettings request, Respond<SaveSettings> respond);
   void Serve(MeasureDisk request, Respond<MeasureDisk> respond);
   void Serve(MeasureRoom request, Respond<MeasureRoom> respond);
   void Serve(DropLog request, Respond<DropLog> respond);

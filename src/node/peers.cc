@@ -34,7 +34,8 @@ std::chrono::seconds Patience(const PeerRequest& request) {
               MeasureDisk, MeasureRoom>(request))
     return 3s;
   if (IsOneOf<Ping>(request)) return 4s;
-  if (IsOneOf<GetBlobs, SealLog, ShowRun, ObserveRun, ReadChain, AppendChain, SampleWorld, NoteRemoval>(request))
+  if (IsOneOf<GetBlobs, SealLog, ShowRun, ObserveRun, ReadChain, AppendChain, SampleWorld, NoteRemoval, SaveTombstone,
+              SaveSettings>(request))
     return 15s;
   // Each file is read by itself, however small.
   constexpr std::uint64_t kSlowestProofsPerSecond = 4;

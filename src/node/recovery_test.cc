@@ -540,14 +540,56 @@ TEST(Recovery, AJobOutlastsTheOnlyDiskThatHadItsProposalWhenEtcdRestarted) {
   });
 }
 
-// NX7, which is open. tests/test_admitted_holes.py runs it, as expected to fail.
-TEST(Recovery, DISABLED_AJobOutlastsTheOnlyDiskThatHadAProposalWhileTheOtherNodesWereDown) {
+TEST(Recovery, AJobOutlastsTheOnlyDiskThatHadAProposalWhileTheOtherNodesWereDown) {
   CheckScenario(1, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
     ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));
     const NodeId holder = ProposeToOneHolder(cluster, scenario, client);
     for (const NodeId node : cluster.config().AllNodes()) cluster.Crash(node, node == holder ? 1s : 1min);
     scenario.Await("the holder writes it", [&] { return scenario.EntryOf(client).stage != RunStage::kOpen; });
     scenario.Empty(holder);
+    scenario.Finish("it ends", [&] {
+      if (!client.Wait().acknowledged()) cluster.Breach("a job was aborted needlessly");
+    });
+  });
+}
+
+// The holder reaches only one other node, which hears every witness but whose disk hangs. So nothing else holds up the
+// proof.
+void LoseAProposalThatCouldNotBeCopied(SimulatedCluster& cluster, Scenario& scenario, ModelClient& client) {
+  const NodeId holder = ProposeToOneHolder(cluster, scenario, client);
+  const NodeId lead = scenario.EntryOf(client).lead.node;
+  const auto hub = NodeId((std::to_underlying(holder) + 4) % 9);
+  const auto is_cut = [=](NodeId one, NodeId other) {
+    return one == holder && other != one && other != hub && other < NodeId{9};
+  };
+  cluster.Partition([=](NodeId from, NodeId to) { return is_cut(from, to) || is_cut(to, from); }, 100s);
+  cluster.Afflict(hub, {.until = cluster.now() + 100s, .delay = 100s});
+  cluster.Crash(lead, 1s);
+  cluster.etcd().Kill(cluster.etcd_host());
+  cluster.etcd().Start(cluster.etcd_host());
+  const Time began = cluster.now();
+  scenario.Await("the holder writes it", [&] { return scenario.EntryOf(client).stage != RunStage::kOpen; });
+  if (cluster.now() > began + 90s) cluster.Breach("the cluster waited for the cut to heal");
+  scenario.Empty(holder);
+}
+
+TEST(Recovery, AProposalThatCannotBeCopiedHoldsUpNoProof) {
+  CheckScenario(1, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.AllowLostProposals();
+    ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));
+    LoseAProposalThatCouldNotBeCopied(cluster, scenario, client);
+    scenario.Finish("it ends", [&] {
+      const RunEntry told = client.Wait();
+      if (!WasGivenUp(told) && !told.acknowledged()) cluster.Breach("a client was told of a lost result");
+    });
+  });
+}
+
+// NX7, which is open. tests/test_admitted_holes.py runs it, as expected to fail.
+TEST(Recovery, DISABLED_AJobOutlastsTheOnlyDiskThatHadAProposalWhichCouldNotBeCopied) {
+  CheckScenario(3, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));
+    LoseAProposalThatCouldNotBeCopied(cluster, scenario, client);
     scenario.Finish("it ends", [&] {
       if (!client.Wait().acknowledged()) cluster.Breach("a job was aborted needlessly");
     });

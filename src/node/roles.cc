@@ -4,6 +4,7 @@
 
 #include "base/small_file.h"
 #include "cluster/data_folder.h"
+#include "cluster/plan.h"
 
 namespace tine {
 namespace {
@@ -12,6 +13,7 @@ constexpr const char* kLogFolder = "input-logs";
 constexpr const char* kTombstoneFolder = "tombstones";
 constexpr const char* kEraFile = "era";
 constexpr const char* kHomeFile = "etcd-home";
+constexpr const char* kSettingsFile = "settings";
 constexpr const char* kSpillFolder = "spill";
 constexpr std::chrono::seconds kTimeToOrder{
     20};  // Enough for `recover` to ask four more members, of which each is slow.
@@ -44,6 +46,13 @@ Result<std::unique_ptr<Vault>> OpenVault(const std::filesystem::path& folder) {
   if (!salvaged.empty())
     spdlog::error("the vault is damaged, so started a fresh one, and {}; check the disk", salvaged);
   return vault;
+}
+
+// A first era's census is as good as any other for a node that it has yet to hear. Where there are witnesses, no job
+// has begun without this node, and it is a new era that spares them the proof.
+etcd::EraStore::MayJoin MayJoinFirstEra(const NodeConfig& config, const Roles::Surroundings& surroundings) {
+  if (surroundings.etcd_is_sites || !WitnessesOf(config.cluster).empty()) return {};
+  return [&bare = surroundings.store, self = config.id](etcd::Era era) { return CensusTable::Awaits(bare, era, self); };
 }
 
 // The members of etcd that the node of another says it is cut off from. That one cannot vote while any of them leads,
@@ -90,13 +99,16 @@ Roles::Roles(const NodeConfig& config, const Surroundings& surroundings, std::un
       logs_(config.data_dir / kLogFolder),
       breaks_(surroundings.count_etcd_breaks, surroundings.count_lost_quorums, etcd_is_sites_, config.id,
               config.cluster),
-      eras_(surroundings.store, config.data_dir / kEraFile, [this] { proved_.OnProved(proved_.stretch()); }),
+      eras_(
+          surroundings.store, config.data_dir / kEraFile, [this] { proved_.OnProved(proved_.stretch()); },
+          MayJoinFirstEra(config, surroundings)),
       proved_(eras_, std::bind_front(&EtcdBreaks::Count, &breaks_), [this] { return ConfirmConfig(); }),
       census_(eras_, etcd_is_sites_ ? std::optional(config.cluster.site_etcd.value_or(etcd::SiteEtcd())) : std::nullopt,
               config.data_dir / kHomeFile),
       table_(proved_),
       weights_(proved_),
       configs_(surroundings.store, config.cluster),
+      settings_(eras_, proved_, configs_, config.data_dir / kSettingsFile),
       health_({config.data_dir, config.cluster.lease, surroundings.disk_usage}, surroundings.transport,
               surroundings.store, surroundings.membership),
       peers_(surroundings.transport, health_, ViewOf(config.cluster, {}),

@@ -88,11 +88,12 @@ class Roles {
   RunTable table_;
   WeightTable weights_;
   ConfigTable configs_;
+  Settings settings_;
   health::Monitor health_;
   Peers peers_;
   ConfigRelay config_relay_;
-  Bin bin_{table_, peers_, configs_, cluster_.retention};
-  const Catalog catalog_{table_, peers_, *vault_, holdings_, tombstones_, census_, bin_};
+  Bin bin_{table_, peers_, configs_, settings_, cluster_.retention};
+  const Catalog catalog_{table_, peers_, *vault_, holdings_, tombstones_, census_, bin_, settings_};
   TaskServices task_services_{catalog_};
   std::unique_ptr<Engine> engine_;
   Leads leads_;

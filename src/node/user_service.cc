@@ -30,6 +30,21 @@ std::unexpected<Error> MayNotRecover() {
   return Fail(ErrorKind::kBadInput, "only the administrator can recover the cluster; use the cluster's own folder");
 }
 
+std::unexpected<Error> MayNotChange() {
+  return Fail(ErrorKind::kBadInput, "only the administrator can change the cluster; use the cluster's own folder");
+}
+
+// To every node that answers, so that no copy needs repair.
+void SpreadSettings(const Catalog& catalog) {
+  const std::vector<NodeId> nodes =
+      catalog.peers.view()->LiveFirst(catalog.peers.view()->LiveNodes(), std::array{catalog.peers.self()});
+  for (std::span<const NodeId> rest = nodes; !rest.empty();) {
+    const std::span<const NodeId> some = rest.first(std::min(rest.size(), kNodesSurveyedAtOnce));
+    Errand(catalog.peers).AskAll(some, SaveSettings());
+    rest = rest.subspan(some.size());
+  }
+}
+
 Result<> CheckMayUseBin(const std::string& user) {
   if (user == kAdministrator) return {};
   return Fail(ErrorKind::kBadInput,
@@ -86,6 +101,17 @@ Result<> SecureSubmission(const Catalog& catalog, const ClusterView& view, Uploa
   }
 }
 
+// For a run that is imported again. etcd has this before any holder: one that had a later restore time than etcd's
+// would take the next removal for one that a restore had undone.
+Result<StoredEntry> RestartRetention(const Catalog& catalog, const SubmitRun& request, const StoredEntry& own) {
+  if (own.revision == 0) return own;
+  return catalog.table.Update(own, [&](RunEntry& entry) -> Result<bool> {
+    if (entry.stage != RunStage::kSettled || entry.removed() || !IsSameRun(entry, request)) return false;
+    entry.restore_time = std::max(entry.restore_time, TRY(catalog.bin.ConfirmedClock()));
+    return true;
+  });
+}
+
 // The run is there, but its files may have been lost since. The client has just uploaded them, which pins nothing.
 Result<bool> ImportAgain(const Catalog& catalog, const SubmitRun& request, RunEntry& entry) {
   if (entry.stage != RunStage::kSettled || entry.removed()) return false;
@@ -97,7 +123,6 @@ Result<bool> ImportAgain(const Catalog& catalog, const SubmitRun& request, RunEn
       if (std::ranges::count(part.holders, node, &Member::node) == 0) part.holders.push_back({node, kUnproven});
     }
   }
-  entry.restore_time = std::max(entry.restore_time, TRY(catalog.bin.ConfirmedClock()));  // Its retention starts again.
   TRY(catalog.SecureUploads(entry, uploads.lists, uploads.nodes));
   return true;
 }
@@ -206,7 +231,7 @@ Result<std::vector<Member>> UserService::Serve(const std::string& user, const Pl
   return holders;
 }
 
-// An era that looks like the first ends as soon as a node that remembers another reaches etcd, which aborts the jobs in
+// An era that looks like the first may end when a node that remembers another reaches etcd, which aborts the jobs in
 // flight. So those that have not been heard get a moment; but only once, since they may be dead.
 Result<etcd::Era> UserService::Serve(const std::string& user, ReadEra /*request*/) {
   for (Wakeup pause;; pause.Sleep(kCensusPollInterval, {})) {
@@ -225,7 +250,8 @@ Result<RunEntry> UserService::Serve(const std::string& user, SubmitRun request) 
   TRY(CheckBounds(request));
   request.spec.weight = TRY(weights_.Of(user));
   const etcd::Era era = catalog_.census.era();  // As of reading the weight.
-  const StoredEntry own = TRY(ReadOwnEntry(catalog_, request, era));
+  StoredEntry own = TRY(ReadOwnEntry(catalog_, request, era));
+  if (request.imported) own = TRY(RestartRetention(catalog_, request, own));
   if (own.revision == 0 && request.spec.excerpt) TRY(NameExcerpt(request));
   Result<StoredEntry> accepted = catalog_.table.Update(own, [&](RunEntry& entry) -> Result<bool> {
     if (entry.version > 1 && !IsSameRun(entry, request)) return IdNotFree();
@@ -364,7 +390,19 @@ Result<Weights> UserService::Serve(const std::string& user, const WeighUsers& re
     return Fail(ErrorKind::kBadInput, "only the administrator can change weights; use the cluster's own folder");
   }
   for (const auto& [name, weight] : request.changes) TRY(Authority::CheckUserName(name));
-  return weights_.Change(request.changes, request.seen);
+  if (!request.changes.empty()) TRY(weights_.ReadRevision());  // Any read brings the era up to date.
+  Weights weights = TRY(weights_.Change(request.changes, request.seen, catalog_.census.era()));
+  if (!request.changes.empty()) SpreadSettings(catalog_);
+  return weights;
+}
+
+Result<NoteRetention::Reply> UserService::Serve(const std::string& user, const NoteRetention& request) {
+  if (request.asked) {
+    if (user != kAdministrator) return MayNotChange();
+    TRY(catalog_.settings.SetRetention(*request.asked));
+    SpreadSettings(catalog_);
+  }
+  return catalog_.settings.ReadRetention();
 }
 
 Result<SurveyNodes::Reply> UserService::Serve(const std::string& /*user*/, SurveyNodes /*request*/) {
@@ -458,9 +496,7 @@ Result<PurgeRuns::Reply> UserService::Serve(const std::string& user, const Purge
 }
 
 Result<Done> UserService::Serve(const std::string& user, const WriteConfig& request) {
-  if (user != kAdministrator) {
-    return Fail(ErrorKind::kBadInput, "only the administrator can change the cluster; use the cluster's own folder");
-  }
+  if (user != kAdministrator) return MayNotChange();
   // This fails while etcd is not proved. To remove the nodes that are waited for would then pass for a proof.
   TRY(weights_.Of(user));
   return AsDone(configs_.Write(request.config));

@@ -54,6 +54,7 @@ class UserService {
   Result<PurgeRuns::Reply> Serve(const std::string& user, const PurgeRuns& request);
   Result<etcd::Revision> Serve(const std::string& user, ReadWeightsRevision request);
   Result<Weights> Serve(const std::string& user, const WeighUsers& request);
+  Result<NoteRetention::Reply> Serve(const std::string& user, const NoteRetention& request);
   Result<ClusterConfig> Serve(const std::string& /*user*/, ReadConfig /*request*/) { return configs_.Read(); }
   Result<Done> Serve(const std::string& user, const WriteConfig& request);
   Result<NodeId> Serve(const std::string& user, RecoverEtcd request);

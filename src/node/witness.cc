@@ -23,6 +23,7 @@ constexpr std::size_t kNodesAskedAtOnce = 8;
 // After etcd has restarted, every node needs a proof. Only the first few ask all the others, and the rest ask them.
 constexpr std::size_t kCanvassers = 3;
 constexpr auto kTimeToPassOn = 2s;
+constexpr auto kTimeToTakeCopies = 10s;             // For a node that has just reached etcd to be seen as live.
 constexpr std::size_t kMostSearchesForStrays = 16;  // After a restore, thousands of runs may be behind.
 constexpr std::size_t kAnswerThreads = 4;
 constexpr std::size_t kMaxQueued = 1024;
@@ -51,15 +52,11 @@ bool IsFromBeforePurge(const RunEntry& entry, const RunEntry& tombstone) {
          entry.restore_time <= tombstone.restore_time;
 }
 
-// The other holders may never have had the files, and a run that etcd has recorded is never computed again. So they get
-// them now, unless too few nodes can take them. None of their copies counts.
-Result<RunEntry> CopyProposal(const Catalog& catalog, RunEntry proposed, const std::stop_token& stop) {
-  RunEntry copied = proposed;
-  const Result<> secured = catalog.Secure(copied, Catalog::Sources::kOwnVaultFirst, stop);
-  if (secured) AddHolders(proposed, copied);
-  if (!secured && secured.error().kind == ErrorKind::kCancelled) return std::unexpected(secured.error());
-  proposed.ForgetProofs();
-  return proposed;
+std::unexpected<Error> WaitsFor(std::span<const NodeId> nodes, bool etcd_is_sites) {
+  return Fail(ErrorKind::kUnavailable,
+              "no node has been in touch with it all along, so it waits for {} to say which runs they keep; start "
+              "them{}, or go on without proof by `tine cluster recover`",
+              NameNodes(nodes), etcd_is_sites ? " on this same etcd" : "");
 }
 
 }  // namespace
@@ -120,12 +117,7 @@ Result<> Witness::SeekProof(Stretch stretch, bool is_late, const std::stop_token
     store_.OnProved(stretch);
     return {};
   }
-  if (has_compared) {
-    return Fail(ErrorKind::kUnavailable,
-                "no node has been in touch with it all along, so it waits for {} to say which runs they keep; start "
-                "them{}, or go on without proof by `tine cluster recover`",
-                NameNodes(*unheard), etcd_is_sites_ ? " on this same etcd" : "");
-  }
+  if (has_compared) return WaitsFor(*unheard, etcd_is_sites_);
   TRY(CompareVaultWithEtcd(stop));
   const MutexLock lock(mutex_);
   compared_in_ = stretch;
@@ -135,6 +127,7 @@ Result<> Witness::SeekProof(Stretch stretch, bool is_late, const std::stop_token
 // Not through the EraStore, to which any write would hide that later ones have been lost.
 Result<> Witness::Introduce(Stretch stretch) {
   if (std::exchange(introduced_in_, stretch) != stretch) {
+    copies_due_.reset();
     std::random_device entropy;
     request_ = {catalog_.peers.self(), std::to_string(std::uniform_int_distribution<std::uint64_t>()(entropy))};
   }
@@ -231,7 +224,7 @@ Result<> Witness::CompareVaultWithEtcd(const std::stop_token& stop) {
       TRY(search_for_strays(read));
     if (held->entry.era() == era && IsNextWrite(catalog_.peers.self(), held->entry, read)) {
       // Nobody can tell whether etcd has forgotten this write or never had it, and either way it may be made now.
-      TRY(unproved_table_.Replace({{TRY(CopyProposal(catalog_, held->entry, stop)), read.revision}}));
+      TRY(unproved_table_.Replace({{TRY(CopyProposal(held->entry, stop)), read.revision}}));
       return true;
     }
     // It is read again, since it may have been settled only just now.
@@ -255,6 +248,45 @@ Result<> Witness::CompareVaultWithEtcd(const std::stop_token& stop) {
   }));
   TRY(Touch());
   return {};
+}
+
+// The other holders may never have had the files, and a run that etcd has recorded is never computed again. So they get
+// them now. If too few nodes can take them, it costs nothing to wait while the proof waits for a node anyway; but to
+// wait for longer would stop the cluster while disks are full. None of their copies counts.
+Result<RunEntry> Witness::CopyProposal(RunEntry proposed, const std::stop_token& stop) {
+  RunEntry copied = proposed;
+  const Result<> secured = catalog_.Secure(copied, Catalog::Sources::kOwnVaultFirst, stop);
+  if (secured) AddHolders(proposed, copied);
+  if (!secured && secured.error().kind == ErrorKind::kCancelled) return std::unexpected(secured.error());
+  if (!secured) {
+    const std::vector<NodeId> awaited = AwaitedByAll(stop);
+    if (!awaited.empty() || !copies_due_) copies_due_ = After(kTimeToTakeCopies);
+    if (!awaited.empty()) return WaitsFor(awaited, etcd_is_sites_);
+    if (!Passed(*copies_due_)) {
+      return Fail(ErrorKind::kUnavailable, "the result of run {} has yet to be copied", ToString(proposed.id));
+    }
+  }
+  proposed.ForgetProofs();
+  return proposed;
+}
+
+std::vector<NodeId> Witness::AwaitedByAll(const std::stop_token& stop) {
+  std::vector<NodeId> awaited;
+  std::vector<Vouch::Reply> heard;
+  const std::vector<NodeId> nodes = configs_.config().AllNodes();
+  for (std::span<const NodeId> rest = nodes; !rest.empty();) {
+    const std::span<const NodeId> some = rest.first(std::min(rest.size(), kNodesAskedAtOnce));
+    rest = rest.subspan(some.size());
+    const auto replies = Errand(catalog_.peers, stop).AskAll(some, request_);
+    for (std::size_t i = 0; i < some.size(); ++i)
+      replies[i] ? heard.push_back(*replies[i]) : awaited.push_back(some[i]);
+  }
+  for (const Vouch::Reply& reply : heard) {
+    // It may not have asked anybody yet.
+    if (reply.unheard.empty()) continue;
+    std::erase_if(awaited, [&](NodeId node) { return std::ranges::count(reply.unheard, node) == 0; });
+  }
+  return awaited;
 }
 
 Result<Witness::Stretch> Witness::Touch() {

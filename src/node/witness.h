@@ -48,6 +48,10 @@ class Witness {
   // Whether the first few of them answer.
   bool Reaches(std::span<const NodeId> nodes, const std::stop_token& stop);
   Result<> CompareVaultWithEtcd(const std::stop_token& stop);
+  // For a proposal that is about to be written.
+  Result<RunEntry> CopyProposal(RunEntry proposed, const std::stop_token& stop);
+  // Those that do not answer this node, and for which every node that does is waiting too.
+  std::vector<NodeId> AwaitedByAll(const std::stop_token& stop);
   // Reads etcd, so that any break until now is noticed.
   Result<Stretch> Touch();
   Result<Vouch::Reply> Testify(const Vouch& request);
@@ -61,6 +65,7 @@ class Witness {
   RunTable unproved_table_{eras_};
   Vouch request_;  // These belong to `thread_`.
   std::optional<Stretch> introduced_in_;
+  std::optional<Deadline> copies_due_;  // Once too few nodes could take one.
 
   Mutex mutex_;
   std::optional<Stretch> compared_in_ GUARDED_BY(mutex_);

@@ -4,6 +4,7 @@ import contextlib
 import select
 import socket
 import threading
+import time
 
 from harness.processes import wait_until
 
@@ -11,6 +12,7 @@ from harness.processes import wait_until
 class HidingProxy:
     def __init__(self, url):
         self.holds_up = lambda request: False  # Such a request waits for as long as this says so.
+        self.delay_s = lambda reply: 0
         host, port = url.removeprefix("http://").split(":")
         self._etcd, self._listener = (host, int(port)), socket.create_server((host, 0))
         self.url = f"http://{host}:{self._listener.getsockname()[1]}"
@@ -49,5 +51,6 @@ class HidingProxy:
                 reply = b""
                 with contextlib.suppress(OSError):
                     reply = server.recv(1 << 16)
+                time.sleep(self.delay_s(reply))
                 client.sendall(reply)
                 server = server if reply else None

@@ -80,7 +80,8 @@ bool SimulatedProcess::ready() const {
 }
 
 void SimulatedProcess::OnConfig(std::string_view value) {
-  const std::optional<ClusterConfig> next = ConfigTable::Parse(value);
+  std::optional<ClusterConfig> next = ConfigTable::Parse(value);
+  if (next) next = ConfigTable::Merge(store_, heard_, *std::move(next));
   const std::uint64_t generation = next ? next->generation : 0;
   if (generation < heard_.generation) std::ignore = ConfigTable(store_, {}).Write(heard_);
   if (generation <= heard_.generation) return;
