@@ -265,7 +265,7 @@ From 17e3f3b on, a tester who had written none of the code read the leads, the i
 
 These held, besides the records:
 
-- About 120 jobs and replays of bulk data and of random trees, with late, reversed and missing joins, on three to five nodes of 96 to 256 MiB. Three of the four clusters had a node killed, paused or sent SIGTERM every few seconds.
+- 128 jobs and replays of bulk data and of random trees, with late, reversed and missing joins, on three to five nodes of 96 to 256 MiB. Three of the four clusters had a node killed, paused or sent SIGTERM every few seconds.
   One job ran into its `--timeout` of 200 s. It takes 137 s alone on that memory.
 - Three nodes of five paused, and in another cluster killed, for eight minutes. All twelve submitted jobs then finished.
 - Inputs of 0 bytes to 4 GiB and outputs of up to 256 MiB, mostly zeros, at each edge of a file's index, while all five disks were emptied in turn.

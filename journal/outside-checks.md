@@ -58,8 +58,17 @@ Every run is here, each made once, three or four at a time, at a load of 60 to 2
 | 083a5ca | `--seed 10024 --nodes 4 --seconds 100 --faults purges --memory 512M --writers 3` | 5 | 137 of 202 | Held (56 checks) | The faults of 10011, after the fix of NNX3 |
 | 083a5ca | `--seed 10025 --nodes 3 --seconds 100 --faults crowding,full_disks_and_a_restart --real-disks --writers 1` | 5 | 14 of 29 | Held (51 checks) | The fault of 10021, after the fix of NNX4 |
 | 1dbfce6 | `--seed 10026 --nodes 3 --seconds 20 --faults purge_after_an_interrupted_submit --writers 1` | 3 | 25 of 39 | **Broke P60** | NOG3 |
+| cd939bf | `--seed 10027 --nodes 9 --seconds 90 --faults admin,stale,rivals --writers 2 --owning --probes` | 7 | 48 of 72 | Held (68 checks) | The judge crashed on an imported run in its check of P63. Judged again once that was mended |
+| cd939bf | `--seed 10028 --nodes 5 --seconds 100 --faults brief,spill,engine --medley --memory 256M --slots 2 --writers 2` | 15 | 96 of 134 | Held (56 checks) |  |
+| cd939bf | `--seed 10029 --nodes 5 --seconds 100 --faults stock --stock 300 --writers 2` | 11 | 421 of 461 | Held (57 checks) |  |
+| cd939bf | `--seed 10030 --nodes 4 --seconds 90 --faults dry,power,errors --real-disks --writers 2 --probes` | 13 | 87 of 127 | Held (69 checks) | Judged again, as 10027 was |
+| 4e205ae | `--seed 10031 --nodes 5 --seconds 100 --faults stock,flip_vault,drained_and_two_more_lost --stock 240 --writers 2` | 14 | 337 of 389 | Held (61 checks) | This and those below came after the change to repair of NOA1 |
+| 4e205ae | `--seed 10032 --nodes 9 --seconds 90 --faults disks,power_cut_amid_repair,kill_all,alone_amid_a_move --real-disks --writers 2 --wide` | 8 | 64 of 100 | Held (60 checks) |  |
+| 4e205ae | `--seed 10033 --nodes 4 --seconds 90 --faults losses_in_a_row,old_disk,recover,drain --writers 2 --probes` | 8 | 31 of 48 | Held (66 checks) |  |
+| 4e205ae | `--seed 10034 --nodes 5 --seconds 70 --faults flip_vault,drain,leads,kill_all --writers 2 --owning --probes` | 14 | 47 of 69 | Held (70 checks) |  |
+| 4e205ae | `--seed 10035 --nodes 3 --seconds 60 --faults missed_rm,two_old_disks,kill_all,leads --writers 2 --weights --probes` | 14 | 43 of 69 | Held (68 checks) |  |
 
-That is 27 records, 39,874 commands, 3,615 acknowledged runs and 269 faults. No acknowledged run was lost or denied, and no answer was wrong. [attacks.md](attacks.md#the-core-under-load) has NOG1 and NOG3.
+That is 36 records, 54,909 commands, 4,789 acknowledged runs and 373 faults. No acknowledged run was lost or denied, and no answer was wrong. [attacks.md](attacks.md#the-core-under-load) has NOG1 and NOG3.
 
 New are the faults of [burdens.py](../tests/outside_check/burdens.py), `--medley` and `--probes`; checks of the 14 promises that had none; and more demands of P33, P44, P54, P60 and P64. No allowance was added to an old check.
 The new part of P44 lets a replay be aborted for memory, and that of P54 lets steps be lost if etcd may have gone back. `doctor.py` falsified one event for each check and each part, and all 93 complained.
