@@ -274,3 +274,24 @@ These held, besides the records:
 
 Not followed up: `--timeout` beside a lost lead, which should do as NOG1; a job that waits for room behind an interrupted upload; and an answer to a live read that is sent twice, and so might serve the next read too.
 30 MB of stdin by `getchar` took over a minute on a cluster, and so did fetching 40,000 files, both at a load of 200.
+
+## The compiler, the runtime, the debugger and the commands, at 4e205ae and 1b4c857
+
+A tester read the fixes since 17e3f3b, and tried about 80 small cases, most of the programs at 17e3f3b too.
+
+| Fix | Result |
+|---|---|
+| NNZ3, NNK3 | **NOF1**, new: an object with a defaulted move fails its parent if just one child changes a number that its destructor reports. **NOF4**, new: a destructor that tests 12,000 members takes 47 s to compile, not 1.7. **NOF6**: statistics that are kept by kind pass for a count |
+| NNZ2 | **NOF3**, new: `).` or `, 1b` in a comment stops a loop's ticks |
+| NOH5 | **NOF2**: a changed task that forks from another depth of its stack loses its children's writes. Children that ran anew were right with nested forks, 512 MiB of results, reducers, clocks, and siblings that never end |
+| NOH2 | **NOF5**, new: a breakpoint just after a store to two watched places is hit twice |
+| NOH7 | **NOF7**: a task that waits for stdin commits nothing. Five other kinds of hang could be debugged. Eight jobs that read the clock, on five nodes that were paused and killed, replayed alike |
+| NNR3 | **NOF6**, new: a stream that reads by `pread` and `lseek` conflicts. Eight other readers held |
+| NOH4 | **NOF6**: `--priority 010` is still 8. A status of 139 is no longer a signal |
+| NNR8 | Held: `peek` agreed with the program at 48 steps, and gdb read the neighbours of a stream that a child had opened |
+| W19 | Held in six programs that copy and free in different tasks |
+| K68 | Held with 4,096 keys on two levels, and with 1,024 in each sibling |
+| NOH6 | Held in one case. A run of 17e3f3b replays alike |
+| NOI2 | A foreign credential is refused at once, also with a node down. A host that serves another cluster was not tried |
+
+NOH1, NOH3, NOI1 and NOI4 were only read. Not followed up: a wait for a live file or a grant, which should do as NOF7; and children that run anew and write an FST, which get no spare time.
