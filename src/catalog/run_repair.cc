@@ -49,8 +49,10 @@ void RunRepair::Step(const ClusterView& view) {
   CHECK(step && !std::holds_alternative<Proposal::Copy>(*step));
   choices_ += proposal_.entry().parts != earlier;
   secured_ = std::holds_alternative<Proposal::Secured>(*step);
-  has_every_part_ =
-      std::ranges::all_of(proposal_.entry().parts, [&](const Part& part) { return CopiesOf(part, view).proven > 0; });
+  missing_parts_.clear();
+  for (std::size_t i = 0; i < earlier.size(); ++i) {
+    if (CopiesOf(proposal_.entry().parts[i], view).proven == 0) missing_parts_.push_back(i);
+  }
   wanted_.clear();
   if (!secured_ && choices_ <= kMostChoices + kChoicesPerLeftPart * proposal_.left_parts().size()) {
     const auto& ask = std::get<Proposal::AskToKeep>(*step);
@@ -97,14 +99,20 @@ std::vector<NodeId> RunRepair::relieved() const { return Relieved(before_.entry,
 std::optional<RunEntry> RunRepair::Outcome() const {
   RunEntry entry = proposal_.entry();
   if (entry.stage == RunStage::kSettled && IsAnswer(entry.status)) {
-    entry.has_lost_part = !has_every_part_ && (file_lost_ || entry.has_lost_part);
+    entry.has_lost_part = !missing_parts_.empty() && (file_lost_ || entry.has_lost_part);
   }
   // Their order follows that in which they failed to fetch a part, which differs from one try to the next.
   const auto has_same_holders = [](const Part& one, const Part& other) {
     return std::ranges::is_permutation(one.holders, other.holders);
   };
   const bool has_moved = !std::ranges::equal(entry.parts, before_.entry.parts, has_same_holders);
-  if (secured_ && (has_moved || entry.has_lost_part != before_.entry.has_lost_part)) return entry;
+  if (secured_ && (has_moved || entry.has_lost_part != before_.entry.has_lost_part)) {
+    // An earlier repair that was never written may have made the last copy of one. This write would release it.
+    for (const std::size_t part : missing_parts_) {
+      for (Member& holder : entry.parts[part].holders) holder.incarnation = kUnproven;
+    }
+    return entry;
+  }
   entry.parts = before_.entry.parts;
   if (file_lost_ && GiveUpParts(entry)) return entry;
   return std::nullopt;

@@ -44,7 +44,7 @@ class RunRepair {
   std::map<NodeId, unsigned> asked_;  // Those that have yet to reply, each with the choice that it was sent.
   bool secured_ = false;
   bool file_lost_ = false;
-  bool has_every_part_ = false;  // Each has a proven holder, by the proposal.
+  std::vector<std::size_t> missing_parts_;  // Those that have no proven holder, by the proposal.
   std::string trouble_ = "no other node can take a copy";
 };
 

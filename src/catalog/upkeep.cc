@@ -7,6 +7,7 @@ namespace {
 
 // Starting such a run again costs less than waiting to see whether its lead has failed.
 constexpr std::chrono::seconds kYoungRun{10};
+constexpr std::size_t kLikelyHolders = 32;
 constexpr std::chrono::minutes kLeastSubmitTime{10};
 constexpr std::chrono::hours kLongestCopying{24};
 constexpr std::uint64_t kSlowestBytesPerSecond = 1 << 20;
@@ -34,6 +35,12 @@ bool IsShortOfCopies(const RunEntry& entry, const ClusterView& view) {
   if (entry.Holders().empty()) return false;  // All of it has been given up.
   return std::ranges::any_of(entry.parts,
                              [&](const Part& part) { return CopiesOf(part, view).proven < view.copies(); });
+}
+
+std::vector<NodeId> LikelyHolders(const ClusterView& view, RunId run) {
+  std::vector<NodeId> nodes = Rank(KeyOf(run), view.LiveNodes());
+  nodes.resize(std::min(nodes.size(), kLikelyHolders));
+  return nodes;
 }
 
 std::vector<unsigned> StewardedShards(const ClusterView& view, NodeId self) {

@@ -41,6 +41,10 @@ Copies CopiesOf(const Part& part, const ClusterView& view);
 // Whether some part has fewer proven copies on live nodes than it should, whether or not repair can help.
 bool IsShortOfCopies(const RunEntry& entry, const ClusterView& view);
 
+// Whom to tell of a run whose holders are not known. Its results are on the best ranked nodes that were alive at the
+// time. Others find out at their next full review.
+std::vector<NodeId> LikelyHolders(const ClusterView& view, RunId run);
+
 // For a run that cannot be repaired, because one of its files is lost. If it ended with no answer, this drops its
 // program and inputs, or else the holders of its results, so that the rest can be repaired or freed. False if the entry
 // is left as it was.

@@ -13,17 +13,9 @@ constexpr auto kRoundInterval = 2s;
 constexpr auto kSweepInterval = 30s;
 constexpr auto kLeastPause = 250ms;
 constexpr std::size_t kMaxHints = 1 << 16;
-// A run's results are on the best ranked nodes that were alive at the time. Others find out at their next full review.
-constexpr std::size_t kLikelyHolders = 32;
 // A full review comes this long after the last, and later for each run, which bounds each node's load on etcd.
 constexpr auto kFullReviewInterval = 15s;
 constexpr auto kFullReviewIntervalPerRun = 1s;
-
-std::vector<NodeId> LikelyHolders(const ClusterView& view, RunId run) {
-  std::vector<NodeId> nodes = Rank(KeyOf(run), view.LiveNodes());
-  nodes.resize(std::min(nodes.size(), kLikelyHolders));
-  return nodes;
-}
 
 // Or repair would call a part lost that has only moved to one of them.
 void AddPlacesToLook(RunEntry& entry, std::span<const NodeId> nodes) {

@@ -2,6 +2,7 @@
 #include <ranges>
 
 #include "node/testing/census.h"
+#include "node/mend.h"
 #include "node/testing/scenario.h"
 
 namespace tine::simulation {
@@ -464,6 +465,29 @@ TEST(Recovery, ACopyThatWasProposedIsFreedThoughItsRunHasLostAPart) {
       for (const NodeId node : nodes | std::views::filter(is_spare)) {
         if (cluster.roles(node)->holdings().Find(client.run())) cluster.Breach("a spare copy is never freed");
       }
+    });
+  });
+}
+
+// Its steward died before it could write that, and then the old holders lost their disks.
+TEST(Recovery, TheLastCopyIsNotLetGoThoughOnlyAnUnfinishedRepairMadeIt) {
+  CheckScenario(3, 16, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.SaveRun();
+    cluster.RunFor(1min);  // Its lead has the files too, until it collects them.
+    const RunEntry before = scenario.EntryOf(client);
+    std::vector<NodeId> spares = Rank(KeyOf(client.run()), cluster.config().AllNodes());
+    std::erase_if(spares, [&](NodeId node) { return std::ranges::count(before.Keepers(), node) > 0; });
+    const NodeId newcomer = spares.back();
+    const Catalog& catalog = cluster.roles(newcomer)->catalog();
+    RunEntry proposal = before;
+    ++proposal.version;
+    proposal.parts.back().holders[0] = {newcomer, catalog.peers.view()->live.at(newcomer)};
+    cluster.threads().Start(newcomer, [&] { Mend(catalog, {{{proposal, before.Holders()}}}, {}); });
+    cluster.RunFor(1s);
+    for (const NodeId node : NodesOf(before.results()->holders)) scenario.Empty(node);
+    cluster.RunFor(1min);
+    scenario.Finish("it is whole", [&] {
+      while (!client.Audit(cluster.config().AllNodes(), {}, false)) cluster.threads().Sleep(4s);
     });
   });
 }

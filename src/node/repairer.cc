@@ -174,6 +174,11 @@ void Repairer::Commit(const std::vector<RunRepair>& finished) {
       if (!nodes.empty() || !before.acknowledged() || !after.acknowledged()) {
         nodes = catalog_.peers.view()->LiveFirst(std::move(nodes), after.Holders());
       }
+      // Any that has a copy which the entry does not name will offer it.
+      if (after.has_lost_part && !before.has_lost_part) {
+        const std::shared_ptr<const ClusterView> view = catalog_.peers.view();
+        nodes = view->LiveFirst(std::move(nodes), LikelyHolders(*view, before.id));
+      }
       catalog_.peers.Tell(nodes, ReviewRun{before.id});
       if (after.has_lost_part) ReportLoss(before.id);
       continue;

@@ -1,0 +1,16 @@
+# NOA2: the last copy was let go, if only an unfinished repair had made it
+
+**Status:** fixed
+
+**Found by:** the author of [NOA1](NOA1-repair-falls-behind.md)'s fix, from the logs of an overloaded cluster
+
+**Showed:** Nodes called 32 runs lost, of which the checker found all but three whole on the disks. That led to a scenario in the simulator: a new holder has its copy, its steward dies before writing that, and the
+three old holders are emptied. The run was called lost, and stayed so. We did not trace those 29.
+
+**Cause:** The next repair wrote the same version with the old holders. To the newcomer that meant that its proposal had failed, and that it could let go. It keeps a part only if some holder's incarnation is 0, and these had their old ones.
+
+**Fix:** A repair that writes a part with no copy that counts gives all its holders 0. So any node that has the part offers it. When a run is first called lost, its 32 likeliest holders are told to look.
+
+**Test:** `Recovery.TheLastCopyIsNotLetGoThoughOnlyAnUnfinishedRepairMadeIt`.
+
+**Cost:** Spare copies of such a part stay until it has been proved again. The run is still called lost for a moment; in a cluster of over 32 nodes, perhaps until the node that has it reviews all its runs.
