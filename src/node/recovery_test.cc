@@ -1,8 +1,8 @@
 // Scenarios on whole nodes: what is put back after etcd has forgotten it. See journal/recover.md.
 #include <ranges>
 
-#include "node/testing/census.h"
 #include "node/mend.h"
+#include "node/testing/census.h"
 #include "node/testing/scenario.h"
 
 namespace tine::simulation {
