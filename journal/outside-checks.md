@@ -67,8 +67,11 @@ Every run is here, each made once, three or four at a time, at a load of 60 to 2
 | 4e205ae | `--seed 10033 --nodes 4 --seconds 90 --faults losses_in_a_row,old_disk,recover,drain --writers 2 --probes` | 8 | 31 of 48 | Held (66 checks) |  |
 | 4e205ae | `--seed 10034 --nodes 5 --seconds 70 --faults flip_vault,drain,leads,kill_all --writers 2 --owning --probes` | 14 | 47 of 69 | Held (70 checks) |  |
 | 4e205ae | `--seed 10035 --nodes 3 --seconds 60 --faults missed_rm,two_old_disks,kill_all,leads --writers 2 --weights --probes` | 14 | 43 of 69 | Held (68 checks) |  |
+| 36365c6 | `--seed 10036 --nodes 4 --seconds 45 --faults site_goes_back,removals_then_etcd_goes_back --site-etcd 1 --writers 2 --weights` | 5 | 29 of 40 | **Broke P74** | After the fix of K63. One reading lacked a weight, when etcd and two disks had gone back and `recover` went on with just those two nodes. Not repeated or traced |
+| 36365c6 | `--seed 10037 --nodes 3 --seconds 45 --faults two_old_disks,recover --writers 2 --weights` | 5 | 36 of 57 | Held (53 checks) |  |
+| 36365c6 | `--seed 10038 --nodes 5 --seconds 45 --faults leads,changes,kill_all --writers 2 --weights` | | | Incomplete | **Cut short** by a limit of 225 s, and not counted below |
 
-That is 36 records, 54,909 commands, 4,789 acknowledged runs and 373 faults. No acknowledged run was lost or denied, and no answer was wrong. [attacks.md](attacks.md#the-core-under-load) has NOG1 and NOG3.
+That is 38 records, 56,171 commands, 4,854 acknowledged runs and 383 faults. No acknowledged run was lost or denied, and no answer was wrong. [attacks.md](attacks.md#the-core-under-load) has NOG1 and NOG3.
 
 New are the faults of [burdens.py](../tests/outside_check/burdens.py), `--medley` and `--probes`; checks of the 14 promises that had none; and more demands of P33, P44, P54, P60 and P64. No allowance was added to an old check.
 The new part of P44 lets a replay be aborted for memory, and that of P54 lets steps be lost if etcd may have gone back. `doctor.py` falsified one event for each check and each part, and all 93 complained.
