@@ -536,3 +536,5 @@ The same reader, up to 79539b3:
 `test_a_job_that_is_too_large_for_a_disk_does_not_wait_for_ever` expects the abort's new words, "too few nodes have one of that size", since the bound on an answer is now the whole disk and not half (NNI2). Its job and its limits are the same.
 | `test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next` waits for n3 to have the later retention, and then compares checksums after a `retain` that only shows it | To be checked. A tie is now settled by a new generation, which the folder has only once a command has refreshed it (NF2). It still fails at 17e3f3b |
 | `test_a_job_outlasts_the_only_disk_with_a_result_that_no_other_node_could_take` runs another scenario | To be checked. Its old one passes, and is no longer disabled. The new one shows what is left of NX7 |
+
+`test_a_slot_that_a_child_replaced_beside_its_owner_is_not_closed_again`, which is new since 17e3f3b, now replaces its slot by a move assignment. Its first form, a store by hand in a class with no assignment, passed for a while and is kept as a case that is expected to fail: that part of the fix was undone ([NOF1](bugs/NOF1-a-reported-number-failed-its-parent.md)). Two programs that are as new gained cases.

@@ -62,7 +62,7 @@ It also says what each class's copy constructor and destructor do with each numb
 |---|---|---|
 | A handle: the move reset it, or a copy raised its count and the destructor lowers that | The parent takes that child's version of the object that it is in | The parent fails if it names something to the destructor, and its object has no array or buffer. Or if either left it null, or at what a move leaves if that is not zero. Otherwise it is taken for each child's own state, and not merged ([NNR5](bugs/NNR5-a-count-was-taken-for-a-handle.md)) |
 | A number beside a pointer to the heap that was also reset, or the tag of a union that holds a handle | The same, unless another child changed that object's pointers | It is not merged |
-| In doubt: its object was copied, and it names something to the copy, or the destructor undoes a total that the copy kept by it. Or its object was moved, the move left it, and it names something to the destructor; but not 0 or -1 beside an array or a buffer | The parent fails, unless it came with a handle or a pointer that the child changed too | It is not merged. Two that drop one count conflict there |
+| In doubt: its object was copied, and it names something to the copy, or the destructor undoes a total that the copy kept by it. Or its object was moved, the move left it, and it names something to both the destructor and the move assignment ([NOF1](bugs/NOF1-a-reported-number-failed-its-parent.md)); but not 0 or -1 beside an array or a buffer | The parent fails, unless it came with a handle or a pointer that the child changed too | It is not merged. Two that drop one count conflict there |
 | One of the library's containers or streams | Only its pointers count | |
 
 The rest of the closure is not taken with it, so a counter in another capture is still never merged.

@@ -1,5 +1,6 @@
 """Programs that still get past the contract. journal/bugs has what was tried for each."""
 
+import os
 import subprocess
 from pathlib import Path
 
@@ -320,29 +321,55 @@ def test_a_child_may_change_a_member_that_a_copy_logs_by_a_prebuilt_function(tin
     assert tine.run(compile_program(STORES, prebuilt(LOGS, tmp_path))).code == 0
 
 
-@pytest.mark.parametrize("is_prebuilt", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="NNK3: nothing shows that a prebuilt destructor closes a member that its move only copies", strict=True))])
-def test_a_slot_that_a_child_replaced_beside_its_owner_is_not_closed_again(tine, compile_program, tmp_path, is_prebuilt):
+NNK3 = pytest.mark.xfail(reason="NNK3: nothing shows that a member which a move only copies is a handle", strict=True)
+
+
+@pytest.mark.parametrize("is_prebuilt, change", [
+    (False, "lease = Lease(2)"),
+    pytest.param(True, "lease = Lease(2)", marks=NNK3),
+    pytest.param(False, "++closings[lease.slot], lease.slot = 2", marks=NNK3),
+])
+def test_a_slot_that_a_child_replaced_beside_its_owner_is_not_closed_again(tine, compile_program, tmp_path, is_prebuilt, change):
     lease = """
     inline int closings[3];
     struct Lease {
-      Lease() = default;
+      Lease(int slot) : slot(slot) {}
       Lease(Lease&& other) : owns(other.owns), slot(other.slot) { other.owns = false; }
+      void operator=(Lease&& other);
       ~Lease();
       bool owns = true;
-      int slot = 1;
+      int slot;
     };
     """
-    destructor = lease + "Lease::~Lease() { if (owns) ++closings[slot]; }"
-    (tmp_path / "lease.cc").write_text(destructor)
+    own_file = lease + """
+    Lease::~Lease() { if (owns) ++closings[slot]; }
+    """
+    if "Lease(2)" in change:
+        own_file += "void Lease::operator=(Lease&& other) { closings[slot] += owns, slot = other.slot, other.owns = false; }"
+    (tmp_path / "lease.cc").write_text(own_file)
     source = "#include <tine/tine.h>" + lease + """
     int main() {
-      tine::parallel_for(1, [lease = Lease()](std::size_t) mutable { ++closings[lease.slot], lease.slot = 2; });
+      tine::parallel_for(1, [lease = Lease(1)](std::size_t) mutable { CHANGE; });
       return closings[1] != 1;
     }
     """
-    outcome = tine.run(compile_program(source, prebuilt(destructor, tmp_path) if is_prebuilt else tmp_path / "lease.cc"))
+    other = prebuilt(own_file, tmp_path) if is_prebuilt else tmp_path / "lease.cc"
+    outcome = tine.run(compile_program(source.replace("CHANGE", change), other))
     assert outcome.code == 0 or "change a local copy" in outcome.result["failure"]["reason"], outcome
+
+
+def test_a_destructor_that_tests_many_members_adds_little_to_a_build(tine, tmp_path):
+    bins = range(8000)
+    source = ("struct Coverage {" + "".join(f"int b{i};" for i in bins) + "int Hit(); DESTRUCTOR } coverage;" +
+              "int Coverage::Hit() { int hit = 0;" + "".join(f"if (b{i}) ++hit;\n" for i in bins) + "return hit; }")
+
+    def cpu_seconds(destructor):
+        (tmp_path / "coverage.cc").write_text(source.replace("DESTRUCTOR", destructor))
+        before = os.times().children_user
+        assert tine("c++", "-O0", "-c", tmp_path / "coverage.cc", "-o", tmp_path / "coverage.o").code == 0
+        return os.times().children_user - before
+
+    assert cpu_seconds("~Coverage() { Hit(); }") < 1 + 5 * cpu_seconds("")
 
 
 @pytest.mark.parametrize("destructor", [

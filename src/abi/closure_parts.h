@@ -18,8 +18,10 @@ struct ClosurePart {
   Kind kind = kNumber;
   std::uint32_t object_at = 0, object_bytes = 0;
   std::uint32_t at = 0, element_bytes = 0, count = 0;
-  // The NumberUses of its class's own copy constructor, if the closure's move may call that, and destructor. Or null.
+  // The NumberUses of its class's own copy constructor, if the closure's move may call that, move assignment and
+  // destructor. Or null.
   const void* by_copy = nullptr;
+  const void* by_assignment = nullptr;
   const void* by_destructor = nullptr;
 };
 

@@ -15,6 +15,8 @@ struct NumberUses {
     kLowersItsCount = 1 << 2,
     kRaisesATotal = 1 << 3,  // As in `total += number`, or `if (number != 0) ++total`.
     kLowersATotal = 1 << 4,
+    kAddsToItsCount = 1 << 5,     // An amount that is no constant.
+    kGoesWithANegative = 1 << 6,  // As in `Count(number, -1)`. With the last, it lowers its count.
   };
 
   std::uint32_t kinds;

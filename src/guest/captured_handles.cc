@@ -53,15 +53,19 @@ std::uint32_t KindsOf(const void* table, int files_left = 3) {
   std::uint32_t kinds = uses.kinds;
   for (const void* callee : std::span(reinterpret_cast<const void* const*>(&uses + 1), uses.callees))
     kinds |= callee == nullptr || files_left == 0 ? NumberUses::kMayName : KindsOf(callee, files_left - 1);
-  return kinds;
+  constexpr std::uint32_t kAddsANegative = NumberUses::kAddsToItsCount | NumberUses::kGoesWithANegative;
+  return (kinds & kAddsANegative) == kAddsANegative ? kinds | NumberUses::kLowersItsCount : kinds;
 }
 
 enum class Owns { kNo, kPerhaps, kYes };
 
 bool MayName(const ClosurePart& part) { return (KindsOf(part.by_destructor) & NumberUses::kMayName) != 0; }
 
-// Of a member that its object's move left as it was, as a lease leaves its slot and resets its pool.
-Owns OwnsIfKept(const ClosurePart& part) { return MayName(part) ? Owns::kPerhaps : Owns::kNo; }
+// Of a member that its object's move left as it was, as a lease leaves its slot and resets its pool. To assign to a
+// lease gives up the slot too, but a number that is only reported at the end is just overwritten.
+Owns OwnsIfKept(const ClosurePart& part) {
+  return MayName(part) && (KindsOf(part.by_assignment) & NumberUses::kMayName) != 0 ? Owns::kPerhaps : Owns::kNo;
+}
 
 // Of a member of an object that was copied instead of moved.
 Owns OwnsIfCopied(const ClosurePart& part) {

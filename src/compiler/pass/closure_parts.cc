@@ -75,6 +75,7 @@ class Walk {
       Visit(type->getElementType(i), at + layout_.getStructLayout(type)->getElementOffset(i), copies, members);
       if (!type->getElementType(i)->isIntOrPtrTy() || NameOf(type).contains(".std::")) continue;
       if (may_be_copied) members.back().by_copy = uses_.Of(NumberUses::By::kCopy, type, i);
+      members.back().by_assignment = uses_.Of(NumberUses::By::kAssignment, type, i);
       members.back().by_destructor = uses_.Of(NumberUses::By::kDestructor, type, i);
     }
     const auto is_storage = [](const ClosurePart& part) { return part.kind == ClosurePart::kStorage; };
@@ -113,7 +114,7 @@ llvm::Constant* PartsOfClosure(llvm::Type* type, const llvm::Value& move, const 
     const llvm::StringRef numbers(reinterpret_cast<const char*>(&part), offsetof(ClosurePart, by_copy));
     rows.push_back(llvm::ConstantStruct::getAnon(
         {llvm::ConstantDataArray::getString(module.getContext(), numbers, /*AddNull=*/false), table(part.by_copy),
-         table(part.by_destructor)}));
+         table(part.by_assignment), table(part.by_destructor)}));
   }
   return rows.empty() ? nullptr : llvm::ConstantArray::get(llvm::ArrayType::get(rows[0]->getType(), rows.size()), rows);
 }

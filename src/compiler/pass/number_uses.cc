@@ -1,6 +1,5 @@
 #include "compiler/pass/number_uses.h"
 
-#include <llvm/ADT/DenseSet.h>
 #include <llvm/ADT/StringExtras.h>
 #include <llvm/Analysis/ValueTracking.h>
 #include <llvm/IR/Constants.h>
@@ -55,8 +54,8 @@ bool MayBeAMemberOf(const llvm::Function& function, const llvm::Type* type) {
 }
 
 std::string SymbolOf(By by, const llvm::Type* type, unsigned position) {
-  std::string name =
-      ((by == By::kCopy ? "__tine_copy." : "__tine_destructor.") + ClassOf(type) + "." + llvm::Twine(position)).str();
+  constexpr const char* kPrefixes[] = {"__tine_copy.", "__tine_assignment.", "__tine_destructor."};
+  std::string name = (kPrefixes[static_cast<int>(by)] + ClassOf(type) + "." + llvm::Twine(position)).str();
   std::ranges::replace_if(name, [](char c) { return !llvm::isAlnum(c) && c != '.'; }, '_');
   return name;
 }
@@ -112,11 +111,8 @@ struct Addition {
     return subtracts != (constant != nullptr && constant->isNegative());
   }
   std::uint32_t OfATotal() const { return Lowers() ? kLowersATotal : kRaisesATotal; }
-  // One function may count both ways, by an argument.
   std::uint32_t OfACount() const {
-    return !isa<llvm::Constant>(amount) ? kRaisesItsCount | kLowersItsCount
-           : Lowers()                   ? kLowersItsCount
-                                        : kRaisesItsCount;
+    return Lowers() ? kLowersItsCount : kRaisesItsCount | (isa<llvm::Constant>(amount) ? 0 : kAddsToItsCount);
   }
 
   const Value* place = nullptr;
@@ -124,13 +120,28 @@ struct Addition {
   bool subtracts = false;
 };
 
+std::uint32_t TotalsOf(const llvm::Function& function) {
+  std::uint32_t kinds = 0;
+  for (const llvm::Instruction& instruction : llvm::instructions(function)) {
+    const Addition addition(instruction);
+    if (addition.place != nullptr && !isa<llvm::AllocaInst>(llvm::getUnderlyingObject(addition.place)))
+      kinds |= addition.OfATotal();
+  }
+  return kinds;
+}
+
+bool IsNegative(const Value* value) {
+  const auto* constant = dyn_cast<llvm::ConstantInt>(value);
+  return constant != nullptr && constant->getBitWidth() > 1 && constant->isNegative();
+}
+
 // Follows a number through arithmetic, locals and calls.
 class Flow {
  public:
   // A function returns only to those `callers`, and to the calls that gave it the number. `indirections` is 0 for the
   // number, and 1 for its address.
-  Flow(const Value& start, int indirections, const ReachedFunctions& callers, Uses& uses)
-      : callers_(callers), uses_(uses) {
+  Flow(const Value& start, int indirections, const ReachedFunctions& callers, NumberUses::Totals& totals, Uses& uses)
+      : callers_(callers), totals_(totals), uses_(uses) {
     Add(start, indirections);
     for (std::size_t i = 0; i < values_.size() && values_.size() < kMostValues; ++i) {
       const auto [value, depth] = values_[i];
@@ -214,18 +225,16 @@ class Flow {
   }
 
   void Test(const llvm::Function& function) {
-    if (!testers_.insert(&function).second) return;
-    for (const llvm::Instruction& instruction : llvm::instructions(function)) {
-      const Addition addition(instruction);
-      if (addition.place != nullptr && !isa<llvm::AllocaInst>(llvm::getUnderlyingObject(addition.place)))
-        uses_.kinds |= addition.OfATotal();
-    }
+    const auto [known, is_new] = totals_.try_emplace(&function);
+    if (is_new) known->second = TotalsOf(function);
+    uses_.kinds |= known->second;
   }
 
   void Pass(const llvm::CallBase& call, unsigned argument, int indirections) {
     const llvm::Function* callee = FunctionAt(call.getCalledOperand());
     const llvm::StringRef name = callee != nullptr ? callee->getName() : "";
     if (PrintsOrAllocates(name)) return;
+    if (llvm::any_of(call.args(), IsNegative)) uses_.kinds |= kGoesWithANegative;
     const bool has_argument = callee != nullptr && argument < callee->arg_size() && argument < call.arg_size();
     const bool is_here = has_argument && !callee->isDeclaration() && !callee->isInterposable();
     const bool is_elsewhere = has_argument && callee->isDeclaration() && !IsTheLibrarys(name) &&
@@ -241,9 +250,9 @@ class Flow {
   }
 
   const ReachedFunctions& callers_;
+  NumberUses::Totals& totals_;
   Uses& uses_;
   llvm::SetVector<std::pair<const Value*, int>> values_;
-  llvm::DenseSet<const llvm::Function*> testers_;
   llvm::DenseMap<const llvm::Function*, Callee> callees_;
 };
 
@@ -281,11 +290,13 @@ NumberUses::NumberUses(llvm::Module& module) : module_(module) {
     const llvm::StringRef name = function.getName();
     if (function.isDeclaration() || IsTheLibrarys(name)) continue;
     if (function.arg_size() == 2 && name.contains("C2ERKS")) ReadMembers(function, By::kCopy);
+    if (function.arg_size() == 2 && (name.contains("aSEOS") || name.contains("aSES")))
+      ReadMembers(function, By::kAssignment);
     if (name.starts_with("_Z") && name.ends_with("D2Ev")) ReadMembers(function, By::kDestructor);
     const auto is_a_number = [](const llvm::Argument& argument) { return argument.getType()->isIntegerTy(); };
     if (!function.hasExternalLinkage()) continue;
     for (const llvm::Argument& argument : llvm::make_filter_range(function.args(), is_a_number))
-      Flow(argument, 0, {}, exports[SymbolOf(function, argument.getArgNo())]);
+      Flow(argument, 0, {}, totals_, exports[SymbolOf(function, argument.getArgNo())]);
   }
   for (const auto& [member, uses] : members_) {
     if (uses.kinds == 0 && uses.callees.empty()) continue;
@@ -307,7 +318,7 @@ void NumberUses::ReadMembers(const llvm::Function& function, By by) {
       const auto* position = dyn_cast<llvm::ConstantInt>(member->getOperand(2));
       const llvm::Type* type = member->getSourceElementType();
       if (position != nullptr && MayBeAMemberOf(function, type))
-        Flow(*member, 1, functions, members_[{by, type, position->getZExtValue()}]);
+        Flow(*member, 1, functions, totals_, members_[{by, type, position->getZExtValue()}]);
     }
   }
 }

@@ -1,4 +1,5 @@
-// What copy constructors and destructors do with their objects' numbers, in whichever file: see abi/number_uses.h.
+// What copy constructors, move assignments and destructors do with their objects' numbers, in whichever file: see
+// abi/number_uses.h.
 #pragma once
 
 #include <llvm/ADT/MapVector.h>
@@ -22,7 +23,9 @@ bool MayCopy(const ReachedFunctions& functions, const llvm::Type* type);
 
 class NumberUses {
  public:
-  enum class By { kCopy, kDestructor };
+  enum class By { kCopy, kAssignment, kDestructor };
+
+  using Totals = llvm::DenseMap<const llvm::Function*, std::uint32_t>;  // Which way each function changes any.
 
   struct Uses {
     std::uint32_t kinds = 0;
@@ -43,6 +46,7 @@ class NumberUses {
   void Export(const std::string& symbol, const Uses& uses) const;
 
   llvm::Module& module_;
+  Totals totals_;
   llvm::MapVector<Member, Uses> members_;
   mutable llvm::DenseMap<Member, llvm::Constant*> tables_;  // Each element of an array asks for the same.
 };

@@ -1,7 +1,8 @@
 // A member is no counted handle for being read by a getter, for a copy constructor that the fork did not call, or for
 // another instance of its template. Nor is a number that a move resets, if the destructor only prints it.
+// Nor is one that a move leaves and the destructor reports, or one by which two children keep statistics.
 //
-// each: getter moved namesake printed
+// each: getter moved namesake printed reported statistics
 
 #include <tine/tine.h>
 
@@ -50,6 +51,22 @@ struct Printed {
   int number = 1;
 };
 
+struct Reported {
+  Reported() = default;
+  Reported(Reported&&) = default;
+  Reported& operator=(Reported&&) = default;
+  ~Reported() { ++references[number], seen += number; }
+  std::unique_ptr<int> model = std::make_unique<int>();
+  int number = 1;
+};
+
+struct Statistics {
+  Statistics() = default;
+  Statistics(const Statistics& other) : number(other.number) { references[number] += size; }
+  ~Statistics() { text[number % 32] += size, seen += number; }
+  int number = 1, size = 8;
+};
+
 template <class Value>
 void Check(size_t first_to_change) {
   static_cast<void>([](const Value& value) {
@@ -68,4 +85,6 @@ int main(int, char** argv) {
   if (how == "moved") Check<Moved>(1);
   if (how == "namesake") Check<Namesake<false>>(1);
   if (how == "printed") Check<Printed>(0);
+  if (how == "reported") Reported() = Reported(), Check<Reported>(1);
+  if (how == "statistics") Check<Statistics>(0);
 }

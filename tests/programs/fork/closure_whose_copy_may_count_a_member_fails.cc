@@ -1,7 +1,7 @@
 // Where nothing shows whether a copy counts a reference by a member, one child's change to that fails the parent. To
 // merge it, or not to, would be a guess.
 //
-// each: pointer listed histogram total tested
+// each: pointer listed histogram total tested statistics
 // failure: a child changed a member of a captured object.*change a local copy
 
 #include <tine/tine.h>
@@ -31,6 +31,7 @@ struct Value {
     if constexpr (kHow == 0) report(number);
     if constexpr (kHow == 1) listed.push_back(number);
     if constexpr (kHow == 2) ++histogram[number];
+    if constexpr (kHow == 5) histogram[number] += total;
   }
 
   int number = 1;
@@ -49,4 +50,5 @@ int main(int, char** argv) {
   if (how == "histogram") Change<2>();
   if (how == "total") Change<3>();
   if (how == "tested") Change<4>();
+  if (how == "statistics") Change<5>();
 }

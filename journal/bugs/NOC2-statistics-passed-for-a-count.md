@@ -1,0 +1,15 @@
+# NOC2: statistics by kind passed for a count of references
+
+**Status:** fixed
+
+**Found by:** a tester of NNZ3's fix
+
+**Showed:** A copy constructor did `made[kind] += size`, and the destructor `gone[kind] += size`. One child's change to `kind` was merged, in silence, as at 17e3f3b. Two children's failed the parent, which was new.
+
+**Cause:** [NNZ3](NNZ3-a-logged-member-was-merged.md)'s fix took any amount that is no constant to count both ways, for the sake of `Count(number, -1)`.
+
+**Fix:** Such an addition lowers a count only if the number was passed along with a negative constant. So two children may change `kind`. One alone gets NNZ3's error, since `++acquired[slot]` and `++released[slot]` look the same.
+
+**Test:** The `statistics` cases of `tests/programs/fork/closure_whose_copy_may_count_a_member_fails.cc` and `closure_whose_copy_counts_nothing_is_not_merged.cc`, which fail without the fix.
+
+**Cost:** A count that is lowered by a variable which happens to be negative is in doubt.

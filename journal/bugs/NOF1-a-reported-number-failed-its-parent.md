@@ -1,0 +1,15 @@
+# NOF1: a number that a destructor only reported failed its parent
+
+**Status:** fixed
+
+**Found by:** a tester of NNK3's fix
+
+**Showed:** A captured bench had a `unique_ptr`, a defaulted move, and a count of errors that its destructor put in a histogram or gave to `sqrt`. If exactly one child changed the count, the parent failed. It worked at 17e3f3b.
+
+**Cause:** [NNK3](NNK3-closed-capture-closed-again.md)'s fix doubted each member that a move left, if the destructor might look something up by it, as a lease does by its slot.
+
+**Fix:** The class's move assignment must do so too. A lease's gives up the old slot, and a bench's only overwrites the count.
+
+**Test:** The `reported` case of `tests/programs/fork/closure_whose_copy_counts_nothing_is_not_merged.cc`, which fails without the fix.
+
+**Cost:** A slot that a child replaces in a class with no such assignment is closed again, as at 17e3f3b: NNK3 lists that as open. A class whose assignment swaps such a count is still in doubt.
