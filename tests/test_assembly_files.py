@@ -70,6 +70,7 @@ MEASURES = {  # Each leaves 4 in eax.
     "numbered_addresses": "1: dec %ecx; jnz 1b; 2: mov $2b, %eax; sub $1b, %eax",
     "assigned_places": "from = .; 1: dec %ecx; jnz 1b; to = .; mov $(to - from), %eax",
     "spaced_labels": ".La : 1: dec %ecx; jnz 1b; .Lb : mov $(.Lb - .La), %eax",
+    "after_a_character": "mov $'#', %eax; .La: dec %ecx; jnz .La; .Lb: mov $(.Lb - .La), %eax",
     "pushed_addresses": "call .La; .La: dec %ecx; jnz .La; call .Lb; .Lb: pop %rax; pop %rdx; sub %edx, %eax; sub $5, %eax",
     "next_instruction": "lea (%rip), %rdx; 1: dec %ecx; jnz 1b; lea -7(%rip), %rax; sub %edx, %eax",
 }
@@ -96,6 +97,14 @@ def test_a_loop_that_nothing_can_read_still_counts_beside_an_export(tine, compil
     asm(".text; .globl other; .type Spin, @function; Spin: test %edi, %edi; jz Spin; ret");
     extern "C" void Spin(int);
     int main() { tine::fork([] { Spin(0); }, {.max_ticks = 1000}).join(); }"""
+    assert "max_ticks" in tine.run(compile_program(source)).result["failure"]["reason"]
+
+
+def test_comments_do_not_keep_a_loop_from_counting(tine, compile_program):
+    source = r"""#include <tine/tine.h>
+    int main() {
+      tine::fork([] { asm volatile("again: pause # Don't stop (spin).\n /* again, 1b */ jmp again // .byte 1"); }, {.max_ticks = 1000}).join();
+    }"""
     assert "max_ticks" in tine.run(compile_program(source)).result["failure"]["reason"]
 
 

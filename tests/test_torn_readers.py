@@ -85,3 +85,21 @@ def test_a_cookie_stream_with_a_second_buffer_reads_in_order_or_fails(tine, tmp_
     (tmp_path / "cookie.cc").write_text(source)
     outcome = tine.run(compile_program(tmp_path / "cookie.cc"))
     assert outcome.result["status"] != "ok" or outcome.stdout in ("abcd", "cdef")
+
+
+@pytest.mark.parametrize("has_a_place", [False, True])
+def test_siblings_may_read_a_cookie_stream_that_keeps_no_place_in_memory(tine, compile_program, has_a_place):
+    source = r"""#include <tine/tine.h>
+    #include <unistd.h>
+    #include <cstdio>
+    int descriptor, got[2];
+    ssize_t Read(void*, char* bytes, size_t) {
+      return HAS_A_PLACE ? pread(descriptor, bytes, 2, lseek(descriptor, 2, SEEK_CUR) - 2) : (*bytes = 'a', 1);
+    }
+    int main() {
+      descriptor = fileno(std::tmpfile()), pwrite(descriptor, "abcd", 4, 0);
+      FILE* file = fopencookie(nullptr, "r", {Read});
+      tine::parallel_for(2, [=](size_t i) { got[i] = 1, got[i] = std::fgetc(file); });
+      std::printf("%c%c%c", got[0], got[1], HAS_A_PLACE ? std::fgetc(file) : 'a');
+    }"""
+    assert tine.run(compile_program(source, f"-DHAS_A_PLACE={has_a_place:d}")).stdout == "aaa"

@@ -60,6 +60,30 @@ class Place {
   bool is_in_function_ = false;
 };
 
+// With spaces in their place, so that all else stays where it was.
+std::string WithoutComments(llvm::StringRef assembly) {
+  std::string text = assembly.str();
+  bool is_in_string = false;
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    const llvm::StringRef rest = assembly.substr(at);
+    std::size_t comment_bytes = 0;
+    if (rest[0] == '\\' || (!is_in_string && rest[0] == '\'')) {
+      at += rest.starts_with("'\\") ? 2 : 1;
+      if (rest[0] == '\'' && assembly.substr(at + 1).starts_with("'")) ++at;
+    } else if (rest[0] == '"') {
+      is_in_string = !is_in_string;
+    } else if (!is_in_string && (rest[0] == '#' || rest.starts_with("//"))) {
+      comment_bytes = std::min(rest.find('\n'), rest.size());
+    } else if (!is_in_string && rest.starts_with("/*") && rest.find("*/", 2) != rest.npos) {
+      comment_bytes = rest.find("*/", 2) + 2;
+    }
+    if (comment_bytes == 0) continue;
+    text.replace(at, comment_bytes, comment_bytes, ' ');
+    at += comment_bytes - 1;
+  }
+  return text;
+}
+
 // Without what LLVM puts in the place of `%=`.
 std::string WithPlainNames(llvm::StringRef assembly) {
   llvm::SmallVector<llvm::StringRef> pieces;
@@ -83,15 +107,14 @@ std::vector<std::size_t> PlacesForTicks(const llvm::StringRef whole, bool is_inl
   if (Matches(WithPlainNames(whole), "callq?[ \t]+[.a-z_0-9]+[; \t\n]+[.a-z_0-9]+[ \t]*:|[.](macro|irpc?)[ \t]"))
     return {};
   Place place(whole, is_inline);
-  const llvm::Regex jump("(^|[;:\n])[ \t]*(j[a-z]+[ \t]+([^ \t\n;#]+))", llvm::Regex::IgnoreCase);
+  const llvm::Regex jump("(^|[;:\n])[ \t]*(j[a-z]+[ \t]+([^ \t\n;]+))", llvm::Regex::IgnoreCase);
   std::vector<std::size_t> places;
   llvm::SmallVector<llvm::StringRef, 4> parts;
   for (llvm::StringRef text = whole; jump.match(text, &parts); text = text.substr(parts[2].end() - text.begin())) {
     place.Pass(text.take_front(parts[2].begin() - text.begin()));
     const llvm::StringRef before = whole.take_front(parts[2].begin() - whole.begin());
-    const bool is_comment = before.substr(before.rfind('\n') + 1).contains('#');
     const bool goes_back = Matches(parts[3], "^[0-9]+b$") || before.contains(parts[3].str() + ":");
-    if (goes_back && !is_comment && place.may_grow()) places.push_back(before.size());
+    if (goes_back && place.may_grow()) places.push_back(before.size());
     place.Pass(parts[2]);
   }
   return places;
@@ -114,11 +137,11 @@ bool Matches(llvm::StringRef text, const std::string& pattern) {
 }
 
 std::string WithTicks(llvm::StringRef text, bool is_inline) {
-  return Inserted(text, PlacesForTicks(text, is_inline), kTick);
+  return Inserted(text, PlacesForTicks(WithoutComments(text), is_inline), kTick);
 }
 
 std::set<std::string> LabelsOfCode(llvm::StringRef assembly) {
-  const std::string whole = WithPlainNames(assembly);
+  const std::string whole = WithPlainNames(WithoutComments(assembly));
   const llvm::Regex label("(^|[^%.a-z_0-9])([.a-z_][.a-z_0-9]*)[ \t]*:", llvm::Regex::IgnoreCase);
   Place place(whole, /*is_inline=*/true);
   std::set<std::string> labels;
@@ -131,9 +154,9 @@ std::set<std::string> LabelsOfCode(llvm::StringRef assembly) {
 }
 
 std::set<std::string> NamesTaken(llvm::StringRef assembly) {
-  const std::string whole = WithPlainNames(assembly);
+  const std::string whole = WithPlainNames(WithoutComments(assembly));
   const llvm::Regex name(
-      "#[^\n]*|(^|[;:\n])[ \t]*(j[a-z]+|callq?|[.](hidden|type))[ \t][^-+*;\n#]*([;\n]|#[^\n]*|$)|"
+      "(^|[;:\n])[ \t]*(j[a-z]+|callq?|[.](hidden|type))[ \t][^-+*;\n]*([;\n]|$)|"
       "%?[.a-z_0-9]+:?",
       llvm::Regex::IgnoreCase);
   std::set<std::string> names;

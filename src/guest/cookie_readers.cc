@@ -1,6 +1,5 @@
-// The buffer of a FILE is each task's own, but the cookie behind one from fopencookie is memory, which is merged. If
-// that is where the reader keeps its place, then the parent of a child that moved it would skip what the child read.
-// Its next refill fails instead. So it does if the place can only be in other memory. See journal/bugs/NNR3.
+#include "guest/cookie_readers.h"
+
 #include <algorithm>
 #include <cstdio>
 #include <cstdlib>
@@ -19,24 +18,23 @@ extern "C" [[gnu::weak]] std::FILE* __real_fopencookie(void* cookie, const char*
 namespace tine::guest {
 namespace {
 
-// On the heap, so it comes with a join whenever the cookie does.
+// On the heap, so it comes with the join of a child that made it.
 struct Reader {
   void* cookie;
   cookie_io_functions_t functions;
-  std::uint64_t moves = 0;  // Each child that changes the cookie adds one.
 };
 
 struct Listing {
-  std::uint32_t depth;                  // Of the task that made the FILE, or that last added a move.
-  std::uint64_t moves = 0;              // Those that this task's FILE has followed.
+  std::uint32_t depth;                  // Of the task that made the FILE, or that last moved its place.
+  bool is_torn = false;  // A join has moved its place since the last seek.
   bool has_no_place_elsewhere = false;  // As a child's first refill has shown.
 };
 
 // Only those whose FILE is private. One that a joined child made is merged whole.
-constinit Lazy<PrivateMap<const Reader*, Listing>> listings;
+constinit Lazy<PrivateMap<Address, Listing>> listings;
 
 Listing* ListingOf(const Reader& reader) {
-  const auto found = listings->find(&reader);
+  const auto found = listings->find(AddressOf(&reader));
   return found == listings->end() ? nullptr : &found->second;
 }
 
@@ -55,8 +53,8 @@ bool MayTear(const Listing* listing) {
 }
 
 void NoteMove(Reader& reader, Listing& listing) {
-  listing = {task.depth, listing.moves + 1};
-  ++reader.moves;
+  listing.depth = task.depth;
+  task.moved_readers->insert(AddressOf(&reader));
 }
 
 // Makes a call of the program's, and notes whether that changed a byte of the cookie that this task's join will bring.
@@ -75,7 +73,7 @@ auto Watching(Reader& reader, auto call) {
 }
 
 auto PrivatePositions() {
-  return std::tuple(task.reads_of_inherited_files, DigestOfReadPositions(), library_objects.DigestOfPositions());
+  return std::tuple(task.moves_in_inherited_files, DigestOfReadPositions(), library_objects.DigestOfPositions());
 }
 
 bool MayHaveWrittenInheritedMemory() {
@@ -104,7 +102,7 @@ ssize_t Refill(Reader& reader, char* bytes, std::size_t size) {
 
 ssize_t Read(void* self, char* bytes, std::size_t size) {
   Reader& reader = *static_cast<Reader*>(self);
-  if (const Listing* listing = ListingOf(reader); listing != nullptr && listing->moves != reader.moves) {
+  if (const Listing* listing = ListingOf(reader); listing != nullptr && listing->is_torn) {
     FailTask(
         "a child read on in a stream from fopencookie, and its join brought its place but not the stream's buffer: "
         "seek before reading again, fork with only(...), or give the child a stream of its own");
@@ -121,7 +119,7 @@ int Seek(void* self, off64_t* offset, int whence) {
   Reader& reader = *static_cast<Reader*>(self);
   const int result = Watching(reader, [&] { return reader.functions.seek(reader.cookie, offset, whence); });
   if (Listing* listing = ListingOf(reader); listing != nullptr && result == 0 && whence != SEEK_CUR) {
-    listing->moves = reader.moves;
+    listing->is_torn = false;
   }
   return result;
 }
@@ -130,12 +128,22 @@ int Seek(void* self, off64_t* offset, int whence) {
 int Close(void* self) {
   const Reader& reader = *static_cast<Reader*>(self);
   const int result = reader.functions.close == nullptr ? 0 : reader.functions.close(reader.cookie);
-  listings->erase(&reader);
+  listings->erase(AddressOf(&reader));
   if (task.heap.Owns(AddressOf(self))) std::free(self);
   return result;
 }
 
 }  // namespace
+
+PrivateVector<Address> MovedReaders() {
+  if (!task.moved_readers.made()) return {};
+  return {task.moved_readers->begin(), task.moved_readers->end()};
+}
+
+void AdoptMovedReader(Address reader) {
+  if (const auto listed = listings->find(reader); listed != listings->end()) listed->second.is_torn = true;
+  if (!task.is_root() && !task.heap.Owns(reader)) task.moved_readers->insert(reader);
+}
 
 extern "C" std::FILE* __wrap_fopencookie(void* cookie, const char* mode, cookie_io_functions_t functions) {
   if (functions.read == nullptr) return __real_fopencookie(cookie, mode, functions);
@@ -146,7 +154,7 @@ extern "C" std::FILE* __wrap_fopencookie(void* cookie, const char* mode, cookie_
       reader, mode,
       {Read, functions.write == nullptr ? nullptr : Write, functions.seek == nullptr ? nullptr : Seek, Close});
   if (file == nullptr) return std::free(reader), nullptr;
-  (*listings)[reader] = {.depth = task.depth};
+  (*listings)[AddressOf(reader)] = {.depth = task.depth};
   return file;
 }
 

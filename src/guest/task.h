@@ -74,7 +74,7 @@ struct ThisTask {
   std::uint64_t indices_granted = 0;
   std::uint64_t children_forked = 0;
   bool has_written_beside_a_buffer = false;      // See linux/open_file.cc.
-  std::uint64_t reads_of_inherited_files = 0;    // Those that moved a descriptor's position.
+  std::uint64_t moves_in_inherited_files = 0;    // Reads and seeks that moved a descriptor.
   Lazy<PrivateMap<std::uint64_t, Fork>> forks;   // By Fork::first_child.
   Lazy<PrivateVector<Address>> freed_inherited;  // For the parent to free.
   Lazy<CopiedBytes> copied_inherited;
@@ -84,6 +84,7 @@ struct ThisTask {
   Lazy<PrivateMap<Address, Address>> moved_captures;  // The beginning and end of each. See closures.h.
   Lazy<ClosureNotes> closure_notes;                   // Of the closure that it is about to fork with.
   Lazy<PrivateSet<std::uint64_t>> thread_keys;        // Made by it, or by one that it joined. See thread_keys.h.
+  Lazy<PrivateSet<Address>> moved_readers;  // See cookie_readers.h.
   Lazy<PrivateVector<FormerStream>> former_streams;
   Lazy<PrivateRangeSet> childrens_descriptors;                         // Those that its own joins have brought.
   Lazy<PrivateVector<Range>> unmapped_inherited;                       // For the parent to forget.

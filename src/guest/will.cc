@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "guest/closures.h"
+#include "guest/cookie_readers.h"
 #include "guest/linux/descriptors.h"
 #include "guest/linux/mappings.h"
 #include "guest/locales.h"
@@ -28,6 +29,7 @@ struct Header {
   std::uint64_t thread_keys = 0;
   std::uint64_t descriptors = 0;
   std::uint64_t refills = 0;
+  std::uint64_t readers = 0;
   std::uint64_t unmapped = 0;
   std::uint64_t mappings = 0;
   std::uint64_t moved_captures = 0;
@@ -108,15 +110,16 @@ void SkipLateWrites(std::span<const char>& message) {
 struct FileChanges {
   PrivateVector<Range> descriptors;
   PrivateVector<Refill> refills;
+  PrivateVector<Address> readers;
   PrivateVector<Range> unmapped;
   PrivateVector<LeftMapping> mappings;
 
-  bool empty() const { return descriptors.empty() && refills.empty() && unmapped.empty() && mappings.empty(); }
+  bool empty() const { return descriptors.empty() && refills.empty() && readers.empty() && unmapped.empty() && mappings.empty(); }
 };
 
 FileChanges FindFileChanges() {
   if (!task.origin->keeps_heap) return {DescriptorsLeftOpen()};
-  return {DescriptorsLeftOpen(), RefilledBuffers(),
+  return {DescriptorsLeftOpen(), RefilledBuffers(), MovedReaders(),
           task.unmapped_inherited.made() ? *task.unmapped_inherited : PrivateVector<Range>(), MappingsLeft()};
 }
 
@@ -173,6 +176,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
       .thread_keys = library.thread_keys.size(),
       .descriptors = files.descriptors.size(),
       .refills = files.refills.size(),
+      .readers = files.readers.size(),
       .unmapped = files.unmapped.size(),
       .mappings = files.mappings.size(),
       .moved_captures = library.moved_captures.size(),
@@ -196,6 +200,7 @@ std::optional<WrittenWill> WriteWill(std::span<const char> value) {
   Append<std::uint64_t>(will.message, library.thread_keys);
   Append<Range>(will.message, files.descriptors);
   Append<Refill>(will.message, files.refills);
+  Append<Address>(will.message, files.readers);
   Append<Range>(will.message, files.unmapped);
   Append<LeftMapping>(will.message, files.mappings);
   Append<Range>(will.message, library.moved_captures);
@@ -225,6 +230,7 @@ std::span<const char> ExecuteWill(Fork& fork, std::span<const char> message, con
   for (const std::uint64_t key : Consume<std::uint64_t>(message, header.thread_keys)) AdoptThreadKey(key);
   for (const Range numbers : Consume<Range>(message, header.descriptors)) AdoptDescriptorsLeftOpen(numbers);
   for (const Refill& refill : Consume<Refill>(message, header.refills)) AdoptRefill(refill);
+  for (const Address reader : Consume<Address>(message, header.readers)) AdoptMovedReader(reader);
   for (const Range pages : Consume<Range>(message, header.unmapped)) ForgetMappings(pages);
   for (const LeftMapping& mapping : Consume<LeftMapping>(message, header.mappings)) AdoptMapping(mapping, fork.moment);
   for (const Range capture : Consume<Range>(message, header.moved_captures)) NoteMovedFrom(capture);

@@ -25,6 +25,10 @@ constexpr std::size_t kLeastBufferBytes = 512;
 
 Range RangeOf(std::span<char> bytes) { return {AddressOf(bytes.data()), AddressOf(bytes.data()) + bytes.size()}; }
 
+void CountMove(Moment opened) {
+  if (!task.is_root() && opened < task.origin->moment) ++task.moves_in_inherited_files;
+}
+
 // A reader must keep its place in its buffer somewhere. So the buffer is no reader's if marked code filled it, and
 // nothing else that the task inherited has been written.
 bool IsAllThatWasWritten(Range buffer) {
@@ -89,7 +93,7 @@ long OpenFile::Read(int descriptor, std::span<char> bytes) {
   if (result == 0 && !bytes.empty() && LastRefilled().begin == RangeOf(bytes).begin) ForgetRefillIfNoReader();
   if (result <= 0) return result;
   position_ += result;
-  if (!task.is_root() && opened_ < task.origin->moment) ++task.reads_of_inherited_files;
+  CountMove(opened_);
   moved_at_depth_ = task.depth;
   if (file_.is_regular() && bytes.size() >= kLeastBufferBytes && !HasStream(descriptor)) NoteRefill(RangeOf(bytes));
   return result;
@@ -164,7 +168,10 @@ long OpenFile::Seek(std::int64_t offset, int whence) {
   const std::uint64_t origin = whence == SEEK_SET ? 0 : whence == SEEK_CUR ? position_ : file_.Size();
   const auto position = static_cast<long>(origin + offset);
   if (position < 0) return -EINVAL;
-  if (std::cmp_not_equal(std::exchange(position_, position), position)) moved_at_depth_ = task.depth;
+  if (std::cmp_not_equal(std::exchange(position_, position), position)) {
+    moved_at_depth_ = task.depth;
+    CountMove(opened_);
+  }
   if (whence != SEEK_CUR) refilled_by_child_ = RangeSet(PrivateMemory());
   if (whence != SEEK_CUR && first_filled_at_depth_ == task.depth) first_filled_at_depth_.reset();
   return position;
@@ -198,7 +205,7 @@ long OpenFile::ReadEntries(std::span<char> bytes) {
     std::memcpy(&bytes[used_bytes + kHeaderBytes], name.c_str(), name.size() + 1);
     used_bytes += entry_bytes;
   }
-  if (!task.is_root() && opened_ < task.origin->moment) ++task.reads_of_inherited_files;
+  CountMove(opened_);
   if (used_bytes != 0) NoteRefill(RangeOf(bytes));
   return used_bytes == 0 && position_ < entries_.size() ? -EINVAL : static_cast<long>(used_bytes);
 }
