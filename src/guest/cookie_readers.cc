@@ -26,7 +26,7 @@ struct Reader {
 
 struct Listing {
   std::uint32_t depth;                  // Of the task that made the FILE, or that last moved its place.
-  bool is_torn = false;  // A join has moved its place since the last seek.
+  bool is_torn = false;                 // A join has moved its place since the last seek.
   bool has_no_place_elsewhere = false;  // As a child's first refill has shown.
 };
 

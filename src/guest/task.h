@@ -84,7 +84,7 @@ struct ThisTask {
   Lazy<PrivateMap<Address, Address>> moved_captures;  // The beginning and end of each. See closures.h.
   Lazy<ClosureNotes> closure_notes;                   // Of the closure that it is about to fork with.
   Lazy<PrivateSet<std::uint64_t>> thread_keys;        // Made by it, or by one that it joined. See thread_keys.h.
-  Lazy<PrivateSet<Address>> moved_readers;  // See cookie_readers.h.
+  Lazy<PrivateSet<Address>> moved_readers;            // See cookie_readers.h.
   Lazy<PrivateVector<FormerStream>> former_streams;
   Lazy<PrivateRangeSet> childrens_descriptors;                         // Those that its own joins have brought.
   Lazy<PrivateVector<Range>> unmapped_inherited;                       // For the parent to forget.

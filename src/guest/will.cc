@@ -114,7 +114,9 @@ struct FileChanges {
   PrivateVector<Range> unmapped;
   PrivateVector<LeftMapping> mappings;
 
-  bool empty() const { return descriptors.empty() && refills.empty() && readers.empty() && unmapped.empty() && mappings.empty(); }
+  bool empty() const {
+    return descriptors.empty() && refills.empty() && readers.empty() && unmapped.empty() && mappings.empty();
+  }
 };
 
 FileChanges FindFileChanges() {
