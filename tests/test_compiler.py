@@ -236,3 +236,23 @@ def test_verilator_can_use_it_for_a_whole_timed_testbench(tine, tmp_path):
 def test_a_program_may_have_its_sections_shuffled(shuffle, tine, compile_program):
     source = 'int main(int n, char**) { static void* const places[] = {&&bad, &&good}; goto *places[n]; bad: return 1; good: return 0; }'
     assert tine.run(compile_program(source, f"-Wl,--shuffle-sections={shuffle}")).code == 0
+
+
+def test_a_response_file_may_be_longer_than_a_command_line(tine, tmp_path):
+    (tmp_path / "main.cc").write_text("int main() {}")
+    (tmp_path / "an empty.a").write_text("!<arch>\n")
+    (tmp_path / "arguments").write_text(f"'{'./' * 1000}an empty.a'\n" * 3500)  # Linux takes 6 MiB at most.
+    sh(tmp_path, COMPILER, "main.cc", "@arguments")
+    assert tine.run(tmp_path / "a.out").code == 0
+
+
+def test_the_linkers_usual_symbols_exist(tine, compile_program):
+    source = """#include <cstdint>
+    extern char etext, edata, end;
+    int given = 1, zero;
+    void Function() {}
+    int main() {
+      void* volatile in_order[] = {(void*)Function, &etext, &given, &edata, &zero, &end};
+      for (int i = 0; i < 5; ++i) if (std::uintptr_t(in_order[i]) > std::uintptr_t(in_order[i + 1])) return 1;
+    }"""
+    assert tine.run(compile_program(source)).code == 0

@@ -289,3 +289,45 @@ def test_mistakes_are_one_line_each(tine):
     assert "no gdb" in tine("debug", run, "--task", "0", env={"PATH": "/nowhere"}).stderr
     assert tine("debug", run, "--task", "0", "--", "-batch", "-ex", "print nonesuch").code == 1
     assert "GNU gdb" in tine.check("debug", run, "--task", "0", "--", "--version")
+
+
+HANGS_AFTER_JOINS = r"""#include <tine/tine.h>
+#include <fstream>
+#include <iostream>
+volatile bool go_on;
+int main() {
+  tine::parallel_for(3, [](std::size_t i) { std::ofstream("f" + std::to_string(i)) << std::string(200'000, 'a' + i); });
+  std::cout << "joined" << std::endl;
+  tine::fork([] {}).join();
+  while (!go_on) continue;
+}"""
+
+
+@pytest.fixture
+def hung_run(tine):
+    running = tine.start_run("--trail", "64M", compile_program(HANGS_AFTER_JOINS))
+    wait_until(lambda: "joined" in running.text_so_far(), "the root has joined its children")
+    running.process.send_signal(signal.SIGTERM)
+    return running.wait().result["run"]
+
+
+def test_out_has_the_childrens_files_though_the_run_saved_none(tine, hung_run, tmp_path):
+    tine.check("debug", hung_run, "--task", "0", "--out", tmp_path / "out", "--", "-nx", "-batch", "-ex", "set var go_on = 1")
+    assert (tmp_path / "out/f2").read_text() == "c" * 200_000
+
+
+def test_a_wait_for_a_fork_that_may_never_come_is_explained(tine, hung_run):
+    debugging = start_gdb(tine, hung_run, "0.9")
+    wait_until(lambda: "press Ctrl-C and debug task 0 itself" in debugging.text_so_far("stderr"), "it says so")
+
+
+@pytest.mark.xfail(reason="NOH8: the record does not say which tasks were forked", strict=True)
+def test_a_task_that_a_hung_parent_never_forked_is_refused(tine, hung_run):
+    assert start_gdb(tine, hung_run, "0.9").wait(timeout_s=10).code == 2
+
+
+def test_the_caller_may_ignore_sigchld(tine):
+    ignoring = {"preexec_fn": lambda: signal.signal(signal.SIGCHLD, signal.SIG_IGN)}
+    failed = tine.run(compile_program("#include <cstdlib>\nint main() { abort(); }"), **ignoring)
+    assert re.search(r"in main at \S+:2", failed.stderr), failed
+    gdb(tine, failed.result["run"], "0", **ignoring)

@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import pytest
@@ -239,3 +240,21 @@ def test_a_node_leaves_cleanly_on_sigterm(start_cluster, compile_program, gate):
     wait_until(lambda: not is_running(lead["pid"]), "the lead has ended")
     open_gate(gate)
     check_log_is_whole(cluster, program, running.wait())
+
+
+def test_a_signal_at_any_point_of_a_submission_leaves_no_run_going(start_cluster, compile_program):
+    cluster, program = start_cluster(3, "--slots", 1), compile_program("int main() { for (;;) {} }")
+    needed_s = 0
+    for share in [None, None, *(twentieths / 20 for twentieths in range(19, 7, -1))]:
+        start = time.monotonic()
+        running = cluster.start("run", program)
+        if share:
+            time.sleep(needed_s * share)
+        else:
+            while not running.run_id() and running.process.poll() is None:
+                time.sleep(0.001)
+            needed_s = min(time.monotonic() - start, 2)
+        running.process.send_signal(signal.SIGTERM)
+        running.wait()
+    statuses = lambda: {run["status"] for run in json.loads(cluster.check("ls", "--json"))}
+    wait_until(lambda: statuses() == {"aborted"}, "every run has been aborted")

@@ -429,3 +429,44 @@ def test_an_index_operator_that_is_a_template_is_not_taken_for_the_librarys(tine
     run = tine.run(compile_program(source, *[str(tmp_path / "lanes.cc")] * defined_apart)).result["run"]
     assert tine("peek", run, "--step", 4, "lanes[0]").code == 2
     assert tine("blame", run, "lanes[0]").code == 2
+
+
+MOVING = """#include <tine/tine.h>
+std::vector<long> reused, scratch(100), grown(4), nested;
+int main() {
+  tine::parallel_for(4, [](std::size_t i) { scratch[i] = grown[i] = i + 1; });
+  scratch = std::vector<long>();
+  reused.resize(100);
+  grown.push_back(0);
+  tine::fork([] { grown[2] = reused[1] = 9; }).join();
+  tine::fork([] { grown.resize(50); }).join();
+  tine::fork([] { grown[3] = 9; }).join();
+  tine::fork([] {
+    nested.resize(2);
+    tine::parallel_for(2, [](std::size_t i) { nested[i] = 1; });
+    nested.resize(50);
+  }).join();
+}"""
+
+
+@pytest.mark.parametrize("trail", TRAILS)
+def test_blame_follows_a_vector_whose_block_changes(tine, compile_program, trail):
+    run = tine.run("--trail", trail, compile_program(MOVING)).result["run"]
+    for place, writers in {"reused[1]": ["0.4"], "grown[2]": ["0.2", "0.4", "0.5"], "nested[1]": ["0.7.1", "0.7"]}.items():
+        assert [task for _, task, _ in blame(tine, run, place)] == writers, place
+    assert [task for _, task, _ in blame(tine, run, "grown")] == [f"0.{child}" for child in range(7)]
+
+
+def test_blame_gives_the_address_of_a_block_that_was_written_under_another_name(tine, compile_program):
+    code = """#include <tine/tine.h>
+    std::vector<long> results;
+    int main() {
+      std::vector<long> local(4);
+      tine::parallel_for(4, [&](std::size_t i) { local[i] = 7; });
+      results = std::move(local);
+      tine::fork([] {}).join();
+    }"""
+    run = tine.run(compile_program(code)).result["run"]
+    said = tine("blame", run, "results[2]").stderr
+    assert "last at step 3 by task 0.2" in said and "no step wrote" not in said
+    assert blame(tine, run, re.search(r"blame (0x\w+:8) too", said)[1]) == [(3, "0.2", "merged")]

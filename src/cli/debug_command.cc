@@ -25,6 +25,28 @@ Result<DebugTarget> FindTarget(const SavedRun& saved, const Flags& flags) {
   return DebugTarget{child.Parent(), child.number()};
 }
 
+// A file that the run has saved is read from there, which spares executing its maker.
+Result<> WriteFilesOf(const TaskResult& result, PastRun& past, const std::filesystem::path& folder, Console& console) {
+  const auto& recorded = past.saved().manifest().record.files;
+  std::map<std::string, FileRef> files;
+  std::map<std::string, TaskId> origins;
+  for (const auto& [name, file] : result.files) {
+    files.emplace(name, file.contents);
+    if (!recorded.contains(name) || recorded.at(name) != file.contents) origins.emplace(name, file.maker);
+  }
+  return WriteOutputs(folder, files, past.blobs(), console, origins);
+}
+
+// The record has joins, not forks. So nothing tells a parent that hangs from one that is still on its way to the fork.
+void WarnIfPerhapsNeverForked(const SavedRun& saved, const TaskId& task, Console& console) {
+  if (saved.manifest().record.status != RunStatus::kAborted || task.is_root()) return;
+  if (saved.StepOf(task) || !saved.JoinsOf(task).empty()) return;
+  console.Say(fmt::format(
+      "tine: the run was aborted with no step of task {}, so task {} is run until it forks that; if it hangs first, "
+      "press Ctrl-C and debug task {} itself",
+      task.ToString(), task.Parent().ToString(), task.Parent().ToString()));
+}
+
 Result<ExitCode> DebugRun(const Flags& flags, const std::vector<std::string>& gdb_arguments) {
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster));
   const std::unique_ptr<SavedRun> saved = TRY(SavedRun::Open(*service, TRY(ResolveRun(*service, flags.run))));
@@ -36,15 +58,14 @@ Result<ExitCode> DebugRun(const Flags& flags, const std::vector<std::string>& gd
       .on_text = [&](abi::Stream stream, ByteView text) { console.Print(stream, AsText(text)); },
   };
   TRY(PrepareDestinations({.out_folder = flags.out_folder}));
+  WarnIfPerhapsNeverForked(*saved, session.target.task, console);
   const std::unique_ptr<PastRun> past =
       TRY(OpenPast(*saved, flags.cluster, {session.target.task, session.target.after_join}, console));
   const GdbSessionEnd end = TRY(Debug(*past, session));
 
   if (session.run_to_end) {
     if (!end.result) return Fail(ErrorKind::kCancelled, "the task was stopped before its end, so it has no files");
-    std::map<std::string, FileRef> files;
-    for (const auto& [name, file] : end.result->files) files.emplace(name, file.contents);
-    TRY(WriteOutputs(flags.out_folder, files, past->blobs(), console));
+    TRY(WriteFilesOf(*end.result, *past, flags.out_folder, console));
   }
   return end.gdb_succeeded ? ExitCode::kOk : ExitCode::kFailed;
 }

@@ -46,14 +46,14 @@ fs::path WithShortParts(const fs::path& name) {
 }
 
 // The outer error is the source's, and the inner one this host's.
-Result<Result<>> WriteOutput(const fs::path& path, const FileRef& contents, BlobSource& blobs) {
+Result<Result<>> WriteOutput(const fs::path& path, const FileReader& contents) {
   if (const Result<> made = MakeFolder(path.parent_path()); !made) {
     // kBadInput would say that no run was made.
     return Result<Result<>>(std::in_place, Fail(ErrorKind::kUnavailable, "{}", made.error().message));
   }
   Result<> read;
   const Result<> written = WriteUnsyncedUserFile(path, [&](std::ostream& file) {
-    const Result<> copied = FileReader(blobs, contents).ForEachChunk([&](ByteView chunk) -> Result<> {
+    const Result<> copied = contents.ForEachChunk([&](ByteView chunk) -> Result<> {
       if (!(file << AsText(chunk))) return FailWithErrno("cannot write " + path.native());
       return {};
     });
@@ -130,7 +130,7 @@ Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const 
 }
 
 Result<> WriteOutputs(const fs::path& folder, const std::map<std::string, FileRef>& outputs, BlobSource& blobs,
-                      Console& console) {
+                      Console& console, const std::map<std::string, TaskId>& origins) {
   std::vector<FileRef> files;
   for (const auto& [name, file] : outputs) {
     if (!IsPlainRelativeName(name)) {
@@ -147,7 +147,8 @@ Result<> WriteOutputs(const fs::path& folder, const std::map<std::string, FileRe
       console.Say(fmt::format("tine: the name {} is too long for Linux, so that file is saved as {}", Quoted(name),
                               Quoted(shortened.native())));
     }
-    const Result<> outcome = TRY(WriteOutput(folder / shortened, file, blobs));
+    const TaskId origin = origins.contains(name) ? origins.at(name) : TaskId();
+    const Result<> outcome = TRY(WriteOutput(folder / shortened, FileReader(blobs, file, origin)));
     if (outcome) written.push_back(folder / shortened);
     if (first_failure) first_failure = outcome;
   }

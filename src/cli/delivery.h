@@ -33,8 +33,8 @@ Result<ExitCode> Deliver(RunService& service, const std::string& cluster, const 
                          std::optional<std::uint64_t> memory_bytes = {});
 
 // Writes a run's or a task's /out files. One that cannot be written here does not keep back the others. A name that is
-// too long for Linux is shortened, and `console` is told.
+// too long for Linux is shortened, and `console` is told. `origins` has the makers of those that are not saved.
 Result<> WriteOutputs(const std::filesystem::path& folder, const std::map<std::string, FileRef>& outputs,
-                      BlobSource& blobs, Console& console);
+                      BlobSource& blobs, Console& console, const std::map<std::string, TaskId>& origins = {});
 
 }  // namespace tine

@@ -60,25 +60,32 @@ Result<ExitCode> Peek(RunService& /*service*/, SavedRun& saved, const Flags& fla
 struct BlamedBytes {
   std::vector<Range> ranges;  // The place, and then its elements if it is a vector or a string.
   bool has_more = false;      // Whether `peek` shows others too.
+  bool may_move = false;      // Whether a pointer was followed.
 };
 
-// Pointers are followed as they are after the task's last join.
-Result<BlamedBytes> FindPlaceIn(PastRun& past, const TaskId& task, std::string_view text) {
-  const auto read = [&](Address address, MutableByteView bytes) -> Result<> {
-    const std::span<const TaskId> joins = past.saved().JoinsOf(task);
-    if (joins.empty()) return Fail(ErrorKind::kBadInput, "task {} has no steps", task.ToString());
-    return ReaderOf(*TRY(PastMemory::At(past, *past.saved().StepOf(joins.back()))))(address, bytes);
-  };
-  const Places places(past.context().program->elf());
+Result<BlamedBytes> FindBytes(const Places& places, std::string_view text, const ReadMemory& read, bool with_elements) {
   const auto [found, type] = TRY(places.Find(text, read));
   const Range range = found;
   if (!range.Valid()) return Fail(ErrorKind::kBadInput, "{} is outside a task's memory", text);
   BlamedBytes blamed = {{range}, type && HasBuffersWithin(*type)};
-  if (!type || !HasBuffer(*type) || past.saved().JoinsOf(task).empty()) return blamed;
+  if (!type || !HasBuffer(*type) || !with_elements) return blamed;
   const std::optional<Sequence> elements = TRY(ElementsOf(*type, range.begin, read));
   const Range buffer = elements ? Range(elements->begin, elements->AddressOf(elements->count)) : Range();
   if (!buffer.empty() && buffer.Valid()) blamed.ranges.push_back(buffer);
   blamed.has_more |= !elements;
+  return blamed;
+}
+
+Result<BlamedBytes> FindBytesAfterLastJoin(PastRun& past, const TaskId& task, std::string_view text) {
+  const std::span<const TaskId> joins = past.saved().JoinsOf(task);
+  bool has_read = false;
+  const auto read = [&](Address address, MutableByteView bytes) -> Result<> {
+    if (joins.empty()) return Fail(ErrorKind::kBadInput, "task {} has no steps", task.ToString());
+    has_read = true;
+    return ReaderOf(*TRY(PastMemory::At(past, *past.saved().StepOf(joins.back()))))(address, bytes);
+  };
+  BlamedBytes blamed = TRY(FindBytes(Places(past.context().program->elf()), text, read, !joins.empty()));
+  blamed.may_move = has_read;
   return blamed;
 }
 
@@ -90,25 +97,38 @@ Result<ExitCode> PrintBlame(RunService& /*service*/, SavedRun& saved, const Flag
   BlamedBytes blamed;
   // Looking into children that have joins of their own is left out of this, since no trail would spare it.
   const auto prepare = [&](PastRun& past) -> Result<> {
-    blamed = TRY(FindPlaceIn(past, task, flags.place));
+    blamed = TRY(FindBytesAfterLastJoin(past, task, flags.place));
     if (!saved.JoinsOf(task).empty()) TRY(past.AwaitJoinOf(saved.JoinsOf(task).back()));
     return {};
   };
   const std::unique_ptr<PastRun> past = TRY(OpenPast(saved, flags.cluster, {task}, console, prepare));
-  const std::vector<Blame> found = TRY(FindBlame(*past, task, blamed.ranges));
+  const Places places(past->context().program->elf());
+  BlamedPlace followed = {.at_end = blamed.ranges};
+  if (blamed.may_move) {
+    followed.follow = [&](const ReadMemory& read) -> Result<std::vector<Range>> {
+      return TRY(FindBytes(places, flags.place, read, /*with_elements=*/true)).ranges;
+    };
+  }
+  const auto [found, unsure] = TRY(FindBlame(*past, task, followed));
+  const Range place = blamed.ranges.back();
   std::string text;
   for (const Blame& blame : found) {
     text += flags.json ? Dump(BlameJson(blame))
                        : fmt::format("{:>7}  {:12}  {}\n", blame.step, blame.task.ToString(), ToString(blame.effect));
   }
   console.Print(kStdout, text);
+  if (!unsure.empty()) {
+    console.Say(fmt::format(
+        "tine: the bytes that {0} has in the end were also written while it did not have them, last at step {1} by "
+        "task {2}; if they came to it by a move or a swap, blame {3:#x}:{4} too",
+        flags.place, unsure.back().step, unsure.back().task.ToString(), place.begin, place.size()));
+  }
   if (blamed.has_more) {
     console.Say(
         fmt::format("tine: {} holds elements elsewhere, and writes to those are not listed; name the vector or "
                     "string itself, or an address",
                     flags.place));
-  } else if (found.empty()) {
-    const Range place = blamed.ranges.back();
+  } else if (found.empty() && unsure.empty()) {
     console.Say(fmt::format("tine: no step wrote {} ({:#x}:{}); task {} itself may have", flags.place, place.begin,
                             place.size(), flags.task));
   }

@@ -93,12 +93,16 @@ Result<Job> Job::Prepare(const JobFlags& flags, RunService& saved_runs) {
   return job;
 }
 
-Result<RunId> Job::Submit(RunService& service, bool attended) {
+Result<> Job::Store(RunService& service, bool attended) {
   if (!attended && !spec_.live_names.empty()) {
     return Fail(ErrorKind::kBadInput, "a --live file needs a client that stays to serve it; use `tine run`");
   }
   for (const auto& [file, source] : files_) TRY(service.Store(spec_, file, *source));
   spec_.attended = attended;
+  return {};
+}
+
+Result<RunId> Job::Submit(RunService& service) {
   spec_.submit_time = WallClock();
   const RunId run = TRY(service.Submit(service.NewId(), spec_));
   files_.clear();

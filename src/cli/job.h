@@ -32,8 +32,10 @@ class Job {
 
   const std::shared_ptr<World>& world() const { return world_; }
 
-  // Stores what `service` lacks, and submits the run. Call it once.
-  Result<RunId> Submit(RunService& service, bool attended);
+  // Stores what `service` lacks. There is no run yet, so the process may end at any point of this.
+  Result<> Store(RunService& service, bool attended);
+  // Call it once, after Store.
+  Result<RunId> Submit(RunService& service);
 
  private:
   Result<FileRef> AddFile(const std::filesystem::path& path);

@@ -25,8 +25,9 @@ struct Flags {
 
 // Submits the job and stays with it. If we are interrupted, so is the run.
 Result<Manifest> Attend(Job& job, RunService& service, Console& console) {
-  const RunId run = TRY(job.Submit(service, /*attended=*/true));
-  const Interruption interruption;
+  TRY(job.Store(service, /*attended=*/true));
+  const Interruption interruption;  // The run exists before we hear that it does.
+  const RunId run = TRY(job.Submit(service));
   console.Say("tine: run " + ToString(run));
   Watcher watcher = WatchOn(console);
   watcher.world = job.world();
@@ -63,7 +64,9 @@ Result<ExitCode> Run(const Flags& flags) {
 
 Result<ExitCode> Submit(const Flags& flags) {
   const std::unique_ptr<RunService> service = TRY(OpenService(flags.cluster, flags.resources));
-  const RunId run = TRY(TRY(Job::Prepare(flags.job, *service)).Submit(*service, /*attended=*/false));
+  Job job = TRY(Job::Prepare(flags.job, *service));
+  TRY(job.Store(*service, /*attended=*/false));
+  const RunId run = TRY(job.Submit(*service));
   Console console;
   console.Print(abi::Stream::kStdout, ToString(run) + "\n");
   TRY(console.status());

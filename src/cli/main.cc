@@ -68,6 +68,8 @@ ExitCode ExecCompiler(char** argv) {
 }
 
 ExitCode Main(int argc, char** argv) {
+  // If our caller ignores it, the kernel would discard how each of our children ended.
+  std::signal(SIGCHLD, SIG_DFL);
   // Its arguments are clang++'s, so they must not meet our parser.
   if (argc > 1 && std::string_view(argv[1]) == "c++") return ExecCompiler(argv + 1);
 

@@ -38,8 +38,10 @@ constexpr Refusal kRefusals[] = {
     {"-m32", "Tine programs are x86-64"},
     {"-mx32", "Tine programs are x86-64"},
     {"-fopenmp", "a task has no threads; use tine::parallel_for"},
+    {"-pg", "every task would write the same counters; use `tine profile`, or gprof on a plain build"},
     {"-fsanitize=address", "its shadow memory is no part of a snapshot; sanitize a plain build instead"},
     {"-fsanitize=memory", "its shadow memory is no part of a snapshot; sanitize a plain build instead"},
+    {"-fsanitize=safe-stack", "every task would share its second stack; sanitize a plain build instead"},
     {"-fsanitize=thread", "a task has no threads, and Tine itself reports races between tasks"},
 };
 

@@ -76,6 +76,17 @@ TEST(ClangCommand, RefusesWhatCannotBeAProgram) {
   EXPECT_FALSE(CommandFor({"-fsanitize=undefined,address"}));
 }
 
+TEST(ClangCommand, RefusesWhatWouldMakeAllTasksConflict) {
+  EXPECT_FALSE(CommandFor({"-fsanitize=safe-stack"}));
+  EXPECT_FALSE(CommandFor({"-pg"}));
+}
+
+TEST(ResponseFiles, GiveBackTheArgumentsThatWereWritten) {
+  const Arguments command = WithResponseFile({"clang", "a b.cc", R"(-DX="\n'")", "two\nlines"}).value();
+  const char* given[] = {command.at(0).c_str(), command.at(1).c_str()};
+  EXPECT_THAT(ExpandResponseFiles(given).value(), ElementsAre("clang", "a b.cc", R"(-DX="\n'")", "two\nlines"));
+}
+
 TEST(ResponseFiles, AreReplacedByTheirArguments) {
   const std::string path = testing::TempDir() + "tine_response_" + std::to_string(getpid());
   std::ofstream(path) << "-fno-tine-marks 'a b.cc'\n";

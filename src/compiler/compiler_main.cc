@@ -23,6 +23,15 @@ The program is always static. -flto, -mrecip and any -march beyond x86-64-v3 are
 For the other arguments, see clang++ --help.
 )";
 
+// Returns only an errno.
+int Exec(Arguments command) {
+  std::vector<char*> argv;
+  for (std::string& argument : command) argv.push_back(argument.data());
+  argv.push_back(nullptr);
+  execv(argv[0], argv.data());
+  return errno;
+}
+
 // Returns only if there is no need to run clang, or no way.
 Result<> BecomeClang(std::string_view name, std::span<const char* const> arguments) {
   Arguments given = TRY(ExpandResponseFiles(arguments));
@@ -33,11 +42,10 @@ Result<> BecomeClang(std::string_view name, std::span<const char* const> argumen
   if (name.ends_with("tine-cc")) given.emplace(given.begin(), kAsCCompiler);
   ClangCommand command = TRY(MakeClangCommand(Toolchain::AroundThisExecutable(1), given));
   for (const std::string& warning : command.warnings) fmt::print(stderr, "tine-c++: warning: {}\n", warning);
-  std::vector<char*> argv;
-  for (std::string& argument : command.arguments) argv.push_back(argument.data());
-  argv.push_back(nullptr);
-  execv(argv[0], argv.data());
-  return FailWithErrno(fmt::format("cannot run {} (install clang-19)", argv[0]));
+  int error = Exec(command.arguments);
+  if (error == E2BIG) error = Exec(TRY(WithResponseFile(command.arguments)));
+  errno = error;
+  return FailWithErrno(fmt::format("cannot run {} (install clang-19)", command.arguments[0]));
 }
 
 }  // namespace

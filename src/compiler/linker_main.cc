@@ -22,7 +22,12 @@ namespace {
 
 // lld's exit code. What it prints goes to the file `printed`, if there is one.
 Result<int> RunLld(const Arguments& arguments, std::optional<llvm::StringRef> printed = {}) {
-  const std::vector<llvm::StringRef> argv(arguments.begin(), arguments.end());
+  std::vector<llvm::StringRef> argv(arguments.begin(), arguments.end());
+  Arguments shortened;
+  if (!llvm::sys::commandLineFitsWithinSystemLimits(argv[0], argv)) {
+    shortened = TRY(WithResponseFile(arguments));
+    argv.assign(shortened.begin(), shortened.end());
+  }
   std::string error;
   const int exit_code =
       llvm::sys::ExecuteAndWait(argv[0], argv, std::nullopt, {std::nullopt, printed, std::nullopt}, 0, 0, &error);

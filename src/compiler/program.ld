@@ -58,6 +58,9 @@ SECTIONS {
   } :code
   .init : { KEEP(*(SORT_NONE(.init))) }
   .fini : { KEEP(*(SORT_NONE(.fini))) }
+  PROVIDE(etext = .);
+  PROVIDE(_etext = .);
+  PROVIDE(__etext = .);
 
   . = ALIGN(64K);
   __tine_private_begin = .;
@@ -94,6 +97,8 @@ SECTIONS {
   . = ALIGN(64K);
 
   .data : { *(.data .data.* .tm_clone_table .tine.merged) } :variables
+  PROVIDE(edata = .);
+  PROVIDE(_edata = .);
   .bss : { *(.bss .bss.* COMMON __libc_freeres_ptrs) }
   /* With -mcmodel=medium, what is too large to be within 2 GiB of the code. */
   .lrodata : { *(.lrodata .lrodata.*) }

@@ -222,8 +222,9 @@ Result<Place> Places::FindVariable(std::string_view name) const {
 Result<Place> Places::Find(std::string_view text, const ReadMemory& memory) const {
   const auto find = [&](std::string_view rest) -> Result<Place> {
     if (!rest.starts_with("0x")) {
-      const Place variable = TRY(FindVariable(TakeName(rest)));
-      return Select(TRY(Referent(variable, memory)), rest, memory);
+      const std::string name = TakeName(rest);
+      if (!variables_.contains(name)) variables_.emplace(name, TRY(FindVariable(name)));
+      return Select(TRY(Referent(variables_.at(name), memory)), rest, memory);
     }
     const abi::Address address = TRY(TakeNumber(rest));
     return Select({{address, address}}, rest, memory);

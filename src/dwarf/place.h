@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string_view>
 
@@ -35,6 +36,7 @@ class Places {
 
   const ElfFile& elf_;
   DwarfFile dwarf_;
+  mutable std::map<std::string, Place> variables_;  // Finding one goes through every symbol.
 };
 
 }  // namespace tine

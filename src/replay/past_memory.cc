@@ -34,18 +34,28 @@ Result<> ApplyTo(BlockIndex block, Block& out, const Patch& patch, BlobSource& s
 
 Result<std::unique_ptr<PastMemory>> PastMemory::At(PastRun& past, StepNumber step, When when) {
   const TaskId child = TRY(past.saved().StepAt(step)).task;
-  const TaskSpec joining = TRY(past.Reach(child.Parent()));
-  std::unique_ptr<PastMemory> memory(new PastMemory(
-      past, TRY(AddressMap::Create(*past.context().program, past.context().job)), child.Parent(),
-      joining.fork ? joining.fork->snapshot : past.first_snapshot(), TRY(past.EventsThroughJoinOf(child))));
+  std::unique_ptr<PastMemory> memory = TRY(AtStart(past, child.Parent(), TRY(past.EventsThroughJoinOf(child))));
   for (const TaskEvent& event : memory->events_) {
     if (const auto* joined = std::get_if<event::Joined>(&event); joined != nullptr && joined->child == child.number()) {
       memory->join_ = joined;
       if (when == When::kBeforeJoin) break;
     }
-    std::visit([&](const auto& typed) { memory->Apply(typed); }, event);
+    memory->Advance(event);
   }
   return memory;
+}
+
+Result<std::unique_ptr<PastMemory>> PastMemory::AtStart(PastRun& past, const TaskId& task,
+                                                        std::vector<TaskEvent> events) {
+  const TaskSpec spec = TRY(past.Reach(task));
+  AddressMap map = TRY(AddressMap::Create(*past.context().program, past.context().job));
+  return std::unique_ptr<PastMemory>(new PastMemory(
+      past, std::move(map), task, spec.fork ? spec.fork->snapshot : past.first_snapshot(), std::move(events)));
+}
+
+void PastMemory::Advance(const TaskEvent& event) {
+  if (const auto* joined = std::get_if<event::Joined>(&event)) join_ = joined;
+  std::visit([&](const auto& typed) { Apply(typed); }, event);
 }
 
 PastMemory::PastMemory(PastRun& past, AddressMap map, TaskId task, Ref snapshot, std::vector<TaskEvent> events)
@@ -66,6 +76,7 @@ void PastMemory::Apply(const event::Wrote& wrote) {
 void PastMemory::Apply(const event::Discarded& discarded) {
   edits_.erase(edits_.lower_bound(discarded.range.first_block()), edits_.lower_bound(discarded.range.end_block()));
   discarded_.push_back(discarded.range);
+  words_.clear();
 }
 
 void PastMemory::Apply(const event::Joined& joined) {
@@ -171,15 +182,27 @@ Result<> PastMemory::ReadWorkspace(BlockIndex block, Range range, Block& out) {
     if (const Ref* ref = BlobOf(*change)) refs.push_back(*ref);
     return {};
   };
-  if (const auto edited = edits_.find(block); edited != edits_.end()) {
-    for (const Change& change : edited->second | std::views::reverse) TRY(std::visit(consider, change));
+  const auto edited = edits_.find(block);
+  const std::span<const Change> changes = edited == edits_.end() ? std::span<Change>() : edited->second;
+  const bool is_word = range.size() == sizeof(Word::bytes) && range.Intersect(RangeOf(block)) == range;
+  const Word* const earlier = is_word && words_.contains(range.begin) ? &words_[range.begin] : nullptr;
+  for (const Change& change : changes.subspan(earlier != nullptr ? earlier->changes : 0) | std::views::reverse) {
+    TRY(std::visit(consider, change));
   }
+  if (earlier != nullptr) unknown = Bitmap();
   const Recipe start = unknown.empty() ? Recipe() : TRY(ReadRecipe(blobs_, TRY(LeafOf(block))));
   for (const Edit& edit : start.edits | std::views::reverse) TRY(consider(&edit));
   blobs_.Prefetch(refs);
   TRY(Recipe{unknown.empty() ? Leaf() : start.base}.Materialize(blobs_, out));
+  const auto first = out.begin() + range.OffsetsIn(block).first;
+  if (earlier != nullptr) std::ranges::copy(earlier->bytes, first);
   for (const Change& change : visible | std::views::reverse) {
     TRY(std::visit([&](const auto* typed) { return ApplyTo(block, out, *typed, blobs_); }, change));
+  }
+  if (is_word) {
+    Word& word = words_[range.begin];
+    word.changes = changes.size();
+    std::copy_n(first, word.bytes.size(), word.bytes.begin());
   }
   return {};
 }

@@ -17,6 +17,12 @@ class PastMemory {
  public:
   enum class When : std::uint8_t { kBeforeJoin, kAfterJoin };
   static Result<std::unique_ptr<PastMemory>> At(PastRun& past, StepNumber step, When when = When::kAfterJoin);
+  // The memory that a task starts with. `events` are its own, from the first.
+  static Result<std::unique_ptr<PastMemory>> AtStart(PastRun& past, const TaskId& task, std::vector<TaskEvent> events);
+
+  // After AtStart, Advance is given each of these in turn.
+  std::span<const TaskEvent> events() const { return events_; }
+  void Advance(const TaskEvent& event);
 
   const TaskId& task() const { return task_; }
   // The step's own event, whether or not this memory shows it.
@@ -37,6 +43,11 @@ class PastMemory {
 
  private:
   using Change = std::variant<const Edit*, const Patch*>;
+  // A word that has been read. To read it again, as `blame` does at each step, takes only the changes since.
+  struct Word {
+    std::size_t changes = 0;  // Of its block, so far.
+    std::array<std::uint8_t, 8> bytes;
+  };
 
   PastMemory(PastRun& past, AddressMap map, TaskId task, Ref snapshot, std::vector<TaskEvent> events);
 
@@ -72,6 +83,7 @@ class PastMemory {
   std::span<const Reducer> reducers_;
   std::vector<const TaskResult*> unreduced_;  // Joined, by a call that has yet to apply `reducers_`.
   LateWrites late_;
+  std::map<Address, Word> words_;
 };
 
 }  // namespace tine
