@@ -78,7 +78,9 @@ class Follower {
 
   Result<bool> MayMove(const event::Wrote& wrote) const { return HasPointerIn(wrote.edit); }
   Result<bool> MayMove(const event::Discarded& discarded) const { return HasPointerIn(discarded.range); }
-  Result<bool> MayMove(const event::Joined& joined) const { return TRY(EffectOn(pointers_, joined, blobs_)).has_value(); }
+  Result<bool> MayMove(const event::Joined& joined) const {
+    return TRY(EffectOn(pointers_, joined, blobs_)).has_value();
+  }
   Result<bool> MayMove(const event::Reduced& reduced) const {
     return std::ranges::any_of(reduced.totals, [&](const Edit& edit) { return HasPointerIn(edit); });
   }
