@@ -163,7 +163,7 @@ Four bugs, three of them silent: [NNZ1](bugs/NNZ1-ticks-changed-files-of-assembl
 A reader who had written none of it attacked the fixes of NNI2 and K55. Jobs that waited for a replica [held up their leads](bugs/NNX1-waiting-jobs-hold-their-lead.md), and NNX2 to NNX4 were found beside that. None lost a run or changed an answer. These held:
 
 - Some 280 jobs on five nodes of 64 or 128 MiB, with nested rounds, bulky text, logged calls and more data than memory. Two nodes at a time, mostly with the lead, were killed, paused or cut off. None hung.
-  One with nested rounds was aborted for its bookkeeping, on 64 MiB that three jobs shared, before [K51](bugs/README.md)'s last fix. That was not traced.
+  One with nested rounds was aborted for its bookkeeping, on 64 MiB that three jobs shared, before [K51](bugs/README.md)'s last fix. That was not traced then; see [NOE1](bugs/NOE1-waiting-tasks-crowd-out-a-run.md).
 - Five answers of 35 MiB that competed for a disk of 96 MiB, with each purged as it ended. A log that outgrew the room left no stray copies. `cluster add` ended a wait for room, and the full node could then be drained.
 - `rm` with a holder paused took under 2 s, and named it.
 

@@ -57,9 +57,9 @@ def test_a_disk_that_hangs_just_after_gigabytes_were_written_is_found_out_as_soo
 
 @pytest.mark.parametrize("hog", [
     "Name(1'000'000, 'x')",
-    pytest.param("Descend()", marks=pytest.mark.xfail(
-        reason="K51: a task that waits for a child of its own keeps what it took", strict=False)),
-], ids=["held_back", "joining"])
+    "Descend()",
+    pytest.param("for (;;) tine::io::now()", marks=pytest.mark.xfail(reason="K51: what a task has logged stays", strict=False)),
+], ids=["held_back", "joining", "logging"])
 def test_one_large_child_that_is_never_joined_cannot_abort_such_a_job(hog, tine, compile_program):
     # It leaves without destroying the group, which would stop the child before the job needs most.
     source = NEARLY_FILLS_A_NODE.replace("Name(100, 'x')", hog).replace("'y');", "'y'), exit(0);")

@@ -12,6 +12,7 @@ import ssl
 import struct
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -19,6 +20,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from harness.build import REPO, TINE
 from harness.disks import can_mount, fill
+from harness.etcd import SiteEtcd
 from harness.processes import wait_until
 from harness.wire import identity_in
 from promises.vault_reader import CHUNK_BYTES, File, VaultReader
@@ -393,3 +395,17 @@ def test_packs_that_are_missing_on_every_holder_for_a_while_are_taken_back(start
     wait_until(is_acknowledged, "they are taken back")
     after = cluster.wait(before.result["run"])
     assert after.answer == before.answer and after.files == before.files, after
+
+
+def test_a_node_mends_a_bounded_number_of_runs_at_once(start_cluster, new_job, tmp_path):
+    """For its memory's sake. Without etcd there is no repair, so all that it fetches is its own mending."""
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 2, *site.flags)
+        with ThreadPoolExecutor(4) as pool:
+            assert {outcome.code for outcome in pool.map(lambda job: cluster.run(*job), [new_job(CHUNK_BYTES) for _ in range(140)])} == {0}
+        site.kill(0)
+        for pack in packs(data_dir(cluster, "n0")):
+            pack.unlink()
+        log = cluster.dir / "nodes/n0/log"
+        wait_until(lambda: len(set(re.findall(r"run (\w+): mended", log.read_text()))) == 140, "every run is mended")
+        assert max(map(int, re.findall(r"fetched (\d+) files", log.read_text()))) <= 128 + 1  # Their outputs, and the program.

@@ -8,6 +8,6 @@
 
 **Fix:** the thread that would stop a run sheds the results itself. It then tells the paused attempts, and waits until they have gone (`MemoryBudget::Offer`).
 
-**Test:** `BudgetTest.StopsNoRunUntilWhatIsOfferedHasGoneHoweverSlowly`. It uses the new interface, so it cannot be run without the fix.
+**Test:** `BudgetTest.StopsNoRunUntilWhatIsOfferedHasGoneHoweverSlowly`. It fails if the wait is cut to 500 ms, if a large allocation sheds nothing, or if results are not shed first.
 
 **Cost:** a sandbox that cannot be killed holds up its node's allocations for 30 s at a time, while memory is short.

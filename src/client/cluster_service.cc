@@ -392,8 +392,9 @@ class ClusterService : public RunService {
       RunBlobs blobs(link_, entry);
       manifest.record = AsIfRunning(TRY(SavedResults::Load(blobs, results->file)).record);
     } else if (manifest.record.status == RunStatus::kRunning) {
-      // Between leads, there is nothing to show.
-      manifest.record = link_.Ask(entry.lead.node, ShowRun{entry.id}).value_or(manifest.record);
+      Result<RunRecord> shown = link_.Ask(entry.lead.node, ShowRun{entry.id});
+      if (shown) manifest.record = *std::move(shown);
+      if (!shown) manifest.record.reason = fmt::format("it may be between leads ({}); try again", shown.error().message);
     }
     if (entry.spec.given_log) manifest.input_log = *entry.spec.given_log;
     return manifest;

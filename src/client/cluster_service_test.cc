@@ -53,6 +53,19 @@ TEST_F(RecordedRunTest, ShowsItsStepsMeanwhileButNoAnswer) {
   EXPECT_FALSE(record.output_hash);
 }
 
+TEST(Describe, SaysWhyIfARunningRunsLeadDoesNotAnswer) {
+  RunEntry entry = AnsweredRun(RunStage::kOpen);
+  entry.status = RunStatus::kRunning;
+  entry.parts.clear();
+  const auto door = [&](ByteView bytes) {
+    if (!std::holds_alternative<Relay>(*DecodeRequest<UserRequest>(bytes))) return EncodeReply(Result<RunEntry>(entry));
+    return EncodeReply(Result<Relay::Reply>({EncodeError({ErrorKind::kUnavailable, "n1 does not answer"})}));
+  };
+  const RunRecord record = Must(ClusterFromInside(NodeId{0}, door)->Describe(entry.id)).record;
+  EXPECT_EQ(record.status, RunStatus::kRunning);
+  EXPECT_TRUE(record.reason.contains("n1 does not answer"));
+}
+
 TEST(Cancel, FailsIfTheRunHasNotStopped) {
   const auto door = [](ByteView bytes) {
     const UserRequest request = *DecodeRequest<UserRequest>(bytes);

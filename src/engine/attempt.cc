@@ -25,6 +25,7 @@ constexpr std::uint64_t kShareOfMemoryNeverAborted = 8;  // See MemoryBudget::St
 constexpr std::uint64_t kShareOfMemoryForLog = 16;       // Of the lead's. Saving the log takes a few times its size.
 constexpr std::uint32_t kTurnsBetweenLooksAtDisk = 16;
 constexpr std::chrono::milliseconds kPauseWhileShort{10};
+constexpr std::string_view kShortOfMemory = "the node is short of memory";
 
 std::unexpected<Error> Stopped() { return Fail(ErrorKind::kCancelled, "the attempt has been stopped"); }
 
@@ -38,7 +39,10 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
   const TurnWatch::Scope watched(turn_watch_);
   Outcome outcome;
   stopwatch_.emplace();
+  is_under_way_ = true;
   Result<schedule::Answer> answer = RunAndPack(pooled, outcome.cost);
+  is_under_way_ = false;
+  if (const std::string_view* why = why_it_gave_way_; why != nullptr && !answer) answer = Fail(ErrorKind::kUnavailable, "{}", *why);
   driver_.Start(std::move(held_));
   FinishPublishing();
   outcome.cost.made = std::move(made_);
@@ -54,6 +58,11 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
   offer_.reset();
   StopTiming(outcome);
   return outcome;
+}
+
+void Attempt::GiveWay(bool uses_up_attempt) {
+  why_it_gave_way_ = uses_up_attempt ? &kShortOfMemory : &schedule::kGaveWay;
+  Stop();
 }
 
 void Attempt::StopTiming(Outcome& outcome) {

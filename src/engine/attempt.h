@@ -33,6 +33,9 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
 
   // From any thread.
   void Stop() { stop_.request_stop(); }
+  // Stops it for its node's memory, which has come back when it is no longer under way. It will be tried again.
+  void GiveWay(bool uses_up_attempt);
+  bool is_under_way() const { return is_under_way_; }
   void Wake() { sleeper_.Wake(); }
   TurnWatch& turn_watch() { return turn_watch_; }
 
@@ -108,6 +111,8 @@ class Attempt final : public TaskHost, private TaskLog, private BlobSink {
   std::shared_ptr<Site> site_;
   schedule::StartAttempt start_;
   std::stop_source stop_;
+  std::atomic<const std::string_view*> why_it_gave_way_ = nullptr;
+  std::atomic<bool> is_under_way_ = false;
   Reader reader_{*this};
   Sleeper sleeper_;
   TurnWatch turn_watch_;

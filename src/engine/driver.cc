@@ -23,10 +23,17 @@ using schedule::Scheduler;
 constexpr std::chrono::seconds kIdleUntilProgramsGo{10};
 constexpr std::uint64_t kMemoryPerWaitingRemake = 48 << 20;
 constexpr std::uint64_t kShareOfMemoryWorthShedding = 128;
+// An attempt ends within milliseconds, unless it has just begun to wait for the very relief that is ending it.
+constexpr std::chrono::seconds kLongestGivingWay{1};
 constexpr std::chrono::milliseconds kBetweenLooksAtSandboxes{250};
 
 std::uint64_t WindowBytes(const Engine::Options& options) {
   return std::min<std::uint64_t>(options.memory_bytes / (4 * options.slots), 256 << 20);
+}
+
+// The memory for a slot is enough for two sandboxes whose windows can be made no smaller.
+std::size_t MostFetching(const Engine::Options& options) {
+  return 2 * std::max(MostSlotsWithin(options.memory_bytes), options.slots) - options.slots;
 }
 
 schedule::Options SchedulerOptions(const Engine::Options& options, std::function<bool(RunId, const Hash&)> has_blob,
@@ -36,6 +43,7 @@ schedule::Options SchedulerOptions(const Engine::Options& options, std::function
           .slots = options.slots,
           .result_bytes = options.memory_bytes / 16,
           .most_waiting_remakes = std::max<std::size_t>(options.memory_bytes / kMemoryPerWaitingRemake, 1),
+          .most_fetching = MostFetching(options),
           .has_blob = std::move(has_blob),
           .spill_faults = std::move(spill_faults),
           .traffic = std::move(traffic)};
@@ -66,6 +74,7 @@ Driver::Driver(const Options& options, RunServices& services, Transport* transpo
       task_threads_(options.slots),
       timer_(StartThread([this](const std::stop_token& stop) { KeepTime(stop); })) {
   cache_.budget().set_shed([this] { ShedResults(); });
+  cache_.budget().set_spare(std::bind_front(&Driver::EndAttemptsToSpare, this));
   if (transport == nullptr) return;
   transport->Listen(Channel::kSchedule, [this](NodeId from, const Bytes& bytes) {
     const auto site = FindSite(RunOnWire(bytes));
@@ -315,6 +324,24 @@ void Driver::ShedResults() {
   for (const auto& [run, site] : sites_) {
     if (scheduler_.BytesToShed(run) >= least_bytes) scheduler_.ShedResults(run);
   }
+}
+
+// A task that waits cannot give back its window or what it has made. One that a join is waiting for uses up an attempt
+// by this, so that it cannot go on for ever.
+void Driver::EndAttemptsToSpare(RunId run, bool is_modest) {
+  std::vector<std::pair<std::shared_ptr<Attempt>, bool>> ending;
+  std::unique_lock lock(mutex_);
+  for (const auto& [serial, attempt] : attempts_) {
+    const schedule::AttemptId& id = attempt->id();
+    if ((id.run == run && scheduler_.IsInUnawaitedTree(id)) || (is_modest && scheduler_.IsYoungAndFetching(id))) {
+      ending.emplace_back(attempt, scheduler_.IsAwaited(id));
+    }
+  }
+  lock.unlock();
+  for (const auto& [attempt, is_awaited] : ending) attempt->GiveWay(is_awaited);
+  const auto is_under_way = [](const auto& one) { return one.first->is_under_way(); };
+  const Deadline give_up = After(kLongestGivingWay);
+  while (std::ranges::any_of(ending, is_under_way) && !Passed(give_up)) std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 
 void Driver::AbortRunsOverBudget() {

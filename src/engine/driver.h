@@ -90,6 +90,7 @@ class Driver final : public Engine {
   void Report(Lane::Contents& contents);
   void BreakUpSlowLanes();
   void ShedResults();
+  void EndAttemptsToSpare(RunId run, bool is_modest);
   void AbortRunsOverBudget();
   void LookAtSandboxes();
 

@@ -237,6 +237,7 @@ void MemoryBudget::Relieve(Account* asker, std::uint64_t wanted_bytes) {
     if (release_idle_) release_idle_();
   }
   if (IsNearLimit(wanted_bytes)) Shed(wanted_bytes);
+  if (IsNearLimit(wanted_bytes)) SpareLargest(asker, wanted_bytes);
   if (IsNearLimit(wanted_bytes)) StopLargest(asker, wanted_bytes);
   next_relief_ = Clock::now() + 1ms;
 }
@@ -252,12 +253,26 @@ void MemoryBudget::Shed(std::uint64_t wanted_bytes) {
 }
 
 // If that run has been stopped already, its memory is on its way back. If it is small, all are, and they can wait.
-void MemoryBudget::StopLargest(Account* asker, std::uint64_t wanted_bytes) {
+std::pair<Account*, std::int64_t> MemoryBudget::FindLargest(const Account* asker, std::uint64_t wanted_bytes) const {
   const auto wanted = static_cast<std::int64_t>(std::min<std::uint64_t>(wanted_bytes, limit_bytes_));
   const auto weight = [&](const auto& entry) { return entry.second->bytes() + (entry.second == asker ? wanted : 0); };
-  const std::lock_guard lock(accounts_mutex_);
   const auto largest = std::ranges::max_element(accounts_, {}, weight);
-  if (largest != accounts_.end() && weight(*largest) > Sixteenths(2)) largest->second->stopped_ = true;
+  if (largest == accounts_.end() || largest->second->stopped_ || weight(*largest) <= Sixteenths(2)) return {};
+  return {largest->second, weight(*largest)};
+}
+
+void MemoryBudget::SpareLargest(const Account* asker, std::uint64_t wanted_bytes) {
+  std::unique_lock lock(accounts_mutex_);
+  const auto [account, bytes] = FindLargest(asker, wanted_bytes);
+  if (account == nullptr || !spare_) return;
+  const RunId run = account->run();
+  lock.unlock();
+  spare_(run, /*is_modest=*/bytes <= Sixteenths(4));
+}
+
+void MemoryBudget::StopLargest(Account* asker, std::uint64_t wanted_bytes) {
+  const std::lock_guard lock(accounts_mutex_);
+  if (Account* largest = FindLargest(asker, wanted_bytes).first) largest->stopped_ = true;
 }
 
 }  // namespace tine

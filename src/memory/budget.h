@@ -72,6 +72,9 @@ class MemoryBudget {
   void set_release_idle(std::function<void()> release) { release_idle_ = std::move(release); }
   // `shed` is called before a run is stopped, to free whatever can be made again.
   void set_shed(std::function<void()> shed) { shed_ = std::move(shed); }
+  // If that was not enough, `spare(run, is_modest)` is called last, to end tasks that can be started again. A modest run
+  // holds no more than it can count on, so it is others that crowd it out.
+  void set_spare(std::function<void(RunId, bool)> spare) { spare_ = std::move(spare); }
   // Ends the thread that watches the heap.
   void Stop() { watcher_ = {}; }
 
@@ -128,12 +131,16 @@ class MemoryBudget {
   void Relieve(Account* asker, std::uint64_t wanted_bytes);
   bool RecallLoans();  // False if there are none.
   void Shed(std::uint64_t wanted_bytes);
+  // The account to be stopped, if any, and what it would hold. `accounts_mutex_` is held.
+  std::pair<Account*, std::int64_t> FindLargest(const Account* asker, std::uint64_t wanted_bytes) const;
+  void SpareLargest(const Account* asker, std::uint64_t wanted_bytes);
   void StopLargest(Account* asker, std::uint64_t wanted_bytes);
 
   const std::int64_t limit_bytes_;
   std::function<void(std::uint64_t)> evict_;
   std::function<void()> release_idle_;
   std::function<void()> shed_;
+  std::function<void(RunId, bool)> spare_;
 
   std::atomic<std::int64_t> private_bytes_ = 0;    // As last measured.
   std::atomic<std::int64_t> uncounted_bytes_ = 0;  // Private memory beyond the ledger's heap: stacks, waste, C code.

@@ -72,6 +72,15 @@ TEST_F(BudgetTest, StopsNoRunUntilWhatIsOfferedHasGoneHoweverSlowly) {
   EXPECT_TRUE(budget_.MakeRoom(account, 75 * kMib));
 }
 
+TEST_F(BudgetTest, StopsNoRunIfEndingSomeTasksMakesRoom) {
+  Account account(budget_, RunId{7});
+  std::optional<ledger::Charge> windows(std::in_place, ledger::Tag::kNobody, kLimitBytes / 4 * 3);
+  budget_.set_spare([&](RunId run, bool is_modest) {
+    if (run == RunId{7} && is_modest) windows.reset();
+  });
+  EXPECT_TRUE(budget_.MakeRoom(account, kLimitBytes / 5));
+}
+
 TEST_F(BudgetTest, MakesSmallRunsWait) {
   Account account(budget_);
   {

@@ -455,6 +455,8 @@ Result<RunRecord> Lead::Show() const {
   if (const std::optional<std::string> what = waiting_for()) {
     return RunRecord{.status = RunStatus::kRunning, .reason = "it waits for " + *what};
   }
+  // Before its first lead has begun, nothing is all that there is.
+  if (!computation() && known().entry.epoch <= Epoch{1}) return RunRecord{.status = RunStatus::kRunning};
   return TRY(computation())->Show();
 }
 

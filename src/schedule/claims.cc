@@ -127,6 +127,8 @@ void Claims::ObserveTime(const Lineage::Family& family, Duration took, Duration 
 bool Claims::WaitsOften() const { return recent_time_ < kLongestOverlapped && recent_fetching_ > recent_time_ / 4; }
 
 bool Claims::AreTooManyFetching() const {
+  // Other runs' tasks may wait for long, so they alone hold nothing back.
+  if (fetching_ > 0 && link_.node().fetching >= link_.options().most_fetching) return true;
   return fetching_ > link_.options().slots * (WaitsOften() ? kMostFetchingPerSlot : 1);
 }
 
@@ -144,7 +146,7 @@ std::uint32_t Claims::SlotsSoonIdle() const {
 
 void Claims::Count(const Claim& claim, int change) {
   if (claim.phase == Claim::Phase::kLinedUp) lined_up_ += change;
-  if (claim.phase == Claim::Phase::kFetching) fetching_ += change;
+  if (claim.phase == Claim::Phase::kFetching) fetching_ += change, link_.node().fetching += change;
   if (claim.phase == Claim::Phase::kDeferred) deferred_ += change;
   if (claim.phase != Claim::Phase::kRunning) return;
   link_.Stir();

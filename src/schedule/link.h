@@ -24,6 +24,8 @@ struct Options {
   std::uint64_t result_bytes = 64 << 20;
   // For each run, as far as memory goes: each holds a sandbox, and what it has written so far.
   std::size_t most_waiting_remakes = SIZE_MAX;
+  // For all runs together: each task that waits for data holds a sandbox and a window, but no slot.
+  std::size_t most_fetching = SIZE_MAX;
   // Whether a blob is in a run's cache.
   std::function<bool(RunId, const Hash&)> has_blob;
   // RunCache::spill_faults.
@@ -42,6 +44,7 @@ struct Node {
   Time now{};
   Peers peers{options.self, now};
   std::uint32_t busy_slots = 0;
+  std::uint32_t fetching = 0;  // Attempts, of all runs.
   bool draining = false;  // It takes no tasks from other nodes.
   std::uint64_t next_serial = 1;
   std::set<RunId> awake;  // Most runs on a busy node only wait for a slot. These others need every tick.

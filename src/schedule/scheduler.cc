@@ -193,6 +193,22 @@ bool Scheduler::IsAwaited(const AttemptId& id) const {
   return run != nullptr && run->tasks().IsAwaited(id.task);
 }
 
+bool Scheduler::IsInUnawaitedTree(const AttemptId& id) const {
+  if (!IsUnderWay(id) || IsAwaited(id)) return false;
+  const Tasks& tasks = Find(id.run)->tasks();
+  const Claim::Phase phase = tasks.FindClaim(id.task)->phase;
+  if (phase == Claim::Phase::kLinedUp) return false;
+  return phase == Claim::Phase::kAwaiting || (tasks.FindClaim(id.task.Parent()) && !tasks.IsAwaited(id.task.Parent()));
+}
+
+bool Scheduler::IsYoungAndFetching(const AttemptId& id) const {
+  constexpr std::chrono::seconds kYouth{10};
+  if (!IsUnderWay(id) || id.task.is_root()) return false;
+  const Claim& claim = *Find(id.run)->tasks().FindClaim(id.task);
+  return claim.phase == Claim::Phase::kFetching && !claim.awaits_client && !claim.remake && claim.forked == 0 &&
+         node_.now - claim.since < kYouth;
+}
+
 std::uint64_t Scheduler::BytesToShed(RunId id) const {
   const Run* run = Find(id);
   return run != nullptr ? run->tasks().lineage().answer_bytes() : 0;

@@ -373,6 +373,33 @@ TEST(SmallNode, KeepsOnlyAsManyWaitingRemakesAsItHasMemoryFor) {
   EXPECT_EQ(waiting.size(), 2);
 }
 
+TEST(SmallNode, KeepsOnlyAsManyTasksWaitingForDataAsItHasMemoryForAndOneForEachRun) {
+  Scheduler scheduler({.slots = 4, .most_fetching = 4, .has_blob = [](RunId, const Hash&) { return false; }});
+  std::map<RunId, int> waiting;
+  for (const RunId run : {RunId{1}, RunId{2}, RunId{3}}) {
+    ASSERT_TRUE(scheduler.Lead({.run = run, .epoch = kEpoch}));
+    scheduler.StartRoot(run, kEpoch);
+    for (int turn = 0; turn < 20; ++turn) {
+      std::vector<Effect> effects;
+      scheduler.TakeEffects(effects);
+      for (const Effect& effect : effects) {
+        const auto* start = std::get_if<StartAttempt>(&effect);
+        if (start == nullptr) continue;
+        if (start->id.task.is_root()) {
+          scheduler.Fork(start->id, std::make_shared<const ForkSpec>(TaskId::Root(), 0, 100));
+          scheduler.Await(start->id, {0, 0, 100});
+        } else {
+          ++waiting[start->id.run];
+          scheduler.SetFetching(start->id, true);
+        }
+      }
+    }
+  }
+  // Those that have the slots when the bound is reached come to wait too.
+  for (const auto& [run, count] : waiting) EXPECT_LE(count, run == RunId{1} ? 7 : 4);
+  EXPECT_EQ(waiting.size(), 3);
+}
+
 // The root's only child has ended on a worker, and another asks for a blob that it has not found there.
 class LostBlob : public Lead {
  protected:
