@@ -1,6 +1,7 @@
 #include "catalog/holdings.h"
 
 #include "memory/budget.h"
+#include "vault/index.h"
 
 namespace tine {
 namespace {
@@ -11,6 +12,7 @@ constexpr std::size_t kMaxHeardRuns = 1 << 14;  // One that is forgotten has its
 constexpr std::uint64_t kMostSmallRecordBytes = 256 << 10;
 // A file is overdue after this long, and a second more for each so many bytes or files.
 constexpr auto kUploadTime = 10min;
+constexpr auto kUploadTimeWithoutRoom = 30s;
 constexpr std::uint64_t kSlowestBytesPerSecond = 1 << 20;
 constexpr std::uint64_t kSlowestFilesPerSecond = 2;
 
@@ -289,17 +291,26 @@ void Holdings::ExpectRepair(const std::vector<FileRef>& files, Time now) {
   }
 }
 
+std::uint64_t Holdings::RoomFor(std::uint64_t wanted_bytes, Time now) {
+  const std::uint64_t free_bytes = vault_.FreeBytes();
+  if (free_bytes >= wanted_bytes) return free_bytes;
+  const std::lock_guard lock(mutex_);
+  std::erase_if(expected_, [&](const auto& file) { return file.second.since < now - kUploadTimeWithoutRoom; });
+  return free_bytes;
+}
+
 Result<> Holdings::Collect(Time now) {
   std::unique_lock lock(mutex_);
   std::erase_if(expected_, [&](const auto& file) { return file.second.until < now; });
   const std::map<FileRef, Expected> all = expected_;
   lock.unlock();
   Time busy_since = now;
+  const std::uint64_t before_asking_ms = MillisecondsSince1970(kGrace);  // However long that takes.
   for (const auto& [file, expected] : all) {
     busy_since = std::min(busy_since, expected.since);
     std::ignore = vault_.HasFile(file);  // Which counts as using it.
   }
-  return vault_.Collect(kGrace, std::chrono::ceil<std::chrono::seconds>(now - busy_since) + kGrace);
+  return vault_.Collect(kGrace, std::chrono::ceil<std::chrono::seconds>(now - busy_since) + kGrace, before_asking_ms);
 }
 
 std::unexpected<Error> Holdings::Refusal(const Error& error) {

@@ -74,6 +74,9 @@ class Holdings {
   void Expect(const std::vector<FileRef>& files, Time now);
   // The same for a repair, which may be tried for ever. So no blob is spared for longer than the files should take.
   void ExpectRepair(const std::vector<FileRef>& files, Time now);
+  // What the disk has left. If that is too little for a job under way, uploads that have been unfinished for long are
+  // no longer spared, as after a refusal: they may have been abandoned.
+  std::uint64_t RoomFor(std::uint64_t wanted_bytes, Time now);
   // Frees what is not pinned, but spares what is expected or in a Hold, and what was used in the last kGrace.
   Result<> Collect(Time now);
 

@@ -6,6 +6,7 @@
 
 #include <fstream>
 #include <random>
+#include <thread>
 
 #include "base/testing/refused_calls.h"
 
@@ -51,6 +52,21 @@ TEST_F(HoldingsTest, ADamagedFileStaysPinnedUntilEtcdGivesItToAnother) {
 
   EXPECT_EQ(holdings_.Review({entry, /*revision=*/1}), Verdict::kTrim);
   EXPECT_EQ(vault_->ListDamagedRuns(), std::vector<RunId>());
+}
+
+TEST_F(HoldingsTest, AnOldUploadIsSparedUntilAJobLacksRoom) {
+  const Holdings::Time now = std::chrono::steady_clock::now();
+  const FileRef file = PartOf(Bytes(100, 1)).file;
+  holdings_.Expect({file}, now - 1min);
+  ASSERT_EQ(holdings_.Lacking({file}), std::vector<FileRef>());
+  std::this_thread::sleep_for(Holdings::kGrace + 1s);
+  holdings_.RoomFor(0, now);
+  ASSERT_TRUE(holdings_.Collect(now));
+  EXPECT_EQ(vault_->Contains(file.root), true);
+  std::this_thread::sleep_for(Holdings::kGrace + 1s);
+  holdings_.RoomFor(UINT64_MAX, now);
+  ASSERT_TRUE(holdings_.Collect(now));
+  EXPECT_EQ(vault_->Contains(file.root), false);
 }
 
 TEST_F(HoldingsTest, ACopyIsNotLetGoWhileTheHoldersThatEtcdNamesAreUnproved) {

@@ -76,10 +76,11 @@ struct MeasureDisk {
   TINE_FIELDS()
 };
 
-// How many of those it may still write.
+// How many of those it may still write. See Holdings::RoomFor.
 struct MeasureRoom {
   using Reply = std::uint64_t;
-  TINE_FIELDS()
+  std::uint64_t wanted_bytes = 0;
+  TINE_FIELDS(wanted_bytes)
 };
 
 // Which of these files does it lack? It frees nothing of them until they are pinned, or long overdue.

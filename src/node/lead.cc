@@ -221,7 +221,7 @@ Result<> Lead::RecordAnswer(Computation& computation, const TaskResult& root, co
     std::uint64_t room_bytes = 0;
     do {
       TRY(room.Pause(refusal, {}, stop));
-      if (vault.FreeBytes() < room_bytes) continue;
+      if (catalog_.holdings.RoomFor(room_bytes, After(0s)) < room_bytes) continue;
       TrialSink trial(vault);
       TRY(computation.Rehearse(root, trial, stop));
       if (trial.disk_bytes() > vault.DiskBytes()) return done;

@@ -55,7 +55,7 @@ Failures FindNodesWithoutRoom(Courier& courier, const ClusterView& view, Placeme
     std::vector<NodeId> nodes = NodesOf(Place(view, key, current, failures));
     std::erase_if(nodes, [&](NodeId node) { return !asked.insert(node).second; });
     if (nodes.empty()) break;
-    const std::vector<Result<std::uint64_t>> rooms = courier.AskAll(nodes, MeasureRoom());
+    const std::vector<Result<std::uint64_t>> rooms = courier.AskAll(nodes, MeasureRoom{WithIndex(most_bytes)});
     for (std::size_t i = 0; i < nodes.size(); ++i) {
       if (rooms[i].value_or(UINT64_MAX) >= WithIndex(most_bytes)) continue;
       const auto find_lacking = [&](std::vector<Hash> hashes) {

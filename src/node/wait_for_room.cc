@@ -12,13 +12,12 @@ constexpr auto kLeastWait = 1min;
 constexpr std::uint64_t kLeastUsefulBytes = 16 << 20;
 
 // A node that does not say may have any number.
-template <class Measure>
-bool DoEnoughNodesHave(std::uint64_t bytes, Peers& peers, const std::stop_token& stop) {
+bool DoEnoughNodesHave(std::uint64_t bytes, const auto& measure, Peers& peers, const std::stop_token& stop) {
   const std::shared_ptr<const ClusterView> view = peers.view();
   std::size_t large = 0;
   for (std::uint32_t id = 0; id < view->hosts.size() && large < view->copies(); ++id) {
     if (view->inactive.contains(NodeId{id})) continue;
-    large += Errand(peers, stop).Ask(NodeId{id}, Measure()).value_or(UINT64_MAX) >= bytes;
+    large += Errand(peers, stop).Ask(NodeId{id}, measure).value_or(UINT64_MAX) >= bytes;
   }
   return large >= view->copies();
 }
@@ -28,7 +27,7 @@ bool DoEnoughNodesHave(std::uint64_t bytes, Peers& peers, const std::stop_token&
 Result<> WaitForRoom::Pause(const Error& refusal, const Need& need, const std::stop_token& stop) {
   do {
     if (waited_ >= kLeastWait) {
-      if (!DoEnoughNodesHave<MeasureDisk>(need.disk_bytes, catalog_.peers, stop)) {
+      if (!DoEnoughNodesHave(need.disk_bytes, MeasureDisk(), catalog_.peers, stop)) {
         return Fail(ErrorKind::kAbort, "it needs {} MiB of a disk, and too few nodes have one of that size: {}",
                     need.disk_bytes >> 20, refusal.message);
       }
@@ -41,7 +40,7 @@ Result<> WaitForRoom::Pause(const Error& refusal, const Need& need, const std::s
     const std::chrono::seconds pause = std::min(waited_ + 1s, kLongestPause);
     waited_ += pause;
     if (!Sleep(pause, stop)) return Fail(ErrorKind::kCancelled, "stopped");
-  } while (need.room_bytes > 0 && !DoEnoughNodesHave<MeasureRoom>(need.room_bytes, catalog_.peers, stop));
+  } while (need.room_bytes > 0 && !DoEnoughNodesHave(need.room_bytes, MeasureRoom{need.room_bytes}, catalog_.peers, stop));
   return {};
 }
 

@@ -373,14 +373,14 @@ Result<> Vault::RemoveManifest(RunId run, Durability durability) {
   return remove_by(DeleteManifest) ? Result<>() : remove_by(DeleteManifestAlone);
 }
 
-Result<> Vault::Collect(std::chrono::seconds grace, std::chrono::seconds put_grace) {
+Result<> Vault::Collect(std::chrono::seconds grace, std::chrono::seconds put_grace, std::uint64_t asked_after_ms) {
   const std::shared_ptr<VaultFiles> open = files();
   const std::uint64_t put_cutoff_ms = MillisecondsSince1970(std::max(grace, put_grace));
   const Unread unread = TRY(ListUnread(folder_));
   std::ignore = TakeBackChunks(folder_, *open);  // On a full disk that must not keep space from being freed.
   if (unread.empty()) std::ignore = open->index->Write(kUnsynced, StartOrphansTime);
   TRY(open->index->DeleteInSteps(kUnsynced, DropStrayPins));
-  const std::uint64_t cutoff_ms = MillisecondsSince1970(grace);
+  const std::uint64_t cutoff_ms = std::min(MillisecondsSince1970(grace), asked_after_ms);
   std::uint64_t first_id = 0;
   TRY(open->index->DeleteInSteps(kUnsynced, [&](Database& database, std::uint64_t most_rows) {
     return DropUnusedFiles(database, most_rows, cutoff_ms, first_id);

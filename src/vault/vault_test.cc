@@ -142,6 +142,17 @@ TEST_F(VaultTest, FreesAllButWhatIsHeldWhoeverElseHasPutIt) {
   EXPECT_TRUE(fs::is_empty(folder_ / "packs"));
 }
 
+TEST_F(VaultTest, FreesARemovedRunWhileItSparesAnOlderUpload) {
+  const auto vault = Open();
+  const Bytes uploaded = RandomBytes(kChunkBytes, 1);
+  ASSERT_TRUE(vault->Put(uploaded) && SaveRun(*vault, 1, RandomBytes(20 * kChunkBytes, 2)));
+  ASSERT_TRUE(vault->RemoveManifest(RunId{1}) && vault->Collect(0s, 1h, /*asked_after_ms=*/0));
+  EXPECT_GT(PackedBytes(), 20 * kChunkBytes);
+  ASSERT_TRUE(vault->Collect(0s, 1h));
+  EXPECT_LT(PackedBytes(), 2 * kChunkBytes);
+  EXPECT_EQ(vault->Contains(HashBytes(uploaded)), true);
+}
+
 TEST_F(VaultTest, TakesStockOfManyFilesWithOneWrite) {
   const auto vault = Open();
   std::vector<FileRef> files;
