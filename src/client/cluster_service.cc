@@ -394,7 +394,8 @@ class ClusterService : public RunService {
     } else if (manifest.record.status == RunStatus::kRunning) {
       Result<RunRecord> shown = link_.Ask(entry.lead.node, ShowRun{entry.id});
       if (shown) manifest.record = *std::move(shown);
-      if (!shown) manifest.record.reason = fmt::format("it may be between leads ({}); try again", shown.error().message);
+      if (!shown)
+        manifest.record.reason = fmt::format("it may be between leads ({}); try again", shown.error().message);
     }
     if (entry.spec.given_log) manifest.input_log = *entry.spec.given_log;
     return manifest;

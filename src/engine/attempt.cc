@@ -42,7 +42,8 @@ Attempt::Outcome Attempt::Run(PooledRunner& pooled) {
   is_under_way_ = true;
   Result<schedule::Answer> answer = RunAndPack(pooled, outcome.cost);
   is_under_way_ = false;
-  if (const std::string_view* why = why_it_gave_way_; why != nullptr && !answer) answer = Fail(ErrorKind::kUnavailable, "{}", *why);
+  if (const std::string_view* why = why_it_gave_way_; why != nullptr && !answer)
+    answer = Fail(ErrorKind::kUnavailable, "{}", *why);
   driver_.Start(std::move(held_));
   FinishPublishing();
   outcome.cost.made = std::move(made_);

@@ -341,7 +341,8 @@ void Driver::EndAttemptsToSpare(RunId run, bool is_modest) {
   for (const auto& [attempt, is_awaited] : ending) attempt->GiveWay(is_awaited);
   const auto is_under_way = [](const auto& one) { return one.first->is_under_way(); };
   const Deadline give_up = After(kLongestGivingWay);
-  while (std::ranges::any_of(ending, is_under_way) && !Passed(give_up)) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  while (std::ranges::any_of(ending, is_under_way) && !Passed(give_up))
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
 }
 
 void Driver::AbortRunsOverBudget() {

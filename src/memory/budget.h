@@ -72,8 +72,8 @@ class MemoryBudget {
   void set_release_idle(std::function<void()> release) { release_idle_ = std::move(release); }
   // `shed` is called before a run is stopped, to free whatever can be made again.
   void set_shed(std::function<void()> shed) { shed_ = std::move(shed); }
-  // If that was not enough, `spare(run, is_modest)` is called last, to end tasks that can be started again. A modest run
-  // holds no more than it can count on, so it is others that crowd it out.
+  // If that was not enough, `spare(run, is_modest)` is called last, to end tasks that can be started again. A modest
+  // run holds no more than it can count on, so it is others that crowd it out.
   void set_spare(std::function<void(RunId, bool)> spare) { spare_ = std::move(spare); }
   // Ends the thread that watches the heap.
   void Stop() { watcher_ = {}; }

@@ -73,7 +73,8 @@ void PeerService::Serve(MeasureDisk /*request*/, Respond<MeasureDisk> respond) {
 }
 
 void PeerService::Serve(MeasureRoom request, Respond<MeasureRoom> respond) {
-  RespondFrom(reads_, std::move(respond), [this, request] { return catalog_.holdings.RoomFor(request.wanted_bytes, After(0s)); });
+  RespondFrom(reads_, std::move(respond),
+              [this, request] { return catalog_.holdings.RoomFor(request.wanted_bytes, After(0s)); });
 }
 
 void PeerService::Serve(OfferFiles request, Respond<OfferFiles> respond) {

@@ -40,7 +40,8 @@ Result<> WaitForRoom::Pause(const Error& refusal, const Need& need, const std::s
     const std::chrono::seconds pause = std::min(waited_ + 1s, kLongestPause);
     waited_ += pause;
     if (!Sleep(pause, stop)) return Fail(ErrorKind::kCancelled, "stopped");
-  } while (need.room_bytes > 0 && !DoEnoughNodesHave(need.room_bytes, MeasureRoom{need.room_bytes}, catalog_.peers, stop));
+  } while (need.room_bytes > 0 &&
+           !DoEnoughNodesHave(need.room_bytes, MeasureRoom{need.room_bytes}, catalog_.peers, stop));
   return {};
 }
 

@@ -45,7 +45,7 @@ struct Node {
   Peers peers{options.self, now};
   std::uint32_t busy_slots = 0;
   std::uint32_t fetching = 0;  // Attempts, of all runs.
-  bool draining = false;  // It takes no tasks from other nodes.
+  bool draining = false;       // It takes no tasks from other nodes.
   std::uint64_t next_serial = 1;
   std::set<RunId> awake;  // Most runs on a busy node only wait for a slot. These others need every tick.
   std::vector<Effect> effects;

@@ -100,7 +100,9 @@ Result<bool> DropUnusedFiles(Database& database, std::uint64_t most_rows, std::u
   if (!files.empty()) first_id = std::get<0>(files.front());
   for (const auto& [id] : files) {
     // These were put for this file. Or an upload that comes to nothing would keep all that came after it.
-    TRY(database.Run("UPDATE suspects SET put_ms = 0 WHERE put_ms <= ?3 AND hash IN (SELECT hash FROM contents WHERE file = ?1 LIMIT ?2)",
+    TRY(
+        database.Run("UPDATE suspects SET put_ms = 0 WHERE put_ms <= ?3 AND hash IN (SELECT hash FROM contents WHERE "
+                     "file = ?1 LIMIT ?2)",
                      id, most_rows, cutoff_ms));
     most_rows -= TRY(database.Change(
         "DELETE FROM contents WHERE file = ?1 AND hash IN (SELECT hash FROM contents WHERE file = ?1 LIMIT ?2)", id,

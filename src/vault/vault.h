@@ -108,7 +108,8 @@ class Vault : public BlobSource, public BlobSink {
   // way. Too short a grace can make a SaveManifest fail, but can never harm a saved run.
   // Blobs that were put are spared for `put_grace`, if that is longer, unless they have been part of a file that is now
   // freed; and for as long as a Hold has them. Files asked for after `asked_after_ms`, since 1970, are spared too.
-  Result<> Collect(std::chrono::seconds grace, std::chrono::seconds put_grace = {}, std::uint64_t asked_after_ms = UINT64_MAX);
+  Result<> Collect(std::chrono::seconds grace, std::chrono::seconds put_grace = {},
+                   std::uint64_t asked_after_ms = UINT64_MAX);
 
  private:
   friend class Hold;
