@@ -159,6 +159,7 @@ def test_the_seed_is_fresh_unless_given(tine, program):
 def test_a_number_that_is_padded_with_zeros_is_decimal(tine, program):
     for given, seed in [("010", 10), ("009", 9), ("000", 0), ("0x10", 16)]:
         assert tine.run("--seed", given, program, "--", "random").result["seed"] == seed
+    assert tine.run("--priority", "08", program, "--", "random").code == 0
 
 
 def test_stdin_is_left_alone_unless_the_program_reads_it(tine, program):

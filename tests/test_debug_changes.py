@@ -1,6 +1,10 @@
 """What is done in gdb makes no session show what the program could not have computed."""
 
+import fcntl
+import os
 import signal
+import subprocess
+import termios
 
 import pytest
 
@@ -116,3 +120,64 @@ def test_tasks_that_hung_after_reading_the_clock_can_be_debugged(tine):
     run = running.wait().result["run"]
     assert "Breakpoint 1, Hang" in gdb(tine, run, "0.0", "break Hang", "continue")
     assert "Breakpoint 1, Wait" in gdb(tine, run, "0", "break Wait", "continue")
+
+
+DEEPER = r"""
+#include <tine/tine.h>
+#include <cstdio>
+volatile bool verbose;
+[[gnu::noinline]] void Work() {
+  long results[8] = {};
+  tine::parallel_for(2, [&](std::size_t i) { results[i] = 10 + i; });
+  std::printf("results %ld %ld\n", results[0], results[1]);
+}
+[[gnu::noinline]] void Loudly() {
+  volatile char line[4096];
+  line[0] = 0;
+  Work();
+  std::puts("end");
+}
+int main() { verbose ? Loudly() : Work(); }
+"""
+
+
+def test_childrens_writes_find_the_locals_of_a_task_that_gdb_sent_deeper(tine):
+    run = tine.run(compile_program(DEEPER)).result["run"]
+    assert "results 10 11" in gdb(tine, run, "0", "set var verbose = 1", "continue")
+
+
+PAIR = """struct Pair { long a, b; } pair, other;
+[[gnu::noinline]] void Set() {
+  pair = other;
+  asm volatile("nop");
+}
+int main() {
+  for (int i = 0; i < 2; ++i) ++other.a, ++other.b, Set();
+}
+"""
+
+
+def test_a_breakpoint_counts_each_pass_once_however_many_watchpoints_fire_before_it(tine):
+    run = tine.run(compile_program(PAIR, "-O0")).result["run"]
+    text = gdb(tine, run, "0", "watch pair.a", "watch pair.b", "break 4", *["continue"] * 5, "info breakpoints")
+    assert text.count("already hit 2 times") == 3 and text.count("New value = 2") == 2, text
+
+
+WAITING = r"""
+#include <tine/tine.h>
+#include <cstdio>
+#include <ctime>
+[[gnu::noinline]] void Hang(long) { while (std::getchar() != EOF) {} }
+int main() { Hang(std::time(nullptr)); }
+"""
+
+
+def test_a_task_that_waited_for_stdin_after_reading_the_clock_can_be_debugged(tine):
+    running = tine.start_run(compile_program(WAITING, "-O0"), stdin=subprocess.PIPE)
+    pipe = running.process.stdin
+    os.write(pipe.fileno(), b"x")
+    wait_until(lambda: fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)) == bytes(4), "the task has begun to read")
+    running.process.send_signal(signal.SIGINT)
+    running.process.wait(120)
+    run = running.wait().result["run"]
+    assert "Breakpoint 1, Hang" in gdb(tine, run, "0", "break Hang", "continue")

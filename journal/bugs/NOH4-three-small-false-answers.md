@@ -13,3 +13,5 @@
 **Test:** `test_a_folder_that_cannot_be_made_for_an_output_is_not_called_bad_usage`, `test_a_number_that_is_padded_with_zeros_is_decimal` and `test_an_exit_status_is_not_called_a_signal`. Each fails without its fix.
 
 **Cost:** A script that gave `--seed 010` now gets another seed.
+
+A tester of the fix found that it had missed `--priority`, which is mended, and is in the same test.

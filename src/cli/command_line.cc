@@ -16,8 +16,9 @@ std::string DeepestCommand(const CLI::App& app) {
 // CLI11 takes 010 for 8, but a script that pads its seeds means 10.
 void ReadNumbersAsDecimal(CLI::App& app) {
   for (CLI::Option* option : app.get_options()) {
-    const std::string type = option->get_type_name();
-    if (!type.starts_with("INT") && !type.starts_with("UINT") && type != "N" && type != "K") continue;
+    std::string type = option->get_type_name();
+    type.resize(std::min(type.size(), type.find(':')));  // Its checks follow.
+    if (type != "INT" && type != "UINT" && type != "N" && type != "K") continue;
     option->transform([](std::string text) {
       const std::size_t first = text.starts_with('-') ? 1 : 0;
       while (text.size() > first + 1 && text[first] == '0' && std::isdigit(text[first + 1]) != 0) text.erase(first, 1);

@@ -234,7 +234,10 @@ Debuggee::Next Debuggee::OnTrap() {
   if (returned && last_call_.call == std::to_underlying(abi::Call::kStoreZeros)) {
     stored = TRY(subject_->memory.Read<abi::Range>(last_call_.arguments));
   }
-  const std::set<abi::Address> hits = watchpoints_->Hits(stored);
+  std::set<abi::Address> hits = watchpoints_->Hits(stored);
+  for (const abi::Address watched : std::exchange(carried_, {})) {
+ if (watchpoints_->Has(watched)) hits.insert(watched);
+}
   if (hits.empty()) return stepping_ ? PauseFor({Why::kStep}) : GoOn();
   unreported_ = {hits, joined ? Why::kMerge : Why::kWatch, registers[REG_RIP], registers[REG_RSP]};
   return GoOn();
@@ -266,8 +269,14 @@ Debuggee::Next Debuggee::GoOn() {
   // The debugger may first send the task elsewhere, to call a function.
   while (!unreported_.watched.empty() && registers[REG_RIP] == unreported_.at &&
          registers[REG_RSP] == unreported_.stack) {
+    if (unreported_.must_move) {
+      carried_ = std::exchange(unreported_.watched, {});
+      break;
+    }
     const abi::Address watched = unreported_.watched.extract(unreported_.watched.begin()).value();
-    if (watchpoints_->Has(watched)) stepping_ = TRY(AskDriver({unreported_.why, watched})).step;
+    if (!watchpoints_->Has(watched)) continue;
+    unreported_.must_move = breakpoints_.contains(unreported_.at);
+    stepping_ = TRY(AskDriver({unreported_.why, watched})).step;
   }
   if (put_off_ && registers[REG_RIP] == put_off_->return_address && registers[REG_RSP] == put_off_->stack) {
     registers.Set(REG_RIP, abi::kGate);
@@ -278,7 +287,7 @@ Debuggee::Next Debuggee::GoOn() {
     TRY(TakeBackLateWrites());
     put_off_.reset();
   }
-  tracer().SetStepping(registers[REG_RIP] != abi::kGate && (stepping_ || watchpoints_->need_steps()));
+  tracer().SetStepping(registers[REG_RIP] != abi::kGate && (stepping_ || watchpoints_->need_steps() || !carried_.empty()));
   return TRY(subject_->sandbox.Continue());
 }
 

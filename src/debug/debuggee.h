@@ -104,6 +104,7 @@ class Debuggee final : private Inspector {
     Pause::Why why = Pause::Why::kWatch;
     abi::Address at = 0;
     abi::Address stack = 0;
+    bool must_move = false;  // Another pause here would count as another hit of a breakpoint.
   };
 
   Debuggee(PastRun& past, const DebugTarget& target, Driver& driver);
@@ -146,6 +147,7 @@ class Debuggee final : private Inspector {
   GateCall last_call_;
   std::optional<PutOffCall> put_off_;
   Hits unreported_;
+  std::set<abi::Address> carried_;  // Over the next instruction.
 };
 
 }  // namespace tine

@@ -130,6 +130,7 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
       children_.Abandon(TRY(guest_.Read<std::uint64_t>(arguments)));
       return 0;
     case kGrowHeap:
+      early_commits_.BeforeWaiting();
       TRY(GrowHeap(arguments));
       return 0;
     case kPickHeap:
@@ -170,8 +171,10 @@ Result<std::uint64_t> Attempt::Serve(abi::Call call, Address arguments) {
     case kNow:
       return TRY(host_.log().Now()).count();
     case kReadLive:
+      early_commits_.BeforeWaiting();
       return ReadLive(TRY(guest_.Read<abi::ReadLive>(arguments)));
     case kReadStdin:
+      early_commits_.BeforeWaiting();
       return ReadStdin(TRY(guest_.Read<std::uint64_t>(arguments)));
   }
   throw TaskFault{"the task made a call that its node does not know"};
@@ -244,7 +247,7 @@ Result<> Attempt::Fork(const abi::Fork& fork) {
 }
 
 Result<std::uint64_t> Attempt::Join(const abi::Join& join) {
-  early_commits_.BeforeJoin();
+  early_commits_.BeforeWaiting();
   Children::Joined joined = TRY(inspector_ != nullptr ? inspector_->Join(join) : children_.Join(join));
   if (joined.conflict) {
     result_ = {.outcome = Outcome::kConflict, .conflict = std::move(joined.conflict)};

@@ -24,7 +24,7 @@ class EarlyCommits {
   }
 
   // No timer runs while it waits.
-  void BeforeJoin() {
+  void BeforeWaiting() {
     if (host_.log().has_uncommitted() && (!last_ || Clock::now() - *last_ >= gap_)) Commit();
   }
 

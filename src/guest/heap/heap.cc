@@ -10,10 +10,12 @@ namespace tine::guest {
 
 constinit std::uint64_t heap_history asm("__tine_heap_history") = 0;  // See abi::kHeapHistorySymbol.
 
+void NoteInHistory(std::uint64_t value) { heap_history = (std::rotl(heap_history, 29) + value) * 0x9E3779B97F4A7C15; }
+
 namespace {
 
 std::uint64_t Noted(std::uint64_t value) {
-  heap_history = (std::rotl(heap_history, 29) + value) * 0x9E3779B97F4A7C15;
+  NoteInHistory(value);
   return value;
 }
 
