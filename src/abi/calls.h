@@ -150,7 +150,8 @@ struct UnsentText {
   char bytes[4096];
 };
 inline constexpr char kUnsentTextSymbol[] = "__tine_unsent_text";
-// A hash, in 8 bytes, of what a task has allocated and freed, and of where it has forked. A debugger compares it with that of the recorded task.
+// A hash, in 8 bytes, of what a task has allocated and freed, and of where it has forked. A debugger compares it with
+// that of the recorded task.
 inline constexpr char kHeapHistorySymbol[] = "__tine_heap_history";
 
 struct FindInput {

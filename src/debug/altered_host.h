@@ -9,7 +9,8 @@ namespace tine {
 // The host of an attempt that a debugger may have changed.
 //
 // Its children are the recorded ones, whose results name addresses. So they fit only while it has allocated just what
-// it did in the run, and forks at the same depth of its stack. From a fork at which it has not, they are executed again, from its own memory.
+// it did in the run, and forks at the same depth of its stack. From a fork at which it has not, they are executed
+// again, from its own memory.
 class AlteredHost final : public TaskHost {
  public:
   struct Callbacks {

@@ -236,8 +236,8 @@ Debuggee::Next Debuggee::OnTrap() {
   }
   std::set<abi::Address> hits = watchpoints_->Hits(stored);
   for (const abi::Address watched : std::exchange(carried_, {})) {
- if (watchpoints_->Has(watched)) hits.insert(watched);
-}
+    if (watchpoints_->Has(watched)) hits.insert(watched);
+  }
   if (hits.empty()) return stepping_ ? PauseFor({Why::kStep}) : GoOn();
   unreported_ = {hits, joined ? Why::kMerge : Why::kWatch, registers[REG_RIP], registers[REG_RSP]};
   return GoOn();
@@ -287,7 +287,8 @@ Debuggee::Next Debuggee::GoOn() {
     TRY(TakeBackLateWrites());
     put_off_.reset();
   }
-  tracer().SetStepping(registers[REG_RIP] != abi::kGate && (stepping_ || watchpoints_->need_steps() || !carried_.empty()));
+  tracer().SetStepping(registers[REG_RIP] != abi::kGate &&
+                       (stepping_ || watchpoints_->need_steps() || !carried_.empty()));
   return TRY(subject_->sandbox.Continue());
 }
 
