@@ -23,6 +23,8 @@ constexpr unsigned kReadTries = 4;
 constexpr auto kLongestPause = 500ms;
 constexpr auto kCancelPatience = 15s;
 constexpr auto kSettlingPatience = 3s;
+constexpr auto kLeadPatience = 3s;
+constexpr std::string_view kBetweenLeads = "it may be between leads";
 // Without etcd a lookup takes seconds, and tells nothing new.
 constexpr auto kBetweenLookups = 10s;
 // By how much the time that reads have lost to failed tries may outgrow all other time.
@@ -211,11 +213,19 @@ class ClusterService : public RunService {
     return manifest;
   }
 
+  // A lead that does not answer may only be slow, or may just have finished. A new one has yet to catch up.
   Result<Manifest> Describe(RunId run) override {
-    latest_ = TRY(Find(run));
-    // While etcd was away, its holders may have told a client the result. It must not seem to have gone.
-    if (latest_.stage == RunStage::kRecorded) TRY(AwaitSettled({}, After(kSettlingPatience)));
-    return ManifestOfLatest();
+    std::optional<Manifest> unshown;
+    for (const Deadline give_up = After(kLeadPatience);; std::this_thread::sleep_for(kLongestPause)) {
+      latest_ = TRY(Find(run));
+      if (unshown && latest_.stage == RunStage::kOpen && latest_.epoch != unshown->epoch) return *std::move(unshown);
+      // While etcd was away, its holders may have told a client the result. It must not seem to have gone.
+      if (latest_.stage == RunStage::kRecorded) TRY(AwaitSettled({}, After(kSettlingPatience)));
+      Manifest manifest = TRY(ManifestOfLatest());
+      const bool is_unshown = latest_.stage == RunStage::kOpen && manifest.record.reason.starts_with(kBetweenLeads);
+      if (!is_unshown || (unshown && Passed(give_up))) return manifest;
+      unshown = std::move(manifest);
+    }
   }
 
   Result<std::shared_ptr<BlobSource>> OpenBlobs(const Manifest& manifest) override {
@@ -395,7 +405,7 @@ class ClusterService : public RunService {
       Result<RunRecord> shown = link_.Ask(entry.lead.node, ShowRun{entry.id});
       if (shown) manifest.record = *std::move(shown);
       if (!shown)
-        manifest.record.reason = fmt::format("it may be between leads ({}); try again", shown.error().message);
+        manifest.record.reason = fmt::format("{} ({}); try again", kBetweenLeads, shown.error().message);
     }
     if (entry.spec.given_log) manifest.input_log = *entry.spec.given_log;
     return manifest;

@@ -66,6 +66,19 @@ TEST(Describe, SaysWhyIfARunningRunsLeadDoesNotAnswer) {
   EXPECT_TRUE(record.reason.contains("n1 does not answer"));
 }
 
+TEST(Describe, AsksALeadAgainThatHasNotAnswered) {
+  RunEntry entry = AnsweredRun(RunStage::kOpen);
+  entry.status = RunStatus::kRunning;
+  entry.parts.clear();
+  const auto door = [&, asked = 0](ByteView bytes) mutable {
+    if (!std::holds_alternative<Relay>(*DecodeRequest<UserRequest>(bytes))) return EncodeReply(Result<RunEntry>(entry));
+    const Result<RunRecord> shown = RunRecord{.status = RunStatus::kRunning, .step_count = 7};
+    const Bytes reply = ++asked > 1 ? EncodeReply(shown) : EncodeError({ErrorKind::kUnavailable, "no answer"});
+    return EncodeReply(Result<Relay::Reply>(Relay::Reply{reply}));
+  };
+  EXPECT_EQ(Must(ClusterFromInside(NodeId{0}, door)->Describe(entry.id)).record.step_count, 7);
+}
+
 TEST(Cancel, FailsIfTheRunHasNotStopped) {
   const auto door = [](ByteView bytes) {
     const UserRequest request = *DecodeRequest<UserRequest>(bytes);
