@@ -404,8 +404,7 @@ class ClusterService : public RunService {
     } else if (manifest.record.status == RunStatus::kRunning) {
       Result<RunRecord> shown = link_.Ask(entry.lead.node, ShowRun{entry.id});
       if (shown) manifest.record = *std::move(shown);
-      if (!shown)
-        manifest.record.reason = fmt::format("{} ({}); try again", kBetweenLeads, shown.error().message);
+      if (!shown) manifest.record.reason = fmt::format("{} ({}); try again", kBetweenLeads, shown.error().message);
     }
     if (entry.spec.given_log) manifest.input_log = *entry.spec.given_log;
     return manifest;
