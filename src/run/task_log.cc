@@ -72,7 +72,8 @@ class Recording : public ChainLog {
 
   Result<std::optional<LogEntry>> NextInChain() override {
     while (position_ == page_.entries.size()) {
-      if (page_.last) return std::nullopt;
+      // Another attempt may have gone on since that page was read, and this one could then never commit.
+      if (page_.last && page_.entries.empty()) return std::nullopt;
       page_ = TRY(store_.ReadPage(task_, entries_read_));
       position_ = 0;
       entries_read_ += page_.entries.size();

@@ -52,6 +52,22 @@ TEST_F(TaskLogTest, ALaterAttemptSeesWhatWasCommittedAndNothingElse) {
   EXPECT_EQ(AsText(*second->ReadStdin(2)), "CD");
 }
 
+TEST_F(TaskLogTest, ABackupFollowsWhatIsCommittedWhileItCatchesUpAndThenWins) {
+  const auto slow = Attempt();
+  const auto backup = Attempt();
+  for (clock_ = 10s; clock_ < 13s; clock_ += 1s) {
+    ASSERT_TRUE(slow->Now() && slow->Commit());
+    const auto logged = std::exchange(clock_, 99s);
+    EXPECT_EQ(backup->Now(), logged);
+    clock_ = logged;
+  }
+  ASSERT_TRUE(slow->Now());
+  clock_ += 1s;
+  ASSERT_TRUE(backup->Now());
+  EXPECT_TRUE(backup->Commit());
+  EXPECT_FALSE(slow->Commit());
+}
+
 TEST_F(TaskLogTest, OfTwoAttemptsThatSawDifferentValuesOnlyOneCommits) {
   const auto winner = Attempt();
   const auto loser = Attempt();
