@@ -55,7 +55,7 @@ Failures FindNodesWithoutRoom(Courier& courier, const ClusterView& view, Placeme
     std::vector<NodeId> nodes = NodesOf(Place(view, key, current, failures));
     std::erase_if(nodes, [&](NodeId node) { return !asked.insert(node).second; });
     if (nodes.empty()) break;
-    const std::vector<Result<std::uint64_t>> rooms = courier.AskAll(nodes, MeasureRoom{WithIndex(most_bytes)});
+    const std::vector<Result<std::uint64_t>> rooms = courier.AskAll(nodes, MeasureRoom());
     for (std::size_t i = 0; i < nodes.size(); ++i) {
       if (rooms[i].value_or(UINT64_MAX) >= WithIndex(most_bytes)) continue;
       const auto find_lacking = [&](std::vector<Hash> hashes) {
@@ -69,6 +69,10 @@ Failures FindNodesWithoutRoom(Courier& courier, const ClusterView& view, Placeme
                       "space, or remove runs with `tine rm` and `tine bin purge`",
                       ToString(nodes[i]), *rooms[i] >> 20, (WithIndex(bytes) >> 20) + 1)};
     }
+  }
+  // Only a job that must wait is worth what those nodes then give up.
+  if (!failures.empty() && Place(view, key, current, failures).size() < view.copies()) {
+    for (const auto& [node, error] : failures) std::ignore = courier.Ask(node, MeasureRoom{WithIndex(most_bytes)});
   }
   return failures;
 }
