@@ -21,7 +21,8 @@ class Disks : public Courier {
     MemoryBlobs blobs;
     const std::vector files{*WriteFile(blobs, contents)};
     std::set<NodeId> nodes;
-    for (const auto& [node, error] : FindNodesWithoutRoom(*this, ViewOf(free_mib_.size()), {}, {}, files, blobs)) nodes.insert(node);
+    for (const auto& [node, error] : FindNodesWithoutRoom(*this, ViewOf(free_mib_.size()), {}, {}, files, blobs))
+      nodes.insert(node);
     return nodes;
   }
 
@@ -30,7 +31,8 @@ class Disks : public Courier {
  private:
   std::unique_ptr<Courier> Clone() const override { return nullptr; }
   std::vector<Bytes> Exchange(std::span<const NodeId> nodes, PeerRequest request) override {
-    if (const auto* offer = std::get_if<OfferBlobs>(&request)) return {EncodeReply(Result<OfferBlobs::Reply>(offer->hashes))};
+    if (const auto* offer = std::get_if<OfferBlobs>(&request))
+      return {EncodeReply(Result<OfferBlobs::Reply>(offer->hashes))};
     std::vector<Bytes> replies;
     for (const NodeId node : nodes) {
       const std::uint64_t free_bytes = free_mib_[std::to_underlying(node)] * kMib;
