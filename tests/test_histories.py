@@ -397,6 +397,7 @@ def test_weights_that_etcd_forgot_come_back_with_their_node_and_undo_no_later_on
         site.restore()
         cluster.restart("n0")
         cluster.check("cluster", "recover")
+        assert_cannot_tell(cluster, [("cluster", "weights")], naming="n1")
         weigh("carol", 5)
         cluster.restart("n1")
         wait_until(lambda: cluster("ls").code == 0, "every node has been heard")

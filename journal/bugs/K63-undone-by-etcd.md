@@ -11,6 +11,7 @@
 **Fix:** a value of up to 160 bytes, such as a weight or a tombstone, that has one wrong byte is put right by its checksum.
 
 A change of weights now waits until every node that answers has synced a copy of them all, and a node that was down takes one as it starts. Each weight has a stamp, which rises with the era, so the census puts back those that were lost and leaves those that were set since.
+At first `cluster weights` showed what etcd had meanwhile, as seed 10036 of the outside check found. Now it exits with 4 until the census is over, as `ls` does.
 
 `bin purge` now waits until three nodes have synced each tombstone: the holders of the run's results, or others in place of those that are away. The census puts it back. If fewer can save it, as on full disks, the purge still succeeds, since it is the only way to free them.
 

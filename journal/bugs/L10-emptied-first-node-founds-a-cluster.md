@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** a tester, on real nodes.
+
 **Showed:** A cluster grew from one node. That host was set up again with an empty disk and its first folder, and denied runs to a user whose folder was as old.
 
 **Cause:** By its file it was the whole cluster, and an empty disk looked like a first start.

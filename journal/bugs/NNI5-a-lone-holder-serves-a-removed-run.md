@@ -2,6 +2,8 @@
 
 **Status:** partly fixed
 
+**Found by:** the outside check.
+
 **Showed:** In [the outside check](../outside-checks.md), seed 8127, at c401c62. `rm` exited with 0, and a holder was killed at that moment. It was started again, and the other four nodes were killed. It then gave the run's right answer. That breaks P58; etcd had not gone back.
 
 **Cause:** From the record and the test. `rm` does not wait for every holder to hear of it, and without etcd a holder answers from its own manifest, as P39 demands.

@@ -7,7 +7,7 @@
 **Cause:** a census hears all members but one only once they vote. Those on the far side could not catch up from the leader. The judge blamed them, so the leader saw no reason to hand over.
 
 **Fix:** where etcd has four or five members, one that another member's node says it is cut off from hands over, if there is a fit member of which none says so. A node that is dead or hangs says nothing, so its loss moves no leader.
-Where no member reaches all the others, the census may still wait until the cut heals or those nodes are removed.
+For where no member reaches all the others, see [NOB2](NOB2-census-waits-where-every-member-is-cut.md).
 
 **Test:** `EtcdMembers.TheCensusEndsAfterEtcdStartsOverOnOneSideOfASplit`, which fails without the fix.
 

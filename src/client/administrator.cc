@@ -40,7 +40,7 @@ Result<etcd::Candidate> FindSurvivor(const ClientConfig& client, std::span<const
 
 Result<std::optional<NodeId>> OverruleWitnesses(const ClientConfig& client) {
   // The weights can be read only once etcd is proved, for which this gives the nodes time.
-  if (ClusterLink(client).Call(WeighUsers())) return std::nullopt;
+  if (ClusterLink(client).Call(ReadWeightsRevision())) return std::nullopt;
   return TRY(ClusterLink(client).Call(RecoverEtcd()));
 }
 
@@ -104,7 +104,8 @@ Result<std::optional<NodeId>> RecoverCluster(const ClusterFolder& folder) {
   // This also gives members that have only just started the time to prove themselves.
   const Result<ClusterConfig> read = ClusterLink(client).Call(ReadConfig());
   if (!read && read.error().kind != ErrorKind::kUnavailable) return std::unexpected(read.error());
-  if (read && !WitnessesOf(*read).empty() && !ClusterLink(client).Call(WeighUsers())) return OverruleWitnesses(client);
+  if (read && !WitnessesOf(*read).empty() && !ClusterLink(client).Call(ReadWeightsRevision()))
+    return OverruleWitnesses(client);
 
   std::vector<NodeId> members;
   for (const etcd::MemberAddress& member : client.cluster.etcd) members.push_back(member.node);

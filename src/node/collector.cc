@@ -60,6 +60,22 @@ Result<> CheckHoldersHaveMisplacedCopy(const Catalog& catalog, const RunEntry& e
               NameNodes(held.Keepers()));
 }
 
+// A disk from before a part moved has a copy that etcd does not name. The holders' disks may be as old, so it stays
+// while each of them has gone or restarted since its proof. Repair then proves them again, or finds the part lost.
+bool MayBeLastCopy(const Catalog& catalog, std::span<const FileRef> pins, const Part& part) {
+  return part.is_proved() && std::ranges::count(pins, part.file) > 0 &&
+         std::ranges::count(part.holders, catalog.peers.self(), &Member::node) == 0 &&
+         CopiesOf(part, *catalog.peers.view()).proven == 0;
+}
+
+bool WouldGiveUpLastCopy(const Catalog& catalog, const Holdings::Held& held, const StoredEntry& current) {
+  const RunEntry& entry = current.entry;
+  if (entry.stage != RunStage::kSettled || !IsAnswer(entry.status)) return false;
+  const Verdict verdict = Judge(catalog.peers.self(), held.entry, current);
+  return (verdict == Verdict::kTrim || verdict == Verdict::kRelease) &&
+         std::ranges::any_of(entry.parts, [&](const Part& part) { return MayBeLastCopy(catalog, held.pins, part); });
+}
+
 // Before the copy goes. If the disk is full and the tombstone is needed, the copy has to stay, since it too outranks a
 // replaced lead's proposal.
 Result<> KeepTombstone(const Catalog& catalog, const RunEntry& held, const StoredEntry& current) {
@@ -192,9 +208,15 @@ Result<> Collector::Review(const StoredEntry& current, std::span<const LogName> 
     logs_.With([&](LogReplica& replica) { replica.Remove(log); });
   }
   TRY(CheckHoldersHaveMisplacedCopy(catalog_, current.entry));
-  const RunEntry held = TRY(catalog_.holdings.Find(run)).entry;
-  TRY(census_taker_.CheckEraOf(held));
-  TRY(KeepTombstone(catalog_, held, current));
+  const Holdings::Held held = TRY(catalog_.holdings.Find(run));
+  TRY(census_taker_.CheckEraOf(held.entry));
+  TRY(KeepTombstone(catalog_, held.entry, current));
+  if (WouldGiveUpLastCopy(catalog_, held, current)) {
+    if (current.entry.has_lost_part) return Offer(current);
+    const std::lock_guard lock(mutex_);
+    if (hinted_.size() < kMaxHints) hinted_.insert(run);  // For the next round.
+    return {};
+  }
   const Verdict verdict = TRY(catalog_.holdings.Review(current));
   if (verdict == Verdict::kTrim || verdict == Verdict::kRelease) last_unpinned_ = After(0s);
   if (verdict == Verdict::kLeave) return EndForsakenProposal(current);
@@ -234,7 +256,14 @@ Result<> Collector::Offer(const StoredEntry& current) {
     }
   }
   TRY(catalog_.table.Update(current, [&](RunEntry& entry) -> Result<bool> {
-    return entry.stage == RunStage::kSettled && OfferCopies(catalog_.peers.self(), pins, entry);
+    if (entry.stage != RunStage::kSettled) return false;
+    bool offered = OfferCopies(catalog_.peers.self(), pins, entry);
+    for (Part& part : entry.parts) {
+      if (!entry.has_lost_part || !MayBeLastCopy(catalog_, pins, part)) continue;
+      part.holders.push_back({catalog_.peers.self(), kUnproven});
+      offered = true;
+    }
+    return offered;
   }));
   catalog_.AskForRepair();
   return {};

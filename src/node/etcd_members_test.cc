@@ -50,6 +50,24 @@ TEST(EtcdMembers, TheCensusEndsAfterEtcdStartsOverOnOneSideOfASplit) {
   });
 }
 
+TEST(EtcdMembers, TheCensusEndsThoughEveryMemberIsCutOffFromAnother) {
+  CheckScenario(6, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
+    cluster.RunEtcdOnNodes();
+    scenario.SaveRun();
+    for (const auto& [one, other] : {std::pair(1U, 3U), {1U, 4U}, {2U, 3U}, {0U, 4U}}) {
+      cluster.CutOneWay(NodeId{one}, NodeId{other}, kForever);
+      cluster.CutOneWay(NodeId{other}, NodeId{one}, kForever);
+    }
+    for (const NodeId node : cluster.config().AllNodes()) cluster.Crash(node, node == NodeId{1} ? 1s : 40s);
+    scenario.Recover();
+    scenario.Await("the others are back", [&] { return cluster.process(NodeId{4}) != nullptr; });
+    scenario.Await("every node is heard", [&] {
+      return std::ranges::none_of(cluster.config().AllNodes(), [&](NodeId node) { return cluster.IsAwaited(node); });
+    });
+    scenario.SaveRun();
+  });
+}
+
 TEST(EtcdMembers, PassesOverAMemberThatHasJustStartedOnASlowDisk) {
   CheckScenario(3, 5, [](SimulatedCluster& cluster, Scenario& scenario) {
     cluster.RunEtcdOnNodes();

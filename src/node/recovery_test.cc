@@ -401,6 +401,25 @@ TEST(Recovery, NoClientIsToldOfAProposalThatOnlyALostDiskHad) {
   });
 }
 
+TEST(Recovery, ADiskFromBeforeARunMovedKeepsItsCopyWhileNoHolderIsKnownToHaveOne) {
+  CheckScenario(2, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+    ModelClient& client = scenario.SaveRun();
+    const std::vector<NodeId> first = NodesOf(scenario.EntryOf(client).results()->holders);
+    for (const NodeId node : cluster.config().AllNodes()) cluster.disk(node).TakeCopy();
+    ModelAdministrator& administrator = scenario.administrator();
+    scenario.Finish("it moves", [&] { administrator.Drain(first), administrator.AwaitIdle(first); });
+    cluster.RunFor(1min);
+    const std::vector<NodeId> later = NodesOf(scenario.EntryOf(client).results()->holders);
+    for (const NodeId node : later) cluster.Crash(node, 40s), cluster.disk(node).RollBack();
+    cluster.RunFor(10s);
+    for (const NodeId node : first) cluster.Crash(node, 1s), cluster.disk(node).RollBack();
+    cluster.RunFor(40s);
+    scenario.Finish("it is served again", [&] {
+      while (!client.Verify()) cluster.threads().Sleep(1s);
+    });
+  });
+}
+
 TEST(Recovery, RepairWritesNothingWhileItCanDoNothing) {
   CheckScenario(8, 7, [](SimulatedCluster& cluster, Scenario& scenario) {
     const ModelClient& client = scenario.SaveRun();

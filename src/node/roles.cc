@@ -55,20 +55,32 @@ etcd::EraStore::MayJoin MayJoinFirstEra(const NodeConfig& config, const Roles::S
   return [&bare = surroundings.store, self = config.id](etcd::Era era) { return CensusTable::Awaits(bare, era, self); };
 }
 
-// The members of etcd that the node of another says it is cut off from. That one cannot vote while any of them leads,
-// and a census may be waiting for its vote (Census::NeedsVoteOf). A node that is dead or hangs says nothing.
+// The members of etcd that the nodes of more others say they are cut off from than from the best fit one. Those cannot
+// vote while any of them leads, and a census may be waiting for their votes (Census::NeedsVoteOf). A node that is dead
+// or hangs says nothing.
 std::set<NodeId> MembersOutOfReach(const ClusterConfig& cluster, const etcd::LiveNodes& live,
-                                   const etcd::HealthReports& reports) {
-  std::set<NodeId> members;
-  if (cluster.etcd.size() <= kCopies) return members;
+                                   const etcd::HealthReports& reports, const health::Verdicts& verdicts) {
+  if (cluster.etcd.size() <= kCopies) return {};
+  std::map<NodeId, std::set<NodeId>> cut_off_from;
   const auto is_member = [&](NodeId node) { return live.contains(node) && cluster.EtcdPosition(node); };
   for (const auto& [reporter, report] : health::DecodeReports(reports)) {
     for (const health::Complaint& complaint : report.complaints) {
       if (complaint.resource == health::Resource::kLink && complaint.standing == health::Standing::kFailed &&
           is_member(reporter) && is_member(complaint.node) && live.at(complaint.node) == complaint.incarnation) {
-        members.insert(complaint.node);
+        cut_off_from[complaint.node].insert(reporter);
       }
     }
+  }
+  std::size_t fewest = SIZE_MAX;
+  for (const etcd::MemberAddress& seat : cluster.etcd) {
+    const bool is_sound = !verdicts.contains(seat.node) || verdicts.at(seat.node).standing == health::Standing::kOk;
+    if (is_member(seat.node) && is_sound && !cluster.inactive.contains(seat.node)) {
+      fewest = std::min(fewest, cut_off_from[seat.node].size());
+    }
+  }
+  std::set<NodeId> members;
+  for (const auto& [member, others] : cut_off_from) {
+    if (others.size() > fewest) members.insert(member);
   }
   return members;
 }
@@ -187,7 +199,8 @@ bool Roles::WeighHealth() {
   const health::Verdicts verdicts =
       health_.Update(all.live, reports_, active - std::min(active, kCopies), all.inactive);
   const auto standing = [](const auto& entry) { return std::pair(entry.first, entry.second.standing); };
-  const std::set<NodeId> before = std::exchange(out_of_reach_, MembersOutOfReach(cluster_, all.live, reports_));
+  const std::set<NodeId> before =
+      std::exchange(out_of_reach_, MembersOutOfReach(cluster_, all.live, reports_, verdicts));
   if (!out_of_reach_.contains(peers_.self())) out_of_reach_.clear();
   return !std::ranges::equal(std::exchange(verdicts_, verdicts), verdicts, {}, standing, standing) ||
          before != out_of_reach_;

@@ -390,7 +390,9 @@ Result<Weights> UserService::Serve(const std::string& user, const WeighUsers& re
     return Fail(ErrorKind::kBadInput, "only the administrator can change weights; use the cluster's own folder");
   }
   for (const auto& [name, weight] : request.changes) TRY(Authority::CheckUserName(name));
-  if (!request.changes.empty()) TRY(weights_.ReadRevision());  // Any read brings the era up to date.
+  TRY(weights_.ReadRevision());  // Any read brings the era up to date.
+  // A node that has yet to be heard may have one that etcd has forgotten.
+  if (request.changes.empty()) TRY(catalog_.census.ReadComplete());
   Weights weights = TRY(weights_.Change(request.changes, request.seen, catalog_.census.era()));
   if (!request.changes.empty()) SpreadSettings(catalog_);
   return weights;
