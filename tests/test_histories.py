@@ -404,6 +404,26 @@ def test_weights_that_etcd_forgot_come_back_with_their_node_and_undo_no_later_on
         assert json.loads(cluster.check("cluster", "weights", "--json")) == {"bob": 3, "carol": 5}
 
 
+def test_a_retention_and_a_weight_that_are_damaged_beyond_their_checksums_are_put_back(start_cluster, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(1, *SMALL, *site.flags)
+        cluster.check("cluster", "retain", "--days", 30)
+        before = cluster.check("cluster", "weights", "--user", "bob", "--weight", 3)
+        for key_end in b"/retention", b"/weights/bob":
+            site.damage_value(key_end, wrong_bytes=2)
+        assert "kept for 3 days" in cluster.check("cluster", "retain", "--days", 3)
+        assert cluster.check("cluster", "weights") == before
+
+
+def test_a_weight_that_an_earlier_release_has_ended_is_not_put_back(start_cluster, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(1, *SMALL, *site.flags)
+        cluster.check("cluster", "weights", "--user", "bob", "--weight", 3)
+        site.delete(next(key for key in site.keys() if key.endswith("/weights/bob")))  # That is how it sets 1.
+        cluster.check("cluster", "weights", "--user", "ann", "--weight", 2)
+        assert json.loads(cluster.check("cluster", "weights", "--json")) == {"ann": 2}
+
+
 def test_a_purge_that_no_holder_heard_of_outlasts_a_restore_of_etcd(start_cluster, tmp_path):
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(3, *SMALL, *site.flags)

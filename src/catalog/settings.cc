@@ -2,7 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <charconv>
+#include <map>
 #include <sstream>
 
 #include "base/codec.h"
@@ -16,13 +18,25 @@ constexpr const char* kRetentionKey = "/tine/retention";
 constexpr std::uint8_t kVersion = 1;
 constexpr char kBeforeStamp = '@';
 
+struct Copy {
+  etcd::Era era{};                            // The latest in which etcd was given what it lacked of these.
+  std::map<std::string, std::string> values;  // By key.
+  TINE_FIELDS(era, values)
+};
+
 struct Sealed {
   std::uint8_t version = kVersion;
-  std::map<std::string, std::string> values;
-  Hash checksum = HashValues("settings", values);
-  TINE_FIELDS(version, values, checksum)
-  bool Valid() const { return version == kVersion && checksum == HashValues("settings", values); }
+  Copy copy;
+  Hash checksum = HashValues("settings", copy);
+  TINE_FIELDS(version, copy, checksum)
+  bool Valid() const { return version == kVersion && checksum == HashValues("settings", copy); }
 };
+
+// One that cannot be read is as lost as on an emptied disk.
+Copy Load(const std::filesystem::path& file) {
+  const Result<Sealed> sealed = Decode<Sealed>(AsBytes(ReadSmallFile(file).value_or("")), "settings");
+  return sealed ? sealed->copy : Copy();
+}
 
 // 0 for a weight that an earlier release set.
 std::uint64_t StampOf(std::string_view value) {
@@ -40,38 +54,52 @@ std::string Stamped(std::string_view text, std::string_view before, etcd::Era er
   return fmt::format("{}{}{}", text, kBeforeStamp, std::max(StampOf(before) + 1, now));
 }
 
-// One that cannot be read is as lost as on an emptied disk.
-Settings::Values Settings::Load() const {
-  const Result<Sealed> sealed = Decode<Sealed>(AsBytes(ReadSmallFile(file_).value_or("")), "settings");
-  return sealed ? sealed->values : Values();
+Result<> Settings::PutBack(const std::string& key, const std::string& value, etcd::Entry found) {
+  if (found.damaged) {
+    TRY(proved_.Correct(key, etcd::KeyValueStore::Strays::kIgnore));
+    found = TRY(eras_.Read(key)).value_or(etcd::Entry());
+  }
+  while (found.modified == 0 || found.damaged || StampOf(found.value) < StampOf(value)) {
+    if (TRY(proved_.Commit({{{key, found.modified}}, {etcd::Put{key, value}}})).succeeded) break;
+    found = TRY(eras_.Read(key)).value_or(etcd::Entry());
+  }
+  return {};
 }
 
 Result<> Settings::Exchange() {
-  const Values own = Load();
+  const Copy own = Load(file_);
   // Without proof, which a new cluster's nodes have yet to find.
+  TRY(eras_.Commit({}));
+  const etcd::Era era = eras_.era();
   const etcd::Outcome listing =
       TRY(eras_.Commit({.then = {etcd::Get{kRetentionKey}, etcd::Get{kWeightsPrefix, true}}}));
   std::map<std::string, etcd::Entry> stored;
   for (const etcd::Entry& entry : listing.entries) stored[entry.key] = entry;
 
-  for (const auto& [key, value] : own) {
-    const auto is_behind = [&, &value = value](const etcd::Entry& entry) {
-      return entry.modified == 0 || (!entry.damaged && StampOf(entry.value) < StampOf(value));
-    };
-    for (etcd::Entry found = stored[key]; is_behind(found); found = TRY(eras_.Read(key)).value_or(etcd::Entry())) {
-      if (TRY(proved_.Commit({{{key, found.modified}}, {etcd::Put{key, value}}})).succeeded) break;
+  std::map<std::string, std::string> outdated;
+  for (const auto& [key, value] : own.values) {
+    // Within one era, only a node of an earlier release leaves a weight with no stamp, or deletes it.
+    const etcd::Entry& found = stored[key];
+    if (key != kRetentionKey && own.era == era && !found.damaged && StampOf(found.value) == 0) {
+      outdated[key] = value;
+    } else {
+      TRY(PutBack(key, value, found));
     }
   }
+  if (eras_.era() != era) return Fail(ErrorKind::kUnavailable, "etcd has just gone back");
 
   const MutexLock lock(saving_);
-  const Values before = Load();
-  Values after = before;
+  const Copy before = Load(file_);
+  Copy after{std::max(era, before.era), before.values};
+  std::erase_if(after.values, [&](const auto& one) { return std::ranges::count(outdated, one) > 0; });
   for (const etcd::Entry& entry : listing.entries) {
-    if (entry.damaged || (after.contains(entry.key) && StampOf(after[entry.key]) > StampOf(entry.value))) continue;
-    after[entry.key] = entry.value;
+    const auto kept = after.values.find(entry.key);
+    if (entry.damaged || (kept != after.values.end() && StampOf(kept->second) > StampOf(entry.value))) continue;
+    after.values[entry.key] = entry.value;
   }
-  if (after == before) return {};
-  if (const Result<> saved = WriteSyncedFile(file_, AsText(Encode(Sealed{.values = after}))); !saved) {
+  if (after.values == before.values && (after.era == before.era || after.values.empty())) return {};
+  std::ignore = eras_.Save();  // So that this node will notice if etcd forgets any of these.
+  if (const Result<> saved = WriteSyncedFile(file_, AsText(Encode(Sealed{.copy = after}))); !saved) {
     spdlog::warn("cannot save the weights and the retention: {}", saved.error().message);
   }
   return {};
@@ -81,12 +109,14 @@ Result<std::optional<Retention>> Settings::ReadRetention() {
   std::optional<etcd::Entry> found = TRY(proved_.Read(kRetentionKey));
   if (found && found->damaged) {
     TRY(proved_.Correct(kRetentionKey, etcd::KeyValueStore::Strays::kIgnore));
+    TRY(Exchange());
     found = TRY(proved_.Read(kRetentionKey));
   }
   if (!found) return std::nullopt;
   std::int64_t ok = 0, not_ok = 0, bin = 0;
   if (!(std::istringstream(found->value) >> ok >> not_ok >> bin)) {
-    return Fail(ErrorKind::kAbort, "the retention in etcd is damaged, so no run expires; set it again");
+    spdlog::error("the retention in etcd is damaged, so only the configuration counts; set it again");
+    return std::nullopt;
   }
   return Retention{std::chrono::seconds(ok), std::chrono::seconds(not_ok), std::chrono::seconds(bin)};
 }

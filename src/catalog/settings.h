@@ -4,7 +4,6 @@
 #pragma once
 
 #include <filesystem>
-#include <map>
 #include <optional>
 #include <string>
 
@@ -36,9 +35,8 @@ class Settings {
   Result<> SetRetention(const Retention& retention);
 
  private:
-  using Values = std::map<std::string, std::string>;  // By key.
-
-  Values Load() const;
+  // Unless etcd has that or a later one, which is sound or can be put right. `found` is what it had.
+  Result<> PutBack(const std::string& key, const std::string& value, etcd::Entry found);
 
   etcd::EraStore& eras_;
   etcd::KeyValueStore& proved_;

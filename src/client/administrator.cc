@@ -279,7 +279,12 @@ Result<Retention> Administrator::Retain(const std::function<void(Retention&)>& c
   // The configuration has a shorter one than was last asked for, if that of another history has replaced it.
   const auto in_force = [&]() -> Result<Retention> {
     const Retention& configured = cluster().retention;
-    return Longer(configured, TRY(ClusterLink(client_).Call(NoteRetention())).value_or(configured));
+    const Result<NoteRetention::Reply> asked = ClusterLink(client_).Call(NoteRetention());
+    if (!asked && asked.error().kind == ErrorKind::kBadInput) {
+      return Fail(ErrorKind::kBadInput, "{}; if some nodes run an earlier release, finish the upgrade first",
+                  asked.error().message);
+    }
+    return Longer(configured, TRY(asked).value_or(configured));
   };
   if (!change) return in_force().value_or(cluster().retention);  // While no node can say, no run expires.
   TRY(Change([&](ClusterConfig& next) -> Result<> {

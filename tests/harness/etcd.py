@@ -113,12 +113,13 @@ class SiteEtcd:
                 file.seek(at)
                 file.write(bytes([stored[at] ^ 1]))
 
-    def damage_value(self, key_end):
-        """Writes the value of the key that ends so again, with one bit flipped. Not with TLS."""
+    def damage_value(self, key_end, wrong_bytes=1):
+        """Writes the value of the key that ends so again, with one bit flipped in so many bytes. Not with TLS."""
         key = base64.b64encode(next(key for key in self.keys() if key.encode().endswith(key_end)).encode()).decode()
         call = lambda method, **fields: json.load(urllib.request.urlopen(f"{self.urls[0]}/v3/kv/{method}", json.dumps(fields).encode()))
         value = bytearray(base64.b64decode(call("range", key=key)["kvs"][0]["value"]))
-        value[len(value) // 2] ^= 1
+        for offset in range(wrong_bytes):
+            value[len(value) // 2 + offset] ^= 1
         call("put", key=key, value=base64.b64encode(value).decode())
 
     def back_up(self):
@@ -169,6 +170,9 @@ class SiteEtcd:
 
     def put(self, key, value):
         assert self._control("put", key, value).returncode == 0
+
+    def delete(self, key):
+        assert self._control("del", key).returncode == 0
 
     def keys(self):
         return self._control("get", "", "--prefix", "--keys-only").stdout.split()
