@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 from pathlib import Path
 
 import pytest
@@ -30,6 +31,21 @@ def test_etcd_has_room_to_purge_runs_on_full_disks(small_disks):
     wait_until(lambda: cluster("rm", run).code in (0, 2), "the run is removed")
     wait_until(lambda: cluster("bin", "purge", "--all").code == 0, "it is purged")
     assert "no space left on device" not in cluster.node_logs()
+
+
+def test_etcd_can_start_over_on_full_disks(small_disks):
+    cluster, nodes = small_disks, small_disks.nodes()
+    run = cluster.run(HELLO).result["run"]
+    for node in nodes:
+        fill(disk_of(node))
+    for node in nodes[1:]:
+        os.killpg(node["pid"], signal.SIGSTOP)
+    wait_until(lambda: "has started over" in cluster("cluster", "recover").stderr, "etcd has started over")
+    for node in nodes[1:]:
+        os.killpg(node["pid"], signal.SIGCONT)
+    wait_until(lambda: all(node["ready"] for node in cluster.nodes()), "the others have rejoined", timeout_s=120)
+    wait_until(lambda: cluster("rm", run).code in (0, 2), "the run is removed")
+    wait_until(lambda: cluster("bin", "purge", "--all").code == 0, "it is purged")
 
 
 @pytest.mark.parametrize("small_disks", [7], indirect=True)

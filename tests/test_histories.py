@@ -424,6 +424,24 @@ def test_a_weight_that_an_earlier_release_has_ended_is_not_put_back(start_cluste
         assert json.loads(cluster.check("cluster", "weights", "--json")) == {"ann": 2}
 
 
+def test_a_removal_that_etcd_forgot_outlasts_a_holder_that_missed_it_and_is_heard_first(start_cluster, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, *SMALL, *site.flags)
+        runs = {cluster.run(HELLO).result["run"] for _ in range(3)}
+        site.back_up()
+        cluster.kill("n2")
+        for run in runs:
+            cluster.check("rm", run)
+        cluster.down()
+        site.restore()
+        cluster.restart("n2")
+        cluster.check("cluster", "recover")
+        await_census(cluster, "n0, n1")
+        restart_together(cluster, "n0", "n1")
+        wait_until(lambda: cluster("ls").code == 0, "every node has been heard")
+        assert {entry["run"] for entry in json.loads(cluster.check("bin", "list", "--json"))} == runs
+
+
 def test_a_purge_that_no_holder_heard_of_outlasts_a_restore_of_etcd(start_cluster, tmp_path):
     with SiteEtcd(tmp_path / "etcd") as site:
         cluster = start_cluster(3, *SMALL, *site.flags)

@@ -227,6 +227,11 @@ bool AddHolders(RunEntry& entry, const RunEntry& other) {
 std::optional<RunEntry> Reconcile(const RunEntry& held, const StoredEntry& current, etcd::Era now) {
   RunEntry entry = current.entry;
   if (HasMissedRestore(entry, held)) return Restored(held, entry, now);
+  if (HasMissedRemoval(entry, held) && (entry.era() >= now || entry.version > held.version)) {
+    entry = Restored(held, entry, now);
+    entry.binned = {held.binned->time, held.binned->expired, /*is_timed=*/false};  // Its time there starts again.
+    return entry;
+  }
   if (held.era() >= now) return std::nullopt;
   if (entry.stage == RunStage::kRemoved) {
     const bool outdated = Judge(NodeId(), held, current) == Verdict::kRestore;

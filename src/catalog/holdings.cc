@@ -182,6 +182,8 @@ Result<Manifest> Holdings::WithHeld(const Stock& stock) {
   SortAndDeduplicate(files);
   RunEntry entry = Supersedes(stock.entry, held->entry) ? stock.entry : held->entry;
   entry.LearnOfRestore(held->entry);
+  // A repair may come before this node has put its runs back.
+  if (held->entry.era() < entry.era() && HasMissedRemoval(entry, held->entry)) entry.binned = held->entry.binned;
   return ManifestOf(entry, std::move(files));
 }
 

@@ -149,6 +149,11 @@ bool HasMissedRestore(const RunEntry& entry, const RunEntry& held) {
   return entry.stage == RunStage::kRemoved ? !held.binned : entry.binned && entry.HasResultsOf(held);
 }
 
+bool HasMissedRemoval(const RunEntry& entry, const RunEntry& held) {
+  return held.stage == RunStage::kSettled && entry.stage == RunStage::kSettled && held.binned && !entry.binned &&
+         entry.HasResultsOf(held) && held.restore_time >= entry.restore_time;
+}
+
 Verdict Judge(NodeId self, const RunEntry& held, const StoredEntry& current) {
   const RunEntry& entry = current.entry;
   if (HasMissedRestore(entry, held)) return Verdict::kRestore;

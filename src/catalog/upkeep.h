@@ -66,6 +66,10 @@ bool Contradicts(const RunEntry& offered, const RunEntry& held);
 // never heard of the restore which `held` shows.
 bool HasMissedRestore(const RunEntry& entry, const RunEntry& held);
 
+// Whether `entry` is out of the bin only because it comes from a holder that never heard of the removal which `held`
+// shows. Nothing else takes a run out without raising its restore time.
+bool HasMissedRemoval(const RunEntry& entry, const RunEntry& held);
+
 enum class Verdict : std::uint8_t {
   kLeave,    // Keep all that is pinned.
   kTrim,     // Keep the share that etcd's entry gives this node, and no more.

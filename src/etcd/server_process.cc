@@ -217,6 +217,7 @@ LogPosition ServerProcess::ReadPosition() const { return ReadLogPosition(data_fo
 Result<> ServerProcess::SetLogAside() const {
   std::error_code error;
   if (!fs::exists(data_folder(), error)) return {};
+  ReleaseUnusedSpace(options_.folder);  // On a full disk, the next log has no other room.
   fs::remove_all(discarded_folder(), error);
   fs::rename(data_folder(), discarded_folder(), error);
   if (error) return Fail(ErrorKind::kUnavailable, "cannot clear {}: {}", options_.folder.string(), error.message());
@@ -228,6 +229,7 @@ Result<> ServerProcess::SetLogAside() const {
 Result<> ServerProcess::PrepareRestoredLog(const std::string& founding_token) const {
   std::error_code ignored;
   fs::remove_all(restored_folder(), ignored);
+  if (!HasRoom()) ReleaseUnusedSpace(options_.folder);
   const MemberAddress& own = options_.own();
   const Process restore = TRY(Process::Start(
       {.arguments = {TRY(FindProgram("etcdctl", "etcd-client")), "snapshot", "restore",
