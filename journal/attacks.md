@@ -295,3 +295,23 @@ A tester read the fixes since 17e3f3b, and tried about 80 small cases, most of t
 | NOI2 | A foreign credential is refused at once, also with a node down. A host that serves another cluster was not tried |
 
 NOH1, NOH3, NOI1 and NOI4 were only read. Not followed up: a wait for a live file or a grant, which should do as NOF7; and children that run anew and write an FST, which get no spare time.
+
+## Settings, eras and changes of a cluster, at 55195ef and 2ad5007
+
+A tester read 1b4c857, and attacked its fixes on real nodes. A random mix of weights, `retain`, `rm`, `bin` commands and imports, with nodes down, was checked against a model after each of 60 restores of etcd: 52 of a site's, and 8 of Tine's own.
+
+| Fix | Result |
+|---|---|
+| K63, weights and purges | None was undone in the 60 restores, and a paused node delayed each by a second at most. **NOK2**, new: a weight that is changed through a node of 17e3f3b is put back by an upgraded one, and an old client's shorter `retain` has no effect |
+| K63, removals | **NOK3**, old: a removal that two or all three holders have saved is undone, if a stale holder or a repair is the first to write the entry after etcd has gone back. The mix met it three times |
+| NF2, the retention | **NOK1**, new: with two wrong bytes it says "set it again", and cannot be set. **NOK5**: `retain --bin-days` from a second folder outranks a forgotten `--days`, and runs expire early. 60 overlapping pairs of `retain` held |
+| NF2, the merge | Held for a forgotten `add` beside a `remove`, with fewer changes and with as many. With more, the removal is undone, as is known. In a tie, a forgotten `retain` gives way to "for ever" |
+| K54 | Held once, with five of seven disks lost and two late nodes: runs, weights and the retention came back, and the job in flight was not aborted by their return |
+| NOI5 | On three small disks in memory that jobs had filled, runs could be freed after a power cut, restarts, `down` and `up`, a lost disk and `add`, and by expiry. **NOK4**: `recover` fails on them, and no log says why |
+| NOI6 | Held in the mix, where no import was made to fail |
+| NOI3 | Held for a node's own address, a repeated one and a draining node's. Another active node's still shrinks the cluster, as its page says |
+| NOB1 | No lease was lost while two of a site's five members hung, six times; nor at 17e3f3b |
+| A rolling upgrade from 17e3f3b | Runs, jobs, `rm` and purges held at each of five steps. A new `retain --days` is refused by an old node as a "malformed request" |
+
+NX7, NOI2 and NOI4 were not attacked. Not followed up: a member that is stopped by SIGTERM on a full disk comes back without room for its next log file, and may end when it needs one;
+full disks on ext4, or with five nodes; a merge of histories whose seats differ; tombstones on nodes that are replaced; and stamps after an era that a fast clock opened.
