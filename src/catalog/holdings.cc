@@ -124,21 +124,17 @@ std::vector<Result<Holdings::Stock>> Holdings::TakeStock(std::span<const RunEntr
   return stocks;
 }
 
-std::set<FileRef> Holdings::StillProved(std::span<const RunEntry> entries) {
-  std::set<FileRef> proved;
-  std::vector<FileRef> to_read;
-  for (const RunEntry& entry : entries) {
-    const Result<Held> held = Find(entry.id);
-    RunEntry unchanged = entry;
-    RunEntry changed = entry;
-    for (std::size_t i = 0; i < entry.parts.size(); ++i) {
-      const bool stands = held && held->entry.era() == entry.era() && HasSameProof(held->entry, entry.parts[i], self_);
-      (stands ? changed : unchanged).parts[i].holders.clear();
-    }
-    for (const FileRef& file : ShareOf(unchanged).value_or(std::vector<FileRef>())) proved.insert(file);
-    std::ranges::copy(ShareOf(changed).value_or(std::vector<FileRef>()), std::back_inserter(to_read));
+std::set<FileRef> Holdings::StillProved(const RunEntry& entry) {
+  const Result<Held> held = Find(entry.id);
+  if (!held || held->entry.era() != entry.era()) return {};
+  RunEntry unchanged = entry;
+  RunEntry changed = entry;
+  for (std::size_t i = 0; i < entry.parts.size(); ++i) {
+    (HasSameProof(held->entry, entry.parts[i], self_) ? changed : unchanged).parts[i].holders.clear();
   }
-  for (const FileRef& file : to_read) proved.erase(file);
+  std::set<FileRef> proved;
+  for (const FileRef& file : ShareOf(unchanged).value_or(std::vector<FileRef>())) proved.insert(file);
+  for (const FileRef& file : ShareOf(changed).value_or(std::vector<FileRef>())) proved.erase(file);
   return proved;
 }
 
@@ -219,7 +215,7 @@ Result<Verdict> Holdings::Review(const StoredEntry& current) {
   // While part of the share is missing, it may not all be known. It is read only if something is to be let go.
   const std::vector<FileRef> lacking =
       TRY(pins == held.pins ? vault_.Lacking(files)
-                            : Lacking(files, {.is_recent = false}, StillProved({&current.entry, 1})));
+                            : Lacking(files, {.is_recent = false}, StillProved(current.entry)));
   if (!lacking.empty() || TRY(ShareOf(current.entry)) != files) return Verdict::kLeave;
   TRY(Save(std::array{ManifestOf(current.entry, pins)}, Durability::kUnsynced));
   return pins == held.pins ? Verdict::kLeave : Verdict::kTrim;

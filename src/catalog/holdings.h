@@ -41,9 +41,9 @@ class Holdings {
   // One for each entry.
   std::vector<Result<Stock>> TakeStock(std::span<const RunEntry> entries, const Proofs::Freshness& freshness = {},
                                        const std::set<FileRef>& proved = {});
-  // The files that repairs to these entries need not read again: this node has proved their parts as the incarnation
+  // The files that a repair to this entry need not read again: this node has proved their parts as the incarnation
   // that is named, and their holders stay the same. Or else to move a program would have all its runs' results read.
-  std::set<FileRef> StillProved(std::span<const RunEntry> entries);
+  std::set<FileRef> StillProved(const RunEntry& entry);
   // Syncs and pins shares that lack nothing, all or none. Pins are only ever added, since an earlier Proposal may be
   // counting on them. That goes for a damaged file too: its pin is how the node knows that the copy must not count.
   // `may_pin` is asked last, since proofs can take minutes.

@@ -65,7 +65,11 @@ class Mending {
       : catalog_(catalog), runs_(runs), errand_(catalog.peers, stop), outcomes_(runs.size()) {
     for (std::size_t run = 0; run < runs.size(); ++run) open_[run] = {WithoutLeftParts(runs[run])};
     // A node that mends its own copy is credited with nothing, and has reason to read it all.
-    if (!runs.empty() && !runs.front().credited.empty()) proved_ = catalog.holdings.StillProved(OpenEntries());
+    for (const auto& [run, stock] : open_) {
+      if (!runs[run].credited.empty()) still_proved_[run] = catalog.holdings.StillProved(stock.entry);
+      unread_.insert(still_proved_[run].begin(), still_proved_[run].end());
+    }
+    proved_ = unread_;
   }
 
   MendRuns::Reply Run() {
@@ -88,15 +92,11 @@ class Mending {
   }
 
  private:
-  std::vector<RunEntry> OpenEntries() const {
-    std::vector<RunEntry> entries;
-    for (const auto& [run, stock] : open_) entries.push_back(stock.entry);
-    return entries;
-  }
-
   // Whether anything is lacking.
   bool TakeStock() {
-    std::vector<Result<Holdings::Stock>> stocks = catalog_.holdings.TakeStock(OpenEntries(), {}, proved_);
+    std::vector<RunEntry> entries;
+    for (const auto& [run, stock] : open_) entries.push_back(stock.entry);
+    std::vector<Result<Holdings::Stock>> stocks = catalog_.holdings.TakeStock(entries, {}, proved_);
     auto next = stocks.begin();
     bool lacks = false;
     CloseIf([&](std::size_t /*run*/, Holdings::Stock& stock) -> std::optional<MendRuns::Outcome> {
@@ -110,7 +110,18 @@ class Mending {
     for (const auto& [run, stock] : open_) {
       for (const FileRef& file : stock.lacking) proved_.erase(file);
     }
-    return lacks;
+    return DoubtSharedFiles() ? TakeStock() : lacks;
+  }
+
+  // One run's proof of a file does not do for another. Which files a run has may be known only once its record has come.
+  bool DoubtSharedFiles() {
+    const std::size_t before = unread_.size();
+    for (const auto& [run, stock] : open_) {
+      for (const FileRef& file : stock.files) {
+        if (!still_proved_[run].contains(file) && unread_.erase(file) > 0) proved_.erase(file);
+      }
+    }
+    return unread_.size() < before;
   }
 
   // Runs that share a file share its cost. A file whose root is here is only damaged, and costs next to nothing.
@@ -206,6 +217,8 @@ class Mending {
   const std::span<const MendRuns::Run> runs_;
   Errand errand_;
   Stocks open_;
+  std::map<std::size_t, std::set<FileRef>> still_proved_;
+  std::set<FileRef> unread_;  // Those of them that no other run needs to have read.
   std::set<FileRef> proved_;  // These are not read again in each round.
   MendRuns::Reply outcomes_;
   std::size_t fetched_files_ = 0;

@@ -460,6 +460,33 @@ TEST(Recovery, ToReplaceAHolderOfOnePartReadsNoOtherPartAgain) {
   });
 }
 
+// The newcomer learns that the moving run has the file only once it has fetched that run's record.
+TEST(Recovery, AFileThatIsProvedForOneRunIsReadForAnotherThatMovesIn) {
+  CheckScenario(2, 12, [](SimulatedCluster& cluster, Scenario& scenario) {
+    const RunEntry saved = scenario.EntryOf(scenario.SaveRun());
+    const Member holder = saved.results()->holders[0];
+    const Member source = saved.results()->holders[1];
+    // Another record, which names the same files.
+    RunEntry moving = saved;
+    moving.id = RunId{1};
+    cluster.threads().Start(source.node, [&] {
+      Vault& vault = cluster.roles(source.node)->vault();
+      SavedResults results = SavedResults::Load(vault, saved.results()->file).value();
+      results.record.reason = "another";
+      moving.parts = {Part::OfResults(results.Save(vault).value(), vault).value()};
+      moving.parts[0].holders = {holder, source};
+    });
+    cluster.RunFor(100ms);
+    cluster.threads().Start(holder.node, [&] {
+      const Catalog& catalog = cluster.roles(holder.node)->catalog();
+      const std::uint64_t before = catalog.holdings.proofs().bytes_read();
+      Mend(catalog, {{{.entry = saved, .credited = {holder}}, {.entry = moving, .credited = {holder}}}}, {});
+      if (catalog.holdings.proofs().bytes_read() - before != moving.parts[0].bytes()) cluster.Breach("it was not read once");
+    });
+    cluster.RunFor(1s);
+  });
+}
+
 TEST(Recovery, ACopyThatWasProposedIsFreedThoughItsRunHasLostAPart) {
   CheckScenario(3, 12, [](SimulatedCluster& cluster, Scenario& scenario) {
     const ModelClient& client = scenario.SaveRun();
