@@ -214,8 +214,7 @@ Result<Verdict> Holdings::Review(const StoredEntry& current) {
   if (pins == held.pins && EncodeEntry(held.entry) == EncodeEntry(current.entry)) return Verdict::kLeave;
   // While part of the share is missing, it may not all be known. It is read only if something is to be let go.
   const std::vector<FileRef> lacking =
-      TRY(pins == held.pins ? vault_.Lacking(files)
-                            : Lacking(files, {.is_recent = false}, StillProved(current.entry)));
+      TRY(pins == held.pins ? vault_.Lacking(files) : Lacking(files, {.is_recent = false}, StillProved(current.entry)));
   if (!lacking.empty() || TRY(ShareOf(current.entry)) != files) return Verdict::kLeave;
   TRY(Save(std::array{ManifestOf(current.entry, pins)}, Durability::kUnsynced));
   return pins == held.pins ? Verdict::kLeave : Verdict::kTrim;

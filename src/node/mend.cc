@@ -113,7 +113,8 @@ class Mending {
     return DoubtSharedFiles() ? TakeStock() : lacks;
   }
 
-  // One run's proof of a file does not do for another. Which files a run has may be known only once its record has come.
+  // One run's proof of a file does not do for another. Which files a run has may be known only once its record has
+  // come.
   bool DoubtSharedFiles() {
     const std::size_t before = unread_.size();
     for (const auto& [run, stock] : open_) {

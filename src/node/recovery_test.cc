@@ -481,7 +481,8 @@ TEST(Recovery, AFileThatIsProvedForOneRunIsReadForAnotherThatMovesIn) {
       const Catalog& catalog = cluster.roles(holder.node)->catalog();
       const std::uint64_t before = catalog.holdings.proofs().bytes_read();
       Mend(catalog, {{{.entry = saved, .credited = {holder}}, {.entry = moving, .credited = {holder}}}}, {});
-      if (catalog.holdings.proofs().bytes_read() - before != moving.parts[0].bytes()) cluster.Breach("it was not read once");
+      if (catalog.holdings.proofs().bytes_read() - before != moving.parts[0].bytes())
+        cluster.Breach("it was not read once");
     });
     cluster.RunFor(1s);
   });
