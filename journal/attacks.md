@@ -315,3 +315,21 @@ A tester read 1b4c857, and attacked its fixes on real nodes. A random mix of wei
 
 NX7, NOI2 and NOI4 were not attacked. Not followed up: a member that is stopped by SIGTERM on a full disk comes back without room for its next log file, and may end when it needs one;
 full disks on ext4, or with five nodes; a merge of histories whose seats differ; tombstones on nodes that are replaced; and stamps after an era that a fast clock opened.
+
+## Repair, collection and early commits, at e689dad and f7e4b3e
+
+A tester read the changes to them since 17e3f3b, and staged cases on real nodes. Three bugs were found, each of them new with a fix. No acknowledged run was lost, and no answer was wrong.
+
+| Fix | Result |
+|---|---|
+| NOA1 | **NOL1**: a drain counts a new copy that is rotten and was not read, if a run in the same message shares the file and stays put. Where that run moves too, the rot is found. The queue and the four connections were only read |
+| NOA2 | Held. Eight nodes and 90 runs: four went down, three were emptied, and three were drained meanwhile. Each drain ended in 3 s, etcd fell quiet, and one disk that came back gave every run's output exactly three copies again |
+| NOH7 | **NOL2**: no backup overtakes a crawling task that reads the clock. An early commit also blocks: with etcd away for 70 s, such a task stood still, where it used to compute on. Sixteen jobs with early commits on three levels replayed alike, after 16 kills, pauses and emptied disks |
+| NOG3 | **NOL3**: an upload or a repair of over 30 s is thrown away again and again for answers that fit. A `submit` failed, and a run was still short of a copy after 200 s |
+| NNX3 | Held in those sixteen jobs, beside purges of runs with the same chunks. Reading found no blob of a lead outside a `Hold` |
+| NNX4, NNI2 | Held with answers of zeros that were larger than their disks. Full disks were left to seed 10612 |
+| NOE1, K51 | No wrong answer in 343 jobs, six at a time on three nodes of 64 MiB. But 45 of 75 were aborted for their bookkeeping, against 44 of 72 at 17e3f3b, and each kind passed alone. What they held was not measured |
+| NOL2, NOL3 | Their three cases pass at 95217de |
+
+The recorder's seeds 10611 to 10613 [held](outside-checks.md). NOG2 and NOI7 were only read, K35 and K47 not attacked, and NOG1 has no fix.
+Not followed up: a long repair to a disk for which an answer really waits, which should still do as NOL3; and whether four overlapping proofs keep the index's log from being emptied.

@@ -79,6 +79,14 @@ The new part of P44 lets a replay be aborted for memory, and that of P54 lets st
 **The two slow jobs.** In 10014 and 10017 a medley of 32 MiB took 244 and 283 s, and gave the right answer. Both had printed their last phase when the recorder gave up. What follows that is one task that does all the work again
 in plain loops, and writes at random over more than a sixth of `--memory`, which limits.md calls slow. Alone, with no cluster and no fault, the job of 10014 took 120 s on 256 MiB, of which 92 s were in that task; and 12 s on 1 GiB. Long medleys now have 8 or 16 MiB. The judge's limits stay.
 
+Three later runs, which are not counted above:
+
+| Commit | Arguments | Faults | Runs acknowledged | Verdict | Notes |
+|---|---|---|---|---|---|
+| e689dad | `--seed 10611 --nodes 5 --seconds 120 --faults wandering,disks,severe --writers 2 --owning` | 7 | 89 of 130 | Held (56 checks) |  |
+| f7e4b3e | `--seed 10612 --nodes 4 --seconds 110 --faults crowding,full,purges --real-disks --writers 2` | 5 | 91 of 130 | Held (57 checks) | It drew full disks once, and no purge or crowding |
+| 1a49af5 | `--seed 10613 --nodes 5 --seconds 90 --faults engine,spill,leads --nested --memory 128M --writers 2` | 13 | 51 of 83 | Held (55 checks) |  |
+
 ### What no record checks
 
 Every promise now has a check, and each was exercised in some record. These parts have none:
