@@ -333,3 +333,27 @@ A tester read the changes to them since 17e3f3b, and staged cases on real nodes.
 
 The recorder's seeds 10611 to 10613 [held](outside-checks.md). NOG2 and NOI7 were only read, K35 and K47 not attacked, and NOG1 has no fix.
 Not followed up: a long repair to a disk for which an answer really waits, which should still do as NOL3; and whether four overlapping proofs keep the index's log from being emptied.
+
+## The fixes to the compiler, the runtime, the debugger and the commands, at 1a49af5
+
+A tester read those since 1b4c857 and tried about 170 small cases, most of the programs at 17e3f3b too.
+
+| Fix | Result |
+|---|---|
+| NOC2 | **NOM1**, new: a counted reference fails its parent if its helper does `refs[id] += up ? 1 : -1`, or is given `-weight`. And any `-1` among the arguments makes statistics a count again |
+| NOF1 | **NOM3**: a lease is closed twice, in silence, if its assignment uses `std::destroy_at` or swaps by hand. Nine other spellings get the error, and three benches held |
+| NOF5 | **NOM2**: a watchpoint that is carried past a breakpoint misses a change if the next instruction stores there too. It held with `next`, `finish`, `stepi`, calls and deletions; `return` drops what was carried |
+| NOF2 | **NOM6**: recorded writes still land in other objects, if the other frame has the same size or the fork has one more child. **NOM8**: a hung task that gdb has freed never comes back from its next fork |
+| NOH1 | **NOM5**: `peek` still answers about another element if the optimiser left nothing of the operator |
+| NOH3 | **NOM9**: a child that runs anew and asks for the date ends the session, with the false advice |
+| NOH10 | **NOM7**: `__bss_start` is undefined, and an empty argument is lost from a very long command. Quotes, closed descriptors, `-Wl,@FILE` and a program's own `edata` held |
+| NNR3, NOF6 | **NOM4**: a torn stream skips data in silence if a joined child made it, or `only(...)` kept its cookie. Nine other cases held |
+| NOH11 | Held in 328 questions about random programs that move their vectors in nested tasks, 48 of them on a cluster; and with reducers, conflicts, strings, uninitialised vectors and an aborted run. `peek` held in the middle of reductions |
+| NOH9 | Held under about 1,300 signals at random moments, alone and on clusters, and when two nodes of three were paused for 8 s |
+| NOH8 | Held: `--out` gave equal files whether children were recorded or ran anew, also nested, renamed and appended ones |
+| NOF3 | Held with comments of each kind. A loop with the constant `'.'` has lost its ticks since 17e3f3b |
+| NOF7 | Held for a child that asks for heap between two readings. `--priority` takes `08` |
+| NOI1 | Held while 17e3f3b and this release ran and removed jobs in one folder, which a third process kept locking |
+| NOJ1, NOJ2 | `tine c++` works with SIGCHLD ignored, and `tine-cc` fails as clang does. `--coverage` and `-fprofile-instr-generate` are not refused, and their counters conflict |
+
+NOF4 was only read. Not followed up: if most nodes are paused for 40 s, an interrupted `tine run` exits with 4, does not say that its run may go on, and it does go on.
