@@ -357,3 +357,4 @@ A tester read those since 1b4c857 and tried about 170 small cases, most of the p
 | NOJ1, NOJ2 | `tine c++` works with SIGCHLD ignored, and `tine-cc` fails as clang does. `--coverage` and `-fprofile-instr-generate` are not refused, and their counters conflict |
 
 NOF4 was only read. Not followed up: if most nodes are paused for 40 s, an interrupted `tine run` exits with 4, does not say that its run may go on, and it does go on.
+At 95217de the scripts of NOK1 to NOK4 passed, and the mix found nothing undone in 43 more restores of a site's etcd. An old client's `retain` was not tried again.
