@@ -103,3 +103,27 @@ def test_siblings_may_read_a_cookie_stream_that_keeps_no_place_in_memory(tine, c
       std::printf("%c%c%c", got[0], got[1], HAS_A_PLACE ? std::fgetc(file) : 'a');
     }"""
     assert tine.run(compile_program(source, f"-DHAS_A_PLACE={has_a_place:d}")).stdout == "aaa"
+
+
+def test_a_torn_cookie_stream_fails_however_its_cookie_comes_back(tine, compile_program):
+    program = compile_program(r"""#include <tine/tine.h>
+    #include <cstdio>
+    char* next;
+    FILE* file;
+    void Open() {
+      file = fopencookie(next = new char('a'), "r", {[](void* next, char* bytes, size_t) -> ssize_t {
+        return bytes[0] = (*(char*)next)++, bytes[1] = (*(char*)next)++, 2;
+      }});
+    }
+    void Read() { std::fgetc(file); }
+    int main(int, char** argv) {
+      const char how = *argv[1];
+      if (how == 'm') tine::fork([] { Open(), tine::fork(Read).join(); }).join(); else Open();
+      if (how == 'k') tine::fork(Read, {.keep = tine::only(*next)}).join();
+      if (how == 'n') tine::fork([] { tine::fork(Read).join(); }, {.keep = tine::only(*next)}).join();
+      if (how == 'd') tine::fork([] { tine::fork(Read).join(); }, {.keep = tine::only(file)}).join();
+      std::putchar(std::fgetc(file));
+    }""")
+    for how in "made by a child", "kept", "nested":
+        assert "seek before reading again" in tine.run(program, "--", how).stderr, how
+    assert tine.run(program, "--", "dropped").stdout == "a"

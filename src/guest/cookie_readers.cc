@@ -22,6 +22,7 @@ namespace {
 struct Reader {
   void* cookie;
   cookie_io_functions_t functions;
+  bool is_torn = false;  // In the child that made it, whose FILE the join brings too.
 };
 
 struct Listing {
@@ -48,8 +49,11 @@ std::span<const char> BytesOf(const void* cookie) {
 }
 
 // Whether it is an inherited stream to which this task's join would bring a move that is not yet noted.
-bool MayTear(const Listing* listing) {
-  return listing != nullptr && listing->depth != task.depth && task.origin->keeps_heap;
+bool MayTear(const Reader& reader, const Listing* listing) {
+  if (listing == nullptr || listing->depth == task.depth) return false;
+  if (task.origin->keeps_heap) return true;
+  const Address begin = AddressOf(reader.cookie), end = begin + BytesOf(reader.cookie).size();
+  return std::ranges::any_of(task.origin->keep, [&](Range kept) { return kept.begin < end && begin < kept.end; });
 }
 
 void NoteMove(Reader& reader, Listing& listing) {
@@ -60,7 +64,7 @@ void NoteMove(Reader& reader, Listing& listing) {
 // Makes a call of the program's, and notes whether that changed a byte of the cookie that this task's join will bring.
 auto Watching(Reader& reader, auto call) {
   Listing* listing = ListingOf(reader);
-  if (!MayTear(listing)) return call();
+  if (!MayTear(reader, listing)) return call();
   const std::span<const char> bytes = BytesOf(reader.cookie);
   const PrivateVector<char> before(bytes.begin(), bytes.end());
   const auto result = call();
@@ -91,10 +95,10 @@ ssize_t Refill(Reader& reader, char* bytes, std::size_t size) {
   const auto read = [&] { return reader.functions.read(reader.cookie, bytes, size); };
   Listing* listing = ListingOf(reader);
   const bool reads_ahead = size > 1;
-  if (!MayTear(listing) || listing->has_no_place_elsewhere || !reads_ahead) return Watching(reader, read);
+  if (!MayTear(reader, listing) || listing->has_no_place_elsewhere || !reads_ahead || !task.origin->keeps_heap) return Watching(reader, read);
   const auto before = PrivatePositions();
   const ssize_t result = Watching(reader, read);
-  if (result <= 0 || !MayTear(listing)) return result;
+  if (result <= 0 || !MayTear(reader, listing)) return result;
   listing->has_no_place_elsewhere = PrivatePositions() != before || !MayHaveWrittenInheritedMemory();
   if (!listing->has_no_place_elsewhere) NoteMove(reader, *listing);
   return result;
@@ -102,7 +106,7 @@ ssize_t Refill(Reader& reader, char* bytes, std::size_t size) {
 
 ssize_t Read(void* self, char* bytes, std::size_t size) {
   Reader& reader = *static_cast<Reader*>(self);
-  if (const Listing* listing = ListingOf(reader); listing != nullptr && listing->is_torn) {
+  if (const Listing* listing = ListingOf(reader); reader.is_torn || (listing != nullptr && listing->is_torn)) {
     FailTask(
         "a child read on in a stream from fopencookie, and its join brought its place but not the stream's buffer: "
         "seek before reading again, fork with only(...), or give the child a stream of its own");
@@ -118,9 +122,9 @@ ssize_t Write(void* self, const char* bytes, std::size_t size) {
 int Seek(void* self, off64_t* offset, int whence) {
   Reader& reader = *static_cast<Reader*>(self);
   const int result = Watching(reader, [&] { return reader.functions.seek(reader.cookie, offset, whence); });
-  if (Listing* listing = ListingOf(reader); listing != nullptr && result == 0 && whence != SEEK_CUR) {
-    listing->is_torn = false;
-  }
+  if (result != 0 || whence == SEEK_CUR) return result;
+  if (Listing* listing = ListingOf(reader)) listing->is_torn = false;
+  if (reader.is_torn) reader.is_torn = false;
   return result;
 }
 
@@ -141,8 +145,15 @@ PrivateVector<Address> MovedReaders() {
 }
 
 void AdoptMovedReader(Address reader) {
-  if (const auto listed = listings->find(reader); listed != listings->end()) listed->second.is_torn = true;
-  if (!task.is_root() && !task.heap.Owns(reader)) task.moved_readers->insert(reader);
+  const auto listed = listings->find(reader);
+  Reader* const open = listed == listings->end() ? nullptr : reinterpret_cast<Reader*>(reader);
+  if (open != nullptr) listed->second.is_torn = true;
+  if (task.is_root()) return;
+  if (task.heap.Owns(reader)) {
+    if (open != nullptr) open->is_torn = true;
+  } else if (task.origin->keeps_heap || (open != nullptr && task.Keeps(AddressOf(open->cookie)))) {
+    task.moved_readers->insert(reader);
+  }
 }
 
 extern "C" std::FILE* __wrap_fopencookie(void* cookie, const char* mode, cookie_io_functions_t functions) {

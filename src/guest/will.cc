@@ -120,7 +120,7 @@ struct FileChanges {
 };
 
 FileChanges FindFileChanges() {
-  if (!task.origin->keeps_heap) return {DescriptorsLeftOpen()};
+  if (!task.origin->keeps_heap) return {.descriptors = DescriptorsLeftOpen(), .readers = MovedReaders()};
   return {DescriptorsLeftOpen(), RefilledBuffers(), MovedReaders(),
           task.unmapped_inherited.made() ? *task.unmapped_inherited : PrivateVector<Range>(), MappingsLeft()};
 }
