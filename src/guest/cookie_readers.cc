@@ -95,7 +95,8 @@ ssize_t Refill(Reader& reader, char* bytes, std::size_t size) {
   const auto read = [&] { return reader.functions.read(reader.cookie, bytes, size); };
   Listing* listing = ListingOf(reader);
   const bool reads_ahead = size > 1;
-  if (!MayTear(reader, listing) || listing->has_no_place_elsewhere || !reads_ahead || !task.origin->keeps_heap) return Watching(reader, read);
+  if (!MayTear(reader, listing) || listing->has_no_place_elsewhere || !reads_ahead || !task.origin->keeps_heap)
+    return Watching(reader, read);
   const auto before = PrivatePositions();
   const ssize_t result = Watching(reader, read);
   if (result <= 0 || !MayTear(reader, listing)) return result;
