@@ -358,6 +358,78 @@ def test_a_slot_that_a_child_replaced_beside_its_owner_is_not_closed_again(tine,
     assert outcome.code == 0 or "change a local copy" in outcome.result["failure"]["reason"], outcome
 
 
+@pytest.mark.parametrize("up, down", [("Count(id, true)", "Count(id, false)"), ("Add(id, weight)", "Add(id, -weight)")])
+def test_a_count_may_be_lowered_by_a_flag_or_a_negated_amount(tine, compile_program, up, down):
+    source = """
+    #include <tine/tine.h>
+    #include <memory>
+    int counts[3], weight = 3;
+    void Add(int id, int amount) { counts[id] += amount; }
+    void Count(int id, bool up) { counts[id] += up ? 1 : -1; }
+    struct Counted {
+      Counted() { UP; }
+      Counted(const Counted& other) : id(other.id) { UP; }
+      ~Counted() { DOWN; }
+      void Replace() { DOWN, id = 2, UP; }
+      int id = 1;
+    };
+    int main() {
+      tine::parallel_for(1, [one = Counted(), owned = std::make_unique<int>()](std::size_t) mutable { one.Replace(); });
+      return counts[1] != 0 || counts[2] != 0;
+    }
+    """
+    assert tine.run(compile_program(source.replace("UP", up).replace("DOWN", down))).code == 0
+
+
+@pytest.mark.xfail(reason="NOM1: any negative argument is taken for the amount", strict=True)
+def test_statistics_that_are_kept_with_a_negative_argument_are_not_merged(tine, compile_program):
+    source = """
+    #include <tine/tine.h>
+    #include <memory>
+    int made[3], gone[3];
+    void Note(int* table, int kind, int size, int /*tag*/) { table[kind] += size; }
+    struct Packet {
+      Packet() = default;
+      Packet(const Packet& other) : kind(other.kind) { Note(made, kind, 8, -1); }
+      ~Packet() { Note(gone, kind, 8, -1); }
+      int kind = 1;
+    };
+    int main() {
+      tine::parallel_for(1, [packet = Packet(), owned = std::make_unique<int>()](std::size_t) mutable { packet.kind = 2; });
+      return gone[2];
+    }
+    """
+    outcome = tine.run(compile_program(source))
+    assert outcome.code == 0 or "change a local copy" in outcome.result["failure"]["reason"], outcome
+
+
+@pytest.mark.parametrize("assignment", [
+    "std::destroy_at(this), std::construct_at(this, std::move(other))",
+    pytest.param("int old = slot; slot = other.slot, other.slot = old", marks=pytest.mark.xfail(
+        reason="NOM3: a store to the other object's member looks like a copy", strict=True)),
+], ids=["destroyed", "swapped"])
+def test_a_slot_is_not_closed_again_however_its_assignment_gives_it_up(tine, compile_program, assignment):
+    source = """
+    #include <tine/tine.h>
+    #include <memory>
+    int closings[3];
+    struct Lease {
+      Lease(int slot) : slot(slot) {}
+      Lease(Lease&& other) : owns(std::exchange(other.owns, false)), slot(other.slot) {}
+      void operator=(Lease&& other) { ASSIGNMENT; }
+      ~Lease() { closings[slot] += owns; }
+      bool owns = true;
+      int slot;
+    };
+    int main() {
+      tine::parallel_for(1, [lease = Lease(1)](std::size_t) mutable { lease = Lease(2); });
+      return closings[1] != 1;
+    }
+    """
+    outcome = tine.run(compile_program(source.replace("ASSIGNMENT", assignment)))
+    assert outcome.code == 0 or "change a local copy" in outcome.result["failure"]["reason"], outcome
+
+
 def test_a_destructor_that_tests_many_members_adds_little_to_a_build(tine, tmp_path):
     bins = range(8000)
     source = ("struct Coverage {" + "".join(f"int b{i};" for i in bins) + "int Hit(); DESTRUCTOR } coverage;" +

@@ -8,7 +8,7 @@
 
 **Cause:** [NNZ3](NNZ3-a-logged-member-was-merged.md)'s fix took any amount that is no constant to count both ways, for the sake of `Count(number, -1)`.
 
-**Fix:** Such an addition lowers a count only if the number was passed along with a negative constant. So two children may change `kind`. One alone gets NNZ3's error, since `++acquired[slot]` and `++released[slot]` look the same.
+**Fix:** Such an addition lowers a count only if the number was passed along with a negative ([NOM1](NOM1-a-count-by-a-flag-failed-its-parent.md)). So two children may change `kind`. One alone gets NNZ3's error, since `++acquired[slot]` and `++released[slot]` look the same.
 
 **Test:** The `statistics` cases of `tests/programs/fork/closure_whose_copy_may_count_a_member_fails.cc` and `closure_whose_copy_counts_nothing_is_not_merged.cc`, which fail without the fix.
 

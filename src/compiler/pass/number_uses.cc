@@ -5,6 +5,7 @@
 #include <llvm/IR/Constants.h>
 #include <llvm/IR/InstIterator.h>
 #include <llvm/IR/IntrinsicInst.h>
+#include <llvm/IR/PatternMatch.h>
 
 #include <algorithm>
 #include <map>
@@ -89,6 +90,17 @@ bool AreAlike(const Value* one, const Value* other, int depth_left = 6) {
   return true;
 }
 
+// As `-1` and `-weight` are, and `up ? 1 : -1` may be.
+bool IsNegative(const Value* value) {
+  value = WithoutCasts(value);
+  if (const auto* choice = dyn_cast<llvm::SelectInst>(value))
+    return IsNegative(choice->getTrueValue()) || IsNegative(choice->getFalseValue());
+  const auto* constant = dyn_cast<llvm::ConstantInt>(value);
+  return constant != nullptr
+             ? constant->getBitWidth() > 1 && constant->isNegative()
+             : llvm::PatternMatch::match(value, llvm::PatternMatch::m_Neg(llvm::PatternMatch::m_Value()));
+}
+
 // As in `place += amount`. It has no place if the instruction is anything else.
 struct Addition {
   explicit Addition(const Value& instruction) {
@@ -112,6 +124,7 @@ struct Addition {
   }
   std::uint32_t OfATotal() const { return Lowers() ? kLowersATotal : kRaisesATotal; }
   std::uint32_t OfACount() const {
+    if (!isa<llvm::Constant>(amount) && IsNegative(amount)) return kRaisesItsCount | kLowersItsCount;
     return Lowers() ? kLowersItsCount : kRaisesItsCount | (isa<llvm::Constant>(amount) ? 0 : kAddsToItsCount);
   }
 
@@ -128,11 +141,6 @@ std::uint32_t TotalsOf(const llvm::Function& function) {
       kinds |= addition.OfATotal();
   }
   return kinds;
-}
-
-bool IsNegative(const Value* value) {
-  const auto* constant = dyn_cast<llvm::ConstantInt>(value);
-  return constant != nullptr && constant->getBitWidth() > 1 && constant->isNegative();
 }
 
 // Follows a number through arithmetic, locals and calls.
@@ -263,7 +271,9 @@ ReachedFunctions Reach(const llvm::Function* start, bool through_the_library, un
     for (const llvm::Instruction& instruction : llvm::instructions(*functions[i])) {
       const auto* call = dyn_cast<llvm::CallBase>(&instruction);
       const llvm::Function* callee = call != nullptr ? FunctionAt(call->getCalledOperand()) : nullptr;
-      if (callee != nullptr && (through_the_library || !IsTheLibrarys(callee->getName()))) functions.insert(callee);
+      if (callee != nullptr && (through_the_library || !IsTheLibrarys(callee->getName()) ||
+                                callee->getName().starts_with("_ZSt10destroy_atI")))
+        functions.insert(callee);
     }
   }
   return functions;
