@@ -341,7 +341,7 @@ A tester read those since 1b4c857 and tried about 170 small cases, most of the p
 | Fix | Result |
 |---|---|
 | NOC2 | **NOM1**, new: a counted reference fails its parent if its helper does `refs[id] += up ? 1 : -1`, or is given `-weight`. And any `-1` among the arguments makes statistics a count again |
-| NOF1 | **NOM3**: a lease is closed twice, in silence, if its assignment uses `std::destroy_at` or swaps by hand. Nine other spellings get the error, and three benches held |
+| NOF1 | **NOM3**: a lease is closed twice, in silence, if its assignment uses `std::destroy_at`, swaps by hand, calls a `reset()` that is virtual or in another file, or is never used. Thirteen other spellings get the error, and three benches held |
 | NOF5 | **NOM2**: a watchpoint that is carried past a breakpoint misses a change if the next instruction stores there too. It held with `next`, `finish`, `stepi`, calls and deletions; `return` drops what was carried |
 | NOF2 | **NOM6**: recorded writes still land in other objects, if the other frame has the same size or the fork has one more child. **NOM8**: a hung task that gdb has freed never comes back from its next fork |
 | NOH1 | **NOM5**: `peek` still answers about another element if the optimiser left nothing of the operator |
@@ -350,7 +350,7 @@ A tester read those since 1b4c857 and tried about 170 small cases, most of the p
 | NNR3, NOF6 | **NOM4**: a torn stream skips data in silence if a joined child made it, or `only(...)` kept its cookie. Nine other cases held |
 | NOH11 | Held in 328 questions about random programs that move their vectors in nested tasks, 48 of them on a cluster; and with reducers, conflicts, strings, uninitialised vectors and an aborted run. `peek` held in the middle of reductions |
 | NOH9 | Held under about 1,300 signals at random moments, alone and on clusters, and when two nodes of three were paused for 8 s |
-| NOH8 | Held: `--out` gave equal files whether children were recorded or ran anew, also nested, renamed and appended ones |
+| NOH8 | Held: `--out` gave equal files whether children were recorded or ran anew, also nested ones, and on a cluster with a trail and without |
 | NOF3 | Held with comments of each kind. A loop with the constant `'.'` has lost its ticks since 17e3f3b |
 | NOF7 | Held for a child that asks for heap between two readings. `--priority` takes `08` |
 | NOI1 | Held while 17e3f3b and this release ran and removed jobs in one folder, which a third process kept locking |
@@ -358,3 +358,4 @@ A tester read those since 1b4c857 and tried about 170 small cases, most of the p
 
 NOF4 was only read. Not followed up: if most nodes are paused for 40 s, an interrupted `tine run` exits with 4, does not say that its run may go on, and it does go on.
 At 95217de the scripts of NOK1 to NOK4 passed, and the mix found nothing undone in 43 more restores of a site's etcd. An old client's `retain` was not tried again.
+NOF4 held: eight files with thousands of members compile as fast as at 17e3f3b. Not followed up: gdb says nothing of a conflict between the root's file and a child's; and if most nodes are paused for 40 s, an interrupted `tine run` exits with 4, does not say that its run may go on, and it does go on.
