@@ -348,6 +348,8 @@ A tester read those since 1b4c857 and tried about 170 small cases, most of the p
 | NOH3 | **NOM9**: a child that runs anew and asks for the date ends the session, with the false advice |
 | NOH10 | **NOM7**: `__bss_start` is undefined, and an empty argument is lost from a very long command. Quotes, closed descriptors, `-Wl,@FILE` and a program's own `edata` held |
 | NNR3, NOF6 | **NOM4**: a torn stream skips data in silence if a joined child made it, or `only(...)` kept its cookie. Nine other cases held |
+| NOM1, at bea7c3e | **NOM11**: it is still there if the step goes through a local, or is `up ? weight : -weight` |
+| NOM4, at bea7c3e | **NOM10**: new, a child under `only(...)` of a statistic in the cookie fails its parent's next read. And a kept place that is not the cookie's first member still skips in silence, if a grandchild moved it |
 | NOH11 | Held in 328 questions about random programs that move their vectors in nested tasks, 48 of them on a cluster; and with reducers, conflicts, strings, uninitialised vectors and an aborted run. `peek` held in the middle of reductions |
 | NOH9 | Held under about 1,300 signals at random moments, alone and on clusters, and when two nodes of three were paused for 8 s |
 | NOH8 | Held: `--out` gave equal files whether children were recorded or ran anew, also nested ones, and on a cluster with a trail and without |
