@@ -409,10 +409,30 @@ def test_a_retention_and_a_weight_that_are_damaged_beyond_their_checksums_are_pu
         cluster = start_cluster(1, *SMALL, *site.flags)
         cluster.check("cluster", "retain", "--days", 30)
         before = cluster.check("cluster", "weights", "--user", "bob", "--weight", 3)
-        for key_end in b"/retention", b"/weights/bob":
+        for key_end in b"/retention/ok", b"/weights/bob":
             site.damage_value(key_end, wrong_bytes=2)
         assert "kept for 3 days" in cluster.check("cluster", "retain", "--days", 3)
         assert cluster.check("cluster", "weights") == before
+
+
+def test_a_change_of_the_bins_time_does_not_undo_a_retention_that_etcd_forgot(start_cluster, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(2, *SMALL, *site.flags)
+        cluster.check("cluster", "retain", "--days", 1)
+        first = (cluster.dir / "cluster.toml").read_text()
+        site.back_up()
+        cluster.kill("n0")
+        cluster.check("cluster", "retain", "--days", 30)
+        cluster.kill("n1")
+        site.restore()
+        for copy in cluster.dir.glob("**/cluster.toml"):
+            copy.write_text(first)
+        cluster.restart("n0")
+        cluster.check("cluster", "recover")
+        cluster.check("cluster", "retain", "--bin-days", 14)
+        cluster.restart("n1")
+        wait_until(lambda: cluster("ls").code == 0, "every node has been heard")
+        assert json.loads(cluster.check("cluster", "retain", "--json")) == {"days": 30, "not_ok_days": 30, "bin_days": 14}
 
 
 def test_a_weight_that_an_earlier_release_has_ended_is_not_put_back(start_cluster, tmp_path):

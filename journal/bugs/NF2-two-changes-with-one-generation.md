@@ -22,6 +22,6 @@ No merge is possible if both histories have given one id to different hosts: bot
 `tests/test_wrong_clocks.py::test_the_retention_that_was_last_asked_for_outlasts_a_configuration_of_another_history`.
 The case `[same]` fails at cb8a028, and `test_nodes_that_keep_a_shorter_retention_which_etcd_forgot_expire_no_run` at e3333e2. The case `[remove]` is expected to fail.
 
-**Cost:** one more synced file for each change, and one more generation after one that failed. Two reads of etcd by a sweep that finds a run due. `retain` has a new request, which nodes of an earlier release refuse, and waits for every live node.
+**Cost:** one more synced file for each change, and one more generation after one that failed. Four reads of etcd by a sweep that finds a run due. `retain` has a new request, which nodes of an earlier release refuse, and waits for every live node.
 
 **Known issue:** If etcd goes back to before a change of the cluster, no node that is up knows of that change, and the next is made from a second copy of the administrator's folder, then a `drain`, `resume` or `remove` from either copy may be undone when the other's nodes return. If both copies have added nodes, two hosts may have one id. Make all changes from one folder, or check `tine cluster status` and repeat the command.

@@ -6,7 +6,7 @@
 
 **Showed:** one holder was down during `rm`. etcd was restored to before that, and this holder was heard first. The run was listed again, for good.
 
-**Cause:** the first holder's entry was of the new era, and so outranked those of the others.
+**Cause:** the first holder's entry was of the new era, and so outranked those of the others. So did one that a repair wrote before the census.
 
 **Fix:** a run leaves the bin only with a later restore time. So a holder that has it in the bin, with one as late as etcd's, puts that back in the census; and a repair that reaches it first does not make it forget. The run's time in the bin starts again.
 

@@ -484,8 +484,8 @@ struct WeighUsers {
 
 // See Settings::SetRetention, which is only for the administrator. Answered with Settings::ReadRetention.
 struct NoteRetention {
-  using Reply = std::optional<Retention>;
-  std::optional<Retention> asked;
+  using Reply = Retention;
+  RetentionChange asked;
   TINE_FIELDS(asked)
 };
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <charconv>
 #include <map>
-#include <sstream>
 
 #include "base/codec.h"
 #include "base/hash.h"
@@ -14,7 +13,12 @@
 namespace tine {
 namespace {
 
-constexpr const char* kRetentionKey = "/tine/retention";
+constexpr const char* kRetentionPrefix = "/tine/retention/";
+// Each by itself, since a command that gives one knows nothing of what etcd has forgotten of the others.
+constexpr std::pair<const char*, std::chrono::seconds Retention::*> kTimes[] = {
+    {"/tine/retention/ok", &Retention::ok},
+    {"/tine/retention/not-ok", &Retention::not_ok},
+    {"/tine/retention/bin", &Retention::bin}};
 constexpr std::uint8_t kVersion = 1;
 constexpr char kBeforeStamp = '@';
 
@@ -72,7 +76,7 @@ Result<> Settings::Exchange() {
   TRY(eras_.Commit({}));
   const etcd::Era era = eras_.era();
   const etcd::Outcome listing =
-      TRY(eras_.Commit({.then = {etcd::Get{kRetentionKey}, etcd::Get{kWeightsPrefix, true}}}));
+      TRY(eras_.Commit({.then = {etcd::Get{kRetentionPrefix, true}, etcd::Get{kWeightsPrefix, true}}}));
   std::map<std::string, etcd::Entry> stored;
   for (const etcd::Entry& entry : listing.entries) stored[entry.key] = entry;
 
@@ -80,7 +84,7 @@ Result<> Settings::Exchange() {
   for (const auto& [key, value] : own.values) {
     // Within one era, only a node of an earlier release leaves a weight with no stamp, or deletes it.
     const etcd::Entry& found = stored[key];
-    if (key != kRetentionKey && own.era == era && !found.damaged && StampOf(found.value) == 0) {
+    if (key.starts_with(kWeightsPrefix) && own.era == era && !found.damaged && StampOf(found.value) == 0) {
       outdated[key] = value;
     } else {
       TRY(PutBack(key, value, found));
@@ -105,31 +109,39 @@ Result<> Settings::Exchange() {
   return {};
 }
 
-Result<std::optional<Retention>> Settings::ReadRetention() {
-  std::optional<etcd::Entry> found = TRY(proved_.Read(kRetentionKey));
+Result<std::chrono::seconds> Settings::ReadTime(const std::string& key) {
+  std::optional<etcd::Entry> found = TRY(proved_.Read(key));
   if (found && found->damaged) {
-    TRY(proved_.Correct(kRetentionKey, etcd::KeyValueStore::Strays::kIgnore));
+    TRY(proved_.Correct(key, etcd::KeyValueStore::Strays::kIgnore));
     TRY(Exchange());
-    found = TRY(proved_.Read(kRetentionKey));
+    found = TRY(proved_.Read(key));
   }
-  if (!found) return std::nullopt;
-  std::int64_t ok = 0, not_ok = 0, bin = 0;
-  if (!(std::istringstream(found->value) >> ok >> not_ok >> bin)) {
-    spdlog::error("the retention in etcd is damaged, so only the configuration counts; set it again");
-    return std::nullopt;
-  }
-  return Retention{std::chrono::seconds(ok), std::chrono::seconds(not_ok), std::chrono::seconds(bin)};
+  if (found && found->damaged)
+    spdlog::error("{} in etcd is damaged, so only the configuration counts; set it again", key);
+  std::int64_t seconds = 1;
+  if (found) std::from_chars(found->value.data(), found->value.data() + found->value.size(), seconds);
+  return std::chrono::seconds(seconds);
 }
 
-Result<> Settings::SetRetention(const Retention& retention) {
-  const std::string text =
-      fmt::format("{} {} {}", retention.ok.count(), retention.not_ok.count(), retention.bin.count());
-  while (true) {
-    const etcd::Entry found = TRY(proved_.Read(kRetentionKey)).value_or(etcd::Entry());
-    if (TRY(configs_.Read()).retention != retention) return {};
-    const etcd::Put put{kRetentionKey, Stamped(text, found.value, eras_.era(), found.modified)};
-    if (TRY(proved_.Commit({{{kRetentionKey, found.modified}}, {put}})).succeeded) return {};
+Result<Retention> Settings::ReadRetention() {
+  Retention retention;
+  for (const auto& [key, time] : kTimes) retention.*time = TRY(ReadTime(key));
+  return retention;
+}
+
+Result<> Settings::SetRetention(const RetentionChange& change) {
+  for (const auto& [key, time] : kTimes) {
+    const std::optional<std::chrono::seconds> asked = time == &Retention::ok       ? change.ok
+                                                      : time == &Retention::not_ok ? change.not_ok
+                                                                                   : change.bin;
+    while (asked) {
+      const etcd::Entry found = TRY(proved_.Read(key)).value_or(etcd::Entry());
+      if (TRY(configs_.Read()).retention.*time != *asked) break;
+      const etcd::Put put{key, Stamped(std::to_string(asked->count()), found.value, eras_.era(), found.modified)};
+      if (TRY(proved_.Commit({{{key, found.modified}}, {put}})).succeeded) break;
+    }
   }
+  return {};
 }
 
 }  // namespace tine

@@ -1,10 +1,9 @@
-// A *setting* is a user's weight, or the retention that the administrator last asked for. etcd may forget one, so every
-// node keeps a copy of them all, and puts that back. Each value ends with a stamp, and the one with the higher stamp
-// was set later, even if in another history of etcd.
+// A *setting* is a user's weight, or a time of the retention that the administrator last asked for. etcd may forget
+// one, so every node keeps a copy of them all, and puts that back. Each value ends with a stamp, and the one with the
+// higher stamp was set later, even if in another history of etcd.
 #pragma once
 
 #include <filesystem>
-#include <optional>
 #include <string>
 
 #include "base/mutex.h"
@@ -29,12 +28,14 @@ class Settings {
   // Gives etcd and this node's file whichever value of each setting is the later. It fails only if etcd does.
   Result<> Exchange();
 
-  // No run goes sooner than this says, whatever has become of the configuration. Nothing if none has been asked for.
-  Result<std::optional<Retention>> ReadRetention();
-  // Does nothing unless that is the retention of etcd's configuration, so that a late request cannot undo a newer one.
-  Result<> SetRetention(const Retention& retention);
+  // No run goes sooner than this says, whatever has become of the configuration. A time that was never asked for is 1
+  // s.
+  Result<Retention> ReadRetention();
+  // Sets each time only if etcd's configuration has it too, so that a late request cannot undo a newer one.
+  Result<> SetRetention(const RetentionChange& change);
 
  private:
+  Result<std::chrono::seconds> ReadTime(const std::string& key);
   // Unless etcd has that or a later one, which is sound or can be put right. `found` is what it had.
   Result<> PutBack(const std::string& key, const std::string& value, etcd::Entry found);
 

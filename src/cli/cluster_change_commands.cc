@@ -67,14 +67,9 @@ class Change {
 
   Result<> Retain() {
     const auto seconds = [](double days) { return std::chrono::ceil<std::chrono::seconds>(Days(days)); };
-    std::function<void(Retention&)> change = [&](Retention& retention) {
-      if (flags_.days) {
-        retention.ok = seconds(*flags_.days);
-        retention.not_ok = seconds(flags_.not_ok_days.value_or(*flags_.days));
-      }
-      if (flags_.bin_days) retention.bin = seconds(*flags_.bin_days);
-    };
-    if (!flags_.days && !flags_.bin_days) change = nullptr;
+    const RetentionChange change{flags_.days.transform(seconds),
+                                 (flags_.not_ok_days ? flags_.not_ok_days : flags_.days).transform(seconds),
+                                 flags_.bin_days.transform(seconds)};
     const Retention retention = TRY(administrator_.Retain(change));
     const double ok = Days(retention.ok).count();
     const double not_ok = Days(retention.not_ok).count();

@@ -275,7 +275,7 @@ Result<> Administrator::Remove(std::span<const NodeId> nodes) {
   return KillNodeProcesses(folder_, nodes);
 }
 
-Result<Retention> Administrator::Retain(const std::function<void(Retention&)>& change) {
+Result<Retention> Administrator::Retain(const RetentionChange& change) {
   // The configuration has a shorter one than was last asked for, if that of another history has replaced it.
   const auto in_force = [&]() -> Result<Retention> {
     const Retention& configured = cluster().retention;
@@ -284,15 +284,16 @@ Result<Retention> Administrator::Retain(const std::function<void(Retention&)>& c
       return Fail(ErrorKind::kBadInput, "{}; if some nodes run an earlier release, finish the upgrade first",
                   asked.error().message);
     }
-    return Longer(configured, TRY(asked).value_or(configured));
+    return Longer(configured, TRY(asked));
   };
-  if (!change) return in_force().value_or(cluster().retention);  // While no node can say, no run expires.
+  if (change.empty()) return in_force().value_or(cluster().retention);  // While no node can say, no run expires.
   TRY(Change([&](ClusterConfig& next) -> Result<> {
-    next.retention = TRY(in_force());
-    change(next.retention);
+    const Retention before = TRY(in_force());
+    next.retention = {change.ok.value_or(before.ok), change.not_ok.value_or(before.not_ok),
+                      change.bin.value_or(before.bin)};
     return {};
   }));
-  TRY(ClusterLink(client_).Call(NoteRetention{cluster().retention}));
+  TRY(ClusterLink(client_).Call(NoteRetention{change}));
   return cluster().retention;
 }
 

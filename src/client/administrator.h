@@ -49,7 +49,7 @@ class Administrator {
   Result<> Remove(std::span<const NodeId> nodes);
 
   // Returns what holds afterwards. With an empty `change`, it only reads that.
-  Result<Retention> Retain(const std::function<void(Retention&)>& change);
+  Result<Retention> Retain(const RetentionChange& change);
 
  private:
   Administrator(ClusterFolder folder, ClientConfig client, Report report)

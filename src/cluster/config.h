@@ -47,6 +47,15 @@ struct Retention {
   bool operator==(const Retention&) const = default;
 };
 
+// The times that a command gives.
+struct RetentionChange {
+  std::optional<std::chrono::seconds> ok;
+  std::optional<std::chrono::seconds> not_ok;
+  std::optional<std::chrono::seconds> bin;
+  TINE_FIELDS(ok, not_ok, bin)
+  bool empty() const { return !ok && !not_ok && !bin; }
+};
+
 // Keeps each kind of run for as long as either does.
 Retention Longer(const Retention& a, const Retention& b);
 

@@ -330,7 +330,7 @@ Result<> Member::Step() {
     Result<> restored =
         has_listened ? CheckMayRecoverLocked(needs_log) : Fail(ErrorKind::kUnavailable, "this node was paused");
     lock.unlock();
-    if (restored) restored = Restore(why);
+    if (restored && !(restored = Restore(why))) spdlog::error("etcd cannot start over: {}", restored.error().message);
     lock.lock();
     starting_over_until_ = restored && charter_.phase != Phase::kEmpty ? After(kTimeToStartOver) : Deadline();
     TRY(restored);

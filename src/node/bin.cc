@@ -211,7 +211,7 @@ Result<> Bin::Sweep(std::span<const unsigned> shards, CensusTable& census, const
     agreed = Longer(agreed, retention);
   }
   agreed = Longer(agreed, TRY(configs_.Read()).retention);
-  agreed = Longer(agreed, TRY(settings_.ReadRetention()).value_or(agreed));
+  agreed = Longer(agreed, TRY(settings_.ReadRetention()));
   if (const std::size_t spared = std::erase_if(runs, is_not_due)) {
     spdlog::info("{} runs are due to go by this node, but not by the clock or the configuration of another", spared);
   }

@@ -399,9 +399,9 @@ Result<Weights> UserService::Serve(const std::string& user, const WeighUsers& re
 }
 
 Result<NoteRetention::Reply> UserService::Serve(const std::string& user, const NoteRetention& request) {
-  if (request.asked) {
+  if (!request.asked.empty()) {
     if (user != kAdministrator) return MayNotChange();
-    TRY(catalog_.settings.SetRetention(*request.asked));
+    TRY(catalog_.settings.SetRetention(request.asked));
     SpreadSettings(catalog_);
   }
   return catalog_.settings.ReadRetention();
