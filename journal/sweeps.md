@@ -193,3 +193,7 @@ That is 58,400 seeds of `unclean`, so the 100,000 are not done. The last 22,400 
 | 80035032, 838bb2c | "A second answer". All three holders were emptied, and a replaced lead's proposal was adopted | That is [K8](bugs/K8-replaced-leads-proposal.md). The check now compares the two leads' bytes in that case. The seed keeps its course, and they are equal |
 | A draft of `old-configuration`, on e3333e2 | **A purged run was computed again, and had a second answer** | Mended: [NNT1](bugs/NNT1-a-purged-run-is-computed-again.md). Its 11 other failures were all on three nodes, where the draft left no administrator. That draft was not kept. At 1b4c857 we let the fault run on three nodes, with the administrator, and 400 seeds passed |
 | 91000029, a tree on e3333e2 | A job waited for a replica of its log that was up, but cut off for good | The check allowed that wait only for a node that was down. See [K55](bugs/K55-log-on-restarted-replicas.md) |
+
+## From 110,000,000
+
+Beside the changes that led to 18878b0, on four trees, 1,200 seeds of `unclean` and 600 of `further` ran to their ends. None failed.
