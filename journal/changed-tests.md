@@ -539,3 +539,5 @@ The same reader, up to 79539b3:
 
 `test_a_slot_that_a_child_replaced_beside_its_owner_is_not_closed_again`, which is new since 17e3f3b, now replaces its slot by a move assignment. Its first form, a store by hand in a class with no assignment, passed for a while and is kept as a case that is expected to fail: that part of the fix was undone ([NOF1](bugs/NOF1-a-reported-number-failed-its-parent.md)). Two programs that are as new gained cases.
 | `Recovery.NoClientIsToldOfAProposalThatOnlyALostDiskHad` is unchanged, but its holder should now wait for the cut to heal (NX7) | To be checked. `AProposalThatCannotBeCopiedHoldsUpNoProof` stages the lost proposal in its place |
+
+`test_a_count_may_be_lowered_by_a_flag_or_a_negated_amount`, which is new since 17e3f3b, gained a case that is expected to fail (NOM11). The others are the same.

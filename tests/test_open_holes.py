@@ -358,7 +358,12 @@ def test_a_slot_that_a_child_replaced_beside_its_owner_is_not_closed_again(tine,
     assert outcome.code == 0 or "change a local copy" in outcome.result["failure"]["reason"], outcome
 
 
-@pytest.mark.parametrize("up, down", [("Count(id, true)", "Count(id, false)"), ("Add(id, weight)", "Add(id, -weight)")])
+@pytest.mark.parametrize("up, down", [
+    ("Count(id, true)", "Count(id, false)"),
+    ("Add(id, weight)", "Add(id, -weight)"),
+    pytest.param("Step(id, true)", "Step(id, false)", marks=pytest.mark.xfail(
+        reason="NOM11: the sign of an amount is not followed through a local", strict=True)),
+])
 def test_a_count_may_be_lowered_by_a_flag_or_a_negated_amount(tine, compile_program, up, down):
     source = """
     #include <tine/tine.h>
@@ -366,6 +371,7 @@ def test_a_count_may_be_lowered_by_a_flag_or_a_negated_amount(tine, compile_prog
     int counts[3], weight = 3;
     void Add(int id, int amount) { counts[id] += amount; }
     void Count(int id, bool up) { counts[id] += up ? 1 : -1; }
+    void Step(int id, bool up) { const int step = up ? 1 : -1; counts[id] += step; }
     struct Counted {
       Counted() { UP; }
       Counted(const Counted& other) : id(other.id) { UP; }

@@ -20,4 +20,4 @@ A handle that was empty at the fork shows nothing when it is moved. What a child
 
 **Cost:** Two children that both close or replace one captured descriptor now fail their parent, though closing it twice may be harmless. So do two that change a counter which a move resets, and the destructor gives to a container or to prebuilt code: a list of free slots looks the same. If only one child changes a count that a move resets, the destructor sees it. A program has 48 bytes for each member of a closure that owns something, and a fork with a handle keeps one more copy of its closure.
 
-**Known issue:** If the closure of a `fork_each` cannot be copied, and children close or replace a captured handle that holds no pointer, the parent's closure may close the old one again, in silence. That needs a handle that Tine cannot tell from a counter: its class's copy constructor or destructor is prebuilt or only tests it; or it shares its object with an array or a buffer; or no move resets it, and two children change it or its class has no move assignment that closes it. Move the handle to a local first.
+**Known issue:** If the closure of a `fork_each` cannot be copied, and children close or replace a captured handle that holds no pointer, the parent's closure may close the old one again, in silence. That needs a handle that Tine cannot tell from a counter: its class's copy constructor or destructor is prebuilt or only tests it; or it shares its object with an array or a buffer; or no move resets it, and two children change it or its class has no move assignment that is seen to close it. Move the handle to a local first.
