@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import subprocess
 import threading
 from pathlib import Path
@@ -245,3 +246,19 @@ def test_a_job_that_needs_over_half_of_a_disk_waits_for_it(small_disk, compile_p
         client.process.wait(70)  # Whether it can fit is asked after 63 s.
     filler.unlink()
     assert client.wait().code == 0, client.wait()
+
+
+def test_a_lead_lets_go_of_a_waiting_answer_that_may_be_in_the_way_of_another(small_disk, compile_program):
+    """Or two leads could each keep the room that the other waits for."""
+    cluster, disk = small_disk
+    data_dir = cluster.kill("n1")
+    script = 'mount -t tmpfs -o size=96m disk "$1" && exec "$0" cluster restart --node n1'
+    subprocess.run(["unshare", "-rm", "sh", "-c", script, TINE, data_dir], env=cluster.env, check=True)
+    client = begin(cluster, ("n0",), compile_program(READS_THEN_WRITES), "--", 52)
+    filler = fill(Path(f"/proc/{cluster.node('n1')['pid']}/root{data_dir}"))
+    os.truncate(filler, filler.stat().st_size - (25 << 20))
+    end(client)
+    await_wait(cluster, client)
+    wait_until(lambda: shutil.disk_usage(disk).free > 60 << 20, "the lead has freed its copy", 300)
+    filler.unlink()
+    assert client.wait(240).result["acknowledged"]

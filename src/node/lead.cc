@@ -24,6 +24,8 @@ constexpr unsigned kTriesAtLostFile = 10;
 // In a row, though it could read between them.
 constexpr unsigned kLostWritesBeforeRelief = 3;
 
+constexpr std::string_view kInTheWay = "its answer takes room on its lead that another job may need";
+
 // A tick that comes this long after the last shows that the node was held up.
 constexpr auto kOwnPause = 2s;
 
@@ -209,13 +211,23 @@ Result<> Lead::ComputeAnswer(const RunEntry& claimed) {
 }
 
 // An answer that this node's disk refuses is left to another lead. The last lead waits for room instead.
+// So does one whose answer may be in another's way; it lets go of that, and writes it again later.
 Result<> Lead::RecordAnswer(Computation& computation, const TaskResult& root, const std::stop_token& stop) {
   Vault& vault = catalog_.vault;
   for (WaitForRoom room(catalog_, /*may_hand_over=*/false, std::bind_front(&Lead::SayWait, this));; room.Reset()) {
     Result<RunRecord> record = computation.SaveAnswer(root, stop);
     const Result<> done = record ? Record(*std::move(record), stop) : std::unexpected(record.error());
-    if (done || may_hand_over() || !IsTroubleOnThisNode(done.error()) || !vault.state() || !IsFull(vault)) return done;
+    if (done) return done;
+    const bool is_in_the_way = done.error().message == kInTheWay;
+    const bool is_refused_here = IsTroubleOnThisNode(done.error()) && vault.state() && IsFull(vault);
+    if (!is_in_the_way && (may_hand_over() || !is_refused_here)) return done;
     computation.ReleaseResults();
+    if (is_in_the_way) {
+      TrialSink trial(vault);
+      TRY(computation.Rehearse(root, trial, stop));
+      TRY(room.StandBack(trial.disk_bytes(), stop));
+      room.Reset();
+    }
     const Error refusal = NameFullDisk(done.error(), vault);
     // It is measured afresh just before a try, since what the last one wrote is freed meanwhile.
     std::uint64_t room_bytes = 0;
@@ -265,7 +277,9 @@ Result<> Lead::Record(RunRecord record, const std::stop_token& stop) {
     if (written) break;
     if (written.error().kind != ErrorKind::kAbort || !IsAnswer(status)) return written;
     if (!least_bytes) least_bytes = TRY(LeastBytesOf(files, catalog_.vault));
+    const bool is_in_the_way = room.MayBeInTheWay(*least_bytes);
     TRY(room.Pause(written.error(), {.disk_bytes = *least_bytes}, stop));
+    if (is_in_the_way && room.MayBeInTheWay(*least_bytes)) return Fail(ErrorKind::kUnavailable, "{}", kInTheWay);
   }
   // A holder has pinned its trail along with its share.
   if (const RunEntry entry = known().entry; entry.Keepers() != entry.Holders())

@@ -1,5 +1,7 @@
 #include "node/wait_for_room.h"
 
+#include <random>
+
 #include "base/wakeup.h"
 
 namespace tine {
@@ -42,6 +44,23 @@ Result<> WaitForRoom::Pause(const Error& refusal, const Need& need, const std::s
     if (!Sleep(pause, stop)) return Fail(ErrorKind::kCancelled, "stopped");
   } while (need.room_bytes > 0 &&
            !DoEnoughNodesHave(need.room_bytes, MeasureRoom{need.room_bytes}, catalog_.peers, stop));
+  return {};
+}
+
+bool WaitForRoom::MayBeInTheWay(std::uint64_t own_bytes) const {
+  return waited_ >= kLeastWait && catalog_.vault.FreeBytes() < kLeastUsefulBytes + own_bytes + own_bytes / 128;
+}
+
+Result<> WaitForRoom::StandBack(std::uint64_t bytes, const std::stop_token& stop) {
+  say_("room on enough disks, which other jobs may be waiting for too; make room, or cancel the run");
+  std::mt19937_64 random(After(0s).time_since_epoch().count());
+  const auto up_to = [&](std::chrono::seconds most) { return 1s + 1s * static_cast<int>(random() % most.count()); };
+  for (const std::chrono::seconds until = waited_ + kLeastWait + up_to(kLeastWait); waited_ < until;) {
+    const std::chrono::seconds pause = up_to(kLongestPause);
+    waited_ += pause;
+    if (!Sleep(pause, stop)) return Fail(ErrorKind::kCancelled, "stopped");
+    if (DoEnoughNodesHave(bytes, MeasureRoom{bytes}, catalog_.peers, stop)) break;
+  }
   return {};
 }
 

@@ -26,6 +26,12 @@ class WaitForRoom {
   // Returns when it is time for the next try. After the first minute it gives kAbort if the disks are too small for the
   // job, and kUnavailable if another node had better lead it, and may.
   Result<> Pause(const Error& refusal, const Need& need, const std::stop_token& stop);
+  // Whether the job has waited long, and another job of its size might be waiting for the room that it takes here. In
+  // any ring of leads that wait for each other's disks, that is so for the one with the largest answer.
+  bool MayBeInTheWay(std::uint64_t own_bytes) const;
+  // For a job that has let go of that room. Returns once enough disks could take it, or after a minute or two, since
+  // some may have a part of it. The pauses are random, so that such jobs do not all come back at once.
+  Result<> StandBack(std::uint64_t bytes, const std::stop_token& stop);
   // For when a try has succeeded.
   void Reset();
 
