@@ -246,6 +246,13 @@ def test_a_response_file_may_be_longer_than_a_command_line(tine, tmp_path):
     assert tine.run(tmp_path / "a.out").code == 0
 
 
+def test_a_long_link_keeps_an_empty_argument_and_has_the_start_of_bss(tmp_path):
+    (tmp_path / "main.c").write_text("extern char __bss_start; char* volatile p = &__bss_start; int main() { return !p; }")
+    (tmp_path / "empty.a").write_text("!<arch>\n")
+    (tmp_path / "arguments").write_text(f"{'./' * 500}empty.a\n" * 8_000)
+    subprocess.run([COMPILER.with_name("tine-cc"), "-I", "", "main.c", "@arguments"], cwd=tmp_path, check=True, timeout=600)
+
+
 def test_the_linkers_usual_symbols_exist(tine, compile_program):
     source = """#include <cstdint>
     extern char etext, edata, end;

@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 import signal
 import subprocess
 import termios
@@ -181,3 +182,55 @@ def test_a_task_that_waited_for_stdin_after_reading_the_clock_can_be_debugged(ti
     running.process.wait(120)
     run = running.wait().result["run"]
     assert "Breakpoint 1, Hang" in gdb(tine, run, "0", "break Hang", "continue")
+
+
+def test_a_breakpoint_hides_no_change_from_a_watchpoint(tine):
+    run = tine.run(compile_program(PAIR.replace('asm volatile("nop")', "pair.b = 7"), "-O0")).result["run"]
+    text = gdb(tine, run, "0", "watch pair.a", "watch pair.b", "break 4 if 0", *["continue"] * 7)
+    assert re.findall(r"pair.b\s+Old value = \d+\s+New value = (\d+)", text) == ["1", "7", "2", "7"], text
+
+
+SWITCH = "#include <tine/tine.h>\n#include <cstdio>\n#include <ctime>\nvolatile bool other;\n"
+OTHER_CALLER = r"""
+[[gnu::noinline]] void Fill(long* out) { tine::parallel_for(2, [=](std::size_t i) { out[i] = 10 + i; }); }
+[[gnu::noinline]] void One() {
+  struct { long out[8], spare[8]; } s = {};
+  Fill(s.out);
+  std::printf("out %ld spare %ld\n", s.out[0], s.spare[0]);
+}
+[[gnu::noinline]] void Other() {
+  struct { long spare[8], out[8]; } s = {};
+  Fill(s.out);
+  std::printf("out %ld spare %ld\n", s.out[0], s.spare[0]);
+}
+int main() { other ? Other() : One(); }
+"""
+OTHER_COUNT = r"""
+long out[3], spare;
+int main() {
+  tine::parallel_for(other ? 3 : 2, [](std::size_t i) { out[i] = 10; });
+  std::printf("out %ld spare %ld\n", out[other ? 2 : 1], spare);
+  tine::fork([] { spare = 8; }).join();
+}
+"""
+
+
+@pytest.mark.parametrize("source", [OTHER_CALLER, OTHER_COUNT], ids=["caller", "count"])
+def test_recorded_results_go_to_no_other_fork(tine, source):
+    run = tine.run(compile_program(SWITCH + source, "-O1")).result["run"]
+    assert "out 10 spare 0" in gdb(tine, run, "0", "set var other = 1", "continue")
+
+
+FREED = r"""
+long date;
+int main() {
+  while (!other) continue;
+  tine::fork([] { date = std::time(nullptr); }).join();
+  std::printf("dated %d\n", date != 0);
+}
+"""
+
+
+def test_a_hung_task_that_gdb_has_freed_can_fork_and_its_child_ask_the_date(tine):
+    run = tine.run("--timeout", 2, compile_program(SWITCH + FREED)).result["run"]
+    assert "dated 1" in gdb(tine, run, "0", "set var other = 1", "continue")

@@ -470,3 +470,8 @@ def test_blame_gives_the_address_of_a_block_that_was_written_under_another_name(
     said = tine("blame", run, "results[2]").stderr
     assert "last at step 3 by task 0.2" in said and "no step wrote" not in said
     assert blame(tine, run, re.search(r"blame (0x\w+:8) too", said)[1]) == [(3, "0.2", "merged")]
+
+
+def test_an_index_template_that_left_no_code_is_not_taken_for_the_librarys(tine, compile_program):
+    user = "#include <tine/tine.h>\nReversed lanes;\nint main() { tine::fork([] { lanes[0] = 5; }).join(); }"
+    assert tine("peek", tine.run(compile_program(REVERSED + user)).result["run"], "--step", 1, "lanes[0]").code == 2

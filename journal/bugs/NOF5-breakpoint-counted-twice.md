@@ -8,8 +8,8 @@
 
 **Cause:** [NOH2](NOH2-second-watchpoint-was-missed.md)'s fix made a second stop at the same instruction.
 
-**Fix:** At a breakpoint, the other places are reported after the next instruction.
+**Fix:** Such a stop has no signal. We first put it off by an instruction, which was [NOM2](NOM2-late-watchpoint-missed-changes.md).
 
 **Test:** `tests/test_debug_changes.py::test_a_breakpoint_counts_each_pass_once_however_many_watchpoints_fire_before_it`, which fails without the fix.
 
-**Cost:** Such a stop comes one instruction late.
+**Cost:** None known.

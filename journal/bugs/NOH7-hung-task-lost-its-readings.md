@@ -12,4 +12,4 @@
 
 **Test:** `tests/test_debug_changes.py::test_tasks_that_hung_after_reading_the_clock_can_be_debugged`, which fails without the fix.
 
-**Cost:** A long task that reads the clock makes a few more appends, and is stopped every 50 ms while it has values that are not committed. Not measured. An early commit blocks, so such a task stands still while its run's log cannot be saved, as when etcd is away before the run's first append.
+**Cost:** A long task that reads the clock makes a few more appends, and is stopped every 50 ms while it has values that are not committed. Not measured. It also waits for each such append: a tester saw one stand still through a 70 s outage of etcd, where it used to compute on and wait only at its end. The fix brought [NOL2](NOL2-a-backup-never-overtook-a-task-that-reads-the-clock.md). An early commit blocks, so such a task stands still while its run's log cannot be saved, as when etcd is away before the run's first append.

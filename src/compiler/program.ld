@@ -99,6 +99,7 @@ SECTIONS {
   .data : { *(.data .data.* .tm_clone_table .tine.merged) } :variables
   PROVIDE(edata = .);
   PROVIDE(_edata = .);
+  PROVIDE(__bss_start = .);
   .bss : { *(.bss .bss.* COMMON __libc_freeres_ptrs) }
   /* With -mcmodel=medium, what is too large to be within 2 GiB of the code. */
   .lrodata : { *(.lrodata .lrodata.*) }

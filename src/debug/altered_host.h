@@ -15,6 +15,7 @@ class AlteredHost final : public TaskHost {
  public:
   struct Callbacks {
     std::function<bool()> is_altered;
+    std::function<Address()> stack_in_use;  // From there up, during a gate call.
     PastHost::OnEvent on_event;
     std::function<void(std::string_view line)> on_notice;
   };
@@ -37,8 +38,11 @@ class AlteredHost final : public TaskHost {
 
  private:
   TaskHost& HostOf(std::uint32_t first_child) { return own_forks_.contains(first_child) ? *own_ : *recorded_; }
+  // An untouched attempt may hang before it joins that child, as the recorded one may have.
+  bool MayNeverReach(const TaskId& child) const;
   Result<bool> FitsRecord(const ForkSpec& fork);
-  Result<Bytes> HeapHistoryIn(const Ref& snapshot);
+  Result<bool> HaveSameCallers(const Ref& recorded, const Ref& own);
+  Result<std::vector<std::uint64_t>> WordsIn(const Ref& snapshot, Range range);
 
   PastRun& past_;
   const TaskId task_;

@@ -33,7 +33,7 @@ Result<TaskResult> Debuggee::Run(PastRun& past, const DebugTarget& target, Drive
     if (debuggee.split_join_) debuggee.split_join_->Witness(event);
     return driver.OnEvent(debuggee, event);
   };
-  AlteredHost host(past, target.task, stop, {is_altered, on_event, std::bind_front(&Driver::OnNotice, &driver)});
+  AlteredHost host(past, target.task, stop, {is_altered, [&] { return debuggee.last_call_.arguments; }, on_event, std::bind_front(&Driver::OnNotice, &driver)});
   return TRY(Runner::Create(context))->Run(spec, host, stop);
 }
 
@@ -234,10 +234,7 @@ Debuggee::Next Debuggee::OnTrap() {
   if (returned && last_call_.call == std::to_underlying(abi::Call::kStoreZeros)) {
     stored = TRY(subject_->memory.Read<abi::Range>(last_call_.arguments));
   }
-  std::set<abi::Address> hits = watchpoints_->Hits(stored);
-  for (const abi::Address watched : std::exchange(carried_, {})) {
-    if (watchpoints_->Has(watched)) hits.insert(watched);
-  }
+  const std::set<abi::Address> hits = watchpoints_->Hits(stored);
   if (hits.empty()) return stepping_ ? PauseFor({Why::kStep}) : GoOn();
   unreported_ = {hits, joined ? Why::kMerge : Why::kWatch, registers[REG_RIP], registers[REG_RSP]};
   return GoOn();
@@ -269,14 +266,9 @@ Debuggee::Next Debuggee::GoOn() {
   // The debugger may first send the task elsewhere, to call a function.
   while (!unreported_.watched.empty() && registers[REG_RIP] == unreported_.at &&
          registers[REG_RSP] == unreported_.stack) {
-    if (unreported_.must_move) {
-      carried_ = std::exchange(unreported_.watched, {});
-      break;
-    }
     const abi::Address watched = unreported_.watched.extract(unreported_.watched.begin()).value();
     if (!watchpoints_->Has(watched)) continue;
-    unreported_.must_move = breakpoints_.contains(unreported_.at);
-    stepping_ = TRY(AskDriver({unreported_.why, watched})).step;
+    stepping_ = TRY(AskDriver({.why = unreported_.why, .watched = watched, .again = std::exchange(unreported_.paused, true)})).step;
   }
   if (put_off_ && registers[REG_RIP] == put_off_->return_address && registers[REG_RSP] == put_off_->stack) {
     registers.Set(REG_RIP, abi::kGate);
@@ -288,7 +280,7 @@ Debuggee::Next Debuggee::GoOn() {
     put_off_.reset();
   }
   tracer().SetStepping(registers[REG_RIP] != abi::kGate &&
-                       (stepping_ || watchpoints_->need_steps() || !carried_.empty()));
+                       (stepping_ || watchpoints_->need_steps()));
   return TRY(subject_->sandbox.Continue());
 }
 

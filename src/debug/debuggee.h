@@ -31,6 +31,7 @@ struct Pause {
   };
   Why why;
   abi::Address watched = 0;
+  bool again = false;  // The task has not moved since it paused for another watched place.
   int signal = 0;      // kFailure.
   std::string reason;  // kFailure.
 };
@@ -104,7 +105,7 @@ class Debuggee final : private Inspector {
     Pause::Why why = Pause::Why::kWatch;
     abi::Address at = 0;
     abi::Address stack = 0;
-    bool must_move = false;  // Another pause here would count as another hit of a breakpoint.
+    bool paused = false;
   };
 
   Debuggee(PastRun& past, const DebugTarget& target, Driver& driver);
@@ -147,7 +148,6 @@ class Debuggee final : private Inspector {
   GateCall last_call_;
   std::optional<PutOffCall> put_off_;
   Hits unreported_;
-  std::set<abi::Address> carried_;  // Over the next instruction.
 };
 
 }  // namespace tine

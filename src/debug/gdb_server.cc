@@ -27,7 +27,8 @@ std::string StopReply(const Pause& pause) {
       return "T05swbreak:;";
     case Why::kWatch:
     case Why::kMerge:
-      return fmt::format("T05watch:{:x};", pause.watched);
+      // With SIGTRAP, gdb would count a breakpoint there once more.
+      return fmt::format("T{:02x}watch:{:x};", pause.again ? 0 : SIGTRAP, pause.watched);
     case Why::kInterrupt:
       return kInterrupted;
     case Why::kFailure:

@@ -66,6 +66,7 @@ void StartChildren(std::uint64_t count, const detail::Body& body, const ForkOpti
   }
   NoteInHistory(AddressOf(__builtin_frame_address(0)));
   NoteInHistory(reinterpret_cast<Address>(body.run));
+  NoteInHistory(count);
   FlushStreams();
   if (!task.heap.has_children() && task.copied_own.made()) task.copied_own->Clear();
   const std::uint64_t first_child = std::exchange(task.children_forked, task.children_forked + count);

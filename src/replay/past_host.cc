@@ -1,5 +1,6 @@
 #include "replay/past_host.h"
 
+#include "replay/altered_log.h"
 #include "run/task_log.h"
 
 namespace tine {
@@ -17,7 +18,7 @@ PastHost::PastHost(const Past& past, TaskId task, Executions::Caller caller, OnE
       on_event_(std::move(on_event)),
       blobs_(past.saved, past.trail, past.cache, past.recorded,
              {caller_.stop, caller_.is_execution && &past.recorded == &past.executions}),
-      log_(ReplayingLog(task_, past.log)) {}
+      log_(&past.recorded == &past.executions ? ReplayingLog(task_, past.log) : AlteredLog(task_, past.saved, past.log, [] { return true; })) {}
 
 Result<> PastHost::Fork(std::shared_ptr<const ForkSpec> fork) {
   past_.executions.Fork(fork);

@@ -145,6 +145,7 @@ SavedRun& PastRun::saved() const { return state_->saved; }
 const RunContext& PastRun::context() const { return *state_->context; }
 const Ref& PastRun::first_snapshot() const { return state_->first_snapshot; }
 BlobSource& PastRun::blobs() const { return *state_->blobs; }
+const GivenLog& PastRun::log() const { return state_->log; }
 
 Result<TaskSpec> PastRun::Reach(const TaskId& task) { return state_->executions->SpecOf(task, state_->caller); }
 
@@ -159,14 +160,6 @@ std::unique_ptr<TaskHost> PastRun::HostApartFor(const TaskId& task, std::stop_to
   };
   state_->executions_apart.emplace(saved(), context(), task, make_host);
   return make_host(task, {std::move(stop)});
-}
-
-bool PastRun::ReadsClock(const TaskId& task) const {
-  GivenLog::Chain chain = state_->log.ChainOf(task);
-  while (const std::optional<LogEntry> entry = chain.Next()) {
-    if (entry->request.kind == LogRequest::Kind::kNow) return true;
-  }
-  return false;
 }
 
 Result<std::vector<TaskEvent>> PastRun::EventsThroughJoinOf(const TaskId& child) {

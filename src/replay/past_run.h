@@ -30,6 +30,7 @@ class PastRun {
   // The memory that the root starts with.
   const Ref& first_snapshot() const;
   BlobSource& blobs() const;
+  const GivenLog& log() const;
 
   // kNotFound if there is no such task. It need never have been joined. Its host supplies its grants of heap.
   Result<TaskSpec> Reach(const TaskId& task);
@@ -40,8 +41,6 @@ class PastRun {
   // The same for the forks of an attempt that has left the record: its children are executed from its own snapshots.
   // At most once.
   std::unique_ptr<TaskHost> HostApartFor(const TaskId& task, std::stop_token stop);
-  // Whether the task has a reading in the input log.
-  bool ReadsClock(const TaskId& task) const;
 
   // The events of the task that joined `child`, as Journal::ThroughJoinOf gives them.
   Result<std::vector<TaskEvent>> EventsThroughJoinOf(const TaskId& child);

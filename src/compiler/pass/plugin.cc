@@ -1,6 +1,7 @@
 // The plugin that tine-c++ loads into clang. It instruments the code that the optimiser has finished with, at every -O
 // level, so it neither hinders an optimisation nor can be undone by one.
 
+#include <llvm/IR/DebugInfoMetadata.h>
 #include <llvm/Passes/PassBuilder.h>
 #include <llvm/Passes/PassPlugin.h>
 #include <llvm/Support/CommandLine.h>
@@ -24,6 +25,19 @@ namespace {
 
 llvm::cl::opt<bool> with_marks("tine-marks", llvm::cl::desc("Mark every store"), llvm::cl::init(true));
 
+// A class lists no instances of its templates, and one that is optimised away is described nowhere. But `peek` must
+// know that the class has an operator[] of its own.
+void DescribeIndexTemplate(const llvm::Function& function) {
+  const llvm::DISubprogram* definition = function.getSubprogram();
+  llvm::DISubprogram* declaration = definition == nullptr ? nullptr : definition->getDeclaration();
+  if (declaration == nullptr || !declaration->getName().starts_with("operator[]<")) return;
+  auto* record = llvm::dyn_cast_or_null<llvm::DICompositeType>(declaration->getScope());
+  if (record == nullptr || !record->isDistinct() || llvm::is_contained(record->getElements(), declaration)) return;
+  llvm::SmallVector<llvm::Metadata*> elements(record->getElements().begin(), record->getElements().end());
+  elements.push_back(declaration);
+  record->replaceElements(llvm::MDTuple::get(function.getContext(), elements));
+}
+
 // Runs before inlining, while functions still have their names.
 struct PreparePass : llvm::PassInfoMixin<PreparePass> {
   static bool isRequired() { return true; }
@@ -34,6 +48,7 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
     ExportUses(module);
     const NumberUses numbers(module);
     for (llvm::Function& function : module) {
+      DescribeIndexTemplate(function);
       ExemptReferenceCounts(function);
       ReportStreamBufferUse(function);
       if (with_marks) ReportLibraryUse(function);
