@@ -50,7 +50,8 @@ Result<bool> AlteredHost::FitsRecord(const ForkSpec& fork) {
   const auto symbol = std::ranges::find(symbols, abi::kHeapHistorySymbol, &ElfFile::Symbol::name);
   if (symbol == symbols.end()) return recorded.hash == fork.snapshot.hash;  // Then any difference may matter.
   const Range history = {symbol->address, symbol->address + sizeof(std::uint64_t)};
-  return TRY(WordsIn(recorded, history)) == TRY(WordsIn(fork.snapshot, history)) && TRY(HaveSameCallers(recorded, fork.snapshot));
+  return TRY(WordsIn(recorded, history)) == TRY(WordsIn(fork.snapshot, history)) &&
+         TRY(HaveSameCallers(recorded, fork.snapshot));
 }
 
 // A stale word that looks like a return address only makes children run anew.
@@ -59,7 +60,9 @@ Result<bool> AlteredHost::HaveSameCallers(const Ref& recorded, const Ref& own) {
   const Range live = {callbacks_.stack_in_use() / sizeof(std::uint64_t) * sizeof(std::uint64_t), stack.end};
   if (!stack.Contains(live.begin)) return true;
   const Program& program = *past_.context().program;
-  const auto agree = [&](Address one, Address other) { return one == other || !program.IsCode(one) || !program.IsCode(other); };
+  const auto agree = [&](Address one, Address other) {
+    return one == other || !program.IsCode(one) || !program.IsCode(other);
+  };
   const std::vector<std::uint64_t> words = TRY(WordsIn(recorded, live));
   return std::ranges::equal(words, TRY(WordsIn(own, live)), agree);
 }

@@ -33,7 +33,9 @@ Result<TaskResult> Debuggee::Run(PastRun& past, const DebugTarget& target, Drive
     if (debuggee.split_join_) debuggee.split_join_->Witness(event);
     return driver.OnEvent(debuggee, event);
   };
-  AlteredHost host(past, target.task, stop, {is_altered, [&] { return debuggee.last_call_.arguments; }, on_event, std::bind_front(&Driver::OnNotice, &driver)});
+  AlteredHost host(past, target.task, stop,
+                   {is_altered, [&] { return debuggee.last_call_.arguments; }, on_event,
+                    std::bind_front(&Driver::OnNotice, &driver)});
   return TRY(Runner::Create(context))->Run(spec, host, stop);
 }
 
@@ -268,7 +270,9 @@ Debuggee::Next Debuggee::GoOn() {
          registers[REG_RSP] == unreported_.stack) {
     const abi::Address watched = unreported_.watched.extract(unreported_.watched.begin()).value();
     if (!watchpoints_->Has(watched)) continue;
-    stepping_ = TRY(AskDriver({.why = unreported_.why, .watched = watched, .again = std::exchange(unreported_.paused, true)})).step;
+    stepping_ =
+        TRY(AskDriver({.why = unreported_.why, .watched = watched, .again = std::exchange(unreported_.paused, true)}))
+            .step;
   }
   if (put_off_ && registers[REG_RIP] == put_off_->return_address && registers[REG_RSP] == put_off_->stack) {
     registers.Set(REG_RIP, abi::kGate);
@@ -279,8 +283,7 @@ Debuggee::Next Debuggee::GoOn() {
     TRY(TakeBackLateWrites());
     put_off_.reset();
   }
-  tracer().SetStepping(registers[REG_RIP] != abi::kGate &&
-                       (stepping_ || watchpoints_->need_steps()));
+  tracer().SetStepping(registers[REG_RIP] != abi::kGate && (stepping_ || watchpoints_->need_steps()));
   return TRY(subject_->sandbox.Continue());
 }
 

@@ -7,7 +7,8 @@ namespace {
 
 class Altered final : public TaskLog {
  public:
-  Altered(std::unique_ptr<TaskLog> recorded, std::optional<std::chrono::nanoseconds> spare_time, std::function<bool()> is_altered)
+  Altered(std::unique_ptr<TaskLog> recorded, std::optional<std::chrono::nanoseconds> spare_time,
+          std::function<bool()> is_altered)
       : recorded_(std::move(recorded)), spare_time_(spare_time), is_altered_(std::move(is_altered)) {}
 
   Result<std::chrono::nanoseconds> Now() override {

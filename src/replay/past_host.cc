@@ -18,7 +18,8 @@ PastHost::PastHost(const Past& past, TaskId task, Executions::Caller caller, OnE
       on_event_(std::move(on_event)),
       blobs_(past.saved, past.trail, past.cache, past.recorded,
              {caller_.stop, caller_.is_execution && &past.recorded == &past.executions}),
-      log_(&past.recorded == &past.executions ? ReplayingLog(task_, past.log) : AlteredLog(task_, past.saved, past.log, [] { return true; })) {}
+      log_(&past.recorded == &past.executions ? ReplayingLog(task_, past.log)
+                                              : AlteredLog(task_, past.saved, past.log, [] { return true; })) {}
 
 Result<> PastHost::Fork(std::shared_ptr<const ForkSpec> fork) {
   past_.executions.Fork(fork);
