@@ -2,6 +2,19 @@
 
 [docs/promises.md](../docs/promises.md) describes both, and [docs/promise-list.md](../docs/promise-list.md) has the latest verdicts.
 
+## Seed 9301, and repair
+
+Each was run once, on 32 cores that were doing other work. [Four shorter runs](repair.md#restarts-drowned-the-losses) lie between the second and the third.
+
+| Commit | Seed | Load | Faults | Jobs | Outcome |
+|---|---|---|---|---|---|
+| 17e3f3b | 9301 | 40 to 130 | 325 | 7,671 | **Broken**: repair passed its time 32 times, and an acknowledged run was lost ([NOA1](bugs/NOA1-repair-falls-behind.md)) |
+| 17e3f3b | 9301 | 160 to 270 | Stopped after 192 | About 1,800 | **Broken**: four runs were short after 60 s. Then a `drain` of two nodes took over 240 s, which ended the check |
+| b7f11fd, with NOA1's fix | 9301 | 80 to 180 | 325 | 3,823 | All held, for 6,534 runs. That `drain` took 28 s. All copies were seen again after 7 s in the median, but once only after **58 s of the 60 allowed**, when two old disks, a closed port and a pause overlapped |
+| 7784067 | 9302, with 4,376 runs stored first and four clients | 40 to 80 | 92 | 603 | The slowest repair was seen whole after 28 s. The stored runs had the new jobs' names, which broke "one run for a job"; with them left out of the last listing, all held. Their copies were counted, but they were not fetched |
+
+No run with the fix had as many jobs as the one that lost a run.
+
 ## Long jobs, with faults aimed at them
 
 The family `remaking` was added later. These runs had `--faults 1 --memory 128M --nodes 5 --clients 1 --jobs 10`, on 32 cores at a load of about 100.

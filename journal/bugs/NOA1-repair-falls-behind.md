@@ -5,7 +5,7 @@
 **Found by:** `make promises`
 
 **Showed:** At 17e3f3b, seed 9301, on a host at a load of 40 to 130: from fault 145 on, repair passed its 60 s 32 times, one run stayed short for minutes, and then a run was lost on all its holders.
-With 4,376 runs stored first, 26 kills, pauses and emptied disks show it in two minutes. The runs that stayed short had the highest ids.
+With 4,376 runs stored first, 26 kills, pauses and emptied disks show it in two minutes. The runs that stayed short had high ids. The first run left no logs, so that its one run was starved like these is our inference.
 
 **Cause:** Each restart puts a third of all runs in the queue, or all if the node holds their program. Once that work came faster than it was done:
 
@@ -18,6 +18,7 @@ What can wait takes one of a holder's four messages. It starts afresh if the hol
 The index has four connections for proofs. [More](../repair.md#restarts-drowned-the-losses).
 
 **Test:** `RepairQueueTest.ACopyThatIsGoneOrDamagedGoesBeforeAllThatAreOnlyUnproved` and the five after it; `Recovery.ToReplaceAHolderOfOnePartReadsNoOtherPartAgain`. None tests the four connections, which change only the rate.
+Seed 9301 [then held](../promise-runs.md#seed-9301-and-repair).
 
 **Cost:** One more request to a restarted node from each steward; a thirty-second of a steward's `--memory` at most; six more descriptors. No format changes. Rot in a part that stays put is left to the scrubber, where a repair of another part used to find it.
 A restart still has every run of that node read and written again, and no repair meets a fixed time on a host that is starved enough.
