@@ -108,6 +108,12 @@ def test_comments_do_not_keep_a_loop_from_counting(tine, compile_program):
     assert "max_ticks" in tine.run(compile_program(source)).result["failure"]["reason"]
 
 
+def test_a_quoted_full_stop_does_not_keep_a_loop_from_counting(tine, compile_program):
+    source = """#include <tine/tine.h>
+    int main() { tine::fork([] { asm volatile("1: cmpb $'.', %al; jmp 1b"); }, {.max_ticks = 1000}).join(); }"""
+    assert "max_ticks" in tine.run(compile_program(source)).result["failure"]["reason"]
+
+
 @pytest.mark.parametrize("name", SUMS)
 def test_ticks_change_no_result(name, tine, compile_program, tmp_path):
     (tmp_path / "sum.s").write_text(SUMS[name])

@@ -127,3 +127,26 @@ def test_a_torn_cookie_stream_fails_however_its_cookie_comes_back(tine, compile_
     for how in "made by a child", "kept", "nested":
         assert "seek before reading again" in tine.run(program, "--", how).stderr, how
     assert tine.run(program, "--", "dropped").stdout == "a"
+
+
+KEEPS_A_MEMBER = r"""
+#include <tine/tine.h>
+#include <cstdio>
+struct Cookie { char refills = 0, next = 'a'; }* cookie = new Cookie;
+int main() {
+  FILE* file = fopencookie(cookie, "r", {[](void*, char* bytes, size_t) -> ssize_t {
+    return ++cookie->refills, bytes[0] = cookie->next++, bytes[1] = cookie->next++, 2;
+  }});
+  tine::fork([=] { tine::fork([=] { std::fgetc(file); }).join(); }, {.keep = tine::only(cookie->MEMBER)}).join();
+  std::putchar(std::fgetc(file));
+}
+"""
+
+
+def test_a_kept_place_that_a_grandchild_moved_is_noticed(tine, compile_program):
+    assert "seek before reading again" in tine.run(compile_program(KEEPS_A_MEMBER, "-DMEMBER=next")).stderr
+
+
+@pytest.mark.xfail(reason="NOM10: a kept statistic in a cookie cannot be told from its place", strict=True)
+def test_a_kept_statistic_of_a_cookie_tears_nothing(tine, compile_program):
+    assert tine.run(compile_program(KEEPS_A_MEMBER, "-DMEMBER=refills")).stdout == "a"

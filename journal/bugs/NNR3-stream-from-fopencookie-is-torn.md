@@ -22,4 +22,4 @@ To merge the `FILE` would tear each stream whose cookie leads to another file. T
 
 **Cost:** That comparison, of up to 1 MiB, and one call to the node. The parent also fails if what changed in the cookie was only a statistic; or if the stream has no position at all, as one of zeros, and the child had written inherited memory or forked before its first refill.
 
-**Known issue:** If a child reads on in an inherited stream from `fopencookie` that reads another file and also keeps a buffer or position of its own outside the cookie, as a decompressor may, the parent skips data after the join. So it does, with a position outside the cookie, if the child only seeks, or its reader also seeks an inherited descriptor; and if `only(...)` keeps the position but not the start of the cookie. Fork with an `only(...)` that leaves the position out, or seek before reading again.
+**Known issue:** If a child reads on in an inherited stream from `fopencookie` that reads another file and also keeps a buffer or position of its own outside the cookie, as a decompressor may, the parent skips data after the join. So it does, with a position outside the cookie, if the child only seeks, or its reader also seeks an inherited descriptor; and if `only(...)` keeps that position, or, when a grandchild reads, one that is past the start of a cookie that is no block of the heap. Fork with an `only(...)` that leaves the position out, or seek before reading again.

@@ -4,12 +4,12 @@
 
 **Found by:** a tester of NNZ2's fix.
 
-**Showed:** A loop with the comment `# Wait (spin).` ran on past `max_ticks`. At 17e3f3b it failed.
+**Showed:** A loop with the comment `# Wait (spin).` ran on past `max_ticks`. So did one that compared with `'.'`. At 17e3f3b both failed.
 
 **Cause:** [NNZ2](NNZ2-ticks-changed-assembly-that-is-measured.md)'s fix spares assembly that uses `.` or the address of a label, and looked in comments too.
 
-**Fix:** Comments are blanked before the text is judged.
+**Fix:** Comments and quoted characters are blanked before the text is judged.
 
-**Test:** `tests/test_assembly_files.py::test_comments_do_not_keep_a_loop_from_counting`.
+**Test:** `tests/test_assembly_files.py::test_comments_do_not_keep_a_loop_from_counting` and `::test_a_quoted_full_stop_does_not_keep_a_loop_from_counting`.
 
 **Cost:** none.

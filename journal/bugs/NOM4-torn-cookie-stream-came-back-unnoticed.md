@@ -8,7 +8,7 @@
 
 **Cause:** [NNR3](NNR3-stream-from-fopencookie-is-torn.md)'s note of a tear was private to the task that made the stream, though that task's join brings the whole stream. And a child under `only(...)` noted nothing.
 
-**Fix:** A child that made the stream puts the note in it. One under `only(...)` notes a change to a byte of the cookie that it keeps, and passes on its children's notes if it keeps the cookie's first byte. The next refill then fails, as in NNR3, which has the cases that are left.
+**Fix:** A child that made the stream puts the note in it. One under `only(...)` notes a change to a byte of the cookie that it keeps, and passes on its children's notes if it keeps part of the cookie ([NOM10](NOM10-a-kept-member-of-a-cookie.md)). The next refill then fails, as in NNR3, which has the cases that are left.
 
 **Test:** `tests/test_torn_readers.py::test_a_torn_cookie_stream_fails_however_its_cookie_comes_back`.
 

@@ -60,7 +60,7 @@ class Place {
   bool is_in_function_ = false;
 };
 
-// With spaces in their place, so that all else stays where it was.
+// With spaces in their place, so that all else stays where it was. A quoted character becomes a harmless one.
 std::string WithoutComments(llvm::StringRef assembly) {
   std::string text = assembly.str();
   bool is_in_string = false;
@@ -69,6 +69,7 @@ std::string WithoutComments(llvm::StringRef assembly) {
     std::size_t comment_bytes = 0;
     if (rest[0] == '\\' || (!is_in_string && rest[0] == '\'')) {
       at += rest.starts_with("'\\") ? 2 : 1;
+      if (rest[0] == '\'' && at < text.size()) text[at] = '0';
       if (rest[0] == '\'' && assembly.substr(at + 1).starts_with("'")) ++at;
     } else if (rest[0] == '"') {
       is_in_string = !is_in_string;

@@ -79,6 +79,8 @@ TEST(ClangCommand, RefusesWhatCannotBeAProgram) {
 TEST(ClangCommand, RefusesWhatWouldMakeAllTasksConflict) {
   EXPECT_FALSE(CommandFor({"-fsanitize=safe-stack"}));
   EXPECT_FALSE(CommandFor({"-pg"}));
+  EXPECT_FALSE(CommandFor({"--coverage"}));
+  EXPECT_FALSE(CommandFor({"-fprofile-arcs"}));
 }
 
 TEST(ResponseFiles, GiveBackTheArgumentsThatWereWritten) {

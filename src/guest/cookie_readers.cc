@@ -48,12 +48,19 @@ std::span<const char> BytesOf(const void* cookie) {
   return {static_cast<const char*>(cookie), block_bytes == 0 ? kUsualBytes : std::min(block_bytes, kMostBytes)};
 }
 
+bool KeepsAnyOf(Address begin, std::size_t size_bytes) {
+  return std::ranges::any_of(task.origin->keep, [&](Range kept) { return kept.begin < begin + size_bytes && begin < kept.end; });
+}
+
+// Beyond the first byte of one that is no block of the heap may lie another variable.
+bool KeepsPartOf(const void* cookie) {
+  return KeepsAnyOf(AddressOf(cookie), std::max<std::size_t>(AllocatedBytesAt(AddressOf(cookie)), 1));
+}
+
 // Whether it is an inherited stream to which this task's join would bring a move that is not yet noted.
 bool MayTear(const Reader& reader, const Listing* listing) {
   if (listing == nullptr || listing->depth == task.depth) return false;
-  if (task.origin->keeps_heap) return true;
-  const Address begin = AddressOf(reader.cookie), end = begin + BytesOf(reader.cookie).size();
-  return std::ranges::any_of(task.origin->keep, [&](Range kept) { return kept.begin < end && begin < kept.end; });
+  return task.origin->keeps_heap || KeepsAnyOf(AddressOf(reader.cookie), BytesOf(reader.cookie).size());
 }
 
 void NoteMove(Reader& reader, Listing& listing) {
@@ -152,7 +159,7 @@ void AdoptMovedReader(Address reader) {
   if (task.is_root()) return;
   if (task.heap.Owns(reader)) {
     if (open != nullptr) open->is_torn = true;
-  } else if (task.origin->keeps_heap || (open != nullptr && task.Keeps(AddressOf(open->cookie)))) {
+  } else if (task.origin->keeps_heap || (open != nullptr && KeepsPartOf(open->cookie))) {
     task.moved_readers->insert(reader);
   }
 }
