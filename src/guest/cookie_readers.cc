@@ -49,7 +49,8 @@ std::span<const char> BytesOf(const void* cookie) {
 }
 
 bool KeepsAnyOf(Address begin, std::size_t size_bytes) {
-  return std::ranges::any_of(task.origin->keep, [&](Range kept) { return kept.begin < begin + size_bytes && begin < kept.end; });
+  return std::ranges::any_of(task.origin->keep,
+                             [&](Range kept) { return kept.begin < begin + size_bytes && begin < kept.end; });
 }
 
 // Beyond the first byte of one that is no block of the heap may lie another variable.
