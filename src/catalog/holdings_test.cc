@@ -69,6 +69,16 @@ TEST_F(HoldingsTest, AnOldUploadIsSparedUntilAJobLacksRoom) {
   EXPECT_EQ(vault_->Contains(file.root), false);
 }
 
+TEST_F(HoldingsTest, DISABLED_WhatALeadHasLetGoIsFreedDuringAnOlderRepair) {
+  const Holdings::Time now = std::chrono::steady_clock::now();
+  holdings_.ExpectRepair({{100, HashBytes(Bytes(100, 1))}}, now - 1min);
+  const Hash forsaken = Hold(*vault_).Put(Bytes(100, 2)).value();
+  ASSERT_TRUE(vault_->SaveManifest({}));  // It writes out what has been put.
+  std::this_thread::sleep_for(Holdings::kGrace + 1s);
+  ASSERT_TRUE(holdings_.Collect(now));
+  EXPECT_EQ(vault_->Contains(forsaken), false);
+}
+
 TEST_F(HoldingsTest, ACopyIsNotLetGoWhileTheHoldersThatEtcdNamesAreUnproved) {
   RunEntry entry{.id = RunId{1}, .version = 1, .stage = RunStage::kSettled, .parts = {PartOf(Bytes(100, 1))}};
   ASSERT_EQ(holdings_.Keep(entry), std::vector<FileRef>());
