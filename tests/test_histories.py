@@ -304,8 +304,10 @@ def test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next(start_clus
         (cluster.dir / "nodes/n3/cluster.toml").write_text(on_its_host)  # No command rewrites a file on another host.
         cluster.restart("n3")
         checksum = lambda file: tomllib.loads(file.read_text())["checksum"]
-        has_it = lambda: tomllib.loads(saved.read_text())["keep_ok_seconds"] == 90 * 24 * 3600
-        wait_until(has_it, "n3 has the later change", timeout_s=20)
+        # A tie is settled by a new generation, which the nodes have before the folder does.
+        latest = cluster.dir / ("cluster.toml" if folder == "same" else "nodes/n0/data/cluster.toml")
+        wait_until(lambda: checksum(saved) == checksum(latest), "n3 has the later change", timeout_s=20)
+        assert tomllib.loads(saved.read_text())["keep_ok_seconds"] == 90 * 24 * 3600
         cluster.check("cluster", "retain")  # It brings the folder up to date.
         assert checksum(saved) == checksum(cluster.dir / "cluster.toml")
 
