@@ -551,7 +551,7 @@ A reader who wrote none of these changes read each line that they remove or alte
 | Marks taken off tests of K51, K63, K68, NF2, NNK3, NNR3, NNR8, NNX3, NNX4, NNZ2, NNZ3, NX7 and W19 | Stricter. But for NF2's, their bodies are the same |
 | `test_a_slot_that_a_child_replaced_beside_its_owner_is_not_closed_again`, itself new, replaces its slot by a move assignment | That part of a fix was undone (NOF1). The first form is kept, as expected to fail, and NNK3 is open |
 | debugging.md says that an aborted run lacks its tasks' last logged values | **A weaker promise in place of a fix.** [NOH7](bugs/NOH7-hung-task-lost-its-readings.md) is open again, with a test that shows it |
-| The other new limits in docs/ | Each is an open bug (H10, NNI2, NNR3, NNZ3, NOH8, W19, K68), or the recorded cost of a fix (NNR8, NOH5, NOH11, NOJ2, NOK2) |
+| The other new limits in docs/ | Each is an open bug (H10, K68, NNI2, NNR3, NNZ3, NOH8, W19, and NNR8, which is open again), or the recorded cost of a fix (NOH5, NOH11, NOJ2, NOK2) |
 
 The authors' own notes:
 

@@ -149,6 +149,20 @@ def test_the_middle_of_a_join_all_shows_the_streams_as_its_children_left_them(ti
     assert_in_order(gdb(tine, run, 2, "print Precision()", show, "continue"), "$1 = 11\n", "$2 = 11\n", "exited normally")
 
 
+@pytest.mark.xfail(reason="NNR8: the parent's runtime opens a child's file stream only as the call returns", strict=True)
+def test_a_function_that_gdb_calls_in_the_middle_of_a_join_all_finds_a_childs_file_stream_open(tine, compile_program):
+    code = """#include <tine/tine.h>
+    #include <fstream>
+    std::ofstream file;
+    int IsOpen() { return file.is_open(); }
+    int main() {
+      tine::parallel_for(3, [](size_t i) { if (i == 0) file.open("/dev/null"); });
+      return !IsOpen();
+    }"""
+    run = tine.run(compile_program(code, "-O0")).result["run"]
+    assert_in_order(gdb(tine, run, 2, "print IsOpen()", "continue"), "$1 = 1\n", "exited normally")
+
+
 LARGE_REDUCER = """#include <tine/tine.h>
 long sums[1600];
 int main() {
