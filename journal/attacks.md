@@ -361,3 +361,18 @@ A tester read those since 1b4c857 and tried about 170 small cases, most of the p
 NOF4 was only read. Not followed up: if most nodes are paused for 40 s, an interrupted `tine run` exits with 4, does not say that its run may go on, and it does go on.
 At 95217de the scripts of NOK1 to NOK4 passed, and the mix found nothing undone in 43 more restores of a site's etcd. An old client's `retain` was not tried again.
 NOF4 held: eight files with thousands of members compile as fast as at 17e3f3b. Not followed up: gdb says nothing of a conflict between the root's file and a child's; and if most nodes are paused for 40 s, an interrupted `tine run` exits with 4, does not say that its run may go on, and it does go on.
+
+## The fixes of NOM2 and NOM5 to NOM9, at a5621d9
+
+A tester looked for regressions, and ran most cases with a build from before these fixes too.
+
+| Fix | Result |
+|---|---|
+| NOM2 | 22 sessions, compared with gdb on a plain program. **NOP1**, new: a breakpoint counts each pass twice if gdb does not stop for the second watchpoint, because of its condition or an unchanged value. Such a watchpoint also costs one `stepi` that does not move. No change was missed |
+| NOM5 | Two files of index templates built and ran with eight sets of options. **NOP4**, new: gdb shows an inlined function's local with no members, if its local type was given to such a template. A file with 6,000 instances took 17 s to compile, and 5 s before. **NOP5**: `peek` still answers about another element if the variable is defined in another file |
+| NOM8 | **NOP2**, new: in an aborted run, the children of any unjoined task see what gdb has changed, though the run had joined them, and the notice is untrue. **NOP3**: the session still hangs if the run ended otherwise, as by the root's `exit` |
+| NOM6 | Held: in 25 sessions, most with a call from gdb, no stale word made children run anew. Five of them were on the Verilator example |
+| NOM7 | `__bss_start` lies where it should. Empty arguments were only read |
+| NOF3, at 6189a96 | Held for a loop with six quoted characters, among them `'#'`, `'"'` and `'\''` |
+
+NOM9 and NOM10 were only read, and Debian's static libraries were not tried. `--coverage` is refused, but its other spelling `-coverage` is not.
