@@ -563,3 +563,7 @@ The authors' own notes:
 | `Recovery.NoClientIsToldOfAProposalThatOnlyALostDiskHad` is unchanged, but its holder should now wait for the cut to heal (NX7) | To be checked. `AProposalThatCannotBeCopiedHoldsUpNoProof` stages the lost proposal in its place |
 
 `test_a_count_may_be_lowered_by_a_flag_or_a_negated_amount`, which is new since 17e3f3b, gained a case that is expected to fail (NOM11). The others are the same.
+
+The simulator lets a job wait for a replica of its log that is away for good ([K55](bugs/K55-log-on-restarted-replicas.md)), if the lead says so. It asked once, through any node.
+In seeds 100101507 and 100101715 at a5621d9 that node's port was closed, so a job that waited as designed was reported as one that never finished. It now tries up to eight nodes.
+The lead must still give the same answer, within the same 30 s. This comes after the deadline for the jobs, so no seed changes its course before that.

@@ -126,7 +126,10 @@ void ModelClient::Stop(bool remove) {
 }
 
 bool ModelClient::SaysThatItWaitsForItsLog(NodeId lead) {
-  const Result<Activity> activity = Ask(lead, ObserveRun{run_});
+  // The node that relays the question may be one that cannot be dialled.
+  constexpr int kMostTries = 8;
+  Result<Activity> activity = Ask(lead, ObserveRun{run_});
+  for (int tries = 1; !activity && tries < kMostTries; ++tries) activity = Ask(lead, ObserveRun{run_});
   return activity && activity->waiting_for.contains("input log");
 }
 
