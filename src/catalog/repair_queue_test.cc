@@ -111,6 +111,16 @@ TEST_F(RepairQueueTest, ANewLossOvertakesABacklog) {
   EXPECT_EQ(Send(2).at(0).front(), RunId{1000});
 }
 
+TEST_F(RepairQueueTest, ANewLossOvertakesABacklogThatSharesItsFile) {
+  for (std::uint64_t run = 1; run < 1000; ++run) Add(run, {2, 3, 4});
+  Plan();
+  EXPECT_THAT(Send(2), AllOf(Not(IsEmpty()), Each(SizeIs(RepairQueue::kBatchRuns))));
+  Add(1000, {0, 1, 2});
+  Plan();
+  queue_.OnReply(sent_.front().id, MendRuns::Reply(RepairQueue::kBatchRuns), view_);
+  EXPECT_EQ(Send(2).at(0).front(), RunId{1000});
+}
+
 TEST_F(RepairQueueTest, ACopyThatIsGoneOrDamagedGoesBeforeAllThatAreOnlyUnproved) {
   Restart(view_, NodeId{3});
   for (std::uint64_t run = 1; run <= 1000; ++run) Add(run, {2, 3, 4}, FileNamed(std::to_string(run)));

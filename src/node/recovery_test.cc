@@ -645,7 +645,7 @@ void LoseAProposalThatCouldNotBeCopied(SimulatedCluster& cluster, Scenario& scen
 }
 
 TEST(Recovery, AProposalThatCannotBeCopiedHoldsUpNoProof) {
-  CheckScenario(1, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
+  CheckScenario(4, 9, [](SimulatedCluster& cluster, Scenario& scenario) {
     cluster.AllowLostProposals();
     ModelClient client(cluster, schedule::testing::FlatProgram(4, 12'000));
     LoseAProposalThatCouldNotBeCopied(cluster, scenario, client);
