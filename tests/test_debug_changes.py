@@ -243,3 +243,49 @@ int main() {
 def test_a_hung_task_that_gdb_has_freed_can_fork_and_its_child_ask_the_date(tine):
     run = tine.run("--timeout", 2, compile_program(SWITCH + FREED)).result["run"]
     assert "dated 1" in gdb(tine, run, "0", "set var other = 1", "continue")
+
+
+def test_a_breakpoint_counts_each_pass_once_though_a_second_watchpoint_is_silent(tine):
+    run = tine.run(compile_program(PAIR, "-O0")).result["run"]
+    text = gdb(tine, run, "0", "watch pair.a", "watch pair.b if pair.b == 99", r'dprintf 4,"pass\n"', *["continue"] * 3)
+    assert text.count("pass\n") == 2 and "exited normally" in text, text
+
+
+UNJOINED = r"""
+#include <cstdlib>
+volatile int step = 1;
+long early, late;
+int main() {
+  auto hung = tine::fork([] {
+    tine::fork([] { early = step; }).join();
+    while (!other) continue;
+    tine::fork([] { late = 7; }).join();
+    std::printf("early %ld, late %ld\n", early, late);
+  });
+  std::exit(1);
+}
+"""
+
+
+def test_children_of_an_unjoined_task_do_what_they_did_until_it_hung(tine):
+    run = tine.run(compile_program(SWITCH + UNJOINED, "-O0")).result["run"]
+    assert "early 1, late 7" in gdb(tine, run, "0.0", "set var step = 2", "set var other = 1", "continue")
+
+
+LOCAL_INDEX = r"""
+struct Table { int d[8]; template <class I> int& operator[](const I& i) { return d[int(i)]; } } table;
+volatile int v = 2;
+[[gnu::noinline]] void Here(const void* p) { asm volatile("" ::"r"(p) : "memory"); }
+static void Step(int n) {
+  struct Lane { int k; operator int() const { return k; } } lane{n};
+  ++table[lane];
+  Here(&lane);
+  v = 0;
+}
+int main() { Step(v); }
+"""
+
+
+def test_a_local_type_that_indexes_keeps_its_members(tine):
+    run = tine.run(compile_program(LOCAL_INDEX)).result["run"]
+    assert "$1 = {k = 2}" in gdb(tine, run, "0", "break Here", "continue", "up", "print lane")

@@ -475,3 +475,10 @@ def test_blame_gives_the_address_of_a_block_that_was_written_under_another_name(
 def test_an_index_template_that_left_no_code_is_not_taken_for_the_librarys(tine, compile_program):
     user = "#include <tine/tine.h>\nReversed lanes;\nint main() { tine::fork([] { lanes[0] = 5; }).join(); }"
     assert tine("peek", tine.run(compile_program(REVERSED + user)).result["run"], "--step", 1, "lanes[0]").code == 2
+
+
+def test_nor_is_one_that_left_no_code_in_another_file_than_the_variables(tine, compile_program, tmp_path):
+    (tmp_path / "lanes.cc").write_text(REVERSED + "Reversed lanes;")
+    user = "#include <tine/tine.h>\nextern Reversed lanes;\nint main() { tine::fork([] { lanes[0] = 5; }).join(); }"
+    run = tine.run(compile_program(REVERSED + user, str(tmp_path / "lanes.cc"))).result["run"]
+    assert tine("peek", run, "--step", 1, "lanes[0]").code == 2

@@ -8,7 +8,7 @@
 
 **Cause:** An instance that leaves no instruction is in no debug information.
 
-**Fix:** Before optimising, the compiler lists each such instance among its class's members.
+**Fix:** Before optimising, the compiler notes each class that has such an instance. Our first way of doing so was [NOP4](NOP4-local-type-lost-its-members.md).
 
 **Test:** `tests/test_peek.py::test_an_index_template_that_left_no_code_is_not_taken_for_the_librarys`, which fails without the fix.
 

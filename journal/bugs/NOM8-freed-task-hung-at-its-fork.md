@@ -8,7 +8,7 @@
 
 **Cause:** An untouched execution was to make that fork first, and it hung as the run had.
 
-**Fix:** In an aborted run, a changed task waits only for forks whose first child the record has joined. The children of any other run anew.
+**Fix:** For a fork whose first child the record has not joined, a changed task waits 10 s, and then its children run anew. Our first fix did not wait, which was [NOP2](NOP2-children-of-a-hung-task-saw-changes.md).
 
 **Test:** `tests/test_debug_changes.py::test_a_hung_task_that_gdb_has_freed_can_fork_and_its_child_ask_the_date`, which fails without the fix.
 

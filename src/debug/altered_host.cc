@@ -1,12 +1,34 @@
 #include "debug/altered_host.h"
 
 #include <cstring>
+#include <thread>
 
+#include "base/wakeup.h"
 #include "replay/altered_log.h"
 #include "task/attempt_blobs.h"
 #include "workspace/workspace.h"
 
 namespace tine {
+namespace {
+
+// For an untouched attempt to come to a child. Unless the record has joined that, the attempt may hang first.
+class Patience {
+ public:
+  Patience(const SavedRun& saved, const TaskId& child, const std::stop_token& stop) : link_(stop, [this] { over_.request_stop(); }) {
+    if (saved.StepOf(child)) return;
+    timer_ = std::jthread([this](const std::stop_token& done) {
+      if (Sleep(std::chrono::seconds(10), done)) over_.request_stop();
+    });
+  }
+  std::stop_token token() const { return over_.get_token(); }
+
+ private:
+  std::stop_source over_;
+  std::stop_callback<std::function<void()>> link_;
+  std::jthread timer_;
+};
+
+}  // namespace
 
 AlteredHost::AlteredHost(PastRun& past, TaskId task, std::stop_token stop, Callbacks callbacks)
     : past_(past),
@@ -20,7 +42,7 @@ Result<> AlteredHost::Fork(std::shared_ptr<const ForkSpec> fork) {
   if (!callbacks_.is_altered() || (!own_ && TRY(FitsRecord(*fork)))) return recorded_->Fork(std::move(fork));
   if (!own_) {
     callbacks_.on_notice(
-        "the task has not allocated or forked as it did in the run, so from here its children run anew");
+        "the task has not allocated or forked as it is known to have in the run, so from here its children run anew");
     own_ = past_.HostApartFor(task_, stop_);
   }
   own_forks_.insert(fork->first_child);
@@ -30,20 +52,15 @@ Result<> AlteredHost::Fork(std::shared_ptr<const ForkSpec> fork) {
 // The first attempt to make a fork or a grant decides it for all, so an untouched one goes first.
 Result<> AlteredHost::Grant(std::uint32_t first_child, std::uint32_t index, Range grant) {
   const TaskId child = task_.Child(TaskId::FirstTryOf(first_child + index));
-  if (callbacks_.is_altered() && !own_forks_.contains(first_child) && !MayNeverReach(child)) {
-    std::ignore = past_.AwaitJoinOf(child);
+  if (callbacks_.is_altered() && !own_forks_.contains(first_child)) {
+    std::ignore = past_.AwaitJoinOf(child, Patience(past_.saved(), child, stop_).token());
   }
   return HostOf(first_child).Grant(first_child, index, grant);
 }
 
-bool AlteredHost::MayNeverReach(const TaskId& child) const {
-  const SavedRun& saved = past_.saved();
-  return saved.manifest().record.status == RunStatus::kAborted && !saved.StepOf(child);
-}
-
 Result<bool> AlteredHost::FitsRecord(const ForkSpec& fork) {
-  if (MayNeverReach(task_.Child(TaskId::FirstTryOf(fork.first_child)))) return false;
-  const Result<TaskSpec> original = past_.Reach(fork.ChildId(0));
+  const TaskId first = task_.Child(TaskId::FirstTryOf(fork.first_child));
+  const Result<TaskSpec> original = past_.Reach(fork.ChildId(0), Patience(past_.saved(), first, stop_).token());
   if (!original) return false;
   const Ref& recorded = original->fork->snapshot;
   const auto& symbols = past_.context().program->elf().symbols;

@@ -38,8 +38,6 @@ class AlteredHost final : public TaskHost {
 
  private:
   TaskHost& HostOf(std::uint32_t first_child) { return own_forks_.contains(first_child) ? *own_ : *recorded_; }
-  // An untouched attempt may hang before it joins that child, as the recorded one may have.
-  bool MayNeverReach(const TaskId& child) const;
   Result<bool> FitsRecord(const ForkSpec& fork);
   Result<bool> HaveSameCallers(const Ref& recorded, const Ref& own);
   Result<std::vector<std::uint64_t>> WordsIn(const Ref& snapshot, Range range);

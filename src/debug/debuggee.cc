@@ -140,6 +140,10 @@ void Debuggee::Begin(const Subject& subject) {
 }
 
 Debuggee::Next Debuggee::Intercept(const Stop& stop) {
+  if (lifted_ && (std::holds_alternative<GateCall>(stop) || std::holds_alternative<Crash>(stop))) {
+    if (breakpoints_.contains(*lifted_)) tracer().SetBreakpoint(*lifted_);
+    lifted_.reset();
+  }
   if (const auto* call = std::get_if<GateCall>(&stop)) return OnCall(*call);
   if (const auto* crash = std::get_if<Crash>(&stop)) return OnCrash(*crash);
   return std::nullopt;
@@ -271,8 +275,13 @@ Debuggee::Next Debuggee::GoOn() {
     const abi::Address watched = unreported_.watched.extract(unreported_.watched.begin()).value();
     if (!watchpoints_->Has(watched)) continue;
     stepping_ =
-        TRY(AskDriver({.why = unreported_.why, .watched = watched, .again = std::exchange(unreported_.paused, true)}))
+        TRY(AskDriver({.why = unreported_.why, .watched = watched, .again = unreported_.pauses++ > 0}))
             .step;
+  }
+  // gdb has counted a breakpoint here, but after a further pause it may forget to step over it.
+  if (registers[REG_RIP] == unreported_.at && registers[REG_RSP] == unreported_.stack && std::exchange(unreported_.pauses, 0) > 1 && breakpoints_.contains(unreported_.at)) {
+    lifted_ = unreported_.at;
+    tracer().ClearBreakpoint(*lifted_);
   }
   if (put_off_ && registers[REG_RIP] == put_off_->return_address && registers[REG_RSP] == put_off_->stack) {
     registers.Set(REG_RIP, abi::kGate);
@@ -283,7 +292,7 @@ Debuggee::Next Debuggee::GoOn() {
     TRY(TakeBackLateWrites());
     put_off_.reset();
   }
-  tracer().SetStepping(registers[REG_RIP] != abi::kGate && (stepping_ || watchpoints_->need_steps()));
+  tracer().SetStepping(registers[REG_RIP] != abi::kGate && (stepping_ || watchpoints_->need_steps() || lifted_));
   return TRY(subject_->sandbox.Continue());
 }
 

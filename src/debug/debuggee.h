@@ -105,7 +105,7 @@ class Debuggee final : private Inspector {
     Pause::Why why = Pause::Why::kWatch;
     abi::Address at = 0;
     abi::Address stack = 0;
-    bool paused = false;
+    int pauses = 0;
   };
 
   Debuggee(PastRun& past, const DebugTarget& target, Driver& driver);
@@ -148,6 +148,7 @@ class Debuggee final : private Inspector {
   GateCall last_call_;
   std::optional<PutOffCall> put_off_;
   Hits unreported_;
+  std::optional<abi::Address> lifted_;  // A breakpoint, for one instruction.
 };
 
 }  // namespace tine

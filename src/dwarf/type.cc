@@ -63,7 +63,9 @@ bool HasIndexTemplateIn(Dwarf_Die scope, std::string_view record, int depth_left
   return depth_left > 0 && std::ranges::any_of(ChildrenOf(scope), [&](Dwarf_Die child) {
            const int tag = dwarf_tag(&child);
            if (tag == DW_TAG_subprogram) return NameOf(child).starts_with("operator[]<") && NameOf(scope) == record;
-           const bool is_scope = tag == DW_TAG_namespace || tag == DW_TAG_class_type || tag == DW_TAG_structure_type;
+           // The compiler leaves this for instances that it may optimise away.
+    if (tag == DW_TAG_unspecified_type) return NameOf(child) == "__tine_own_index_of_" + std::string(record);
+    const bool is_scope = tag == DW_TAG_namespace || tag == DW_TAG_class_type || tag == DW_TAG_structure_type;
            return is_scope && HasIndexTemplateIn(child, record, depth_left - 1);
          });
 }

@@ -34,6 +34,7 @@ class PastRun {
 
   // kNotFound if there is no such task. It need never have been joined. Its host supplies its grants of heap.
   Result<TaskSpec> Reach(const TaskId& task);
+  Result<TaskSpec> Reach(const TaskId& task, std::stop_token stop);
   // For one attempt at a task, with a Runner of the caller's own: its blobs, its logged values and its children's
   // results. `on_event` is called on the Runner's thread, while the task is inside a gate call, and may block it. Step
   // K has just been joined when it is given an event::Joined for the child saved().StepAt(K)->task.
@@ -46,6 +47,7 @@ class PastRun {
   Result<std::vector<TaskEvent>> EventsThroughJoinOf(const TaskId& child);
   // Executes what that would, and no more.
   Result<> AwaitJoinOf(const TaskId& child);
+  Result<> AwaitJoinOf(const TaskId& child, std::stop_token stop);
   // A hint that all of a reached task's events will be wanted.
   void ExecuteSoon(const TaskId& task);
   // Executes a task and all that it joined, up to a step, and compares each of those steps with the record; and, if

@@ -1,6 +1,7 @@
 // The plugin that tine-c++ loads into clang. It instruments the code that the optimiser has finished with, at every -O
 // level, so it neither hinders an optimisation nor can be undone by one.
 
+#include <llvm/BinaryFormat/Dwarf.h>
 #include <llvm/IR/DebugInfoMetadata.h>
 #include <llvm/Passes/PassBuilder.h>
 #include <llvm/Passes/PassPlugin.h>
@@ -26,16 +27,17 @@ namespace {
 llvm::cl::opt<bool> with_marks("tine-marks", llvm::cl::desc("Mark every store"), llvm::cl::init(true));
 
 // A class lists no instances of its templates, and one that is optimised away is described nowhere. But `peek` must
-// know that the class has an operator[] of its own.
-void DescribeIndexTemplate(const llvm::Function& function) {
+// know that the class has an operator[] of its own. So the file keeps a type that is only a name: see dwarf/type.cc.
+void NoteIndexTemplate(const llvm::Function& function) {
   const llvm::DISubprogram* definition = function.getSubprogram();
-  llvm::DISubprogram* declaration = definition == nullptr ? nullptr : definition->getDeclaration();
-  if (declaration == nullptr || !declaration->getName().starts_with("operator[]<")) return;
-  auto* record = llvm::dyn_cast_or_null<llvm::DICompositeType>(declaration->getScope());
-  if (record == nullptr || !record->isDistinct() || llvm::is_contained(record->getElements(), declaration)) return;
-  llvm::SmallVector<llvm::Metadata*> elements(record->getElements().begin(), record->getElements().end());
-  elements.push_back(declaration);
-  record->replaceElements(llvm::MDTuple::get(function.getContext(), elements));
+  if (definition == nullptr || !definition->getName().starts_with("operator[]<") || !definition->getScope()) return;
+  llvm::DICompileUnit* unit = definition->getUnit();
+  const std::string name = "__tine_own_index_of_" + definition->getScope()->getName().str();
+  auto* note = llvm::DIBasicType::get(function.getContext(), llvm::dwarf::DW_TAG_unspecified_type, name);
+  if (unit == nullptr || llvm::is_contained(unit->getRetainedTypes(), note)) return;
+  llvm::SmallVector<llvm::Metadata*> types(unit->getRetainedTypes().begin(), unit->getRetainedTypes().end());
+  types.push_back(note);
+  unit->replaceRetainedTypes(llvm::MDTuple::get(function.getContext(), types));
 }
 
 // Runs before inlining, while functions still have their names.
@@ -48,7 +50,7 @@ struct PreparePass : llvm::PassInfoMixin<PreparePass> {
     ExportUses(module);
     const NumberUses numbers(module);
     for (llvm::Function& function : module) {
-      DescribeIndexTemplate(function);
+      NoteIndexTemplate(function);
       ExemptReferenceCounts(function);
       ReportStreamBufferUse(function);
       if (with_marks) ReportLibraryUse(function);
