@@ -14,7 +14,8 @@ namespace {
 // For an untouched attempt to come to a child. Unless the record has joined that, the attempt may hang first.
 class Patience {
  public:
-  Patience(const SavedRun& saved, const TaskId& child, const std::stop_token& stop) : link_(stop, [this] { over_.request_stop(); }) {
+  Patience(const SavedRun& saved, const TaskId& child, const std::stop_token& stop)
+      : link_(stop, [this] { over_.request_stop(); }) {
     if (saved.StepOf(child)) return;
     timer_ = std::jthread([this](const std::stop_token& done) {
       if (Sleep(std::chrono::seconds(10), done)) over_.request_stop();

@@ -274,12 +274,11 @@ Debuggee::Next Debuggee::GoOn() {
          registers[REG_RSP] == unreported_.stack) {
     const abi::Address watched = unreported_.watched.extract(unreported_.watched.begin()).value();
     if (!watchpoints_->Has(watched)) continue;
-    stepping_ =
-        TRY(AskDriver({.why = unreported_.why, .watched = watched, .again = unreported_.pauses++ > 0}))
-            .step;
+    stepping_ = TRY(AskDriver({.why = unreported_.why, .watched = watched, .again = unreported_.pauses++ > 0})).step;
   }
   // gdb has counted a breakpoint here, but after a further pause it may forget to step over it.
-  if (registers[REG_RIP] == unreported_.at && registers[REG_RSP] == unreported_.stack && std::exchange(unreported_.pauses, 0) > 1 && breakpoints_.contains(unreported_.at)) {
+  if (registers[REG_RIP] == unreported_.at && registers[REG_RSP] == unreported_.stack &&
+      std::exchange(unreported_.pauses, 0) > 1 && breakpoints_.contains(unreported_.at)) {
     lifted_ = unreported_.at;
     tracer().ClearBreakpoint(*lifted_);
   }

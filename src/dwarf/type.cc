@@ -64,8 +64,8 @@ bool HasIndexTemplateIn(Dwarf_Die scope, std::string_view record, int depth_left
            const int tag = dwarf_tag(&child);
            if (tag == DW_TAG_subprogram) return NameOf(child).starts_with("operator[]<") && NameOf(scope) == record;
            // The compiler leaves this for instances that it may optimise away.
-    if (tag == DW_TAG_unspecified_type) return NameOf(child) == "__tine_own_index_of_" + std::string(record);
-    const bool is_scope = tag == DW_TAG_namespace || tag == DW_TAG_class_type || tag == DW_TAG_structure_type;
+           if (tag == DW_TAG_unspecified_type) return NameOf(child) == "__tine_own_index_of_" + std::string(record);
+           const bool is_scope = tag == DW_TAG_namespace || tag == DW_TAG_class_type || tag == DW_TAG_structure_type;
            return is_scope && HasIndexTemplateIn(child, record, depth_left - 1);
          });
 }

@@ -149,7 +149,9 @@ const GivenLog& PastRun::log() const { return state_->log; }
 
 Result<TaskSpec> PastRun::Reach(const TaskId& task) { return state_->executions->SpecOf(task, state_->caller); }
 
-Result<TaskSpec> PastRun::Reach(const TaskId& task, std::stop_token stop) { return state_->executions->SpecOf(task, {std::move(stop)}); }
+Result<TaskSpec> PastRun::Reach(const TaskId& task, std::stop_token stop) {
+  return state_->executions->SpecOf(task, {std::move(stop)});
+}
 
 std::unique_ptr<TaskHost> PastRun::HostFor(const TaskId& task, std::stop_token stop, PastHost::OnEvent on_event) {
   return std::make_unique<PastHost>(state_->past(), task, Executions::Caller{std::move(stop)}, std::move(on_event));
@@ -170,7 +172,9 @@ Result<std::vector<TaskEvent>> PastRun::EventsThroughJoinOf(const TaskId& child)
 
 Result<> PastRun::AwaitJoinOf(const TaskId& child) { return state_->executions->AwaitJoinOf(child, state_->caller); }
 
-Result<> PastRun::AwaitJoinOf(const TaskId& child, std::stop_token stop) { return state_->executions->AwaitJoinOf(child, {std::move(stop)}); }
+Result<> PastRun::AwaitJoinOf(const TaskId& child, std::stop_token stop) {
+  return state_->executions->AwaitJoinOf(child, {std::move(stop)});
+}
 
 void PastRun::ExecuteSoon(const TaskId& task) { state_->executions->Wish(task); }
 
