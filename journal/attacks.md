@@ -376,3 +376,6 @@ A tester looked for regressions, and ran most cases with a build from before the
 | NOF3, at 6189a96 | Held for a loop with six quoted characters, among them `'#'`, `'"'` and `'\''` |
 
 NOM9 and NOM10 were only read, and Debian's static libraries were not tried. `--coverage` is refused, but its other spelling `-coverage` is not.
+
+The fixes of NOP1 to NOP5 held, as they stood before they were committed: their 26 cases, 29 sessions with watchpoints, nine sets of options, and two aborted runs whose unjoined children ask for heap.
+The file with 6,000 instances took 7 s. The `stepi` that does not move is still there. Not tried: a task that computes for over 10 s before a fork that the record has no step of.
