@@ -40,6 +40,7 @@ constexpr Refusal kRefusals[] = {
     {"-fopenmp", "a task has no threads; use tine::parallel_for"},
     {"-pg", "every task would write the same counters; use `tine profile`, or gprof on a plain build"},
     {"--coverage", "every task would write the same counters; use gcov on a plain build"},
+    {"-coverage", "every task would write the same counters; use gcov on a plain build"},
     {"-fprofile-arcs", "every task would write the same counters; use gcov on a plain build"},
     {"-fsanitize=address", "its shadow memory is no part of a snapshot; sanitize a plain build instead"},
     {"-fsanitize=memory", "its shadow memory is no part of a snapshot; sanitize a plain build instead"},

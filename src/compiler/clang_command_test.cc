@@ -80,6 +80,7 @@ TEST(ClangCommand, RefusesWhatWouldMakeAllTasksConflict) {
   EXPECT_FALSE(CommandFor({"-fsanitize=safe-stack"}));
   EXPECT_FALSE(CommandFor({"-pg"}));
   EXPECT_FALSE(CommandFor({"--coverage"}));
+  EXPECT_FALSE(CommandFor({"-coverage"}));
   EXPECT_FALSE(CommandFor({"-fprofile-arcs"}));
 }
 
