@@ -262,3 +262,29 @@ def test_a_lead_lets_go_of_a_waiting_answer_that_may_be_in_the_way_of_another(sm
     wait_until(lambda: shutil.disk_usage(disk).free > 60 << 20, "the lead has freed its copy", 300)
     filler.unlink()
     assert client.wait(240).result["acknowledged"]
+
+
+def test_a_lead_that_has_let_go_of_its_answer_hands_over_once_other_disks_have_room(start_cluster, compile_program, tmp_path):
+    def on_small_disk(node_id):
+        data_dir = cluster.kill(node_id)
+        script = 'mount -t tmpfs -o size=96m disk "$1" && exec "$0" cluster restart --node "$2"'
+        subprocess.run(["unshare", "-rm", "sh", "-c", script, TINE, data_dir, node_id], env=cluster.env, check=True)
+        return Path(f"/proc/{cluster.node(node_id)['pid']}/root{data_dir}")
+
+    def leave_too_little(disk):
+        filler = fill(disk)
+        os.truncate(filler, max(0, filler.stat().st_size - (25 << 20)))
+        return filler
+
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(4, "--slots", 4, "--memory", "512M", *site.flags)
+        own, *others = map(on_small_disk, ("n0", "n1", "n2"))
+        client = begin(cluster, ("n0",), compile_program(READS_THEN_WRITES), "--", 52)
+        fillers = [leave_too_little(disk) for disk in others]
+        end(client)
+        await_wait(cluster, client)
+        wait_until(lambda: shutil.disk_usage(own).free > 60 << 20, "the lead has freed its copy", 300)
+        leave_too_little(own)
+        for filler in fillers:
+            filler.unlink()
+        assert client.wait(240).result["acknowledged"]

@@ -233,7 +233,10 @@ Result<> Lead::RecordAnswer(Computation& computation, const TaskResult& root, co
     std::uint64_t room_bytes = 0;
     do {
       TRY(room.Pause(refusal, {}, stop));
-      if (catalog_.holdings.RoomFor(room_bytes, After(0s)) < room_bytes) continue;
+      if (catalog_.holdings.RoomFor(room_bytes, After(0s)) < room_bytes) {
+        if (!may_hand_over() || !room.DoEnoughDisksHave(room_bytes, stop)) continue;
+        return Fail(ErrorKind::kUnavailable, "its lead's disk has no room for its answer");
+      }
       TrialSink trial(vault);
       TRY(computation.Rehearse(root, trial, stop));
       if (trial.disk_bytes() > vault.DiskBytes()) return done;

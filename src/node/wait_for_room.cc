@@ -64,6 +64,10 @@ Result<> WaitForRoom::StandBack(std::uint64_t bytes, const std::stop_token& stop
   return {};
 }
 
+bool WaitForRoom::DoEnoughDisksHave(std::uint64_t room_bytes, const std::stop_token& stop) const {
+  return DoEnoughNodesHave(room_bytes, MeasureRoom(), catalog_.peers, stop);
+}
+
 void WaitForRoom::Reset() {
   if (std::exchange(waited_, 0s) > 0s) say_(std::nullopt);
 }

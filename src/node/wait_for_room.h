@@ -32,6 +32,8 @@ class WaitForRoom {
   // For a job that has let go of that room. Returns once enough disks could take it, or after a minute or two, since
   // some may have a part of it. The pauses are random, so that such jobs do not all come back at once.
   Result<> StandBack(std::uint64_t bytes, const std::stop_token& stop);
+  // A node that does not say may have any room.
+  bool DoEnoughDisksHave(std::uint64_t room_bytes, const std::stop_token& stop) const;
   // For when a try has succeeded.
   void Reset();
 
