@@ -223,7 +223,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NNG4](NNG4-holders-far-down-the-ranking.md) | Without etcd, a holder is not found in a cluster that has grown | fixed |
 | [NNH1](NNH1-stopped-reader-aborts-runs.md) | A command that was stopped in the middle of a read aborted the runs in TINE_HOME | fixed |
 | [NNI1](NNI1-a-node-that-starts-on-a-failing-disk-exits.md) | A node that is started while its disk gives errors exits | fixed |
-| [NNI2](NNI2-a-full-disk-aborts-jobs-under-way.md) | One of three disks that is full for a moment aborts jobs under way | fixed |
+| [NNI2](NNI2-a-full-disk-aborts-jobs-under-way.md) | One of three disks that is full for a moment aborts jobs under way | partly fixed |
 | [NNI3](NNI3-a-leads-damaged-spill-stalls-its-job.md) | A lead's damaged spill file stalls its job for 12 s | fixed |
 | [NNI4](NNI4-an-export-crawls-amid-a-partition.md) | An export of many inputs neither ends nor gives up while the nodes are cut off from each other | fixed |
 | [NNI5](NNI5-a-lone-holder-serves-a-removed-run.md) | Without etcd, a holder that missed an `rm` serves the run | partly fixed |
@@ -262,14 +262,78 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NNW2](NNW2-one-unreadable-tombstone-stops-the-cluster.md) | One tombstone that could not be read stopped the cluster | fixed |
 | [NNX1](NNX1-waiting-jobs-hold-their-lead.md) | Jobs that wait for a replica of their log stop other jobs, and keep a disk full | fixed |
 | [NNX2](NNX2-a-queued-run-cannot-be-cancelled.md) | A run that waits for its turn on a new lead cannot be cancelled | fixed |
-| [NNX3](NNX3-a-long-job-delays-a-purge.md) | A purge frees nothing on a node that leads an older job | open, not tried |
-| [NNX4](NNX4-a-waiting-job-crowds-out-small-ones.md) | A job that waits for room keeps filling what room there is | open, not tried |
+| [NNX3](NNX3-a-long-job-delays-a-purge.md) | A purge frees nothing on a node that leads an older job | fixed |
+| [NNX4](NNX4-a-waiting-job-crowds-out-small-ones.md) | A job that waits for room keeps filling what room there is | fixed |
 | [NNY1](NNY1-a-run-was-stopped-before-the-shed.md) | A run could be stopped before the node had shed what K51 gives up | fixed |
 | [NNY2](NNY2-giving-way-used-up-a-tasks-attempts.md) | Giving way to other jobs used up a task's attempts | fixed |
 | [NNZ1](NNZ1-ticks-changed-files-of-assembly.md) | Ticks changed a file of assembly that was read or measured | fixed |
-| [NNZ2](NNZ2-ticks-changed-assembly-that-is-measured.md) | Ticks changed an `asm` that was read or measured | partly fixed |
+| [NNZ2](NNZ2-ticks-changed-assembly-that-is-measured.md) | Ticks changed an `asm` that was read or measured | fixed |
 | [NNZ3](NNZ3-a-logged-member-was-merged.md) | A member that a copy constructor logged was merged from a closure | partly fixed |
 | [NNZ4](NNZ4-a-seeded-shuffle-was-refused.md) | A link that shuffled all sections by a fixed seed was refused | fixed |
+| [NOA1](NOA1-repair-falls-behind.md) | Repair fell behind as runs accumulated, and an acknowledged run was lost | fixed |
+| [NOA2](NOA2-last-copy-of-an-unfinished-repair.md) | The last copy was let go, if only an unfinished repair had made it | fixed |
+| [NOB1](NOB1-slow-renewals.md) | No node was ready while a site's etcd took over 1.25 s to answer | fixed |
+| [NOB2](NOB2-census-waits-where-every-member-is-cut.md) | The census waited for ever where every member was cut off from another | fixed |
+| [NOC1](NOC1-a-free-merged-a-closure.md) | A child that frees a block has all of its closure merged | open |
+| [NOC2](NOC2-statistics-passed-for-a-count.md) | Statistics by kind passed for a count of references | fixed |
+| [NOE1](NOE1-waiting-tasks-crowd-out-a-run.md) | Tasks that waited for data had a job aborted that fits | fixed |
+| [NOE2](NOE2-leads-wait-for-each-others-disks.md) | Leads waited for good for room that each other's answers took | fixed |
+| [NOE3](NOE3-a-former-leads-garbage-holds-up-a-repair.md) | What a former lead left on a full disk holds up a repair | open |
+| [NOF1](NOF1-a-reported-number-failed-its-parent.md) | A number that a destructor only reported failed its parent | fixed |
+| [NOF2](NOF2-fork-from-another-depth.md) | In gdb, a task that forked from another depth lost its children's writes | fixed |
+| [NOF3](NOF3-a-comment-stopped-ticks.md) | A comment in inline assembly kept its loop from counting ticks | fixed |
+| [NOF4](NOF4-a-long-destructor-compiled-slowly.md) | A destructor that tested many members took long to compile | fixed |
+| [NOF5](NOF5-breakpoint-counted-twice.md) | A breakpoint counted one pass twice | fixed |
+| [NOF7](NOF7-waiting-task-lost-its-readings.md) | A task that waited for stdin lost its readings | fixed |
+| [NOG1](NOG1-an-abort-loses-what-the-last-lead-showed.md) | A run that is aborted just after it lost its lead loses the text and steps that it had shown | open |
+| [NOG2](NOG2-logs-shows-nothing-between-leads.md) | `logs` and `steps` printed nothing, and succeeded, while a run was between leads | fixed |
+| [NOG3](NOG3-an-abandoned-upload-keeps-purged-runs.md) | After an interrupted `submit`, a purge freed nothing of any later run | fixed |
+| [NOH1](NOH1-peek-passed-over-an-index-template.md) | `peek` passed over an `operator[]` that is a template | fixed |
+| [NOH2](NOH2-second-watchpoint-was-missed.md) | Gdb missed the second place that one join changed | fixed |
+| [NOH3](NOH3-no-fst-from-gdb.md) | A waveform that gdb switched on could not be FST | fixed |
+| [NOH4](NOH4-three-small-false-answers.md) | Three small false answers of the commands | fixed |
+| [NOH5](NOH5-joins-landed-in-other-objects.md) | After gdb had allocated, joins landed in other objects | fixed |
+| [NOH6](NOH6-verilators-errors-in-one-group.md) | Every failed Verilog assertion was in one group | fixed |
+| [NOH7](NOH7-hung-task-lost-its-readings.md) | A task that hung could not be debugged, if it had read the clock | partly fixed |
+| [NOH8](NOH8-debug-of-an-aborted-run.md) | On an aborted run, `debug --out` saved no files, and `debug` of a task that was never forked does not end | partly fixed |
+| [NOH9](NOH9-signal-during-submission.md) | A signal while `tine run` was submitting left the run going | fixed |
+| [NOH10](NOH10-two-link-errors.md) | `tine-c++` could not link from a very long response file, nor a program that uses `etext` or `edata` | fixed |
+| [NOH11](NOH11-blame-of-a-vector-whose-block-changed.md) | `blame` named false writers of a vector whose block had changed | fixed |
+| [NOI1](NOI1-two-releases-in-one-home.md) | One release collected TINE_HOME under the other's job | fixed |
+| [NOI2](NOI2-a-stranger-at-an-old-address.md) | A host that now served another cluster failed a user's commands at random | fixed |
+| [NOI3](NOI3-replace-shrinks-the-cluster.md) | `replace` with a node's own host removed it, and added none | fixed |
+| [NOI4](NOI4-import-of-a-removed-run.md) | A user could not import a removed run, once runs might have been lost | fixed |
+| [NOI5](NOI5-full-disks-end-etcd.md) | Disks that jobs had filled ended etcd, so that nothing could be purged | fixed |
+| [NOI6](NOI6-failed-import-undoes-a-removal.md) | An import that failed undid a later `rm` or purge | fixed |
+| [NOI7](NOI7-old-disks-give-up-last-copies.md) | Disks that were all put back deleted the last copies of runs that had moved since | fixed |
+| [NOJ1](NOJ1-sigchld-ignored-by-the-caller.md) | If its caller ignored SIGCHLD, backtraces had no lines and `debug` exited with 1 | fixed |
+| [NOJ2](NOJ2-safe-stack.md) | `-fsanitize=safe-stack` made children conflict | fixed |
+| [NOJ3](NOJ3-retain-days-sets-both.md) | `cluster retain --days` alone sets `--not-ok-days` too | dismissed |
+| [NOK1](NOK1-damaged-retention-cannot-be-set.md) | A damaged retention could not be set again | fixed |
+| [NOK2](NOK2-weight-undone-in-an-upgrade.md) | A weight that was set during an upgrade was undone | fixed |
+| [NOK3](NOK3-removal-undone-by-a-holder-that-missed-it.md) | A removal that two holders had saved was undone when etcd went back | fixed |
+| [NOK4](NOK4-recover-on-full-disks.md) | `recover` failed on disks that jobs had filled | fixed |
+| [NOK5](NOK5-bin-days-undoes-a-retention.md) | `retain --bin-days` undid a longer retention that etcd had forgotten | fixed |
+| [NOL1](NOL1-shared-file-counted-unread.md) | A drain counted a rotten copy, since another run there shared the file | fixed |
+| [NOL2](NOL2-a-backup-never-overtook-a-task-that-reads-the-clock.md) | A backup never won against a crawling task that reads the clock | fixed |
+| [NOL3](NOL3-uploads-were-given-up-for-answers-that-fit.md) | A slow upload was given up again and again for answers that fit | fixed |
+| [NOM1](NOM1-a-count-by-a-flag-failed-its-parent.md) | A count that was lowered by a flag or a negated amount failed its parent | partly fixed |
+| [NOM2](NOM2-late-watchpoint-missed-changes.md) | A watchpoint that was reported late missed changes | fixed |
+| [NOM3](NOM3-a-swapped-slot-is-closed-twice.md) | A lease that its assignment destroyed or swapped was closed twice | partly fixed |
+| [NOM4](NOM4-torn-cookie-stream-came-back-unnoticed.md) | A torn stream from `fopencookie` skipped data, if a child had made it or kept only its cookie | fixed |
+| [NOM5](NOM5-index-template-that-left-no-code.md) | `peek` passed over an `operator[]` that was optimised away | fixed |
+| [NOM6](NOM6-results-went-to-another-fork.md) | In gdb, recorded results went to another fork | fixed |
+| [NOM7](NOM7-two-more-link-errors.md) | Two more links failed that plain clang makes | fixed |
+| [NOM8](NOM8-freed-task-hung-at-its-fork.md) | `debug` hung when a task that gdb had freed came to a fork | fixed |
+| [NOM9](NOM9-no-date-for-children-that-run-anew.md) | A child that ran anew could not ask the date | fixed |
+| [NOM10](NOM10-a-kept-member-of-a-cookie.md) | `only(...)` of one member of a stream's cookie skipped data, or fails a valid program | partly fixed |
+| [NOM11](NOM11-a-count-through-a-local-fails-its-parent.md) | A count whose step goes through a local fails its parent | open |
+| [NON1](NON1-a-lead-waited-for-its-own-disk.md) | A lead that had let go of its answer waited for its own disk, though three others had room | fixed |
+| [NOP1](NOP1-breakpoint-counted-twice-again.md) | A breakpoint counted twice after a watchpoint that gdb passed over | fixed |
+| [NOP2](NOP2-children-of-a-hung-task-saw-changes.md) | The children of a hung task saw what gdb had changed | fixed |
+| [NOP3](NOP3-freed-task-of-a-failed-run-hung.md) | A freed task still hung at its fork, if its run had not been aborted | fixed |
+| [NOP4](NOP4-local-type-lost-its-members.md) | Gdb showed no members of a local type that had been used as an index | fixed |
+| [NOP5](NOP5-index-template-in-another-file.md) | `peek` still passed over an `operator[]` that was optimised away in another file | fixed |
 | [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |
 | [K8](K8-replaced-leads-proposal.md) | A replaced lead's proposal may be adopted | dismissed |
 | [K11](K11-results-given-up.md) | Results were given up, and a client was told of one that was lost | fixed |
@@ -295,11 +359,13 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [K46](K46-repair-rewrites-for-ever.md) | Repair rewrote a run's entry for ever | fixed |
 | [K47](K47-half-working-nodes-not-judged.md) | Some half-working nodes are never judged | partly fixed |
 | [K51](K51-hog-that-is-never-joined.md) | A child that is never joined can still have its job aborted | partly fixed |
+| [K54](K54-late-node-aborts-jobs.md) | A late node aborted the jobs of an emptied etcd | fixed |
 | [K55](K55-log-on-restarted-replicas.md) | A job is aborted though two copies of its input log are whole | fixed |
 | [K57](K57-full-disk-is-not-freed.md) | A full disk may not be freed | fixed |
 | [K59](K59-stalls-that-were-never-traced.md) | Stalls that were never traced | dismissed |
 | [K60](K60-window-of-a-task-that-takes-no-fault.md) | A task that took no fault kept its window | fixed |
-| [K63](K63-undone-by-etcd.md) | A removal or a change of weight can be undone | partly fixed |
+| [K63](K63-undone-by-etcd.md) | A purge or a change of weight can be undone | fixed |
 | [K64](K64-wrong-key-in-a-lone-member.md) | One wrong key in a lone member aborts the runs under way | fixed |
 | [K65](K65-unreadable-runs-count-as-copied.md) | `cluster status` left out runs whose entries could not be read | fixed |
+| [K67](K67-ctrl-c-in-a-join-and-stepped-watchpoints.md) | Gdb cannot be interrupted in a join, and a stepped watchpoint misses a store of the same value | open |
 | [K68](K68-xalloc-conflicts.md) | Children that each call `xalloc` conflict | partly fixed |
