@@ -535,15 +535,16 @@ The same reader, up to 79539b3:
 
 ## Since 17e3f3b
 
-A reader who wrote none of these changes read each line that they remove or alter, up to d9d3172.
+A reader who wrote none of these changes read each line that they remove or alter, up to dbc2229.
 
 | Change | Verdict |
 |---|---|
 | `test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next` waited only for n3's retention, and compared checksums after another `retain` (NF2) | **Weaker, and mended.** That command could itself have brought n3 up to date. Both cases again demand the whole checksum within 20 s, before any command: `same` the folder's, as before, and `another` that of n0, since a tie makes a new generation |
-| `ANewLossOvertakesABacklog` gives each run a file of its own (NOA1) | Overtaken: runs that only follow a shared file no longer fill all four messages. The demands are the same, but **the old workload was dropped**. With it, the loss still goes first |
-| `NoClientIsToldOfAProposalThatOnlyALostDiskHad` is unchanged, but none of its seeds loses the proposal any more (NX7) | `AProposalThatCannotBeCopiedHoldsUpNoProof` loses one in its place, but came with **one seed, not four**. It passes four. It cannot replay the answer as the old one does, since its proposal is made up; the old one still does that |
+| `ANewLossOvertakesABacklog` gives each run a file of its own (NOA1) | Overtaken: runs that only follow a shared file no longer fill all four messages. The demands are the same, but **the old workload was dropped**. It is back, as `ANewLossOvertakesABacklogThatSharesItsFile` |
+| `NoClientIsToldOfAProposalThatOnlyALostDiskHad` is unchanged, but none of its seeds loses the proposal any more (NX7) | `AProposalThatCannotBeCopiedHoldsUpNoProof` loses one in its place, but came with **one seed, not four**. It now has four. It cannot replay the answer as the old one does, since its proposal is made up; the old one still does that |
 | `test_a_job_outlasts_the_only_disk_with_a_result_that_no_other_node_could_take` runs another scenario | Stricter. The old one is unchanged, and must now pass |
 | `test_a_job_that_is_too_large_for_a_disk_does_not_wait_for_ever` expects other words (NNI2) | As strict: the same job, limit and abort |
+| `SaysThatItWaitsForItsLog` asks up to eight times, not once | **A loosening after two failed seeds**, but the old check was wrong: it took a relay's closed port for the lead's answer, where the shipped client goes on to another node. Only an error is retried. A job is still excused only if a replica of its log is away and its lead names the log, within the same 30 s. Judged by reading |
 | The simulated node merges configurations | It does what `NodeNetwork` does, by the same function. No check changed |
 | `damage_value` and `settle` have new arguments | Their defaults do what they did |
 | The outside check's audit counts the copies of one stocked run in 25 | As strict: only `--stock`, which is new, makes such runs. All are still fetched |
@@ -551,16 +552,19 @@ A reader who wrote none of these changes read each line that they remove or alte
 | Marks taken off tests of K51, K63, K68, NF2, NNK3, NNR3, NNR8, NNX3, NNX4, NNZ2, NNZ3, NX7 and W19 | Stricter. But for NF2's, their bodies are the same |
 | `test_a_slot_that_a_child_replaced_beside_its_owner_is_not_closed_again`, itself new, replaces its slot by a move assignment | That part of a fix was undone (NOF1). The first form is kept, as expected to fail, and NNK3 is open |
 | debugging.md says that an aborted run lacks its tasks' last logged values | **A weaker promise in place of a fix.** [NOH7](bugs/NOH7-hung-task-lost-its-readings.md) is open again, with a test that shows it |
-| The other new limits in docs/ | Each is an open bug (H10, K68, NNI2, NNR3, NNZ3, NOH8, W19, and NNR8, which is open again), or the recorded cost of a fix (NOH5, NOH11, NOJ2, NOK2) |
+| The other new limits in docs/ | Each is an open bug (H10, K68, NNI2, NNR3, NNZ3, NOH8, W19, and NNR8, which is open again), or the recorded cost of a fix (NOH5, NOH11, NOJ2, NOK2, NOP2) |
 
 The authors' own notes:
 
 `test_a_job_that_is_too_large_for_a_disk_does_not_wait_for_ever` expects the abort's new words, "too few nodes have one of that size", since the bound on an answer is now the whole disk and not half (NNI2). Its job and its limits are the same.
-| `test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next` waits for n3 to have the later retention, and then compares checksums after a `retain` that only shows it | To be checked. A tie is now settled by a new generation, which the folder has only once a command has refreshed it (NF2). It still fails at 17e3f3b |
-| `test_a_job_outlasts_the_only_disk_with_a_result_that_no_other_node_could_take` runs another scenario | To be checked. Its old one passes, and is no longer disabled. The new one shows what is left of NX7 |
+
+`test_a_change_that_etcd_forgot_does_not_keep_a_node_from_the_next` waits for n3 to have the later retention, and then compares checksums after a `retain` that only shows it. A tie is now settled by a new generation, which the folder has only once a command has refreshed it (NF2). It still fails at 17e3f3b.
+
+`test_a_job_outlasts_the_only_disk_with_a_result_that_no_other_node_could_take` runs another scenario. Its old one passes, and is no longer disabled. The new one shows what is left of NX7.
 
 `test_a_slot_that_a_child_replaced_beside_its_owner_is_not_closed_again`, which is new since 17e3f3b, now replaces its slot by a move assignment. Its first form, a store by hand in a class with no assignment, passed for a while and is kept as a case that is expected to fail: that part of the fix was undone ([NOF1](bugs/NOF1-a-reported-number-failed-its-parent.md)). Two programs that are as new gained cases.
-| `Recovery.NoClientIsToldOfAProposalThatOnlyALostDiskHad` is unchanged, but its holder should now wait for the cut to heal (NX7) | To be checked. `AProposalThatCannotBeCopiedHoldsUpNoProof` stages the lost proposal in its place |
+
+`Recovery.NoClientIsToldOfAProposalThatOnlyALostDiskHad` is unchanged, but its holder should now wait for the cut to heal (NX7). `AProposalThatCannotBeCopiedHoldsUpNoProof` stages the lost proposal in its place.
 
 `test_a_count_may_be_lowered_by_a_flag_or_a_negated_amount`, which is new since 17e3f3b, gained a case that is expected to fail (NOM11). The others are the same.
 
