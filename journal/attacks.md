@@ -379,3 +379,19 @@ NOM9 and NOM10 were only read, and Debian's static libraries were not tried. `--
 
 The fixes of NOP1 to NOP5 held, as they stood before they were committed: their 26 cases, 29 sessions with watchpoints, nine sets of options, and two aborted runs whose unjoined children ask for heap.
 The file with 6,000 instances took 7 s. The `stepi` that does not move is still there. Not tried: a task that computes for over 10 s before a fork that the record has no step of.
+
+## The last changes to the nodes, at 6bf1a47
+
+A tester read them, and staged cases on real nodes. Two waits without end were found, both new since 17e3f3b. No acknowledged run was lost, and no answer was wrong.
+
+| Fix | Result |
+|---|---|
+| NOE2 | **NON1**: a lead that has let go of its answer waits for its own disk, though three others have room. It held for an answer of 84 MiB on a disk of 96; and, after letting go, for `cancel`, for a restart of etcd with a lost disk, and for two lost disks |
+| NON1, at 4c8630f | Its script passes. With three nodes, a lead whose disk was full for 25 s after it let go kept the job, and saved it |
+| NNX4, NNI2 | **NON2**: an answer of half an empty disk waits for room that the job's own spill takes. 17e3f3b aborts it after a minute |
+| NOI7 | Held for 100 runs on six old disks, with three nodes started 15 s before the rest; after `down`, and after all nodes and etcd were killed |
+| NOK3, NOK5, K63 | Held in one restore of a site's etcd with three of five nodes down: three removals, a weight and the retention came back, also after a `retain` by 17e3f3b |
+
+NOB2, NOK1, NOK2, NOK4, NOL1 to NOL3, NOG2, NOI2 and NOI4 were only read, and of NX7, NOG1, K35 and K47 only the pages. NOE1 and NOI6 were not attacked. A run of the recorder broke down on a wrong choice of faults, and was not judged.
+Not followed up: with 64 MiB of memory and a nearly full disk, a job with 4 MiB of stdin was aborted for its bookkeeping under its second lead, in 2 of 8 trials (0 of 3 at 17e3f3b, and 0 of 10 with roomy disks).
+And during a census, `recover` by 17e3f3b goes on as if etcd had gone back, where this release's says that there is nothing to recover; that was seen once, and probably comes of the weights being refused then.
