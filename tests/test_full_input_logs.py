@@ -288,3 +288,33 @@ def test_a_lead_that_has_let_go_of_its_answer_hands_over_once_other_disks_have_r
         for filler in fillers:
             filler.unlink()
         assert client.wait(240).result["acknowledged"]
+
+
+PIECES = """
+#include <tine/tine.h>
+#include <unistd.h>
+#include <cstdio>
+#include <random>
+int main() {
+  char byte;
+  (void)!read(0, &byte, 1);
+  tine::fork([] { puts("begun"); }).join();
+  (void)!read(0, &byte, 1);
+  for (int i = 0; i < 10; ++i) tine::fork([=] {
+    std::vector<std::uint64_t> words(5 << 17);
+    std::generate(words.begin(), words.end(), std::mt19937_64(i));
+    tine::output("words" + std::to_string(i), std::as_bytes(std::span(words)));
+  }).join();
+}
+"""
+
+
+@pytest.mark.xfail(reason="NON2: the wait for room leaves out the run's own spill", strict=False)
+def test_a_job_does_not_wait_for_good_for_room_that_its_own_spill_takes(start_cluster, compile_program, tmp_path):
+    with SiteEtcd(tmp_path / "etcd") as site:
+        cluster = start_cluster(3, "--slots", 2, "--memory", "64M", *site.flags)
+        script = 'mount -t tmpfs -o size=96m disk "$1" && exec "$0" cluster restart --node n0'
+        subprocess.run(["unshare", "-rm", "sh", "-c", script, TINE, cluster.kill("n0")], env=cluster.env, check=True)
+        client = begin(cluster, ("n0",), compile_program(PIECES))
+        end(client)
+        client.process.wait(170)

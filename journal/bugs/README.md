@@ -329,6 +329,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NOM10](NOM10-a-kept-member-of-a-cookie.md) | `only(...)` of one member of a stream's cookie skipped data, or fails a valid program | partly fixed |
 | [NOM11](NOM11-a-count-through-a-local-fails-its-parent.md) | A count whose step goes through a local fails its parent | open |
 | [NON1](NON1-a-lead-waited-for-its-own-disk.md) | A lead that had let go of its answer waited for its own disk, though three others had room | fixed |
+| [NON2](NON2-a-job-waits-for-its-own-spill.md) | A job waits for good for room that its own spill takes | open, not tried |
 | [NOP1](NOP1-breakpoint-counted-twice-again.md) | A breakpoint counted twice after a watchpoint that gdb passed over | fixed |
 | [NOP2](NOP2-children-of-a-hung-task-saw-changes.md) | The children of a hung task saw what gdb had changed | fixed |
 | [NOP3](NOP3-freed-task-of-a-failed-run-hung.md) | A freed task still hung at its fork, if its run had not been aborted | fixed |

@@ -1,0 +1,17 @@
+# NON2: a job waits for good for room that its own spill takes
+
+**Status:** open, not tried
+
+**Found by:** a tester of the fixes.
+
+**Showed:** Three nodes had 64 MiB of memory, and one an empty disk of 96 MiB. A job with an answer of 50 MiB still waited for room after 170 s. At 17e3f3b it was aborted after 75 s.
+
+**Cause:** The run's results stay in that node's spill until the run ends, and the answer needs as much again there. Since [NNI2](NNI2-a-full-disk-aborts-jobs-under-way.md)'s second fix, the answer is compared with the whole disk, which leaves the spill out.
+
+**Fix:** None; it was found after the last change of code. That fix stays, since without it jobs that fit are aborted.
+
+**Test:** `tests/test_full_input_logs.py::test_a_job_does_not_wait_for_good_for_room_that_its_own_spill_takes` is expected to fail.
+
+**Cost:** None.
+
+**Known issue:** If a job's outputs take about half of a node's disk and more than its `--memory`, and fewer than three other nodes have room, the job can wait for room without end. `tine logs` says that it waits. Cancel it, and give the nodes larger disks or more `--memory`.
