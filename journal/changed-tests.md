@@ -571,3 +571,8 @@ The authors' own notes:
 The simulator lets a job wait for a replica of its log that is away for good ([K55](bugs/K55-log-on-restarted-replicas.md)), if the lead says so. It asked once, through any node.
 In seeds 100101507 and 100101715 at a5621d9 that node's port was closed, so a job that waited as designed was reported as one that never finished. It now tries up to eight nodes.
 The lead must still give the same answer, within the same 30 s. This comes after the deadline for the jobs, so no seed changes its course before that.
+
+`test_jobs_that_wait_for_a_replica_leave_their_places_to_others` failed once, at a load of 250. Its 42 clients knew only the three nodes that it kills, and a client that reaches none of its nodes for 25 s
+gives up, as it always has. So the test held only if its middle took under 25 s, which is no part of what it demands. The three later nodes are now added and drained before the clients start, and are resumed
+where they used to be added. The jobs, the fault, the limits and the assertions are the same.
+A second reader found the old test wrong, and the new one as strict. It also passes with a pause of 30 s in its middle. It was not run again without NNX1's fix.

@@ -12,6 +12,8 @@ Each was run once, on 32 cores that were doing other work. [Four shorter runs](r
 | 17e3f3b | 9301 | 160 to 270 | Stopped after 192 | About 1,800 | **Broken**: four runs were short after 60 s. Then a `drain` of two nodes took over 240 s, which ended the check |
 | b7f11fd, with NOA1's fix | 9301 | 80 to 180 | 325 | 3,823 | All held, for 6,534 runs. That `drain` took 28 s. All copies were seen again after 7 s in the median, but once only after **58 s of the 60 allowed**, when two old disks, a closed port and a pause overlapped |
 | 7784067 | 9302, with 4,376 runs stored first and four clients | 40 to 80 | 92 | 603 | The slowest repair was seen whole after 28 s. The stored runs had the new jobs' names, which broke "one run for a job"; with them left out of the last listing, all held. Their copies were counted, but they were not fetched |
+| 9fc130e | 9401 | 110 to 255 | The first 200 | | **Broken**: repair passed its time twice, for 2 runs. NOA1 is open for this. The rest had not ended when this was written |
+| 9fc130e | 9402, beside the last | 110 to 255 | The first 200 | | **Broken**: repair passed its time six times, for up to 47 runs. Likewise |
 
 No run with the fix had as many jobs as the one that lost a run.
 

@@ -197,3 +197,16 @@ That is 58,400 seeds of `unclean`, so the 100,000 are not done. The last 22,400 
 ## From 110,000,000
 
 Beside the changes that led to 18878b0, on four trees, 1,200 seeds of `unclean` and 600 of `further` ran to their ends. None failed.
+
+## After the fixes to repair, settings and room
+
+| Commit | Sweep | First seed | Seeds | Failed |
+|---|---|---|---|---|
+| a5621d9 | `unclean` | 100,100,000 | 9,000 | 2 |
+| a5621d9 | `unclean`, only `closed-port` | 100,200,000 | 400 | 0 |
+| dbc2229 | `unclean` | 100,300,000 | The first 8,600 of 20,000 | 0 |
+
+Seeds 100101507 and 100101715 both said that a job never finished. In each, all nodes had lost power, and a replica of the job's log then had its port closed for good. The job waited and said so, as
+[K55](bugs/K55-log-on-restarted-replicas.md) has it, but the check asked the lead once, through a node whose port was closed too. With [that mended](changed-tests.md), both pass at a5621d9.
+
+At dbc2229 the simulator caught the first seven of the planted bugs. The rest were not run.

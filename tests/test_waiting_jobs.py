@@ -40,9 +40,9 @@ def three(start_cluster, tmp_path):
         yield start_cluster(3, "--slots", 1, "--memory", "1G", *site.flags)
 
 
-def make_them_wait(cluster, clients, comes_back):
+def make_them_wait(cluster, clients, comes_back, bring_three=("add", "--nodes", 3)):
     """Three nodes are added, and the first three, which have every log, lose power."""
-    cluster.check("cluster", "add", "--nodes", 3)
+    cluster.check("cluster", *bring_three)
     pids = [node["pid"] for node in cluster.nodes()[:3]]
     for number in signal.SIGSTOP, signal.SIGKILL:
         for pid in pids:
@@ -56,8 +56,12 @@ def make_them_wait(cluster, clients, comes_back):
 
 def test_jobs_that_wait_for_a_replica_leave_their_places_to_others(three, compile_program):
     program, quick = compile_program(READS_STDIN), compile_program("int main() {}")
+    # The clients must know of the later nodes, since one that reaches none of those it knows gives up after 25 s.
+    three.check("cluster", "add", "--nodes", 3)
+    three.check("cluster", "drain", "--node", "n3,n4,n5")
     clients = [begin(three, program, priority) for priority in range(42)]
-    make_them_wait(three, clients, comes_back=())  # Or they would lead the new jobs.
+    # None comes back, or they would lead the new jobs.
+    make_them_wait(three, clients, comes_back=(), bring_three=("resume", "--node", "n3,n4,n5"))
     with ThreadPoolExecutor(40) as pool:  # A job that came alone would get a head start.
         runs = list(pool.map(three.submit, [quick] * 40))
     for run in runs:

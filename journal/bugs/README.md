@@ -270,7 +270,7 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NNZ2](NNZ2-ticks-changed-assembly-that-is-measured.md) | Ticks changed an `asm` that was read or measured | fixed |
 | [NNZ3](NNZ3-a-logged-member-was-merged.md) | A member that a copy constructor logged was merged from a closure | partly fixed |
 | [NNZ4](NNZ4-a-seeded-shuffle-was-refused.md) | A link that shuffled all sections by a fixed seed was refused | fixed |
-| [NOA1](NOA1-repair-falls-behind.md) | Repair fell behind as runs accumulated, and an acknowledged run was lost | fixed |
+| [NOA1](NOA1-repair-falls-behind.md) | Repair fell behind as runs accumulated, and an acknowledged run was lost | partly fixed |
 | [NOA2](NOA2-last-copy-of-an-unfinished-repair.md) | The last copy was let go, if only an unfinished repair had made it | fixed |
 | [NOB1](NOB1-slow-renewals.md) | No node was ready while a site's etcd took over 1.25 s to answer | fixed |
 | [NOB2](NOB2-census-waits-where-every-member-is-cut.md) | The census waited for ever where every member was cut off from another | fixed |
