@@ -25,6 +25,41 @@ No record of the testers' own faults is judged more mildly than before. These al
 | P71, P69 | A `recover` in the random walk may fail, and after such a walk the recorder may run `recover` once more | It may find every node down, or go on with a disk that is then lost |
 | P72 | One try more, if it began while another fault lasted | The three that count come after that fault |
 
+## Runs on the code of 4c8630f
+
+dbc2229 changes no code, and its build is the same, byte for byte. Every run is here, each made once, four at a time, at a load of 110 to 280, with the checker unchanged.
+The count of faults includes the three of each audit.
+
+| Commit | Arguments | Faults | Runs acknowledged | Verdict | Notes |
+|---|---|---|---|---|---|
+| 4c8630f | `--seed 11000 --nodes 5 --seconds 130 --faults full,waits --real-disks --writers 2` | 4 | 66 of 95 | Held (55 checks) |  |
+| 4c8630f | `--seed 11001 --nodes 9 --seconds 100 --faults power,extremes --real-disks --memory 512M --writers 2` | 11 | 97 of 143 | Held (59 checks) | It drew no job of 60,000 tasks |
+| 4c8630f | `--seed 11002 --nodes 4 --seconds 100 --faults site,removals_then_etcd_goes_back --site-etcd 1 --writers 2 --weights` | 9 | 54 of 81 | Held (55 checks) |  |
+| 4c8630f | `--seed 11003 --nodes 3 --seconds 20 --faults purge_after_an_interrupted_submit --writers 1` | 3 | 10 of 17 | Held (41 checks) | The case of NOG3: the space was freed both times |
+| dbc2229 | `--seed 11004 --nodes 5 --seconds 130 --faults all --noise --writers 3 --owning --wide --probes` | 12 | 196 of 258 | Held (70 checks) |  |
+| dbc2229 | `--seed 11005 --nodes 4 --seconds 100 --faults wandering,two_recovers --real-disks --writers 2 --owning --probes` | 8 | 48 of 67 | Held (63 checks) |  |
+| 4c8630f | `--seed 11006 --nodes 3 --seconds 120 --faults site,missed_rm --site-etcd 3 --writers 2 --weights` | 12 | 62 of 92 | Held (56 checks) | It drew the fault of NNI5 |
+| 4c8630f | `--seed 11007 --nodes 5 --seconds 120 --faults engine,spill,leads --nested --memory 128M --writers 2` | 25 | 53 of 84 | Held (55 checks) |  |
+| dbc2229 | `--seed 11008 --nodes 9 --seconds 120 --faults wandering,removals --writers 2 --owning` | 9 | 77 of 111 | Held (59 checks) |  |
+| dbc2229 | `--seed 11009 --nodes 3 --seconds 100 --faults severe,disks --noise --probes --writers 2` | 17 | 46 of 70 | Held (68 checks) |  |
+| dbc2229 | `--seed 11010 --nodes 5 --seconds 120 --faults stock --stock 600 --writers 2` | 11 | 657 of 685 | Held (54 checks) |  |
+| dbc2229 | `--seed 11011 --nodes 4 --seconds 100 --faults purges --memory 512M --writers 3` | 5 | 69 of 113 | Held (57 checks) | It drew only `purge_a_twin` |
+| dbc2229 | `--seed 11012 --nodes 5 --seconds 130 --faults lasting --medley --writers 2` | 5 | 81 of 122 | Held (55 checks) |  |
+| dbc2229 | `--seed 11013 --nodes 4 --seconds 120 --faults clocks,errors,dry --real-disks --retain --writers 2` | 9 | 58 of 77 | Held (55 checks) |  |
+| dbc2229 | `--seed 11014 --nodes 4 --seconds 120 --faults admin,rivals,stale --writers 2 --owning` | 12 | 46 of 83 | **Broke P56** | **New, NOQ1**; see below |
+| dbc2229 | `--seed 11015 --nodes 3 --seconds 100 --faults crowding,full_disks_and_a_restart --real-disks --writers 1` | 4 | 32 of 54 | **Broke P64** | NOQ2; see below |
+| dbc2229 | `--seed 11016 --nodes 3 --seconds 100 --faults admin,ancient_disk --grow-from 1 --writers 2 --wide` | 13 | 27 of 59 | Held (55 checks) |  |
+| dbc2229 | `--seed 11017 --nodes 4 --seconds 20 --faults cancel_as_the_lead_dies --writers 1` | 4 | 13 of 22 | **Broke P54** | [NOG1](bugs/NOG1-an-abort-loses-what-the-last-lead-showed.md), which is open: 44 steps shown, 0 kept |
+
+That is 18 records, 23,931 commands, 1,692 acknowledged runs and 173 faults. No acknowledged run was lost or denied, and no answer was wrong. Every promise but P75 was exercised in some record.
+
+**NOQ1, open.** A `tine run` got SIGTERM just after its run had ended well, and died of it with no outcome and no `--result`. `Attend` in `job_commands.cc` gives up the signal handlers before `Deliver` writes the reports.
+It repeated twice of twice without a cluster, by a signal as the first of 3,000 files appeared in `--out`: only 1 and 4 files were written. A signal in mid-run gave 4 and a result, as promised.
+
+**NOQ2, open, and traced only by logs and reading.** Four of ten jobs of 1 MiB waited until their `--timeout`, since n2 had "0 MiB left". The six that n2 itself led were saved.
+The fault leaves 64 MiB, all of it within ext4's reserve for root. The recorder's nodes run as root and can write there, but a node reports only the room that other users have.
+[NNX4](bugs/NNX4-a-waiting-job-crowds-out-small-ones.md) names that as a cost of its fix. So this record neither confirms that fix nor shows its bug again. No control on a disk without a reserve was run, and the verdict stands.
+
 ## Runs since 17e3f3b
 
 Every run is here, each made once, three or four at a time, at a load of 60 to 270. A short run does not draw every fault that it names.
