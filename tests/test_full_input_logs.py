@@ -4,12 +4,13 @@ import contextlib
 import os
 import shutil
 import subprocess
+import sys
 import threading
 from pathlib import Path
 
 import pytest
 
-from harness.build import TINE
+from harness.build import REPO, TINE
 from harness.disks import can_mount, fill
 from harness.etcd import SiteEtcd
 from harness.processes import wait_until
@@ -318,3 +319,10 @@ def test_a_job_does_not_wait_for_good_for_room_that_its_own_spill_takes(start_cl
         client = begin(cluster, ("n0",), compile_program(PIECES))
         end(client)
         client.process.wait(170)
+
+
+@pytest.mark.xfail(reason="NOQ2: blocks that are reserved for root do not count as room", strict=False)
+@pytest.mark.skipif(not os.environ.get("TINE_TEST_REAL_DISKS"), reason="it mounts ext4, which takes root")
+def test_small_jobs_are_saved_in_roots_reserve(tmp_path):
+    flags = "--seed 11015 --nodes 3 --seconds 100 --faults crowding,full_disks_and_a_restart --real-disks --writers 1"
+    subprocess.run([sys.executable, REPO / "tests/outside_check/record.py", *flags.split(), "--folder", tmp_path / "record"], check=True)

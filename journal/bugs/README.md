@@ -335,6 +335,8 @@ needless abort; **B** any other broken promise. **N** was found while mending th
 | [NOP3](NOP3-freed-task-of-a-failed-run-hung.md) | A freed task still hung at its fork, if its run had not been aborted | fixed |
 | [NOP4](NOP4-local-type-lost-its-members.md) | Gdb showed no members of a local type that had been used as an index | fixed |
 | [NOP5](NOP5-index-template-in-another-file.md) | `peek` still passed over an `operator[]` that was optimised away in another file | fixed |
+| [NOQ1](NOQ1-signal-during-delivery.md) | SIGTERM just after a run has ended kills `tine run` before it reports | open, not tried |
+| [NOQ2](NOQ2-roots-reserve-is-no-room.md) | A node that runs as root is called full though it can write in ext4's reserve | open, not tried |
 | [K0](K0-other-admitted-holes.md) | The other holes that had been admitted | fixed |
 | [K8](K8-replaced-leads-proposal.md) | A replaced lead's proposal may be adopted | dismissed |
 | [K11](K11-results-given-up.md) | Results were given up, and a client was told of one that was lost | fixed |
